@@ -1,0 +1,1 @@
+"""A replicated network of gamma detectors that locates faint sources."""

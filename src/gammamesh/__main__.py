@@ -1,0 +1,3 @@
+from gammamesh.cli.main import main
+
+main()

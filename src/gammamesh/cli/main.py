@@ -1,0 +1,55 @@
+"""Entry point. Imports only the requested command, so each process loads only what it runs."""
+
+import importlib
+import os
+import sys
+
+import typer
+
+from gammamesh.model.errors import InputError
+
+COMMANDS = {
+    "demo": "Run a live cluster on a generated site and plant a source.",
+    "up": "Run a live cluster that plays a count file.",
+    "generate": "Write the site, counts and truth of a simulated scenario.",
+    "replay": "Run the detection engine offline on a count file.",
+    "evaluate": "Measure detection against oracles and practical methods.",
+    "plan": "Turn a site file into per-process configuration, keys and systemd units.",
+    "coverage": "Draw the weakest detectable source at each position.",
+    "node": "Run one fusion node of a deployment.",
+    "detectors": "Run one host of simulated detectors.",
+    "detector": "Run one real detector that reads counts from stdin or a serial port.",
+    "desk": "Run one desk: the decision mirror, HTTP API and console.",
+    "status": "Print each region's status.",
+    "watch": "Print decisions as the desk receives them.",
+    "decisions": "Print a region's decision log.",
+    "audit": "Recompute an alarm from its archived readings.",
+    "simulate": "Run seeded fault simulations of whole clusters on a virtual clock.",
+    "chaos": "Inject faults into a live cluster and check the recorded history.",
+}
+"""Command name to summary. `gammamesh.cli.<name>.run_command` implements each."""
+
+
+def build_application(requested_name: str | None) -> typer.Typer:
+    """Return the application, with options only for the command `requested_name`."""
+    application = typer.Typer(
+        add_completion=False, no_args_is_help=True, pretty_exceptions_enable=False
+    )
+    for name, summary in COMMANDS.items():
+        if name == requested_name:
+            module = importlib.import_module(f"gammamesh.cli.{name}")
+            application.command(name)(module.run_command)
+        else:
+            application.command(name, help=summary)(lambda: None)
+    return application
+
+
+def main() -> None:
+    # Parallelism is by process; BLAS threads only add contention and memory.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    arguments = [argument for argument in sys.argv[1:] if argument != "--"]
+    try:
+        build_application(arguments[0] if arguments else None)(prog_name="gammamesh")
+    except InputError as error:
+        print(f"gammamesh: {error}", file=sys.stderr)
+        sys.exit(2)

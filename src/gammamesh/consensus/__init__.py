@@ -1,0 +1,1 @@
+"""Raft, and recovery from old or empty disks. No I/O."""

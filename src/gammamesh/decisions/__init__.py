@@ -1,0 +1,1 @@
+"""Verdict transitions and incident tracking. No I/O."""

@@ -1,0 +1,1 @@
+"""The decision mirror, HTTP API, console and exports."""

@@ -1,0 +1,1 @@
+"""Background model, sequential tests, localization and coverage. No I/O."""

@@ -1,0 +1,1 @@
+"""Monte Carlo scoring, baselines, cluster simulation and history checks."""

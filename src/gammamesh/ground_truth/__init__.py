@@ -1,0 +1,1 @@
+"""Simulated layouts, weather, sources and detector faults."""

@@ -1,0 +1,1 @@
+"""The detector and relay protocol. No I/O."""

@@ -1,0 +1,1 @@
+"""Types that all packages share. No I/O."""

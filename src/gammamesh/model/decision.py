@@ -1,0 +1,85 @@
+"""The entries of a region's decision log."""
+
+from enum import StrEnum
+
+from msgspec import Struct
+
+
+class Verdict(StrEnum):
+    ALARM = "alarm"
+    CLEAR = "clear"
+    UNDECIDED = "undecided"
+
+
+class Reason(StrEnum):
+    """Why a verdict holds. The wire form is the member's position: only append members."""
+
+    THRESHOLD_CROSSED = "threshold_crossed"
+    INCIDENT_UPDATED = "incident_updated"
+    INCIDENT_MERGED = "incident_merged"
+    PAST_SOURCE = "past_source"
+    SOURCE_EXCLUDED = "source_excluded"
+    CALIBRATING = "calibrating"
+    GATHERING_EVIDENCE = "gathering_evidence"
+    SUSPECT = "suspect"
+    SIGNAL_LOST = "signal_lost"
+    COVERAGE_LOST = "coverage_lost"
+    DETECTORS_SILENT = "detectors_silent"
+    NEIGHBOR_SOURCE = "neighbor_source"
+    EVIDENCE_GAP = "evidence_gap"
+    NO_QUORUM = "no_quorum"
+    UNREACHABLE = "unreachable"
+    CATCHING_UP = "catching_up"
+
+
+class Source(Struct, frozen=True, kw_only=True):
+    """An open incident.
+
+    `incident` is "<region>-<sequence>" of the decision that opened it, with ".<n>" appended for
+    further incidents of that decision. `radius_m` and the strength interval are at 95%.
+    `saturated` makes the strength a lower bound. `statistic` is the log likelihood ratio in nats.
+    """
+
+    incident: str
+    x_m: float
+    y_m: float
+    radius_m: float
+    strength_cps: float
+    strength_low_cps: float
+    strength_high_cps: float
+    first_s: int
+    last_s: int
+    statistic: float
+    saturated: bool = False
+    merged_into: str | None = None
+
+
+class BatchReference(Struct, frozen=True, array_like=True, gc=False):
+    """The readings of one slot in every second from `first_s` through `last_s`."""
+
+    slot: int
+    first_s: int
+    last_s: int
+
+
+class Decision(Struct, frozen=True, kw_only=True):
+    """A change of a region's verdict or incidents. `sequence` starts at 1.
+
+    `suspect_m` locates uncorroborated evidence. `gap_s` is the interval in which the region could
+    not append, for the reason `evidence_gap`.
+    """
+
+    region: int
+    sequence: int
+    time_s: int
+    verdict: Verdict
+    reason: Reason
+    covered_fraction: float
+    slow_fraction: float
+    blind_fraction: float
+    sources: tuple[Source, ...] = ()
+    batches: tuple[BatchReference, ...] = ()
+    suspect_m: tuple[float, float] | None = None
+    gap_s: tuple[int, int] | None = None
+    log_index: int = 0
+    reading_total: int = 0

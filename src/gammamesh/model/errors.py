@@ -1,0 +1,9 @@
+"""Exceptions that cross package boundaries."""
+
+
+class InputError(Exception):
+    """A user's file or option is invalid. The message names the file, line and cause."""
+
+
+class ProtocolError(Exception):
+    """A peer's message is malformed. The receiver counts and drops it."""

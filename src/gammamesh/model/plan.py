@@ -1,0 +1,72 @@
+"""What each process of a deployment knows. A plan holds only its own stations' keys."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from gammamesh.model.config import Config
+from gammamesh.model.site import RegionLayout
+
+Role = Literal["node", "detectors", "desk"]
+
+LinkKeys = dict[int, bytes]
+"""Peer address to the 16-byte key of that link. A station has no other links."""
+
+
+class DetectorPlan(Struct, frozen=True, kw_only=True):
+    """`parents` ranks every link as an uplink. The first is the edge of the planned tree.
+
+    `depth` is the planned hop count to a replica, and `height` that of the deepest descendant
+    to this detector. `peer_slots` maps each linked detector's address to its slot.
+    """
+
+    address: int
+    id: str
+    region: int
+    slot: int
+    link_keys: LinkKeys
+    parents: tuple[int, ...]
+    peer_slots: dict[int, int]
+    depth: int
+    height: int
+
+
+class ReplicaPlan(Struct, frozen=True, kw_only=True):
+    """Links go to at most 8 detectors, the other replicas, neighbors' replicas and all desks.
+
+    `halo_exports[neighbor]` lists the own slots in that neighbor's halo, in the order of the
+    neighbor's `layout.list_owned_slots(this region)`.
+    """
+
+    layout: RegionLayout
+    rank: int
+    replica_count: int
+    revision: int
+    position_m: tuple[float, float]
+    link_keys: LinkKeys
+    halo_exports: dict[int, tuple[int, ...]]
+
+
+class DeskPlan(Struct, frozen=True, kw_only=True):
+    """`layouts` and `node_names` are indexed by region; each name tuple is indexed by rank."""
+
+    desk_index: int
+    layouts: tuple[RegionLayout, ...]
+    node_names: tuple[tuple[str, ...], ...]
+    link_keys: LinkKeys
+    crs: str | None = None
+    unreachable_ids: tuple[str, ...] = ()
+
+
+class ProcessPlan(Struct, frozen=True, kw_only=True):
+    """One OS process. `routes` maps each linked address to its process's (host, UDP port)."""
+
+    name: str
+    role: Role
+    host: str
+    udp_port: int
+    config: Config
+    routes: dict[int, tuple[str, int]]
+    replicas: tuple[ReplicaPlan, ...] = ()
+    detectors: tuple[DetectorPlan, ...] = ()
+    desk: DeskPlan | None = None

@@ -1,0 +1,21 @@
+"""Counts as they travel from detectors to the detection engine."""
+
+from typing import NamedTuple
+
+NO_READING = -1
+"""The count of a second in which the detector measured nothing."""
+
+MAX_COUNT = 2**31 - 1
+
+Reading = tuple[int, int, int]
+"""(slot, time_s, count). The count covers site time [time_s, time_s + 1)."""
+
+
+class LogPosition(NamedTuple):
+    """The term and index of a log entry, ordered as Raft compares logs."""
+
+    term: int
+    log_index: int
+
+
+LOG_START = LogPosition(0, 0)

@@ -1,0 +1,58 @@
+"""Detector positions and their division into regions."""
+
+from dataclasses import dataclass
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+Bounds = tuple[float, float, float, float]
+"""(min_x_m, min_y_m, max_x_m, max_y_m)."""
+
+
+@dataclass(frozen=True, eq=False)
+class Site:
+    """Detectors in site file order. `crs` is the PROJ definition of (x_m, y_m), if known."""
+
+    ids: tuple[str, ...]
+    x_m: NDArray[np.float64]
+    y_m: NDArray[np.float64]
+    height_m: NDArray[np.float64]
+    crs: str | None = None
+
+
+class DetectorSpec(Struct, frozen=True, array_like=True, gc=False):
+    """One detector at one position.
+
+    `index` is its radio address and, in a first plan, its site file row. Indexes are never
+    reused: moving a detector retires its index and assigns a new one under the same `id`.
+    `region` owns its readings.
+    """
+
+    index: int
+    id: str
+    x_m: float
+    y_m: float
+    height_m: float
+    region: int
+    retired: bool = False
+
+
+class RegionLayout(Struct, frozen=True):
+    """A region's rectangle and every detector that it scores, its own and its halo's.
+
+    A detector's position in `detectors` is its slot. Plan revisions only append slots, so
+    stored data that names slots stays valid. `budget_share` is the region's fraction of the
+    network's false-alarm budget. `spacing_m` is the typical distance between its detectors.
+    """
+
+    region: int
+    bounds_m: Bounds
+    detectors: tuple[DetectorSpec, ...]
+    neighbors: tuple[int, ...]
+    spacing_m: float
+    budget_share: float
+
+    def list_owned_slots(self, region: int) -> list[int]:
+        """Return the slots whose readings `region` owns, retired ones included."""
+        return [slot for slot, spec in enumerate(self.detectors) if spec.region == region]

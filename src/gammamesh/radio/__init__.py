@@ -1,0 +1,1 @@
+"""The link layer: throttle, priorities, fragmentation and retransmission. No I/O."""

@@ -1,0 +1,1 @@
+"""The region replica: ingest, halo exchange and reports to desks. No I/O."""

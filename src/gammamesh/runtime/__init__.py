@@ -1,0 +1,1 @@
+"""Sockets, processes and the launcher."""

@@ -1,0 +1,1 @@
+"""Site, count and configuration files, and the region and mesh planner."""

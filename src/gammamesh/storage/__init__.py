@@ -1,0 +1,1 @@
+"""The replicas' SQLite log, snapshots and archive."""

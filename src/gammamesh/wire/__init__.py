@@ -1,0 +1,1 @@
+"""Frames, codecs and authentication. No I/O."""
