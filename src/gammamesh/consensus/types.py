@@ -1,0 +1,48 @@
+"""The values that consensus exchanges with storage and with the replicated state machine."""
+
+from typing import NamedTuple
+
+from gammamesh.model.reading import LOG_START, LogPosition
+
+
+class Entry(NamedTuple):
+    """A log entry. Empty `data` is a leader's no-op."""
+
+    log_index: int
+    term: int
+    data: bytes
+
+
+class Snapshot(NamedTuple):
+    """The state machine after it has applied the entry at `position`."""
+
+    position: LogPosition
+    data: bytes
+
+
+class StoredState(NamedTuple):
+    """What a disk holds. `entries` follow `snapshot_position` without gaps.
+
+    No vote is stored: each term has one possible candidate, the replica of rank
+    `term % replica_count`.
+    """
+
+    term: int
+    snapshot_position: LogPosition
+    entries: list[Entry]
+
+
+class Write(NamedTuple):
+    """One atomic durable write.
+
+    `snapshot` replaces the whole log. `entries` then replace everything from
+    `entries[0].log_index` on. `term` is None if unchanged.
+    """
+
+    term: int | None
+    snapshot: Snapshot | None
+    entries: list[Entry]
+
+
+def create_empty_state() -> StoredState:
+    return StoredState(0, LOG_START, [])
