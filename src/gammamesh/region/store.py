@@ -1,0 +1,96 @@
+"""What a replica writes to its disk and reads back. `gammamesh.storage` implements it."""
+
+from dataclasses import dataclass, field
+from typing import NamedTuple, Protocol
+
+from gammamesh.consensus.types import StoredState, Write
+from gammamesh.model.decision import Decision
+from gammamesh.model.reading import LogPosition
+
+SEGMENT_ENTRY_COUNT = 256
+
+Interval = tuple[int, int]
+"""(first, last), inclusive."""
+
+
+class Checkpoint(NamedTuple):
+    """The applied state at `position`. `decision` is the encoded last decision."""
+
+    position: LogPosition
+    ledger_state: bytes
+    engine_state: bytes
+    decision: bytes | None
+
+
+class Keyframe(NamedTuple):
+    """The ledger after `log_index`. It ends one archive segment and starts the next.
+
+    `span_s` holds the oldest and newest second of the readings applied since the previous
+    keyframe, late ones included. It is None if there were none, and at an installed snapshot.
+    """
+
+    log_index: int
+    time_s: int
+    ledger_state: bytes
+    span_s: Interval | None
+
+
+class Segment(NamedTuple):
+    """Archived log entries, with readings from `first_s` through `last_s`.
+
+    `data` is decoded by `region.archive`. It is empty once the segment has expired.
+    """
+
+    first_index: int
+    last_index: int
+    first_s: int
+    last_s: int
+    data: bytes
+
+
+class ArchiveGaps(NamedTuple):
+    """Decision sequences and log indexes that are missing or fail their checksum, ascending."""
+
+    sequences: tuple[Interval, ...] = ()
+    log_indexes: tuple[Interval, ...] = ()
+
+
+@dataclass(slots=True)
+class RegionWrite:
+    """One atomic durable write.
+
+    `keyframes` are applied in order and move committed entries into the archive. A write with
+    keyframes carries a `checkpoint` at the last of them, which compacts the log. With
+    `raft.snapshot`, the checkpoint replaces the log; a keyframe at the applied position before it
+    keeps the committed part of the old log. Readings within `pins` (in seconds) and those that
+    `decisions` cite never expire. `segments` are repaired archive data.
+    """
+
+    region: int
+    raft: Write | None = None
+    checkpoint: Checkpoint | None = None
+    keyframes: list[Keyframe] = field(default_factory=list)
+    decisions: list[Decision] = field(default_factory=list)
+    segments: list[Segment] = field(default_factory=list)
+    pins: list[Interval] = field(default_factory=list)
+
+
+class RegionStore(Protocol):
+    """Synchronous reads of confirmed writes. A row that fails its checksum is never returned."""
+
+    def load(self) -> tuple[StoredState, Checkpoint | None]: ...
+
+    def read_decisions(self, after_sequence: int, limit: int) -> list[Decision]:
+        """Return consecutive decisions from `after_sequence` + 1, up to the first missing one."""
+
+    def read_segments(self, first_s: int, last_s: int) -> list[Segment]:
+        """Return the segments that may hold readings of those seconds, in log order."""
+
+    def find_segment(self, log_indexes: Interval, cited_only: bool = False) -> Segment | None:
+        """Return the newest segment, expired or not, that overlaps `log_indexes`."""
+
+    def list_pins(self, first_s: int, last_s: int) -> list[Interval]:
+        """Return the cited intervals, clipped to those seconds."""
+
+    def get_gaps(self) -> ArchiveGaps:
+        """Return what the archive lacks up to the checkpoint. Cached, so cheap to poll."""
