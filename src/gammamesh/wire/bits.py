@@ -73,3 +73,9 @@ class BitReader:
 
     def read_signed(self, order: int = 0) -> int:
         return decode_zigzag(self.read_unsigned(order))
+
+    def read_remaining_bytes(self) -> bytes:
+        """Skip the padding of the current byte and return the bytes after it."""
+        self.read_bits(self.remaining_bit_count & 7)
+        byte_count = self.remaining_bit_count >> 3
+        return self.read_bits(self.remaining_bit_count).to_bytes(byte_count)

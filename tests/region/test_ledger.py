@@ -1,0 +1,53 @@
+import numpy as np
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from gammamesh.model.reading import NO_READING
+from gammamesh.region.ledger import Ledger
+
+slots = st.integers(0, 5)
+steps = st.tuples(
+    st.integers(0, 20),
+    st.dictionaries(st.tuples(slots, st.integers(0, 25)), st.integers(NO_READING, 200_000)),
+    st.dictionaries(slots, st.integers(0, 30), max_size=2),
+)
+
+
+@given(st.lists(steps, max_size=12))
+def test_ledger_matches_a_set_of_readings(step_list):
+    leader, follower = Ledger(), Ledger()
+    held, floors, time_s = {}, {}, 30
+    for time_step, offers, floor_ages in step_list:
+        time_s += time_step
+        readings = sorted(
+            (slot, time_s - age_s, count)
+            for (slot, age_s), count in offers.items()
+            if leader.is_awaited(slot, time_s - age_s)
+        )
+        new_floors = [(slot, time_s - age_s) for slot, age_s in floor_ages.items()]
+        entry = leader.append(time_s, readings, new_floors)
+        follower = Ledger.from_state(follower.export_state())
+        assert follower.apply(entry) == readings
+        held |= {(slot, second): count for slot, second, count in readings}
+        for slot, floor_s in new_floors:
+            floors[slot] = max(floor_s, floors.get(slot, 0))
+    assert follower.reading_total == sum(count != NO_READING for count in held.values())
+    for slot in range(7):
+        for second in range(time_s + 2):
+            expected = (slot, second) not in held and second >= floors.get(slot, 0)
+            assert follower.is_awaited(slot, second) == expected
+
+
+@pytest.mark.parametrize(
+    ("rate_cps", "silent_count", "max_bits"), [(30, 0, 5.0), (30, 30, 5.1), (100_000, 0, 11.0)]
+)
+def test_entry_size_is_near_the_entropy(rate_cps, silent_count, max_bits):
+    generator = np.random.default_rng(2)
+    rates = rate_cps * generator.uniform(0.8, 1.2, 100)
+    ledger, sizes = Ledger(), []
+    for time_s in range(300):
+        counts = generator.poisson(rates)[: 100 if time_s < 50 else 100 - silent_count]
+        readings = [(slot, time_s, int(count)) for slot, count in enumerate(counts)]
+        sizes.append(len(ledger.append(time_s, readings, [])))
+    assert 8 * np.mean(sizes[100:]) / (100 - silent_count) < max_bits
