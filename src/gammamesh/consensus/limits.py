@@ -1,0 +1,64 @@
+"""Timeouts and size limits for links of 200 B/s. journal/consensus-timeouts.md has the trials."""
+
+from typing import NamedTuple
+
+HEARTBEAT_INTERVAL_S = 1.4
+"""A leader that has sent nothing for this long sends an empty append. Entries come every second."""
+
+PING_AFTER_S = 1.7
+"""A follower probes a leader whose link has been silent for this long."""
+
+LEADER_LEASE_S = 2.5
+"""A replica refuses pre-votes for this long after contact with its leader."""
+
+ELECTION_TIMEOUT_S = 3.0
+RANK_DELAY_S = 0.5
+"""Added to the election timeout for each rank between the last leader and this replica."""
+
+CAMPAIGN_TIMEOUT_S = 2.0
+"""A replica that learns of a new term leaves its owner this long to win."""
+
+MAX_RETRY_BACKLOG_BYTES = 40
+"""Probes and vote requests, which are repeated anyway, are dropped above this link backlog."""
+
+RETRY_INTERVAL_S = 0.4
+QUICK_RETRY_COUNT = 6
+SLOW_RETRY_INTERVAL_S = 1.0
+
+PEER_TIMEOUT_S = 7.0
+"""A leader stops streaming to a peer that is silent for this long, and without a quorum resigns."""
+
+LINK_CREDIT_S = 25.0
+"""Link-level frames count as contact for this long after a peer's last consensus message."""
+
+WRITE_TIMEOUT_S = 10.0
+"""A leader whose disk has confirmed nothing for this long resigns."""
+
+WITNESS_GRACE_S = 2.0
+"""When several replicas restart together, they wait at most this long for the witnesses."""
+
+WITNESS_RECOVERY_AFTER_S = 6.0
+"""A poll that some peer has not answered for this long may complete through the witnesses."""
+
+WITNESS_TERM_JUMP = 4096
+"""Such a recovery skips this many terms, to pass any term that only the silent peers know."""
+
+BACKLOG_POLL_INTERVAL_S = 0.25
+MAX_LAG_ENTRY_COUNT = 16
+"""A replica further behind the commit index than this is catching up."""
+
+
+class SizeLimits(NamedTuple):
+    """`message_bytes` bounds an append of several entries and a snapshot chunk.
+
+    Entries wait while a link has more than `backlog_bytes` queued. A follower that lacks at most
+    `log_catch_up_bytes` never gets a snapshot. Compaction keeps `tail_bytes` of entries in memory.
+    """
+
+    message_bytes: int = 400
+    backlog_bytes: int = 100
+    log_catch_up_bytes: int = 4096
+    tail_bytes: int = 32_768
+
+
+DEFAULT_SIZE_LIMITS = SizeLimits()

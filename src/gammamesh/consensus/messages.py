@@ -1,0 +1,272 @@
+"""Consensus messages and their wire form.
+
+In steady state a link carries one `ShortAppend` (3 B of header) and one `ShortAck` (3 B) a second.
+They hold only the low bits of the term and index, so a leader uses them only after the follower
+has acknowledged a full `Append` of the same term in the same link session.
+"""
+
+from collections.abc import Callable
+from typing import Any
+
+from msgspec import Struct
+from msgspec.structs import astuple, fields
+
+from gammamesh.model.errors import ProtocolError
+from gammamesh.model.reading import LogPosition
+from gammamesh.wire.bits import BitReader, BitWriter
+
+TERM_TAG_BITS = 4
+INDEX_TAG_BITS = 12
+MAX_INTEGER = 2**48
+
+_SHORT_APPEND, _SHORT_ACK, _LONG_FORM = range(3)
+_FORM_BITS = 2
+_KIND_BITS = 4
+
+TermEntries = tuple[tuple[int, bytes], ...]
+"""Consecutive entries as (term, data)."""
+
+
+class Probe(Struct, frozen=True):
+    """Asks for a `Status`. Serves as recovery poll, pre-vote request and ping of a quiet leader."""
+
+    poll_id: int
+    last: LogPosition
+
+
+class Status(Struct, frozen=True):
+    """`would_vote` is the pre-vote. `has_leader` is true on the leader itself, too."""
+
+    poll_id: int
+    term: int
+    last: LogPosition
+    is_voter: bool
+    has_leader: bool
+    would_vote: bool
+
+
+class VoteRequest(Struct, frozen=True):
+    term: int
+    last: LogPosition
+
+
+class Vote(Struct, frozen=True):
+    """`last` lets the new leader start replication at the right index."""
+
+    term: int
+    last: LogPosition
+    is_granted: bool
+
+
+class Append(Struct, frozen=True):
+    """`attempt` rises whenever the leader rewinds, so that it can ignore obsolete rejections."""
+
+    term: int
+    attempt: int
+    previous: LogPosition
+    commit_index: int
+    entries: TermEntries
+
+
+class Ack(Struct, frozen=True):
+    """The sender's durable log matches through `match_index`. Counts only if `is_voter`."""
+
+    term: int
+    match_index: int
+    is_voter: bool
+
+
+class Reject(Struct, frozen=True):
+    """`hint` is the sender's last entry that may match. `attempt` is 0 for a `ShortAppend`."""
+
+    term: int
+    attempt: int
+    hint: LogPosition
+    needs_snapshot: bool
+
+
+class SnapshotChunk(Struct, frozen=True):
+    """`checksum` is the CRC-32 of all `byte_count` bytes, and identifies the transfer."""
+
+    term: int
+    attempt: int
+    position: LogPosition
+    checksum: int
+    byte_count: int
+    offset: int
+    data: bytes
+
+
+class SnapshotAck(Struct, frozen=True):
+    """The sender holds `offset` bytes of the snapshot. `has_gap`: the chunk began beyond them."""
+
+    term: int
+    attempt: int
+    offset: int
+    has_gap: bool
+
+
+class ShortAppend(Struct, frozen=True):
+    """Entries of the leader's term behind another. `commit_offset` is relative to that entry."""
+
+    term_tag: int
+    previous_tag: int
+    commit_offset: int
+    payloads: tuple[bytes, ...]
+
+
+class ShortAck(Struct, frozen=True):
+    """A voter's answer to a `ShortAppend`."""
+
+    term_tag: int
+    match_tag: int
+
+
+TermMessage = VoteRequest | Vote | Append | Ack | Reject | SnapshotChunk | SnapshotAck
+Message = Probe | Status | TermMessage | ShortAppend | ShortAck
+
+
+def get_term_tag(term: int) -> int:
+    return term % (1 << TERM_TAG_BITS)
+
+
+def get_index_tag(log_index: int) -> int:
+    return log_index % (1 << INDEX_TAG_BITS)
+
+
+def expand_index_tag(tag: int, reference_index: int) -> int:
+    """Return the index with the low bits `tag` that is nearest to `reference_index`."""
+    half_range = 1 << INDEX_TAG_BITS - 1
+    return reference_index + get_index_tag(tag - reference_index + half_range) - half_range
+
+
+def _write_integer(writer: BitWriter, value: int) -> None:
+    """Write the bit length, then the bits: half the size of a Golomb code for large values."""
+    writer.write_unsigned(value.bit_length(), 3)
+    writer.write_bits(value, value.bit_length())
+
+
+def _read_integer(reader: BitReader) -> int:
+    value = reader.read_bits(reader.read_unsigned(3))
+    if value > MAX_INTEGER:
+        raise ProtocolError(f"integer of {value.bit_length()} bits exceeds {MAX_INTEGER}")
+    return value
+
+
+def _write_position(writer: BitWriter, position: LogPosition) -> None:
+    _write_integer(writer, position.term)
+    _write_integer(writer, position.log_index)
+
+
+def _write_bytes(writer: BitWriter, data: bytes) -> None:
+    writer.write_unsigned(len(data), 7)
+    writer.write_bits(int.from_bytes(data), 8 * len(data))
+
+
+def _read_bytes(reader: BitReader) -> bytes:
+    byte_count = reader.read_unsigned(7)
+    return reader.read_bits(8 * byte_count).to_bytes(byte_count)
+
+
+def _write_entries(writer: BitWriter, entries: TermEntries) -> None:
+    writer.write_unsigned(len(entries))
+    previous_term = 0
+    for term, data in entries:
+        writer.write_unsigned(term - previous_term)
+        _write_bytes(writer, data)
+        previous_term = term
+
+
+def _read_entries(reader: BitReader) -> TermEntries:
+    entries, term = [], 0
+    for _ in range(reader.read_unsigned()):
+        term += reader.read_unsigned()
+        entries.append((term, _read_bytes(reader)))
+    return tuple(entries)
+
+
+_FIELD_CODECS: dict[Any, tuple[Callable[[BitWriter, Any], None], Callable[[BitReader], Any]]] = {
+    int: (_write_integer, _read_integer),
+    bool: (lambda writer, flag: writer.write_bits(flag, 1), lambda reader: reader.read_bits(1) > 0),
+    bytes: (_write_bytes, _read_bytes),
+    LogPosition: (
+        _write_position,
+        lambda reader: LogPosition(_read_integer(reader), _read_integer(reader)),
+    ),
+    TermEntries: (_write_entries, _read_entries),
+}
+
+# The wire form of a long message is its index here, then its fields in order: only append.
+_LONG_TYPES: tuple[type[Message], ...] = (
+    Probe,
+    Status,
+    VoteRequest,
+    Vote,
+    Append,
+    Ack,
+    Reject,
+    SnapshotChunk,
+    SnapshotAck,
+)
+_LONG_CODECS = [[_FIELD_CODECS[field.type] for field in fields(kind)] for kind in _LONG_TYPES]
+
+
+def encode_message(message: Message) -> bytes:
+    writer = BitWriter()
+    if isinstance(message, ShortAppend):
+        writer.write_bits(_SHORT_APPEND, _FORM_BITS)
+        writer.write_bits(message.term_tag, TERM_TAG_BITS)
+        writer.write_bits(message.previous_tag, INDEX_TAG_BITS)
+        writer.write_signed(message.commit_offset)
+        writer.write_unsigned(len(message.payloads))
+        for payload in message.payloads[:-1]:
+            writer.write_unsigned(len(payload), 7)
+        return writer.to_bytes() + b"".join(message.payloads)
+    if isinstance(message, ShortAck):
+        writer.write_bits(_SHORT_ACK, _FORM_BITS)
+        writer.write_bits(message.term_tag, TERM_TAG_BITS)
+        writer.write_bits(message.match_tag, INDEX_TAG_BITS)
+        return writer.to_bytes()
+    kind = _LONG_TYPES.index(type(message))
+    writer.write_bits(_LONG_FORM, _FORM_BITS)
+    writer.write_bits(kind, _KIND_BITS)
+    for (write_field, _), value in zip(_LONG_CODECS[kind], astuple(message), strict=True):
+        write_field(writer, value)
+    return writer.to_bytes()
+
+
+def _decode_short_append(reader: BitReader, payload: bytes) -> ShortAppend:
+    term_tag = reader.read_bits(TERM_TAG_BITS)
+    previous_tag = reader.read_bits(INDEX_TAG_BITS)
+    commit_offset = reader.read_signed()
+    entry_count = reader.read_unsigned()
+    lengths = [reader.read_unsigned(7) for _ in range(entry_count - 1)]
+    offset = len(payload) - reader.remaining_bit_count // 8
+    payloads = []
+    for length in lengths:
+        payloads.append(payload[offset : offset + length])
+        offset += length
+    if offset > len(payload) or (entry_count == 0 and offset < len(payload)):
+        raise ProtocolError(f"append of {len(payload)} bytes does not hold {entry_count} entries")
+    if entry_count:
+        payloads.append(payload[offset:])
+    return ShortAppend(term_tag, previous_tag, commit_offset, tuple(payloads))
+
+
+def decode_message(payload: bytes) -> Message:
+    """Raise `ProtocolError` if `payload` is malformed."""
+    reader = BitReader(payload)
+    form = reader.read_bits(_FORM_BITS)
+    if form == _SHORT_APPEND:
+        return _decode_short_append(reader, payload)
+    message: Message
+    if form == _SHORT_ACK:
+        message = ShortAck(reader.read_bits(TERM_TAG_BITS), reader.read_bits(INDEX_TAG_BITS))
+    else:
+        kind = reader.read_bits(_KIND_BITS)
+        if form != _LONG_FORM or kind >= len(_LONG_TYPES):
+            raise ProtocolError(f"unknown consensus message: form {form}, kind {kind}")
+        message = _LONG_TYPES[kind](*[read_field(reader) for _, read_field in _LONG_CODECS[kind]])
+    if reader.remaining_bit_count >= 8:
+        raise ProtocolError(f"{reader.remaining_bit_count} bits follow a {type(message).__name__}")
+    return message

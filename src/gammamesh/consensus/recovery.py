@@ -1,0 +1,94 @@
+"""Recovery after a start, when the disk may be old or empty.
+
+A replica cannot tell whether its disk was rolled back, so it may have forgotten a term that it
+promised and entries that it acknowledged. Until one of these holds it neither votes nor
+campaigns, and its acknowledgements do not count:
+
+1. Every peer has answered its poll.
+2. A leader has answered, and has then committed a later entry without this replica.
+3. Some peers stay silent, the others form a leaderless quorum with this replica, and every
+   witness (desks and detectors) has reported the highest commit position it has seen.
+
+It then adopts the highest term reported, and treats the highest position reported as its `floor`:
+no log behind that gets its vote. Rules 1 and 2 preserve every committed entry while a minority of
+disks is rolled back. Rule 3 preserves them all if this disk is intact, and otherwise those that a
+witness has seen. journal/consensus-recovery.md has the argument.
+"""
+
+from gammamesh.consensus import limits
+from gammamesh.consensus.messages import Status
+from gammamesh.model.reading import LOG_START, LogPosition
+
+POLL_ID_RANGE = 1 << 24
+
+
+class Recovery:
+    def __init__(self, replica_count: int, now: float) -> None:
+        self.is_voter = False
+        self.is_polling = True
+        self.floor = LOG_START
+        self.witness = LOG_START
+        self.has_polled_witnesses = False
+        # Derived from the clock, so that an answer to an earlier incarnation is unlikely to match.
+        self.poll_id = int(now * 1000) % POLL_ID_RANGE
+        self._replica_count = replica_count
+        self._poll_start = now
+        self._statuses: dict[int, Status] = {}
+        self._leader_target: LogPosition | None = None
+
+    def restart_poll(self, now: float) -> None:
+        """Poll again, because the only logs that reach `floor` may be gone."""
+        self.is_polling = True
+        self._poll_start = now
+        self.discard_statuses()
+
+    def discard_statuses(self) -> None:
+        """A peer that restarts may forget entries that reached the others after their answers."""
+        self.poll_id = (self.poll_id + 1) % POLL_ID_RANGE
+        self._statuses = {}
+
+    def record_status(self, peer_rank: int, status: Status) -> None:
+        if not self.is_polling or status.poll_id != self.poll_id:
+            return
+        self._statuses[peer_rank] = status
+        is_from_leader = status.has_leader and status.term % self._replica_count == peer_rank
+        if is_from_leader and (self._leader_target or LOG_START).term < status.term:
+            self._leader_target = LogPosition(status.term, status.last.log_index + 1)
+
+    def observe_leader(self, term: int, commit_index: int) -> None:
+        """Apply rule 2 to an append. A voter has no more need to poll once a leader exists."""
+        target = self._leader_target
+        if self.is_voter:
+            self.is_polling = False
+        elif target is not None and term == target.term and commit_index >= target.log_index:
+            self._complete_poll(target)
+
+    def evaluate_poll(self, now: float, has_leader: bool) -> int | None:
+        """Apply rules 1 and 3. If the poll completes, return the number of terms to skip."""
+        statuses = self._statuses.values()
+        quorum_size = self._replica_count // 2 + 1
+        elapsed_s = now - self._poll_start
+        if len(statuses) == self._replica_count - 1:
+            may_be_lost = sum(status.is_voter for status in statuses) < quorum_size
+            if may_be_lost and not self.has_polled_witnesses and elapsed_s < limits.WITNESS_GRACE_S:
+                return None
+            term_jump = 0
+        elif (
+            len(statuses) + 1 >= quorum_size
+            and self.has_polled_witnesses
+            and elapsed_s >= limits.WITNESS_RECOVERY_AFTER_S
+            and not (has_leader or any(status.has_leader for status in statuses))
+        ):
+            term_jump = 0 if self.is_voter else limits.WITNESS_TERM_JUMP
+        else:
+            return None
+        self._complete_poll(max((status.last for status in statuses), default=LOG_START))
+        return term_jump
+
+    def admits_log(self, last: LogPosition) -> bool:
+        """Return whether a log that ends at `last` may get this replica's vote."""
+        return self.is_voter and last >= self.floor and last >= self.witness
+
+    def _complete_poll(self, floor: LogPosition) -> None:
+        self.is_voter, self.is_polling, self.floor = True, False, floor
+        self._statuses, self._leader_target = {}, None
