@@ -1,0 +1,85 @@
+"""Distances and radio connectivity of detector positions."""
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy.sparse import coo_array
+from scipy.sparse.csgraph import connected_components
+from scipy.spatial import KDTree
+
+from gammamesh.model.site import Bounds
+
+Points = NDArray[np.float64]
+"""[count, 2] of (x_m, y_m)."""
+Indexes = NDArray[np.intp]
+
+DEFAULT_SPACING_M = 40.0
+"""The spacing of a site with a single position."""
+MIN_SPACING_M = 0.1
+
+
+def measure_spacings(points: Points) -> NDArray[np.float64]:
+    """Return each point's mean distance to the 4 nearest other positions."""
+    positions = np.unique(points[:, 0] + 1j * points[:, 1])
+    if len(positions) == 1:
+        return np.full(len(points), DEFAULT_SPACING_M)
+    tree = KDTree(np.column_stack([positions.real, positions.imag]))
+    distances_m = tree.query(points, k=min(5, len(positions)))[0]
+    return np.asarray(np.maximum(distances_m[:, 1:].mean(axis=1), MIN_SPACING_M))
+
+
+def measure_rectangle_distances(points: Points, bounds: Bounds) -> NDArray[np.float64]:
+    """Return each point's distance to `bounds`: 0 inside."""
+    offsets_m = points - np.clip(points, bounds[:2], bounds[2:])
+    return np.asarray(np.hypot(offsets_m[:, 0], offsets_m[:, 1]))
+
+
+def find_near_rectangle(tree: KDTree, bounds: Bounds, distance_m: float) -> Indexes:
+    """Return the sorted indexes of the points of `tree` within `distance_m` of `bounds`."""
+    lower, upper = np.array(bounds[:2]), np.array(bounds[2:])
+    radius_m = (upper - lower).max() / 2 + distance_m + 1e-6
+    found = tree.query_ball_point((lower + upper) / 2, radius_m, p=np.inf, return_sorted=True)
+    indexes = np.array(found, np.intp)
+    return indexes[measure_rectangle_distances(tree.data[indexes], bounds) <= distance_m]
+
+
+def label_components(points: Points, range_m: float) -> Indexes:
+    """Return each point's connected component, where points within `range_m` are linked.
+
+    Listing all pairs would be quadratic in a dense yard. The 8 nearest neighbors connect nearly
+    everything; each remaining component but the largest is then joined to all in its range.
+    """
+    count = len(points)
+    tree = KDTree(points)
+    distances_m, nearest = tree.query(points, k=9, distance_upper_bound=range_m * (1 + 1e-9))
+    sources, ranks = np.nonzero(distances_m <= range_m)
+    labels = _label_graph(sources, nearest[sources, ranks], count)
+    # A point with fewer than 8 neighbors in range already has all of its links.
+    is_truncated = (distances_m[:, -1] <= range_m) & (labels != np.bincount(labels).argmax())
+    label_count = int(labels.max()) + 1
+    links = [(label, label) for label in range(label_count)]
+    for label, members in enumerate(group_indexes(np.where(is_truncated, labels, -1), label_count)):
+        if len(members):
+            near = find_near_rectangle(tree, compute_bounds(points[members]), range_m)
+            near = near[labels[near] != label]
+            in_range = KDTree(points[members]).query(points[near])[0] <= range_m
+            links += [(label, other) for other in np.unique(labels[near[in_range]])]
+    first, second = np.array(links).T
+    return _label_graph(first, second, label_count)[labels]
+
+
+def _label_graph(sources: Indexes, targets: Indexes, count: int) -> Indexes:
+    graph = coo_array((np.ones(len(sources), bool), (sources, targets)), shape=(count, count))
+    return np.asarray(connected_components(graph, directed=False)[1], np.intp)
+
+
+def compute_bounds(points: Points, margin_m: float = 0.0) -> Bounds:
+    min_x_m, min_y_m = (points.min(axis=0) - margin_m).tolist()
+    max_x_m, max_y_m = (points.max(axis=0) + margin_m).tolist()
+    return min_x_m, min_y_m, max_x_m, max_y_m
+
+
+def group_indexes(labels: Indexes, label_count: int) -> list[Indexes]:
+    """Return, for each label from 0 to `label_count` - 1, the ascending indexes that have it."""
+    order = np.argsort(labels, kind="stable")
+    edges = np.searchsorted(labels[order], np.arange(label_count + 1))
+    return [order[edges[label] : edges[label + 1]] for label in range(label_count)]

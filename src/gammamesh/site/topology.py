@@ -1,0 +1,230 @@
+"""One region's radio topology: fusion node positions, the mesh tree and backup links.
+
+Detectors are numbered from 0 here, and the fusion node of rank r is `~r` (-1, -2, ...).
+"""
+
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy.spatial.distance import cdist
+
+from gammamesh.model.config.planner import PlannerConfig
+from gammamesh.site.geometry import Points
+
+MAX_CHILD_COUNT = 6
+"""A relay acknowledges each child from its one transmit budget. The limit is exceeded only for
+a detector that has no other relay."""
+MIN_LINK_COUNT = 8
+"""All 8 peers are among a random 30% of failed detectors with probability 7e-5."""
+MAX_LINK_COUNT = 16
+"""Applies to backup links, not to those that the tree or a node failure requires."""
+UPLINK_CHOICE_COUNT = 3
+
+Matrix = NDArray[np.float32]
+
+
+class Topology(NamedTuple):
+    """`parents[d]` ranks every link of detector d as an uplink; the first is its tree edge."""
+
+    node_positions: list[tuple[float, float]]
+    parents: list[list[int]]
+
+
+class Tree(NamedTuple):
+    """Each detector's parent, hop count and fusion node rank. Depth 0 means no route."""
+
+    parents: list[int]
+    depths: list[int]
+    ranks: list[int]
+
+
+@dataclass(frozen=True)
+class RangeGraph:
+    """`neighbors[d]` lists the detectors in range of d, nearest first.
+
+    `costs` is the squared path length in units of the radio range: the straight distance, or
+    more where the hop count shows a detour.
+    """
+
+    neighbors: list[list[int]]
+    costs: Matrix
+
+
+def plan_topology(points: Points, config: PlannerConfig) -> Topology:
+    """Plan the links of the mutually reachable detectors at `points`."""
+    graph = build_range_graph(points, config.radio_range_m)
+    node_positions = points[_place_nodes(graph.costs, config.replica_count)]
+    in_range = cdist(node_positions, points) <= config.radio_range_m
+    roots = _choose_roots(graph.costs, in_range, config.node_link_count)
+    return Topology([(x_m, y_m) for x_m, y_m in node_positions.tolist()], _link(graph, roots))
+
+
+def build_range_graph(points: Points, range_m: float) -> RangeGraph:
+    distances_m = cdist(points, points)
+    in_range = distances_m <= range_m
+    adjacency = in_range.astype(np.float32)
+    reached = in_range
+    extra_hops = np.zeros_like(adjacency)
+    while not reached.all():
+        extra_hops += ~reached
+        reached, previous = reached @ adjacency > 0, reached
+        if (reached == previous).all():
+            break
+    costs = (distances_m / range_m + extra_hops / 2).astype(np.float32) ** 2
+    np.fill_diagonal(distances_m, np.inf)
+    neighbor_counts = (in_range.sum(axis=1) - 1).tolist()
+    order = np.argsort(distances_m, axis=1, kind="stable")
+    neighbors = [row[:count].tolist() for row, count in zip(order, neighbor_counts, strict=True)]
+    return RangeGraph(neighbors, costs)
+
+
+def _place_nodes(costs: Matrix, node_count: int) -> list[int]:
+    """Return the detectors that the fusion nodes stand beside: k-medoids under `costs`."""
+    medoids = [int(costs.sum(axis=1).argmax())]
+    while len(medoids) < node_count:
+        medoids.append(int(costs[medoids].min(axis=0).argmax()))
+    for _ in range(10):
+        membership = np.eye(node_count, dtype=np.float32)[costs[medoids].argmin(axis=0)]
+        updated = (costs @ membership).argmin(axis=0).tolist()
+        if updated == medoids:
+            break
+        medoids = updated
+    return medoids
+
+
+def _choose_roots(costs: Matrix, in_range: NDArray[np.bool_], link_count: int) -> list[list[int]]:
+    """Return each node's linked detectors, by greedy facility location with the nodes in turn.
+
+    A node takes a detector that another node has only when no other is left in its range.
+    """
+    roots: list[list[int]] = [[] for _ in in_range]
+    candidates = [np.flatnonzero(row) for row in in_range]
+    candidate_costs = [costs[indexes] for indexes in candidates]
+    nearest_costs = np.full(len(costs), costs.max(), np.float32)
+    penalty = float(costs.max()) * len(costs) + 1
+    penalties = np.zeros((len(roots), len(costs)))
+    for _ in range(link_count):
+        for rank, indexes in enumerate(candidates):
+            if len(roots[rank]) < len(indexes):
+                totals = np.minimum(candidate_costs[rank], nearest_costs).sum(axis=1)
+                root = int(indexes[(totals + penalties[rank, indexes]).argmin()])
+                roots[rank].append(root)
+                penalties[:, root] += penalty
+                penalties[rank, root] = np.inf
+                np.minimum(nearest_costs, costs[root], out=nearest_costs)
+    return roots
+
+
+def _grow_tree(graph: RangeGraph, roots: list[list[int]], tree: Tree) -> Tree:
+    """Attach the detectors of depth 0 in `tree`, level by level, each to the least loaded relay."""
+    parents, depths, ranks = tree
+    for turn in range(max(map(len, roots))):
+        for rank, linked in enumerate(roots):
+            if turn < len(linked) and not depths[root := linked[turn]]:
+                parents[root], depths[root], ranks[root] = ~rank, 1, rank
+    child_counts = [0] * len(parents)
+    for parent, depth in zip(parents, depths, strict=True):
+        if depth > 1:
+            child_counts[parent] += 1
+    pending = [detector for detector, depth in enumerate(depths) if not depth]
+    child_limit, level = MAX_CHILD_COUNT, 1
+    while pending:
+        choices = {
+            detector: [peer for peer in graph.neighbors[detector] if depths[peer] == level]
+            for detector in pending
+        }
+        for detector in sorted(pending, key=lambda detector: len(choices[detector])):
+            if choices[detector]:
+                parent = min(choices[detector], key=child_counts.__getitem__)
+                if child_counts[parent] < child_limit:
+                    child_counts[parent] += 1
+                    parents[detector], depths[detector] = parent, level + 1
+                    ranks[detector] = ranks[parent]
+        pending = [detector for detector in pending if not depths[detector]]
+        level += 1
+        if level > max(depths):
+            if not any(depths[peer] for detector in pending for peer in graph.neighbors[detector]):
+                break
+            child_limit, level = child_limit + 1, 1
+    return tree
+
+
+def _link(graph: RangeGraph, roots: list[list[int]]) -> list[list[int]]:
+    """Return each detector's ranked links.
+
+    They are its tree edge, its direct links to other nodes, its edge in the tree that replaces a
+    failed node's, and backups.
+    """
+    count = len(graph.neighbors)
+    tree = _grow_tree(graph, roots, Tree([0] * count, [0] * count, [0] * count))
+    uplinks = [[parent] for parent in tree.parents]
+    for rank, linked in enumerate(roots):
+        for root in linked:
+            uplinks[root].append(~rank)
+    for failed in range(len(roots)):
+        depths = [
+            0 if rank == failed else depth
+            for depth, rank in zip(tree.depths, tree.ranks, strict=True)
+        ]
+        survivors = [[] if rank == failed else linked for rank, linked in enumerate(roots)]
+        repaired = _grow_tree(graph, survivors, Tree(list(tree.parents), depths, list(tree.ranks)))
+        for detector, parent in enumerate(repaired.parents):
+            if parent != tree.parents[detector]:
+                uplinks[detector].append(parent)
+    links = [set(peers) for peers in uplinks]
+    for detector, peers in enumerate(uplinks):
+        for peer in peers:
+            if peer >= 0:
+                links[peer].add(detector)
+    _add_backup_links(graph, tree, links)
+    return [
+        list(dict.fromkeys(uplinks[detector] + _rank_backups(tree, detector, links[detector])))
+        for detector in range(count)
+    ]
+
+
+def _add_backup_links(graph: RangeGraph, tree: Tree, links: list[set[int]]) -> None:
+    """Link each detector to further relays of lower depth, then to its nearest neighbors."""
+    depths = tree.depths
+    for detector, neighbors in enumerate(graph.neighbors):
+        depth, own = depths[detector], links[detector]
+        relays = [peer for peer in neighbors if depths[peer] < depth] if depth > 1 else []
+        missing_count = UPLINK_CHOICE_COUNT - len(own.intersection(relays))
+        for peer in relays:
+            if missing_count <= 0 or len(own) >= MAX_LINK_COUNT:
+                break
+            if peer not in own and len(links[peer]) < MAX_LINK_COUNT:
+                own.add(peer)
+                links[peer].add(detector)
+                missing_count -= 1
+    for detector, neighbors in enumerate(graph.neighbors):
+        own = links[detector]
+        for peer in neighbors:
+            if len(own) >= MIN_LINK_COUNT:
+                break
+            if len(links[peer]) < MAX_LINK_COUNT:
+                own.add(peer)
+                links[peer].add(detector)
+
+
+def _rank_backups(tree: Tree, detector: int, peers: set[int]) -> list[int]:
+    """Order by depth, with the detector's own children last."""
+    parents, depths, _ = tree
+    return sorted(
+        (peer for peer in peers if peer >= 0),
+        key=lambda peer: (parents[peer] == detector, depths[peer], peer),
+    )
+
+
+def measure_tree(parents: list[list[int]]) -> tuple[list[int], list[int]]:
+    """Return each detector's depth and height in the tree of first-ranked links."""
+    depths, heights = [0] * len(parents), [0] * len(parents)
+    for detector in range(len(parents)):
+        ancestor, distance = detector, 0
+        while ancestor >= 0:
+            heights[ancestor] = max(heights[ancestor], distance)
+            ancestor, distance = parents[ancestor][0], distance + 1
+        depths[detector] = distance
+    return depths, heights
