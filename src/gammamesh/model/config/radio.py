@@ -1,8 +1,17 @@
 """The [radio] table."""
 
+from typing import Annotated
+
+from msgspec import Meta
+
 from gammamesh.model.config.section import Fraction, Positive, Section
 
 
 class RadioConfig(Section, frozen=True):
+    """The link rate and the emulated channel. The fractions are per frame and hop."""
+
     bytes_per_s: Positive = 200.0
     loss_fraction: Fraction = 0.02
+    mean_burst_frames: Annotated[float, Meta(ge=1, le=1000)] = 2.0
+    duplicate_fraction: Fraction = 0.0
+    reorder_fraction: Fraction = 0.0
