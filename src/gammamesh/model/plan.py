@@ -59,7 +59,10 @@ class DeskPlan(Struct, frozen=True, kw_only=True):
 
 
 class ProcessPlan(Struct, frozen=True, kw_only=True):
-    """One OS process. `routes` maps each linked address to its process's (host, UDP port)."""
+    """One OS process. `routes` maps each linked address to its process's (host, UDP port).
+
+    `deployment_id` is the same in all processes and revisions of one deployment.
+    """
 
     name: str
     role: Role
@@ -67,6 +70,7 @@ class ProcessPlan(Struct, frozen=True, kw_only=True):
     udp_port: int
     config: Config
     routes: dict[int, tuple[str, int]]
+    deployment_id: str = ""
     replicas: tuple[ReplicaPlan, ...] = ()
     detectors: tuple[DetectorPlan, ...] = ()
     desk: DeskPlan | None = None

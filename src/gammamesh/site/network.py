@@ -28,6 +28,9 @@ class Network(Struct, frozen=True, kw_only=True):
     revision: int = 0
     key_generations: dict[int, int] = {}
 
+    def derive_deployment_id(self) -> str:
+        return blake2b(self.secret + b"deployment", digest_size=8).hexdigest()
+
     def derive_key(self, address: int, peer: int) -> bytes:
         """Return the key of a link. It changes only when either end is replaced."""
         if address > peer:

@@ -69,6 +69,7 @@ def build_deployment(
             host=endpoints[name][0],
             udp_port=endpoints[name][1],
             config=network.config,
+            deployment_id=network.derive_deployment_id(),
             routes={peer: routes[peer] for address in addresses[name] for peer in links[address]},
             replicas=tuple(replicas.get(name, ())),
             detectors=tuple(detectors.get(name, ())),
