@@ -1,3 +1,4 @@
+import math
 from itertools import pairwise
 
 import pytest
@@ -222,7 +223,7 @@ def test_altered_frames_have_no_effect(data):
 
 
 def test_loss_has_the_configured_rate_and_burst_length():
-    network = Network(RadioConfig(loss_fraction=0.1, mean_burst_frames=3))
+    network = Network(RadioConfig(loss_fraction=0.1, mean_burst_s=0.5))
     first, second = connect_pair(network)
     for index in range(8000):
         network.send(first, B, index.to_bytes(2), Priority.FRESH)
@@ -230,7 +231,8 @@ def test_loss_has_the_configured_rate_and_burst_length():
     indexes = map(int.from_bytes, second.messages)
     bursts = [later - earlier - 1 for earlier, later in pairwise(indexes) if later > earlier + 1]
     assert sum(bursts) / 8000 == pytest.approx(0.1, abs=0.025)
-    assert sum(bursts) / len(bursts) == pytest.approx(3, abs=0.5)
+    expected_frames = 1 / (0.9 * (1 - math.exp(-0.2 / (0.5 * 0.9))))
+    assert sum(bursts) / len(bursts) == pytest.approx(expected_frames, abs=0.5)
 
 
 def test_invalid_use_is_refused():

@@ -1,5 +1,6 @@
 """The emulated channel's impairments: burst loss, duplication and reordering."""
 
+import math
 from random import Random
 
 from gammamesh.model.config.radio import RadioConfig
@@ -8,29 +9,37 @@ MAX_EXTRA_DELAY_S = 2.0
 
 
 class Channel:
-    """A Gilbert model per directed link: a frame is lost while its link is in a burst."""
+    """A continuous-time Gilbert model per directed link: frames that arrive in a burst are lost."""
 
     def __init__(self, config: RadioConfig, random_source: Random) -> None:
         self._config = config
+        self._random = random_source
         self._draw = random_source.random
-        self._links_in_burst: set[tuple[int, int]] = set()
-        # The stationary loss is start / (start + end). Bursts lengthen if start would exceed 1.
-        loss = config.loss_fraction
-        mean_burst_frames = max(config.mean_burst_frames, loss / max(1 - loss, 1e-12))
-        self._burst_end_probability = 1 / mean_burst_frames
-        self._burst_start_probability = loss / max(1 - loss, 1e-12) / mean_burst_frames
+        self._next_bursts: dict[tuple[int, int], tuple[float, float]] = {}
         self.is_disordered = config.duplicate_fraction > 0 or config.reorder_fraction > 0
 
-    def draw_loss(self, link: tuple[int, int]) -> bool:
-        """Return whether the next frame on `link` is lost."""
-        if link in self._links_in_burst:
-            if self._draw() >= self._burst_end_probability:
-                return True
-            self._links_in_burst.remove(link)
-        elif self._draw() < self._burst_start_probability:
-            self._links_in_burst.add(link)
-            return True
-        return False
+    def draw_loss(self, link: tuple[int, int], now: float) -> bool:
+        """Return whether a frame that arrives on `link` at `now` is lost."""
+        burst = self._next_bursts.get(link)
+        if burst is None:
+            is_lost = self._draw() < self._config.loss_fraction
+            burst = self._next_bursts[link] = self._draw_burst(now, starts_now=is_lost)
+        elif now >= burst[1]:
+            # Both states are memoryless, so the state at `now` depends only on the burst's end.
+            loss = self._config.loss_fraction
+            decay = math.exp((burst[1] - now) / (self._config.mean_burst_s * (1 - loss)))
+            is_lost = self._draw() < loss * (1 - decay)
+            burst = self._next_bursts[link] = self._draw_burst(now, starts_now=is_lost)
+        return now >= burst[0]
+
+    def _draw_burst(self, now: float, *, starts_now: bool) -> tuple[float, float]:
+        loss, mean_burst_s = self._config.loss_fraction, self._config.mean_burst_s
+        if loss in (0, 1):
+            return (now if loss else math.inf), math.inf
+        start = now
+        if not starts_now:
+            start += self._random.expovariate(loss / (mean_burst_s * (1 - loss)))
+        return start, start + self._random.expovariate(1 / mean_burst_s)
 
     def draw_extra_delays(self) -> list[float]:
         """Return the extra delay in seconds of each delivered copy of a frame."""

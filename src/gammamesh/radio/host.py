@@ -92,7 +92,7 @@ class StationHost:
             return
         if self.is_link_cut is not None and self.is_link_cut(source, destination):
             return
-        if source in entry.radio.link_keys and self._channel.draw_loss(link):
+        if source in entry.radio.link_keys and self._channel.draw_loss(link, now):
             return
         if not self._channel.is_disordered:
             self._deliver_frame(entry, source, frame, now)

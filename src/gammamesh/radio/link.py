@@ -54,11 +54,11 @@ class Link:
         "_in_flight",
         "_is_hello_requested",
         "_peer_frame_s",
-        "_stalled_since",
         "_reassembler",
         "_received_counter",
         "_received_mask",
         "_seconds_per_byte",
+        "_stalled_since",
         "busy_until",
         "deadline",
         "last_heard",
@@ -79,6 +79,7 @@ class Link:
         self.session_count = self.sent_bytes = 0
         self.busy_until = self.last_heard = -INFINITY
         self.deadline = INFINITY
+        self._counter = self._received_counter = self._received_mask = 0
         self._reset_session(None)
 
     def add_message(self, payload: bytes, priority: int, reliable: bool, now: float) -> None:
@@ -198,7 +199,8 @@ class Link:
         is_needed = self._is_hello_requested or self.queue.items
         if not is_needed or now < self._handshake.hello_allowed_at:
             return b""
-        self._is_hello_requested = False
+        # A station whose messages were dropped must learn when the link works again.
+        self._is_hello_requested = self.session_count > 0
         return self._handshake.build_hello(now)
 
     def _build_session_frame(

@@ -12,6 +12,6 @@ class RadioConfig(Section, frozen=True):
 
     bytes_per_s: Positive = 200.0
     loss_fraction: Fraction = 0.02
-    mean_burst_frames: Annotated[float, Meta(ge=1, le=1000)] = 2.0
+    mean_burst_s: Annotated[float, Meta(ge=0.01, le=3600)] = 1.0
     duplicate_fraction: Fraction = 0.0
     reorder_fraction: Fraction = 0.0
