@@ -65,7 +65,7 @@ def draw_uniform(keys: Keys, label: str) -> NDArray[np.float64]:
 def draw_normal(keys: Keys, label: str) -> NDArray[np.float64]:
     """Return one standard normal value for each key (Box-Muller)."""
     radius = np.sqrt(-2 * np.log(draw_uniform(keys, f"{label} radius")))
-    return radius * np.cos(2 * np.pi * draw_uniform(keys, f"{label} angle"))
+    return np.asarray(radius * np.cos(2 * np.pi * draw_uniform(keys, f"{label} angle")))
 
 
 @njit(cache=True)
@@ -135,27 +135,36 @@ def draw_poisson(
     """Return exact Poisson counts for `rates` [seconds, detectors], clipped at `limit`.
 
     A count is the sum of one from the alias table and one for the rate's remainder. Dead time
-    is applied from 128 cps, below which it removes under 0.03% at 2 us.
+    and `limit` apply from 128 cps, below which 2 us of dead time removes under 0.03%.
     """
     counts = np.empty(rates.shape, np.int32)
+    pending = np.empty(rates.shape[1], np.int64)
     for row in range(rates.shape[0]):
+        # The first loop has no unpredictable branch; it lists the few readings that need more.
+        pending_count = 0
         for column in range(rates.shape[1]):
             rate = max(np.float64(rates[row, column]), 0.0)
             bits = _hash(keys[column], first_s + row)
+            table_row = int(min(rate * _TABLE_ROWS_PER_CPS, len(table) - 1))
+            bucket = bits & np.uint64(255)
+            entry = table[table_row, bucket]
+            is_direct = np.uint64((bits >> np.uint64(8)) < (entry >> np.uint64(8)))
+            alias = entry & np.uint64(255)
+            counts[row, column] = alias + is_direct * (bucket - alias)
+            remainder = rate - table_row / _TABLE_ROWS_PER_CPS
+            pending[pending_count] = column
+            pending_count += (_convert_to_unit(_hash(bits, 1)) < remainder) | (
+                rate >= _TABLE_LIMIT_CPS
+            )
+        for column in pending[:pending_count]:
+            rate = np.float64(rates[row, column])
+            bits = _hash(keys[column], first_s + row)
             if rate >= _TABLE_LIMIT_CPS:
                 count = _draw_large_poisson(rate, bits)
-                count = round(count / (1 + count * dead_time_s))
+                counts[row, column] = min(round(count / (1 + count * dead_time_s)), limit)
             else:
-                table_row = int(rate * _TABLE_ROWS_PER_CPS)
-                bucket = np.int64(bits & np.uint64(255))
-                entry = table[table_row, bucket]
-                is_direct = (bits >> np.uint64(8)) < (entry >> np.uint64(8))
-                count = bucket if is_direct else np.int64(entry & np.uint64(255))
-                remainder = rate - table_row / _TABLE_ROWS_PER_CPS
-                tail = _convert_to_unit(_hash(bits, 1))
-                if tail < remainder:
-                    count += _invert_poisson(remainder, tail)
-            counts[row, column] = min(count, limit)
+                remainder = rate - int(rate * _TABLE_ROWS_PER_CPS) / _TABLE_ROWS_PER_CPS
+                counts[row, column] += _invert_poisson(remainder, _convert_to_unit(_hash(bits, 1)))
     return counts
 
 

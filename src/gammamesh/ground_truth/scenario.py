@@ -114,7 +114,7 @@ class Realism(Record, frozen=True, kw_only=True):
     vehicles_per_hour: Annotated[float, Meta(ge=0, le=56)] = 2.0
     missing_fraction: Annotated[float, Meta(ge=0, le=0.4)] = 0.005
     dead_time_s: Fraction = 2e-6
-    saturation_cps: Annotated[int, Meta(gt=0, lt=2**31)] = 100_000
+    saturation_cps: Annotated[int, Meta(ge=256, lt=2**31)] = 100_000
 
 
 IDEAL = Realism(
