@@ -3,6 +3,8 @@
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
+import msgspec
+
 from gammamesh.consensus.types import StoredState, Write
 from gammamesh.model.decision import Decision
 from gammamesh.model.reading import LogPosition
@@ -38,7 +40,7 @@ class Keyframe(NamedTuple):
 class Segment(NamedTuple):
     """Archived log entries, with readings from `first_s` through `last_s`.
 
-    `data` is decoded by `region.archive`. It is empty once the segment has expired.
+    `data` is empty once the segment has expired.
     """
 
     first_index: int
@@ -46,6 +48,19 @@ class Segment(NamedTuple):
     first_s: int
     last_s: int
     data: bytes
+
+
+def create_expired_segment(first_index: int, last_index: int) -> Segment:
+    return Segment(first_index, last_index, 0, -1, b"")
+
+
+def encode_segment(ledger_state: bytes | None, entries: list[bytes]) -> bytes:
+    """Return `Segment.data`: the ledger before the first entry, and each entry's data."""
+    return msgspec.msgpack.encode((ledger_state, entries))
+
+
+def decode_segment(data: bytes) -> tuple[bytes | None, list[bytes]]:
+    return msgspec.msgpack.decode(data, type=tuple[bytes | None, list[bytes]])
 
 
 class ArchiveGaps(NamedTuple):
@@ -90,7 +105,7 @@ class RegionStore(Protocol):
         """Return the newest segment, expired or not, that overlaps `log_indexes`."""
 
     def list_pins(self, first_s: int, last_s: int) -> list[Interval]:
-        """Return the cited intervals, clipped to those seconds."""
+        """Return the cited intervals that keep readings of those seconds from expiring."""
 
     def get_gaps(self) -> ArchiveGaps:
         """Return what the archive lacks up to the checkpoint. Cached, so cheap to poll."""

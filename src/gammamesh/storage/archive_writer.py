@@ -1,0 +1,90 @@
+"""Writes to a region's decisions, pins and segments, and their expiry."""
+
+import sqlite3
+
+from gammamesh.model.decision import Decision
+from gammamesh.region.store import Interval, Segment, create_expired_segment
+from gammamesh.storage.sqlite_file import compute_checksum
+from gammamesh.wire.decision_codec import encode_decision
+
+CONTEXT_S = 900
+"""Readings this long before a cited interval are kept too: audits learn backgrounds from them."""
+
+MAX_EXPIRY_COUNT = 64
+
+SCHEMA = """
+CREATE TABLE decisions (region, sequence, checksum, data, PRIMARY KEY (region, sequence))
+    WITHOUT ROWID;
+CREATE TABLE pins (region, first_s, last_s, PRIMARY KEY (region, last_s)) WITHOUT ROWID;
+CREATE TABLE segments (region, first_index, last_index, first_s, last_s, checksum, data);
+CREATE INDEX segment_ranges ON segments (region, last_index, first_index, first_s, last_s);
+"""
+IS_CITED = f"""EXISTS (SELECT 1 FROM pins WHERE pins.region = segments.region
+    AND pins.last_s >= segments.first_s AND pins.first_s - {CONTEXT_S} <= segments.last_s)"""
+
+
+class ArchiveWriter:
+    """Runs within the caller's transaction."""
+
+    def __init__(self, connection: sqlite3.Connection, region: int) -> None:
+        self._connection = connection
+        self._region = region
+
+    def insert_decision(self, decision: Decision) -> None:
+        key = self._region, decision.sequence
+        data = encode_decision(decision)
+        self._connection.execute(
+            "REPLACE INTO decisions VALUES (?, ?, ?, ?)", (*key, compute_checksum(*key, data), data)
+        )
+        if decision.batches:
+            first_s = min(batch.first_s for batch in decision.batches)
+            self.insert_pin((first_s, max(batch.last_s for batch in decision.batches)))
+
+    def insert_pin(self, interval_s: Interval) -> None:
+        """Insert `interval_s`, merged with the pins that it overlaps or touches."""
+        first_s, last_s = interval_s
+        merged = self._connection.execute(
+            "DELETE FROM pins WHERE region = ? AND last_s >= ? AND first_s <= ? "
+            "RETURNING first_s, last_s",
+            (self._region, first_s - 1, last_s + 1),
+        ).fetchall()
+        firsts_s, lasts_s = zip(interval_s, *merged, strict=True)
+        self._connection.execute(
+            "INSERT INTO pins VALUES (?, ?, ?)", (self._region, min(firsts_s), max(lasts_s))
+        )
+
+    def insert_segment(self, segment: Segment) -> None:
+        """Insert `segment` in place of the segments that it contains."""
+        self._connection.execute(
+            "DELETE FROM segments WHERE region = ?1 AND last_index BETWEEN ?2 AND ?3 "
+            "AND first_index >= ?2",
+            (self._region, segment.first_index, segment.last_index),
+        )
+        self._insert_row(segment)
+
+    def expire_segments(self, before_index: float, before_s: float) -> None:
+        """Drop the data of uncited segments that end before both limits.
+
+        Each run of expired segments leaves one row, which tells repair that nothing is missing.
+        """
+        expired = self._connection.execute(
+            "SELECT rowid, first_index, last_index FROM segments WHERE region = ? "
+            f"AND last_index < ? AND last_s >= 0 AND last_s < ? AND NOT {IS_CITED} "
+            "ORDER BY last_index LIMIT ?",
+            (self._region, before_index, before_s, MAX_EXPIRY_COUNT),
+        ).fetchall()
+        for row_id, first_index, last_index in expired:
+            self._connection.execute("DELETE FROM segments WHERE rowid = ?", (row_id,))
+            preceding = self._connection.execute(
+                "DELETE FROM segments WHERE region = ? AND last_index = ? AND last_s < 0 "
+                "RETURNING first_index",
+                (self._region, first_index - 1),
+            ).fetchall()
+            marker = create_expired_segment(min([(first_index,), *preceding])[0], last_index)
+            self._insert_row(marker)
+
+    def _insert_row(self, segment: Segment) -> None:
+        self._connection.execute(
+            "INSERT INTO segments VALUES (?, ?, ?, ?, ?, ?, ?)",
+            (self._region, *segment[:4], compute_checksum(self._region, *segment), segment.data),
+        )

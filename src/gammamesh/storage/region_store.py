@@ -1,0 +1,140 @@
+"""`RegionStore` on SQLite."""
+
+from collections.abc import Iterable
+from contextlib import suppress
+from typing import Any
+
+from gammamesh.consensus.types import StoredState
+from gammamesh.model.decision import Decision
+from gammamesh.region.store import ArchiveGaps, Checkpoint, Interval, RegionWrite, Segment
+from gammamesh.storage.archive_writer import CONTEXT_S, IS_CITED
+from gammamesh.storage.errors import CorruptStorageError, StorageError
+from gammamesh.storage.region_log import RegionLog
+from gammamesh.storage.sqlite_file import SqliteFile, compute_checksum
+from gammamesh.wire.decision_codec import decode_decision
+
+
+def list_uncovered(intervals: Iterable[Interval], last: int) -> tuple[Interval, ...]:
+    """Return the ranges from 1 through `last` that none of `intervals` covers."""
+    gaps, expected = [], 1
+    for first, interval_last in [*sorted(intervals), (last + 1, last)]:
+        if expected < first and expected <= last:
+            gaps.append((expected, min(first - 1, last)))
+        expected = max(expected, interval_last + 1)
+    return tuple(gaps)
+
+
+class SqliteRegionStore:
+    """Reads never raise: a failed one returns nothing, and the next commit raises its error.
+
+    `damaged_sequences` and `damaged_segments` hold the rows found to fail their checksum.
+    """
+
+    def __init__(self, file: SqliteFile, region: int, log: RegionLog) -> None:
+        self.log = log
+        self.damaged_sequences: set[int] = set()
+        self.damaged_segments: set[Interval] = set()
+        self._file = file
+        self._region = region
+        self._checkpoint_index = log.get_position().log_index
+        self._revision = 0
+        self._gaps = ArchiveGaps()
+        self._gaps_revision = -1
+
+    def load(self) -> tuple[StoredState, Checkpoint | None]:
+        log = self.log
+        return StoredState(log.term, log.get_position(), list(log.entries)), log.checkpoint
+
+    def observe_commit(self, write: RegionWrite) -> None:
+        """Update the gaps after `write` is synced. Runs in the writer's thread."""
+        self._checkpoint_index = self.log.get_position().log_index
+        for segment in write.segments:
+            self.damaged_segments.discard(segment[:2])
+        for decision in write.decisions:
+            self.damaged_sequences.discard(decision.sequence)
+        has_snapshot = write.raft and write.raft.snapshot
+        if has_snapshot or write.segments or (write.decisions and self._gaps.sequences):
+            self._revision += 1
+
+    def read_decisions(self, after_sequence: int, limit: int) -> list[Decision]:
+        decisions: list[Decision] = []
+        for sequence, checksum, data in self._query(
+            "SELECT sequence, checksum, data FROM decisions WHERE region = ? "
+            "AND sequence BETWEEN ? AND ? ORDER BY sequence",
+            after_sequence + 1,
+            after_sequence + limit,
+        ):
+            if sequence != after_sequence + len(decisions) + 1:
+                break
+            if checksum != compute_checksum(self._region, sequence, data):
+                self.damaged_sequences.add(sequence)
+                self._gaps_revision = -1
+                break
+            decisions.append(decode_decision(data, self._region))
+        return decisions
+
+    def read_segments(self, first_s: int, last_s: int) -> list[Segment]:
+        rows = self._query(
+            "SELECT rowid FROM segments WHERE region = ? AND last_s >= ? AND first_s <= ? "
+            "ORDER BY last_index",
+            max(first_s, 0),
+            last_s,
+        )
+        return [segment for (row_id,) in rows if (segment := self._read_segment(row_id))]
+
+    def find_segment(self, log_indexes: Interval, cited_only: bool = False) -> Segment | None:
+        first_index, last_index = log_indexes
+        condition = f"AND last_s >= 0 AND {IS_CITED}" if cited_only else ""
+        rows = self._query(
+            "SELECT rowid FROM segments WHERE region = ? AND last_index >= ? AND first_index <= ? "
+            f"{condition} ORDER BY last_index DESC LIMIT ?",
+            first_index,
+            last_index,
+            len(self.damaged_segments) + 2,
+        )
+        return next(filter(None, (self._read_segment(row_id) for (row_id,) in rows)), None)
+
+    def list_pins(self, first_s: int, last_s: int) -> list[Interval]:
+        return self._query(
+            "SELECT first_s, last_s FROM pins WHERE region = ? AND last_s >= ? AND first_s <= ? "
+            "ORDER BY last_s",
+            first_s,
+            last_s + CONTEXT_S,
+        )
+
+    def get_gaps(self) -> ArchiveGaps:
+        if self._gaps_revision != self._revision:
+            revision, checkpoint_index = self._revision, self._checkpoint_index
+            sequences = self._query("SELECT sequence, sequence FROM decisions WHERE region = ?")
+            ranges = self._query("SELECT first_index, last_index FROM segments WHERE region = ?")
+            if not all(type(value) is int for row in sequences + ranges for value in row):
+                self._file.record_failure(CorruptStorageError(f"{self._file.path}: invalid key"))
+            if not self._file.failure:
+                intact_sequences = (
+                    row for row in sequences if row[0] not in self.damaged_sequences
+                )
+                self._gaps = ArchiveGaps(
+                    list_uncovered(intact_sequences, max(sequences, default=(0, 0))[1]),
+                    list_uncovered(set(ranges) - self.damaged_segments, checkpoint_index),
+                )
+            self._gaps_revision = revision
+        return self._gaps
+
+    def _read_segment(self, row_id: int) -> Segment | None:
+        for checksum, *values in self._query(
+            "SELECT checksum, first_index, last_index, first_s, last_s, data FROM segments "
+            "WHERE region = ? AND rowid = ?",
+            row_id,
+        ):
+            segment = Segment(*values)
+            if checksum == compute_checksum(self._region, *segment):
+                return segment
+            self.damaged_segments.add(segment[:2])
+            self._gaps_revision = -1
+        return None
+
+    def _query(self, statement: str, *parameters: int) -> list[Any]:
+        """Return the rows of `statement`, whose first parameter is the region."""
+        with suppress(StorageError), self._file.convert_errors():
+            return self._file.reader.execute(statement, (self._region, *parameters)).fetchall()
+        return []

@@ -1,0 +1,221 @@
+"""A locked, versioned, durable SQLite file that is set aside when it is corrupt."""
+
+import errno
+import fcntl
+import itertools
+import os
+import sqlite3
+import zlib
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+import structlog
+
+from gammamesh.model.errors import InputError
+from gammamesh.storage.errors import CorruptStorageError, DiskFullError, StorageError
+
+CORRUPTION_CODES = frozenset(
+    {
+        sqlite3.SQLITE_CORRUPT,
+        sqlite3.SQLITE_NOTADB,
+        sqlite3.SQLITE_CONSTRAINT,  # an index disagrees with its table
+        sqlite3.SQLITE_ERROR,  # a fixed statement no longer matches the schema
+    }
+)
+PRAGMAS = """
+PRAGMA page_size = 1024;
+PRAGMA journal_mode = WAL;
+PRAGMA synchronous = FULL;
+PRAGMA journal_size_limit = 2097152;
+PRAGMA temp_store = MEMORY;
+"""
+
+
+class FileFormat(NamedTuple):
+    """`schema` is the SQL script that creates an empty file of format `version`."""
+
+    version: int
+    schema: str
+
+
+def compute_checksum(*values: object) -> int:
+    return zlib.crc32(msgspec.msgpack.encode(values))
+
+
+def convert_error(error: Exception, path: Path | None) -> StorageError:
+    """Return the typed error for a `sqlite3.Error`, `OSError` or `UnicodeDecodeError`."""
+    message = f"{path or 'in-memory database'}: {error}"
+    if isinstance(error, OSError):
+        is_full = error.errno in (errno.ENOSPC, errno.EDQUOT)
+        return DiskFullError(message) if is_full else StorageError(message)
+    # Undecodable text has no SQLite error code.
+    code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT) & 0xFF
+    if code == sqlite3.SQLITE_FULL:
+        return DiskFullError(message)
+    return CorruptStorageError(message) if code in CORRUPTION_CODES else StorageError(message)
+
+
+class SqliteFile:
+    """`writer` and `reader` are autocommit connections, each for one thread at a time.
+
+    In memory and in read-only mode they are the same connection. `failure` is the first error
+    that `convert_errors` saw.
+    """
+
+    writer: sqlite3.Connection
+    reader: sqlite3.Connection
+    identity: str
+
+    def __init__(self, path: Path | None) -> None:
+        self.path = path
+        self.failure: StorageError | None = None
+        self._is_locked = False
+        self._resources = ExitStack()
+
+    @classmethod
+    def open(cls, path: Path, file_format: FileFormat, identity: str) -> "SqliteFile":
+        """Open or create `path`. Raise `InputError` if it is in use, newer, or not `identity`'s.
+
+        A corrupt file is set aside, and an empty one takes its name.
+        """
+        try:
+            return cls._open_once(path, file_format, identity)
+        except CorruptStorageError:
+            return cls._open_once(path, file_format, identity)
+
+    @classmethod
+    def _open_once(cls, path: Path, file_format: FileFormat, identity: str) -> "SqliteFile":
+        file = cls(path)
+        with file.close_on_error():
+            path.parent.mkdir(parents=True, exist_ok=True)
+            file._lock(path)
+            file.writer = file._connect(str(path))
+            is_empty = not file.writer.execute("SELECT 1 FROM sqlite_schema").fetchall()
+            if not is_empty:
+                file._check_format(file_format, identity)
+            file.writer.executescript(PRAGMAS)
+            if is_empty:
+                file._create_schema(file_format, identity)
+                sync_directory(path.parent)
+                sync_directory(path.absolute().parent.parent)
+            file.reader = file._connect(str(path))
+        return file
+
+    @classmethod
+    def open_read_only(cls, path: Path, file_format: FileFormat) -> "SqliteFile":
+        """Open a file of any identity, also while its process runs."""
+        file = cls(path)
+        with file.close_on_error():
+            file.writer = file.reader = file._connect(f"{path.absolute().as_uri()}?mode=ro")
+            file._check_format(file_format, None)
+        return file
+
+    @classmethod
+    def open_in_memory(cls, file_format: FileFormat, image: bytes | None) -> "SqliteFile":
+        file = cls(None)
+        with file.close_on_error():
+            file.writer = file.reader = file._connect(":memory:")
+            if image is None:
+                file.writer.executescript(PRAGMAS)
+                file._create_schema(file_format, "")
+            else:
+                file.writer.deserialize(image)
+                file._check_format(file_format, None)
+        return file
+
+    def record_failure(self, error: Exception) -> StorageError:
+        """Return the typed form of `error`, and keep it in `failure` if it is the first."""
+        failure = error if isinstance(error, StorageError) else convert_error(error, self.path)
+        self.failure = self.failure or failure
+        return failure
+
+    @contextmanager
+    def convert_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except sqlite3.ProgrammingError:
+            raise
+        except (sqlite3.Error, OSError, UnicodeDecodeError) as error:
+            raise self.record_failure(error) from error
+        except StorageError as error:
+            self.record_failure(error)
+            raise
+
+    @contextmanager
+    def close_on_error(self) -> Iterator[None]:
+        try:
+            with self.convert_errors():
+                yield
+        except BaseException:
+            self.close()
+            raise
+
+    def close(self) -> None:
+        """Release the file. If it was found corrupt, rename it to `<name>.corrupt-<n>`."""
+        with self._resources, self.convert_errors():
+            if self._is_locked and self.path and isinstance(self.failure, CorruptStorageError):
+                self._set_aside(self.path)
+        self._is_locked = False
+
+    def _connect(self, name: str) -> sqlite3.Connection:
+        connection = sqlite3.connect(
+            name, isolation_level=None, check_same_thread=False, uri=name.startswith("file:")
+        )
+        self._resources.callback(connection.close)
+        return connection
+
+    def _lock(self, path: Path) -> None:
+        lock_file = self._resources.enter_context(path.with_suffix(".lock").open("a"))
+        try:
+            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise InputError(f"{path.parent}: another process uses this data directory") from None
+        self._is_locked = True
+
+    def _create_schema(self, file_format: FileFormat, identity: str) -> None:
+        self.writer.executescript(
+            f"BEGIN; CREATE TABLE format (version, identity, checksum); {file_format.schema}"
+        )
+        row = file_format.version, identity
+        self.writer.execute("INSERT INTO format VALUES (?, ?, ?)", (*row, compute_checksum(*row)))
+        self.writer.execute("COMMIT")
+        self.identity = identity
+
+    def _check_format(self, file_format: FileFormat, identity: str | None) -> None:
+        rows = self.writer.execute("SELECT version, identity, checksum FROM format").fetchall()
+        if len(rows) != 1 or compute_checksum(*rows[0][:2]) != rows[0][2]:
+            raise CorruptStorageError(f"{self.path}: the format row fails its checksum")
+        version, self.identity, _ = rows[0]
+        if version != file_format.version:
+            raise InputError(
+                f"{self.path}: the file has format version {version}, "
+                f"but this release reads version {file_format.version}"
+            )
+        if identity not in (None, self.identity):
+            raise InputError(
+                f"{self.path}: the file belongs to {self.identity!r}, not to {identity!r}; "
+                "use the matching plan or an empty data directory"
+            )
+
+    def _set_aside(self, path: Path) -> None:
+        # Renaming precedes closing, which would checkpoint the WAL into the file and delete it.
+        targets = (Path(f"{path}.corrupt-{number}") for number in itertools.count(1))
+        target = next(target for target in targets if not target.exists())
+        for suffix in ("", "-wal", "-shm"):
+            if Path(f"{path}{suffix}").exists():
+                Path(f"{path}{suffix}").rename(f"{target}{suffix}")
+        sync_directory(path.parent)
+        structlog.get_logger().error(
+            "corrupt_file_set_aside", path=str(target), cause=str(self.failure)
+        )
+
+
+def sync_directory(directory: Path) -> None:
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
