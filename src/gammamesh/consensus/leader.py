@@ -1,165 +1,124 @@
-"""The leader's side of replication: one pipelined stream per follower."""
+"""The state of a leader for one term: its streams, the commit rule and check-quorum."""
 
-import zlib
+import math
 from collections.abc import Callable
-from dataclasses import dataclass
 
-from gammamesh.consensus.limits import HEARTBEAT_INTERVAL_S, SizeLimits
+from gammamesh.consensus import limits
 from gammamesh.consensus.log import RaftLog
 from gammamesh.consensus.messages import (
-    INDEX_TAG_BITS,
-    Append,
+    Ack,
+    Message,
     Reject,
-    ShortAppend,
+    ShortAck,
     SnapshotAck,
-    SnapshotChunk,
-    get_index_tag,
+    expand_index_tag,
     get_term_tag,
 )
-from gammamesh.consensus.types import Snapshot
+from gammamesh.consensus.peers import PeerContacts
+from gammamesh.consensus.stream import FollowerStream
+from gammamesh.consensus.types import Entry, Snapshot
+from gammamesh.model.errors import ProtocolError
 from gammamesh.model.reading import LogPosition
 
-MAX_SHORT_FORM_LAG = 1 << INDEX_TAG_BITS - 3
 
-SNAPSHOT_COST_FACTOR = 1.5
-"""Entries also fill the follower's archive and detection window, so they may cost this much more.
-
-The margin also keeps the entries that accumulate during one transfer from causing the next.
-"""
-
-
-@dataclass
-class SnapshotTransfer:
-    snapshot: Snapshot
-    next_offset: int | None = 0
-    """None once the last chunk is sent."""
-    acknowledged_offset: int = 0
-
-
-class FollowerStream:
-    """Sends optimistically from `next_index`, and rewinds to the hint of a rejection."""
+class Leadership:
+    """`votes` maps the rank of each peer that elected this leader to its last log position."""
 
     def __init__(
         self,
         log: RaftLog,
-        size_limits: SizeLimits,
+        contacts: PeerContacts,
+        votes: dict[int, LogPosition],
+        size_limits: limits.SizeLimits,
         make_snapshot: Callable[[], Snapshot],
         now: float,
     ) -> None:
-        self.match_index = 0
-        self.is_voter = False
-        self.heartbeat_deadline = now
+        self.streams: dict[int, FollowerStream] = {}
         self._log = log
+        self._contacts = contacts
         self._size_limits = size_limits
         self._make_snapshot = make_snapshot
-        self._next_index = log.last.log_index + 1
-        self._attempt = 1
-        self._is_synchronized = False
-        self._transfer: SnapshotTransfer | None = None
-        self._snapshot_threshold_bytes: float = size_limits.log_catch_up_bytes
+        self._quorum_size = (len(contacts.times) + 1) // 2 + 1
+        self._voter_times = dict.fromkeys(contacts.times, now)
+        self._disk_time = now
+        self._confirmation_deadline = math.inf
+        for peer in contacts.times:
+            self.reset_stream(peer, now)
+        for peer, last in votes.items():
+            self.streams[peer].rewind(last)
+            self.streams[peer].is_voter = True
+        self.propose(b"")
 
-    @property
-    def has_unsent_data(self) -> bool:
-        transfer = self._transfer
-        is_sending_snapshot = transfer is not None and transfer.next_offset is not None
-        return is_sending_snapshot or self._next_index <= self._log.last.log_index
+    def reset_stream(self, peer_rank: int, now: float) -> None:
+        stream = FollowerStream(self._log, self._size_limits, self._make_snapshot, now)
+        self.streams[peer_rank] = stream
 
-    def rewind(self, hint: LogPosition) -> None:
-        """Continue after the last entry that can match a log that holds `hint`."""
-        bound = self._log.find_match_bound(hint)
-        if bound == self._log.base.log_index and hint.term < self._log.base.term:
-            bound -= 1
-        self._next_index = max(bound, self.match_index) + 1
+    def propose(self, data: bytes) -> None:
+        self._log.append(Entry(self._log.last.log_index + 1, self._log.term, data))
+        self._confirmation_deadline = math.inf
 
-    def skip_to_end(self) -> None:
-        """Send only heartbeats to a silent follower. It will reject one when it returns."""
-        self._next_index = self._log.last.log_index + 1
-        self._is_synchronized = False
-        self._transfer = None
+    def request_entry(self, now: float) -> None:
+        """Append a no-op unless an entry is proposed within the heartbeat interval."""
+        deadline = now + limits.HEARTBEAT_INTERVAL_S
+        self._confirmation_deadline = min(self._confirmation_deadline, deadline)
 
-    def receive_ack(self, match_index: int, is_voter: bool) -> None:
-        self.is_voter |= is_voter
-        self.match_index = max(self.match_index, match_index)
-        self._next_index = max(self._next_index, match_index + 1)
-        self._is_synchronized = True
-        if self._transfer and match_index >= self._transfer.snapshot.position.log_index:
-            self._transfer = None
-
-    def receive_reject(self, reject: Reject) -> None:
-        if reject.attempt != self._attempt and not (reject.attempt == 0 and self._is_synchronized):
-            return
-        self._start_attempt()
-        if self._transfer is not None:
-            self._resume_transfer(self._transfer, self._transfer.acknowledged_offset)
-        elif reject.needs_snapshot:
-            self._start_transfer(self._make_snapshot())
+    def receive_answer(self, peer_rank: int, answer: Ack | ShortAck | Reject | SnapshotAck) -> None:
+        """The caller has checked that the term of a long-form `answer` is current."""
+        stream, log = self.streams[peer_rank], self._log
+        if isinstance(answer, ShortAck):
+            if answer.term_tag != get_term_tag(log.term):
+                return
+            answer = Ack(log.term, expand_index_tag(answer.match_tag, stream.match_index), True)
+        if isinstance(answer, Reject):
+            stream.receive_reject(answer)
+        elif isinstance(answer, SnapshotAck):
+            stream.receive_snapshot_ack(answer)
+        elif answer.match_index > log.last.log_index:
+            raise ProtocolError(f"ack of index {answer.match_index} is beyond the log's {log.last}")
         else:
-            self.rewind(reject.hint)
+            stream.receive_ack(answer.match_index, answer.is_voter)
+            self._advance_commit()
 
-    def receive_snapshot_ack(self, ack: SnapshotAck) -> None:
-        if self._transfer is not None and ack.attempt == self._attempt:
-            self._transfer.acknowledged_offset = ack.offset
-            if ack.has_gap:
-                self._start_attempt()
-                self._resume_transfer(self._transfer, ack.offset)
+    def confirm_write(self, now: float) -> None:
+        self._disk_time = now
+        self._advance_commit()
 
-    def build_message(self, now: float) -> Append | ShortAppend | SnapshotChunk:
-        """Return the next snapshot chunk or entries, or else a heartbeat."""
-        self.heartbeat_deadline = now + HEARTBEAT_INTERVAL_S
-        if self._transfer is None or self._transfer.next_offset is None:
-            self._choose_snapshot_or_log()
-        if self._transfer is not None and self._transfer.next_offset is not None:
-            return self._build_chunk(self._transfer, self._transfer.next_offset)
+    def tick(self, now: float) -> float | None:
+        """Return the next deadline, or None if the leader has lost its quorum or its disk."""
+        if self._log.durable_index == self._log.last.log_index:
+            self._disk_time = now
+        if now >= self._confirmation_deadline:
+            self.propose(b"")
+        deadline = min(self._confirmation_deadline, now + limits.HEARTBEAT_INTERVAL_S)
+        live_count = 1
+        for peer, stream in self.streams.items():
+            if stream.is_voter:
+                self._voter_times[peer] = self._contacts.times[peer]
+            live_count += now - self._voter_times[peer] < limits.PEER_TIMEOUT_S
+            is_due = stream.has_unsent_data or now >= stream.heartbeat_deadline
+            poll_time = now + limits.BACKLOG_POLL_INTERVAL_S
+            deadline = min(deadline, poll_time if is_due else stream.heartbeat_deadline)
+        if live_count < self._quorum_size or now - self._disk_time > limits.WRITE_TIMEOUT_S:
+            return None
+        return deadline
+
+    def build_messages(
+        self, now: float, get_backlog_bytes: Callable[[int], int]
+    ) -> list[tuple[int, Message]]:
+        """Return at most one message per follower, and none for a link with a backlog."""
+        messages: list[tuple[int, Message]] = []
+        for peer, stream in self.streams.items():
+            if self._contacts.is_silent(peer, now):
+                stream.skip_to_end()
+            if stream.has_unsent_data or now >= stream.heartbeat_deadline:
+                stream.heartbeat_deadline = now + limits.HEARTBEAT_INTERVAL_S
+                if get_backlog_bytes(peer) <= self._size_limits.backlog_bytes:
+                    messages.append((peer, stream.build_message()))
+        return messages
+
+    def _advance_commit(self) -> None:
         log = self._log
-        previous = log.get_position(self._next_index - 1)
-        entries = log.read_entries(self._next_index, self._size_limits.message_bytes)
-        self._next_index += len(entries)
-        if (
-            self._is_synchronized
-            and previous.term == log.term
-            and self._next_index - self.match_index < MAX_SHORT_FORM_LAG
-        ):
-            return ShortAppend(
-                get_term_tag(log.term),
-                get_index_tag(previous.log_index),
-                log.commit_index - previous.log_index,
-                tuple(entry.data for entry in entries),
-            )
-        term_entries = tuple((entry.term, entry.data) for entry in entries)
-        return Append(log.term, self._attempt, previous, log.commit_index, term_entries)
-
-    def _choose_snapshot_or_log(self) -> None:
-        log, previous_index = self._log, self._next_index - 1
-        if previous_index < log.base.log_index:
-            self._start_transfer(self._make_snapshot())
-        elif previous_index < log.applied_index:
-            missing_bytes = log.count_bytes(previous_index, log.applied_index)
-            if missing_bytes > self._snapshot_threshold_bytes:
-                snapshot = self._make_snapshot()
-                self._snapshot_threshold_bytes = max(
-                    SNAPSHOT_COST_FACTOR * len(snapshot.data), self._size_limits.log_catch_up_bytes
-                )
-                if missing_bytes > self._snapshot_threshold_bytes:
-                    self._start_transfer(snapshot)
-
-    def _start_attempt(self) -> None:
-        self._attempt += 1
-        self._is_synchronized = False
-
-    def _start_transfer(self, snapshot: Snapshot) -> None:
-        self._start_attempt()
-        self._transfer = SnapshotTransfer(snapshot)
-        self._resume_transfer(self._transfer, 0)
-
-    def _resume_transfer(self, transfer: SnapshotTransfer, offset: int) -> None:
-        transfer.next_offset = min(offset, len(transfer.snapshot.data))
-        self._next_index = transfer.snapshot.position.log_index + 1
-
-    def _build_chunk(self, transfer: SnapshotTransfer, offset: int) -> SnapshotChunk:
-        position, data = transfer.snapshot
-        end = offset + self._size_limits.message_bytes
-        transfer.next_offset = end if end < len(data) else None
-        checksum = zlib.crc32(data)
-        return SnapshotChunk(
-            self._log.term, self._attempt, position, checksum, len(data), offset, data[offset:end]
-        )
+        indexes = [stream.match_index * stream.is_voter for stream in self.streams.values()]
+        quorum_index = sorted([log.durable_index, *indexes])[-self._quorum_size]
+        if quorum_index > log.commit_index and log.get_position(quorum_index).term == log.term:
+            log.commit_through(quorum_index)

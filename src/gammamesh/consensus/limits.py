@@ -44,6 +44,7 @@ WITNESS_TERM_JUMP = 4096
 """Such a recovery skips this many terms, to pass any term that only the silent peers know."""
 
 BACKLOG_POLL_INTERVAL_S = 0.25
+
 MAX_LAG_ENTRY_COUNT = 16
 """A replica further behind the commit index than this is catching up."""
 

@@ -140,6 +140,17 @@ def expand_index_tag(tag: int, reference_index: int) -> int:
     return reference_index + get_index_tag(tag - reference_index + half_range) - half_range
 
 
+def validate_terms(message: TermMessage, sender_rank: int, replica_count: int) -> None:
+    """Raise `ProtocolError` for terms that no correct replica of rank `sender_rank` sends."""
+    is_request = isinstance(message, VoteRequest | Append | SnapshotChunk)
+    if is_request and message.term % replica_count != sender_rank:
+        raise ProtocolError(f"term {message.term} does not belong to rank {sender_rank}")
+    if isinstance(message, Append):
+        terms = [message.previous.term, *(term for term, _ in message.entries), message.term]
+        if terms != sorted(terms):
+            raise ProtocolError(f"entry terms of an append in term {message.term} decrease")
+
+
 def _write_integer(writer: BitWriter, value: int) -> None:
     """Write the bit length, then the bits: half the size of a Golomb code for large values."""
     writer.write_unsigned(value.bit_length(), 3)

@@ -13,33 +13,14 @@ import math
 from collections.abc import Callable
 from enum import Enum, auto
 
-from gammamesh.consensus import limits
+from gammamesh.consensus import limits, messages
 from gammamesh.consensus.follower import LogReceiver
-from gammamesh.consensus.leader import FollowerStream
+from gammamesh.consensus.leader import Leadership
 from gammamesh.consensus.log import RaftLog
-from gammamesh.consensus.messages import (
-    Ack,
-    Append,
-    Message,
-    Probe,
-    Reject,
-    ShortAck,
-    ShortAppend,
-    SnapshotAck,
-    SnapshotChunk,
-    Status,
-    TermMessage,
-    Vote,
-    VoteRequest,
-    decode_message,
-    encode_message,
-    expand_index_tag,
-    get_index_tag,
-    get_term_tag,
-)
+from gammamesh.consensus.messages import Ack, Append, Probe, Reject, Status, Vote, VoteRequest
+from gammamesh.consensus.peers import Outbox, PeerContacts
 from gammamesh.consensus.recovery import Recovery
 from gammamesh.consensus.types import Entry, Snapshot, StoredState, Write
-from gammamesh.model.errors import ProtocolError
 from gammamesh.model.reading import LogPosition
 from gammamesh.model.status import ReplicaState
 
@@ -71,24 +52,17 @@ class RaftNode:
         self.log = RaftLog(stored)
         self.recovery = Recovery(replica_count, now)
         self._replica_count = replica_count
-        self._quorum_size = replica_count // 2 + 1
-        self._peer_ranks = [peer for peer in range(replica_count) if peer != rank]
         self._make_snapshot = make_snapshot
         self._size_limits = size_limits
+        self._contacts = PeerContacts([peer for peer in range(replica_count) if peer != rank])
+        self._outbox = Outbox(self.log)
         self._receiver = LogReceiver(self.log)
-        self._streams: dict[int, FollowerStream] = {}
+        self._leadership: Leadership | None = None
         self._votes: dict[int, LogPosition] = {}
-        self._outbox: list[tuple[int, int, Message]] = []
-        """(write barrier, peer rank, message)."""
-        self._leader_commit_index: float = math.inf
-        self._message_times = [-math.inf] * replica_count
-        self._contact_times = [-math.inf] * replica_count
-        self._voter_times = [-math.inf] * replica_count
+        self._leader_commit_index = 0
         self._election_deadline = math.inf
-        self._confirmation_deadline = math.inf
         self._retry_time = now
         self._retry_count = 0
-        self._disk_time = now
 
     @property
     def term(self) -> int:
@@ -96,7 +70,7 @@ class RaftNode:
 
     @property
     def is_leader(self) -> bool:
-        return self.role is Role.LEADER
+        return self._leadership is not None
 
     @property
     def last_position(self) -> LogPosition:
@@ -108,29 +82,27 @@ class RaftNode:
 
     def receive(self, peer_rank: int, payload: bytes, now: float) -> None:
         """Raise `ProtocolError`, with no change of state, if `payload` is malformed."""
-        message = decode_message(payload)
-        match message:
-            case ShortAppend():
-                self._receive_short_append(peer_rank, message, now)
-            case ShortAck():
-                stream = self._streams.get(peer_rank)
-                if stream is not None and message.term_tag == get_term_tag(self.term):
-                    match_index = expand_index_tag(message.match_tag, stream.match_index)
-                    self._receive_ack(stream, match_index, True)
-            case Probe():
-                self._receive_probe(peer_rank, message, now)
-            case Status():
-                self._receive_status(peer_rank, message, now)
-            case _:
-                self._receive_term_message(peer_rank, message, now)
-        self._message_times[peer_rank] = self._contact_times[peer_rank] = now
+        message = messages.decode_message(payload)
+        if isinstance(message, messages.ShortAppend):
+            self._receive_short_append(peer_rank, message)
+        elif isinstance(message, messages.ShortAck):
+            if self._leadership is not None:
+                self._leadership.receive_answer(peer_rank, message)
+        elif isinstance(message, Probe):
+            self._receive_probe(peer_rank, message, now)
+        elif isinstance(message, Status):
+            self._receive_status(peer_rank, message, now)
+        else:
+            messages.validate_terms(message, peer_rank, self._replica_count)
+            self._receive_term_message(peer_rank, message, now)
+        self._contacts.record_message(peer_rank, now)
 
     def handle_session(self, peer_rank: int, now: float) -> None:
         """Forget all that the peer's earlier incarnation promised: its disk may be rolled back."""
-        self._outbox = [item for item in self._outbox if item[1] != peer_rank]
+        self._outbox.discard(peer_rank)
         self._votes.pop(peer_rank, None)
-        if self.is_leader:
-            self._streams[peer_rank] = self._create_stream(now)
+        if self._leadership is not None:
+            self._leadership.reset_stream(peer_rank, now)
         if self.recovery.is_polling:
             self.recovery.discard_statuses()
             self._retry_soon(now)
@@ -140,7 +112,7 @@ class RaftNode:
         if position > self.recovery.witness:
             self.recovery.witness = position
             if self.role is not Role.FOLLOWER and not self.log.contains(position):
-                self._become_follower(now)
+                self.resign(now)
 
     def mark_witnesses_polled(self, now: float) -> None:
         """Note that every desk and the mesh have reported to `observe_witness` since the start."""
@@ -148,10 +120,9 @@ class RaftNode:
 
     def propose(self, data: bytes, now: float) -> int:
         """Append an entry on the leader, and return its index."""
-        if not self.is_leader:
+        if self._leadership is None:
             raise RuntimeError(f"rank {self.rank} is not the leader of term {self.term}")
-        self.log.append(Entry(self.log.last.log_index + 1, self.term, data))
-        self._confirmation_deadline = math.inf
+        self._leadership.propose(data)
         return self.log.last.log_index
 
     def request_confirmation(self, now: float) -> int:
@@ -160,58 +131,38 @@ class RaftNode:
         The round is the index of the next entry, whose commitment proves that this replica led
         after the request. So it costs no radio bytes.
         """
-        deadline = now + limits.HEARTBEAT_INTERVAL_S
-        self._confirmation_deadline = min(self._confirmation_deadline, deadline)
+        if self._leadership is not None:
+            self._leadership.request_entry(now)
         return self.log.last.log_index + 1
 
     def tick(self, now: float, get_last_heard: Callable[[int], float]) -> float:
         """Run the timers and return the next deadline.
 
-        `get_last_heard(rank)` is the time of the last link-level frame from that peer. It keeps a
-        link that is busy with a long entry or a retransmission from looking like a dead peer.
+        `get_last_heard(rank)` is the time of the last link-level frame from that peer.
         """
-        for peer in self._peer_ranks:
-            credit_end = self._message_times[peer] + limits.LINK_CREDIT_S
-            heard_time = min(get_last_heard(peer), credit_end)
-            self._contact_times[peer] = max(self._contact_times[peer], heard_time)
-        if self.is_leader:
-            self._check_leadership(now)
-        if self.is_leader:
-            return self._tick_leader(now)
+        self._contacts.record_frames(get_last_heard)
+        if self._leadership is not None:
+            if (deadline := self._leadership.tick(now)) is not None:
+                return deadline
+            self.resign(now)
         if self.recovery.is_polling:
-            self._evaluate_poll(now)
+            self.evaluate_poll(now)
         if now >= self._get_election_deadline():
-            self._start_pre_vote(now)
+            self.start_pre_vote(now)
+        if self._leadership is not None:  # A single replica elects itself at once.
+            return now + limits.HEARTBEAT_INTERVAL_S
         if now >= self._get_retry_time():
-            self._send_requests(now)
-        if self.is_leader:
-            return self._tick_leader(now)
+            self.send_requests(now)
         return min(self._get_election_deadline(), self._get_retry_time())
 
     def take_messages(
         self, now: float, get_backlog_bytes: Callable[[int], int]
     ) -> list[tuple[int, bytes]]:
         """Return (peer rank, payload) for everything that may be sent now."""
-        messages = []
-        if self._outbox:
-            confirmed_count, outbox = self.log.confirmed_write_count, self._outbox
-            self._outbox = [item for item in outbox if item[0] > confirmed_count]
-            for barrier, peer, message in outbox:
-                is_repeated = isinstance(message, Probe | VoteRequest)
-                is_dropped = (
-                    is_repeated and get_backlog_bytes(peer) > limits.MAX_RETRY_BACKLOG_BYTES
-                )
-                if barrier <= confirmed_count and not is_dropped:
-                    messages.append((peer, encode_message(message)))
-        for peer, stream in self._streams.items():
-            if now - self._contact_times[peer] > limits.PEER_TIMEOUT_S:
-                stream.skip_to_end()
-            if stream.has_unsent_data or now >= stream.heartbeat_deadline:
-                if get_backlog_bytes(peer) <= self._size_limits.backlog_bytes:
-                    messages.append((peer, encode_message(stream.build_message(now))))
-                else:
-                    stream.heartbeat_deadline = now + limits.HEARTBEAT_INTERVAL_S
-        return messages
+        outgoing = self._outbox.take(get_backlog_bytes)
+        if self._leadership is not None:
+            outgoing += self._leadership.build_messages(now, get_backlog_bytes)
+        return [(peer, messages.encode_message(message)) for peer, message in outgoing]
 
     def take_write(self) -> Write | None:
         return self.log.take_write()
@@ -219,9 +170,8 @@ class RaftNode:
     def confirm_write(self, now: float) -> None:
         """Report that the oldest unconfirmed `Write` is durable."""
         self.log.confirm_write()
-        self._disk_time = now
-        if self.is_leader:
-            self._advance_commit()
+        if self._leadership is not None:
+            self._leadership.confirm_write(now)
 
     def take_snapshot(self) -> Snapshot | None:
         """Return a received, durable snapshot that replaces the state machine."""
@@ -231,16 +181,15 @@ class RaftNode:
         """Return the next entries that are committed and locally durable."""
         log = self.log
         entries = log.take_committed()
-        if self.is_leader:
+        lag = self._leader_commit_index - log.applied_index
+        if self._leadership is not None:
             if entries and entries[-1].term == self.term:
                 self.confirmed_round, self.is_caught_up = log.applied_index, True
-        elif self._leader_commit_index - log.applied_index > limits.MAX_LAG_ENTRY_COUNT:
+        elif lag > limits.MAX_LAG_ENTRY_COUNT or log.has_unapplied_snapshot:
             self.is_caught_up = False
-        elif not self.is_caught_up and self._leader_commit_index <= log.applied_index:
-            has_term = log.get_position(log.applied_index).term == self.term
-            self.is_caught_up = (
-                has_term and self.recovery.is_voter and not log.has_unapplied_snapshot
-            )
+        elif not self.is_caught_up and lag <= 0 and self.leader_rank is not None:
+            has_current_term = log.get_position(log.applied_index).term == self.term
+            self.is_caught_up = has_current_term and self.recovery.is_voter
         return entries
 
     def compact(self, log_index: int) -> None:
@@ -252,10 +201,11 @@ class RaftNode:
         states = []
         for rank in range(self._replica_count):
             is_current = self.is_caught_up or rank != self.rank
-            if (stream := self._streams.get(rank)) is not None:
+            if self._leadership is not None and rank != self.rank:
+                stream = self._leadership.streams[rank]
                 lag = self.log.commit_index - stream.match_index
                 is_current = stream.is_voter and lag <= limits.MAX_LAG_ENTRY_COUNT
-            if rank != self.rank and now - self._contact_times[rank] > limits.PEER_TIMEOUT_S:
+            if rank != self.rank and self._contacts.is_silent(rank, now):
                 states.append(ReplicaState.DOWN)
             elif rank == self.leader_rank:
                 states.append(ReplicaState.LEADER)
@@ -263,10 +213,45 @@ class RaftNode:
                 states.append(ReplicaState.FOLLOWER if is_current else ReplicaState.CATCHING_UP)
         return tuple(states)
 
-    # Messages
+    # Timer events. `tick` decides when they occur; the model check fires them in every order.
 
-    def _send_when_durable(self, peer_rank: int, message: Message) -> None:
-        self._outbox.append((self.log.get_write_barrier(), peer_rank, message))
+    def resign(self, now: float) -> None:
+        """Become a follower, and tell the peers so with a probe."""
+        self._become_follower(now)
+        for peer in self._contacts.times:
+            self._send_probe(peer)
+
+    def evaluate_poll(self, now: float) -> None:
+        was_voter = self.recovery.is_voter
+        term_jump = self.recovery.evaluate_poll(now, self._has_leader(now))
+        if term_jump is not None and not was_voter:
+            self._observe_term(max(self.term, self.recovery.witness.term) + term_jump, now)
+            self._election_deadline = now + self._get_rank_delay_s()
+
+    def start_pre_vote(self, now: float) -> None:
+        self._become_follower(now)
+        if self._admits_log(self.log.last) and self.log.contains(self.recovery.witness):
+            self.recovery.is_polling = False
+            self._start_campaign(Role.PRE_CANDIDATE, now)
+        elif not self.recovery.is_polling and self.log.last < self.recovery.floor:
+            self.recovery.restart_poll(now)
+
+    def send_requests(self, now: float) -> None:
+        """Send or repeat the vote requests, pre-vote requests, recovery poll or ping."""
+        is_quick = self._retry_count < limits.QUICK_RETRY_COUNT
+        interval_s = limits.RETRY_INTERVAL_S if is_quick else limits.SLOW_RETRY_INTERVAL_S
+        self._retry_time = now + interval_s
+        self._retry_count += 1
+        is_ping = self.role is Role.FOLLOWER and not self.recovery.is_polling
+        for peer in self._contacts.times:
+            if self.role is Role.CANDIDATE:
+                if peer not in self._votes:
+                    self._outbox.send_when_durable(peer, VoteRequest(self.term, self.log.last))
+            elif not is_ping or peer == self.leader_rank:
+                self._send_probe(peer)
+
+    def _send_probe(self, peer_rank: int) -> None:
+        self._outbox.send_now(peer_rank, Probe(self.recovery.poll_id, self.log.last))
 
     def _receive_probe(self, peer_rank: int, probe: Probe, now: float) -> None:
         if peer_rank == self.leader_rank:  # Leaders do not probe: it has resigned or restarted.
@@ -275,7 +260,7 @@ class RaftNode:
         would_vote = not has_leader and self._admits_log(probe.last)
         is_voter = self.recovery.is_voter
         status = Status(probe.poll_id, self.term, self.log.last, is_voter, has_leader, would_vote)
-        self._outbox.append((0, peer_rank, status))
+        self._outbox.send_now(peer_rank, status)
 
     def _receive_status(self, peer_rank: int, status: Status, now: float) -> None:
         self._observe_term(status.term, now)
@@ -286,95 +271,73 @@ class RaftNode:
             self._votes[peer_rank] = status.last
             self._count_votes(now)
 
-    def _receive_term_message(self, peer_rank: int, message: TermMessage, now: float) -> None:
-        self._validate_message(peer_rank, message)
+    def _receive_term_message(self, peer: int, message: messages.TermMessage, now: float) -> None:
         self._observe_term(message.term, now)
         if isinstance(message, VoteRequest):
             is_granted = message.term == self.term and self._admits_log(message.last)
-            self._send_when_durable(peer_rank, Vote(self.term, self.log.last, is_granted))
+            self._outbox.send_when_durable(peer, Vote(self.term, self.log.last, is_granted))
         elif message.term < self.term:
-            if isinstance(message, Append | SnapshotChunk):
-                self._reject_append(peer_rank)
+            if isinstance(message, Append | messages.SnapshotChunk):
+                self._reject_append(peer)
         elif isinstance(message, Append):
-            self._send_when_durable(peer_rank, self._receive_append(peer_rank, message, now))
-        elif isinstance(message, SnapshotChunk):
-            self._follow_leader(peer_rank, message.position.log_index)
+            self._outbox.send_when_durable(peer, self._receive_append(peer, message))
+        elif isinstance(message, messages.SnapshotChunk):
+            self._follow_leader(peer, messages.MAX_INTEGER)  # Only an append tells the commit.
             answer = self._receiver.receive_chunk(message, self.recovery.is_voter)
-            self._send_when_durable(peer_rank, answer)
+            self._outbox.send_when_durable(peer, answer)
         elif isinstance(message, Vote):
             if self.role is Role.CANDIDATE and message.is_granted:
-                self._votes[peer_rank] = message.last
+                self._votes[peer] = message.last
                 self._count_votes(now)
-        elif (stream := self._streams.get(peer_rank)) is not None:
-            if isinstance(message, Ack):
-                self._receive_ack(stream, message.match_index, message.is_voter)
-            elif isinstance(message, SnapshotAck):
-                stream.receive_snapshot_ack(message)
-            else:
-                stream.receive_reject(message)
+        elif self._leadership is not None:
+            self._leadership.receive_answer(peer, message)
 
-    def _validate_message(self, peer_rank: int, message: TermMessage) -> None:
-        is_request = isinstance(message, VoteRequest | Append | SnapshotChunk)
-        if is_request and message.term % self._replica_count != peer_rank:
-            raise ProtocolError(f"term {message.term} does not belong to rank {peer_rank}")
-        if isinstance(message, Append):
-            terms = [message.previous.term, *(term for term, _ in message.entries), message.term]
-            if terms != sorted(terms):
-                raise ProtocolError(f"entry terms of an append in term {message.term} decrease")
-
-    def _receive_short_append(self, peer_rank: int, message: ShortAppend, now: float) -> None:
+    def _receive_short_append(self, peer_rank: int, message: messages.ShortAppend) -> None:
         is_term_owner = self.term % self._replica_count == peer_rank
         append = self._receiver.expand_append(message) if is_term_owner else None
         if append is None:
             self._reject_append(peer_rank)
             return
-        answer: Message = self._receive_append(peer_rank, append, now)
+        answer: messages.Message = self._receive_append(peer_rank, append)
         if isinstance(answer, Ack) and answer.is_voter:
-            answer = ShortAck(message.term_tag, get_index_tag(answer.match_index))
-        self._send_when_durable(peer_rank, answer)
+            answer = messages.ShortAck(message.term_tag, messages.get_index_tag(answer.match_index))
+        self._outbox.send_when_durable(peer_rank, answer)
 
-    def _receive_append(self, peer_rank: int, append: Append, now: float) -> Ack | Reject:
+    def _receive_append(self, peer_rank: int, append: Append) -> Ack | Reject:
         self._follow_leader(peer_rank, append.commit_index)
         self.recovery.observe_leader(self.term, append.commit_index)
         return self._receiver.receive_append(append, self.recovery.is_voter)
 
     def _reject_append(self, peer_rank: int) -> None:
-        self._send_when_durable(peer_rank, Reject(self.term, 0, self.log.last, False))
-
-    def _receive_ack(self, stream: FollowerStream, match_index: int, is_voter: bool) -> None:
-        if match_index > self.log.last.log_index:
-            raise ProtocolError(
-                f"ack of index {match_index} is beyond the log's end {self.log.last}"
-            )
-        stream.receive_ack(match_index, is_voter)
-        self._advance_commit()
-
-    # Following and campaigning
+        self._outbox.send_when_durable(peer_rank, Reject(self.term, 0, self.log.last, False))
 
     def _has_leader(self, now: float) -> bool:
-        if self.leader_rank is None:
-            return False
-        return self.is_leader or now - self._contact_times[self.leader_rank] < limits.LEADER_LEASE_S
+        if self.leader_rank is None or self.leader_rank == self.rank:
+            return self.is_leader
+        return now - self._contacts.times[self.leader_rank] < limits.LEADER_LEASE_S
 
     def _admits_log(self, last: LogPosition) -> bool:
         return last >= self.log.last and self.recovery.admits_log(last)
 
+    def _count_skipped_terms(self) -> int:
+        """Return how many terms lie between the current one and this rank's next."""
+        return (self.rank - self.term - 1) % self._replica_count
+
     def _get_rank_delay_s(self) -> float:
-        """Ranks campaign in turn, beginning after the owner of the current term."""
-        return limits.RANK_DELAY_S * ((self.rank - self.term - 1) % self._replica_count)
+        return limits.RANK_DELAY_S * self._count_skipped_terms()
 
     def _get_election_deadline(self) -> float:
         if self.leader_rank is None:
             return self._election_deadline
         timeout_s = limits.ELECTION_TIMEOUT_S + self._get_rank_delay_s()
-        return self._contact_times[self.leader_rank] + timeout_s
+        return self._contacts.times[self.leader_rank] + timeout_s
 
     def _get_retry_time(self) -> float:
         if self.role is not Role.FOLLOWER or self.recovery.is_polling:
             return self._retry_time
         if self.leader_rank is None:
             return math.inf
-        return max(self._retry_time, self._contact_times[self.leader_rank] + limits.PING_AFTER_S)
+        return max(self._retry_time, self._contacts.times[self.leader_rank] + limits.PING_AFTER_S)
 
     def _retry_soon(self, now: float) -> None:
         self._retry_time, self._retry_count = now, 0
@@ -386,12 +349,11 @@ class RaftNode:
             self._become_follower(now)
 
     def _become_follower(self, now: float) -> None:
-        self.role, self.leader_rank = Role.FOLLOWER, None
-        self._streams, self._votes = {}, {}
+        self.role, self.leader_rank, self._leadership, self._votes = Role.FOLLOWER, None, None, {}
         self._election_deadline = now + limits.CAMPAIGN_TIMEOUT_S + self._get_rank_delay_s()
 
     def _follow_leader(self, peer_rank: int, commit_index: int) -> None:
-        self.role, self.leader_rank = Role.FOLLOWER, peer_rank
+        self.role, self.leader_rank, self._votes = Role.FOLLOWER, peer_rank, {}
         self._leader_commit_index = commit_index
         if not self.recovery.is_polling:
             self._retry_count = 0
@@ -400,100 +362,21 @@ class RaftNode:
         self.leader_rank = None
         self._election_deadline = now + self._get_rank_delay_s()
 
-    def _evaluate_poll(self, now: float) -> None:
-        was_voter = self.recovery.is_voter
-        term_jump = self.recovery.evaluate_poll(now, self._has_leader(now))
-        if term_jump is not None and not was_voter:
-            self._observe_term(max(self.term, self.recovery.witness.term) + term_jump, now)
-            self._election_deadline = now + self._get_rank_delay_s()
-
-    def _start_pre_vote(self, now: float) -> None:
-        self._become_follower(now)
-        if self._admits_log(self.log.last) and self.log.contains(self.recovery.witness):
-            self.role, self._election_deadline = Role.PRE_CANDIDATE, math.inf
-            self.recovery.is_polling = False
-            self._retry_soon(now)
-            self._count_votes(now)
-        elif not self.recovery.is_polling and self.log.last < self.recovery.floor:
-            self.recovery.restart_poll(now)
-
-    def _send_requests(self, now: float) -> None:
-        """Send or repeat the vote requests, pre-vote requests, recovery poll or ping."""
-        is_quick = self._retry_count < limits.QUICK_RETRY_COUNT
-        self._retry_time = now + (
-            limits.RETRY_INTERVAL_S if is_quick else limits.SLOW_RETRY_INTERVAL_S
-        )
-        self._retry_count += 1
-        is_ping = self.role is Role.FOLLOWER and not self.recovery.is_polling
-        for peer in self._peer_ranks:
-            if self.role is Role.CANDIDATE:
-                request = VoteRequest(self.term, self.log.last)
-                if peer not in self._votes and not self._is_queued(peer, request):
-                    self._send_when_durable(peer, request)
-            elif not is_ping or peer == self.leader_rank:
-                self._outbox.append((0, peer, self._build_probe()))
-
-    def _is_queued(self, peer_rank: int, message: Message) -> bool:
-        return any(item[1:] == (peer_rank, message) for item in self._outbox)
-
-    def _count_votes(self, now: float) -> None:
-        if len(self._votes) + 1 < self._quorum_size:
-            return
-        if self.role is Role.CANDIDATE:
-            self._become_leader(now)
-            return
-        self._observe_term(self.term + 1 + (self.rank - self.term - 1) % self._replica_count, now)
-        self.role, self._election_deadline = Role.CANDIDATE, math.inf
+    def _start_campaign(self, role: Role, now: float) -> None:
+        """A campaign has no timeout: it repeats its requests until it wins or sees a later term."""
+        self.role, self._election_deadline = role, math.inf
         self._retry_soon(now)
         self._count_votes(now)
 
-    # Leading
-
-    def _create_stream(self, now: float) -> FollowerStream:
-        return FollowerStream(self.log, self._size_limits, self._make_snapshot, now)
-
-    def _become_leader(self, now: float) -> None:
+    def _count_votes(self, now: float) -> None:
+        if len(self._votes) < self._replica_count // 2:
+            return
+        if self.role is Role.PRE_CANDIDATE:
+            self._observe_term(self.term + self._count_skipped_terms() + 1, now)
+            self._start_campaign(Role.CANDIDATE, now)
+            return
         self.role, self.leader_rank = Role.LEADER, self.rank
-        self._streams = {peer: self._create_stream(now) for peer in self._peer_ranks}
-        for peer, last in self._votes.items():
-            self._streams[peer].rewind(last)
-            self._streams[peer].is_voter = True
+        self._leadership = Leadership(
+            self.log, self._contacts, self._votes, self._size_limits, self._make_snapshot, now
+        )
         self._votes = {}
-        self._voter_times = [now] * self._replica_count
-        self._disk_time = now
-        self.propose(b"", now)
-        self._leader_commit_index = self.log.commit_index
-
-    def _advance_commit(self) -> None:
-        indexes = [stream.match_index * stream.is_voter for stream in self._streams.values()]
-        quorum_index = sorted([self.log.durable_index, *indexes])[-self._quorum_size]
-        log = self.log
-        if quorum_index > log.commit_index and log.get_position(quorum_index).term == self.term:
-            log.commit_through(quorum_index)
-
-    def _check_leadership(self, now: float) -> None:
-        """Resign without contact with a quorum of voters, or with a stalled disk."""
-        live_count = 1
-        for peer, stream in self._streams.items():
-            if stream.is_voter:
-                self._voter_times[peer] = self._contact_times[peer]
-            live_count += now - self._voter_times[peer] < limits.PEER_TIMEOUT_S
-        if self.log.durable_index == self.log.last.log_index:
-            self._disk_time = now
-        if live_count < self._quorum_size or now - self._disk_time > limits.WRITE_TIMEOUT_S:
-            self._become_follower(now)
-            self._retry_soon(now)
-            self._outbox += [(0, peer, self._build_probe()) for peer in self._peer_ranks]
-
-    def _build_probe(self) -> Probe:
-        return Probe(self.recovery.poll_id, self.log.last)
-
-    def _tick_leader(self, now: float) -> float:
-        if now >= self._confirmation_deadline:
-            self.propose(b"", now)
-        deadline = self._confirmation_deadline
-        for stream in self._streams.values():
-            if stream.has_unsent_data or now >= stream.heartbeat_deadline:
-                return now + limits.BACKLOG_POLL_INTERVAL_S
-            deadline = min(deadline, stream.heartbeat_deadline)
-        return min(deadline, now + limits.HEARTBEAT_INTERVAL_S)

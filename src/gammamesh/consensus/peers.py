@@ -1,0 +1,66 @@
+"""When each peer was last heard, and the messages that wait to be sent to it."""
+
+import math
+from collections.abc import Callable
+
+from gammamesh.consensus import limits
+from gammamesh.consensus.log import RaftLog
+from gammamesh.consensus.messages import Message, Probe, VoteRequest
+
+
+class PeerContacts:
+    """`times[rank]` is the last contact, by a consensus message or by any link-level frame.
+
+    Counting frames keeps a link that is busy with a long entry or with retransmissions from
+    looking like a dead peer.
+    """
+
+    def __init__(self, peer_ranks: list[int]) -> None:
+        self.times = dict.fromkeys(peer_ranks, -math.inf)
+        self._message_times = dict(self.times)
+
+    def record_message(self, peer_rank: int, now: float) -> None:
+        self.times[peer_rank] = self._message_times[peer_rank] = now
+
+    def record_frames(self, get_last_heard: Callable[[int], float]) -> None:
+        for peer, message_time in self._message_times.items():
+            heard_time = min(get_last_heard(peer), message_time + limits.LINK_CREDIT_S)
+            self.times[peer] = max(self.times[peer], heard_time)
+
+    def is_silent(self, peer_rank: int, now: float) -> bool:
+        return now - self.times[peer_rank] > limits.PEER_TIMEOUT_S
+
+
+class Outbox:
+    """Holds each message until the log writes that it depends on are durable."""
+
+    def __init__(self, log: RaftLog) -> None:
+        self._log = log
+        self._items: list[tuple[int, int, Message]] = []
+        """(write barrier, peer rank, message)."""
+
+    def send_now(self, peer_rank: int, message: Message) -> None:
+        self._items.append((0, peer_rank, message))
+
+    def send_when_durable(self, peer_rank: int, message: Message) -> None:
+        item = (self._log.get_write_barrier(), peer_rank, message)
+        if item not in self._items:
+            self._items.append(item)
+
+    def discard(self, peer_rank: int) -> None:
+        self._items = [item for item in self._items if item[1] != peer_rank]
+
+    def take(self, get_backlog_bytes: Callable[[int], int]) -> list[tuple[int, Message]]:
+        if not self._items:
+            return []
+        confirmed_count, items = self._log.confirmed_write_count, self._items
+        self._items = [item for item in items if item[0] > confirmed_count]
+        return [
+            (peer, message)
+            for barrier, peer, message in items
+            if barrier <= confirmed_count
+            and not (
+                isinstance(message, Probe | VoteRequest)
+                and get_backlog_bytes(peer) > limits.MAX_RETRY_BACKLOG_BYTES
+            )
+        ]

@@ -1,0 +1,246 @@
+"""Elections, replication and recovery of a Raft group."""
+
+import itertools
+
+import pytest
+
+from gammamesh.consensus import limits
+from gammamesh.consensus.limits import SizeLimits
+from gammamesh.consensus.messages import SnapshotChunk, decode_message
+from gammamesh.consensus.types import create_empty_state
+from gammamesh.model.reading import LOG_START
+from gammamesh.model.status import ReplicaState
+from tests.consensus.group import Group
+
+SMALL_LIMITS = SizeLimits(message_bytes=60, log_catch_up_bytes=200, tail_bytes=300)
+
+
+def start_group(replica_count: int = 3) -> tuple[Group, int, list[int]]:
+    """Return a group in steady state, its leader's rank and its followers' ranks."""
+    group = Group(replica_count)
+    group.run_for(10.9)
+    leader = group.get_leader()
+    assert leader is not None
+    return group, leader.rank, [rank for rank in group.ranks if rank != leader.rank]
+
+
+@pytest.mark.parametrize("replica_count", [1, 3, 5])
+def test_first_boot_commits_without_witnesses(replica_count):
+    group = Group(replica_count)
+    group.has_witnesses = False
+    for rank in group.ranks:
+        group.start(rank)
+    assert group.run_until_commit(5)
+    group.run_for(3)
+    assert all(node.is_caught_up for node in group.nodes.values())
+
+
+def test_steady_state_costs_three_bytes_each_way():
+    group, leader, _ = start_group()
+    group.sent.clear()
+    group.run_for(10)
+    sizes = sorted((sender == leader, len(payload)) for sender, _, payload in group.sent)
+    assert sizes == [(False, 3)] * 20 + [(True, 70 + 3)] * 20
+
+
+def test_leader_sends_before_its_fsync_and_follower_acknowledges_after():
+    group, leader, _ = start_group()
+    group.fsync_s, group.entry_bytes = 5, None
+    group.sent.clear()
+    log_index = group.nodes[leader].propose(b"entry", group.now)
+    group.poll(leader)
+    assert [payload[-5:] for _, _, payload in group.sent] == [b"entry"] * 2
+    group.run_for(4.9)
+    assert all(sender == leader for sender, _, _ in group.sent)
+    assert group.nodes[leader].commit_position.log_index < log_index
+    assert group.run_until(lambda: log_index in group.committed, 1)
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+def test_commits_resume_after_the_leader_dies(replica_count):
+    group, leader, _ = start_group(replica_count)
+    group.kill(leader)
+    assert group.run_until_commit(5)
+
+
+def test_long_entry_causes_no_election():
+    group, leader, _ = start_group()
+    term = group.nodes[leader].term
+    log_index = group.nodes[leader].propose(bytes(2500), group.now)
+    group.poll(leader)
+    group.run_for(40)
+    assert log_index in group.committed
+    assert {node.term for node in group.nodes.values()} == {term}
+
+
+def test_isolated_follower_does_not_disturb_the_leader():
+    group, leader, (follower, _) = start_group()
+    term = group.nodes[leader].term
+    group.isolate(follower)
+    group.run_for(30)
+    assert group.nodes[leader].get_replica_states(group.now)[follower] is ReplicaState.DOWN
+    group.cut_links.clear()
+    group.run_for(40)
+    assert {node.term for node in group.nodes.values()} == {term}
+    assert group.nodes[leader].get_replica_states(group.now)[follower] is ReplicaState.FOLLOWER
+    assert group.snapshot_count == 0
+
+
+def test_isolated_leader_confirms_nothing_and_resigns():
+    group, leader, _ = start_group()
+    node = group.nodes[leader]
+    group.isolate(leader)
+    confirmation_round = node.request_confirmation(group.now)
+    group.run_for(limits.PEER_TIMEOUT_S + 2)
+    assert node.confirmed_round < confirmation_round
+    assert not node.is_leader
+
+
+def test_confirmation_completes_without_proposals():
+    group, leader, _ = start_group()
+    group.entry_bytes = None
+    node = group.nodes[leader]
+    confirmation_round = node.request_confirmation(group.now)
+    assert node.confirmed_round < confirmation_round
+    assert group.run_until(lambda: node.confirmed_round >= confirmation_round, 3)
+
+
+def test_leader_with_a_stalled_disk_resigns():
+    group, leader, _ = start_group()
+    group.fsync_s = 1000
+    group.nodes[leader].propose(b"entry", group.now)
+    group.poll(leader)
+    group.fsync_s = 0.01
+    group.run_for(limits.WRITE_TIMEOUT_S + 5)
+    assert group.get_leader().rank != leader
+
+
+@pytest.mark.parametrize(("absence_s", "snapshot_count"), [(100, 0), (300, 1), (3600, 1)])
+def test_catch_up_uses_the_cheaper_of_log_and_snapshot(absence_s, snapshot_count):
+    group, _, (follower, _) = start_group()
+    group.kill(follower)
+    group.run_for(absence_s)
+    group.start(follower)
+    assert group.run_until(lambda: group.nodes[follower].is_caught_up, 100)
+    assert group.witness.log_index - group.applied[follower].log_index <= 4
+    assert group.snapshot_count == snapshot_count
+
+
+def test_snapshot_resumes_after_lost_chunks():
+    group, _, (follower, _) = start_group()
+    group.run_for(600)
+    group.loss_probability = 0.1
+    group.start(follower, create_empty_state())
+    assert group.run_until(lambda: group.snapshot_count == 1, 120)
+    chunks = [decode_message(payload) for _, _, payload in group.sent]
+    chunk_bytes = sum(len(chunk.data) for chunk in chunks if isinstance(chunk, SnapshotChunk))
+    assert chunk_bytes < 2 * group.snapshot_bytes
+
+
+def test_power_loss_of_all_replicas_recovers_unattended():
+    group, _, _ = start_group()
+    group.has_witnesses = False
+    for rank in group.ranks:
+        group.start(rank)
+    assert group.run_until_commit(5)
+
+
+def test_restart_beside_a_dead_replica_resumes_only_through_the_witnesses():
+    group, leader, (follower, _) = start_group()
+    group.kill(leader)
+    group.has_witnesses = False
+    group.start(follower)
+    assert not group.run_until_commit(60)
+    assert not group.nodes[follower].is_caught_up
+    group.has_witnesses = True
+    assert group.run_until_commit(5)
+
+
+def test_old_disk_does_not_elect_a_replica_that_lacks_committed_entries():
+    group, leader, (rolled_back, lagging) = start_group()
+    old_disk = group.disks[rolled_back].stored
+    group.isolate(lagging)
+    group.run_for(10)
+    group.kill(leader)
+    group.start(rolled_back, old_disk)
+    group.cut_links.clear()
+    assert not group.run_until(group.get_leader, 60)
+    group.start(leader)
+    assert group.run_until_commit(20)
+
+
+def test_restarted_replica_of_five_rejoins_beside_a_dead_one_without_witnesses():
+    group, _, (dead, restarted, *_) = start_group(5)
+    group.has_witnesses = False
+    group.kill(dead)
+    group.start(restarted, create_empty_state())
+    assert group.run_until(lambda: group.nodes[restarted].is_caught_up, 15)
+
+
+def test_replica_whose_unwitnessed_entries_were_lost_is_replaced_by_a_snapshot():
+    group, leader, (rolled_back, lagging) = start_group()
+    old_disk, old_witness = group.disks[rolled_back].stored, group.applied[lagging]
+    group.isolate(lagging)
+    group.run_for(5.5)
+    group.cut_links.clear()
+    group.isolate(leader)
+    group.run_for(0.4)
+    group.witness = old_witness
+    group.committed = {i: e for i, e in group.committed.items() if i <= old_witness.log_index}
+    group.start(rolled_back, old_disk)
+    group.run_for(30)
+    group.cut_links.clear()
+    group.run_for(120)
+    assert group.snapshot_count == 1
+    assert group.applied[leader] >= group.witness._replace(log_index=group.witness.log_index - 2)
+
+
+def inject_fault(group: Group, old_disks: dict, rolled_back: set[int]) -> None:
+    """Apply one random fault, keeping the rolled-back disks a minority."""
+    rank, peer = group.random.sample(group.ranks, 2)
+    rolled_back -= {other for other, node in group.nodes.items() if node.is_caught_up}
+    match group.random.randrange(8):
+        case 0:
+            group.kill(rank)
+        case 1:
+            group.start(rank)
+        case 2 if len(rolled_back | {rank}) <= len(group.ranks) // 2:
+            rolled_back.add(rank)
+            group.start(rank, old_disks.pop(rank, create_empty_state()))
+        case 3:
+            old_disks[rank] = group.disks[rank].stored
+        case 4:
+            group.cut_links.add((rank, peer))
+        case 5:
+            group.isolate(leader.rank if (leader := group.get_leader()) else rank)
+        case _:
+            group.cut_links.clear()
+            for missing in set(group.ranks) - set(group.nodes):
+                group.start(missing)
+
+
+def run_random_faults(replica_count: int, seed: int) -> None:
+    group = Group(replica_count, seed, SMALL_LIMITS)
+    group.entry_bytes, group.snapshot_bytes = 10, 150
+    group.has_witnesses = False
+    group.loss_probability = group.random.choice([0, 0.1, 0.3])
+    group.max_extra_delay_s = group.random.choice([0, 1, 10])
+    group.fsync_s = group.random.choice([0.01, 0.5])
+    old_disks, rolled_back = {}, set()
+    for _ in range(40):
+        group.run_for(group.random.expovariate(1 / 5))
+        inject_fault(group, old_disks, rolled_back)
+    group.loss_probability = group.max_extra_delay_s = 0
+    group.cut_links.clear()
+    for rank in set(group.ranks) - set(group.nodes):
+        group.start(rank)
+    group.run_for(10)
+    assert group.run_until_commit(30)
+    target = group.witness
+    assert target > LOG_START
+    assert group.run_until(lambda: min(group.applied) >= target, 30)
+
+
+@pytest.mark.parametrize(("replica_count", "seed"), list(itertools.product([3, 5], range(20))))
+def test_random_faults_lose_no_committed_entry(replica_count, seed):
+    run_random_faults(replica_count, seed)
