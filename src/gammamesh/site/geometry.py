@@ -1,12 +1,14 @@
 """Distances and radio connectivity of detector positions."""
 
+from collections.abc import Sequence
+
 import numpy as np
 from numpy.typing import NDArray
 from scipy.sparse import coo_array
 from scipy.sparse.csgraph import connected_components
 from scipy.spatial import KDTree
 
-from gammamesh.model.site import Bounds
+from gammamesh.model.site import Bounds, DetectorSpec
 
 Points = NDArray[np.float64]
 """[count, 2] of (x_m, y_m)."""
@@ -15,6 +17,10 @@ Indexes = NDArray[np.intp]
 DEFAULT_SPACING_M = 40.0
 """The spacing of a site with a single position."""
 MIN_SPACING_M = 0.1
+
+
+def get_points(specs: Sequence[DetectorSpec]) -> Points:
+    return np.array([(spec.x_m, spec.y_m) for spec in specs]).reshape(-1, 2)
 
 
 def measure_spacings(points: Points) -> NDArray[np.float64]:

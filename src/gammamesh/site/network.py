@@ -16,7 +16,9 @@ class Network(Struct, frozen=True, kw_only=True):
     """Every link key derives from `secret`, which no process receives.
 
     `topologies[region]` numbers the detectors as `list_active_specs(layouts[region])` does.
-    `key_generations` counts how often the station at an address was replaced.
+    `index_count` is the next unused detector index. `region_revisions[region]` is the revision
+    that last changed that region's layout. `key_generations` counts how often the station at an
+    address was replaced.
     """
 
     config: Config
@@ -25,6 +27,8 @@ class Network(Struct, frozen=True, kw_only=True):
     layouts: tuple[RegionLayout, ...]
     topologies: tuple[Topology, ...]
     unreachable_ids: tuple[str, ...]
+    index_count: int
+    region_revisions: tuple[int, ...]
     revision: int = 0
     key_generations: dict[int, int] = {}
 

@@ -1,18 +1,18 @@
 """Deployment planning: from a site to the plan of every process."""
 
 from collections.abc import Callable
-
-import numpy as np
+from itertools import chain
 
 from gammamesh.model.config import Config
 from gammamesh.model.plan import Role
-from gammamesh.model.site import RegionLayout, Site
+from gammamesh.model.site import DetectorSpec, Site
+from gammamesh.site.geometry import get_points
 from gammamesh.site.network import SECRET_BYTES, Network, list_active_specs
 from gammamesh.site.processes import Deployment, Placement, build_deployment
 from gammamesh.site.regions import list_unreachable_ids, plan_regions
 from gammamesh.site.topology import plan_topology
 
-__all__ = ["Deployment", "plan_deployment", "plan_network"]
+__all__ = ["Deployment", "pack_detectors", "plan_deployment", "plan_network"]
 
 
 def plan_deployment(
@@ -33,7 +33,10 @@ def plan_deployment(
     network = plan_network(site, config, nonce_source(SECRET_BYTES))
     placement = Placement(
         node_names=pack_replicas(len(network.layouts), config.planner.replica_count, node_count),
-        detector_names=pack_detectors(network.layouts, detector_host_count),
+        detector_names=pack_detectors(
+            [list_active_specs(layout) for layout in network.layouts],
+            [f"detectors-{host_index}" for host_index in range(detector_host_count)],
+        ),
         desk_names=[f"desk-{desk_index}" for desk_index in range(desk_count)],
     )
     return build_deployment(network, placement, assign_endpoint)
@@ -42,10 +45,7 @@ def plan_deployment(
 def plan_network(site: Site, config: Config, secret: bytes) -> Network:
     layouts = plan_regions(site, config.planner)
     topologies = [
-        plan_topology(
-            np.array([(spec.x_m, spec.y_m) for spec in list_active_specs(layout)]), config.planner
-        )
-        for layout in layouts
+        plan_topology(get_points(list_active_specs(layout)), config.planner) for layout in layouts
     ]
     return Network(
         config=config,
@@ -54,6 +54,8 @@ def plan_network(site: Site, config: Config, secret: bytes) -> Network:
         layouts=layouts,
         topologies=tuple(topologies),
         unreachable_ids=list_unreachable_ids(site, layouts),
+        index_count=len(site.ids),
+        region_revisions=(0,) * len(layouts),
     )
 
 
@@ -74,14 +76,12 @@ def pack_replicas(region_count: int, replica_count: int, node_count: int | None)
     return names
 
 
-def pack_detectors(layouts: tuple[RegionLayout, ...], host_count: int) -> dict[int, str]:
-    """Return each detector's process name. Regions stay whole unless hosts outnumber them."""
-    groups = [[spec.index for spec in list_active_specs(layout)] for layout in layouts]
-    if host_count > len(groups):
-        groups = [[index] for group in groups for index in group]
-    host_count = min(host_count, len(groups))
+def pack_detectors(regions: list[list[DetectorSpec]], names: list[str]) -> dict[int, str]:
+    """Spread detectors over the processes `names`. Regions stay whole unless they are fewer."""
+    groups = regions if len(names) <= len(regions) else [[spec] for spec in chain(*regions)]
+    host_count = min(len(names), len(groups))
     return {
-        index: f"detectors-{group_index * host_count // len(groups)}"
+        spec.index: names[group_index * host_count // len(groups)]
         for group_index, group in enumerate(groups)
-        for index in group
+        for spec in group
     }

@@ -5,7 +5,10 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from msgspec import structs
+
 from gammamesh.model.address import get_desk_address, get_replica_address
+from gammamesh.model.config.desk import DeskConfig
 from gammamesh.model.plan import DeskPlan, DetectorPlan, LinkKeys, ProcessPlan, ReplicaPlan, Role
 from gammamesh.model.site import RegionLayout
 from gammamesh.site.network import Network, list_active_specs
@@ -62,14 +65,17 @@ def build_deployment(
     }
     endpoints = {name: assign_endpoint(name, role) for name, role in roles.items()}
     routes = {address: endpoints[name] for name in addresses for address in addresses[name]}
+    # The [desk] table may hold credentials, which field devices must not have.
+    field_config = structs.replace(network.config, desk=DeskConfig())
+    deployment_id = network.derive_deployment_id()
     processes = tuple(
         ProcessPlan(
             name=name,
             role=role,
             host=endpoints[name][0],
             udp_port=endpoints[name][1],
-            config=network.config,
-            deployment_id=network.derive_deployment_id(),
+            config=network.config if role == "desk" else field_config,
+            deployment_id=deployment_id,
             routes={peer: routes[peer] for address in addresses[name] for peer in links[address]},
             replicas=tuple(replicas.get(name, ())),
             detectors=tuple(detectors.get(name, ())),
@@ -128,7 +134,7 @@ def _build_replica_plans(
             layout=layout,
             rank=rank,
             replica_count=network.config.planner.replica_count,
-            revision=network.revision,
+            revision=network.region_revisions[layout.region],
             position_m=position_m,
             link_keys=links[get_replica_address(layout.region, rank)],
             halo_exports=halo_exports,

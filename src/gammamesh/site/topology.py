@@ -55,10 +55,22 @@ class RangeGraph:
 def plan_topology(points: Points, config: PlannerConfig) -> Topology:
     """Plan the links of the mutually reachable detectors at `points`."""
     graph = build_range_graph(points, config.radio_range_m)
-    node_positions = points[_place_nodes(graph.costs, config.replica_count)]
-    in_range = cdist(node_positions, points) <= config.radio_range_m
-    roots = _choose_roots(graph.costs, in_range, config.node_link_count)
-    return Topology([(x_m, y_m) for x_m, y_m in node_positions.tolist()], _link(graph, roots))
+    node_points = points[_place_nodes(graph.costs, config.replica_count)]
+    unlinked = Topology([(x_m, y_m) for x_m, y_m in node_points.tolist()], [[] for _ in points])
+    return complete_topology(points, graph, unlinked, config)
+
+
+def complete_topology(
+    points: Points, graph: RangeGraph, existing: Topology, config: PlannerConfig
+) -> Topology:
+    """Add the links that `existing` lacks. Its nodes, links and intact routes are kept."""
+    in_range = cdist(existing.node_positions, points) <= config.radio_range_m
+    roots = [
+        [detector for detector, peers in enumerate(existing.parents) if ~rank in peers]
+        for rank in range(len(in_range))
+    ]
+    _add_roots(graph.costs, in_range, roots, config.node_link_count)
+    return Topology(existing.node_positions, _link_detectors(graph, roots, existing.parents))
 
 
 def build_range_graph(points: Points, range_m: float) -> RangeGraph:
@@ -94,35 +106,46 @@ def _place_nodes(costs: Matrix, node_count: int) -> list[int]:
     return medoids
 
 
-def _choose_roots(costs: Matrix, in_range: NDArray[np.bool_], link_count: int) -> list[list[int]]:
-    """Return each node's linked detectors, by greedy facility location with the nodes in turn.
+def _add_roots(
+    costs: Matrix, in_range: NDArray[np.bool_], roots: list[list[int]], link_count: int
+) -> None:
+    """Extend each node's linked detectors by greedy facility location, with the nodes in turn.
 
     A node takes a detector that another node has only when no other is left in its range.
     """
-    roots: list[list[int]] = [[] for _ in in_range]
     candidates = [np.flatnonzero(row) for row in in_range]
     candidate_costs = [costs[indexes] for indexes in candidates]
     nearest_costs = np.full(len(costs), costs.max(), np.float32)
     penalty = float(costs.max()) * len(costs) + 1
     penalties = np.zeros((len(roots), len(costs)))
+
+    def mark_root(rank: int, root: int) -> None:
+        penalties[:, root] += penalty
+        penalties[rank, root] = np.inf
+        np.minimum(nearest_costs, costs[root], out=nearest_costs)
+
+    for rank, linked in enumerate(roots):
+        for root in linked:
+            mark_root(rank, root)
     for _ in range(link_count):
         for rank, indexes in enumerate(candidates):
-            if len(roots[rank]) < len(indexes):
+            if len(roots[rank]) < min(len(indexes), link_count):
                 totals = np.minimum(candidate_costs[rank], nearest_costs).sum(axis=1)
-                root = int(indexes[(totals + penalties[rank, indexes]).argmin()])
-                roots[rank].append(root)
-                penalties[:, root] += penalty
-                penalties[rank, root] = np.inf
-                np.minimum(nearest_costs, costs[root], out=nearest_costs)
-    return roots
+                roots[rank].append(int(indexes[(totals + penalties[rank, indexes]).argmin()]))
+                mark_root(rank, roots[rank][-1])
 
 
-def _grow_tree(graph: RangeGraph, roots: list[list[int]], tree: Tree) -> Tree:
-    """Attach the detectors of depth 0 in `tree`, level by level, each to the least loaded relay."""
+def _grow_tree(
+    graph: RangeGraph, roots: list[list[int]], links: list[set[int]], tree: Tree
+) -> Tree:
+    """Attach the detectors of depth 0 in `tree`, level by level, each to the least loaded relay.
+
+    A relay that the detector already has in `links` is preferred to a new one.
+    """
     parents, depths, ranks = tree
     for turn in range(max(map(len, roots))):
         for rank, linked in enumerate(roots):
-            if turn < len(linked) and not depths[root := linked[turn]]:
+            if turn < len(linked) and depths[root := linked[turn]] != 1:
                 parents[root], depths[root], ranks[root] = ~rank, 1, rank
     child_counts = [0] * len(parents)
     for parent, depth in zip(parents, depths, strict=True):
@@ -136,12 +159,12 @@ def _grow_tree(graph: RangeGraph, roots: list[list[int]], tree: Tree) -> Tree:
             for detector in pending
         }
         for detector in sorted(pending, key=lambda detector: len(choices[detector])):
-            if choices[detector]:
-                parent = min(choices[detector], key=child_counts.__getitem__)
-                if child_counts[parent] < child_limit:
-                    child_counts[parent] += 1
-                    parents[detector], depths[detector] = parent, level + 1
-                    ranks[detector] = ranks[parent]
+            if relays := [peer for peer in choices[detector] if child_counts[peer] < child_limit]:
+                linked_relays = [peer for peer in relays if peer in links[detector]]
+                parent = min(linked_relays or relays, key=child_counts.__getitem__)
+                child_counts[parent] += 1
+                parents[detector], depths[detector] = parent, level + 1
+                ranks[detector] = ranks[parent]
         pending = [detector for detector in pending if not depths[detector]]
         level += 1
         if level > max(depths):
@@ -151,37 +174,57 @@ def _grow_tree(graph: RangeGraph, roots: list[list[int]], tree: Tree) -> Tree:
     return tree
 
 
-def _link(graph: RangeGraph, roots: list[list[int]]) -> list[list[int]]:
+def _trace_routes(existing: list[list[int]]) -> Tree:
+    """Return the part of the tree of first-ranked links that still reaches a fusion node."""
+    tree = Tree([0] * len(existing), [0] * len(existing), [0] * len(existing))
+    for detector in range(len(existing)):
+        ancestor, depth = detector, 0
+        while ancestor >= 0 and existing[ancestor] and depth <= len(existing):
+            ancestor, depth = existing[ancestor][0], depth + 1
+        if ancestor < 0:
+            tree.parents[detector], tree.depths[detector] = existing[detector][0], depth
+            tree.ranks[detector] = ~ancestor
+    return tree
+
+
+def _link_detectors(
+    graph: RangeGraph, roots: list[list[int]], existing: list[list[int]]
+) -> list[list[int]]:
     """Return each detector's ranked links.
 
-    They are its tree edge, its direct links to other nodes, its edge in the tree that replaces a
-    failed node's, and backups.
+    They are its tree edge, its `existing` links, its direct links to other nodes, its edge in
+    the tree that replaces a failed node's, and backups.
     """
-    count = len(graph.neighbors)
-    tree = _grow_tree(graph, roots, Tree([0] * count, [0] * count, [0] * count))
-    uplinks = [[parent] for parent in tree.parents]
+    links = [set(peers) for peers in existing]
+    uplinks: list[list[int]] = [[] for _ in existing]
+
+    def add_uplink(detector: int, peer: int) -> None:
+        uplinks[detector].append(peer)
+        links[detector].add(peer)
+        if peer >= 0:
+            links[peer].add(detector)
+
+    tree = _grow_tree(graph, roots, links, _trace_routes(existing))
+    for detector, parent in enumerate(tree.parents):
+        add_uplink(detector, parent)
+        uplinks[detector] += existing[detector]
     for rank, linked in enumerate(roots):
         for root in linked:
-            uplinks[root].append(~rank)
+            add_uplink(root, ~rank)
     for failed in range(len(roots)):
         depths = [
             0 if rank == failed else depth
             for depth, rank in zip(tree.depths, tree.ranks, strict=True)
         ]
         survivors = [[] if rank == failed else linked for rank, linked in enumerate(roots)]
-        repaired = _grow_tree(graph, survivors, Tree(list(tree.parents), depths, list(tree.ranks)))
-        for detector, parent in enumerate(repaired.parents):
+        repaired = Tree(list(tree.parents), depths, list(tree.ranks))
+        for detector, parent in enumerate(_grow_tree(graph, survivors, links, repaired).parents):
             if parent != tree.parents[detector]:
-                uplinks[detector].append(parent)
-    links = [set(peers) for peers in uplinks]
-    for detector, peers in enumerate(uplinks):
-        for peer in peers:
-            if peer >= 0:
-                links[peer].add(detector)
+                add_uplink(detector, parent)
     _add_backup_links(graph, tree, links)
     return [
-        list(dict.fromkeys(uplinks[detector] + _rank_backups(tree, detector, links[detector])))
-        for detector in range(count)
+        list(dict.fromkeys(peers + _rank_backups(tree, detector, links[detector])))
+        for detector, peers in enumerate(uplinks)
     ]
 
 
