@@ -10,6 +10,9 @@ MAX_COUNT = 2**31 - 1
 Reading = tuple[int, int, int]
 """(slot, time_s, count). The count covers site time [time_s, time_s + 1)."""
 
+Floor = tuple[int, int]
+"""(slot, floor_s): that detector will never send a second below floor_s."""
+
 
 class LogPosition(NamedTuple):
     """The term and index of a log entry, ordered as Raft compares logs."""

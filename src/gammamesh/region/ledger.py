@@ -13,15 +13,20 @@ from collections.abc import Sequence
 import msgspec
 import numpy as np
 
-from gammamesh.model.reading import NO_READING, Reading
+from gammamesh.model.reading import NO_READING, Floor, Reading
 from gammamesh.region.entries import is_reading_entry
 from gammamesh.wire.bits import BitReader, BitWriter
 from gammamesh.wire.count_codec import create_count_models
-from gammamesh.wire.reading_codec import Run, decode_run_counts, encode_run_counts, list_runs
+from gammamesh.wire.reading_codec import (
+    Run,
+    decode_run_counts,
+    encode_run_counts,
+    list_runs,
+    read_floors,
+    write_floors,
+)
 
 Hole = tuple[int, int]
-Floor = tuple[int, int]
-"""(slot, floor_s): the detector will never send a second below floor_s."""
 
 MAX_PREDICTED_LAG_S = 3
 MAX_PREDICTED_RUN_S = 16
@@ -123,13 +128,8 @@ class Ledger:
                 writer.write_unsigned(second_count - 1)
                 end_s = first_s
             writer.write_bits(0, 1)
-        writer.write_unsigned(len(floors))
-        last_slot, last_floor_s = 0, time_s
-        for slot, floor_s in sorted(floors):
-            writer.write_unsigned(slot - last_slot, 1)
-            writer.write_signed(floor_s - last_floor_s)
-            last_slot, last_floor_s = slot, floor_s
-        self._add_slots(max(last_slot + 1 if floors else 0, next_slot))
+        write_floors(writer, floors, time_s)
+        self._add_slots(runs, floors)
         data = writer.to_bytes() + encode_run_counts(readings, self._count_models)
         self._record(time_s, runs, readings, floors)
         return data
@@ -156,13 +156,8 @@ class Ledger:
                 runs.append((slot, first_s, end_s - first_s))
         runs += predicted.values()
         runs.sort()
-        floors: list[Floor] = []
-        floor_slot, floor_s = 0, time_s
-        for _ in range(reader.read_unsigned()):
-            floor_slot += reader.read_unsigned(1)
-            floor_s += reader.read_signed()
-            floors.append((floor_slot, floor_s))
-        self._add_slots(max(floor_slot + 1 if floors else 0, slot + 1))
+        floors = read_floors(reader, time_s)
+        self._add_slots(runs, floors)
         readings = decode_run_counts(runs, reader, self._count_models)
         self._record(time_s, runs, readings, floors)
         return readings
@@ -176,17 +171,19 @@ class Ledger:
         }
         # One late entry is a lost frame, which the next entry makes up for; two are a pattern.
         for slot, lags in self._lags.items():
-            if (lag_s := min(lags)) and (run := runs.pop(slot, None)):  # noqa: SIM102
-                if lag_s <= MAX_PREDICTED_LAG_S and lag_s < run[2]:
-                    runs[slot] = (slot, run[1], run[2] - lag_s)
+            lag_s = min(lags)
+            run = runs.pop(slot, None) if lag_s else None
+            if run and lag_s <= MAX_PREDICTED_LAG_S and lag_s < run[2]:
+                runs[slot] = (slot, run[1], run[2] - lag_s)
         return runs
 
     def _get_slot_order(self, exception_count: int) -> int:
         """Return the Golomb order that suits the mean distance between exceptions."""
         return (len(self._heads) // (2 * exception_count + 1)).bit_length()
 
-    def _add_slots(self, slot_count: int) -> None:
-        new_count = slot_count - len(self._heads)
+    def _add_slots(self, runs: list[Run], floors: list[Floor]) -> None:
+        highest_slot = max((item[0] for item in (*runs[-1:], *floors)), default=-1)
+        new_count = highest_slot + 1 - len(self._heads)
         if new_count > 0:
             self._heads += [-1] * new_count
             self._count_models = np.vstack([self._count_models, create_count_models(new_count)])

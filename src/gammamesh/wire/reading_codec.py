@@ -8,7 +8,7 @@ from collections.abc import Iterable
 import numpy as np
 
 from gammamesh.model.errors import ProtocolError
-from gammamesh.model.reading import Reading
+from gammamesh.model.reading import Floor, Reading
 from gammamesh.wire.bits import BitReader, BitWriter
 from gammamesh.wire.count_codec import (
     Integers,
@@ -61,6 +61,27 @@ def decode_run_counts(runs: list[Run], reader: BitReader, models: Integers) -> l
             raise ProtocolError(f"a run of {second_count} seconds exceeds {len(data)} bytes")
     counts = decode_counts(np.array(slots, np.int64), data, models)
     return list(zip(slots, times_s, counts.tolist(), strict=True))
+
+
+def write_floors(writer: BitWriter, floors: list[Floor], origin_s: int) -> None:
+    writer.write_unsigned(len(floors))
+    last_slot, last_floor_s = 0, origin_s
+    for slot, floor_s in sorted(floors):
+        writer.write_unsigned(slot - last_slot, 1)
+        writer.write_signed(floor_s - last_floor_s)
+        last_slot, last_floor_s = slot, floor_s
+
+
+def read_floors(reader: BitReader, origin_s: int) -> list[Floor]:
+    floors: list[Floor] = []
+    slot, floor_s = 0, origin_s
+    for _ in range(reader.read_unsigned()):
+        slot += reader.read_unsigned(1)
+        floor_s += reader.read_signed()
+        floors.append((slot, floor_s))
+    if slot > MAX_SLOT:
+        raise ProtocolError(f"floor slot {slot} exceeds {MAX_SLOT}")
+    return floors
 
 
 def encode_readings(readings: Iterable[Reading]) -> bytes:

@@ -1,0 +1,132 @@
+"""Sends committed readings of border detectors, and open incidents, to adjacent regions."""
+
+from collections import deque
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+
+from gammamesh.model.address import split_replica_address
+from gammamesh.model.decision import BatchReference, Decision
+from gammamesh.model.plan import ReplicaPlan
+from gammamesh.radio.port import Priority, Radio
+from gammamesh.region import messages
+from gammamesh.wire.count_codec import Integers
+from gammamesh.wire.halo_codec import HaloData, Subscription, encode_halo_data
+
+HISTORY_ENTRY_COUNT = 64
+MAX_BACKLOG_BYTES = 300
+LEASE_S = 150.0
+
+
+class _AppliedEntry(NamedTuple):
+    log_index: int
+    readings: Integers
+    batches: tuple[BatchReference, ...]
+
+
+@dataclass(slots=True)
+class _Subscriber:
+    region: int
+    period_s: int
+    after_index: int
+    expires_at: float
+    due_at: float
+    sent_sequence: int = -1
+
+
+class HaloPublisher:
+    """A subscriber that is more than `HISTORY_ENTRY_COUNT` entries behind misses the older ones."""
+
+    def __init__(self, plan: ReplicaPlan, radio: Radio) -> None:
+        self._layout = plan.layout
+        self._radio = radio
+        self._history: deque[_AppliedEntry] = deque(maxlen=HISTORY_ENTRY_COUNT)
+        self._subscribers: dict[int, _Subscriber] = {}
+        # Slot to export position, or -1. The last element stands for every unknown slot.
+        self._positions: dict[int, Integers] = {}
+        for region, slots in plan.halo_exports.items():
+            positions = np.full(len(plan.layout.detectors) + 1, -1, np.int64)
+            positions[list(slots)] = np.arange(len(slots))
+            self._positions[region] = positions
+
+    def subscribe(self, peer: int, subscription: Subscription, now: float) -> None:
+        region = split_replica_address(peer)[0]
+        previous = self._subscribers.pop(peer, None)
+        if subscription.period_s and region in self._positions:
+            subscriber = _Subscriber(region, *subscription, expires_at=now + LEASE_S, due_at=now)
+            # A renewal crosses data in flight, which need not be sent twice.
+            if previous is not None and subscription.after_index:
+                subscriber.after_index = max(subscriber.after_index, previous.after_index)
+            self._subscribers[peer] = subscriber
+
+    def handle_session(self, peer: int) -> None:
+        """Repeat the incidents, because the message that carried them may have been lost."""
+        if peer in self._subscribers:
+            self._subscribers[peer].sent_sequence = -1
+
+    def record_entry(
+        self, log_index: int, readings: Integers, batches: tuple[BatchReference, ...] = ()
+    ) -> None:
+        """Note an applied entry: its readings, of shape [n, 3], or its decision's batches."""
+        self._history.append(_AppliedEntry(log_index, readings, batches))
+
+    def publish(
+        self, decision: Decision | None, leader_rank: int | None, site_time: float, now: float
+    ) -> None:
+        """Send new entries to each subscriber that is due. `decision` is the log's last."""
+        if not self._history:
+            return
+        log_index = self._history[-1].log_index
+        sequence = decision.sequence if decision else 0
+        for peer, subscriber in list(self._subscribers.items()):
+            if now > subscriber.expires_at:
+                del self._subscribers[peer]
+            elif (
+                now >= subscriber.due_at
+                and log_index > subscriber.after_index
+                and self._radio.get_backlog_bytes(peer) <= MAX_BACKLOG_BYTES
+            ):
+                entries = self._list_entries(subscriber.after_index)
+                sources = decision.sources if decision else ()
+                halo = HaloData(
+                    log_index,
+                    int(site_time),
+                    leader_rank,
+                    None if sequence == subscriber.sent_sequence else sources,
+                    self._get_cited_interval(entries, subscriber.region),
+                    self._select_readings(entries, subscriber.region),
+                )
+                payload = messages.HALO_DATA + encode_halo_data(halo)
+                self._radio.send(peer, payload, Priority.FRESH, now, reliable=True)
+                subscriber.after_index, subscriber.sent_sequence = log_index, sequence
+                subscriber.due_at = now + subscriber.period_s - 1
+
+    def _list_entries(self, after_index: int) -> list[_AppliedEntry]:
+        entries = []
+        for entry in reversed(self._history):
+            if entry.log_index <= after_index:
+                break
+            entries.append(entry)
+        return entries
+
+    def _select_readings(
+        self, entries: list[_AppliedEntry], region: int
+    ) -> list[tuple[int, int, int]]:
+        readings = np.concatenate([entry.readings for entry in entries])
+        readings[:, 0] = self._positions[region].take(readings[:, 0], mode="clip")
+        return list(map(tuple, readings[readings[:, 0] >= 0].tolist()))
+
+    def _get_cited_interval(
+        self, entries: list[_AppliedEntry], region: int
+    ) -> tuple[int, int] | None:
+        detectors = self._layout.detectors
+        batches = [
+            batch
+            for entry in entries
+            for batch in entry.batches
+            if batch.slot < len(detectors) and detectors[batch.slot].region == region
+        ]
+        if not batches:
+            return None
+        return min(batch.first_s for batch in batches), max(batch.last_s for batch in batches)

@@ -1,0 +1,110 @@
+"""Keeps a subscription to one replica of each adjacent region.
+
+A leader takes each entry as it commits, from the neighbor's leader. A follower needs the halo only
+to learn backgrounds, so it takes blocks of `FOLLOWER_PERIOD_S`, which saves nine frames in ten.
+"""
+
+import math
+from dataclasses import dataclass
+
+from gammamesh.model.address import get_replica_address, split_replica_address
+from gammamesh.model.errors import ProtocolError
+from gammamesh.model.plan import ReplicaPlan
+from gammamesh.radio.port import Priority, Radio
+from gammamesh.region import messages
+from gammamesh.region.scoring import FOLLOWER_PERIOD_S, Scorer
+from gammamesh.region.store import Interval
+from gammamesh.wire.halo_codec import (
+    SECOND_MODULUS,
+    Subscription,
+    decode_halo_data,
+    encode_subscription,
+)
+
+RENEWAL_INTERVAL_S = 60.0
+SILENCE_TIMEOUT_S = 5.0
+INCIDENT_TIMEOUT_S = 25.0
+MAX_SKEW_S = 30
+MAX_FUTURE_S = 3
+
+
+@dataclass(slots=True)
+class _Neighbor:
+    slots: list[int]
+    rank: int
+    after_index: int = 0
+    subscribed_at: float = -math.inf
+    heard_at: float = -math.inf
+    has_sources: bool = False
+
+
+class HaloSubscriber:
+    def __init__(self, plan: ReplicaPlan, radio: Radio, scorer: Scorer) -> None:
+        self._replica_count = plan.replica_count
+        self._radio = radio
+        self._scorer = scorer
+        self._period_s = FOLLOWER_PERIOD_S
+        self._neighbors = {
+            region: _Neighbor(plan.layout.list_owned_slots(region), plan.rank)
+            for region in plan.layout.neighbors
+        }
+
+    def restart(self) -> None:
+        """Request the neighbors' whole history again, for an engine that has lost it."""
+        for neighbor in self._neighbors.values():
+            neighbor.after_index, neighbor.subscribed_at = 0, -math.inf
+
+    def receive(self, peer: int, payload: bytes, site_time: float, now: float) -> Interval | None:
+        """Pass halo data to the scorer. Return the interval that the neighbor cites, if any."""
+        region, rank = split_replica_address(peer)
+        neighbor = self._neighbors.get(region)
+        if neighbor is None:
+            raise ProtocolError(f"region {region} is not a neighbor")
+        halo = decode_halo_data(payload)
+        if rank == neighbor.rank:
+            neighbor.heard_at = now
+        else:
+            self._send(peer, Subscription(0, 0), now)
+        # Regions keep their own time. Readings of a region with another time would be misaligned.
+        if (int(site_time) - halo.sent_s + MAX_SKEW_S) % SECOND_MODULUS > 2 * MAX_SKEW_S:
+            return None
+        slots, newest_s = neighbor.slots, site_time + MAX_FUTURE_S
+        self._scorer.add_halo_readings(
+            [
+                (slots[position], time_s, count)
+                for position, time_s, count in halo.readings
+                if position < len(slots) and time_s <= newest_s
+            ]
+        )
+        if halo.sources is not None and halo.log_index >= neighbor.after_index:
+            self._scorer.observe_neighbor(region, halo.sources)
+            neighbor.has_sources = bool(halo.sources)
+        neighbor.after_index = max(neighbor.after_index, halo.log_index)
+        leader_rank = halo.leader_rank
+        if self._period_s == 1 and rank == neighbor.rank and leader_rank not in (None, rank):
+            self._subscribe(region, (leader_rank or 0) % self._replica_count, now)
+        return halo.cited_s
+
+    def poll(self, is_leader: bool, now: float) -> None:
+        period_s = 1 if is_leader else FOLLOWER_PERIOD_S
+        has_new_period, self._period_s = period_s != self._period_s, period_s
+        for region, neighbor in self._neighbors.items():
+            silent_s = now - max(neighbor.heard_at, neighbor.subscribed_at)
+            if has_new_period or now - neighbor.subscribed_at > RENEWAL_INTERVAL_S:
+                self._subscribe(region, neighbor.rank, now)
+            elif silent_s > period_s + SILENCE_TIMEOUT_S:
+                self._subscribe(region, (neighbor.rank + 1) % self._replica_count, now)
+            # A neighbor that cannot commit cannot keep its incidents up to date either.
+            if neighbor.has_sources and now - neighbor.heard_at > INCIDENT_TIMEOUT_S:
+                self._scorer.observe_neighbor(region, ())
+                neighbor.has_sources = False
+
+    def _subscribe(self, region: int, rank: int, now: float) -> None:
+        neighbor = self._neighbors[region]
+        neighbor.rank, neighbor.subscribed_at = rank, now
+        subscription = Subscription(self._period_s, neighbor.after_index)
+        self._send(get_replica_address(region, rank), subscription, now)
+
+    def _send(self, peer: int, subscription: Subscription, now: float) -> None:
+        payload = messages.HALO_SUBSCRIBE + encode_subscription(subscription)
+        self._radio.send(peer, payload, Priority.CONTROL, now, reliable=True)

@@ -1,0 +1,221 @@
+"""Moves each second's readings from the mesh into the log.
+
+A follower forwards a second once its mesh links have reported it. The leader appends one entry a
+second, once its own links and its followers have. Deadlines bound both waits; what misses one goes
+with the next second.
+"""
+
+import math
+
+import msgspec
+
+from gammamesh.consensus.node import RaftNode
+from gammamesh.mesh.gateway import MeshGateway
+from gammamesh.model.config.radio import RadioConfig
+from gammamesh.model.decision import Decision
+from gammamesh.model.plan import ReplicaPlan
+from gammamesh.model.reading import LOG_START, Floor, Reading
+from gammamesh.model.status import ReplicaState
+from gammamesh.radio.port import Priority, Radio
+from gammamesh.region import messages
+from gammamesh.region.entries import DECISION_PREFIX
+from gammamesh.region.ledger import Ledger
+from gammamesh.region.pending import PendingReadings
+from gammamesh.region.scoring import Scorer, convert_to_array
+from gammamesh.region.state import AppliedState
+from gammamesh.wire.decision_codec import encode_decision
+from gammamesh.wire.forward_codec import SECOND_MODULUS, Forward, decode_forward, encode_forward
+
+FORWARD_DEADLINE_S = 0.55
+APPEND_DEADLINE_S = 0.92
+FOLLOWER_TIMEOUT_S = 2.5
+REQUEUE_INTERVAL_S = 45.0
+MAX_FUTURE_S = 3
+MIN_GAP_S = 10
+
+MAX_FORWARD_COUNT = 400
+MAX_FORWARD_BACKLOG_BYTES = 400
+BACKFILL_FORWARD_COUNT = 90
+MAX_ENTRY_BYTES = 400
+# Entry sizes that backfill may fill, as fractions of a second of the link.
+BACKFILL_ENTRY_FRACTION = 0.7
+CATCH_UP_ENTRY_FRACTION = 0.42
+
+
+class Ingest:
+    """`unapplied` maps the index of each entry that the scorer has seen early to (term, size).
+
+    `first_scored_position` ends the first second that this replica scored in its last term.
+    """
+
+    def __init__(
+        self,
+        plan: ReplicaPlan,
+        config: RadioConfig,
+        peer_addresses: dict[int, int],
+        radio: Radio,
+        raft: RaftNode,
+        gateway: MeshGateway,
+        state: AppliedState,
+        scorer: Scorer,
+    ) -> None:
+        self._region = plan.layout.region
+        self._foreign_slots = {
+            slot for slot, spec in enumerate(plan.layout.detectors) if spec.region != self._region
+        }
+        self._link_bytes_per_s = config.bytes_per_s
+        self._peer_addresses = peer_addresses
+        self._radio = radio
+        self._raft = raft
+        self._gateway = gateway
+        self._state = state
+        self._scorer = scorer
+        self.pending = PendingReadings()
+        self.unapplied: dict[int, tuple[int, int]] = {}
+        self.first_scored_position = LOG_START
+        self._leadership: tuple[int, int | None] = (-1, None)
+        self._tail: Ledger | None = None
+        self._handled_s = -1
+        self._requeue_at = math.inf
+        self._forwards: dict[int, tuple[int, float]] = {}
+        self._bytes_per_reading = 0.7
+
+    def add(self, readings: list[Reading], floors: list[Floor], site_time: float) -> None:
+        newest_s, ledger = int(site_time) + MAX_FUTURE_S, self._state.ledger
+        if self._foreign_slots:
+            readings = [item for item in readings if item[0] not in self._foreign_slots]
+        self.pending.add_readings(readings, ledger, newest_s)
+        if floors:
+            floors = [floor for floor in floors if floor[0] not in self._foreign_slots]
+            self.pending.add_floors(floors, ledger, newest_s)
+
+    def receive_forward(self, rank: int, payload: bytes, site_time: float, now: float) -> None:
+        forward = decode_forward(payload)
+        self.add(forward.readings, forward.floors, site_time)
+        if forward.completed_s is not None:
+            self._forwards[rank] = (forward.completed_s, now)
+
+    def handle_session(self, rank: int, now: float) -> None:
+        """A new session with the leader means that forwarded readings may have been lost."""
+        if rank == self._raft.leader_rank:
+            self._requeue_at = now
+
+    def poll(self, site_time: float, now: float) -> float:
+        """Forward or append the last second if it is due. Return the next deadline."""
+        raft = self._raft
+        self._track_leadership(now)
+        time_s = math.floor(site_time) - 1
+        ended_at = now - site_time + time_s + 1
+        deadline_s = APPEND_DEADLINE_S if raft.is_leader else FORWARD_DEADLINE_S
+        if time_s <= self._handled_s:
+            return ended_at + 1 + deadline_s
+        if now < ended_at + deadline_s - 1e-3 and not self._is_second_complete(time_s, now):
+            # A loop that stalls across the deadline must not skip the second.
+            if time_s - 1 <= self._handled_s:
+                return ended_at + deadline_s
+            time_s, ended_at = time_s - 1, ended_at - 1
+        self._handled_s = time_s
+        if now >= self._requeue_at:
+            self._requeue(now)
+        if self._tail is not None:
+            self._append(self._tail, time_s, now)
+        elif not raft.is_leader and raft.leader_rank is not None:
+            self._forward(self._peer_addresses[raft.leader_rank], time_s, now)
+        return ended_at + 1 + deadline_s
+
+    def _track_leadership(self, now: float) -> None:
+        raft = self._raft
+        if self._leadership != (raft.term, raft.leader_rank):
+            self._leadership = (raft.term, raft.leader_rank)
+            self._tail, self._requeue_at = None, now
+            self._handled_s -= 1
+        # A new leader codes entries against its whole log, so it waits for its no-op to apply.
+        if raft.is_leader and self._tail is None and self._state.position == raft.last_position:
+            self._tail = Ledger.from_state(self._state.ledger.export_state())
+            self._requeue_at, self._handled_s = now, self._tail.time_s
+            self._scorer.catch_up(self._tail.time_s)
+
+    def _requeue(self, now: float) -> None:
+        """Take every held reading again, in case the leader did not keep it."""
+        self.pending.requeue(self._state.ledger)
+        self._requeue_at = now + REQUEUE_INTERVAL_S
+
+    def _is_second_complete(self, time_s: int, now: float) -> bool:
+        if self._raft.is_leader and any(
+            completed_s != time_s % SECOND_MODULUS and now - received_at < FOLLOWER_TIMEOUT_S
+            for completed_s, received_at in self._forwards.values()
+        ):
+            return False
+        return self._gateway.is_second_complete(time_s)
+
+    def _forward(self, leader: int, time_s: int, now: float) -> None:
+        backlog_bytes = self._radio.get_backlog_bytes(leader, Priority.BACKFILL)
+        if backlog_bytes > MAX_FORWARD_BACKLOG_BYTES:
+            return
+        readings = self.pending.take_fresh(time_s, MAX_FORWARD_COUNT)
+        forward = Forward(time_s, readings, self.pending.take_floors(time_s))
+        self._send_forward(leader, forward, Priority.FRESH, now)
+        if self.pending.has_backfill and backlog_bytes == 0:
+            ledger = self._state.ledger
+            readings = self.pending.take_backfill(time_s, BACKFILL_FORWARD_COUNT, ledger)
+            self._send_forward(leader, Forward(None, readings, []), Priority.BACKFILL, now)
+
+    def _send_forward(self, leader: int, forward: Forward, priority: Priority, now: float) -> None:
+        payload = messages.FORWARD + encode_forward(forward)
+        self._radio.send(leader, payload, priority, now, reliable=True)
+
+    def _append(self, tail: Ledger, time_s: int, now: float) -> None:
+        """Append the entry of `time_s`, and its decisions directly behind it."""
+        unapplied_bytes = sum(size for _, size in self.unapplied.values())
+        if unapplied_bytes > MAX_ENTRY_BYTES or time_s < tail.time_s:
+            return
+        if tail.time_s >= 0 and time_s - tail.time_s > MIN_GAP_S:
+            gap = self._scorer.monitor.declare_gap(tail.time_s + 1, time_s - 1)
+            self._propose_decision(gap, tail, now)
+        readings = self._take_readings(tail, time_s, unapplied_bytes, now)
+        floors = [floor for floor in self.pending.take_floors(time_s) if tail.is_floor_new(*floor)]
+        data = tail.append(time_s, readings, floors)
+        if len(readings) >= 20:
+            self._bytes_per_reading += (len(data) / len(readings) - self._bytes_per_reading) / 2
+        self._propose(data, now)
+        for decision in self._scorer.score(convert_to_array(readings), time_s):
+            self._propose_decision(decision, tail, now)
+        if self.first_scored_position.term != self._raft.term:
+            self.first_scored_position = self._raft.last_position
+
+    def _take_readings(
+        self, tail: Ledger, time_s: int, unapplied_bytes: int, now: float
+    ) -> list[Reading]:
+        fresh = self.pending.take_fresh(time_s, int(MAX_ENTRY_BYTES / self._bytes_per_reading))
+        readings = [reading for reading in fresh if tail.is_awaited(reading[0], reading[1])]
+        if self.pending.has_backfill:
+            spare_bytes = self._get_backfill_entry_bytes(unapplied_bytes, now)
+            limit = int(spare_bytes / self._bytes_per_reading) - len(readings)
+            readings += self.pending.take_backfill(time_s, limit, tail)
+        return sorted(readings)
+
+    def _get_backfill_entry_bytes(self, unapplied_bytes: int, now: float) -> float:
+        """Return the entry size up to which backfill delays neither fresh counts nor a catch-up."""
+        if unapplied_bytes > self._link_bytes_per_s:
+            return 0
+        states = self._raft.get_replica_states(now)
+        is_catching_up = ReplicaState.CATCHING_UP in states
+        fraction = CATCH_UP_ENTRY_FRACTION if is_catching_up else BACKFILL_ENTRY_FRACTION
+        backlog_bytes = max(
+            (
+                self._radio.get_backlog_bytes(address, Priority.CONTROL)
+                for rank, address in self._peer_addresses.items()
+                if states[rank] == ReplicaState.FOLLOWER
+            ),
+            default=0,
+        )
+        return fraction * self._link_bytes_per_s - backlog_bytes
+
+    def _propose_decision(self, decision: Decision, tail: Ledger, now: float) -> None:
+        decision = msgspec.structs.replace(
+            decision, log_index=self._raft.last_position.log_index, reading_total=tail.reading_total
+        )
+        self._propose(DECISION_PREFIX + encode_decision(decision), now)
+
+    def _propose(self, data: bytes, now: float) -> None:
+        self.unapplied[self._raft.propose(data, now)] = (self._raft.term, len(data))

@@ -1,0 +1,326 @@
+"""One replica of a region: the station that joins the mesh, consensus, scoring and the desks.
+
+The caller takes each `RegionWrite`, makes it durable, and confirms it. Detectors and desks hear
+only of applied entries, and an entry is applied once it is durable on a majority (P1, P2).
+"""
+
+from collections import deque
+from collections.abc import Callable, Sequence
+
+from gammamesh.consensus.node import RaftNode
+from gammamesh.consensus.types import Entry
+from gammamesh.mesh.gateway import MeshGateway
+from gammamesh.model.address import get_replica_address, is_desk, is_detector
+from gammamesh.model.config import Config
+from gammamesh.model.decision import Decision
+from gammamesh.model.errors import ProtocolError
+from gammamesh.model.plan import ReplicaPlan
+from gammamesh.model.reading import LogPosition, Reading
+from gammamesh.model.status import RegionHealth, ReplicaState
+from gammamesh.radio.port import Priority, Radio
+from gammamesh.region import messages
+from gammamesh.region.clock import RegionClock
+from gammamesh.region.entries import is_decision_entry, is_reading_entry
+from gammamesh.region.halo_publisher import HaloPublisher
+from gammamesh.region.halo_subscriber import HaloSubscriber
+from gammamesh.region.ingest import Ingest
+from gammamesh.region.ledger import Hole
+from gammamesh.region.peers import PeerExchange
+from gammamesh.region.repair import ArchiveRepair
+from gammamesh.region.reporter import DeskReporter
+from gammamesh.region.scoring import Scorer, convert_to_array
+from gammamesh.region.state import AppliedState
+from gammamesh.region.store import RegionStore, RegionWrite
+from gammamesh.wire.halo_codec import decode_subscription
+
+MAINTENANCE_INTERVAL_S = 1.9
+LEADERLESS_TIMEOUT_S = 10.0
+
+
+class Replica:
+    """A `Station`, and the `ReplicaView` of its desk reporter."""
+
+    def __init__(
+        self,
+        plan: ReplicaPlan,
+        config: Config,
+        radio: Radio,
+        store: RegionStore,
+        calibration: bytes | None,
+        read_clock: Callable[[], float],
+        now: float,
+    ) -> None:
+        region = plan.layout.region
+        self.radio = radio
+        self._addresses = [get_replica_address(region, rank) for rank in range(plan.replica_count)]
+        peers = {rank: peer for rank, peer in enumerate(self._addresses) if rank != plan.rank}
+        self._peer_ranks = {peer: rank for rank, peer in peers.items()}
+        stored, checkpoint = store.load()
+        self._scorer = Scorer(plan.layout, config.detection)
+        self.state = AppliedState(region, store, self._scorer, checkpoint, calibration)
+        self.raft = RaftNode(plan.rank, plan.replica_count, stored, now, self.state.make_snapshot)
+        self._gateway = MeshGateway(plan, radio, self, now)
+        self._clock = RegionClock(plan.rank, plan.replica_count, read_clock, now)
+        self._peers = PeerExchange(plan.rank, peers, radio, self._gateway, self._clock, read_clock)
+        self._ingest = Ingest(
+            plan, config.radio, peers, radio, self.raft, self._gateway, self.state, self._scorer
+        )
+        self._halo_publisher = HaloPublisher(plan, radio)
+        self._halo_subscriber = HaloSubscriber(plan, radio, self._scorer)
+        self._reporter = DeskReporter(plan, radio, store, self)
+        self._repair = ArchiveRepair(plan, config, radio, store)
+        self._unconfirmed: deque[RegionWrite] = deque()
+        self._served_at = now
+        self._maintenance_at = now
+        self._consensus_deadline = now
+        self._reporter_deadline = now
+        self._repair_deadline = now
+
+    # Station
+
+    def receive(self, peer: int, payload: bytes, now: float) -> None:
+        site_time = self._clock.get_time(now)
+        if is_detector(peer):
+            uplink = self._gateway.receive(peer, payload, now, site_time)
+            if site_time is not None:
+                self._ingest.add(uplink.readings, uplink.floors, site_time)
+        elif is_desk(peer):
+            self._reporter.receive(peer, payload, now)
+            self._reporter_deadline = self._consensus_deadline = now
+        elif peer in self._peer_ranks:
+            self._receive_from_peer(peer, payload, site_time, now)
+        else:
+            self._receive_from_neighbor(peer, payload, site_time, now)
+
+    def handle_session(self, peer: int, now: float) -> None:
+        if is_detector(peer):
+            self._gateway.handle_session(peer, now)
+        elif is_desk(peer):
+            self._reporter.handle_session(peer, now)
+            self._reporter_deadline = now
+        elif peer in self._peer_ranks:
+            self.raft.handle_session(self._peer_ranks[peer], now)
+            self._peers.request_report(self._peer_ranks[peer])
+            self._ingest.handle_session(self._peer_ranks[peer], now)
+            self._consensus_deadline = self._maintenance_at = now
+        else:
+            self._halo_publisher.handle_session(peer)
+
+    def poll(self, now: float) -> float:
+        """Most polls follow a mesh frame, so each other part runs only when it has work."""
+        if now >= self._maintenance_at:
+            self._run_maintenance(now)
+        if now >= self._consensus_deadline:
+            self._run_consensus(now)
+        site_time = self._clock.get_time(now)
+        deadline = now + MAINTENANCE_INTERVAL_S
+        if site_time is not None:
+            last_position = self.raft.last_position
+            deadline = self._ingest.poll(site_time, now)
+            if self.raft.last_position != last_position:
+                self._run_consensus(now)
+        if now >= self._reporter_deadline:
+            self._reporter_deadline = self._reporter.poll(now)
+        if now >= self._repair_deadline:
+            self._repair_deadline = self._repair.poll(now, self.raft.is_caught_up)
+        is_serving = now - self._served_at < LEADERLESS_TIMEOUT_S
+        return min(
+            deadline,
+            self._gateway.poll(now, site_time, self.state.position, is_serving),
+            self._consensus_deadline,
+            self._reporter_deadline,
+            self._repair_deadline,
+        )
+
+    # Storage
+
+    def take_write(self) -> RegionWrite | None:
+        raft_write = self.raft.take_write()
+        if raft_write is not None:
+            if raft_write.snapshot is not None:
+                self.state.install_snapshot(raft_write.snapshot)
+                self._ingest.unapplied.clear()
+                self._halo_subscriber.restart()
+            self.state.get_write().raft = raft_write
+        if self._repair.has_write:
+            self._repair.fill_write(self.state.get_write())
+        write, self.state.write = self.state.write, None
+        if write is not None:
+            self._unconfirmed.append(write)
+        return write
+
+    def confirm_write(self, now: float) -> None:
+        """Report that the oldest unconfirmed write is durable."""
+        write = self._unconfirmed.popleft()
+        if write.raft is not None:
+            self.raft.confirm_write(now)
+            self._consensus_deadline = now
+        if write.checkpoint is not None and (write.raft is None or write.raft.snapshot is None):
+            self.raft.compact(write.checkpoint.position.log_index)
+
+    # AcknowledgementSource
+
+    def get_head(self, slot: int) -> int:
+        return self.state.ledger.get_head(slot)
+
+    def get_holes(self, slot: int) -> Sequence[Hole]:
+        return self.state.ledger.get_holes(slot)
+
+    # ReplicaView
+
+    @property
+    def is_leader(self) -> bool:
+        """True once this leader's first scored entry, and any decision on it, has been applied."""
+        first = self._ingest.first_scored_position
+        return self.raft.is_leader and first.term == self.raft.term and self.state.position >= first
+
+    @property
+    def leader_rank(self) -> int | None:
+        return self.raft.leader_rank
+
+    @property
+    def is_caught_up(self) -> bool:
+        return self.raft.is_caught_up
+
+    @property
+    def applied_position(self) -> LogPosition:
+        return self.state.position
+
+    @property
+    def last_decision(self) -> Decision | None:
+        return self.state.last_decision
+
+    @property
+    def evidence_time_s(self) -> int:
+        return self.state.ledger.evidence_time_s
+
+    @property
+    def confirmed_round(self) -> int:
+        return self.raft.confirmed_round
+
+    def get_site_time(self, now: float) -> float | None:
+        return self._clock.get_time(now)
+
+    def request_confirmation(self, now: float) -> int:
+        self._consensus_deadline = now
+        return self.raft.request_confirmation(now)
+
+    def observe_witness(self, position: LogPosition, now: float) -> None:
+        self.raft.observe_witness(position, now)
+
+    def read_readings(self, first_s: int, last_s: int) -> list[Reading]:
+        return self.state.read_readings(first_s, last_s)
+
+    def get_health(self, now: float) -> RegionHealth:
+        states = self.raft.get_replica_states(now)
+        reports = {
+            rank: report
+            for rank, report in sorted(self._peers.reports.items())
+            if states[rank] != ReplicaState.DOWN
+        }
+        slots = {slot for report in reports.values() for slot in report.bad_clock_slots}
+        return RegionHealth(
+            engine=self._scorer.monitor.get_health(),
+            replica_states=states,
+            bad_clock_slots=tuple(sorted(slots)),
+            bad_clock_ranks=tuple(rank for rank in reports if reports[rank].has_bad_clock),
+            busiest_link_bytes_per_s=max(
+                (report.busiest_link_bytes_per_s for report in reports.values()), default=0
+            ),
+            rejected_frame_count=sum(report.rejected_frame_count for report in reports.values()),
+            pending_reading_count=self._ingest.pending.held_count,
+        )
+
+    # Messages
+
+    def _receive_from_peer(
+        self, peer: int, payload: bytes, site_time: float | None, now: float
+    ) -> None:
+        rank, kind, body = self._peer_ranks[peer], payload[:1], payload[1:]
+        if kind == messages.RAFT:
+            self.raft.receive(rank, body, now)
+            self._consensus_deadline = now
+        elif kind == messages.FORWARD:
+            if site_time is not None:
+                self._ingest.receive_forward(rank, body, site_time, now)
+        elif kind == messages.CLOCK:
+            self._peers.receive(rank, body, now)
+            self._maintenance_at = now
+        elif kind == messages.REPAIR:
+            self._repair.receive(peer, payload, now)
+            self._repair_deadline = now
+        else:
+            raise ProtocolError(f"message kind {kind!r} is unknown within a region")
+
+    def _receive_from_neighbor(
+        self, peer: int, payload: bytes, site_time: float | None, now: float
+    ) -> None:
+        kind, body = payload[:1], payload[1:]
+        if kind == messages.HALO_SUBSCRIBE:
+            self._halo_publisher.subscribe(peer, decode_subscription(body), now)
+        elif kind != messages.HALO_DATA:
+            raise ProtocolError(f"message kind {kind!r} is unknown between regions")
+        elif site_time is not None:
+            cited_s = self._halo_subscriber.receive(peer, body, site_time, now)
+            if cited_s is not None:
+                self.state.get_write().pins.append(cited_s)
+
+    # Timers
+
+    def _run_maintenance(self, now: float) -> None:
+        self._maintenance_at = now + MAINTENANCE_INTERVAL_S
+        self._clock.update(self.state.ledger.time_s, now)
+        self._peers.poll(now)
+        if self._clock.offset is not None:
+            self._halo_subscriber.poll(self.raft.is_leader, now)
+        self.raft.observe_witness(self._gateway.witness, now)
+        if self._reporter.has_polled_witnesses and self._gateway.has_polled_witnesses(now):
+            self.raft.mark_witnesses_polled(now)
+        self._consensus_deadline = now
+
+    def _run_consensus(self, now: float) -> None:
+        raft, radio, addresses = self.raft, self.radio, self._addresses
+        self._consensus_deadline = raft.tick(
+            now, lambda rank: radio.get_last_heard(addresses[rank])
+        )
+        for rank, payload in raft.take_messages(
+            now, lambda rank: radio.get_backlog_bytes(addresses[rank], Priority.CONTROL)
+        ):
+            message = messages.RAFT + payload
+            radio.send(addresses[rank], message, Priority.CONTROL, now, reliable=True)
+        # `take_write` has installed the snapshot, because its checkpoint belongs in that write.
+        raft.take_snapshot()
+        if raft.leader_rank is not None:
+            self._served_at = now
+        entries = raft.take_committed()
+        if entries:
+            for entry in entries:
+                self._apply_entry(entry, now)
+            self._reporter_deadline = now
+            site_time = self._clock.get_time(now)
+            if site_time is not None and raft.is_caught_up:
+                decision = self.state.last_decision
+                self._halo_publisher.publish(decision, raft.leader_rank, site_time, now)
+
+    def _apply_entry(self, entry: Entry, now: float) -> None:
+        state, unapplied = self.state, self._ingest.unapplied
+        if unapplied and entry.term != next(iter(unapplied.values()))[0]:
+            # Another leader replaced entries that this engine has scored.
+            unapplied.clear()
+            state.restore_engine()
+            self._halo_subscriber.restart()
+        is_scored = unapplied.pop(entry.log_index, None) is not None
+        readings = state.apply_entry(entry)
+        if is_reading_entry(entry.data):
+            array = convert_to_array(readings)
+            self._ingest.pending.remove_committed(readings)
+            self._halo_publisher.record_entry(entry.log_index, array)
+            if not is_scored:
+                self._scorer.follow_readings(array, state.ledger.time_s)
+        elif is_decision_entry(entry.data) and state.last_decision is not None:
+            self._reporter.publish(state.last_decision, now)
+            batches = state.last_decision.batches
+            self._halo_publisher.record_entry(entry.log_index, convert_to_array([]), batches)
+            if not is_scored:
+                self._scorer.follow_decision(state.last_decision)
+        state.checkpoint_if_due()

@@ -1,0 +1,125 @@
+"""The replicated state machine: what the committed log amounts to, and its durable copies."""
+
+import zlib
+
+import msgspec
+
+from gammamesh.consensus.types import Entry, Snapshot
+from gammamesh.decisions.monitor import REPLAY_WINDOW_S
+from gammamesh.model.decision import Decision
+from gammamesh.model.reading import LOG_START, LogPosition, Reading
+from gammamesh.region.archive import read_archived_readings
+from gammamesh.region.entries import DECISION_PREFIX, is_decision_entry
+from gammamesh.region.ledger import Ledger
+from gammamesh.region.scoring import FOLLOWER_LAG_S, FOLLOWER_PERIOD_S, Scorer
+from gammamesh.region.store import (
+    SEGMENT_ENTRY_COUNT,
+    Checkpoint,
+    Interval,
+    Keyframe,
+    RegionStore,
+    RegionWrite,
+)
+from gammamesh.wire.decision_codec import decode_decision, encode_decision
+
+SnapshotFields = tuple[bytes, bytes, bytes | None]
+
+
+class AppliedState:
+    """`write` collects what has to be stored; the replica takes it."""
+
+    position: LogPosition
+    ledger: Ledger
+    last_decision: Decision | None
+
+    def __init__(
+        self,
+        region: int,
+        store: RegionStore,
+        scorer: Scorer,
+        checkpoint: Checkpoint | None,
+        calibration: bytes | None,
+    ) -> None:
+        self._region = region
+        self._store = store
+        self._scorer = scorer
+        self.write: RegionWrite | None = None
+        self._load(checkpoint or Checkpoint(LOG_START, b"", calibration or b"", None))
+
+    def get_write(self) -> RegionWrite:
+        if self.write is None:
+            self.write = RegionWrite(self._region)
+        return self.write
+
+    def apply_entry(self, entry: Entry) -> list[Reading]:
+        """Apply a committed entry and return its readings."""
+        self.position = LogPosition(entry.term, entry.log_index)
+        if is_decision_entry(entry.data):
+            self.last_decision = decode_decision(entry.data[len(DECISION_PREFIX) :], self._region)
+            self.get_write().decisions.append(self.last_decision)
+            return []
+        readings = self.ledger.apply(entry.data)
+        self._recent_segments[-1][1].append(entry.data)
+        if readings:
+            times_s = [reading[1] for reading in readings] + list(self._span_s or ())
+            self._span_s = (min(times_s), max(times_s))
+        return readings
+
+    def checkpoint_if_due(self) -> None:
+        """Call after the scorer has taken the entry at `position`."""
+        if self.position.log_index % SEGMENT_ENTRY_COUNT == 0:
+            self._write_checkpoint(Checkpoint(self.position, *self._export_fields()))
+            self._recent_segments = [self._recent_segments[-1], (self._checkpoint.ledger_state, [])]
+
+    def make_snapshot(self) -> Snapshot:
+        return Snapshot(self.position, zlib.compress(msgspec.msgpack.encode(self._export_fields())))
+
+    def install_snapshot(self, snapshot: Snapshot) -> None:
+        fields = msgspec.msgpack.decode(zlib.decompress(snapshot.data), type=SnapshotFields)
+        if self._checkpoint.position.log_index < self.position.log_index:
+            self._write_keyframe(self.ledger.export_state())
+        self._load(Checkpoint(snapshot.position, *fields))
+        self._write_checkpoint(self._checkpoint)
+
+    def restore_engine(self) -> None:
+        """Rebuild the engine from the last checkpoint and the committed readings."""
+        state_time_s = self._checkpoint_time_s - FOLLOWER_LAG_S - FOLLOWER_PERIOD_S
+        first_s = max(state_time_s - REPLAY_WINDOW_S, 0)
+        readings = self.read_readings(first_s, self.ledger.time_s)
+        state = self._checkpoint.engine_state or None
+        self._scorer.restore(state, self.last_decision, readings, self.ledger.time_s)
+
+    def read_readings(self, first_s: int, last_s: int) -> list[Reading]:
+        """Return the committed readings of those seconds that this replica holds, sorted."""
+        readings = set(read_archived_readings(self._store, first_s, last_s))
+        for ledger_state, entries in self._recent_segments:
+            ledger = Ledger.from_state(ledger_state)
+            for data in entries:
+                readings.update(item for item in ledger.apply(data) if first_s <= item[1] <= last_s)
+        return sorted(readings)
+
+    def _load(self, checkpoint: Checkpoint) -> None:
+        self.position = checkpoint.position
+        self.ledger = Ledger.from_state(checkpoint.ledger_state)
+        self.last_decision = None
+        if checkpoint.decision is not None:
+            self.last_decision = decode_decision(checkpoint.decision, self._region)
+        self._checkpoint, self._checkpoint_time_s = checkpoint, self.ledger.time_s
+        self._span_s: Interval | None = None
+        # The open segment and the one before, whose move to the archive may not be durable yet.
+        self._recent_segments: list[tuple[bytes, list[bytes]]] = [(checkpoint.ledger_state, [])]
+        self.restore_engine()
+
+    def _export_fields(self) -> SnapshotFields:
+        decision = None if self.last_decision is None else encode_decision(self.last_decision)
+        return self.ledger.export_state(), self._scorer.monitor.export_state(), decision
+
+    def _write_checkpoint(self, checkpoint: Checkpoint) -> None:
+        self._checkpoint, self._checkpoint_time_s = checkpoint, self.ledger.time_s
+        self.get_write().checkpoint = checkpoint
+        self._write_keyframe(checkpoint.ledger_state)
+
+    def _write_keyframe(self, ledger_state: bytes) -> None:
+        keyframe = Keyframe(self.position.log_index, self.ledger.time_s, ledger_state, self._span_s)
+        self.get_write().keyframes.append(keyframe)
+        self._span_s = None
