@@ -1,0 +1,26 @@
+"""The two clocks of a process: monotonic time for timeouts, and site time for readings."""
+
+import time
+
+from msgspec import Struct
+
+
+class SiteClock(Struct, frozen=True):
+    """Site time is `site_origin_s` at Unix time `unix_origin_s`, and runs `speed` times as fast.
+
+    The default is that of a deployment: site time is Unix time.
+    """
+
+    speed: float = 1.0
+    site_origin_s: float = 0.0
+    unix_origin_s: float = 0.0
+
+    def get_now(self) -> float:
+        """Return monotonic seconds, scaled by `speed`."""
+        return time.monotonic() * self.speed
+
+    def read_site_time(self) -> float:
+        return self.convert_unix_time(time.time())
+
+    def convert_unix_time(self, unix_time_s: float) -> float:
+        return self.site_origin_s + (unix_time_s - self.unix_origin_s) * self.speed
