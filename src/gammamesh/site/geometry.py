@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy.sparse import coo_array
+from scipy.sparse import csr_array
 from scipy.sparse.csgraph import connected_components
 from scipy.spatial import KDTree
 
@@ -17,6 +17,7 @@ Indexes = NDArray[np.intp]
 DEFAULT_SPACING_M = 40.0
 """The spacing of a site with a single position."""
 MIN_SPACING_M = 0.1
+NEAR_COUNT = 8
 
 
 def get_points(specs: Sequence[DetectorSpec]) -> Points:
@@ -48,33 +49,43 @@ def find_near_rectangle(tree: KDTree, bounds: Bounds, distance_m: float) -> Inde
     return indexes[measure_rectangle_distances(tree.data[indexes], bounds) <= distance_m]
 
 
+def list_near_edges(points: Points, range_m: float) -> Indexes:
+    """Return [2, count] edges from each point to its nearest neighbors within `range_m`."""
+    distances_m, nearest = KDTree(points).query(
+        points, k=NEAR_COUNT + 1, distance_upper_bound=range_m * (1 + 1e-9)
+    )
+    sources, ranks = np.nonzero(distances_m <= range_m)
+    return np.array([sources, nearest[sources, ranks]])
+
+
 def label_components(points: Points, range_m: float) -> Indexes:
     """Return each point's connected component, where points within `range_m` are linked.
 
-    Listing all pairs would be quadratic in a dense yard. The 8 nearest neighbors connect nearly
+    Listing all pairs would be quadratic in a dense yard. The nearest neighbors connect nearly
     everything; each remaining component but the largest is then joined to all in its range.
     """
-    count = len(points)
-    tree = KDTree(points)
-    distances_m, nearest = tree.query(points, k=9, distance_upper_bound=range_m * (1 + 1e-9))
-    sources, ranks = np.nonzero(distances_m <= range_m)
-    labels = _label_graph(sources, nearest[sources, ranks], count)
-    # A point with fewer than 8 neighbors in range already has all of its links.
-    is_truncated = (distances_m[:, -1] <= range_m) & (labels != np.bincount(labels).argmax())
+    edges = list_near_edges(points, range_m)
+    labels = label_graph(edges, len(points))
+    if not labels.any():
+        return labels
+    # A point with fewer than NEAR_COUNT neighbors in range already has all of its edges.
+    is_truncated = (np.bincount(edges[0]) > NEAR_COUNT) & (labels != np.bincount(labels).argmax())
     label_count = int(labels.max()) + 1
-    links = [(label, label) for label in range(label_count)]
+    tree = KDTree(points)
+    joins = [(label, label) for label in range(label_count)]
     for label, members in enumerate(group_indexes(np.where(is_truncated, labels, -1), label_count)):
         if len(members):
             near = find_near_rectangle(tree, compute_bounds(points[members]), range_m)
             near = near[labels[near] != label]
             in_range = KDTree(points[members]).query(points[near])[0] <= range_m
-            links += [(label, other) for other in np.unique(labels[near[in_range]])]
-    first, second = np.array(links).T
-    return _label_graph(first, second, label_count)[labels]
+            joins += [(label, other) for other in np.unique(labels[near[in_range]])]
+    return label_graph(np.array(sorted(joins)).T.copy(), label_count)[labels]
 
 
-def _label_graph(sources: Indexes, targets: Indexes, count: int) -> Indexes:
-    graph = coo_array((np.ones(len(sources), bool), (sources, targets)), shape=(count, count))
+def label_graph(edges: Indexes, count: int) -> Indexes:
+    """Return the component of each of `count` vertices. `edges` [2, n] ascend by their source."""
+    row_starts = np.searchsorted(edges[0], np.arange(count + 1))
+    graph = csr_array((np.ones(edges.shape[1]), edges[1], row_starts), shape=(count, count))
     return np.asarray(connected_components(graph, directed=False)[1], np.intp)
 
 

@@ -4,6 +4,7 @@ import os
 import struct
 import zlib
 from pathlib import Path
+from tempfile import NamedTemporaryFile
 from typing import TYPE_CHECKING, TypeVar
 
 import msgspec
@@ -31,10 +32,13 @@ def get_calibration_path(directory: Path, region: int) -> Path:
     return directory / f"region-{region}.calibration"
 
 
-def write_deployment(directory: Path, deployment: "Deployment") -> None:
-    """Write each process's plan, replacing any earlier one of the same name."""
-    for process in deployment.processes:
-        write_record(get_plan_path(directory, process.name), process)
+def write_deployment(directory: Path, deployment: "Deployment") -> list[str]:
+    """Write each process's plan over any earlier one. Return the names whose plan changed."""
+    return [
+        process.name
+        for process in deployment.processes
+        if write_record(get_plan_path(directory, process.name), process)
+    ]
 
 
 def read_process_plan(directory: Path, name: str) -> ProcessPlan:
@@ -52,21 +56,35 @@ def read_calibration(directory: Path, region: int) -> bytes | None:
 
 
 def encode_record(record: object) -> bytes:
-    payload = msgspec.msgpack.encode(record)
+    payload = msgspec.msgpack.encode(
+        record,
+    )
     return HEADER.pack(MAGIC, FORMAT_VERSION, zlib.crc32(payload)) + payload
 
 
-def write_record(path: Path, record: object) -> None:
-    """Replace `path` atomically with a file that only its owner can read."""
-    temporary_path = path.with_name(f".{path.name}.tmp")
+def write_record(path: Path, record: object, *, durable: bool = False) -> bool:
+    """Replace `path` atomically with a file that only its owner can read.
+
+    Return whether its content changed. With `durable`, it is on disk when this returns.
+    """
+    data = encode_record(record)
     try:
+        if path.exists() and path.read_bytes() == data:
+            return False
         path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-        flags = os.O_WRONLY | os.O_CREAT | os.O_TRUNC
-        with open(os.open(temporary_path, flags, 0o600), "wb") as file:
-            file.write(encode_record(record))
-        temporary_path.replace(path)
+        with NamedTemporaryFile(dir=path.parent, prefix=".", delete=False) as file:
+            file.write(data)
+            file.flush()
+            if durable:
+                os.fsync(file.fileno())
+        os.replace(file.name, path)
+        if durable:
+            descriptor = os.open(path.parent, os.O_RDONLY)
+            os.fsync(descriptor)
+            os.close(descriptor)
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}") from None
+    return True
 
 
 def read_record(path: Path, record_type: type[Record]) -> Record:

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 from scipy.spatial import KDTree
+from scipy.spatial.distance import cdist
 
 from gammamesh.model.config.planner import PlannerConfig
 from gammamesh.model.site import Bounds, DetectorSpec, RegionLayout, Site
@@ -14,6 +15,7 @@ from gammamesh.site.geometry import (
     find_near_rectangle,
     group_indexes,
     label_components,
+    list_near_edges,
     measure_rectangle_distances,
     measure_spacings,
 )
@@ -23,6 +25,7 @@ NO_REGION = -1
 MIN_ISLAND_SIZE = 3
 """The fewest mutually reachable detectors that get fusion nodes of their own. Fewer cannot
 localize a source."""
+MIN_PEER_COUNT = 8
 MIN_EXTENT_SPACINGS = 3.0
 """The least width of a site in detector spacings, so that a line of detectors has an area."""
 
@@ -84,20 +87,45 @@ def _tile_site(
     margins_m = np.maximum(spacing_m, MIN_EXTENT_SPACINGS * spacing_m - extents_m) / 2
     corners = np.array([points.min(axis=0) - margins_m, points.max(axis=0) + margins_m])
     tile_count = max(1, round(len(points) / config.detectors_per_region))
-    tiles = divide_tile(points, Tile(compute_bounds(corners), np.arange(len(points))), tile_count)
+    range_m = config.radio_range_m
+    whole = Tile(compute_bounds(corners), np.arange(len(points)), list_near_edges(points, range_m))
+    tiles = divide_tile(points, whole, tile_count)
     while True:
         owners = np.full(len(points), NO_REGION)
         for region, tile in enumerate(tiles):
-            owners[_find_largest_component(points, tile.members, config.radio_range_m)] = region
-        adopt_detectors(points, owners, config.radio_range_m)
+            owners[_find_largest_component(points, tile, range_m)] = region
+        adopt_detectors(points, owners, range_m)
         if (owners != NO_REGION).all():
-            return tiles, owners
-        tiles = _separate_islands(points, tiles, owners, config.radio_range_m)
+            break
+        tiles = _separate_islands(points, tiles, owners, range_m)
+    _transfer_weak_detectors(points, owners, len(tiles), range_m)
+    return tiles, owners
 
 
-def _find_largest_component(points: Points, indexes: Indexes, range_m: float) -> Indexes:
-    labels = label_components(points[indexes], range_m)
-    return np.asarray(indexes[labels == np.bincount(labels).argmax()])
+def _find_largest_component(points: Points, tile: Tile, range_m: float) -> Indexes:
+    labels = label_components(points[tile.members], range_m)
+    return np.asarray(tile.members[labels == np.bincount(labels).argmax()])
+
+
+def _transfer_weak_detectors(
+    points: Points, owners: Indexes, region_count: int, range_m: float
+) -> None:
+    """Move each detector with few peers in its region to one where it has at least twice as many.
+
+    Links stay within a region, so the end of a quay that a border cuts off would have few.
+    """
+    tree = KDTree(points)
+    for region, members in enumerate(group_indexes(owners, region_count)):
+        peer_counts = (cdist(points[members], points[members]) <= range_m).sum(axis=1) - 1
+        order = np.argsort(peer_counts, kind="stable")
+        for detector in members[order[peer_counts[order] < MIN_PEER_COUNT]]:
+            near = np.array(tree.query_ball_point(points[detector], range_m), np.intp)
+            counts = np.bincount(owners[near[near != detector]], minlength=region + 1)
+            if counts.max() >= max(2 * counts[region], 2):
+                owners[detector] = counts.argmax()
+                remaining = points[owners == region]
+                if not len(remaining) or label_components(remaining, range_m).any():
+                    owners[detector] = region
 
 
 def adopt_detectors(points: Points, owners: Indexes, range_m: float) -> None:

@@ -55,7 +55,8 @@ def revise_network(network: Network, site: Site) -> tuple[Network, Changes]:
     points = get_points(specs)
     containers = _find_containers(points, network.layouts)
     owners = _assign_owners(network, points, specs, containers)
-    active, appended = [], []
+    active = []
+    appended: list[tuple[str, int]] = []
     for spec, owner, container in zip(specs, owners.tolist(), containers.tolist(), strict=True):
         if owner != NO_REGION:
             if owner != spec.region:

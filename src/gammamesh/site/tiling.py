@@ -4,50 +4,84 @@ import math
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from gammamesh.model.site import Bounds
-from gammamesh.site.geometry import Indexes, Points
+from gammamesh.site.geometry import Indexes, Points, label_graph
 
 MIN_GAP_M = 1e-6
+CANDIDATE_RADIUS = 8
+"""A cut's tile count differs from an even split by at most this, which bounds the recursion."""
+STRANDING_WEIGHT = 3.0
+"""The relative increase of a cut's cost per share of detectors that it disconnects."""
 
 
 class Tile(NamedTuple):
+    """`edges` [2, count] link nearby detectors, as positions in `members`."""
+
     bounds: Bounds
     members: Indexes
+    edges: Indexes
+
+
+class Cut(NamedTuple):
+    cost_m: float
+    axis: int
+    position_m: float
+    lower_count: int
 
 
 def divide_tile(points: Points, tile: Tile, tile_count: int) -> list[Tile]:
     """Return `tile_count` tiles that partition `tile`; fewer where positions coincide.
 
-    Each cut minimizes the estimated perimeter of the final tiles, which sets the halo's size.
+    Each cut minimizes the estimated perimeter of the final tiles, which sets the halo's size,
+    with a penalty for severing a pier or quay from the rest of its tile.
     """
-    if tile_count == 1:
+    cuts = _list_cuts(points, tile, tile_count)
+    if not cuts:
         return [tile]
-    extents_m = (tile.bounds[2] - tile.bounds[0], tile.bounds[3] - tile.bounds[1])
-    # Cuts near the middle keep the recursion shallow.
-    lower_counts = range(max(1, tile_count // 2 - 8), min(tile_count, tile_count // 2 + 9))
-    candidates = []
-    for axis in (0, 1):
-        coordinates_m = np.sort(points[tile.members, axis])
-        # A cut lies between two distinct coordinates, so every tile has a detector.
-        cuts = np.flatnonzero(np.diff(coordinates_m) > MIN_GAP_M) + 1
-        for lower_count in lower_counts if len(cuts) else ():
-            target = len(coordinates_m) * lower_count / tile_count
-            cut = int(cuts[np.abs(cuts - target).argmin()])
-            cut_m = float(coordinates_m[cut - 1] + coordinates_m[cut]) / 2
-            length_m, width_m = cut_m - tile.bounds[axis], extents_m[1 - axis]
-            perimeter_m = _estimate_perimeter(length_m, width_m, lower_count) + _estimate_perimeter(
-                extents_m[axis] - length_m, width_m, tile_count - lower_count
-            )
-            imbalance = abs(cut - target) / min(target, len(coordinates_m) - target)
-            candidates.append((perimeter_m * (1 + imbalance), axis, cut_m, lower_count))
-    if not candidates:
-        return [tile]
-    _, axis, cut_m, lower_count = min(candidates)
-    lower, upper = cut_tile(points, tile, axis, cut_m)
+    tile_size = len(tile.members) / tile_count
+    already_stranded = _count_stranded(tile, tile_size)
+    best_cost_m = math.inf
+    for cut in cuts:
+        if cut.cost_m >= best_cost_m:
+            break
+        halves = _cut_tile(points, tile, cut.axis, cut.position_m)
+        stranded = sum(_count_stranded(half, tile_size) for half in halves) - already_stranded
+        cost_m = cut.cost_m * (1 + STRANDING_WEIGHT * max(stranded, 0) / len(tile.members))
+        if cost_m < best_cost_m:
+            best_cost_m, (lower, upper), lower_count = cost_m, halves, cut.lower_count
     return divide_tile(points, lower, lower_count) + divide_tile(
         points, upper, tile_count - lower_count
     )
+
+
+def _list_cuts(points: Points, tile: Tile, tile_count: int) -> list[Cut]:
+    """Return the cuts that divide the detectors in proportion to tile counts, cheapest first."""
+    if tile_count == 1:
+        return []
+    extents_m = (tile.bounds[2] - tile.bounds[0], tile.bounds[3] - tile.bounds[1])
+    lower_counts = range(
+        max(1, tile_count // 2 - CANDIDATE_RADIUS),
+        min(tile_count, tile_count // 2 + CANDIDATE_RADIUS + 1),
+    )
+    size = len(tile.members)
+    cuts = []
+    for axis in (0, 1):
+        coordinates_m = np.sort(points[tile.members, axis])
+        # A cut lies between two distinct coordinates, so every tile has a detector.
+        splits = np.flatnonzero(np.diff(coordinates_m) > MIN_GAP_M) + 1
+        for lower_count in lower_counts if len(splits) else ():
+            target = size * lower_count / tile_count
+            split = int(splits[np.abs(splits - target).argmin()])
+            position_m = float(coordinates_m[split - 1] + coordinates_m[split]) / 2
+            length_m, width_m = position_m - tile.bounds[axis], extents_m[1 - axis]
+            perimeter_m = _estimate_perimeter(length_m, width_m, lower_count) + _estimate_perimeter(
+                extents_m[axis] - length_m, width_m, tile_count - lower_count
+            )
+            imbalance = abs(split - target) / min(target, size - target)
+            cuts.append(Cut(perimeter_m * (1 + imbalance), axis, position_m, lower_count))
+    return sorted(cuts)
 
 
 def _estimate_perimeter(width_m: float, height_m: float, tile_count: int) -> float:
@@ -62,14 +96,27 @@ def _estimate_perimeter(width_m: float, height_m: float, tile_count: int) -> flo
     return min(totals_m)
 
 
-def cut_tile(points: Points, tile: Tile, axis: int, cut_m: float) -> tuple[Tile, Tile]:
+def _count_stranded(tile: Tile, tile_size: float) -> float:
+    """Count the detectors outside the largest component, up to `tile_size` per component."""
+    sizes = np.sort(np.bincount(label_graph(tile.edges, len(tile.members))))
+    return float(np.minimum(sizes[:-1], tile_size).sum())
+
+
+def _cut_tile(points: Points, tile: Tile, axis: int, position_m: float) -> tuple[Tile, Tile]:
     min_x_m, min_y_m, max_x_m, max_y_m = tile.bounds
     if axis == 0:
-        lower, upper = (min_x_m, min_y_m, cut_m, max_y_m), (cut_m, min_y_m, max_x_m, max_y_m)
+        lower = (min_x_m, min_y_m, position_m, max_y_m)
+        upper = (position_m, min_y_m, max_x_m, max_y_m)
     else:
-        lower, upper = (min_x_m, min_y_m, max_x_m, cut_m), (min_x_m, cut_m, max_x_m, max_y_m)
-    is_lower = points[tile.members, axis] <= cut_m
-    return Tile(lower, tile.members[is_lower]), Tile(upper, tile.members[~is_lower])
+        lower = (min_x_m, min_y_m, max_x_m, position_m)
+        upper = (min_x_m, position_m, max_x_m, max_y_m)
+
+    def select_members(bounds: Bounds, mask: NDArray[np.bool_]) -> Tile:
+        edges = tile.edges.compress(mask[tile.edges[0]] & mask[tile.edges[1]], axis=1)
+        return Tile(bounds, tile.members[mask], (np.cumsum(mask) - 1)[edges])
+
+    is_lower = points[tile.members, axis] <= position_m
+    return select_members(lower, is_lower), select_members(upper, ~is_lower)
 
 
 def separate_groups(points: Points, tile: Tile, first: Indexes, second: Indexes) -> list[Tile]:
@@ -86,8 +133,8 @@ def separate_groups(points: Points, tile: Tile, first: Indexes, second: Indexes)
         separations = np.abs(np.cumsum(weights[order])).round(9)
         gaps_m = np.diff(coordinates_m)
         candidates += [
-            (separations[cut], gaps_m[cut], axis, (coordinates_m[cut] + coordinates_m[cut + 1]) / 2)
-            for cut in np.flatnonzero(gaps_m)
+            (separations[split], gaps_m[split], axis, coordinates_m[split] + gaps_m[split] / 2)
+            for split in np.flatnonzero(gaps_m > MIN_GAP_M)
         ]
-    _, _, axis, cut_m = max(candidates)
-    return list(cut_tile(points, tile, axis, float(cut_m)))
+    _, _, axis, position_m = max(candidates)
+    return list(_cut_tile(points, tile, axis, float(position_m)))
