@@ -12,7 +12,7 @@ from gammamesh.model.config.desk import DeskConfig
 from gammamesh.model.plan import DeskPlan, DetectorPlan, LinkKeys, ProcessPlan, ReplicaPlan, Role
 from gammamesh.model.site import RegionLayout
 from gammamesh.site.network import Network, list_active_specs
-from gammamesh.site.topology import measure_tree
+from gammamesh.site.routes import measure_tree
 
 
 @dataclass(frozen=True)

@@ -115,17 +115,19 @@ def _transfer_weak_detectors(
     Links stay within a region, so the end of a quay that a border cuts off would have few.
     """
     tree = KDTree(points)
-    for region, members in enumerate(group_indexes(owners, region_count)):
+    for region in range(region_count):
+        members = np.flatnonzero(owners == region)
         peer_counts = (cdist(points[members], points[members]) <= range_m).sum(axis=1) - 1
         order = np.argsort(peer_counts, kind="stable")
-        for detector in members[order[peer_counts[order] < MIN_PEER_COUNT]]:
+        weak = members[order[peer_counts[order] < MIN_PEER_COUNT]]
+        # The second pass moves those that were still relaying for others in the first.
+        for detector in np.tile(weak, 2):
             near = np.array(tree.query_ball_point(points[detector], range_m), np.intp)
             counts = np.bincount(owners[near[near != detector]], minlength=region + 1)
-            if counts.max() >= max(2 * counts[region], 2):
-                owners[detector] = counts.argmax()
-                remaining = points[owners == region]
-                if not len(remaining) or label_components(remaining, range_m).any():
-                    owners[detector] = region
+            if owners[detector] == region and counts.max() >= max(2 * counts[region], 2):
+                remaining = members[(owners[members] == region) & (members != detector)]
+                if len(remaining) and not label_components(points[remaining], range_m).any():
+                    owners[detector] = counts.argmax()
 
 
 def adopt_detectors(points: Points, owners: Indexes, range_m: float) -> None:

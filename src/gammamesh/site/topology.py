@@ -259,15 +259,3 @@ def _rank_backups(tree: Tree, detector: int, peers: set[int]) -> list[int]:
         (peer for peer in peers if peer >= 0),
         key=lambda peer: (parents[peer] == detector, depths[peer], peer),
     )
-
-
-def measure_tree(parents: list[list[int]]) -> tuple[list[int], list[int]]:
-    """Return each detector's depth and height in the tree of first-ranked links."""
-    depths, heights = [0] * len(parents), [0] * len(parents)
-    for detector in range(len(parents)):
-        ancestor, distance = detector, 0
-        while ancestor >= 0:
-            heights[ancestor] = max(heights[ancestor], distance)
-            ancestor, distance = parents[ancestor][0], distance + 1
-        depths[detector] = distance
-    return depths, heights

@@ -1,0 +1,198 @@
+"""`gammamesh plan`."""
+
+import secrets
+import sys
+from collections import Counter
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from msgspec import structs
+
+from gammamesh.model.errors import InputError
+from gammamesh.model.reading import NO_READING
+from gammamesh.model.site import Site
+from gammamesh.site.config_file import read_config
+from gammamesh.site.count_file import read_counts
+from gammamesh.site.hosts_file import read_hosts
+from gammamesh.site.master import MasterPlan, check_unplanned, read_master, write_plan_directory
+from gammamesh.site.network import SECRET_BYTES, Network, list_active_specs
+from gammamesh.site.placement import list_local_hosts, place_stations, replace_keys
+from gammamesh.site.plan_files import write_calibration
+from gammamesh.site.planner import plan_network
+from gammamesh.site.revision import Changes, revise_network
+from gammamesh.site.routes import list_fragile_detectors, measure_tree
+from gammamesh.site.site_file import read_site
+from gammamesh.site.survey import write_hosts_template
+
+MAX_UNFORCED_SHARE = 0.1
+"""Retiring or moving more of the detectors suggests the wrong site file."""
+MAX_UNFORCED_COUNT = 5
+
+
+def run_command(
+    site_path: Annotated[Path, typer.Argument(metavar="SITE")],
+    directory: Annotated[Path | None, typer.Argument(metavar="DIR")] = None,
+    hosts_path: Annotated[
+        Path | None, typer.Option("--hosts", help="CSV of processes and failure domains.")
+    ] = None,
+    template: Annotated[
+        bool, typer.Option("--template", help="Print a hosts file to fill in, and stop.")
+    ] = False,
+    local: Annotated[
+        bool, typer.Option("--local", help="A trial on 127.0.0.1, in place of --hosts.")
+    ] = False,
+    config_path: Annotated[Path | None, typer.Option("--config", help="TOML settings.")] = None,
+    crs: Annotated[
+        str | None, typer.Option(help="The projection of x_m and y_m, such as EPSG:32631.")
+    ] = None,
+    counts_path: Annotated[
+        Path | None, typer.Option("--counts", help="Source-free counts to calibrate on.")
+    ] = None,
+    calibration_s: Annotated[
+        int | None, typer.Option(min=1, help="Use the first seconds of --counts. Default: all.")
+    ] = None,
+    revise: Annotated[
+        bool, typer.Option("--revise", help="Change the plan in DIR, keeping its history.")
+    ] = False,
+    replaced_names: Annotated[
+        list[str] | None, typer.Option("--replace", help="Revise: new keys for this process.")
+    ] = None,
+    force: Annotated[
+        bool, typer.Option("--force", help="Revise: allow retiring or moving many detectors.")
+    ] = False,
+    dry_run: Annotated[bool, typer.Option("--dry-run", help="Report; write nothing.")] = False,
+) -> None:
+    """Turn a site file into per-process configuration, keys and systemd units."""
+    if template + local + (hosts_path is not None) != 1 and not revise:
+        raise InputError("pass one of --hosts FILE, --template (prints that file) and --local")
+    if (template or local) if revise else (replaced_names or force):
+        raise InputError("--revise excludes --template and --local; --replace and --force need it")
+    if calibration_s and not counts_path:
+        raise InputError("--calibration-s needs --counts")
+    if template:
+        site = read_site(site_path, crs)
+        write_hosts_template(sys.stdout, plan_network(site, read_config(config_path), b""))
+        return
+    if directory is None:
+        raise InputError("missing DIR, the directory to write the plan to")
+    if revise:
+        site, master = _revise_plan(
+            read_master(directory), site_path, hosts_path, config_path, crs, replaced_names, force
+        )
+    else:
+        check_unplanned(directory)
+        site, master = _create_plan(site_path, hosts_path, config_path, crs)
+    states = _calibrate(master.network, site, counts_path, calibration_s) if counts_path else []
+    _print_summary(master)
+    if dry_run:
+        return
+    changed_names, removed_names = write_plan_directory(directory, master)
+    for region, state in enumerate(states):
+        write_calibration(directory, region, state)
+    typer.echo(f"Wrote revision {master.network.revision} to {directory}")
+    if revise:
+        _print_names("Copy the plan and restart", changed_names)
+        _print_names("Stop", removed_names)
+
+
+def _create_plan(
+    site_path: Path, hosts_path: Path | None, config_path: Path | None, crs: str | None
+) -> tuple[Site, MasterPlan]:
+    site, config = read_site(site_path, crs), read_config(config_path)
+    hosts = read_hosts(hosts_path) if hosts_path else None
+    network = plan_network(site, config, secrets.token_bytes(SECRET_BYTES))
+    hosts = hosts or list_local_hosts(network)
+    return site, MasterPlan(network, place_stations(network, hosts, None), hosts)
+
+
+def _revise_plan(
+    previous: MasterPlan,
+    site_path: Path,
+    hosts_path: Path | None,
+    config_path: Path | None,
+    crs: str | None,
+    replaced_names: list[str] | None,
+    force: bool,
+) -> tuple[Site, MasterPlan]:
+    network = previous.network
+    if crs and network.crs not in (None, crs):
+        raise InputError(f"--crs {crs}: the plan uses {network.crs}, which cannot change")
+    config = read_config(config_path) if config_path else network.config
+    if config.planner != network.config.planner:
+        raise InputError(
+            f"{config_path}: [planner] cannot change in a revision; "
+            f"the plan has {structs.asdict(network.config.planner)}"
+        )
+    site = read_site(site_path, crs or network.crs)
+    hosts = read_hosts(hosts_path) if hosts_path else previous.hosts
+    network, changes = revise_network(structs.replace(network, config=config, crs=site.crs), site)
+    _check_changes(site_path, changes, len(previous.placement.detector_names), force)
+    placement = place_stations(network, hosts, previous.placement)
+    network = replace_keys(network, previous.placement, placement, set(replaced_names or ()))
+    _print_names("Added", changes.added_ids)
+    _print_names("Moved", changes.moved_ids)
+    _print_names("Retired", changes.retired_ids)
+    _print_names("Outside every region, so the area is not monitored", changes.outside_ids)
+    return site, MasterPlan(network, placement, hosts)
+
+
+def _check_changes(site_path: Path, changes: Changes, detector_count: int, force: bool) -> None:
+    limit = max(MAX_UNFORCED_COUNT, MAX_UNFORCED_SHARE * detector_count)
+    if len(changes.moved_ids) + len(changes.retired_ids) > limit and not force:
+        raise InputError(
+            f"{site_path}: would retire {len(changes.retired_ids)} and move "
+            f"{len(changes.moved_ids)} of {detector_count} detectors, discarding their learned "
+            "backgrounds; the file must list the whole site. Pass --force if this is intended"
+        )
+
+
+def _calibrate(
+    network: Network, site: Site, counts_path: Path, calibration_s: int | None
+) -> list[bytes]:
+    from gammamesh.decisions.monitor import calibrate_region
+
+    first_s, counts = read_counts(counts_path, site)
+    if calibration_s and calibration_s > len(counts):
+        raise InputError(f"{counts_path}: has {len(counts)} s, less than --calibration-s")
+    columns = {detector_id: column for column, detector_id in enumerate(site.ids)}
+    states = []
+    for layout in network.layouts:
+        selected = counts[:calibration_s, [columns.get(spec.id, 0) for spec in layout.detectors]]
+        selected[:, [spec.retired for spec in layout.detectors]] = NO_READING
+        states.append(calibrate_region(layout, network.config.detection, selected, first_s))
+    return states
+
+
+def _print_summary(master: MasterPlan) -> None:
+    network, placement = master.network, master.placement
+    node_count = len({name for names in placement.node_names for name in names})
+    typer.echo(
+        f"Detectors: {len(placement.detector_names)}; regions: {len(network.layouts)}; "
+        f"fusion nodes: {node_count}; desks: {len(placement.desk_names)}"
+    )
+    depths = Counter(
+        depth for topology in network.topologies for depth in measure_tree(topology.parents)[0]
+    )
+    typer.echo(
+        "Detectors by hops to a fusion node: "
+        + ", ".join(f"{depth}: {count}" for depth, count in sorted(depths.items()))
+    )
+    range_m = network.config.planner.radio_range_m
+    _print_names(f"Out of radio range ({range_m:g} m), so not planned", network.unreachable_ids)
+    _print_names(
+        "Cut off if one relay or fusion node fails",
+        [
+            specs[detector].id
+            for specs, topology in zip(
+                map(list_active_specs, network.layouts), network.topologies, strict=True
+            )
+            for detector in list_fragile_detectors(topology.parents)
+        ],
+    )
+
+
+def _print_names(label: str, names: Sequence[str]) -> None:
+    if names:
+        typer.echo(f"{label} ({len(names)}): {' '.join(names)}")
