@@ -1,5 +1,6 @@
 """What a replica writes to its disk and reads back. `gammamesh.storage` implements it."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
@@ -13,6 +14,10 @@ SEGMENT_ENTRY_COUNT = 256
 
 Interval = tuple[int, int]
 """(first, last), inclusive."""
+
+
+def count_members(intervals: Iterable[Interval]) -> int:
+    return sum(last - first + 1 for first, last in intervals)
 
 
 class Checkpoint(NamedTuple):

@@ -13,7 +13,7 @@ class RegionLog(Struct, array_like=True):
     next_journal_id: int = 0
     term: int = 0
     checkpoint: Checkpoint | None = None
-    entries: list[Entry] = []  # noqa: RUF012 (msgspec copies the default)
+    entries: list[Entry] = []
 
     def get_position(self) -> LogPosition:
         return self.checkpoint.position if self.checkpoint else LOG_START

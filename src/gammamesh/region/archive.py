@@ -1,0 +1,57 @@
+"""Readings out of archived log entries."""
+
+from collections.abc import Iterable, Sequence
+
+from gammamesh.model.reading import Reading
+from gammamesh.model.site import RegionLayout
+from gammamesh.region.ledger import Ledger
+from gammamesh.region.store import RegionStore, decode_segment
+from gammamesh.wire.decision_codec import encode_decision
+
+
+def decode_entries(
+    ledger_state: bytes | None, entries: Iterable[bytes], first_s: int, last_s: int
+) -> list[Reading]:
+    """Return the readings of those seconds in `entries`, which follow `ledger_state`."""
+    ledger = Ledger.from_state(ledger_state)
+    return [item for data in entries for item in ledger.apply(data) if first_s <= item[1] <= last_s]
+
+
+def read_archived_readings(store: RegionStore, first_s: int, last_s: int) -> list[Reading]:
+    """Return the readings of those seconds in the log through the checkpoint, sorted.
+
+    Segments overlap after a repair, so duplicates are dropped.
+    """
+    readings: set[Reading] = set()
+    for segment in store.read_segments(first_s, last_s):
+        readings.update(decode_entries(*decode_segment(segment.data), first_s, last_s))
+    return sorted(readings)
+
+
+def read_encoded_decisions(
+    store: RegionStore, after_sequence: int, count: int, max_bytes: int
+) -> tuple[bytes, ...]:
+    """Return up to `count` consecutive decisions, ending with the one that reaches `max_bytes`."""
+    encoded: list[bytes] = []
+    for decision in store.read_decisions(after_sequence, count):
+        encoded.append(encode_decision(decision))
+        max_bytes -= len(encoded[-1])
+        if max_bytes <= 0:
+            break
+    return tuple(encoded)
+
+
+def map_owner_slots(
+    layouts: Sequence[RegionLayout], region: int, slots: Iterable[int]
+) -> dict[int, dict[int, int]]:
+    """Return, for each region that archives some of `slots`, its slots mapped to `region`'s."""
+    specs = layouts[region].detectors
+    slots_by_index = {specs[slot].index: slot for slot in slots}
+    return {
+        owner: {
+            owner_slot: slots_by_index[spec.index]
+            for owner_slot, spec in enumerate(layouts[owner].detectors)
+            if spec.region == owner and spec.index in slots_by_index
+        }
+        for owner in sorted({specs[slot].region for slot in slots_by_index.values()})
+    }

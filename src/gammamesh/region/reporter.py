@@ -1,0 +1,271 @@
+"""A replica's end of the desk protocol. docs/storage.md describes the exchanges."""
+
+import math
+from collections import deque
+from dataclasses import dataclass, field
+from typing import Protocol
+
+from msgspec.structs import replace
+
+from gammamesh.model.address import is_desk
+from gammamesh.model.decision import Decision, Reason, Verdict
+from gammamesh.model.errors import ProtocolError
+from gammamesh.model.plan import ReplicaPlan
+from gammamesh.model.reading import LogPosition, Reading
+from gammamesh.model.status import RegionHealth
+from gammamesh.radio.port import MAX_MESSAGE_BYTES, Priority, Radio
+from gammamesh.region.archive import read_encoded_decisions
+from gammamesh.region.store import RegionStore, count_members
+from gammamesh.wire.decision_codec import REASONS, VERDICTS, encode_decision
+from gammamesh.wire.desk_messages import (
+    DESK_DECODER,
+    MAX_PAGE_READING_COUNT,
+    DecisionPush,
+    DecisionReply,
+    DecisionRequest,
+    HealthUpdate,
+    Message,
+    Poll,
+    ReadingReply,
+    ReadingRequest,
+    RepairUpdate,
+    Report,
+    Witness,
+    decode_message,
+    encode_health,
+    encode_message,
+)
+from gammamesh.wire.reading_codec import encode_readings
+
+WITNESS_RETRY_S = 1.0
+UPDATE_INTERVAL_S = 4.0
+GAUGE_INTERVAL_S = 30.0
+"""Health is sent when a state changes, and this often if only its measurements drift."""
+
+STALLED_ROUND_S = 3.0
+MAX_PENDING_POLL_COUNT = 16
+MAX_PUSH_BACKLOG_BYTES = 1500
+MAX_REPLY_BYTES = 600
+
+
+class ReplicaView(Protocol):
+    """`is_leader` holds once the leader has applied an entry of its own term."""
+
+    @property
+    def is_leader(self) -> bool: ...
+    @property
+    def leader_rank(self) -> int | None: ...
+    @property
+    def is_caught_up(self) -> bool: ...
+    @property
+    def applied_position(self) -> LogPosition: ...
+    @property
+    def last_decision(self) -> Decision | None: ...
+    @property
+    def evidence_time_s(self) -> int: ...
+    @property
+    def confirmed_round(self) -> int: ...
+    def get_site_time(self, now: float) -> float | None: ...
+    def get_health(self, now: float) -> RegionHealth: ...
+    def read_readings(self, first_s: int, last_s: int) -> list[Reading]: ...
+    def request_confirmation(self, now: float) -> int: ...
+    def observe_witness(self, position: LogPosition, now: float) -> None: ...
+
+
+@dataclass(slots=True)
+class DeskSession:
+    """`pending_polls` holds (round, poll_id, arrival time). A new session starts afresh."""
+
+    is_open: bool = False
+    last_poll_id: int = 0
+    pending_polls: deque[tuple[int, int, float]] = field(default_factory=deque)
+    sent_health: RegionHealth | None = None
+    health_sent_at: float = -math.inf
+    sent_repair: RepairUpdate | None = None
+
+
+def summarize_health(health: RegionHealth) -> RegionHealth:
+    """Return `health` without the measurements that drift all the time."""
+    engine = replace(
+        health.engine,
+        calibration_fraction=round(health.engine.calibration_fraction, 1),
+        covered_fraction=round(health.engine.covered_fraction, 1),
+        slow_fraction=0.0,
+        blind_fraction=round(health.engine.blind_fraction, 1),
+        background_cps=0.0,
+        rain_fraction=round(health.engine.rain_fraction * 20),
+    )
+    return replace(
+        health,
+        engine=engine,
+        busiest_link_bytes_per_s=0,
+        rejected_frame_count=0,
+        pending_reading_count=0,
+    )
+
+
+class DeskReporter:
+    def __init__(
+        self, plan: ReplicaPlan, radio: Radio, store: RegionStore, view: ReplicaView
+    ) -> None:
+        self._radio = radio
+        self._store = store
+        self._view = view
+        self._sessions = {peer: DeskSession() for peer in plan.link_keys if is_desk(peer)}
+        self._unpolled_desks = set(self._sessions)
+        self._was_leader = False
+        self._next_round: float = math.inf
+        self._witness_deadline = self._update_deadline = -math.inf
+
+    @property
+    def has_polled_witnesses(self) -> bool:
+        """Whether every desk has reported its highest position since this start."""
+        return not self._unpolled_desks
+
+    def handle_session(self, peer: int, now: float) -> None:
+        self._sessions[peer] = DeskSession(is_open=True)
+        self._update_deadline = now
+
+    def receive(self, peer: int, payload: bytes, now: float) -> None:
+        message = decode_message(DESK_DECODER, payload)
+        match message:
+            case Poll():
+                self._view.observe_witness(LogPosition(*message.witness), now)
+                self._receive_poll(peer, message.poll_id, now)
+            case Witness():
+                self._view.observe_witness(LogPosition(*message.position), now)
+                self._unpolled_desks.discard(peer)
+            case DecisionRequest(after_sequence, count):
+                decisions = read_encoded_decisions(
+                    self._store, after_sequence, count, MAX_REPLY_BYTES
+                )
+                reply = DecisionReply(after_sequence, self._view.applied_position, decisions)
+                self._send_reliably(peer, reply, Priority.FRESH, now)
+            case ReadingRequest():
+                self._send_reliably(peer, self._read_page(message), Priority.REPAIR, now)
+
+    def publish(self, decision: Decision, now: float) -> None:
+        """Push a decision as it is applied.
+
+        Followers push too: their links are idle and lose frames independently of the leader's.
+        """
+        if self._view.is_leader or self._view.is_caught_up:
+            push = DecisionPush(self._view.applied_position.term, encode_decision(decision))
+            for peer in self._sessions:
+                if self._radio.get_backlog_bytes(peer, Priority.CONTROL) < MAX_PUSH_BACKLOG_BYTES:
+                    self._send_reliably(peer, push, Priority.CONTROL, now)
+
+    def poll(self, now: float) -> float:
+        """Call after the replica has applied its committed entries."""
+        if self._view.is_leader != self._was_leader:
+            self._announce_role(now)
+        if self._view.confirmed_round >= self._next_round:
+            self._answer_polls(now)
+        if now >= self._update_deadline:
+            self._update_deadline = now + UPDATE_INTERVAL_S
+            self._send_updates(now)
+        if not self._unpolled_desks:
+            return self._update_deadline
+        if now >= self._witness_deadline:
+            self._witness_deadline = now + WITNESS_RETRY_S
+            for peer in self._unpolled_desks:
+                if not self._radio.get_backlog_bytes(peer, Priority.CONTROL):
+                    self._send_report(peer, 0, now)
+        return min(self._update_deadline, self._witness_deadline)
+
+    def _receive_poll(self, peer: int, poll_id: int, now: float) -> None:
+        session = self._sessions[peer]
+        if poll_id <= session.last_poll_id:
+            return
+        session.last_poll_id = poll_id
+        pending = session.pending_polls
+        if not self._view.is_leader or (pending and now - pending[0][2] > STALLED_ROUND_S):
+            self._send_report(peer, 0, now)
+        if self._view.is_leader:
+            self._start_round(session, now)
+
+    def _start_round(self, session: DeskSession, now: float) -> None:
+        if len(session.pending_polls) == MAX_PENDING_POLL_COUNT:
+            session.pending_polls.popleft()
+        round_index = self._view.request_confirmation(now)
+        session.pending_polls.append((round_index, session.last_poll_id, now))
+        self._next_round = min(self._next_round, round_index)
+
+    def _announce_role(self, now: float) -> None:
+        self._was_leader = self._view.is_leader
+        self._next_round, self._update_deadline = math.inf, now
+        for peer, session in self._sessions.items():
+            session.pending_polls.clear()
+            session.sent_health = None
+            self._send_report(peer, 0, now)
+            if self._was_leader and session.last_poll_id:
+                self._start_round(session, now)
+
+    def _answer_polls(self, now: float) -> None:
+        self._next_round = math.inf
+        for peer, session in self._sessions.items():
+            pending, poll_id = session.pending_polls, 0
+            while pending and pending[0][0] <= self._view.confirmed_round:
+                poll_id = pending.popleft()[1]
+            if poll_id:
+                self._send_report(peer, poll_id, now)
+            if pending:
+                self._next_round = min(self._next_round, pending[0][0])
+
+    def _send_report(self, peer: int, confirmed_poll_id: int, now: float) -> None:
+        view = self._view
+        decision, site_time = view.last_decision, view.get_site_time(now)
+        evidence_age_ds = None
+        if site_time is not None and view.evidence_time_s >= 0:
+            evidence_age_ds = max(0, math.ceil(10 * (site_time - view.evidence_time_s - 1)))
+        report = Report(
+            confirmed_poll_id,
+            view.leader_rank,
+            view.applied_position,
+            decision.sequence if decision else 0,
+            VERDICTS.index(decision.verdict if decision else Verdict.UNDECIDED),
+            REASONS.index(decision.reason if decision else Reason.GATHERING_EVIDENCE),
+            evidence_age_ds,
+            peer in self._unpolled_desks,
+        )
+        self._radio.send(peer, encode_message(report), Priority.CONTROL, now)
+
+    def _send_updates(self, now: float) -> None:
+        """Send the repair backlog and, on the leader, the health, where a desk's copy differs."""
+        gaps = self._store.get_gaps()
+        repair = RepairUpdate(count_members(gaps.sequences), count_members(gaps.log_indexes))
+        health = self._view.get_health(now) if self._was_leader else None
+        for peer, session in self._sessions.items():
+            if not session.is_open:
+                continue
+            if repair != session.sent_repair and self._send_reliably(
+                peer, repair, Priority.BACKFILL, now
+            ):
+                session.sent_repair = repair
+            if health is None or health == session.sent_health:
+                continue
+            if (
+                session.sent_health is None
+                or now >= session.health_sent_at + GAUGE_INTERVAL_S
+                or summarize_health(health) != summarize_health(session.sent_health)
+            ) and self._send_reliably(
+                peer, HealthUpdate(encode_health(health)), Priority.BACKFILL, now
+            ):
+                session.sent_health, session.health_sent_at = health, now
+
+    def _read_page(self, request: ReadingRequest) -> ReadingReply:
+        if len(request.slots) * request.second_count > MAX_PAGE_READING_COUNT:
+            raise ProtocolError(f"the request exceeds {MAX_PAGE_READING_COUNT} readings")
+        slots, last_s = set(request.slots), request.first_s + request.second_count - 1
+        readings = self._view.read_readings(request.first_s, last_s)
+        readings = [reading for reading in readings if reading[0] in slots]
+        is_complete = len(readings) == len(slots) * request.second_count or (
+            self._view.is_caught_up and not self._store.get_gaps().log_indexes
+        )
+        return ReadingReply(request.request_id, is_complete, encode_readings(readings))
+
+    def _send_reliably(self, peer: int, message: Message, priority: Priority, now: float) -> bool:
+        payload = encode_message(message)
+        return len(payload) <= MAX_MESSAGE_BYTES and self._radio.send(
+            peer, payload, priority, now, reliable=True
+        )
