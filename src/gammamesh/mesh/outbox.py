@@ -1,0 +1,56 @@
+"""A detector's traffic to its parent: sequence numbers, the resend history and record queues."""
+
+from collections import deque
+from collections.abc import Iterable
+
+from gammamesh.wire.mesh_uplink import MAX_BODY_BYTES, SEQUENCE_MASK
+
+MAX_QUEUE_BYTES = 1500
+"""About 10 s of spare link time. What overflows stays in its detector's buffer."""
+
+
+class RecordQueue:
+    """Encoded records, oldest first. It drops the oldest when it is full."""
+
+    __slots__ = ("byte_count", "records")
+
+    def __init__(self) -> None:
+        self.records: deque[bytes] = deque()
+        self.byte_count = 0
+
+    def add_records(self, records: Iterable[bytes]) -> None:
+        for record in records:
+            self.records.append(record)
+            self.byte_count += len(record)
+        while self.byte_count > MAX_QUEUE_BYTES:
+            self.byte_count -= len(self.records.popleft())
+
+    def take_body(self, max_size: float) -> bytes:
+        """Return the first record, joined with those after it that keep it within `max_size`."""
+        records = self.records
+        body = records.popleft()
+        while records and len(body) + len(records[0]) <= min(max_size, MAX_BODY_BYTES):
+            body += records.popleft()
+        self.byte_count -= len(body)
+        return body
+
+
+class SendHistory:
+    """Numbers the messages to one parent, and keeps the last of them for its NACKs."""
+
+    __slots__ = ("_messages", "_sequence")
+
+    def __init__(self) -> None:
+        self._messages = [b""] * (SEQUENCE_MASK + 1)
+        self._sequence = 0
+
+    def add_message(self, kind: int, body: bytes) -> bytes:
+        sequence = self._sequence = self._sequence + 1 & SEQUENCE_MASK
+        message = self._messages[sequence] = (kind | sequence).to_bytes(1) + body
+        return message
+
+    def list_messages(self, sequences: Iterable[int]) -> list[bytes]:
+        return [message for sequence in sequences if (message := self._messages[sequence])]
+
+    def clear_messages(self) -> None:
+        self._messages = [b""] * (SEQUENCE_MASK + 1)
