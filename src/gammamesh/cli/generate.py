@@ -41,7 +41,7 @@ def run_command(
     if is_preset and duration_s is None and calibration_s is not None:
         duration_s = calibration_s + 600
     scenario = _apply_options(
-        Scenario() if is_preset else _read_scenario(Path(scenario_name)),
+        Scenario() if is_preset else read_scenario(Path(scenario_name)),
         layout=layout,
         detector_count=detectors,
         seed=seed,
@@ -63,7 +63,7 @@ def run_command(
     )
 
 
-def _read_scenario(path: Path) -> Scenario:
+def read_scenario(path: Path) -> Scenario:
     decode = msgspec.toml.decode if path.suffix == ".toml" else msgspec.json.decode
     try:
         return decode(path.read_bytes(), type=Scenario)

@@ -61,7 +61,7 @@ class Radio:
         self.active_links: dict[int, Link] = {}
         """The links that have a deadline."""
         self.link_keys = link_keys
-        self._bytes_per_s = config.bytes_per_s
+        self.bytes_per_s = config.bytes_per_s
         self._nonce_source = nonce_source
         self._links: dict[int, Link] = {}
         self._busy_until = -INFINITY
@@ -165,7 +165,7 @@ class Radio:
         if peer not in self.link_keys:
             raise ValueError(f"station {self.address} has no link to {peer}")
         handshake = Handshake(self.address, peer, self.link_keys[peer], self._nonce_source)
-        link = self._links[peer] = Link(self.address, peer, handshake, self._bytes_per_s)
+        link = self._links[peer] = Link(self.address, peer, handshake, self.bytes_per_s)
         return link
 
 

@@ -1,0 +1,112 @@
+"""`gammamesh demo`."""
+
+import random
+import tempfile
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Annotated, Literal
+
+import typer
+
+from gammamesh.cli.cluster import (
+    Cluster,
+    ConfigOption,
+    DurationOption,
+    HistoryOption,
+    LaunchOptions,
+    NodesOption,
+    PortOption,
+    SpeedOption,
+    lock_directory,
+    report_progress,
+    stop_on_signals,
+)
+from gammamesh.cli.exercise import SOURCE_DELAY_S, Exercise, choose_positions
+from gammamesh.ground_truth.layouts import generate_layout
+from gammamesh.ground_truth.scenario import Scenario
+from gammamesh.ground_truth.world import World
+from gammamesh.model.errors import InputError
+from gammamesh.runtime.control import write_json
+from gammamesh.runtime.preparation import SiteInputs
+from gammamesh.site.config_file import read_config
+from gammamesh.site.site_file import write_site
+
+DETECTORS_PER_SOURCE = 4000
+
+
+def run_command(
+    detector_count: Annotated[int, typer.Option("--detectors", min=9, max=2_000_000)] = 400,
+    layout_name: Annotated[Literal["grid", "harbor"], typer.Option("--layout")] = "grid",
+    source_count: Annotated[
+        int | None,
+        typer.Option("--sources", min=0, max=1000, help="Default: one per 4,000 detectors."),
+    ] = None,
+    seed: Annotated[int | None, typer.Option(min=0, help="Default: a fresh seed.")] = None,
+    directory: Annotated[
+        Path | None, typer.Option("--data", help="A new directory to keep. Default: temporary.")
+    ] = None,
+    duration_s: DurationOption = None,
+    node_count: NodesOption = None,
+    speed: SpeedOption = 1.0,
+    port: PortOption = None,
+    config_path: ConfigOption = None,
+    record_history: HistoryOption = False,
+) -> None:
+    """Run a live cluster on a generated site, plant sources, and compare alarms with the truth."""
+    config = read_config(config_path)
+    seed = random.randrange(10**9) if seed is None else seed
+    if source_count is None:
+        source_count = max(detector_count // DETECTORS_PER_SOURCE, 1)
+    scenario = Scenario(seed=seed, layout=layout_name, detector_count=detector_count)
+    layout = generate_layout(layout_name, detector_count, seed)
+    site, calibration_s = layout.site, scenario.calibration_s
+    inputs = SiteInputs(
+        site=site,
+        config=config,
+        first_s=0,
+        start_s=calibration_s,
+        read_calibration_counts=lambda rows: World(site, scenario, rows).draw_counts(
+            0, calibration_s
+        ),
+    )
+    with stop_on_signals(), ExitStack() as stack:
+        if directory is None:
+            directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="gammamesh-")))
+        elif directory.is_dir() and any(directory.iterdir()):
+            raise InputError(f"{directory}: is not empty; a demo needs a new --data directory")
+        directory = directory.resolve()
+        stack.enter_context(lock_directory(directory))
+        report_progress(f"Generated a {layout_name} site with --seed {seed}")
+        site_path, outline_path = directory / "site.csv", directory / "outlines.geojson"
+        scenario_path, click_path = directory / "truth.json", directory / "exercise.jsonl"
+        write_site(site_path, site)
+        write_json(outline_path, layout.build_outlines())
+        options = LaunchOptions(
+            directory=directory,
+            node_count=node_count,
+            speed=speed,
+            port=port,
+            duration_s=duration_s,
+            record_history=record_history,
+            detector_arguments=["--site", str(site_path), "--scenario", str(scenario_path)],
+            desk_arguments=["--exercise", str(click_path), "--outlines", str(outline_path)],
+        )
+        cluster = Cluster(inputs, options)
+        exercise = Exercise(cluster, scenario, scenario_path, click_path)
+        stack.enter_context(cluster.launch())
+        typer.echo(f"Console: {cluster.console_url}")
+        strength_cps = config.detection.target_strength_cps
+        for x_m, y_m in choose_positions(layout, cluster.layouts, source_count, seed):
+            exercise.plant_source(x_m, y_m, strength_cps, cluster.start_s + SOURCE_DELAY_S)
+        stack.callback(exercise.report_summary)
+        _run_exercise(cluster, exercise)
+
+
+def _run_exercise(cluster: Cluster, exercise: Exercise) -> None:
+    report_progress("Waiting for alarms. Ctrl-C stops the cluster.")
+    while cluster.clock.read_site_time() < cluster.end_s:
+        exercise.apply_clicks()
+        for record in cluster.take_decisions():
+            exercise.report_decision(record)
+    for record in cluster.drain_decisions():
+        exercise.report_decision(record)

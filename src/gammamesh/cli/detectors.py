@@ -1,0 +1,100 @@
+"""`gammamesh detectors`."""
+
+import math
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from gammamesh.cli.node import ControlOption, NameOption, PlanOption, read_role_plan
+from gammamesh.model.errors import InputError
+from gammamesh.model.plan import ProcessPlan
+from gammamesh.model.reading import NO_READING
+from gammamesh.model.site import Site
+from gammamesh.runtime.detectors import CountSource, run_detectors
+from gammamesh.site.count_file import read_counts
+from gammamesh.site.site_file import read_site
+
+HISTORY_FILE_NAME = "history.csv"
+
+
+def run_command(
+    plan_directory: PlanOption,
+    name: NameOption,
+    site_path: Annotated[Path, typer.Option("--site", help="The site file of the plan.")],
+    data_directory: Annotated[
+        Path | None, typer.Option("--data", help="Needed only with --record-history.")
+    ] = None,
+    counts_path: Annotated[
+        Path | None, typer.Option("--counts", help="Play this count file, by site time.")
+    ] = None,
+    scenario_path: Annotated[
+        Path | None,
+        typer.Option("--scenario", help="Draw counts from this scenario; edits apply at once."),
+    ] = None,
+    end_s: Annotated[
+        int | None, typer.Option(help="The site time of the last reading + 1.")
+    ] = None,
+    record_history: Annotated[
+        bool, typer.Option(help="Append every stamp and acknowledgement to DATA/history.csv.")
+    ] = False,
+    control_directory: ControlOption = None,
+) -> None:
+    """Run one host of simulated detectors. Without --counts or --scenario the site is quiet."""
+    if counts_path and scenario_path:
+        raise InputError("--counts and --scenario exclude each other")
+    if record_history and data_directory is None:
+        raise InputError("--record-history needs --data")
+    plan = read_role_plan(plan_directory, name, "detectors")
+    site = read_site(site_path)
+    rows = _list_site_rows(plan, site, site_path)
+    if counts_path:
+        count_source = _create_file_source(counts_path, site, rows)
+    else:
+        count_source = _create_scenario_source(scenario_path, site, rows)
+    with ExitStack() as stack:
+        history = None
+        if record_history and data_directory is not None:
+            data_directory.mkdir(parents=True, exist_ok=True)
+            history = stack.enter_context((data_directory / HISTORY_FILE_NAME).open("a"))
+        last_end_s = math.inf if end_s is None else end_s
+        run_detectors(plan, count_source, control_directory, end_s=last_end_s, history=history)
+
+
+def _list_site_rows(plan: ProcessPlan, site: Site, site_path: Path) -> list[int]:
+    rows = {detector_id: row for row, detector_id in enumerate(site.ids)}
+    try:
+        return [rows[detector.id] for detector in plan.detectors]
+    except KeyError as error:
+        raise InputError(f"{site_path}: detector {error} of the plan is missing") from None
+
+
+def _create_file_source(path: Path, site: Site, rows: list[int]) -> CountSource:
+    first_s, counts = read_counts(path, site)
+
+    def read_second(time_s: int) -> list[int]:
+        if 0 <= time_s - first_s < len(counts):
+            return list(counts[time_s - first_s, rows].tolist())
+        return [NO_READING] * len(rows)
+
+    return read_second
+
+
+def _create_scenario_source(path: Path | None, site: Site, rows: list[int]) -> CountSource:
+    # The ground truth loads Numba, which a host that plays a count file does not need.
+    from gammamesh.cli.generate import read_scenario
+    from gammamesh.ground_truth.scenario import Scenario
+    from gammamesh.ground_truth.world import World
+
+    worlds: dict[int, World] = {}
+
+    def draw_second(time_s: int) -> list[int]:
+        version = path.stat().st_mtime_ns if path and path.exists() else 0
+        if version not in worlds:
+            worlds.clear()
+            worlds[version] = World(site, read_scenario(path) if path else Scenario(), rows)
+        return list(worlds[version].draw_counts(time_s, 1)[0].tolist())
+
+    draw_second(0)
+    return draw_second

@@ -1,0 +1,139 @@
+"""The fusion node process: replicas, one database, and group commit off the event loop."""
+
+import asyncio
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from gammamesh.decisions.monitor import compile_kernels
+from gammamesh.model.address import get_replica_address
+from gammamesh.model.plan import ProcessPlan, ReplicaPlan
+from gammamesh.region.replica import Replica
+from gammamesh.region.store import RegionWrite
+from gammamesh.runtime.control import join_cluster
+from gammamesh.runtime.logs import log_event
+from gammamesh.runtime.udp import UdpRunner, run_process
+from gammamesh.site.plan_files import read_calibration
+from gammamesh.storage.database import NodeDatabase
+from gammamesh.storage.errors import StorageError
+
+STORAGE_RETRY_INTERVAL_S = 5.0
+
+
+class GroupCommitter:
+    """Makes all the writes that arrive during one fsync durable with the next."""
+
+    def __init__(self, database: NodeDatabase, runner: UdpRunner) -> None:
+        self._database = database
+        self._runner = runner
+        self._pending: list[tuple[DurableReplica, RegionWrite]] = []
+        self._has_work = asyncio.Event()
+        self._failure: StorageError | None = None
+
+    def add_write(self, station: "DurableReplica", write: RegionWrite) -> None:
+        self._pending.append((station, write))
+        self._has_work.set()
+
+    def report_failure(self, error: StorageError) -> None:
+        self._failure = error
+        self._has_work.set()
+
+    async def run(self) -> None:
+        """Commit until a read or write fails, and raise that `StorageError`."""
+        loop = asyncio.get_running_loop()
+        with ThreadPoolExecutor(max_workers=1) as executor:
+            while True:
+                await self._has_work.wait()
+                self._has_work.clear()
+                if self._failure is not None:
+                    raise self._failure
+                batch, self._pending = self._pending, []
+                writes = [write for _, write in batch]
+                await loop.run_in_executor(executor, self._database.commit, writes)
+                now = self._runner.clock.get_now()
+                for station, _ in batch:
+                    station.replica.confirm_write(now)
+                    self._runner.wake(station)
+
+
+class DurableReplica:
+    """A `Station` that passes its replica's writes and storage errors to the committer."""
+
+    def __init__(self, replica: Replica, committer: GroupCommitter) -> None:
+        self.replica = replica
+        self.radio = replica.radio
+        self._committer = committer
+
+    def receive(self, peer: int, payload: bytes, now: float) -> None:
+        try:
+            self.replica.receive(peer, payload, now)
+        except StorageError as error:
+            self._committer.report_failure(error)
+
+    def handle_session(self, peer: int, now: float) -> None:
+        self.replica.handle_session(peer, now)
+
+    def poll(self, now: float) -> float:
+        try:
+            deadline = self.replica.poll(now)
+            write = self.replica.take_write()
+        except StorageError as error:
+            self._committer.report_failure(error)
+            return now + STORAGE_RETRY_INTERVAL_S
+        if write is not None:
+            self._committer.add_write(self, write)
+        return deadline
+
+
+def run_node(
+    plan: ProcessPlan, plan_directory: Path, data_directory: Path, control_directory: Path | None
+) -> None:
+    """Run until SIGTERM or SIGINT. While the disk fails, the node is silent and keeps retrying."""
+    regions = {replica.layout.region for replica in plan.replicas}
+    calibrations = {region: read_calibration(plan_directory, region) for region in regions}
+    compile_kernels()
+    runner = UdpRunner(plan, join_cluster(control_directory, plan.name), control_directory)
+
+    def create_replica(replica_plan: ReplicaPlan, database: NodeDatabase) -> Replica:
+        region = replica_plan.layout.region
+        address = get_replica_address(region, replica_plan.rank)
+        return Replica(
+            replica_plan,
+            plan.config,
+            runner.create_radio(address, replica_plan.link_keys),
+            database.get_store(region),
+            calibrations[region],
+            runner.create_clock_reader(address),
+            runner.clock.get_now(),
+        )
+
+    run_process(plan.name, runner.run(), _serve(plan, data_directory, runner, create_replica))
+
+
+async def _serve(
+    plan: ProcessPlan,
+    data_directory: Path,
+    runner: UdpRunner,
+    create_replica: Callable[[ReplicaPlan, NodeDatabase], Replica],
+) -> None:
+    identity = f"{plan.deployment_id}/{plan.name}"
+    while True:
+        try:
+            database = NodeDatabase.open(data_directory, identity, plan.config.storage)
+            stations = []
+            try:
+                committer = GroupCommitter(database, runner)
+                stations = [
+                    DurableReplica(create_replica(replica_plan, database), committer)
+                    for replica_plan in plan.replicas
+                ]
+                for station in stations:
+                    runner.add_station(station)
+                await committer.run()
+            finally:
+                for station in stations:
+                    runner.host.remove_station(station.radio.address)
+                database.close()
+        except StorageError as error:
+            log_event("storage_failed", process=plan.name, error=str(error))
+        await asyncio.sleep(STORAGE_RETRY_INTERVAL_S / runner.clock.speed)

@@ -1,0 +1,154 @@
+"""Prepares a cluster's data directory: a new plan and calibration, or those of an earlier run."""
+
+import hashlib
+import math
+import multiprocessing
+import os
+import signal
+import socket
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from gammamesh.decisions.monitor import calibrate_region, compile_kernels
+from gammamesh.model.config import Config
+from gammamesh.model.errors import InputError
+from gammamesh.model.plan import ProcessPlan
+from gammamesh.model.site import RegionLayout, Site
+from gammamesh.runtime import resources
+from gammamesh.runtime.clock import SiteClock
+from gammamesh.site.plan_files import (
+    read_process_plan,
+    read_record,
+    write_calibration,
+    write_deployment,
+    write_record,
+)
+from gammamesh.site.planner import plan_deployment
+
+MANIFEST_FILE_NAME = "launch.manifest"
+RESUME_MARGIN_S = 5
+"""A replica stores readings that are at most 3 s ahead of its clock."""
+REGIONS_PER_WORKER = 8
+
+CalibrationSource = Callable[[list[int]], NDArray[np.int32]]
+"""Returns the source-free counts [seconds, detectors] of the given site rows."""
+
+_worker_job: Callable[[int], None]
+
+
+@dataclass(frozen=True, kw_only=True)
+class SiteInputs:
+    """A site and its calibration counts, which cover [`first_s`, `start_s`)."""
+
+    site: Site
+    config: Config
+    first_s: int
+    start_s: int
+    read_calibration_counts: CalibrationSource
+
+    def compute_digest(self) -> str:
+        site = self.site
+        identity = (site.ids, site.crs, self.config, self.first_s, self.start_s)
+        digest = hashlib.sha256(msgspec.msgpack.encode(identity))
+        digest.update(np.array([site.x_m, site.y_m, site.height_m]).tobytes())
+        return digest.hexdigest()
+
+
+class Manifest(msgspec.Struct, frozen=True):
+    """Written last, so it marks a complete plan. `end_s` bounds the site time of past runs."""
+
+    digest: str
+    process_names: list[str]
+    end_s: int
+
+
+def plan_cluster(
+    directory: Path, inputs: SiteInputs, node_count: int | None, speed: float
+) -> tuple[ProcessPlan, ...]:
+    """Write the plan of a new cluster on loopback ports into `directory`."""
+    planner, detector_count = inputs.config.planner, len(inputs.site.ids)
+    region_count = math.ceil(detector_count / planner.detectors_per_region)
+    if node_count is None:
+        node_count = resources.choose_node_limit(region_count, planner.replica_count)
+    ports = resources.PortAllocator()
+    deployment = plan_deployment(
+        inputs.site,
+        inputs.config,
+        node_count=node_count,
+        detector_host_count=resources.choose_detector_host_count(detector_count, speed),
+        assign_endpoint=lambda *_: (resources.LOOPBACK, ports.allocate_port(socket.SOCK_DGRAM)),
+        nonce_source=os.urandom,
+    )
+    write_deployment(directory, deployment)
+    return deployment.processes
+
+
+def calibrate_cluster(
+    directory: Path, inputs: SiteInputs, layouts: tuple[RegionLayout, ...]
+) -> None:
+    """Write each region's calibration into `directory`, on all cores."""
+
+    def calibrate(region: int) -> None:
+        layout = layouts[region]
+        counts = inputs.read_calibration_counts([spec.index for spec in layout.detectors])
+        state = calibrate_region(layout, inputs.config.detection, counts, inputs.first_s)
+        write_calibration(directory, region, state)
+
+    compile_kernels()
+    if inputs.start_s == inputs.first_s:
+        return
+    # The first region loads every kernel, which the forked workers then share.
+    calibrate(0)
+    worker_count = min(resources.count_cores(), math.ceil(len(layouts) / REGIONS_PER_WORKER))
+    with multiprocessing.get_context("fork").Pool(worker_count, _start_worker, [calibrate]) as pool:
+        pool.map(_run_worker_job, range(1, len(layouts)))
+
+
+def write_manifest(
+    directory: Path, inputs: SiteInputs, plans: tuple[ProcessPlan, ...], end_s: int
+) -> None:
+    manifest = Manifest(inputs.compute_digest(), [plan.name for plan in plans], end_s)
+    write_record(directory / MANIFEST_FILE_NAME, manifest)
+
+
+def read_earlier_plans(
+    directory: Path, inputs: SiteInputs, node_count: int | None
+) -> tuple[tuple[ProcessPlan, ...], int] | None:
+    """Return the plans in `directory` and their manifest's `end_s`, or None if there are none."""
+    if not (directory / MANIFEST_FILE_NAME).exists():
+        return None
+    manifest = read_record(directory / MANIFEST_FILE_NAME, Manifest)
+    if manifest.digest != inputs.compute_digest():
+        raise InputError(
+            f"{directory.parent}: holds a cluster with another site, --config or --calibration-s; "
+            "pass the same ones to resume it, or choose a new --data directory"
+        )
+    plans = tuple(read_process_plan(directory, name) for name in manifest.process_names)
+    planned_count = sum(plan.role == "node" for plan in plans)
+    replica_total = sum(len(plan.replicas) for plan in plans)
+    if node_count is not None and min(node_count, replica_total) != planned_count:
+        raise InputError(f"{directory.parent}: holds a cluster with --nodes {planned_count}")
+    return plans, manifest.end_s
+
+
+def find_resume_time(data_directories: list[Path], clock: SiteClock) -> int:
+    """Return a site time after every reading that the run under `clock` stored."""
+    files = [path for directory in data_directories for path in directory.glob("*")]
+    written_at = max([clock.unix_origin_s, *(path.stat().st_mtime for path in files)])
+    return math.ceil(clock.convert_unix_time(written_at)) + RESUME_MARGIN_S
+
+
+def _start_worker(job: Callable[[int], None]) -> None:
+    global _worker_job
+    _worker_job = job
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
+
+
+def _run_worker_job(region: int) -> None:
+    _worker_job(region)
