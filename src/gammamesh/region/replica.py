@@ -122,7 +122,7 @@ class Replica:
         if now >= self._reporter_deadline:
             self._reporter_deadline = self._reporter.poll(now)
         if now >= self._repair_deadline:
-            self._repair_deadline = self._repair.poll(now, self.raft.is_caught_up)
+            self._repair_deadline = self._repair.poll(now, self.is_caught_up, self.leader_rank)
         is_serving = now - self._served_at < LEADERLESS_TIMEOUT_S
         return min(
             deadline,

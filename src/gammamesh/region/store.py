@@ -20,6 +20,23 @@ def count_members(intervals: Iterable[Interval]) -> int:
     return sum(last - first + 1 for first, last in intervals)
 
 
+def subtract_intervals(
+    intervals: Iterable[Interval], removed: Iterable[Interval]
+) -> list[Interval]:
+    """Return the parts of `intervals` that none of `removed` covers, in the same order."""
+    ordered, parts = sorted(removed), []
+    for first, last in intervals:
+        for removed_first, removed_last in ordered:
+            if removed_first > last:
+                break
+            if removed_first > first:
+                parts.append((first, removed_first - 1))
+            first = max(first, removed_last + 1)
+        if first <= last:
+            parts.append((first, last))
+    return parts
+
+
 class Checkpoint(NamedTuple):
     """The applied state at `position`. `decision` is the encoded last decision."""
 
@@ -113,4 +130,4 @@ class RegionStore(Protocol):
         """Return the cited intervals that keep readings of those seconds from expiring."""
 
     def get_gaps(self) -> ArchiveGaps:
-        """Return what the archive lacks up to the checkpoint. Cached, so cheap to poll."""
+        """Return what the archive lacks up to the checkpoint. It is the same object until a change."""

@@ -1,12 +1,19 @@
 """`RegionStore` on SQLite."""
 
-from collections.abc import Iterable
+from collections.abc import Iterator
 from contextlib import suppress
 from typing import Any
 
 from gammamesh.consensus.types import StoredState
 from gammamesh.model.decision import Decision
-from gammamesh.region.store import ArchiveGaps, Checkpoint, Interval, RegionWrite, Segment
+from gammamesh.region.store import (
+    ArchiveGaps,
+    Checkpoint,
+    Interval,
+    RegionWrite,
+    Segment,
+    subtract_intervals,
+)
 from gammamesh.storage.archive_writer import CONTEXT_S, IS_CITED
 from gammamesh.storage.errors import CorruptStorageError, StorageError
 from gammamesh.storage.region_log import RegionLog
@@ -14,26 +21,13 @@ from gammamesh.storage.sqlite_file import SqliteFile, compute_checksum
 from gammamesh.wire.decision_codec import decode_decision
 
 
-def list_uncovered(intervals: Iterable[Interval], last: int) -> tuple[Interval, ...]:
-    """Return the ranges from 1 through `last` that none of `intervals` covers."""
-    gaps, expected = [], 1
-    for first, interval_last in [*sorted(intervals), (last + 1, last)]:
-        if expected < first and expected <= last:
-            gaps.append((expected, min(first - 1, last)))
-        expected = max(expected, interval_last + 1)
-    return tuple(gaps)
-
-
 class SqliteRegionStore:
-    """Reads never raise: a failed one returns nothing, and the next commit raises its error.
-
-    `damaged_sequences` and `damaged_segments` hold the rows found to fail their checksum.
-    """
+    """Reads never raise: a failed one returns nothing, and the next commit raises its error."""
 
     def __init__(self, file: SqliteFile, region: int, log: RegionLog) -> None:
         self.log = log
-        self.damaged_sequences: set[int] = set()
-        self.damaged_segments: set[Interval] = set()
+        self._damaged_sequences: set[int] = set()
+        self._damaged_segments: set[Interval] = set()
         self._file = file
         self._region = region
         self._checkpoint_index = log.get_position().log_index
@@ -49,9 +43,9 @@ class SqliteRegionStore:
         """Update the gaps after `write` is synced. Runs in the writer's thread."""
         self._checkpoint_index = self.log.get_position().log_index
         for segment in write.segments:
-            self.damaged_segments.discard(segment[:2])
+            self._damaged_segments.discard(segment[:2])
         for decision in write.decisions:
-            self.damaged_sequences.discard(decision.sequence)
+            self._damaged_sequences.discard(decision.sequence)
         has_snapshot = write.raft and write.raft.snapshot
         if has_snapshot or write.segments or (write.decisions and self._gaps.sequences):
             self._revision += 1
@@ -67,7 +61,7 @@ class SqliteRegionStore:
             if sequence != after_sequence + len(decisions) + 1:
                 break
             if checksum != compute_checksum(self._region, sequence, data):
-                self.damaged_sequences.add(sequence)
+                self._damaged_sequences.add(sequence)
                 self._gaps_revision = -1
                 break
             decisions.append(decode_decision(data, self._region))
@@ -75,24 +69,26 @@ class SqliteRegionStore:
 
     def read_segments(self, first_s: int, last_s: int) -> list[Segment]:
         rows = self._query(
-            "SELECT rowid FROM segments WHERE region = ? AND last_s >= ? AND first_s <= ? "
+            "SELECT rowid, first_index, last_index FROM segments WHERE region = ? "
+            "AND last_s >= ? AND first_s <= ? "
             "ORDER BY last_index",
             max(first_s, 0),
             last_s,
         )
-        return [segment for (row_id,) in rows if (segment := self._read_segment(row_id))]
+        return list(self._read_segments(rows))
 
     def find_segment(self, log_indexes: Interval, cited_only: bool = False) -> Segment | None:
         first_index, last_index = log_indexes
         condition = f"AND last_s >= 0 AND {IS_CITED}" if cited_only else ""
         rows = self._query(
-            "SELECT rowid FROM segments WHERE region = ? AND last_index >= ? AND first_index <= ? "
+            "SELECT rowid, first_index, last_index FROM segments WHERE region = ? "
+            "AND last_index >= ? AND first_index <= ? "
             f"{condition} ORDER BY last_index DESC LIMIT ?",
             first_index,
             last_index,
-            len(self.damaged_segments) + 2,
+            len(self._damaged_segments) + 2,
         )
-        return next(filter(None, (self._read_segment(row_id) for (row_id,) in rows)), None)
+        return next(self._read_segments(rows), None)
 
     def list_pins(self, first_s: int, last_s: int) -> list[Interval]:
         return self._query(
@@ -104,34 +100,39 @@ class SqliteRegionStore:
 
     def get_gaps(self) -> ArchiveGaps:
         if self._gaps_revision != self._revision:
-            revision, checkpoint_index = self._revision, self._checkpoint_index
-            sequences = self._query("SELECT sequence, sequence FROM decisions WHERE region = ?")
-            ranges = self._query("SELECT first_index, last_index FROM segments WHERE region = ?")
-            if not all(type(value) is int for row in sequences + ranges for value in row):
-                self._file.record_failure(CorruptStorageError(f"{self._file.path}: invalid key"))
-            if not self._file.failure:
-                intact_sequences = (
-                    row for row in sequences if row[0] not in self.damaged_sequences
-                )
-                self._gaps = ArchiveGaps(
-                    list_uncovered(intact_sequences, max(sequences, default=(0, 0))[1]),
-                    list_uncovered(set(ranges) - self.damaged_segments, checkpoint_index),
-                )
-            self._gaps_revision = revision
+            self._gaps_revision = self._revision
+            self._gaps = self._find_gaps(self._checkpoint_index)
         return self._gaps
 
-    def _read_segment(self, row_id: int) -> Segment | None:
-        for checksum, *values in self._query(
-            "SELECT checksum, first_index, last_index, first_s, last_s, data FROM segments "
-            "WHERE region = ? AND rowid = ?",
-            row_id,
-        ):
-            segment = Segment(*values)
-            if checksum == compute_checksum(self._region, *segment):
-                return segment
-            self.damaged_segments.add(segment[:2])
-            self._gaps_revision = -1
-        return None
+    def _find_gaps(self, checkpoint_index: int) -> ArchiveGaps:
+        sequences = self._query("SELECT sequence, sequence FROM decisions WHERE region = ?")
+        ranges = self._query("SELECT first_index, last_index FROM segments WHERE region = ?")
+        if not all(type(first) is type(last) is int for first, last in sequences + ranges):
+            self._file.record_failure(CorruptStorageError(f"{self._file.path}: a key is invalid"))
+        if self._file.failure:
+            return ArchiveGaps()
+        last_sequence = max(sequences, default=(0, 0))[1]
+        sequences = [row for row in sequences if row[0] not in self._damaged_sequences]
+        ranges = [row for row in ranges if row not in self._damaged_segments]
+        return ArchiveGaps(
+            tuple(subtract_intervals([(1, last_sequence)], sequences)),
+            tuple(subtract_intervals([(1, checkpoint_index)], ranges)),
+        )
+
+    def _read_segments(self, rows: list[tuple[int, int, int]]) -> Iterator[Segment]:
+        """Yield the intact segments among the (rowid, first_index, last_index) of the index."""
+        for row_id, first_index, last_index in rows:
+            found = self._query(
+                "SELECT checksum, first_s, last_s, data FROM segments WHERE region = ? AND rowid = ?",
+                row_id,
+            )
+            for checksum, *values in found:
+                segment = Segment(first_index, last_index, *values)
+                if checksum == compute_checksum(self._region, *segment):
+                    yield segment
+                elif (first_index, last_index) not in self._damaged_segments:
+                    self._damaged_segments.add((first_index, last_index))
+                    self._gaps_revision = -1
 
     def _query(self, statement: str, *parameters: int) -> list[Any]:
         """Return the rows of `statement`, whose first parameter is the region."""
