@@ -55,7 +55,7 @@ from gammamesh.wire.mesh_uplink import (
 INFINITY = math.inf
 PROPAGATION_DELAY_S = 0.035
 MAX_FRESH_AGE_S = 2.0
-KEEPALIVE_DELAY_S = 1.6
+KEEPALIVE_DELAY_S = 2.2
 KEEPALIVE_INTERVAL_S = 1.0
 BAD_CLOCK_INTERVAL_S = 30.0
 SOLICITATION_TIMEOUT_S = 4.0
@@ -68,7 +68,11 @@ rounds fill half of its budget could never send an acknowledgement."""
 
 
 class DetectorStation:
-    """A `Station`. `observer` sees each reading when it is stamped and when it is acknowledged."""
+    """A `Station`. `observer` sees each reading when it is stamped and when it is acknowledged.
+
+    It discards its first three counts, whose seconds an earlier incarnation may have stamped,
+    unless `is_first_start` says that there has been none.
+    """
 
     def __init__(
         self,
@@ -77,12 +81,14 @@ class DetectorStation:
         read_clock: Callable[[], float],
         now: float,
         observer: DetectorObserver | None = None,
+        *,
+        is_first_start: bool = False,
     ) -> None:
         self.radio = radio
-        self.recorder = Recorder(read_clock, observer, now)
+        self.recorder = Recorder(read_clock, observer, is_first_start, now)
         self.router = Router(plan, now)
         self._slot = plan.slot
-        self._bytes_per_s = radio._bytes_per_s
+        self._bytes_per_s = radio.bytes_per_s
         self._merger = RoundMerger()
         self._history = SendHistory()
         self._children: dict[int, ChildLink] = {}
@@ -97,6 +103,10 @@ class DetectorStation:
         self._urgent = RecordQueue()
         self._ack_peers: dict[int, None] = {}
         self._backfill = RecordQueue()
+
+    @property
+    def unacknowledged_count(self) -> int:
+        return self.recorder.unacknowledged_count
 
     def record_count(self, count: int, now: float, age_s: float = 0.0) -> None:
         """Record the count of the second that ended `age_s` ago. Then wake the station."""

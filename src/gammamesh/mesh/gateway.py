@@ -10,7 +10,7 @@ from gammamesh.mesh.router import MAX_ACK_PERIOD_S
 from gammamesh.model.address import is_detector
 from gammamesh.model.errors import ProtocolError
 from gammamesh.model.plan import ReplicaPlan
-from gammamesh.model.reading import LOG_START, LogPosition, Reading
+from gammamesh.model.reading import LOG_START, Floor, LogPosition, Reading
 from gammamesh.radio.port import Priority, Radio
 from gammamesh.wire.mesh_control import (
     TICKS_PER_S,
@@ -59,10 +59,8 @@ class AcknowledgementSource(Protocol):
 
 
 class Uplink(NamedTuple):
-    """`floors` holds (slot, floor_s): that detector will never send a second below floor_s."""
-
     readings: list[Reading]
-    floors: list[tuple[int, int]]
+    floors: list[Floor]
 
 
 class _RootLink(ChildLink):

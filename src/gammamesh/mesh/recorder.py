@@ -36,7 +36,11 @@ class Recorder:
     """`discarded_count` counts the readings that had no free second or overflowed the buffer."""
 
     def __init__(
-        self, read_clock: Callable[[], float], observer: DetectorObserver | None, now: float
+        self,
+        read_clock: Callable[[], float],
+        observer: DetectorObserver | None,
+        is_first_start: bool,
+        now: float,
     ) -> None:
         self.clock = RegionClock(read_clock)
         self.is_stamping = False
@@ -45,9 +49,13 @@ class Recorder:
         self.times_s = array("q")
         self.counts = array("i")
         self._observer = observer
-        self._started_at = now
+        self._guarded_until = None if is_first_start else now + RESTART_GUARD_S
         self._held_end_times = array("d")
         self._held_counts = array("i")
+
+    @property
+    def unacknowledged_count(self) -> int:
+        return len(self.counts) + len(self._held_counts)
 
     def record_count(self, count: int, ended_at: float, now: float) -> bool:
         """Store the count of the second that ended at `ended_at`. True if it took `last_s`."""
@@ -92,9 +100,9 @@ class Recorder:
         if self.clock.offset_s is None:
             return
         self.is_stamping = True
-        if head_s >= 0:
-            guard_s = math.floor(self._started_at + self.clock.offset_s + RESTART_GUARD_S)
-            self.last_s = max(head_s, guard_s)
+        self.last_s = max(head_s, -1)
+        if self._guarded_until is not None:
+            self.last_s = max(self.last_s, math.floor(self._guarded_until + self.clock.offset_s))
         offset_s = self.clock.read_time(now) - now
         for ended_at, count in zip(self._held_end_times, self._held_counts, strict=True):
             self._stamp_count(count, ended_at + offset_s)
@@ -102,7 +110,7 @@ class Recorder:
 
     def _stamp_count(self, count: int, end_time: float) -> bool:
         time_s = self.last_s + 1
-        if not (self.times_s and -MAX_EARLY_S < end_time - time_s - 1 < MAX_LATE_S):
+        if not -MAX_EARLY_S < end_time - time_s - 1 < MAX_LATE_S:
             time_s = math.floor(end_time + ANCHOR_SLACK_S) - 1
             if time_s <= self.last_s:
                 self.discarded_count += 1
