@@ -49,6 +49,7 @@ DECISIONS = st.builds(
     batches=BATCHES.map(lambda rows: tuple(BatchReference(*row) for row in sorted(rows))),
     suspect_m=st.none() | st.tuples(COORDINATES, COORDINATES),
     gap_s=st.none() | st.tuples(TIMES, TIMES),
+    evidence_checksum=st.just(0),
     log_index=TIMES,
     reading_total=st.integers(0, 2**45),
 )
@@ -111,6 +112,7 @@ def test_typical_alarm_is_small():
         blind_fraction=0.0,
         sources=(source,),
         batches=tuple(batches),
+        evidence_checksum=54_321,
         log_index=2_600_000,
         reading_total=260_000_000,
     )

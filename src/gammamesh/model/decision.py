@@ -66,7 +66,7 @@ class Decision(Struct, frozen=True, kw_only=True):
     """A change of a region's verdict or incidents. `sequence` starts at 1.
 
     `suspect_m` locates uncorroborated evidence. `gap_s` is the interval in which the region could
-    not append, for the reason `evidence_gap`.
+    not append, for the reason `evidence_gap`. `evidence_checksum` covers the counts in `batches`.
     """
 
     region: int
@@ -81,5 +81,6 @@ class Decision(Struct, frozen=True, kw_only=True):
     batches: tuple[BatchReference, ...] = ()
     suspect_m: tuple[float, float] | None = None
     gap_s: tuple[int, int] | None = None
+    evidence_checksum: int = 0
     log_index: int = 0
     reading_total: int = 0

@@ -130,4 +130,4 @@ class RegionStore(Protocol):
         """Return the cited intervals that keep readings of those seconds from expiring."""
 
     def get_gaps(self) -> ArchiveGaps:
-        """Return what the archive lacks up to the checkpoint. It is the same object until a change."""
+        """Return what is missing up to the checkpoint: the same object until that changes."""

@@ -123,7 +123,8 @@ class SqliteRegionStore:
         """Yield the intact segments among the (rowid, first_index, last_index) of the index."""
         for row_id, first_index, last_index in rows:
             found = self._query(
-                "SELECT checksum, first_s, last_s, data FROM segments WHERE region = ? AND rowid = ?",
+                "SELECT checksum, first_s, last_s, data FROM segments "
+                "WHERE region = ? AND rowid = ?",
                 row_id,
             )
             for checksum, *values in found:

@@ -49,6 +49,8 @@ def encode_decision(decision: Decision) -> bytes:
         write_fraction(writer, fraction)
     _write_sources(writer, decision.sources, decision.time_s)
     _write_batches(writer, decision.batches, decision.time_s)
+    if decision.batches:
+        writer.write_bits(decision.evidence_checksum, 16)
     writer.write_bits(decision.suspect_m is not None, 1)
     for coordinate_m in decision.suspect_m or ():
         _write_coordinate(writer, coordinate_m, SUSPECT_STEPS_PER_M)
@@ -67,6 +69,7 @@ def decode_decision(data: bytes, region: int) -> Decision:
     covered, slow, blind = (read_fraction(reader) for _ in range(3))
     sources = _read_sources(reader, time_s)
     batches = _read_batches(reader, time_s)
+    evidence_checksum = reader.read_bits(16) if batches else 0
     suspect_m = gap_s = None
     if reader.read_bits(1):
         x_m, y_m = (read_integer(reader) / SUSPECT_STEPS_PER_M for _ in range(2))
@@ -86,6 +89,7 @@ def decode_decision(data: bytes, region: int) -> Decision:
         batches=batches,
         suspect_m=suspect_m,
         gap_s=gap_s,
+        evidence_checksum=evidence_checksum,
         log_index=log_index,
         reading_total=reading_total,
     )
