@@ -124,9 +124,10 @@ class Replica:
         if now >= self._repair_deadline:
             self._repair_deadline = self._repair.poll(now, self.is_caught_up, self.leader_rank)
         is_serving = now - self._served_at < LEADERLESS_TIMEOUT_S
+        held_count = self._ingest.pending.held_count
         return min(
             deadline,
-            self._gateway.poll(now, site_time, self.state.position, is_serving),
+            self._gateway.poll(now, site_time, self.state.position, is_serving, held_count),
             self._consensus_deadline,
             self._reporter_deadline,
             self._repair_deadline,
@@ -239,7 +240,7 @@ class Replica:
         rank, kind, body = self._peer_ranks[peer], payload[:1], payload[1:]
         if kind == messages.RAFT:
             self.raft.receive(rank, body, now)
-            self._consensus_deadline = now
+            self._consensus_deadline = self._reporter_deadline = now
         elif kind == messages.FORWARD:
             if site_time is not None:
                 self._ingest.receive_forward(rank, body, site_time, now)
@@ -280,6 +281,7 @@ class Replica:
 
     def _run_consensus(self, now: float) -> None:
         raft, radio, addresses = self.raft, self.radio, self._addresses
+        was_leader = raft.is_leader
         self._consensus_deadline = raft.tick(
             now, lambda rank: radio.get_last_heard(addresses[rank])
         )
@@ -292,6 +294,8 @@ class Replica:
         raft.take_snapshot()
         if raft.leader_rank is not None:
             self._served_at = now
+        if raft.is_leader != was_leader:
+            self._reporter_deadline = now
         entries = raft.take_committed()
         if entries:
             for entry in entries:

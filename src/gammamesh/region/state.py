@@ -1,6 +1,7 @@
 """The replicated state machine: what the committed log amounts to, and its durable copies."""
 
 import zlib
+from dataclasses import dataclass, field
 
 import msgspec
 
@@ -8,7 +9,7 @@ from gammamesh.consensus.types import Entry, Snapshot
 from gammamesh.decisions.monitor import REPLAY_WINDOW_S
 from gammamesh.model.decision import Decision
 from gammamesh.model.reading import LOG_START, LogPosition, Reading
-from gammamesh.region.archive import read_archived_readings
+from gammamesh.region.archive import decode_entries, read_archived_readings
 from gammamesh.region.entries import DECISION_PREFIX, is_decision_entry
 from gammamesh.region.ledger import Ledger
 from gammamesh.region.scoring import FOLLOWER_LAG_S, FOLLOWER_PERIOD_S, Scorer
@@ -23,6 +24,15 @@ from gammamesh.region.store import (
 from gammamesh.wire.decision_codec import decode_decision, encode_decision
 
 SnapshotFields = tuple[bytes, bytes, bytes | None]
+
+
+@dataclass(slots=True)
+class _RecentSegment:
+    """Reading entries after a keyframe. `span_s` holds their oldest and newest second."""
+
+    ledger_state: bytes
+    entries: list[bytes] = field(default_factory=list)
+    span_s: Interval | None = None
 
 
 class AppliedState:
@@ -59,17 +69,17 @@ class AppliedState:
             self.get_write().decisions.append(self.last_decision)
             return []
         readings = self.ledger.apply(entry.data)
-        self._recent_segments[-1][1].append(entry.data)
+        segment = self._recent_segments[-1]
+        segment.entries.append(entry.data)
         if readings:
-            times_s = [reading[1] for reading in readings] + list(self._span_s or ())
-            self._span_s = (min(times_s), max(times_s))
+            times_s = [reading[1] for reading in readings] + list(segment.span_s or ())
+            segment.span_s = (min(times_s), max(times_s))
         return readings
 
     def checkpoint_if_due(self) -> None:
         """Call after the scorer has taken the entry at `position`."""
         if self.position.log_index % SEGMENT_ENTRY_COUNT == 0:
             self._write_checkpoint(Checkpoint(self.position, *self._export_fields()))
-            self._recent_segments = [self._recent_segments[-1], (self._checkpoint.ledger_state, [])]
 
     def make_snapshot(self) -> Snapshot:
         return Snapshot(self.position, zlib.compress(msgspec.msgpack.encode(self._export_fields())))
@@ -92,10 +102,11 @@ class AppliedState:
     def read_readings(self, first_s: int, last_s: int) -> list[Reading]:
         """Return the committed readings of those seconds that this replica holds, sorted."""
         readings = set(read_archived_readings(self._store, first_s, last_s))
-        for ledger_state, entries in self._recent_segments:
-            ledger = Ledger.from_state(ledger_state)
-            for data in entries:
-                readings.update(item for item in ledger.apply(data) if first_s <= item[1] <= last_s)
+        for segment in self._recent_segments:
+            if segment.span_s and segment.span_s[0] <= last_s and first_s <= segment.span_s[1]:
+                readings.update(
+                    decode_entries(segment.ledger_state, segment.entries, first_s, last_s)
+                )
         return sorted(readings)
 
     def _load(self, checkpoint: Checkpoint) -> None:
@@ -105,9 +116,8 @@ class AppliedState:
         if checkpoint.decision is not None:
             self.last_decision = decode_decision(checkpoint.decision, self._region)
         self._checkpoint, self._checkpoint_time_s = checkpoint, self.ledger.time_s
-        self._span_s: Interval | None = None
         # The open segment and the one before, whose move to the archive may not be durable yet.
-        self._recent_segments: list[tuple[bytes, list[bytes]]] = [(checkpoint.ledger_state, [])]
+        self._recent_segments = [_RecentSegment(checkpoint.ledger_state)]
         self.restore_engine()
 
     def _export_fields(self) -> SnapshotFields:
@@ -120,6 +130,9 @@ class AppliedState:
         self._write_keyframe(checkpoint.ledger_state)
 
     def _write_keyframe(self, ledger_state: bytes) -> None:
-        keyframe = Keyframe(self.position.log_index, self.ledger.time_s, ledger_state, self._span_s)
+        segment = self._recent_segments[-1]
+        keyframe = Keyframe(
+            self.position.log_index, self.ledger.time_s, ledger_state, segment.span_s
+        )
         self.get_write().keyframes.append(keyframe)
-        self._span_s = None
+        self._recent_segments = [segment, _RecentSegment(ledger_state)]
