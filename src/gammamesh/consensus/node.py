@@ -53,11 +53,11 @@ class RaftNode:
         self.recovery = Recovery(replica_count, now)
         self._replica_count = replica_count
         self._make_snapshot = make_snapshot
-        self._size_limits = size_limits
+        self.size_limits = size_limits
         self._contacts = PeerContacts([peer for peer in range(replica_count) if peer != rank])
         self._outbox = Outbox(self.log)
         self._receiver = LogReceiver(self.log)
-        self._leadership: Leadership | None = None
+        self.leadership: Leadership | None = None
         self._votes: dict[int, LogPosition] = {}
         self._leader_commit_index = 0
         self._election_deadline = math.inf
@@ -70,7 +70,7 @@ class RaftNode:
 
     @property
     def is_leader(self) -> bool:
-        return self._leadership is not None
+        return self.leadership is not None
 
     @property
     def last_position(self) -> LogPosition:
@@ -86,8 +86,8 @@ class RaftNode:
         if isinstance(message, messages.ShortAppend):
             self._receive_short_append(peer_rank, message)
         elif isinstance(message, messages.ShortAck):
-            if self._leadership is not None:
-                self._leadership.receive_answer(peer_rank, message)
+            if self.leadership is not None:
+                self.leadership.receive_answer(peer_rank, message)
         elif isinstance(message, Probe):
             self._receive_probe(peer_rank, message, now)
         elif isinstance(message, Status):
@@ -99,10 +99,11 @@ class RaftNode:
 
     def handle_session(self, peer_rank: int, now: float) -> None:
         """Forget all that the peer's earlier incarnation promised: its disk may be rolled back."""
+        self._contacts.record_message(peer_rank, now)
         self._outbox.discard(peer_rank)
         self._votes.pop(peer_rank, None)
-        if self._leadership is not None:
-            self._leadership.reset_stream(peer_rank, now)
+        if self.leadership is not None:
+            self.leadership.reset_stream(peer_rank, now)
         if self.recovery.is_polling:
             self.recovery.discard_statuses()
             self._retry_soon(now)
@@ -120,9 +121,9 @@ class RaftNode:
 
     def propose(self, data: bytes, now: float) -> int:
         """Append an entry on the leader, and return its index."""
-        if self._leadership is None:
+        if self.leadership is None:
             raise RuntimeError(f"rank {self.rank} is not the leader of term {self.term}")
-        self._leadership.propose(data)
+        self.leadership.propose(data)
         return self.log.last.log_index
 
     def request_confirmation(self, now: float) -> int:
@@ -131,8 +132,8 @@ class RaftNode:
         The round is the index of the next entry, whose commitment proves that this replica led
         after the request. So it costs no radio bytes.
         """
-        if self._leadership is not None:
-            self._leadership.request_entry(now)
+        if self.leadership is not None:
+            self.leadership.request_entry(now)
         return self.log.last.log_index + 1
 
     def tick(self, now: float, get_last_heard: Callable[[int], float]) -> float:
@@ -141,15 +142,15 @@ class RaftNode:
         `get_last_heard(rank)` is the time of the last link-level frame from that peer.
         """
         self._contacts.record_frames(get_last_heard)
-        if self._leadership is not None:
-            if (deadline := self._leadership.tick(now)) is not None:
+        if self.leadership is not None:
+            if (deadline := self.leadership.tick(now)) is not None:
                 return deadline
             self.resign(now)
         if self.recovery.is_polling:
             self.evaluate_poll(now)
         if now >= self._get_election_deadline():
             self.start_pre_vote(now)
-        if self._leadership is not None:  # A single replica elects itself at once.
+        if self.leadership is not None:  # A single replica elects itself at once.
             return now + limits.HEARTBEAT_INTERVAL_S
         if now >= self._get_retry_time():
             self.send_requests(now)
@@ -160,8 +161,8 @@ class RaftNode:
     ) -> list[tuple[int, bytes]]:
         """Return (peer rank, payload) for everything that may be sent now."""
         outgoing = self._outbox.take(get_backlog_bytes)
-        if self._leadership is not None:
-            outgoing += self._leadership.build_messages(now, get_backlog_bytes)
+        if self.leadership is not None:
+            outgoing += self.leadership.build_messages(now, get_backlog_bytes)
         return [(peer, messages.encode_message(message)) for peer, message in outgoing]
 
     def take_write(self) -> Write | None:
@@ -170,8 +171,8 @@ class RaftNode:
     def confirm_write(self, now: float) -> None:
         """Report that the oldest unconfirmed `Write` is durable."""
         self.log.confirm_write()
-        if self._leadership is not None:
-            self._leadership.confirm_write(now)
+        if self.leadership is not None:
+            self.leadership.confirm_write(now)
 
     def take_snapshot(self) -> Snapshot | None:
         """Return a received, durable snapshot that replaces the state machine."""
@@ -182,7 +183,7 @@ class RaftNode:
         log = self.log
         entries = log.take_committed()
         lag = self._leader_commit_index - log.applied_index
-        if self._leadership is not None:
+        if self.leadership is not None:
             if entries and entries[-1].term == self.term:
                 self.confirmed_round, self.is_caught_up = log.applied_index, True
         elif lag > limits.MAX_LAG_ENTRY_COUNT or log.has_unapplied_snapshot:
@@ -194,15 +195,15 @@ class RaftNode:
 
     def compact(self, log_index: int) -> None:
         """Report a durable snapshot at `log_index`. A tail stays in memory for slow followers."""
-        self.log.compact(log_index, self._size_limits.tail_bytes)
+        self.log.compact(log_index, self.size_limits.tail_bytes)
 
     def get_replica_states(self, now: float) -> tuple[ReplicaState, ...]:
         """Return each rank's state. Only a leader is in contact with all of its peers."""
         states = []
         for rank in range(self._replica_count):
             is_current = self.is_caught_up or rank != self.rank
-            if self._leadership is not None and rank != self.rank:
-                stream = self._leadership.streams[rank]
+            if self.leadership is not None and rank != self.rank:
+                stream = self.leadership.streams[rank]
                 lag = self.log.commit_index - stream.match_index
                 is_current = stream.is_voter and lag <= limits.MAX_LAG_ENTRY_COUNT
             if rank != self.rank and self._contacts.is_silent(rank, now):
@@ -289,8 +290,8 @@ class RaftNode:
             if self.role is Role.CANDIDATE and message.is_granted:
                 self._votes[peer] = message.last
                 self._count_votes(now)
-        elif self._leadership is not None:
-            self._leadership.receive_answer(peer, message)
+        elif self.leadership is not None:
+            self.leadership.receive_answer(peer, message)
 
     def _receive_short_append(self, peer_rank: int, message: messages.ShortAppend) -> None:
         is_term_owner = self.term % self._replica_count == peer_rank
@@ -349,7 +350,7 @@ class RaftNode:
             self._become_follower(now)
 
     def _become_follower(self, now: float) -> None:
-        self.role, self.leader_rank, self._leadership, self._votes = Role.FOLLOWER, None, None, {}
+        self.role, self.leader_rank, self.leadership, self._votes = Role.FOLLOWER, None, None, {}
         self._election_deadline = now + limits.CAMPAIGN_TIMEOUT_S + self._get_rank_delay_s()
 
     def _follow_leader(self, peer_rank: int, commit_index: int) -> None:
@@ -376,7 +377,7 @@ class RaftNode:
             self._start_campaign(Role.CANDIDATE, now)
             return
         self.role, self.leader_rank = Role.LEADER, self.rank
-        self._leadership = Leadership(
-            self.log, self._contacts, self._votes, self._size_limits, self._make_snapshot, now
+        self.leadership = Leadership(
+            self.log, self._contacts, self._votes, self.size_limits, self._make_snapshot, now
         )
         self._votes = {}

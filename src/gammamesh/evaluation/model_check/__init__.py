@@ -1,0 +1,1 @@
+"""An exhaustive explicit-state model check of the production `RaftNode`."""

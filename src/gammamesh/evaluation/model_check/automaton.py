@@ -1,0 +1,165 @@
+"""The production `RaftNode` as a finite automaton with numbered states and cached transitions.
+
+Time is abstracted away: the clock stands still, and the search fires each timer event whenever it
+likes. Every pre-vote succeeds, followers' leases are always expired, and a leader may resend from
+any index; these only add behaviours. Writes are durable at once: losing them is a special case of
+an old disk. Snapshots and the short wire form are left to the randomized tests.
+"""
+
+import math
+import pickle
+from collections.abc import Callable, Hashable
+from enum import Enum, auto
+from typing import Any, NamedTuple
+
+from gammamesh.consensus.limits import SizeLimits
+from gammamesh.consensus.messages import Status, encode_message
+from gammamesh.consensus.node import RaftNode, Role
+from gammamesh.consensus.types import Entry, Snapshot, StoredState
+from gammamesh.model.reading import LOG_START, LogPosition
+
+NOW = 0.0
+AFTER_EVERY_TIMEOUT = 1000.0
+ONE_ENTRY_PER_MESSAGE = SizeLimits(message_bytes=1, backlog_bytes=0)
+PRE_VOTE_GRANT = encode_message(Status(0, 0, LOG_START, True, False, True))
+IGNORED_ATTRIBUTES = frozenset(
+    {
+        "_log",
+        "_end_offsets",
+        "_make_snapshot",
+        "size_limits",
+        "_size_limits",
+    }  # Aliases and constants.
+    | {"confirmed_write_count", "_retry_count", "_leader_commit_index"}  # Counters for timers.
+    | {"confirmed_round", "is_caught_up"}  # Outputs.
+    | {"_next_index", "_attempt", "_is_synchronized", "_has_matched"}  # Flow control.
+)
+
+
+class Event(Enum):
+    RECEIVE = auto()
+    SESSION = auto()
+    WITNESS = auto()
+    TIMEOUT = auto()
+    EVALUATE_POLL = auto()
+    SEND_REQUESTS = auto()
+    SEND_APPEND = auto()
+    PROPOSE = auto()
+
+
+class Disk(NamedTuple):
+    term: int
+    entries: tuple[Entry, ...]
+
+
+EMPTY_DISK = Disk(0, ())
+
+
+class Transition(NamedTuple):
+    """`outputs` holds (peer rank, payload). `committed` is the log prefix applied, if it grew."""
+
+    state: int
+    outputs: tuple[tuple[int, bytes], ...]
+    committed: tuple[Entry, ...]
+
+
+def refuse_snapshot() -> Snapshot:
+    raise AssertionError("a replica holds a committed entry that the leader lacks")
+
+
+def build_fingerprint(value: Any) -> Hashable:
+    """Return a value that is equal for nodes that differ only in timers and counters."""
+    if isinstance(value, float):
+        return value == -math.inf
+    if isinstance(value, dict):
+        return frozenset(
+            (key, build_fingerprint(item))
+            for key, item in value.items()
+            if key not in IGNORED_ATTRIBUTES
+        )
+    if isinstance(value, list):
+        return tuple(value)
+    if isinstance(value, Enum) or not hasattr(value, "__dict__"):
+        return (value,)
+    return build_fingerprint(vars(value))
+
+
+class Automaton:
+    """`nodes[state]` must not be changed. `mutate` alters each started node, to plant a bug."""
+
+    def __init__(self, replica_count: int, mutate: Callable[[RaftNode], None] | None) -> None:
+        self.nodes: list[RaftNode] = []
+        self._replica_count = replica_count
+        self._mutate = mutate
+        self._states: dict[Hashable, int] = {}
+        self._start_states: dict[tuple[int, Disk], int] = {}
+        self._transitions: dict[tuple[int, Event, Hashable], Transition] = {}
+
+    def start(self, rank: int, disk: Disk) -> int:
+        if (rank, disk) not in self._start_states:
+            stored = StoredState(disk.term, LOG_START, list(disk.entries))
+            node = RaftNode(
+                rank, self._replica_count, stored, NOW, refuse_snapshot, ONE_ENTRY_PER_MESSAGE
+            )
+            if self._mutate is not None:
+                self._mutate(node)
+            self._start_states[rank, disk] = self._intern(node)
+        return self._start_states[rank, disk]
+
+    def read_disk(self, state: int) -> Disk:
+        log = self.nodes[state].log
+        return Disk(log.term, tuple(log.read_entries(1, 1 << 30)))
+
+    def step(self, state: int, event: Event, argument: Hashable = None) -> Transition:
+        key = (state, event, argument)
+        transition = self._transitions.get(key)
+        if transition is None:
+            transition = self._transitions[key] = self._run_event(state, event, argument)
+        return transition
+
+    def _intern(self, node: RaftNode) -> int:
+        state = self._states.setdefault(build_fingerprint(node), len(self.nodes))
+        if state == len(self.nodes):
+            self.nodes.append(node)
+        return state
+
+    def _run_event(self, state: int, event: Event, argument: Any) -> Transition:
+        node: RaftNode = pickle.loads(pickle.dumps(self.nodes[state]))
+        _apply_event(node, event, argument)
+        if not node.is_leader:
+            node.leader_rank = None
+        if node.take_write() is not None:
+            node.confirm_write(NOW)
+        open_rank = argument[0] if event is Event.SEND_APPEND else None
+        outputs = node.take_messages(NOW, lambda peer: peer != open_rank)
+        has_applied = bool(node.take_committed())
+        committed = node.log.read_entries(1, 1 << 30)[: node.log.applied_index * has_applied]
+        return Transition(self._intern(node), tuple(outputs), tuple(committed))
+
+
+def _apply_event(node: RaftNode, event: Event, argument: Any) -> None:
+    match event:
+        case Event.RECEIVE:
+            node.receive(argument[0], argument[1], NOW)
+        case Event.SESSION:
+            node.handle_session(argument, NOW)
+        case Event.WITNESS:
+            node.observe_witness(LogPosition(*argument), NOW)
+            node.mark_witnesses_polled(NOW)
+        case Event.TIMEOUT if node.is_leader:
+            node.resign(NOW)
+        case Event.TIMEOUT:
+            node.start_pre_vote(NOW)
+            if node.role is Role.PRE_CANDIDATE:
+                node.receive((node.rank + 1) % 3, PRE_VOTE_GRANT, NOW)
+        case Event.EVALUATE_POLL if node.recovery.is_polling:
+            node.evaluate_poll(AFTER_EVERY_TIMEOUT)
+        case Event.SEND_REQUESTS if node.role is Role.CANDIDATE or node.recovery.is_polling:
+            node.send_requests(NOW)
+        case Event.SEND_APPEND if node.leadership is not None:
+            stream = node.leadership.streams[argument[0]]
+            stream.skip_to_end()
+            stream.rewind(node.log.get_position(argument[1]))
+            stream.heartbeat_deadline = NOW
+        case Event.PROPOSE:
+            node.propose(b"data", NOW)

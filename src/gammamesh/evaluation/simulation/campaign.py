@@ -1,0 +1,156 @@
+"""One seed's run: a small cluster, random overlapping faults, then a liveness phase."""
+
+import traceback
+from collections.abc import Callable
+from random import Random
+from typing import NamedTuple
+
+from gammamesh.consensus.limits import DEFAULT_SIZE_LIMITS, SizeLimits
+from gammamesh.evaluation.simulation.cluster import Cluster
+from gammamesh.evaluation.simulation.faults import Fault, FaultInjector
+from gammamesh.evaluation.simulation.liveness import wait_for_recovery
+from gammamesh.evaluation.simulation.records import InvariantError
+from gammamesh.evaluation.simulation.site import START_S, SiteSpec
+from gammamesh.ground_truth.scenario import SourceTruth
+from gammamesh.model.config.radio import RadioConfig
+from gammamesh.model.decision import Verdict
+from gammamesh.region.store import SEGMENT_ENTRY_COUNT
+
+# Few detector links per node make even these small meshes relay.
+SITE_WEIGHTS = {
+    SiteSpec(9, 9, 3, node_link_count=1): 5,
+    SiteSpec(12, 12, 3, node_link_count=2, seed=1): 2,
+    SiteSpec(9, 9, 5, node_link_count=1, seed=2): 1.5,
+    SiteSpec(16, 8, 3, node_link_count=1, seed=3): 1.2,
+    SiteSpec(9, 9, 1, node_link_count=3, seed=4): 0.3,
+}
+SMALL_SIZE_LIMITS = SizeLimits(message_bytes=120, log_catch_up_bytes=100, tail_bytes=0)
+"""Limits at which the short logs of these runs need batches and snapshots."""
+
+FAULT_PHASE_S = 80
+CHECKPOINT_RUN_FRACTION = 0.15
+SOURCE_STRENGTH_CPS = 30.0
+ALARM_DEADLINE_S = 90
+
+
+class SeedResult(NamedTuple):
+    """`digest` is a checksum of every frame sent. `events` lists the faults with their times."""
+
+    seed: int
+    failure: str | None
+    digest: int
+    simulated_s: float
+    recovery_s: float | None
+    discarded_entry_count: int
+    events: tuple[str, ...]
+
+
+def draw_radio_config(random: Random) -> RadioConfig:
+    disorder_fraction = random.choice([0, 0.05])
+    return RadioConfig(
+        loss_fraction=random.choice([0, 0.02, 0.1]),
+        duplicate_fraction=disorder_fraction,
+        reorder_fraction=disorder_fraction,
+    )
+
+
+class SeededRun:
+    """Each run enables a random subset of the fault kinds, so that rare pairs coincide."""
+
+    def __init__(self, seed: int) -> None:
+        self._random = random = Random(f"faults {seed}")
+        spec = random.choices(list(SITE_WEIGHTS), list(SITE_WEIGHTS.values()))[0]
+        size_limits = random.choice([DEFAULT_SIZE_LIMITS, SMALL_SIZE_LIMITS])
+        self.cluster = Cluster(spec, seed, draw_radio_config(random), size_limits)
+        self.events = [f"{spec}, {self.cluster.environment.config.radio}, {size_limits}"]
+        self._injector = FaultInjector(self.cluster, random)
+        self._active_faults: list[Fault] = []
+        self._source: SourceTruth | None = None
+        self._source_region = 0
+
+    def run(self) -> float:
+        """Return the seconds that the recovery took. Raise `InvariantError` on a violation."""
+        cluster, random = self.cluster, self._random
+        start_s = 0
+        if random.random() < CHECKPOINT_RUN_FRACTION:
+            start_s = SEGMENT_ENTRY_COUNT - FAULT_PHASE_S // 3
+        injectors = random.sample(self._injector.injectors, random.randint(2, 8))
+        for _ in range(random.randint(3, 14)):
+            time_s = start_s + random.uniform(0, FAULT_PHASE_S)
+            cluster.schedule(time_s, lambda: self._start_fault(random.choice(injectors)))
+        for _ in range(6):
+            cluster.schedule(
+                random.uniform(0, start_s + FAULT_PHASE_S), self._injector.back_up_disk
+            )
+        if random.random() < 0.6:
+            cluster.schedule(start_s + random.uniform(0, FAULT_PHASE_S), self._plant_source)
+        cluster.schedule(0.5, self._read_desks)
+        cluster.run_for(start_s + FAULT_PHASE_S + 1)
+        for fault in list(self._active_faults):
+            self._end_fault(fault)
+        return wait_for_recovery(cluster, self._source is not None)
+
+    def _log_event(self, text: str) -> None:
+        self.events.append(f"{self.cluster.time_s:8.2f} s  {text}")
+
+    def _start_fault(self, inject: Callable[[], Fault | None]) -> None:
+        if (fault := inject()) is not None:
+            self._log_event(fault.description)
+            self._active_faults.append(fault)
+            duration_s = self._random.uniform(0, self._random.choice([1, 10, 60]))
+            self.cluster.schedule(duration_s, lambda: self._end_fault(fault))
+
+    def _end_fault(self, fault: Fault) -> None:
+        if fault in self._active_faults:
+            self._active_faults.remove(fault)
+            self._log_event(f"end: {fault.description}")
+            fault.end()
+
+    def _plant_source(self) -> None:
+        layout = self._random.choice(self.cluster.layouts)
+        min_x_m, min_y_m, max_x_m, max_y_m = layout.bounds_m
+        self._source = SourceTruth(
+            x_m=min_x_m + (max_x_m - min_x_m) * self._random.uniform(0.25, 0.75),
+            y_m=min_y_m + (max_y_m - min_y_m) * self._random.uniform(0.25, 0.75),
+            strength_cps=SOURCE_STRENGTH_CPS,
+            start_s=int(self.cluster.time_s),
+        )
+        self._source_region = layout.region
+        self.cluster.world.add_source(self._source)
+        self._log_event(f"plant a source in region {layout.region}")
+
+    def _read_desks(self) -> None:
+        """Act as a reader, and compare the verdicts with the ground truth."""
+        cluster, random, source = self.cluster, self._random, self._source
+        cluster.schedule(random.uniform(0.1, 4), self._read_desks)
+        desk, record = random.choice(cluster.desks), random.choice(cluster.checker.regions)
+        if source is None and any(item.verdict is Verdict.ALARM for item in record.decisions):
+            raise InvariantError(f"P5: region {record.region} raised an alarm without a source")
+        if not desk.is_running:
+            return
+        desk.request_confirmation(record.region)
+        is_overdue = source is not None and cluster.time_s > source.start_s + ALARM_DEADLINE_S
+        if is_overdue and desk.read_status(self._source_region).verdict is Verdict.CLEAR:
+            raise InvariantError(f"P4: {desk.name} shows clear {ALARM_DEADLINE_S} s into a source")
+
+
+def run_seed(seed: int) -> SeedResult:
+    """Run `seed`. A violated invariant or a crash of the production code is its `failure`."""
+    run = SeededRun(seed)
+    failure = recovery_s = None
+    try:
+        recovery_s = run.run()
+    except InvariantError as error:
+        failure = str(error)
+    except Exception as error:
+        failure = f"crash: {error!r}\n{traceback.format_exc(limit=-6)}"
+    cluster = run.cluster
+    return SeedResult(
+        seed,
+        failure,
+        cluster.digest,
+        cluster.time_s - START_S,
+        recovery_s,
+        cluster.checker.discarded_entry_count,
+        tuple(run.events),
+    )

@@ -1,0 +1,59 @@
+"""A simulated desk: the production desk link, with a mirror that survives restarts."""
+
+from gammamesh.desk.link import DeskLink
+from gammamesh.desk.link_status import RegionStatus
+from gammamesh.evaluation.simulation.invariants import InvariantChecker
+from gammamesh.evaluation.simulation.process import Environment, Process
+from gammamesh.model.address import get_desk_address
+from gammamesh.model.decision import Decision
+from gammamesh.model.plan import DeskPlan
+from gammamesh.model.reading import LogPosition
+from gammamesh.radio.host import StationHost
+
+
+class DeskProcess(Process):
+    """`decisions[region]` lists (true time of arrival, decision)."""
+
+    def __init__(
+        self, name: str, environment: Environment, plan: DeskPlan, checker: InvariantChecker
+    ) -> None:
+        super().__init__(name, environment)
+        self.plan = plan
+        self.address = get_desk_address(plan.desk_index)
+        self.link: DeskLink | None = None
+        self.decisions: list[list[tuple[float, Decision]]] = [[] for _ in plan.layouts]
+        self._witnesses: dict[int, LogPosition] = {}
+        self._checker = checker
+
+    def read_status(self, region: int) -> RegionStatus:
+        """Return and check the status that a reader would get now."""
+        assert self.link is not None
+        status = self.link.get_status(region, self.now)
+        self._checker.check_status(region, status, len(self.decisions[region]))
+        return status
+
+    def request_confirmation(self, region: int) -> None:
+        """Start a confirmed read, whose result will be checked."""
+        assert self.link is not None and self.host is not None
+        requested_s = self._environment.time_s
+        self.link.request_confirmation(
+            region,
+            self.now,
+            lambda status: self._checker.check_confirmed_status(region, status, requested_s),
+        )
+        self.host.wake(self.link, self.now)
+        self.wake()
+
+    def handle_decision(self, decision: Decision, now: float) -> None:
+        mirror = self.decisions[decision.region]
+        self._checker.check_published_decision(decision, len(mirror))
+        mirror.append((self._environment.time_s, decision))
+
+    def handle_witness(self, region: int, position: LogPosition) -> None:
+        self._witnesses[region] = position
+
+    def _add_stations(self, host: StationHost) -> None:
+        radio = self._environment.create_radio(self.address, self.plan.link_keys)
+        sequences = {region: len(mirror) for region, mirror in enumerate(self.decisions)}
+        self.link = DeskLink(self.plan, radio, sequences, dict(self._witnesses), self, self.now)
+        host.add_station(self.link, self.now)

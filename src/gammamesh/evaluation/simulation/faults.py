@@ -1,0 +1,219 @@
+"""Random faults. Each injector applies one, and returns its description and how to end it."""
+
+from collections.abc import Callable
+from random import Random
+from typing import NamedTuple
+
+from gammamesh.evaluation.simulation.cluster import Cluster
+from gammamesh.evaluation.simulation.node_process import NodeProcess
+from gammamesh.evaluation.simulation.process import Process
+from gammamesh.wire.frame import ADDRESSES, MAX_FRAME_BYTES
+
+MAX_CLOCK_ERROR_S = 600
+FORGED_FRAME_COUNT = 40
+
+
+class Fault(NamedTuple):
+    description: str
+    end: Callable[[], object] = lambda: None
+
+
+def start_if_dead(*processes: Process) -> None:
+    for process in processes:
+        if process.host is None:
+            process.start()
+
+
+def forge_frame(random: Random, frame: bytes) -> bytes:
+    """Return a replayed, truncated, altered or random frame with the addresses of `frame`."""
+    offset = random.randrange(ADDRESSES.size, len(frame))
+    random_body = random.randbytes(random.randrange(MAX_FRAME_BYTES))
+    altered_byte = bytes([frame[offset] ^ 1 << random.randrange(8)])
+    return random.choice(
+        [
+            frame,
+            frame[:offset],
+            frame[:offset] + altered_byte + frame[offset + 1 :],
+            frame[: ADDRESSES.size] + random_body,
+        ]
+    )
+
+
+def inject_forged_frames(cluster: Cluster, random: Random, frame_count: int) -> None:
+    for _ in range(frame_count if cluster.recent_frames else 0):
+        destination, frame = random.choice(cluster.recent_frames)
+        cluster.inject_frame(destination, forge_frame(random, frame))
+
+
+class FaultInjector:
+    """Faults overlap freely, within two limits of the fault model.
+
+    Only a minority of a region's disks is lost and not yet caught up, and only a minority of its
+    nodes has a wrong clock.
+    """
+
+    def __init__(self, cluster: Cluster, random: Random) -> None:
+        self._cluster = cluster
+        self._random = random
+        self._old_images: dict[NodeProcess, bytes] = {}
+        self._lost_disks: list[NodeProcess] = []
+        self._bad_clock_nodes = [random.sample(nodes, len(nodes) // 2) for nodes in cluster.nodes]
+        self.injectors: tuple[Callable[[], Fault | None], ...] = (
+            self.kill_node,
+            self.pause_process,
+            self.cut_power,
+            self.lose_disk,
+            self.fill_disk,
+            self.slow_disk,
+            self.isolate_node,
+            self.cut_link,
+            self.split_network,
+            self.kill_detectors,
+            self.cut_off_detectors,
+            self.kill_desk,
+            self.cut_off_desk,
+            self.skew_clocks,
+            self.forge_frames,
+        )
+
+    def back_up_disk(self) -> None:
+        node = self._choose_node()
+        self._old_images[node] = node.database.export_image()
+
+    def kill_node(self) -> Fault:
+        node = self._choose_node()
+        node.kill()
+        return Fault(f"kill {node.name}", lambda: start_if_dead(node))
+
+    def pause_process(self) -> Fault:
+        node = self._choose_node()
+        process = self._random.choice([node, node, *self._cluster.desks])
+        process.pause()
+        return Fault(f"pause {process.name}", process.resume)
+
+    def cut_power(self) -> Fault:
+        regions = self._random.choice([self._cluster.nodes, [self._choose_region_nodes()]])
+        nodes = [node for region_nodes in regions for node in region_nodes]
+        for node in nodes:
+            node.kill()
+        names = ", ".join(node.name for node in nodes)
+        return Fault(f"cut the power of {names}", lambda: start_if_dead(*nodes))
+
+    def lose_disk(self) -> Fault | None:
+        node = self._choose_node()
+        self._lost_disks = [
+            other
+            for other in self._lost_disks
+            if not (other.replica and other.replica.is_caught_up)
+        ]
+        lost_count = sum(other.region == node.region for other in set(self._lost_disks) | {node})
+        if lost_count > node.plan.replica_count // 2:
+            return None
+        self._lost_disks.append(node)
+        images = {"empty": None, "corrupt": self._corrupt_image(node.database.export_image())}
+        images["old"] = self._old_images.get(node)
+        kind = self._random.choice(list(images))
+        node.replace_disk(images[kind])
+        return Fault(f"give {node.name} a disk that is {kind}", lambda: start_if_dead(node))
+
+    def fill_disk(self) -> Fault:
+        node = self._choose_node()
+        node.is_disk_full = True
+
+        def free_disk() -> None:
+            node.is_disk_full = False
+            start_if_dead(node)
+
+        return Fault(f"fill the disk of {node.name}", free_disk)
+
+    def slow_disk(self) -> Fault:
+        node = self._choose_node()
+        node.fsync_ticks = self._random.choice([30, 150, 1500])
+        description = f"make each fsync of {node.name} take {node.fsync_ticks * 10} ms"
+        return Fault(description, lambda: setattr(node, "fsync_ticks", 1))
+
+    def isolate_node(self) -> Fault:
+        node = self._choose_node()
+        peers = [peer.address for peer in self._cluster.nodes[node.region]]
+        scope, others = self._random.choice([("peers", peers), ("all", list(node.plan.link_keys))])
+        return self._cut(f"{node.name} and {scope}", [node.address], others)
+
+    def cut_link(self) -> Fault:
+        node = self._choose_node()
+        peer = self._random.choice(self._cluster.nodes[node.region])
+        return self._cut(f"{node.name} and {peer.name}", [node.address], [peer.address])
+
+    def split_network(self) -> Fault:
+        addresses = self._cluster.list_addresses()
+        side = self._random.sample(addresses, len(addresses) // 2)
+        return self._cut("two random halves of all stations", side, sorted({*addresses} - {*side}))
+
+    def kill_detectors(self) -> Fault:
+        addresses, detectors = self._choose_detectors(), self._cluster.detectors
+        for address in addresses:
+            detectors.kill_detector(address)
+
+        def start_detectors() -> None:
+            for address in addresses:
+                if address not in detectors.stations:
+                    detectors.start_detector(address)
+
+        return Fault(f"kill detectors {addresses}", start_detectors)
+
+    def cut_off_detectors(self) -> Fault:
+        addresses = self._choose_detectors()
+        others = sorted({*self._cluster.list_addresses()} - {*addresses})
+        return self._cut(f"detectors {addresses} and all", addresses, others)
+
+    def kill_desk(self) -> Fault:
+        desk = self._random.choice(self._cluster.desks)
+        desk.kill()
+        return Fault(f"kill {desk.name}", lambda: start_if_dead(desk))
+
+    def cut_off_desk(self) -> Fault:
+        desk, node = self._random.choice(self._cluster.desks), self._choose_node()
+        scope, others = self._random.choice(
+            [(node.name, [node.address]), ("all", list(desk.plan.link_keys))]
+        )
+        return self._cut(f"{desk.name} and {scope}", [desk.address], others)
+
+    def skew_clocks(self) -> Fault:
+        random, errors_s = self._random, self._cluster.environment.clock_errors_s
+        nodes = random.choice(self._bad_clock_nodes)
+        addresses = random.choice([self._choose_detectors(), [node.address for node in nodes]])
+        scale_s = random.choice([3, MAX_CLOCK_ERROR_S])
+        errors = {address: round(random.uniform(-scale_s, scale_s), 2) for address in addresses}
+        errors_s.update(errors)
+        end = random.choice([lambda: None, lambda: errors_s.update(dict.fromkeys(errors, 0.0))])
+        return Fault(f"set clock errors {errors}", end)
+
+    def forge_frames(self) -> Fault:
+        inject_forged_frames(self._cluster, self._random, FORGED_FRAME_COUNT)
+        return Fault(f"inject {FORGED_FRAME_COUNT} forged frames")
+
+    def _choose_region_nodes(self) -> list[NodeProcess]:
+        return self._random.choice(self._cluster.nodes)
+
+    def _choose_node(self) -> NodeProcess:
+        """Return a random node, with a bias towards leaders."""
+        node = self._random.choice(self._choose_region_nodes())
+        leader = self._cluster.find_leader(node.region)
+        return leader if leader is not None and self._random.random() < 0.3 else node
+
+    def _choose_detectors(self) -> list[int]:
+        addresses = self._cluster.list_detector_addresses(self._choose_node().region)
+        count = round(len(addresses) * self._random.choice([0.1, 0.3, 1]))
+        return sorted(self._random.sample(addresses, max(count, 1)))
+
+    def _corrupt_image(self, image: bytes) -> bytes:
+        start = self._random.randrange(len(image))
+        damage = self._random.randbytes(min(self._random.choice([1, 4096]), len(image) - start))
+        return image[:start] + damage + image[start + len(damage) :]
+
+    def _cut(self, sides: str, first: list[int], second: list[int]) -> Fault:
+        direction = self._random.choice(["both ways", "both ways", "outbound", "inbound"])
+        if direction == "inbound":
+            first, second = second, first
+        links = self._cluster.cut_links(first, second, is_one_way=direction != "both ways")
+        cut_links = self._cluster.environment.cut_links
+        return Fault(f"cut {sides}, {direction}", lambda: cut_links.difference_update(links))

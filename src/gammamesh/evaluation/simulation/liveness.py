@@ -1,0 +1,75 @@
+"""What must become true once all faults have ended."""
+
+from collections.abc import Iterator
+
+from gammamesh.evaluation.simulation.cluster import Cluster
+from gammamesh.evaluation.simulation.records import InvariantError
+from gammamesh.model.decision import Verdict
+
+RECOVERY_TIMEOUT_S = 300.0
+MAX_STAMP_ERROR_S = 4
+MAX_STAMP_AGE_S = 2.0
+
+
+def list_unmet_conditions(cluster: Cluster, healed_s: float, has_source: bool) -> Iterator[str]:
+    """Yield each way in which the cluster has not recovered from faults before `healed_s`."""
+    for record, nodes in zip(cluster.checker.regions, cluster.nodes, strict=True):
+        for node in nodes:
+            replica = node.replica
+            if replica is None or not replica.is_caught_up:
+                yield f"{node.name} has not caught up"
+            elif record.commit_times_s[replica.applied_position.log_index - 1] < healed_s:
+                yield f"{node.name} has applied no new entry"
+            elif any(gaps := node.database.get_store(node.region).get_gaps()):
+                yield f"{node.name} has not repaired {gaps}"
+        for desk in cluster.desks:
+            status = desk.read_status(record.region)
+            if status.sequence < max(1, len(record.decisions)):
+                yield f"{desk.name} lacks decisions of region {record.region}"
+            if status.confirmed_age_s is None or cluster.time_s - status.confirmed_age_s < healed_s:
+                yield f"{desk.name} has no confirmed status of region {record.region}"
+    for address, detector in cluster.detectors.records.items():
+        if detector.stamped_at_s < max(healed_s, cluster.time_s - MAX_STAMP_AGE_S):
+            yield f"detector {address} stamps no readings"
+        elif abs(detector.stamp_error_s) > MAX_STAMP_ERROR_S:
+            yield f"detector {address} stamps readings {detector.stamp_error_s} s off"
+        elif (oldest_s := min(detector.unacknowledged, default=healed_s + 1)) <= healed_s:
+            yield f"detector {address} has no acknowledgement of second {oldest_s}"
+    for desk in cluster.desks if has_source else ():
+        regions = range(len(cluster.layouts))
+        if all(desk.read_status(region).verdict is not Verdict.ALARM for region in regions):
+            yield f"{desk.name} shows no alarm for the source"
+
+
+def wait_for_recovery(cluster: Cluster, has_source: bool) -> float:
+    """Run until the cluster has recovered, check the archives, and return the seconds taken."""
+    healed_s = cluster.time_s
+
+    def has_recovered() -> bool:
+        return not any(list_unmet_conditions(cluster, healed_s, has_source))
+
+    if not cluster.run_until(has_recovered, RECOVERY_TIMEOUT_S, interval_s=1):
+        conditions = "; ".join(list(list_unmet_conditions(cluster, healed_s, has_source))[:4])
+        raise InvariantError(f"liveness: {RECOVERY_TIMEOUT_S:.0f} s after the faults, {conditions}")
+    check_archives(cluster)
+    return cluster.time_s - healed_s
+
+
+def check_archives(cluster: Cluster) -> None:
+    """Every replica can serve exactly the readings of the entries that it has applied."""
+    for record, nodes in zip(cluster.checker.regions, cluster.nodes, strict=True):
+        for node in nodes:
+            if node.replica is None:
+                continue
+            applied_index = node.replica.applied_position.log_index
+            expected = {
+                (*key, reading.value)
+                for key, reading in record.readings.items()
+                if reading.log_index <= applied_index
+            }
+            held = set(node.replica.read_readings(0, 2**31))
+            if held != expected:
+                raise InvariantError(
+                    f"P1: the archive of {node.name} lacks {len(expected - held)} readings and "
+                    f"holds {len(held - expected)} that were never committed"
+                )

@@ -1,0 +1,114 @@
+"""A simulated fusion node: the production replica on the production SQLite store, in memory."""
+
+from gammamesh.consensus.limits import DEFAULT_SIZE_LIMITS
+from gammamesh.evaluation.simulation.invariants import InvariantChecker
+from gammamesh.evaluation.simulation.process import Environment, Process
+from gammamesh.model.address import get_replica_address
+from gammamesh.model.plan import ReplicaPlan
+from gammamesh.radio.host import StationHost
+from gammamesh.region.replica import Replica
+from gammamesh.region.store import RegionWrite
+from gammamesh.storage.database import NodeDatabase
+from gammamesh.storage.errors import CorruptStorageError
+
+
+class NodeProcess(Process):
+    """Like the runtime, commits all waiting writes in one transaction, `fsync_ticks` long."""
+
+    def __init__(
+        self,
+        name: str,
+        environment: Environment,
+        plan: ReplicaPlan,
+        calibration: bytes,
+        checker: InvariantChecker,
+    ) -> None:
+        super().__init__(name, environment)
+        self.plan = plan
+        self.region = plan.layout.region
+        self.address = get_replica_address(self.region, plan.rank)
+        self.replica: Replica | None = None
+        self.database = NodeDatabase.open_in_memory(environment.config.storage)
+        self.size_limits = DEFAULT_SIZE_LIMITS
+        self.fsync_ticks = 1
+        self.is_disk_full = False
+        self._calibration = calibration
+        self._checker = checker
+        self._waiting_writes: list[RegionWrite] = []
+        self._syncing_writes: list[RegionWrite] = []
+        self._synced_tick = 0
+
+    def kill(self) -> None:
+        """Lose every unsynced write. The transaction under way survives half of the time."""
+        if (
+            self._syncing_writes
+            and not self.is_disk_full
+            and self._environment.random.getrandbits(1)
+        ):
+            self._commit_writes()
+        super().kill()
+        self.replica, self._waiting_writes, self._syncing_writes = None, [], []
+
+    def replace_disk(self, image: bytes | None) -> None:
+        """Kill the process and give it an old, damaged or (for None) empty disk."""
+        self.kill()
+        self._checker.handle_disk_loss(self.region)
+        self._open_database(image)
+
+    def run(self) -> list[tuple[int, bytes]]:
+        replica, host, tick = self.replica, self.host, self._environment.tick
+        assert replica is not None and host is not None
+        if self._syncing_writes and tick >= self._synced_tick:
+            write_count = len(self._syncing_writes)
+            if self.is_disk_full or not self._commit_writes():
+                self.kill()
+                if not self.is_disk_full:
+                    self.start()
+                return []
+            for _ in range(write_count):
+                replica.confirm_write(self.now)
+            host.wake(replica, self.now)
+        frames = super().run()
+        self._checker.check_replica(self.region, replica)
+        if (write := replica.take_write()) is not None:
+            self._waiting_writes.append(write)
+        if self._waiting_writes and not self._syncing_writes:
+            self._syncing_writes, self._waiting_writes = self._waiting_writes, []
+            self._synced_tick = tick + self.fsync_ticks
+        if self._syncing_writes:
+            self.due_tick = min(self.due_tick, self._synced_tick)
+        return frames
+
+    def _commit_writes(self) -> bool:
+        """Return False if the disk turned out to be corrupt, and has been emptied."""
+        writes, self._syncing_writes = self._syncing_writes, []
+        try:
+            self.database.commit(writes)
+        except CorruptStorageError:
+            self._checker.handle_disk_loss(self.region)
+            self._open_database(None)
+            return False
+        return True
+
+    def _open_database(self, image: bytes | None) -> None:
+        config, previous = self._environment.config.storage, self.database
+        try:
+            self.database = NodeDatabase.open_in_memory(config, image)
+        except CorruptStorageError:
+            self.database = NodeDatabase.open_in_memory(config)
+        previous.close()
+
+    def _add_stations(self, host: StationHost) -> None:
+        environment = self._environment
+        self._open_database(self.database.export_image())
+        self.replica = Replica(
+            self.plan,
+            environment.config,
+            environment.create_radio(self.address, self.plan.link_keys),
+            self.database.get_store(self.region),
+            self._calibration,
+            environment.create_clock_reader(self.address),
+            self.now,
+        )
+        self.replica.raft.size_limits = self.size_limits
+        host.add_station(self.replica, self.now)

@@ -1,0 +1,62 @@
+"""A planned and calibrated site. Runs that differ only in noise and faults share one."""
+
+from functools import cache
+from random import Random
+from typing import NamedTuple
+
+from gammamesh.decisions.monitor import calibrate_region
+from gammamesh.ground_truth.layouts import generate_site
+from gammamesh.ground_truth.scenario import LayoutName, Scenario
+from gammamesh.ground_truth.world import World
+from gammamesh.model.config import Config
+from gammamesh.model.config.planner import PlannerConfig
+from gammamesh.model.site import Site
+from gammamesh.site.planner import Deployment, plan_deployment
+
+START_S = 3600
+"""The site time at which every run starts. The seconds before it calibrate the regions."""
+
+
+class SiteSpec(NamedTuple):
+    detector_count: int = 100
+    detectors_per_region: int = 100
+    replica_count: int = 3
+    node_link_count: int = 8
+    layout: LayoutName = "grid"
+    seed: int = 0
+
+
+class PreparedSite(NamedTuple):
+    """`calibrations` is indexed by region."""
+
+    site: Site
+    config: Config
+    deployment: Deployment
+    calibrations: tuple[bytes, ...]
+
+
+@cache
+def prepare_site(spec: SiteSpec) -> PreparedSite:
+    site = generate_site(spec.layout, spec.detector_count, spec.seed)
+    config = Config(
+        planner=PlannerConfig(
+            detectors_per_region=spec.detectors_per_region,
+            replica_count=spec.replica_count,  # type: ignore[arg-type]
+            node_link_count=spec.node_link_count,
+        )
+    )
+    deployment = plan_deployment(
+        site,
+        config,
+        detector_host_count=1,
+        assign_endpoint=lambda name, _: (name, 0),
+        nonce_source=Random(spec.seed).randbytes,
+    )
+    counts = World(site, Scenario(seed=spec.seed)).draw_counts(0, START_S)
+    calibrations = tuple(
+        calibrate_region(
+            layout, config.detection, counts[:, [detector.index for detector in layout.detectors]]
+        )
+        for layout in deployment.layouts
+    )
+    return PreparedSite(site, config, deployment, calibrations)
