@@ -24,7 +24,7 @@ from gammamesh.runtime import preparation, resources
 from gammamesh.runtime.clock import SiteClock
 from gammamesh.runtime.control import ControlDirectory, write_json
 from gammamesh.runtime.preparation import SiteInputs
-from gammamesh.runtime.processes import ProcessGroup, ProcessRecord
+from gammamesh.runtime.processes import GAMMAMESH_COMMAND, ClusterFile, ProcessGroup, ProcessRecord
 
 DEFAULT_PORT = 8600
 POLL_INTERVAL_S = 0.1
@@ -223,7 +223,7 @@ class Cluster:
 
     def _build_record(self, plan: ProcessPlan) -> ProcessRecord:
         data_directory = str(self._directory / plan.name)
-        command = [sys.executable, "-m", "gammamesh", plan.role, "--name", plan.name]
+        command = [*GAMMAMESH_COMMAND, plan.role, "--name", plan.name]
         command += ["--plan", str(self._plan_directory), "--data", data_directory]
         command += ["--control", str(self._control.path)]
         regions = {replica.layout.region for replica in plan.replicas}
@@ -262,14 +262,14 @@ class Cluster:
             raise typer.Exit(1)
 
     def _write_cluster_file(self) -> None:
-        document = {
-            "desk_url": self.desk_url,
-            "token": self._credentials.operator_token,
-            "viewer_token": self._credentials.viewer_token,
-            "control_directory": str(self._control.path),
-            "clock": self.clock,
-            "processes": list(self.records.values()),
-        }
+        document = ClusterFile(
+            desk_url=self.desk_url,
+            token=self._credentials.operator_token,
+            viewer_token=self._credentials.viewer_token,
+            control_directory=str(self._control.path),
+            clock=self.clock,
+            processes=list(self.records.values()),
+        )
         write_json(self._directory / "cluster.json", document)
 
     def _follow_desk(self) -> None:

@@ -2,13 +2,16 @@
 
 import signal
 import subprocess
+import sys
 import time
 from pathlib import Path
 
 from msgspec import Struct
 
 from gammamesh.model.plan import Role
+from gammamesh.runtime.clock import SiteClock
 
+GAMMAMESH_COMMAND = (sys.executable, "-m", "gammamesh")
 STOP_TIMEOUT_S = 8.0
 
 
@@ -23,6 +26,17 @@ class ProcessRecord(Struct, kw_only=True):
     data_directory: str
     command: list[str]
     url: str | None = None
+
+
+class ClusterFile(Struct):
+    """cluster.json. `token` is the operator's."""
+
+    desk_url: str
+    token: str
+    viewer_token: str
+    control_directory: str
+    clock: SiteClock
+    processes: list[ProcessRecord]
 
 
 class ProcessGroup:

@@ -43,7 +43,7 @@ class UdpRunner:
         self.clock = clock
         self.host = StationHost(plan.config.radio, random.Random())
         self.faults = Faults()
-        self.send_error_count = 0
+        self.sent_frame_count = self.sent_bytes = self.send_error_count = 0
         self._plan = plan
         self._control = None if control_directory is None else ControlDirectory(control_directory)
         self._socket = _bind_socket(plan)
@@ -92,6 +92,13 @@ class UdpRunner:
                 self._timer.cancel()
             loop.remove_reader(self._socket)
             self._socket.close()
+            log_event(
+                "radio_totals",
+                sent_frame_count=self.sent_frame_count,
+                sent_bytes=self.sent_bytes,
+                send_error_count=self.send_error_count,
+                unroutable_frame_count=self.host.unroutable_frame_count,
+            )
 
     def _refresh_faults(self) -> None:
         try:
@@ -131,7 +138,9 @@ class UdpRunner:
         routes = self._routes
         for destination, frame in frames:
             batches[routes[destination]].append(frame)
+        self.sent_frame_count += len(frames)
         for endpoint, batch in batches.items():
+            self.sent_bytes += sum(map(len, batch))
             for datagram in pack_datagrams(batch):
                 try:
                     self._socket.sendto(datagram, endpoint)

@@ -1,0 +1,203 @@
+"""The main job on a live cluster: time to alarm at the desk, CPU, radio bytes and memory.
+
+    python benchmarks/main_job.py --detectors 20000 --sources 50
+
+It generates a site on a fresh seed, runs `gammamesh up`, checks every decision against the truth,
+and prints one JSON object. The exit status is 1 if an answer was wrong or a link over budget.
+"""
+
+import json
+import random
+import subprocess
+import sys
+import tempfile
+import time
+from contextlib import ExitStack, suppress
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+import numpy as np
+import psutil
+import typer
+
+sys.path.insert(0, str(Path(__file__).parents[1]))
+
+from gammamesh.desk.client import DeskClient
+
+from benchmarks.capture import capture_ports, summarize_capture
+from benchmarks.workload import WARM_UP_S, build_scenario, score_decisions, summarize_values
+from gammamesh.ground_truth.scenario import Scenario
+from gammamesh.runtime.launched import LaunchedCluster
+from gammamesh.runtime.processes import GAMMAMESH_COMMAND
+
+ROLES = ("node", "detectors", "desk")
+END_MARGIN_S = 5
+MEGABYTE = 1e6
+
+
+def measure_cpu(cluster: LaunchedCluster) -> dict[str, float]:
+    """Return the CPU seconds so far of each live process."""
+    seconds = {}
+    for name, record in cluster.processes.items():
+        with suppress(psutil.NoSuchProcess):
+            seconds[name] = sum(psutil.Process(record.pid).cpu_times()[:2])
+    return seconds
+
+
+def measure_memory(cluster: LaunchedCluster) -> dict:
+    """Return MB by role. PSS divides shared pages among their users, so it adds up."""
+    rows = {role: [] for role in (*ROLES, "launcher")}
+    pids = [(record.role, record.pid) for record in cluster.processes.values()]
+    for role, pid in [*pids, ("launcher", cluster.launcher.pid)]:
+        with suppress(psutil.NoSuchProcess, FileNotFoundError, IndexError):
+            memory = psutil.Process(pid).memory_full_info()
+            status = Path(f"/proc/{pid}/status").read_text()
+            peak_bytes = int(status.split("VmHWM:")[1].split()[0]) * 1024
+            rows[role].append((peak_bytes, memory.pss, memory.uss))
+    summary = {}
+    for role, role_rows in rows.items():
+        values = np.array(role_rows) / MEGABYTE
+        maxima = zip(("peak_rss", "pss", "private"), values.max(axis=0).round(1), strict=True)
+        summary[role] = {**dict(maxima), "total_pss": values[:, 1].sum().round()}
+    return summary
+
+
+def read_statuses(cluster: LaunchedCluster) -> list[dict]:
+    return DeskClient(cluster.description.desk_url, cluster.description.token).get_json(
+        "/api/regions"
+    )
+
+
+def summarize_ages(statuses: list[dict]) -> dict:
+    ages_s = [status["evidence_age_s"] for status in statuses]
+    return summarize_values([np.inf if age_s is None else age_s for age_s in ages_s])
+
+
+def kill_leaders(cluster: LaunchedCluster, scenario: Scenario) -> int:
+    """Kill a region's leader when its first source appears, but never two nodes of a region."""
+    degraded_regions, killed_count = set(), 0
+    for source in sorted(scenario.sources, key=lambda source: source.start_s):
+        cluster.sleep_until(source.start_s)
+        for status in read_statuses(cluster):
+            west, south, east, north = status["bounds_m"]
+            if west <= source.x_m < east and south <= source.y_m < north and status["leader"]:
+                regions = cluster.processes[status["leader"]].regions
+                if degraded_regions.isdisjoint(regions):
+                    degraded_regions.update(regions)
+                    cluster.kill_process(status["leader"])
+                    killed_count += 1
+    return killed_count
+
+
+def observe_cluster(
+    cluster: LaunchedCluster, scenario: Scenario, counts: np.ndarray, *, kills_leaders: bool
+) -> dict:
+    """Measure the steady state: from the end of the warm-up until just before the counts end."""
+    first_s, end_s = scenario.calibration_s + WARM_UP_S, scenario.duration_s - END_MARGIN_S
+    cluster.sleep_until(first_s)
+    first_statuses = read_statuses(cluster)
+    first_s, first_cpu = round(cluster.clock.read_site_time()), measure_cpu(cluster)
+    killed_count = kill_leaders(cluster, scenario) if kills_leaders else 0
+    cluster.sleep_until(end_s)
+    last_cpu = measure_cpu(cluster)
+    last_statuses = read_statuses(cluster)
+    cpu_s = dict.fromkeys(ROLES, 0.0)
+    for name, seconds in last_cpu.items():
+        cpu_s[cluster.processes[name].role] += seconds - first_cpu[name]
+    roles = [record.role for record in cluster.processes.values()]
+    return {
+        "region_count": len(last_statuses),
+        "process_count": {role: roles.count(role) for role in ROLES},
+        "killed_node_count": killed_count,
+        "readings_per_node_cpu_s": round(int((counts[first_s:end_s] >= 0).sum()) / cpu_s["node"]),
+        "cores": {role: round(cpu_s[role] / (end_s - first_s), 3) for role in ROLES},
+        "first_evidence_age_s": summarize_ages(first_statuses),
+        "last_evidence_age_s": summarize_ages(last_statuses),
+        "memory_mb": measure_memory(cluster),
+    }
+
+
+def sum_sent_bytes(log_directory: Path) -> int:
+    """Return the radio bytes that the processes logged as they stopped."""
+    lines = [line for path in log_directory.iterdir() for line in path.read_text().splitlines()]
+    return sum(json.loads(line)["sent_bytes"] for line in lines if '"radio_totals"' in line)
+
+
+def run_cluster(
+    directory: Path, scenario: Scenario, up_arguments: list, *, captures: bool, kills_leaders: bool
+) -> dict:
+    scenario_path, capture_path = directory / "scenario.json", directory / "cluster.pcap"
+    scenario_path.write_bytes(msgspec.json.encode(scenario))
+    subprocess.run([*GAMMAMESH_COMMAND, "generate", scenario_path, directory], check=True)
+    counts = np.load(directory / "counts.npy", mmap_mode="r")
+    arguments = ["--site", directory / "site.csv", "--counts", directory / "counts.npy"]
+    arguments += ["--calibration-s", scenario.calibration_s, *up_arguments]
+    started_at = time.monotonic()
+    with LaunchedCluster(directory / "cluster", arguments) as cluster:
+        result = {"start_up_s": round(time.monotonic() - started_at, 1)}
+        cluster.sleep_until(scenario.calibration_s + WARM_UP_S - 1)
+        with ExitStack() as stack:
+            if captures:
+                ports = [record.udp_port for record in cluster.processes.values()]
+                stack.enter_context(capture_ports(ports, capture_path))
+            result |= observe_cluster(cluster, scenario, counts, kills_leaders=kills_leaders)
+        status = cluster.wait_until_finished()
+    (directory / "decisions.jsonl").write_bytes(
+        msgspec.json.Encoder().encode_lines(cluster.decisions)
+    )
+    reading_count = int((counts[scenario.calibration_s :] >= 0).sum())
+    sent_bytes = sum_sent_bytes(cluster.directory / "logs")
+    result["radio_bytes_per_reading"] = round(sent_bytes / reading_count, 1)
+    if captures:
+        result["capture"] = summarize_capture(capture_path, cluster.clock.speed)
+    result |= score_decisions(cluster.decisions, scenario, counts)
+    if status:
+        result["errors"].append(f"`up` ended with status {status}")
+    if captures and not result["capture"]["is_within_budget"]:
+        result["errors"].append("a link exceeded its budget")
+    for path in (cluster.directory / "logs").iterdir():
+        if "Traceback" in path.read_text():
+            result["errors"].append(f"{path.stem} logged an exception")
+    return result
+
+
+def run_benchmark(
+    detectors: int = 20_000,
+    sources: int = 50,
+    strength_cps: float = 3.5,
+    duration_s: Annotated[int, typer.Option(min=2 * WARM_UP_S)] = 300,
+    calibration_s: int = 1800,
+    layout: Literal["grid", "harbor"] = "grid",
+    seed: Annotated[int | None, typer.Option(help="Default: a fresh seed.")] = None,
+    nodes: int | None = None,
+    speed: float = 1.0,
+    config: Path | None = None,
+    storm: Annotated[bool, typer.Option(help="A +60% front crosses the site.")] = False,
+    capture: Annotated[bool, typer.Option(help="Measure every link with tcpdump.")] = False,
+    kill: Annotated[bool, typer.Option(help="Kill leaders as sources appear.")] = False,
+    keep: Annotated[Path | None, typer.Option(help="A new directory to keep the run in.")] = None,
+) -> None:
+    seed = random.randrange(10**9) if seed is None else seed
+    base = Scenario(
+        seed=seed,
+        layout=layout,
+        detector_count=detectors,
+        calibration_s=calibration_s,
+        duration_s=calibration_s + duration_s,
+    )
+    scenario = build_scenario(base, sources, strength_cps, has_storm=storm)
+    options = {"--speed": speed, "--nodes": nodes, "--config": config}
+    up_arguments = [item for pair in options.items() if pair[1] is not None for item in pair]
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        directory = keep or Path(temporary_directory)
+        directory.mkdir(parents=True, exist_ok=True)
+        result = run_cluster(
+            directory, scenario, up_arguments, captures=capture, kills_leaders=kill
+        )
+    print(json.dumps({"seed": seed, "detector_count": detectors, **result}))
+    raise typer.Exit(1 if result["errors"] else 0)
+
+
+if __name__ == "__main__":
+    typer.run(run_benchmark)
