@@ -1,0 +1,1 @@
+"""Monte Carlo evaluation of the detection engine. docs/evaluation.md describes it."""

@@ -1,0 +1,1 @@
+"""The oracles and practical methods that the engine is compared with. None uses its code."""

@@ -1,0 +1,93 @@
+"""Runs tasks in worker processes, and stores results so that shards can be merged."""
+
+import multiprocessing
+import signal
+import time
+import zlib
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from gammamesh.evaluation.detection.report import Report
+from gammamesh.evaluation.detection.suite import Options, Task
+from gammamesh.evaluation.detection.suites import SUITES
+from gammamesh.model.errors import InputError
+
+FORMAT_VERSION = 1
+
+
+class TaskResult(msgspec.Struct):
+    """`rows` is a JSON array of the suite's row type."""
+
+    suite: str
+    case: str
+    number: int
+    cpu_s: float
+    rows: msgspec.Raw
+
+
+class ResultLine(msgspec.Struct):
+    """One line of a result file. `checksum` is the CRC-32 of the rows."""
+
+    version: int
+    checksum: int
+    options: Options
+    result: TaskResult
+
+
+def _run_task(job: tuple[str, Task]) -> bytes:
+    name, task = job
+    suite = SUITES[name]
+    start_s = time.process_time()
+    rows = msgspec.json.encode(suite.run_task(task, suite.cases[task.case]))
+    cpu_s = time.process_time() - start_s
+    result = TaskResult(name, task.case, task.number, cpu_s, msgspec.Raw(rows))
+    return msgspec.json.encode(ResultLine(FORMAT_VERSION, zlib.crc32(rows), task.options, result))
+
+
+def run_tasks(jobs: Sequence[tuple[str, Task]], worker_count: int) -> Iterator[bytes]:
+    """Yield the encoded `ResultLine` of each (suite name, task) as it finishes."""
+    if worker_count == 1 or len(jobs) <= 1:
+        yield from map(_run_task, jobs)
+        return
+    context = multiprocessing.get_context("spawn")
+    ignore_interrupt = (signal.SIGINT, signal.SIG_IGN)
+    with context.Pool(min(worker_count, len(jobs)), signal.signal, ignore_interrupt) as pool:
+        yield from pool.imap_unordered(_run_task, jobs)
+
+
+def decode_result(line: bytes) -> ResultLine:
+    decoded = msgspec.json.decode(line, type=ResultLine)
+    if decoded.version != FORMAT_VERSION:
+        raise ValueError(f"format version {decoded.version}, expected {FORMAT_VERSION}")
+    if zlib.crc32(bytes(decoded.result.rows)) != decoded.checksum:
+        raise ValueError("the checksum does not match the rows")
+    if decoded.result.suite not in SUITES:
+        raise ValueError(f"unknown suite {decoded.result.suite!r}")
+    return decoded
+
+
+def read_results(path: Path) -> list[ResultLine]:
+    results = []
+    for line_number, line in enumerate(path.read_bytes().splitlines(), 1):
+        try:
+            results.append(decode_result(line))
+        except (msgspec.DecodeError, ValueError) as error:
+            raise InputError(f"{path}, line {line_number}: {error}") from error
+    return results
+
+
+def summarize_results(name: str, lines: Sequence[ResultLine]) -> Report:
+    """Return the report of the suite `name`. A task that several files hold counts once."""
+    suite = SUITES[name]
+    options = lines[0].options
+    if any(line.options != options for line in lines):
+        raise InputError(f"the results of suite {name} come from runs with different options")
+    results = {(line.result.case, line.result.number): line.result for line in lines}
+    rows: dict[str, list[Any]] = {case: [] for case in suite.cases}
+    for (case, _), result in sorted(results.items()):
+        builtins = msgspec.json.decode(result.rows)
+        rows[case] += [msgspec.convert(row, suite.row_type) for row in builtins]
+    return suite.summarize({case: values for case, values in rows.items() if values}, options)
