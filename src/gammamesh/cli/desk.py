@@ -1,0 +1,70 @@
+"""`gammamesh desk`."""
+
+import ssl
+import sys
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from gammamesh.cli.node import ControlOption, DataOption, NameOption, PlanOption, read_role_plan
+from gammamesh.desk.client import check_url
+from gammamesh.desk.credentials import load_credentials
+from gammamesh.desk.geography import Geography
+from gammamesh.desk.process import run_desk
+from gammamesh.desk.server import open_listener
+from gammamesh.desk.service import DeskOptions
+from gammamesh.desk.site_map import read_outlines
+from gammamesh.model.errors import InputError
+from gammamesh.storage.errors import StorageError
+
+
+def run_command(
+    plan_directory: PlanOption,
+    name: NameOption,
+    data_directory: DataOption,
+    port: Annotated[int, typer.Option(min=0, max=65535, help="0 picks a free one.")] = 8600,
+    host: Annotated[str, typer.Option(help="Any address but loopback needs TLS.")] = "127.0.0.1",
+    tls_certificate: Annotated[Path | None, typer.Option(help="PEM certificate chain.")] = None,
+    tls_key: Annotated[Path | None, typer.Option(help="PEM private key.")] = None,
+    peer: Annotated[
+        list[str] | None, typer.Option(help="URL of another desk, whose operator records to copy.")
+    ] = None,
+    peer_ca: Annotated[
+        Path | None, typer.Option(help="PEM certificates that peers' certificates chain to.")
+    ] = None,
+    outlines: Annotated[Path | None, typer.Option(help="GeoJSON to draw on the map.")] = None,
+    drill: Annotated[bool, typer.Option("--drill", help="Mark all output as an exercise.")] = False,
+    exercise: Annotated[
+        Path | None, typer.Option(help="`demo` only: the file that exercise controls append to.")
+    ] = None,
+    control_directory: ControlOption = None,
+) -> None:
+    """Run one desk: the decision mirror, HTTP API and console."""
+    plan = read_role_plan(plan_directory, name, "desk")
+    assert plan.desk is not None, "a process with the role desk has a desk plan"
+    for url in peer or ():
+        check_url(url, "--peer")
+    if plan.config.desk.webhook_url is not None:
+        check_url(plan.config.desk.webhook_url, "[desk] webhook_url")
+    listener = open_listener(host, port, tls_certificate, tls_key)
+    geography = Geography(plan.desk.layouts, plan.desk.crs)
+    options = DeskOptions(
+        credentials=load_credentials(data_directory),
+        peer_urls=tuple(peer or ()),
+        peer_tls_context=None if peer_ca is None else load_certificate_authority(peer_ca),
+        exercise_path=exercise,
+        is_drill=drill,
+        outlines=[] if outlines is None else read_outlines(outlines, geography),
+    )
+    try:
+        run_desk(plan, geography, options, listener, data_directory, control_directory)
+    except* StorageError as errors:
+        sys.exit(f"gammamesh: {errors.exceptions[0]}")
+
+
+def load_certificate_authority(path: Path) -> ssl.SSLContext:
+    try:
+        return ssl.create_default_context(cafile=path)
+    except OSError as error:
+        raise InputError(f"{path}: no usable certificate: {error}") from None

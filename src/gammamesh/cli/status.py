@@ -1,0 +1,82 @@
+"""`gammamesh status`."""
+
+import json
+from collections import Counter
+from typing import Annotated, Any
+
+import typer
+from rich.console import Console
+from rich.table import Table
+from rich.text import Text
+
+from gammamesh.cli.desk_access import (
+    DeskDataOption,
+    JsonOption,
+    TokenOption,
+    UrlOption,
+    connect_desk,
+    describe_reason,
+    format_source,
+)
+
+VERDICT_STYLES = {"alarm": "bold red", "undecided": "yellow", "clear": "green"}
+MAX_ROW_COUNT = 20
+PIPE_WIDTH = 160
+
+
+def run_command(
+    region: Annotated[
+        int | None, typer.Argument(min=0, help="Ask this region's quorum to confirm its status.")
+    ] = None,
+    show_all: Annotated[bool, typer.Option("--all", help="List every clear region too.")] = False,
+    data_directory: DeskDataOption = None,
+    url: UrlOption = None,
+    token: TokenOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Print each region's status and the open incidents."""
+    client = connect_desk(data_directory, url, token)
+    if region is None:
+        statuses = client.get_json("/api/regions")
+    else:
+        statuses = [client.get_json(f"/api/regions/{region}", confirm=True)]
+    if as_json:
+        print(json.dumps(statuses if region is None else statuses[0]))
+        return
+    counts = Counter(status["verdict"] for status in statuses)
+    print(", ".join(f"{counts[verdict]} {verdict}" for verdict in VERDICT_STYLES))
+    for incident in client.get_json("/api/incidents"):
+        if region is None or region in incident["regions"]:
+            print(format_incident(incident))
+    if not show_all and len(statuses) > MAX_ROW_COUNT:
+        statuses = [status for status in statuses if status["verdict"] != "clear"]
+    if statuses:
+        console = Console()
+        console.width = console.width if console.is_terminal else PIPE_WIDTH
+        console.print(build_table(statuses))
+
+
+def format_incident(incident: dict[str, Any]) -> str:
+    handling = "NOT ACKNOWLEDGED" if incident["needs_attention"] else "acknowledged"
+    if incident["known_source"]:
+        handling = f"known source {incident['known_source']}"
+    return (
+        f"incident {incident['incident']} ({incident['state']}, "
+        f"{incident['disposition'] or handling}): {incident['location_text']}; "
+        f"{format_source(incident)}"
+    )
+
+
+def build_table(statuses: list[dict[str, Any]]) -> Table:
+    table = Table("Region", "Status", "Reason", "Evidence age", "Covered", "Leader", box=None)
+    for status in sorted(statuses, key=lambda item: list(VERDICT_STYLES).index(item["verdict"])):
+        age_s = status["evidence_age_s"]
+        table.add_row(
+            str(status["region"]),
+            Text(status["verdict"], VERDICT_STYLES[status["verdict"]]),
+            describe_reason(status["reason"]),
+            "none" if age_s is None else f"{age_s:.0f} s",
+            f"{status['covered_fraction']:.0%}",
+            Text(status["leader"] or "none"),
+        )
+    return table

@@ -1,0 +1,83 @@
+"""Assembles the routes, the console's files, error bodies and security headers."""
+
+from importlib.metadata import version
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlsplit
+
+from fastapi import FastAPI, Request
+from fastapi.exceptions import RequestValidationError
+from fastapi.responses import JSONResponse
+from starlette.staticfiles import StaticFiles
+from starlette.types import ASGIApp, Message, Receive, Scope, Send
+
+from gammamesh.desk.api import console, incidents, operations, regions
+from gammamesh.desk.api.support import schema_components
+from gammamesh.desk.overview import OverviewCache
+from gammamesh.desk.service import Desk
+from gammamesh.storage.errors import StorageError
+
+CONSOLE_DIRECTORY = Path(__file__).parent.parent / "console"
+
+
+class DeskApplication(FastAPI):
+    def openapi(self) -> dict[str, Any]:
+        document = super().openapi()
+        document["components"]["schemas"] = schema_components
+        return document
+
+
+class SecurityHeaders:
+    """Forbids inline scripts, other origins (but the tile server), framing and stale copies."""
+
+    def __init__(self, application: ASGIApp, tile_url: str | None) -> None:
+        tile_origin = "{}://{}".format(*urlsplit(tile_url)) if tile_url else ""
+        policy = (
+            f"default-src 'self'; img-src 'self' {tile_origin}; "
+            "base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+        )
+        self._application = application
+        self._headers = [
+            (b"content-security-policy", policy.encode()),
+            (b"x-content-type-options", b"nosniff"),
+            (b"cache-control", b"no-store"),
+        ]
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        async def send_with_headers(message: Message) -> None:
+            if message["type"] == "http.response.start":
+                message["headers"] = [*message["headers"], *self._headers]
+            await send(message)
+
+        await self._application(scope, receive, send_with_headers)
+
+
+async def handle_validation_error(request: Request, error: Exception) -> JSONResponse:
+    assert isinstance(error, RequestValidationError)
+    causes = (f"{item['loc'][-1]}: {item['msg']}" for item in error.errors())
+    return JSONResponse({"detail": "; ".join(causes)}, 422)
+
+
+async def handle_storage_error(request: Request, error: Exception) -> JSONResponse:
+    return JSONResponse({"detail": f"this desk's storage failed: {error}"}, 503)
+
+
+def build_application(desk: Desk) -> ASGIApp:
+    application = DeskApplication(
+        title="gammamesh desk",
+        version=version("gammamesh"),
+        docs_url=None,  # Both documentation pages load scripts from the internet.
+        redoc_url=None,
+        generate_unique_id_function=lambda route: route.name,
+        exception_handlers={
+            RequestValidationError: handle_validation_error,
+            StorageError: handle_storage_error,
+        },
+    )
+    application.state.desk = desk
+    application.state.site_map = None
+    application.state.overview_cache = OverviewCache(desk)
+    for module in (regions, console, incidents, operations):
+        application.include_router(module.router)
+    application.mount("/", StaticFiles(directory=CONSOLE_DIRECTORY, html=True))
+    return SecurityHeaders(application, desk.config.desk.tile_url)

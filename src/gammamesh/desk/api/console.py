@@ -1,0 +1,154 @@
+"""The console's data, health and metrics, and the exercise controls."""
+
+import asyncio
+import gzip
+from typing import Annotated, Literal
+
+import msgspec
+from fastapi import APIRouter, HTTPException, Query, Request, Response
+from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
+
+from gammamesh.desk.api.support import (
+    BearerToken,
+    OperatorDesk,
+    ViewerDesk,
+    build_json_response,
+    check_region,
+    describe_route,
+    has_token,
+    read_body,
+)
+from gammamesh.desk.health import build_desk_health, build_region_health
+from gammamesh.desk.metrics import Snapshot
+from gammamesh.desk.overview import Overview
+from gammamesh.desk.records import Coordinate
+from gammamesh.desk.schema import DeskHealth, RegionHealthRecord
+from gammamesh.desk.service import Desk
+from gammamesh.desk.site_map import SiteMap, fit_mercator_transform
+from gammamesh.desk.wording import REASON_TEXTS, STRENGTH_CAVEAT
+
+OVERVIEW_WAIT_S = 1.0
+
+router = APIRouter(tags=["console"])
+
+
+class Session(msgspec.Struct):
+    role: Literal["viewer", "operator"]
+
+
+class PlantSource(msgspec.Struct, tag_field="action", tag="plant_source"):
+    x_m: Coordinate
+    y_m: Coordinate
+    strength_cps: Annotated[float, msgspec.Meta(gt=0, le=100_000)]
+
+
+class StartShower(msgspec.Struct, tag_field="action", tag="start_shower"):
+    x_m: Coordinate
+    y_m: Coordinate
+
+
+class KillNode(msgspec.Struct, tag_field="action", tag="kill_node"):
+    name: str
+
+
+ExerciseAction = PlantSource | StartShower | KillNode
+
+
+def encode_site_map(desk: Desk) -> bytes:
+    """Return the site map as gzipped JSON."""
+    layouts, config = desk.plan.layouts, desk.config
+    detectors = [
+        detector
+        for layout in layouts
+        for detector in layout.detectors
+        if detector.region == layout.region and not detector.retired
+    ]
+    site_map = SiteMap(
+        name=config.desk.site_name,
+        desk=desk.plan.desk_index,
+        is_exercise=desk.options.is_exercise,
+        has_exercise_controls=desk.options.exercise_path is not None,
+        speed=desk.clock.speed,
+        target_strength_cps=config.detection.target_strength_cps,
+        reference_distance_m=config.detection.reference_distance_m,
+        link_bytes_per_s=config.radio.bytes_per_s,
+        escalation_s=config.desk.escalation_s,
+        instruction=config.desk.instruction,
+        strength_caveat=STRENGTH_CAVEAT,
+        reason_texts={reason.value: text for reason, text in REASON_TEXTS.items()},
+        region_bounds_m=[layout.bounds_m for layout in layouts],
+        node_names=desk.plan.node_names,
+        detector_ids=[detector.id for detector in detectors],
+        detector_x_m=[round(detector.x_m, 2) for detector in detectors],
+        detector_y_m=[round(detector.y_m, 2) for detector in detectors],
+        outlines=desk.options.outlines,
+        tile_url=config.desk.tile_url,
+        tile_attribution=config.desk.tile_attribution,
+        mercator_transform=fit_mercator_transform(desk.geography),
+    )
+    return gzip.compress(msgspec.json.encode(site_map), compresslevel=1)
+
+
+@router.get("/api/session", **describe_route(Session))
+async def get_session(desk: ViewerDesk, authorization: BearerToken) -> Response:
+    """The role of the presented token."""
+    is_operator = has_token(authorization, desk.options.credentials.operator_token)
+    return build_json_response(Session("operator" if is_operator else "viewer"))
+
+
+@router.get("/api/site", **describe_route(SiteMap))
+async def get_site(desk: ViewerDesk, request: Request) -> Response:
+    """Regions, detectors, outlines and display settings."""
+    state = request.app.state
+    if state.site_map is None:
+        state.site_map = asyncio.ensure_future(asyncio.to_thread(encode_site_map, desk))
+    data = await asyncio.shield(state.site_map)
+    if "gzip" in request.headers.get("accept-encoding", ""):
+        return build_json_response(data, {"Content-Encoding": "gzip"})
+    return build_json_response(gzip.decompress(data))
+
+
+@router.get("/api/overview", **describe_route(Overview))
+async def get_overview(
+    desk: ViewerDesk,
+    request: Request,
+    revision: Annotated[int, Query(description="Wait up to 1 s for another revision.")] = -1,
+) -> Response:
+    """Every status and everything open, in one consistent document."""
+    await desk.supervisor.changed.wait_for_change(revision, OVERVIEW_WAIT_S)
+    return build_json_response(await request.app.state.overview_cache.read_json())
+
+
+@router.get("/api/health", **describe_route(DeskHealth))
+async def get_health(desk: ViewerDesk) -> Response:
+    """Calibration, detectors, nodes and links of every region, and this desk's own faults."""
+    return build_json_response(build_desk_health(desk))
+
+
+@router.get("/api/regions/{region}/health", **describe_route(RegionHealthRecord))
+async def get_region_health(desk: ViewerDesk, region: int) -> Response:
+    """One region's part of the health report."""
+    check_region(desk, region)
+    status = desk.link.get_status(region, desk.clock.get_now())
+    return build_json_response(build_region_health(desk.plan, region, status))
+
+
+@router.get("/metrics", **describe_route(str, media_type="text/plain"))
+async def get_metrics(desk: ViewerDesk) -> Response:
+    """Prometheus text."""
+    snapshot = Snapshot(desk, (await desk.statuses.read_snapshot()).statuses)
+    text = await asyncio.to_thread(snapshot.format_text)
+    return Response(text, media_type=CONTENT_TYPE_PLAIN_0_0_4)
+
+
+@router.post("/api/exercise", **describe_route(ExerciseAction, ExerciseAction))
+async def run_exercise_action(desk: OperatorDesk, request: Request) -> Response:
+    """In `demo` only: plant a source, start a shower or kill a node."""
+    if (path := desk.options.exercise_path) is None:
+        raise HTTPException(404, "exercise controls exist only in `gammamesh demo`")
+    action: ExerciseAction = await read_body(request, ExerciseAction)
+    if isinstance(action, KillNode) and all(action.name not in n for n in desk.plan.node_names):
+        raise HTTPException(404, f"no fusion node {action.name}")
+    with path.open("ab") as file:
+        file.write(msgspec.json.encode(action) + b"\n")
+    return build_json_response(action)

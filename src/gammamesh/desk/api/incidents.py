@@ -1,0 +1,143 @@
+"""Incidents, their history and counts, and their exports."""
+
+import itertools
+import math
+import time
+from typing import Annotated, Any
+
+import msgspec
+from fastapi import APIRouter, HTTPException, Query, Response
+
+from gammamesh.desk.api.support import ViewerDesk, build_json_response, describe_route
+from gammamesh.desk.cap import CAP_MEDIA_TYPE, build_atom_feed
+from gammamesh.desk.exports import build_csv, build_geojson
+from gammamesh.desk.schema import DetectorReadings, HistoryEntry, Incident
+from gammamesh.desk.service import Desk
+
+PLOT_DETECTOR_COUNT = 4
+PLOT_LEAD_S = 60
+PLOT_DURATION_S = 240
+PLOT_STEP_S = 5
+FEED_ENTRY_COUNT = 200
+
+router = APIRouter(prefix="/api", tags=["incidents"])
+IncludeClosed = Annotated[bool, Query(alias="all", description="Include closed ones.")]
+
+
+def require_incident(desk: Desk, incident_id: str) -> Incident:
+    if (incident := desk.incidents.find_incident(incident_id)) is None:
+        raise HTTPException(404, f"no incident {incident_id}")
+    return incident
+
+
+def select_incidents(desk: Desk, include_closed: bool) -> list[Incident]:
+    incidents = desk.incidents.incidents if include_closed else desk.incidents.open_incidents
+    return sorted(incidents.values(), key=lambda incident: incident.opened_at)
+
+
+@router.get("/incidents", **describe_route(list[Incident]))
+async def list_incidents(
+    desk: ViewerDesk,
+    include_closed: IncludeClosed = False,
+    limit: Annotated[int | None, Query(ge=1, description="Only the newest.")] = None,
+) -> Response:
+    """The open incidents, oldest first."""
+    return build_json_response(select_incidents(desk, include_closed)[-(limit or 0) :])
+
+
+@router.get("/incidents.geojson", **describe_route(dict[str, Any], None, "application/geo+json"))
+async def export_geojson(desk: ViewerDesk, include_closed: IncludeClosed = False) -> Response:
+    """The incidents as a FeatureCollection. Geometries are null if the site has no CRS."""
+    collection = build_geojson(select_incidents(desk, include_closed), desk.geography)
+    return Response(msgspec.json.encode(collection), media_type="application/geo+json")
+
+
+@router.get("/incidents.csv", **describe_route(str, media_type="text/csv"))
+async def export_csv(desk: ViewerDesk, include_closed: IncludeClosed = False) -> Response:
+    """The incidents as CSV. Text that a spreadsheet would evaluate starts with an apostrophe."""
+    return Response(build_csv(select_incidents(desk, include_closed)), media_type="text/csv")
+
+
+@router.get("/incidents/{incident_id}", **describe_route(Incident))
+async def get_incident(desk: ViewerDesk, incident_id: str) -> Response:
+    """One incident. The id of a merged incident returns the survivor."""
+    return build_json_response(require_incident(desk, incident_id))
+
+
+@router.get("/incidents/{incident_id}/history", **describe_route(list[HistoryEntry]))
+async def list_incident_history(
+    desk: ViewerDesk,
+    incident_id: str,
+    limit: Annotated[int, Query(ge=1, le=1000, description="The newest, per region.")] = 100,
+) -> Response:
+    """The decisions about an incident in all its regions, always including the first."""
+    require_incident(desk, incident_id)
+    entries: dict[tuple[int, int], HistoryEntry] = {}
+    for sighting in reversed(desk.incidents.list_sightings(incident_id)):
+        region, first = sighting.region, sighting.first_sequence
+        last = sighting.last_sequence + (not sighting.is_active)
+        ranges = [(region, first, first), (region, max(first + 1, last - limit + 1), last)]
+        for receipt in await desk.mirror.read_receipts(ranges):
+            decision = receipt.decision
+            sources = (s for s in decision.sources if s.incident == sighting.source.incident)
+            source = next(sources, None)
+            if source is not None or (region, decision.sequence) not in entries:
+                entries[region, decision.sequence] = HistoryEntry(
+                    region=region,
+                    sequence=decision.sequence,
+                    time_s=decision.time_s,
+                    received_at=receipt.received_at,
+                    verdict=decision.verdict,
+                    reason=decision.reason,
+                    source=source,
+                )
+    ordered = sorted(entries.values(), key=lambda item: (item.time_s, item.region, item.sequence))
+    return build_json_response(ordered)
+
+
+@router.get("/incidents/{incident_id}/counts", **describe_route(list[DetectorReadings]))
+async def fetch_incident_counts(desk: ViewerDesk, incident_id: str) -> Response:
+    """Counts around the onset at the nearest detectors. One radio transfer serves all readers."""
+    incident = require_incident(desk, incident_id)
+    sighting = min(desk.incidents.list_sightings(incident_id), key=lambda item: item.opened_at)
+    point = sighting.track[0]
+    first_s = max(0, min(sighting.first_s, point.time_s) - PLOT_LEAD_S)
+    first_s = max(first_s, point.time_s - PLOT_DURATION_S + PLOT_LEAD_S)
+    last_s = min(
+        first_s + PLOT_DURATION_S, incident.last_s + PLOT_LEAD_S * (incident.state != "active")
+    )
+    last_s = min(last_s, math.floor(desk.clock.read_site_time() / PLOT_STEP_S) * PLOT_STEP_S)
+    nearest = desk.geography.find_nearest_detectors(
+        sighting.region, point.x_m, point.y_m, PLOT_DETECTOR_COUNT
+    )
+    slots = [desk.plan.layouts[sighting.region].detectors.index(item) for item in nearest]
+    series = await desk.readings.fetch_readings(
+        sighting.region, slots, first_s, max(first_s, last_s), keep_result=True
+    )
+    if series is None:
+        raise HTTPException(503, f"region {sighting.region} did not send the readings")
+    return build_json_response(series)
+
+
+@router.get("/incidents/{incident_id}/cap", **describe_route(str, media_type=CAP_MEDIA_TYPE))
+async def get_latest_cap_message(desk: ViewerDesk, incident_id: str) -> Response:
+    """The newest CAP 1.2 message about an incident."""
+    await desk.supervisor.announce_changes()
+    notice = desk.outbox.find_latest_notice(require_incident(desk, incident_id).incident)
+    return await get_cap_message(desk, notice.key if notice else incident_id)
+
+
+@router.get("/cap", **describe_route(str, media_type="application/atom+xml"))
+async def get_cap_feed(desk: ViewerDesk) -> Response:
+    """An Atom feed of the newest CAP messages."""
+    notices = itertools.islice(reversed(desk.outbox.notices.values()), FEED_ENTRY_COUNT)
+    feed = build_atom_feed(notices, desk.config.desk, time.time())
+    return Response(feed, media_type="application/atom+xml")
+
+
+@router.get("/cap/{key}", **describe_route(str, media_type=CAP_MEDIA_TYPE))
+async def get_cap_message(desk: ViewerDesk, key: str) -> Response:
+    """One stored CAP message. Its content never changes."""
+    if (message := await desk.outbox.read_cap_message(key)) is None:
+        raise HTTPException(404, f"no CAP message {key}")
+    return Response(message, media_type=CAP_MEDIA_TYPE)

@@ -1,0 +1,156 @@
+"""Statuses, decision logs, the event stream and raw readings."""
+
+from collections.abc import AsyncIterator
+from typing import Annotated, Literal
+
+import numpy as np
+from fastapi import APIRouter, Header, HTTPException, Query, Response
+from fastapi.responses import StreamingResponse
+
+from gammamesh.desk.api.support import ViewerDesk, build_json_response, check_region, describe_route
+from gammamesh.desk.coverage_cache import Conditions, CoverageGrid
+from gammamesh.desk.cursor import Cursor, decode_cursor, encode_cursor
+from gammamesh.desk.events import stream_events
+from gammamesh.desk.mirror import PAGE_SIZE, Mirror
+from gammamesh.desk.schema import DecisionRecord, DetectorReadings, RegionStatusRecord
+from gammamesh.desk.service import Desk
+from gammamesh.desk.statuses import StatusSnapshot
+
+MAX_READING_COUNT = 200_000
+RETRY_HEADERS = {"Retry-After": "1"}
+
+router = APIRouter(prefix="/api", tags=["regions"])
+After = Annotated[
+    int, Query(ge=0, description="The last sequence seen; 503 if this desk is behind it.")
+]
+CursorText = Annotated[str | None, Query(description="An event id or an X-Cursor header.")]
+
+
+def parse_cursor(desk: Desk, text: str) -> Cursor:
+    try:
+        return decode_cursor(text, len(desk.plan.layouts))
+    except ValueError as error:
+        raise HTTPException(400, str(error)) from error
+
+
+async def check_sequence(desk: Desk, region: int, after: int) -> None:
+    check_region(desk, region)
+    await desk.mirror.wait_for_commit()
+    if (sequence := int(desk.mirror.sequences[region])) < after:
+        message = f"this desk is at sequence {sequence} of region {region}, behind {after}"
+        raise HTTPException(503, message, RETRY_HEADERS)
+
+
+async def read_snapshot_after(desk: Desk, cursor: str | None) -> StatusSnapshot:
+    snapshot = await desk.statuses.read_snapshot()
+    if cursor:
+        lagging_regions = np.flatnonzero(desk.mirror.sequences < parse_cursor(desk, cursor))
+        if len(lagging_regions):
+            message = f"this desk is behind the cursor in region {lagging_regions[0]}"
+            raise HTTPException(503, message, RETRY_HEADERS)
+    return snapshot
+
+
+@router.get("/regions", **describe_route(list[RegionStatusRecord]))
+async def list_regions(desk: ViewerDesk, cursor: CursorText = None) -> Response:
+    """Each region's status now. Pass the X-Cursor header back as `cursor`, to any desk."""
+    snapshot = await read_snapshot_after(desk, cursor)
+    headers = {"X-Cursor": encode_cursor(desk.mirror.sequences)}
+    return build_json_response(snapshot.encode_json(), headers)
+
+
+@router.get("/regions/{region}", **describe_route(RegionStatusRecord))
+async def get_region(
+    desk: ViewerDesk, region: int, confirm: bool = False, after: After = 0
+) -> Response:
+    """One status. With `confirm`, a quorum confirmed it after this request, or it is undecided."""
+    await check_sequence(desk, region, after)
+    read_status = desk.statuses.confirm_status if confirm else desk.statuses.read_status
+    return build_json_response(await read_status(region))
+
+
+@router.get("/regions/{region}/decisions", **describe_route(list[DecisionRecord]))
+async def list_decisions(
+    desk: ViewerDesk,
+    region: int,
+    after: After = 0,
+    limit: Annotated[int | None, Query(ge=1)] = None,
+) -> Response:
+    """The decisions after sequence `after`, in order."""
+    await check_sequence(desk, region, after)
+    last = int(desk.mirror.sequences[region])
+    chunks = encode_decisions(desk.mirror, region, after + 1, min(last, after + (limit or last)))
+    if last - after <= PAGE_SIZE:
+        return build_json_response(b"".join([chunk async for chunk in chunks]))
+    return StreamingResponse(chunks, media_type="application/json")
+
+
+async def encode_decisions(
+    mirror: Mirror, region: int, first: int, last: int
+) -> AsyncIterator[bytes]:
+    yield b"["
+    for start in range(first, last + 1, PAGE_SIZE):
+        receipts = await mirror.read_receipts([(region, start, min(last, start + PAGE_SIZE - 1))])
+        yield b"," * (start > first) + b",".join(map(mirror.encode_receipt, receipts))
+    yield b"]"
+
+
+@router.get("/events", **describe_route(str, media_type="text/event-stream"))
+async def follow_events(
+    desk: ViewerDesk,
+    start: Literal["beginning", "latest", "now"] = "latest",
+    statuses: bool = False,
+    cursor: CursorText = None,
+    last_event_id: Annotated[str | None, Header()] = None,
+) -> Response:
+    """Server-sent `decision` events, and `status` events if `statuses` is set.
+
+    Without Last-Event-ID or `cursor`, `start` selects all decisions, each region's latest
+    onwards, or only new ones.
+    """
+    position = desk.mirror.sequences.copy()
+    if text := last_event_id or cursor:
+        position = parse_cursor(desk, text)
+    elif start == "beginning":
+        position[:] = 0
+    elif start == "latest":
+        position[position > 0] -= 1
+    return StreamingResponse(
+        stream_events(desk.mirror, position, desk.statuses if statuses else None),
+        media_type="text/event-stream",
+        headers={"X-Accel-Buffering": "no"},
+    )
+
+
+@router.get("/regions/{region}/readings", **describe_route(list[DetectorReadings]))
+async def fetch_readings(
+    desk: ViewerDesk,
+    region: int,
+    first_s: Annotated[int, Query(ge=0, lt=2**40)],
+    last_s: Annotated[int, Query(ge=0, lt=2**40)],
+    detector: Annotated[list[str] | None, Query(description="Default: all but the halo.")] = None,
+) -> Response:
+    """Archived counts, fetched over the radio at low priority. Halo detectors may be named."""
+    check_region(desk, region)
+    layout = desk.plan.layouts[region]
+    slots = layout.list_owned_slots(region)
+    if detector:
+        slots = [slot for slot, spec in enumerate(layout.detectors) if spec.id in detector]
+        if unknown_ids := set(detector) - {layout.detectors[slot].id for slot in slots}:
+            raise HTTPException(404, f"region {region} does not score detector {min(unknown_ids)}")
+    if not 0 < len(slots) * (last_s - first_s + 1) <= MAX_READING_COUNT:
+        raise HTTPException(422, f"the request must cover 1 to {MAX_READING_COUNT} readings")
+    readings = await desk.readings.fetch_readings(region, slots, first_s, last_s, keep_result=False)
+    if readings is None:
+        raise HTTPException(503, f"region {region} did not send the readings", RETRY_HEADERS)
+    return build_json_response(readings)
+
+
+@router.get("/regions/{region}/coverage", **describe_route(CoverageGrid))
+async def get_coverage(desk: ViewerDesk, region: int) -> Response:
+    """The class of each cell, for the detectors that are live now and the weather now."""
+    check_region(desk, region)
+    conditions = Conditions.from_health(desk.get_health(region).engine)
+    if not conditions.get_version():
+        raise HTTPException(503, f"region {region} has reported no background", RETRY_HEADERS)
+    return build_json_response(await desk.coverage.read_grid(region, conditions))

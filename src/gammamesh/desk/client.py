@@ -1,0 +1,124 @@
+"""A client of the HTTP API, for the CLI and the launcher."""
+
+import ipaddress
+import json
+import time
+from collections.abc import Callable, Iterator
+from typing import Any
+from urllib.parse import urlsplit
+
+import httpx
+
+from gammamesh.model.errors import InputError
+
+TIMEOUT_S = 30.0
+STREAM_TIMEOUT_S = 10.0
+RECONNECT_INTERVAL_S = 0.5
+
+
+class DeskError(InputError):
+    """The desk is unreachable or refused a request. `status_code` is None if unreachable."""
+
+    def __init__(self, message: str, status_code: int | None = None) -> None:
+        super().__init__(message)
+        self.status_code = status_code
+
+
+def is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def check_url(url: str, option_name: str) -> None:
+    """Refuse a URL through which a secret would leave this machine unencrypted."""
+    try:
+        parts = urlsplit(url)
+        host, _ = parts.hostname, parts.port
+    except ValueError as error:
+        raise InputError(f"{option_name} {url}: {error}") from None
+    if not host or parts.scheme not in ("http", "https"):
+        raise InputError(f"{option_name} {url}: expected a URL such as https://HOST:PORT")
+    if parts.scheme == "http" and not is_loopback(host):
+        raise InputError(f"{option_name} {url}: only loopback may use http; use https")
+
+
+class DeskClient:
+    """TLS certificates are checked against the file in SSL_CERT_FILE, if that is set."""
+
+    def __init__(self, url: str, token: str) -> None:
+        self.url = url.rstrip("/")
+        self._client = httpx.Client(
+            headers={"Authorization": f"Bearer {token}"},
+            transport=httpx.HTTPTransport(),  # An explicit transport ignores proxy variables.
+            timeout=TIMEOUT_S,
+        )
+
+    def close(self) -> None:
+        self._client.close()
+
+    def get_json(self, path: str, *, timeout_s: float = TIMEOUT_S, **parameters: Any) -> Any:
+        return self._request("GET", path, params=parameters, timeout=timeout_s)
+
+    def post_json(self, path: str, **fields: Any) -> Any:
+        return self._request("POST", path, json=fields)
+
+    def _request(self, method: str, path: str, **options: Any) -> Any:
+        try:
+            response = self._client.request(method, self.url + path, **options)
+            self._check_status(response)
+            return response.json()
+        except (httpx.TransportError, httpx.InvalidURL, ValueError) as error:
+            raise DeskError(f"{self.url}: no answer from a desk: {error}") from error
+
+    def _check_status(self, response: httpx.Response) -> None:
+        if not response.is_success:
+            response.read()
+            is_json = response.headers.get("content-type") == "application/json"
+            detail = response.json().get("detail") if is_json else response.reason_phrase
+            message = f"{self.url}: HTTP {response.status_code}: {detail}"
+            raise DeskError(message, response.status_code)
+
+    def follow_decisions(self, start: str = "beginning") -> Iterator[dict[str, Any]]:
+        """Yield each decision exactly once, through disconnections and desk restarts."""
+        for _, record in self.follow_events(lambda error: None, start=start):
+            yield record
+
+    def follow_events(
+        self, handle_disconnection: Callable[[str], None], **parameters: Any
+    ) -> Iterator[tuple[str, dict[str, Any]]]:
+        """Yield (event name, data) without end. `handle_disconnection` runs once per outage."""
+        headers: dict[str, str] = {}
+        is_reported = False
+        while True:
+            try:
+                with self._client.stream(
+                    "GET",
+                    self.url + "/api/events",
+                    params=parameters,
+                    headers=headers,
+                    timeout=STREAM_TIMEOUT_S,
+                ) as response:
+                    self._check_status(response)
+                    for fields in parse_events(response.iter_bytes()):
+                        is_reported = False
+                        if "id" in fields:
+                            headers["Last-Event-ID"] = fields["id"]
+                        if "data" in fields:
+                            yield fields["event"], json.loads(fields["data"])
+            except httpx.TransportError as error:
+                if not is_reported:
+                    handle_disconnection(str(error) or type(error).__name__)
+                is_reported = True
+            time.sleep(RECONNECT_INTERVAL_S)
+
+
+def parse_events(chunks: Iterator[bytes]) -> Iterator[dict[str, str]]:
+    """Yield the fields of each complete event of the desk's stream."""
+    buffer = b""
+    for chunk in chunks:
+        *blocks, buffer = (buffer + chunk).split(b"\n\n")
+        for block in blocks:
+            lines = (line.partition(": ") for line in block.decode().split("\n"))
+            yield {name: value for name, _, value in lines}

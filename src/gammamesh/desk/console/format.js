@@ -1,0 +1,44 @@
+// Text forms of numbers and times.
+
+const timeFormat = new Intl.DateTimeFormat("en-GB", { timeStyle: "medium" });
+const dateTimeFormat = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium", timeStyle: "long" });
+const strengthFormat = new Intl.NumberFormat("en", { maximumSignificantDigits: 2 });
+
+export const formatTime = (unixTime) => timeFormat.format(unixTime * 1000);
+export const formatDateTime = (unixTime) => dateTimeFormat.format(unixTime * 1000);
+export const formatInteger = (value) => Math.round(value).toLocaleString("en");
+export const formatCps = (value) => strengthFormat.format(value);
+export const formatMeters = (value) => `${value < 10 ? +value.toFixed(1) : formatInteger(value)} m`;
+export const formatCount = (count, noun) => `${formatInteger(count)} ${noun}${count === 1 ? "" : "s"}`;
+
+/** Rounds down, so that 100% is never shown for less. */
+export const formatPercent = (fraction) => `${Math.floor(fraction * 100 + 1e-6)}%`;
+
+export function formatDuration(durationS) {
+  const seconds = Math.max(0, Math.round(durationS));
+  if (seconds < 120) return `${seconds} s`;
+  if (seconds < 7200) return `${Math.floor(seconds / 60)} min`;
+  if (seconds < 172_800) return `${Math.floor(seconds / 3600)} h`;
+  return `${Math.floor(seconds / 86_400)} days`;
+}
+
+export function formatEvidenceAge(ageS) {
+  return ageS == null ? "no evidence yet" : `evidence ${formatDuration(ageS)} old`;
+}
+
+export function formatPosition({ latitude, longitude, x_m, y_m }) {
+  if (latitude != null) return `${latitude.toFixed(5)}, ${longitude.toFixed(5)}`;
+  return `x ${x_m.toFixed(1)} m, y ${y_m.toFixed(1)} m`;
+}
+
+export function formatStrength({ strength_cps, strength_low_cps, strength_high_cps, saturated }) {
+  if (saturated) return `at least ${formatCps(strength_cps)} cps`;
+  const interval = `${formatCps(strength_low_cps)} to ${formatCps(strength_high_cps)}`;
+  return `${formatCps(strength_cps)} cps (${interval})`;
+}
+
+/** Return the largest of 1, 2 or 5 times a power of ten that does not exceed `limit`. */
+export function chooseRoundStep(limit) {
+  const power = 10 ** Math.floor(Math.log10(limit));
+  return power * [5, 2, 1].find((factor) => factor * power <= limit * 1.000001);
+}

@@ -1,0 +1,134 @@
+// The map: owns the canvas and camera, and draws the layers in order.
+
+import { html, updateChildren } from "../dom.js";
+import { state } from "../state.js";
+import { describeIncidentStatus, renderIcon } from "../views/parts.js";
+import { BaseLayer } from "./base-layer.js";
+import { attachGestures, Camera } from "./camera.js";
+import { CoverageLayer } from "./coverage-layer.js";
+import { DetectorLayer } from "./detector-layer.js";
+import { drawOverlays } from "./overlay-layer.js";
+import { RegionLayer } from "./region-layer.js";
+
+const FIT_MARGIN_PX = 64;
+const FOCUS_SPACING_COUNT = 9;
+
+export class MapView {
+  #camera = new Camera();
+  #isDrawScheduled = false;
+  #isFitted = true;
+  #focusedRoute = null;
+
+  constructor(container, handleClick) {
+    const { site } = state;
+    const scheduleDraw = () => this.#scheduleDraw();
+    this.canvas = container.querySelector("canvas");
+    this.markers = container.querySelector("#markers");
+    this.context = this.canvas.getContext("2d", { alpha: false });
+    this.bounds = [0, 1, 2, 3].map((side) =>
+      (side < 2 ? Math.min : Math.max)(...site.region_bounds_m.map((bounds) => bounds[side])),
+    );
+    const areaM2 = site.region_bounds_m.reduce((sum, [a, b, c, d]) => sum + (c - a) * (d - b), 0);
+    this.spacingM = Math.sqrt(areaM2 / site.detector_ids.length);
+    this.layers = [
+      new BaseLayer(site, scheduleDraw),
+      new RegionLayer(site, this.context, this.bounds),
+      new CoverageLayer(site, scheduleDraw),
+      new DetectorLayer(site, this.spacingM),
+    ];
+    const handleMove = () => {
+      this.#isFitted = false;
+      scheduleDraw();
+    };
+    attachGestures(this.canvas, this.#camera, handleMove, (x_m, y_m) => {
+      const contains = ([a, b, c, d]) => a <= x_m && x_m < c && b <= y_m && y_m < d;
+      handleClick({ x_m, y_m, region: site.region_bounds_m.findIndex(contains) });
+    });
+    this.#resize();
+    new ResizeObserver(() => this.#resize()).observe(container);
+  }
+
+  /** Redraw, and move to the incident or the overview that the operator has just opened. */
+  update() {
+    const { route } = state;
+    this.canvas.classList.toggle("picking", state.tool !== null || route.view === "known");
+    if (route !== this.#focusedRoute) {
+      const incident = state.incidents.find((candidate) => candidate.incident === route.id);
+      if (incident) this.focusOn(incident.x_m, incident.y_m);
+      else if (route.view === "map" && this.#focusedRoute?.view === "incident") this.fitSite();
+      this.#focusedRoute = route;
+    }
+    this.#scheduleDraw();
+  }
+
+  fitSite() {
+    this.#camera.fitBounds(this.bounds, FIT_MARGIN_PX);
+    this.#camera.minScale = this.#camera.scale / 4;
+    this.#camera.maxScale = 800 / this.spacingM;
+    this.#isFitted = true;
+    this.#scheduleDraw();
+  }
+
+  focusOn(xM, yM) {
+    const marginM = (FOCUS_SPACING_COUNT * this.spacingM) / 2;
+    this.#camera.fitBounds([xM - marginM, yM - marginM, xM + marginM, yM + marginM], 0);
+    this.zoomBy(1);
+  }
+
+  zoomBy(factor) {
+    this.#camera.zoomBy(factor);
+    this.#isFitted = false;
+    this.#scheduleDraw();
+  }
+
+  #resize() {
+    const { clientWidth, clientHeight } = this.canvas;
+    if (clientWidth === 0 || clientHeight === 0) return;
+    Object.assign(this.#camera, { width: clientWidth, height: clientHeight });
+    this.canvas.width = Math.round(clientWidth * devicePixelRatio);
+    this.canvas.height = Math.round(clientHeight * devicePixelRatio);
+    if (this.#isFitted) this.fitSite();
+    this.#draw();
+  }
+
+  #scheduleDraw() {
+    if (this.#isDrawScheduled) return;
+    this.#isDrawScheduled = true;
+    requestAnimationFrame(() => {
+      this.#isDrawScheduled = false;
+      this.#draw();
+    });
+  }
+
+  #draw() {
+    if (state.overview === null) return;
+    const { context } = this;
+    context.setTransform(devicePixelRatio, 0, 0, devicePixelRatio, 0, 0);
+    for (const layer of [...this.layers, { draw: drawOverlays }]) {
+      context.save();
+      layer.draw(context, this.#camera);
+      context.restore();
+    }
+    updateChildren(this.markers, state.incidents.toReversed().map((item) => this.#renderMarker(item)));
+    this.canvas.dataset.drawn = "";
+  }
+
+  /** A marker that is out of view stays at the map's edge, so an alarm is never hidden. */
+  #renderMarker(incident) {
+    const camera = this.#camera;
+    const clamp = (value, limit) => Math.min(limit - 16, Math.max(16, value));
+    const [x, y] = [camera.toScreenX(incident.x_m), camera.toScreenY(incident.y_m)];
+    const [left, top] = [clamp(x, camera.width), clamp(y, camera.height)];
+    const { tone, icon } = describeIncidentStatus(incident);
+    const classes = { pulse: incident.needs_attention, outside: left !== x || top !== y, flipped: left > camera.width - 110 };
+    return html.a(
+      {
+        "data-key": incident.incident,
+        href: `#/incident/${incident.incident}`,
+        class: ["marker", tone, ...Object.keys(classes).filter((name) => classes[name])].join(" "),
+        style: `left: ${left}px; top: ${top}px`,
+      },
+      html.span(renderIcon(icon), incident.incident),
+    );
+  }
+}

@@ -1,0 +1,61 @@
+"""Incidents as GeoJSON and as CSV."""
+
+import csv
+import io
+from collections.abc import Iterable
+from datetime import UTC, datetime
+from typing import Any
+
+import msgspec
+
+from gammamesh.desk.geography import Geography
+from gammamesh.desk.schema import Incident
+
+CSV_FIELDS = (
+    *("incident", "state", "disposition", "acknowledged_by", "known_source", "region"),
+    *("x_m", "y_m", "latitude", "longitude", "radius_m", "nearest_detector"),
+    *("strength_cps", "strength_low_cps", "strength_high_cps", "saturated", "first_s", "last_s"),
+)
+FORMULA_PREFIXES = ("=", "+", "-", "@", "\uff1d", "\uff0b", "\uff0d", "\uff20")
+
+
+def build_geojson(incidents: Iterable[Incident], geography: Geography) -> dict[str, Any]:
+    """Return RFC 7946 points. Without a site CRS, geometries are null and x_m, y_m remain."""
+    features = []
+    for incident in incidents:
+        properties = msgspec.structs.asdict(incident)
+        geometry = None
+        if incident.latitude is not None:
+            geometry = {"type": "Point", "coordinates": [incident.longitude, incident.latitude]}
+            properties["track_coordinates"] = [
+                geography.convert_to_degrees(point.x_m, point.y_m)[::-1] for point in incident.track
+            ]
+        features.append(
+            {
+                "type": "Feature",
+                "id": incident.incident,
+                "geometry": geometry,
+                "properties": properties,
+            }
+        )
+    return {"type": "FeatureCollection", "features": features}
+
+
+def build_csv(incidents: Iterable[Incident]) -> bytes:
+    """Return UTF-8 with a byte order mark, which spreadsheets need to detect the encoding."""
+    output = io.StringIO()
+    writer = csv.writer(output, quoting=csv.QUOTE_NONNUMERIC)
+    writer.writerow([*CSV_FIELDS, "opened_utc", "notes"])
+    for incident in incidents:
+        opened = datetime.fromtimestamp(incident.opened_at, UTC).isoformat(timespec="seconds")
+        notes = "\n".join(f"{item.operator}: {item.text}" for item in incident.records if item.text)
+        values = [*(getattr(incident, field) for field in CSV_FIELDS), opened, notes]
+        writer.writerow([_escape_formula(value) for value in values])
+    return output.getvalue().encode("utf-8-sig")
+
+
+def _escape_formula(value: object) -> object:
+    """Prefix an apostrophe to text that a spreadsheet would evaluate."""
+    if isinstance(value, str) and value.lstrip().startswith(FORMULA_PREFIXES):
+        return "'" + value
+    return value

@@ -1,0 +1,56 @@
+"""The desk process: the radio link, the mirror and the HTTP server on one event loop."""
+
+import contextlib
+from collections.abc import Callable
+from pathlib import Path
+
+from gammamesh.desk.api.application import build_application
+from gammamesh.desk.credentials import CONTACT_FILE_NAME, DeskContact, write_private_json
+from gammamesh.desk.geography import Geography
+from gammamesh.desk.link import DeskLink
+from gammamesh.desk.mirror import Mirror
+from gammamesh.desk.server import Listener, serve_http
+from gammamesh.desk.service import Desk, DeskOptions
+from gammamesh.desk.store import open_store
+from gammamesh.model.address import get_desk_address
+from gammamesh.model.plan import ProcessPlan
+from gammamesh.runtime.control import join_cluster
+from gammamesh.runtime.logs import log_event
+from gammamesh.runtime.udp import UdpRunner, run_process
+
+
+def run_desk(
+    plan: ProcessPlan,
+    geography: Geography,
+    options: DeskOptions,
+    listener: Listener,
+    data_directory: Path,
+    control_directory: Path | None,
+) -> None:
+    """Run until SIGTERM or SIGINT."""
+    desk_plan = plan.desk
+    assert desk_plan is not None, "a process with the role desk has a desk plan"
+    store = open_store(data_directory, f"{plan.deployment_id}/desk", len(desk_plan.layouts))
+    with contextlib.closing(store):
+        clock = join_cluster(control_directory, plan.name)
+        runner = UdpRunner(plan, clock, control_directory)
+
+        def create_link(mirror: Mirror) -> tuple[DeskLink, Callable[[], None]]:
+            radio = runner.create_radio(get_desk_address(desk_plan.desk_index), desk_plan.link_keys)
+            sequences = dict(enumerate(mirror.sequences.tolist()))
+            witnesses = store.initial.witnesses
+            link = DeskLink(desk_plan, radio, sequences, witnesses, mirror, clock.get_now())
+            runner.add_station(link)
+            return link, lambda: runner.wake(link)
+
+        def publish_contact() -> None:
+            credentials = options.credentials
+            contact = DeskContact(
+                listener.url, credentials.viewer_token, credentials.operator_token
+            )
+            write_private_json(data_directory / CONTACT_FILE_NAME, contact)
+            log_event("serving", url=listener.url)
+
+        desk = Desk(geography, desk_plan, plan.config, options, store, clock, create_link)
+        http_server = serve_http(build_application(desk), listener, publish_contact)
+        run_process(plan.name, runner.run(), desk.run(), http_server)

@@ -1,0 +1,98 @@
+"""The listening socket, TLS, and uvicorn on the desk's own event loop."""
+
+import contextlib
+import ipaddress
+import logging
+import socket
+import ssl
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import uvicorn
+from starlette.types import ASGIApp
+
+from gammamesh.desk.client import is_loopback
+from gammamesh.model.errors import InputError
+from gammamesh.runtime.logs import log_event
+
+KEEP_ALIVE_S = 75
+SOCKET_BACKLOG = 2048
+
+
+@dataclass(frozen=True)
+class Listener:
+    socket: socket.socket
+    url: str
+    certificate_path: Path | None
+    key_path: Path | None
+
+
+def open_listener(
+    host: str, port: int, certificate_path: Path | None = None, key_path: Path | None = None
+) -> Listener:
+    """Bind `host`:`port`. Any address but loopback needs a certificate."""
+    if certificate_path is not None:
+        try:
+            ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER).load_cert_chain(certificate_path, key_path, "")
+        except OSError as error:
+            raise InputError(
+                f"{certificate_path}: no usable certificate and key: {error}"
+            ) from None
+    elif key_path is not None or not is_loopback(host):
+        raise InputError(f"--host {host}: needs --tls-certificate, unless plain HTTP on loopback")
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    try:
+        server_socket = socket.create_server((host, port), family=family, backlog=SOCKET_BACKLOG)
+    except OSError as error:
+        raise InputError(f"cannot listen on {host}:{port}: {error.strerror}") from None
+    address, port = server_socket.getsockname()[:2]
+    if ipaddress.ip_address(address).is_unspecified:
+        host = socket.getfqdn()
+    scheme = "http" if certificate_path is None else "https"
+    url = f"{scheme}://[{host}]:{port}" if ":" in host else f"{scheme}://{host}:{port}"
+    return Listener(server_socket, url, certificate_path, key_path)
+
+
+class StructuredHandler(logging.Handler):
+    def emit(self, record: logging.LogRecord) -> None:
+        # Shutdown cancels open streams; CancelledError is not an Exception.
+        if not record.exc_info or isinstance(record.exc_info[1], Exception):
+            log_event("http_error", message=self.format(record))
+
+
+class EmbeddedServer(uvicorn.Server):
+    @contextlib.contextmanager
+    def capture_signals(self) -> Iterator[None]:
+        """Leave signals to the process."""
+        yield
+
+
+async def serve_http(
+    application: ASGIApp, listener: Listener, handle_ready: Callable[[], None]
+) -> None:
+    """Serve until cancelled. The socket already listens, so no request after ready is refused."""
+    logger = logging.getLogger("uvicorn.error")
+    logger.handlers, logger.propagate = [StructuredHandler(logging.WARNING)], False
+    config = uvicorn.Config(
+        application,
+        lifespan="off",
+        ws="none",
+        log_config=None,
+        access_log=False,
+        server_header=False,
+        proxy_headers=False,
+        backlog=SOCKET_BACKLOG,
+        timeout_keep_alive=KEEP_ALIVE_S,
+        ssl_certfile=listener.certificate_path,
+        ssl_keyfile=listener.key_path,
+    )
+    server = EmbeddedServer(config)
+    handle_ready()
+    try:
+        await server.serve([listener.socket])
+    finally:
+        for socket_server in getattr(server, "servers", ()):
+            socket_server.close()
+        for connection in list(server.server_state.connections):
+            connection.transport.abort()

@@ -1,0 +1,95 @@
+"""Keeps incidents current, announces their changes and escalates the unacknowledged ones."""
+
+import asyncio
+import time
+from collections.abc import Iterable
+
+from gammamesh.desk.change_signal import ChangeSignal
+from gammamesh.desk.incidents import IncidentBoard
+from gammamesh.desk.known_sources import build_known_sources
+from gammamesh.desk.notices import Outbox
+from gammamesh.desk.operator_log import OperatorLog
+from gammamesh.desk.records import Record
+from gammamesh.desk.schema import KnownSource
+from gammamesh.desk.sightings import Sighting
+from gammamesh.runtime.logs import log_event
+from gammamesh.storage.errors import StorageError
+
+TICK_INTERVAL_S = 0.5
+
+
+class IncidentSupervisor:
+    """`escalation_s` is in wall seconds. `changed` fires whenever an incident may have changed."""
+
+    def __init__(
+        self, board: IncidentBoard, log: OperatorLog, outbox: Outbox, escalation_s: float
+    ) -> None:
+        self._board = board
+        self._log = log
+        self._outbox = outbox
+        self._escalation_s = escalation_s
+        self._started_at = time.time()
+        self._unannounced_ids: set[str] = set()
+        self._outbox_lock = asyncio.Lock()
+        self._deadlines: dict[str, float] = {}
+        self.known_sources: list[KnownSource] = []
+        self.changed = ChangeSignal()
+        board.escalated_ids.update(
+            notice.incident for notice in outbox.notices.values() if notice.event == "escalated"
+        )
+        log.listeners.append(self._handle_records)
+        self._handle_records([])
+
+    def handle_sightings(self, sightings: Iterable[Sighting]) -> None:
+        self._board.add_sightings(sightings)
+        self._refresh_board()
+        self.changed.notify()
+
+    def list_valid_known_sources(self) -> list[KnownSource]:
+        return [known for known in self.known_sources if known.valid_until > time.time()]
+
+    def _handle_records(self, records: list[Record]) -> None:
+        by_kind = self._log.by_kind
+        self.known_sources = build_known_sources(by_kind["known_source"], by_kind["revocation"])
+        self._board.invalidate(record.subject for record in records)
+        self._refresh_board()
+        self.changed.notify()
+
+    def _refresh_board(self) -> None:
+        incidents = self._board.refresh(self.known_sources, time.time())
+        self._unannounced_ids.update(incident.incident for incident in incidents)
+
+    async def run(self) -> None:
+        while True:
+            revision = self.changed.revision
+            self._refresh_board()
+            try:
+                await self.announce_changes()
+                await self._escalate_overdue()
+            except StorageError as error:
+                log_event("notice_write_failed", error=str(error))
+            await self.changed.wait_for_change(revision, TICK_INTERVAL_S)
+
+    async def announce_changes(self) -> None:
+        for incident_id in sorted(self._unannounced_ids):
+            incident = self._board.incidents.get(incident_id)
+            if incident is not None:
+                async with self._outbox_lock:
+                    await self._outbox.announce_changes(incident)
+            if incident is self._board.incidents.get(incident_id):
+                self._unannounced_ids.discard(incident_id)
+
+    async def _escalate_overdue(self) -> None:
+        """Deadlines are monotonic. Only the wait before a restart is taken from the wall clock."""
+        now = time.monotonic()
+        waiting = [item for item in self._board.open_incidents.values() if item.needs_attention]
+        self._deadlines = {
+            incident.incident: self._deadlines.get(incident.incident)
+            or now + self._escalation_s - max(0.0, self._started_at - incident.opened_at)
+            for incident in waiting
+        }
+        for incident in waiting:
+            if self._deadlines[incident.incident] <= now:
+                async with self._outbox_lock:
+                    await self._outbox.announce_escalation(incident)
+                self._board.escalated_ids.add(incident.incident)

@@ -1,0 +1,48 @@
+"""Plain-language descriptions, shared by the console, CAP messages and the CLI."""
+
+import math
+
+from gammamesh.model.decision import Reason, Source
+from gammamesh.model.site import DetectorSpec
+
+STRENGTH_CAVEAT = (
+    "Strength is the extra count rate at a reference detector. It is not a dose rate, "
+    "and it does not identify the material."
+)
+COMPASS_POINTS = ("E", "NE", "N", "NW", "W", "SW", "S", "SE")
+STRENGTH_CLASSES = ((2, "Faint"), (10, "Moderate"), (300, "Strong"), (math.inf, "Very strong"))
+"""Upper bounds, as multiples of the target strength."""
+
+REASON_TEXTS = {
+    Reason.THRESHOLD_CROSSED: "Source detected",
+    Reason.INCIDENT_UPDATED: "Position or strength updated",
+    Reason.INCIDENT_MERGED: "Two incidents are one source",
+    Reason.PAST_SOURCE: "Late readings show a source that has since left",
+    Reason.SOURCE_EXCLUDED: "No source of the target strength",
+    Reason.CALIBRATING: "Still learning the background",
+    Reason.GATHERING_EVIDENCE: "Not enough readings yet to exclude a source",
+    Reason.SUSPECT: "Raised counts that neighbors have not confirmed",
+    Reason.SIGNAL_LOST: "The signal of an incident disappeared",
+    Reason.COVERAGE_LOST: "Part of the area is no longer covered",
+    Reason.DETECTORS_SILENT: "Half of the detectors are silent",
+    Reason.NEIGHBOR_SOURCE: "A source in an adjacent region raises the counts",
+    Reason.EVIDENCE_GAP: "Recovering from an outage",
+    Reason.NO_QUORUM: "A majority of the fusion nodes is down or cut off",
+    Reason.UNREACHABLE: "No fusion node answers this desk",
+    Reason.CATCHING_UP: "Catching up with the decision log",
+}
+
+
+def describe_strength(source: Source, target_strength_cps: float) -> str:
+    ratio = source.strength_cps / target_strength_cps
+    name = next(name for bound, name in STRENGTH_CLASSES if ratio < bound)
+    factor = f"{ratio:.1f}" if ratio < 10 else f"{ratio:,.0f}"
+    if source.saturated:
+        return f"{name}: at least {factor} times the target strength (detectors are saturated)"
+    return f"{name}: about {factor} times the target strength"
+
+
+def describe_location(x_m: float, y_m: float, detector: DetectorSpec) -> str:
+    east_m, north_m = x_m - detector.x_m, y_m - detector.y_m
+    direction = COMPASS_POINTS[round(math.atan2(north_m, east_m) / (math.pi / 4)) % 8]
+    return f"{math.hypot(east_m, north_m):.0f} m {direction} of detector {detector.id}"
