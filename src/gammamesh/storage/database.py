@@ -170,7 +170,7 @@ class NodeDatabase:
         )
 
     def _read_rows(self, table: str) -> list[tuple[int, bytes]]:
-        rows = self.file.writer.execute(f"SELECT * FROM {table} ORDER BY 1").fetchall()
+        rows = self.file.writer.execute(f"SELECT rowid, checksum, data FROM {table}").fetchall()
         for key, checksum, data in rows:
             if checksum != compute_checksum(key, data):
                 raise CorruptStorageError(f"{self.file.path}: {table} row {key} fails its checksum")

@@ -1,0 +1,324 @@
+"""The desk link against real reporters, radios and stores, with consensus scripted."""
+
+import contextlib
+from types import SimpleNamespace
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from gammamesh.desk.link import DeskLink
+from gammamesh.desk.link_status import RepairBacklog
+from gammamesh.model.address import get_desk_address, get_replica_address
+from gammamesh.model.config.radio import RadioConfig
+from gammamesh.model.config.storage import StorageConfig
+from gammamesh.model.decision import Reason, Verdict
+from gammamesh.model.errors import ProtocolError
+from gammamesh.model.plan import DeskPlan
+from gammamesh.model.reading import LogPosition
+from gammamesh.model.site import DetectorSpec, RegionLayout
+from gammamesh.model.status import EngineHealth, RegionHealth, ReplicaState
+from gammamesh.radio.port import Radio
+from gammamesh.region.archive import read_archived_readings
+from gammamesh.region.reporter import DeskReporter
+from gammamesh.storage.database import NodeDatabase
+from gammamesh.wire.desk_messages import Report, encode_message
+from tests.radio.network import Network
+from tests.storage.history import History, create_decision
+
+DESK = get_desk_address(0)
+ADDRESSES = [get_replica_address(0, rank) for rank in range(3)]
+SLOT_COUNT = 20
+DETECTORS = tuple(DetectorSpec(slot, f"d{slot}", slot, 0, 4, 0) for slot in range(SLOT_COUNT))
+LAYOUT = RegionLayout(0, (0, 0, 100, 100), DETECTORS, (), 39.0, 1.0)
+COMMIT_DELAY_S = 0.9
+
+
+class ScriptedReplica:
+    """A station and `ReplicaView`. An entry starts each second, and commits given a quorum."""
+
+    def __init__(self, cluster, rank):
+        network = cluster.network
+        self.cluster, self.rank = cluster, rank
+        keys = {DESK: ADDRESSES[rank].to_bytes(16)}
+        self.radio = Radio(ADDRESSES[rank], keys, network.config, network.random.randbytes)
+        self.store = cluster.databases[rank].get_store(0)
+        self.reporter = DeskReporter(SimpleNamespace(link_keys=keys), self.radio, self.store, self)
+        self.receive, self.handle_session = self.reporter.receive, self.reporter.handle_session
+        self.is_caught_up = True
+        self.confirmed_round = 0
+        self.witnesses = []
+        network.host.add_station(self, network.now)
+
+    def poll(self, now):
+        cluster = self.cluster
+        self.leader_rank, self.is_leader = cluster.leader_rank, cluster.leader_rank == self.rank
+        if cluster.has_quorum:
+            self.confirmed_round = max(0, int(now - COMMIT_DELAY_S))
+            self.applied_position = LogPosition(1, self.confirmed_round)
+            self.evidence_time_s = max(0, self.confirmed_round - 1 - cluster.evidence_lag_s)
+        return min(self.reporter.poll(now), now + 0.1)
+
+    @property
+    def last_decision(self):
+        return (self.cluster.history.decisions or [None])[-1]
+
+    def get_site_time(self, now):
+        return now
+
+    def get_health(self, now):
+        return self.cluster.health
+
+    def read_readings(self, first_s, last_s):
+        return read_archived_readings(self.store, first_s, last_s)
+
+    def request_confirmation(self, now):
+        self.cluster.round_count += 1
+        return int(now) + 1
+
+    def observe_witness(self, position, now):
+        self.witnesses.append(position)
+
+
+class Cluster:
+    """One region and one desk. It is the desk's listener too."""
+
+    def __init__(self, loss_fraction=0.0, seed=0):
+        self.network = Network(RadioConfig(loss_fraction=loss_fraction), seed)
+        self.databases = [NodeDatabase.open_in_memory(StorageConfig()) for _ in ADDRESSES]
+        self.history = History(*self.databases, slot_count=SLOT_COUNT)
+        self.history.append_decision()
+        self.leader_rank, self.has_quorum = 0, True
+        self.evidence_lag_s = self.round_count = 0
+        self.health = RegionHealth()
+        self.replicas = [ScriptedReplica(self, rank) for rank in range(3)]
+        self.decisions, self.arrival_times, self.witnesses = [], [], {}
+        self.start_desk()
+        self.run_for = self.network.run_for
+
+    def start_desk(self):
+        network = self.network
+        keys = {address: address.to_bytes(16) for address in ADDRESSES}
+        radio = Radio(DESK, keys, network.config, network.random.randbytes)
+        plan = DeskPlan(
+            desk_index=0, layouts=(LAYOUT,), node_names=(("a", "b", "c"),), link_keys=keys
+        )
+        sequences = {0: len(self.decisions)}
+        self.link = DeskLink(plan, radio, sequences, self.witnesses, self, network.now)
+        network.host.add_station(self.link, network.now)
+
+    def handle_decision(self, decision, now):
+        self.decisions.append(decision)
+        self.arrival_times.append(now)
+
+    def handle_witness(self, region, position):
+        self.witnesses[region] = position
+
+    def publish_alarm(self):
+        decision = self.history.append_decision(cited_s=(1, 2))
+        for replica in self.replicas:
+            replica.reporter.publish(decision, self.network.now)
+            self.network.host.wake(replica, self.network.now)
+
+    def cut_links(self, *ranks):
+        cut = {ADDRESSES[rank] for rank in ranks}
+        self.network.host.is_link_cut = lambda source, target: bool({source, target} & cut)
+
+    def get_status(self):
+        return self.link.get_status(0, self.network.now)
+
+    def sample_statuses(self, duration_s):
+        statuses = []
+        for _ in range(round(duration_s * 10)):
+            self.run_for(0.1)
+            statuses.append(self.get_status())
+        return statuses
+
+    def request_confirmation(self, results):
+        self.link.request_confirmation(0, self.network.now, results.append)
+        self.network.host.wake(self.link, self.network.now)
+
+    def fetch_readings(self, slots, first_s, last_s):
+        results = []
+        self.link.request_readings(0, slots, first_s, last_s, self.network.now, results.append)
+        self.network.host.wake(self.link, self.network.now)
+        self.run_for(120)
+        (result,) = results
+        return result
+
+
+@pytest.fixture
+def cluster():
+    cluster = Cluster()
+    assert cluster.get_status().verdict is Verdict.UNDECIDED
+    cluster.run_for(8)
+    assert cluster.get_status().verdict is Verdict.CLEAR
+    return cluster
+
+
+@pytest.mark.parametrize("cut_ranks", [(), (0,), (0, 1)])
+def test_a_decision_arrives_at_once_over_any_link(cluster, cut_ranks):
+    cluster.cut_links(*cut_ranks)
+    published_at = cluster.network.now
+    cluster.publish_alarm()
+    cluster.run_for(1)
+    assert cluster.decisions == cluster.history.decisions
+    assert cluster.arrival_times[-1] - published_at < 0.5
+    assert cluster.get_status().verdict is Verdict.ALARM
+
+
+@pytest.mark.parametrize("reason", [Reason.NO_QUORUM, Reason.UNREACHABLE])
+def test_clear_expires_within_10_s_and_returns(cluster, reason):
+    if reason is Reason.NO_QUORUM:
+        cluster.has_quorum = False
+    else:
+        cluster.cut_links(0, 1, 2)
+    cluster.run_for(9.5)
+    statuses = cluster.sample_statuses(30)
+    assert {(s.verdict, s.reason, s.leader_rank) for s in statuses} == {
+        (Verdict.UNDECIDED, reason, None)
+    }
+    assert 39.5 < statuses[-1].evidence_age_s < 45
+    cluster.has_quorum = True
+    cluster.cut_links()
+    cluster.run_for(8)
+    assert cluster.get_status().verdict is Verdict.CLEAR
+
+
+def test_a_delayed_or_unrequested_confirmation_does_not_count(cluster):
+    cluster.cut_links(0, 1, 2)
+    cluster.run_for(16)
+    for poll_id in (0, 1, 2, 3, 4, 5, 1000):
+        report = Report(poll_id, 0, (1, 9), 1, 1, 4, 10, False)
+        cluster.link.receive(ADDRESSES[0], encode_message(report), cluster.network.now)
+        assert cluster.get_status().verdict is Verdict.UNDECIDED
+
+
+def test_clear_does_not_stand_on_old_evidence(cluster):
+    cluster.run_for(30)
+    cluster.evidence_lag_s = 30
+    cluster.run_for(5)
+    assert (cluster.get_status().verdict, cluster.get_status().reason) == (
+        Verdict.UNDECIDED,
+        Reason.EVIDENCE_GAP,
+    )
+
+
+def test_a_desk_that_lacks_the_newest_decision_is_undecided(cluster):
+    cluster.history.decisions.append(create_decision(2))  # applied, but in no replica's store
+    cluster.run_for(5)
+    statuses = cluster.sample_statuses(15)
+    assert {(s.verdict, s.reason, s.sequence) for s in statuses} == {
+        (Verdict.UNDECIDED, Reason.CATCHING_UP, 1)
+    }
+
+
+def test_the_status_does_not_flap_at_10_percent_loss():
+    cluster = Cluster(loss_fraction=0.1)
+    cluster.run_for(20)
+    statuses = cluster.sample_statuses(1000)
+    assert sum(status.verdict is not Verdict.CLEAR for status in statuses) < 0.002 * len(statuses)
+
+
+def test_a_new_leader_is_confirmed_by_its_first_commit(cluster):
+    cluster.cut_links(0)
+    cluster.leader_rank = 2
+    cluster.run_for(3)
+    assert cluster.get_status().leader_rank == 2
+
+
+def test_concurrent_confirmations_share_polls_and_follow_the_request(cluster):
+    results, round_count = [], cluster.round_count
+    for _ in range(100):
+        cluster.request_confirmation(results)
+    assert not results
+    cluster.run_for(2.7)
+    assert [status.verdict for status in results] == [Verdict.CLEAR] * 100
+    assert cluster.round_count - round_count <= 2
+    cluster.has_quorum = False
+    cluster.request_confirmation(results)
+    cluster.run_for(6.1)
+    assert (results[100].verdict, results[100].reason) == (Verdict.UNDECIDED, Reason.NO_QUORUM)
+
+
+@pytest.mark.parametrize("loss_fraction", [0.0, 0.1])
+def test_a_restarted_desk_catches_up_from_the_replicas_that_have_the_log(loss_fraction):
+    cluster = Cluster(loss_fraction)
+    cluster.run_for(15)
+    cluster.network.host.remove_station(DESK)
+    for _ in range(300):
+        cluster.history.append_decision()
+    cluster.databases[0].file.writer.execute("DELETE FROM decisions WHERE sequence < 200")
+    cluster.databases[1].file.writer.execute("DELETE FROM decisions WHERE sequence > 100")
+    cluster.start_desk()
+    statuses = cluster.sample_statuses(90)
+    assert cluster.decisions == cluster.history.decisions
+    assert {status.sequence for status in statuses if status.verdict is Verdict.CLEAR} == {301}
+
+
+def test_a_restarted_replica_polls_the_desk_as_a_witness(cluster):
+    witness = cluster.witnesses[0]
+    assert witness.log_index >= 4
+    cluster.cut_links(2)
+    cluster.network.host.remove_station(ADDRESSES[2])
+    replica = ScriptedReplica(cluster, 2)
+    cluster.run_for(15)
+    assert not replica.reporter.has_polled_witnesses
+    cluster.cut_links()
+    cluster.run_for(8)
+    assert replica.reporter.has_polled_witnesses
+    assert min(replica.witnesses) >= witness
+
+
+def test_health_is_sent_when_it_changes_and_gauges_rarely(cluster):
+    engine = EngineHealth(background_cps=31.5, rain_fraction=0.25, silent_slots=(3, 4, 19))
+    states = (ReplicaState.LEADER, ReplicaState.DOWN, ReplicaState.CATCHING_UP)
+    health = RegionHealth(engine=engine, replica_states=states, bad_clock_ranks=(2,))
+    cluster.health = health
+    cluster.run_for(5)
+    assert cluster.get_status().health == health
+    cluster.health = replace(health, rejected_frame_count=7)
+    cluster.run_for(15)
+    assert cluster.get_status().health == health
+    cluster.run_for(25)
+    assert cluster.get_status().health == cluster.health
+
+
+def test_readings_come_from_followers_and_an_incomplete_archive_is_reported(cluster):
+    history = cluster.history
+    history.append_seconds(160)
+    history.databases.remove(cluster.databases[1])
+    history.append_seconds(160)
+    history.install_snapshot(cluster.databases[1])
+    cluster.network.frames.clear()
+    assert cluster.fetch_readings(range(SLOT_COUNT), 1, 320) == history.list_readings(1, 320)
+    senders = {frame[4:8] for _, frame in cluster.network.frames if len(frame) > 200}
+    assert ADDRESSES[0].to_bytes(4) not in senders
+    assert cluster.get_status().repair_backlogs == (RepairBacklog(1, 0, 160),)
+
+
+def test_readings_come_from_the_leader_if_need_be_and_otherwise_fail(cluster):
+    cluster.history.append_seconds(32)
+    expected = [reading for reading in cluster.history.list_readings(5, 9) if reading[0] == 7]
+    cluster.cut_links(1, 2)
+    assert cluster.fetch_readings([7], 5, 9) == expected
+    assert cluster.fetch_readings([7], 0, 10**9) is None
+    cluster.cut_links(0, 1, 2)
+    assert cluster.fetch_readings([7], 5, 9) is None
+
+
+VALUES = st.recursive(
+    st.none() | st.booleans() | st.integers(-1, 40) | st.binary(max_size=24), st.lists, max_leaves=6
+)
+
+
+@given(st.binary(max_size=30) | st.tuples(st.integers(0, 9), VALUES, VALUES).map(encode_message))
+def test_random_messages_never_make_a_region_clear(payload):
+    cluster = Cluster()
+    cluster.run_for(0.01)
+    with contextlib.suppress(ProtocolError):
+        cluster.link.receive(ADDRESSES[0], payload, 0.01)
+    with contextlib.suppress(ProtocolError):
+        cluster.replicas[0].receive(DESK, payload, 0.01)
+    assert cluster.get_status().verdict is Verdict.UNDECIDED

@@ -1,0 +1,141 @@
+import contextlib
+from types import SimpleNamespace
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from gammamesh.model.address import get_replica_address
+from gammamesh.model.config import Config
+from gammamesh.model.config.radio import RadioConfig
+from gammamesh.model.config.storage import StorageConfig
+from gammamesh.model.errors import ProtocolError
+from gammamesh.radio.port import Radio
+from gammamesh.region.archive import read_archived_readings
+from gammamesh.region.messages import REPAIR
+from gammamesh.region.repair import ArchiveRepair
+from gammamesh.region.store import ArchiveGaps, RegionWrite
+from gammamesh.storage.database import NodeDatabase
+from tests.radio.network import Network
+from tests.storage.history import History
+
+ADDRESSES = [get_replica_address(0, rank) for rank in range(3)]
+
+
+class RepairStation:
+    """A replica that only repairs. Rank 0 leads."""
+
+    def __init__(self, network, rank, database):
+        address = ADDRESSES[rank]
+        keys = {peer: (address ^ peer).to_bytes(16) for peer in ADDRESSES if peer != address}
+        self.radio = Radio(address, keys, network.config, network.random.randbytes)
+        plan = SimpleNamespace(layout=SimpleNamespace(region=0), rank=rank, replica_count=3)
+        self.repair = ArchiveRepair(plan, Config(), self.radio, database.get_store(0))
+        self.receive = self.repair.receive
+        self.database = database
+        self.writes = []
+        network.host.add_station(self, network.now)
+
+    def handle_session(self, peer, now):
+        pass
+
+    def poll(self, now):
+        deadline = self.repair.poll(now, True, 0)
+        if self.repair.has_write:
+            self.writes.append(RegionWrite(0))
+            self.repair.fill_write(self.writes[-1])
+            self.database.commit(self.writes[-1:])
+        return deadline
+
+
+def create_databases(retention_s=86_400):
+    config = StorageConfig(retention_days=retention_s / 86_400)
+    return [NodeDatabase.open_in_memory(config) for _ in range(3)]
+
+
+def start_stations(databases, ranks=(0, 1, 2), loss_fraction=0.0):
+    network = Network(RadioConfig(loss_fraction=loss_fraction))
+    return network, {rank: RepairStation(network, rank, databases[rank]) for rank in ranks}
+
+
+def count_bytes_from(network, rank):
+    return sum(
+        len(frame) for _, frame in network.frames if frame[4:8] == ADDRESSES[rank].to_bytes(4)
+    )
+
+
+@pytest.mark.parametrize("loss_fraction", [0.0, 0.1])
+def test_an_empty_replica_gets_decisions_then_cited_then_newest_segments(loss_fraction):
+    databases = create_databases()
+    history = History(*databases[:2], slot_count=40, segment_entry_count=64)
+    history.append_seconds(128)
+    history.append_decision(cited_s=(70, 100))
+    for _ in range(70):
+        history.append_decision()
+    history.append_seconds(150)
+    history.install_snapshot(databases[2])
+    history.append_seconds(42)
+    network, stations = start_stations(databases, loss_fraction=loss_fraction)
+    network.run_for(300)
+    store = databases[2].get_store(0)
+    assert store.get_gaps() == ArchiveGaps()
+    assert store.read_decisions(0, 100) == history.decisions
+    assert read_archived_readings(store, 1, 320) == history.list_readings(1, 320)
+    writes = stations[2].writes
+    assert writes[0].decisions[0].sequence == 70
+    assert [write.segments[0].last_index for write in writes[-5:]] == [128, 64, 320, 256, 192]
+    assert count_bytes_from(network, 0) < 0.1 * count_bytes_from(network, 1)
+
+
+def test_repair_uses_the_leader_slowly_while_the_other_follower_is_down():
+    databases = create_databases()
+    history = History(databases[0], slot_count=40)
+    history.append_seconds(64)
+    history.install_snapshot(databases[2])
+    network, _ = start_stations(databases, ranks=(0, 2))
+    network.run_for(200)
+    assert read_archived_readings(databases[2].get_store(0), 1, 64) == history.list_readings(1, 64)
+    times = [time for time, frame in network.frames if len(frame) > 150]
+    assert count_bytes_from(network, 0) / (times[-1] - times[0]) < 100
+
+
+def test_expired_ranges_are_not_missing_and_a_neighbors_pins_are_copied():
+    databases = create_databases(retention_s=100)
+    history = History(*databases[:2])
+    history.append_seconds(32)
+    databases[1].commit([RegionWrite(0, pins=[(20, 25)])])
+    history.append_seconds(288)
+    history.install_snapshot(databases[2])
+    network, _ = start_stations(databases)
+    network.run_for(120)
+    history.append_seconds(320)
+    store = databases[2].get_store(0)
+    assert store.get_gaps() == ArchiveGaps()
+    assert read_archived_readings(store, 1, 500) == history.list_readings(1, 32)
+
+
+def test_scrubbing_finds_and_replaces_damaged_rows():
+    databases = create_databases()
+    history = History(*databases)
+    history.append_seconds(64)
+    for _ in range(9):
+        history.append_decision()
+    for rank in (0, 1):
+        writer = databases[rank].file.writer
+        writer.execute("UPDATE segments SET data = x'00' WHERE last_index = 32")
+        writer.execute("UPDATE decisions SET data = x'00' WHERE sequence = 7")
+    network, stations = start_stations(databases)
+    network.run_for(240)
+    for rank in (0, 1):
+        assert len(stations[rank].writes) == 2
+        store = databases[rank].get_store(0)
+        assert store.read_decisions(0, 100) == history.decisions
+        assert read_archived_readings(store, 1, 64) == history.list_readings(1, 64)
+
+
+@given(st.binary(max_size=40))
+def test_random_messages_write_nothing(data):
+    _, stations = start_stations(create_databases(), ranks=(1,))
+    with contextlib.suppress(ProtocolError):
+        stations[1].receive(ADDRESSES[0], REPAIR + data, 0.0)
+    assert not stations[1].repair.has_write

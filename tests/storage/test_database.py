@@ -1,0 +1,216 @@
+import multiprocessing
+import os
+import signal
+import sqlite3
+from contextlib import closing
+from random import Random
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from gammamesh.consensus.types import Entry, Snapshot, Write
+from gammamesh.model.config.storage import StorageConfig
+from gammamesh.model.errors import InputError
+from gammamesh.model.reading import LogPosition
+from gammamesh.region.archive import read_archived_readings
+from gammamesh.region.store import Checkpoint, Keyframe, RegionWrite, decode_segment
+from gammamesh.storage.database import FILE_NAME, NodeDatabase
+from gammamesh.storage.errors import CorruptStorageError, DiskFullError
+from gammamesh.storage.sqlite_file import compute_checksum
+from tests.storage.history import History
+
+CONFIG = StorageConfig()
+
+
+def open_database(directory, identity="site/node-0"):
+    return NodeDatabase.open(directory, identity, CONFIG)
+
+
+def write_history(directory, second_count=40):
+    with closing(open_database(directory)) as database:
+        history = History(database)
+        history.append_seconds(second_count)
+        history.append_decision()
+    return history
+
+
+def execute_statement(directory, statement, *parameters):
+    with closing(sqlite3.connect(directory / FILE_NAME, isolation_level=None)) as connection:
+        connection.execute(statement, parameters)
+
+
+def count_rows(database, table):
+    return database.file.reader.execute(f"SELECT count(*) FROM {table}").fetchone()[0]
+
+
+OPERATIONS = st.tuples(
+    st.integers(0, 2),
+    st.sampled_from(["append", "append", "truncate", "checkpoint", "snapshot"]),
+    st.integers(1, 4),
+)
+
+
+def build_write(region, operation, amount, logs, bases, term):
+    """Apply `operation` to the model (`logs`, `bases`), and return it as a write."""
+    log, write = logs[region], RegionWrite(region)
+    if operation == "checkpoint" and len(log) > bases[region]:
+        index = bases[region] = min(bases[region] + amount, len(log))
+        write.checkpoint = Checkpoint(LogPosition(term, index), b"", b"", None)
+        write.keyframes.append(Keyframe(index, index, b"", None))
+        return write
+    snapshot = None
+    if operation == "snapshot":
+        log += [None] * amount
+        bases[region] = len(log)
+        snapshot = Snapshot(LogPosition(term, len(log)), b"")
+        write.checkpoint = Checkpoint(snapshot.position, b"", b"", None)
+    elif operation == "truncate":
+        del log[max(bases[region], len(log) - amount - 1) :]
+    entries = [
+        Entry(len(log) + 1 + offset, term, bytes([term, offset])) for offset in range(amount)
+    ]
+    log += entries
+    write.raft = Write(term, snapshot, entries)
+    return write
+
+
+@given(st.lists(st.lists(OPERATIONS, min_size=1, max_size=4), max_size=12))
+def test_reopened_database_matches_a_model_of_the_logs(groups):
+    database = NodeDatabase.open_in_memory(CONFIG)
+    logs, bases, terms = [[], [], []], [0, 0, 0], [0, 0, 0]
+    for term, group in enumerate(groups, start=1):
+        writes = [build_write(*operation, logs, bases, term) for operation in group]
+        database.commit(writes)
+        for write in writes:
+            terms[write.region] = term if write.raft else terms[write.region]
+        if term % 2:
+            database = NodeDatabase.open_in_memory(CONFIG, database.export_image())
+        for region, log in enumerate(logs):
+            store = database.get_store(region)
+            state, _ = store.load()
+            assert (state.term, state.entries) == (terms[region], log[bases[region] :])
+            assert state.snapshot_position.log_index == bases[region]
+            for segment in store.read_segments(0, 1000):
+                archived = log[segment.first_index - 1 : segment.last_index]
+                assert decode_segment(segment.data)[1] == [entry.data for entry in archived]
+
+
+def test_a_stalled_region_keeps_its_log_and_does_not_hold_back_the_journal():
+    database = NodeDatabase.open_in_memory(CONFIG)
+    History(database, region=1).append_seconds(5)
+    History(database, slot_count=1).append_seconds(1100)
+    assert count_rows(database, "journal") < 32
+    reopened = NodeDatabase.open_in_memory(CONFIG, database.export_image())
+    assert len(reopened.get_store(1).load()[0].entries) == 5
+
+
+def commit_forever(directory, pipe):
+    history = History(open_database(directory))
+    while True:
+        history.append_seconds(1)
+        pipe.send(history.log_index)
+
+
+def test_confirmed_writes_survive_sigkill(tmp_path):
+    context = multiprocessing.get_context("spawn")
+    receiver, sender = context.Pipe(duplex=False)
+    process = context.Process(target=commit_forever, args=(tmp_path, sender))
+    process.start()
+    sender.close()
+    while (confirmed_index := receiver.recv()) < 50:
+        pass
+    os.kill(process.pid, signal.SIGKILL)
+    process.join()
+    with closing(open_database(tmp_path)) as database:
+        assert database.file.writer.execute("PRAGMA synchronous").fetchone() == (2,)
+        state, _ = database.get_store(0).load()
+        assert state.snapshot_position.log_index + len(state.entries) >= confirmed_index
+        assert len(read_archived_readings(database.get_store(0), 1, 48)) == 3 * 48
+
+
+def test_a_second_process_is_refused_but_may_read(tmp_path):
+    history = write_history(tmp_path)
+    with closing(open_database(tmp_path)):
+        with pytest.raises(InputError, match="another process"):
+            open_database(tmp_path)
+        with closing(NodeDatabase.open_read_only(tmp_path)) as reader:
+            assert reader.get_store(0).read_decisions(0, 5) == history.decisions
+
+
+def test_a_file_of_another_deployment_or_a_newer_format_is_refused_and_unchanged(tmp_path):
+    write_history(tmp_path)
+    with pytest.raises(InputError, match="belongs to 'site/node-0'"):
+        open_database(tmp_path, "other/node-0")
+    checksum = compute_checksum(2, "site/node-0")
+    execute_statement(tmp_path, "UPDATE format SET version = 2, checksum = ?", checksum)
+    content = (tmp_path / FILE_NAME).read_bytes()
+    with pytest.raises(InputError, match="format version 2"):
+        open_database(tmp_path)
+    assert (tmp_path / FILE_NAME).read_bytes() == content
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "UPDATE journal SET data = x'90' WHERE id = 35",
+        "DELETE FROM journal WHERE id = 35",
+        "DELETE FROM regions",
+        "UPDATE regions SET data = 'text'",
+        "UPDATE format SET version = 9",
+        "DROP TABLE journal",
+    ],
+)
+def test_a_corrupt_log_is_set_aside_and_the_node_starts_empty(tmp_path, statement):
+    for number in (1, 2):
+        write_history(tmp_path)
+        execute_statement(tmp_path, statement)
+        content = (tmp_path / FILE_NAME).read_bytes()
+        with closing(open_database(tmp_path)) as database:
+            assert database.list_regions() == []
+        assert (tmp_path / f"{FILE_NAME}.corrupt-{number}").read_bytes() == content
+
+
+def check_damaged_file(directory, history):
+    with closing(open_database(directory)) as database:
+        store = database.get_store(0)
+        assert set(read_archived_readings(store, 0, 100)) <= set(history.readings)
+        assert store.read_decisions(0, 5) in ([], history.decisions)
+        assert len(store.load()[0].entries) <= 8
+        store.get_gaps()
+        store.list_pins(0, 100)
+        store.find_segment((1, 100), cited_only=True)
+        database.commit([RegionWrite(0, Write(5, None, []), pins=[(1, 2)])])
+
+
+def test_random_damage_gives_no_wrong_data_and_only_typed_errors(tmp_path):
+    history = write_history(tmp_path / "intact")
+    content = (tmp_path / "intact" / FILE_NAME).read_bytes()
+    generator = Random(0)
+    offsets = [offset for offset, value in enumerate(content) if value]
+    for trial in range(120):
+        damaged, offset = bytearray(content), generator.choice(offsets)
+        size = generator.choice([1, 1, 1, 8, 512])
+        damaged[offset : offset + size] = generator.randbytes(size)
+        directory = tmp_path / str(trial)
+        directory.mkdir()
+        (directory / FILE_NAME).write_bytes(damaged[: offset if trial % 10 == 0 else None])
+        try:
+            check_damaged_file(directory, history)
+        except CorruptStorageError:
+            with closing(open_database(directory)) as database:
+                assert database.list_regions() == []
+
+
+def test_a_full_disk_raises_a_typed_error_and_keeps_confirmed_data(tmp_path):
+    with closing(open_database(tmp_path)) as database:
+        history = History(database, slot_count=40)
+        history.append_seconds(20)
+        database.file.writer.execute("PRAGMA max_page_count = 1")
+        with pytest.raises(DiskFullError):
+            history.append_seconds(200)
+        with pytest.raises(DiskFullError):
+            history.append_seconds(1)
+    with closing(open_database(tmp_path)) as database:
+        state, _ = database.get_store(0).load()
+        assert state.snapshot_position.log_index + len(state.entries) == history.log_index - 2
