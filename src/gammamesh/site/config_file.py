@@ -1,6 +1,8 @@
-"""TOML files that are validated against a msgspec schema."""
+"""The configuration file: TOML that is validated against `Config`."""
 
+import re
 import tomllib
+from difflib import get_close_matches
 from pathlib import Path
 
 import msgspec
@@ -16,11 +18,36 @@ def read_config(path: Path | None) -> Config:
     if path is None:
         return Config()
     try:
-        if path.stat().st_size > MAX_SIZE_BYTES:
+        with path.open(encoding="utf-8-sig", errors="replace") as file:
+            text = file.read(MAX_SIZE_BYTES + 1)
+        if len(text) > MAX_SIZE_BYTES:
             raise InputError(f"{path}: larger than {MAX_SIZE_BYTES:,} bytes")
-        text = path.read_text(encoding="utf-8-sig", errors="replace")
         return msgspec.convert(tomllib.loads(text), Config)
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}") from None
-    except (tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
-        raise InputError(f"{path}: {error}") from None
+    except msgspec.ValidationError as error:
+        raise _explain_validation_error(path, text, str(error)) from None
+    except (ValueError, RecursionError) as error:
+        raise InputError(f"{path}: invalid TOML: {error}") from None
+
+
+def _explain_validation_error(path: Path, text: str, message: str) -> InputError:
+    """Replace msgspec's JSON path with the key's line, and suggest a key for an unknown one."""
+    cause, _, json_path = message.partition(" - at `$.")
+    keys = re.findall(r"[a-z_]\w*", json_path)
+    if unknown := re.fullmatch("Object contains unknown field `(.*)`", cause, re.DOTALL):
+        keys.append(unknown[1])
+        known_names = {
+            key: f"[{table}] {key}"
+            for table, section in msgspec.structs.asdict(Config()).items()
+            for key in section.__struct_fields__
+        } | {table: f"[{table}]" for table in Config.__struct_fields__}
+        matches = get_close_matches(unknown[1], known_names, n=1)
+        cause = "unknown key" + (f"; did you mean {known_names[matches[0]]}?" if matches else "")
+    offset = 0
+    for key in keys:
+        pattern = re.compile(rf"^[^#\n]*\b{re.escape(key)}[\"']?[ \t]*[=\].]", re.MULTILINE)
+        if match := pattern.search(text, offset):
+            offset = match.start()
+    line = text.count("\n", 0, offset) + 1
+    return InputError(f"{path}, line {line}: {'.'.join(keys)}: {cause}")

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from gammamesh.model.errors import InputError
 from gammamesh.model.reading import MAX_COUNT, NO_READING
 from gammamesh.model.site import Site
+from gammamesh.site.numbers import AMBIGUOUS_PATTERN
 from gammamesh.site.table import Table, open_table
 
 MAX_CSV_SIZE_BYTES = 4 << 30
@@ -21,9 +22,8 @@ MAX_TIME_S = 2**33
 BLOCK_CELL_COUNT = 1 << 18
 
 TIME_NAMES = ("time_s", "time", "timestamp")
-MISSING_MARKERS = frozenset({"", "-1", "-", "na", "n/a", "#n/a", "nan", "null", "none"})
-# Three decimals are refused, since "1.000" may be one thousand.
-INTEGER_PATTERN = re.compile(r"\+?(\d{1,18})(?:[.,](?:00?|0{4,}))?", re.ASCII)
+MISSING_MARKERS = frozenset({"", "-1", "-1.0", "-", "na", "n/a", "#n/a", "nan", "null", "none"})
+INTEGER_PATTERN = re.compile(r"\+?\d{1,19}(?:[.,]\d{1,30})?(?:[eE][+-]?\d{1,2})?", re.ASCII)
 
 Counts = NDArray[np.int32]
 Block = tuple[list[int], list[int], Counts]
@@ -142,23 +142,30 @@ def _parse_block(
     return line_numbers, times_s, np.array(rows, np.int32)
 
 
+def _parse_integer(text: str) -> int | None:
+    """Parse forms such as 31, 31.0 and 3.1E+01, but not 1.000, which may be one thousand."""
+    if not INTEGER_PATTERN.fullmatch(text) or AMBIGUOUS_PATTERN.fullmatch(text):
+        return None
+    value = float(text.replace(",", "."))
+    return int(value) if value.is_integer() else None
+
+
 def _parse_count(text: str, detector_id: str) -> int:
     if text.casefold() in MISSING_MARKERS:
         return NO_READING
-    match = INTEGER_PATTERN.fullmatch(text)
-    if match is None or int(match[1]) > MAX_COUNT:
+    count = _parse_integer(text)
+    if count is None or count > MAX_COUNT:
         raise ValueError(
             f"count {text[:40]!r} of detector {detector_id!r} is not an integer from 0 to "
-            f"{MAX_COUNT} without separators"
+            f"{MAX_COUNT} without thousands separators"
         )
-    return int(match[1])
+    return count
 
 
 def _parse_time(text: str) -> int:
     """Parse whole seconds or an ISO 8601 timestamp, which is UTC unless it has an offset."""
-    if match := INTEGER_PATTERN.fullmatch(text):
-        time_s = int(match[1])
-    else:
+    time_s = _parse_integer(text)
+    if time_s is None:
         try:
             timestamp = datetime.fromisoformat(text)
         except ValueError:

@@ -1,14 +1,12 @@
 """Site files: one detector a row."""
 
 import csv
-import re
-from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
 
-from gammamesh.model.errors import InputError
 from gammamesh.model.site import Site
+from gammamesh.site.numbers import NumberParser
 from gammamesh.site.projection import check_crs, choose_crs, project_degrees
 from gammamesh.site.table import Table, open_table
 
@@ -34,36 +32,9 @@ VALUE_RANGES = {
     "longitude": (-180.0, 180.0),
     "height_m": (0.0, 1000.0),
 }
-NUMBER_PATTERN = re.compile(r"[+-]?(?:\d+([.,])?\d*|([.,])\d+)(?:[eE][+-]?\d+)?", re.ASCII)
-
-
-@dataclass
-class _NumberParser:
-    """Parses one table's numbers, which must all use the same decimal separator."""
-
-    table: Table
-    separator: str | None = None
-
-    def parse_number(self, line: int, name: str, text: str) -> float:
-        match = NUMBER_PATTERN.fullmatch(text.replace("\N{MINUS SIGN}", "-"))
-        if match is None:
-            cause = f"{text[:40]!r} is not a plain number" if text else "is empty"
-            raise self.table.build_error(line, f"{name} {cause}")
-        if separator := match[1] or match[2]:
-            if self.separator not in (None, separator):
-                raise self.table.build_error(
-                    line,
-                    f"{name} {text!r} is ambiguous: earlier numbers use {self.separator!r} as "
-                    "the decimal separator; remove thousands separators",
-                )
-            self.separator = separator
-        value = float(match[0].replace(",", "."))
-        minimum, maximum = VALUE_RANGES[name]
-        if not minimum <= value <= maximum:
-            raise self.table.build_error(
-                line, f"{name} {text[:40]} is outside the range {minimum:g} to {maximum:g}"
-            )
-        return value
+SUMMARY_IDS = frozenset({"total", "totals", "sum", "average", "mean"})
+MIN_EXTENT_M = 0.5
+"""A smaller site has degrees in its metric columns."""
 
 
 def read_site(path: Path, crs: str | None = None) -> Site:
@@ -109,7 +80,17 @@ def _read_detectors(
     table: Table, columns: dict[str, int], axes: tuple[str, str]
 ) -> tuple[dict[str, int], list[tuple[float, float, float]]]:
     """Return each id's line number, and its two coordinates and height."""
-    parse_number = _NumberParser(table).parse_number
+    numbers = NumberParser(table)
+
+    def parse_number(line: int, name: str, text: str) -> float:
+        value = numbers.parse_number(line, name, text)
+        minimum, maximum = VALUE_RANGES[name]
+        if not minimum <= value <= maximum:
+            raise table.build_error(
+                line, f"{name} {text[:40]} is outside the range {minimum:g} to {maximum:g}"
+            )
+        return value
+
     id_lines: dict[str, int] = {}
     values = []
     for line, cells in table.read_rows():
@@ -125,7 +106,9 @@ def _read_detectors(
             )
         )
     if not values:
-        raise InputError(f"{table.path}, line {table.header_line}: no detectors follow the header")
+        raise table.build_error(table.header_line, "no detectors follow the header")
+    if axes[0] == "x_m":
+        numbers.check_unambiguous()
     return id_lines, values
 
 
@@ -138,6 +121,8 @@ def _check_id(table: Table, line: int, detector_id: str, id_lines: dict[str, int
         cause = f"id {detector_id!r} is not UTF-8; save the file as CSV UTF-8"
     elif not detector_id.isprintable():
         cause = f"id {detector_id!r} contains a non-printing character"
+    elif detector_id.casefold() in SUMMARY_IDS:
+        cause = f"{detector_id!r} is a summary row, not a detector; remove it"
     elif detector_id in id_lines:
         cause = f"duplicate id {detector_id!r}, first on line {id_lines[detector_id]}"
     elif len(id_lines) == MAX_DETECTOR_COUNT:
@@ -157,4 +142,11 @@ def _check_extent(table: Table, site: Site, id_lines: dict[str, int]) -> None:
             id_lines[detector_id],
             f"detector {detector_id!r} is more than {MAX_DISTANCE_M / 1000:g} km from the rest "
             "of the site; check for swapped or mistyped coordinates",
+        )
+    extent_m = max(np.ptp(site.x_m), np.ptp(site.y_m))
+    if 0 < extent_m < MIN_EXTENT_M:
+        raise table.build_error(
+            table.header_line,
+            f"the site is only {extent_m:.2g} m wide; for degrees, name the columns "
+            "latitude and longitude",
         )

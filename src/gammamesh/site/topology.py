@@ -3,6 +3,7 @@
 Detectors are numbered from 0 here, and the fusion node of rank r is `~r` (-1, -2, ...).
 """
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -21,6 +22,8 @@ MIN_LINK_COUNT = 8
 MAX_LINK_COUNT = 16
 """Applies to backup links, not to those that the tree or a node failure requires."""
 UPLINK_CHOICE_COUNT = 3
+EDGE_NEIGHBOR_COUNT = 20
+"""A detector with fewer detectors in range is at a region's edge, or on a quay."""
 
 Matrix = NDArray[np.float32]
 
@@ -229,27 +232,30 @@ def _link_detectors(
 
 
 def _add_backup_links(graph: RangeGraph, tree: Tree, links: list[set[int]]) -> None:
-    """Link each detector to further relays of lower depth, then to its nearest neighbors."""
-    depths = tree.depths
-    for detector, neighbors in enumerate(graph.neighbors):
-        depth, own = depths[detector], links[detector]
-        relays = [peer for peer in neighbors if depths[peer] < depth] if depth > 1 else []
-        missing_count = UPLINK_CHOICE_COUNT - len(own.intersection(relays))
-        for peer in relays:
-            if missing_count <= 0 or len(own) >= MAX_LINK_COUNT:
-                break
-            if peer not in own and len(links[peer]) < MAX_LINK_COUNT:
-                own.add(peer)
-                links[peer].add(detector)
-                missing_count -= 1
-    for detector, neighbors in enumerate(graph.neighbors):
+    """Add long links at the region's edge, then relays of lower depth, then nearest neighbors.
+
+    Long links bridge an area of failed detectors that would cut off a corner.
+    """
+
+    def extend_links(detector: int, peers: Iterable[int], link_count: int) -> None:
         own = links[detector]
-        for peer in neighbors:
-            if len(own) >= MIN_LINK_COUNT:
+        for peer in peers:
+            if len(own) >= min(link_count, MAX_LINK_COUNT):
                 break
             if len(links[peer]) < MAX_LINK_COUNT:
                 own.add(peer)
                 links[peer].add(detector)
+
+    neighbors, depths = graph.neighbors, tree.depths
+    for detector, peers in enumerate(neighbors):
+        if len(peers) < EDGE_NEIGHBOR_COUNT:
+            extend_links(detector, reversed(peers), MAX_LINK_COUNT)
+    for detector, peers in enumerate(neighbors):
+        relays = [peer for peer in peers if depths[peer] < depths[detector]]
+        other_count = len(links[detector].difference(relays))
+        extend_links(detector, relays, other_count + UPLINK_CHOICE_COUNT)
+    for detector, peers in enumerate(neighbors):
+        extend_links(detector, peers, MIN_LINK_COUNT)
 
 
 def _rank_backups(tree: Tree, detector: int, peers: set[int]) -> list[int]:
