@@ -1,0 +1,71 @@
+"""CPU per frame, and delay and overhead of reliable streams under loss, on a virtual clock.
+
+python -m benchmarks.link_layer
+"""
+
+import time
+from hashlib import blake2s
+from timeit import timeit
+
+import numpy as np
+
+from gammamesh.model.address import get_replica_address
+from gammamesh.model.config.radio import RadioConfig
+from gammamesh.radio.port import Priority
+from tests.radio.network import Network
+
+
+def measure_cpu(*, reliable: bool, pair_count: int = 1000, duration_s: int = 50) -> float:
+    """Return microseconds per frame sent or received, with a frame a second each way."""
+    network = Network(RadioConfig())
+    addresses = [get_replica_address(0, 0) + index for index in range(2 * pair_count)]
+    stations = [network.start_station(address, address ^ 1) for address in addresses]
+    for second in range(5 + duration_s):
+        if second == 5:
+            started_at, frame_count = time.process_time(), len(network.frames)
+        for station in stations:
+            peer = station.radio.address ^ 1
+            network.send(station, peer, bytes(60), Priority.FRESH, reliable=reliable)
+        network.run_for(1)
+    return 1e6 * (time.process_time() - started_at) / (2 * (len(network.frames) - frame_count))
+
+
+def measure_recovery(loss_fraction: float, period_s: int, message_count: int = 20_000) -> str:
+    """Send 80-byte requests, each answered with 5 bytes, as between a leader and a follower."""
+    network = Network(RadioConfig(loss_fraction=loss_fraction), seed=int(time.time()))
+    first, second = get_replica_address(0, 0), get_replica_address(0, 1)
+    sender, receiver = network.start_station(first, second), network.start_station(second, first)
+    record_message = receiver.receive
+
+    def answer_message(peer: int, payload: bytes, now: float) -> None:
+        record_message(peer, payload, now)
+        receiver.radio.send(peer, bytes(5), Priority.CONTROL, now, reliable=True)
+
+    receiver.receive = answer_message
+    for index in range(message_count):
+        network.send(sender, second, index.to_bytes(80), Priority.CONTROL, reliable=True)
+        network.run_for(period_s)
+    network.run_for(20)
+    sent_at = [int.from_bytes(message) * period_s for message in receiver.messages]
+    p50, p95, p99 = np.percentile(np.subtract(receiver.arrival_times, sent_at), [50, 95, 99])
+    sent_bytes = sum(len(frame) for _, frame in network.frames if frame[7] == first & 0xFF)
+    return (
+        f"loss {loss_fraction:.0%}, period {period_s} s: delay {p50:.2f} / {p95:.2f} / {p99:.2f} s "
+        f"(p50 / p95 / p99), {sent_bytes / message_count:.1f} B per 102 B frame, "
+        f"{len(sender.sessions) - 1} outages in {message_count} messages"
+    )
+
+
+def run_benchmark() -> None:
+    mac_us = timeit(lambda: blake2s(bytes(82), key=bytes(32)).digest(), number=100_000) * 10
+    print(f"MAC alone: {mac_us:.2f} us")
+    for reliable in (False, True):
+        times_us = ", ".join(f"{measure_cpu(reliable=reliable):.2f}" for _ in range(3))
+        print(f"reliable={reliable}: {times_us} us per frame sent or received")
+    for loss_fraction in (0.02, 0.1):
+        for period_s in (1, 3):
+            print(measure_recovery(loss_fraction, period_s))
+
+
+if __name__ == "__main__":
+    run_benchmark()

@@ -1,0 +1,148 @@
+"""`up` and `demo` on real processes, sockets and disks. Waits are on conditions, not durations."""
+
+import csv
+import json
+import math
+import re
+import resource
+import signal
+import subprocess
+import time
+
+import msgspec
+import numpy as np
+import psutil
+import pytest
+from gammamesh.desk.client import DeskClient
+
+from gammamesh.ground_truth.scenario import Scenario, SourceTruth
+from gammamesh.runtime.launched import LaunchedCluster
+from gammamesh.runtime.processes import GAMMAMESH_COMMAND
+
+pytestmark = pytest.mark.live
+
+SPEED = 4
+CALIBRATION_S = 600
+TIMEOUT_S = 120
+SOURCE = SourceTruth(x_m=200, y_m=180, strength_cps=8, start_s=CALIBRATION_S + 40)
+SCENARIO = Scenario(
+    seed=5, detector_count=100, calibration_s=CALIBRATION_S, duration_s=3600, sources=(SOURCE,)
+)
+
+
+def run_gammamesh(*arguments):
+    command = [*GAMMAMESH_COMMAND, *map(str, arguments)]
+    return subprocess.run(command, capture_output=True, text=True)
+
+
+def wait_until(condition):
+    deadline = time.monotonic() + TIMEOUT_S
+    while not (result := condition()):
+        assert time.monotonic() < deadline, f"condition not met within {TIMEOUT_S} s"
+        time.sleep(0.1)
+    return result
+
+
+def wait_for_status(cluster, condition):
+    client = DeskClient(cluster.description.desk_url, cluster.description.token)
+    return wait_until(lambda: list(filter(condition, client.get_json("/api/regions"))))[0]
+
+
+def list_running_pids(pids):
+    processes = psutil.process_iter(["status"])
+    return [p.pid for p in processes if p.pid in pids and p.info["status"] != psutil.STATUS_ZOMBIE]
+
+
+def read_history(cluster, event):
+    with (cluster.directory / "detectors-0" / "history.csv").open() as file:
+        return [tuple(map(int, row[1:4])) for row in csv.reader(file) if row[0] == event]
+
+
+@pytest.fixture(scope="module")
+def site_directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("site")
+    (directory / "scenario.json").write_bytes(msgspec.json.encode(SCENARIO))
+    run_gammamesh("generate", directory / "scenario.json", directory).check_returncode()
+    return directory
+
+
+@pytest.fixture
+def up_arguments(site_directory):
+    files = ["--site", site_directory / "site.csv", "--counts", site_directory / "counts.npy"]
+    return [*files, "--calibration-s", CALIBRATION_S, "--speed", SPEED]
+
+
+def test_killed_leader_loses_no_reading_and_up_agrees_with_replay(
+    tmp_path, site_directory, up_arguments
+):
+    end_s = CALIBRATION_S + 120
+    arguments = [*up_arguments, "--duration-s", 120, "--record-history"]
+    with LaunchedCluster(tmp_path, arguments) as cluster:
+        cluster.sleep_until(SOURCE.start_s)
+        cluster.kill_process(wait_for_status(cluster, lambda status: status["leader"])["leader"])
+        assert cluster.wait_until_finished() == 0
+    assert list_running_pids({record.pid for record in cluster.processes.values()}) == []
+
+    counts = np.load(site_directory / "counts.npy")
+    expected = [(d, t, counts[t, d]) for d in range(100) for t in range(CALIBRATION_S, end_s)]
+    assert sorted(read_history(cluster, "ack")) == expected
+    sequences = [decision["sequence"] for decision in cluster.decisions]
+    assert sequences == list(range(1, len(sequences) + 1))
+
+    np.save(tmp_path / "played.npy", counts[:end_s])
+    files = (site_directory / "site.csv", tmp_path / "played.npy")
+    replay = run_gammamesh("replay", *files, "--calibration-s", CALIBRATION_S)
+    for decisions in (cluster.decisions, list(map(json.loads, replay.stdout.splitlines()))):
+        sources = [source for decision in decisions for source in decision["sources"]]
+        assert len({source["incident"] for source in sources}) == 1
+        assert math.dist((sources[-1]["x_m"], sources[-1]["y_m"]), (SOURCE.x_m, SOURCE.y_m)) < 25
+
+
+def test_region_is_undecided_without_a_majority_and_resumes_after_restarts(tmp_path, up_arguments):
+    with LaunchedCluster(tmp_path, up_arguments) as cluster:
+        wait_for_status(cluster, lambda status: status["verdict"] == "alarm")
+        cluster.kill_process("node-0")
+        # With a file size limit of 0, every write fails, as on a full disk.
+        node = psutil.Process(cluster.processes["node-1"].pid)
+        node.rlimit(resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+        status = wait_for_status(cluster, lambda status: status["evidence_age_s"] > 20)
+        assert status["verdict"] == "undecided"
+        assert status["open_incidents"]
+        node.rlimit(resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY, resource.RLIM_INFINITY))
+        cluster.restart_process("node-0")
+        wait_for_status(cluster, lambda s: s["verdict"] == "alarm" and s["evidence_age_s"] < 10)
+        assert node.status() != psutil.STATUS_ZOMBIE
+
+
+def test_killed_launcher_leaves_no_process_and_its_directory_resumes(tmp_path, up_arguments):
+    with LaunchedCluster(tmp_path, up_arguments) as first_run:
+        alarm = wait_for_status(first_run, lambda status: status["verdict"] == "alarm")
+        refusal = run_gammamesh("up", "--data", tmp_path, *up_arguments)
+        assert refusal.returncode == 2
+        assert "another launcher" in refusal.stderr
+        first_run.signal_process("node-2", signal.SIGSTOP)
+        first_run.launcher.kill()
+        pids = {record.pid for record in first_run.processes.values()}
+        wait_until(lambda: not list_running_pids(pids))
+    refusal = run_gammamesh("up", "--data", tmp_path, *up_arguments, "--calibration-s", 60)
+    assert refusal.returncode == 2
+    assert "another site, --config or --calibration-s" in refusal.stderr
+    with LaunchedCluster(tmp_path, up_arguments) as second_run:
+        resumed = wait_for_status(second_run, lambda status: status["verdict"] == "alarm")
+    assert second_run.clock.site_origin_s > first_run.decisions[-1]["time_s"]
+    assert resumed["sequence"] >= alarm["sequence"]
+
+
+def test_demo_locates_its_source_and_stops_at_ctrl_c():
+    options = ["--detectors", "200", "--seed", "1", "--speed", str(SPEED), "--port", "0"]
+    command = [*GAMMAMESH_COMMAND, "demo", *options, "--duration-s", "300"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as demo:
+        assert demo.stdout.readline().startswith("Console: http://127.0.0.1:")
+        pids = {child.pid for child in psutil.Process(demo.pid).children()}
+        alarm = next(line for line in demo.stdout if line.startswith("ALARM"))
+        demo.send_signal(signal.SIGINT)
+        demo.communicate()
+    assert float(re.search(r"error ([\d.]+) m", alarm)[1]) <= 25
+    assert demo.returncode == 0
+    assert len(pids) == 6 + 1 + 2
+    assert list_running_pids(pids) == []

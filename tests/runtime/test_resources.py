@@ -1,0 +1,15 @@
+import pytest
+
+from gammamesh.runtime import resources
+
+
+@pytest.mark.parametrize(
+    ("core_count", "memory_gib", "region_count", "expected"),
+    [(2, 4, 4, 12), (32, 120, 200, 600), (4, 8, 200, 4), (32, 16, 200, 32), (1, 1, 200, 3)],
+)
+def test_default_node_count_fits_the_machine(
+    monkeypatch, core_count, memory_gib, region_count, expected
+):
+    monkeypatch.setattr(resources, "count_cores", lambda: core_count)
+    monkeypatch.setattr(resources, "measure_available_memory", lambda: memory_gib << 30)
+    assert min(resources.choose_node_limit(region_count, 3), 3 * region_count) == expected
