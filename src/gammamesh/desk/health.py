@@ -8,8 +8,6 @@ from gammamesh.desk.service import Desk
 from gammamesh.model.plan import DeskPlan
 from gammamesh.model.status import RegionHealth
 
-UNKNOWN_STATE = "unknown"
-
 
 def build_desk_health(desk: Desk) -> DeskHealth:
     return DeskHealth(
@@ -46,7 +44,7 @@ def build_region_health(plan: DeskPlan, region: int, status: RegionStatus) -> Re
         nodes=[
             NodeHealth(
                 name,
-                states.get(rank, UNKNOWN_STATE),
+                states.get(rank, "unknown"),
                 rank in health.bad_clock_ranks,
                 backlogs.get(rank, 0),
             )

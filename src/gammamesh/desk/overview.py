@@ -6,7 +6,7 @@ import time
 import msgspec
 
 from gammamesh.desk.coverage_cache import Conditions
-from gammamesh.desk.health import UNKNOWN_STATE, build_region_health
+from gammamesh.desk.health import build_region_health
 from gammamesh.desk.schema import Incident, InspectionItem, KnownSource
 from gammamesh.desk.service import Desk
 from gammamesh.desk.statuses import StatusSnapshot
@@ -86,7 +86,7 @@ class OverviewCache:
         if time.monotonic() < self._health_expiry:
             return self._health
         summary = HealthSummary([], [], [], [])
-        healthy_states = (ReplicaState.LEADER, ReplicaState.FOLLOWER, UNKNOWN_STATE)
+        healthy_states = (ReplicaState.LEADER, ReplicaState.FOLLOWER)
         impaired_nodes: set[str] = set()
         for region, status in enumerate(self._desk.statuses.list_link_statuses()):
             record = build_region_health(self._desk.plan, region, status)

@@ -60,6 +60,7 @@ class DecisionRecord(Struct, kw_only=True, forbid_unknown_fields=True):
     covered_fraction: float
     slow_fraction: float
     blind_fraction: float
+    evidence_checksum: int
     log_index: int
     reading_total: int
     sources: list[SourceRecord]

@@ -32,6 +32,7 @@ class SiteMap(Struct, kw_only=True):
     desk: int
     is_exercise: bool
     has_exercise_controls: bool
+    has_webhook: bool
     speed: float
     target_strength_cps: float
     reference_distance_m: float

@@ -68,6 +68,7 @@ def encode_site_map(desk: Desk) -> bytes:
         desk=desk.plan.desk_index,
         is_exercise=desk.options.is_exercise,
         has_exercise_controls=desk.options.exercise_path is not None,
+        has_webhook=desk.webhook is not None,
         speed=desk.clock.speed,
         target_strength_cps=config.detection.target_strength_cps,
         reference_distance_m=config.detection.reference_distance_m,

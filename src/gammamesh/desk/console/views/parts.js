@@ -1,0 +1,100 @@
+// Small pieces that several views share.
+
+import { html, svg } from "../dom.js";
+import { formatDuration, formatTime } from "../format.js";
+import { getUnixTime, isExplained, state } from "../state.js";
+
+const { a, button, dd, div, dl, dt, h2, p, section, span, table, tbody, td, th, thead, tr } = html;
+
+/** Stroked paths in a 24 by 24 box. */
+export const ICON_PATHS = {
+  alarm: "M12 3 22.5 21H1.5ZM12 10v5M12 18v.1",
+  clear: "M4 13l5.5 5.5L20 6",
+  undecided: "M7.5 8a4.5 4.5 0 1 1 6.5 4c-1.3.8-2 1.5-2 3.5M12 20v.1",
+  offline: "M12 2.5a9.5 9.5 0 1 0 .01 0ZM5.3 5.3l13.4 13.4",
+  lost: "M12 2l10 10-10 10L2 12ZM8 12h8",
+  quiet: "M12 3a9 9 0 1 0 .01 0ZM12 11v6M12 7.5v.1",
+  inspection: "M10 3.5a6.5 6.5 0 1 0 .01 0ZM15 15l6 6",
+  sound: "M3 9v6h4l6 5V4L7 9ZM17 8c2 2.5 2 5.5 0 8",
+  muted: "M3 9v6h4l6 5V4L7 9ZM17 9.5l5 5M22 9.5l-5 5",
+  fit: "M4 9V4h5M15 4h5v5M20 15v5h-5M9 20H4v-5",
+};
+
+export const VERDICTS = {
+  alarm: { label: "Alarm", tone: "alarm", icon: "alarm" },
+  undecided: { label: "Not yet", tone: "warning", icon: "undecided" },
+  clear: { label: "Clear", tone: "clear", icon: "clear" },
+  unknown: { label: "Unknown", tone: "offline", icon: "offline" },
+};
+
+const DISPOSITION_LABELS = {
+  false: "False alarm",
+  innocent: "Innocent source",
+  threat: "Threat",
+  resolved: "Threat resolved",
+};
+
+export function describeIncidentStatus(incident) {
+  const disposition = DISPOSITION_LABELS[incident.disposition];
+  if (isExplained(incident)) return { label: disposition ?? "Known source", tone: "quiet", icon: "quiet" };
+  if (incident.state === "active") return { ...VERDICTS.alarm, label: disposition ?? "Alarm" };
+  if (disposition) return { label: "Threat, signal lost", tone: "alarm", icon: "lost" };
+  return { label: "Signal lost", tone: "warning", icon: "lost" };
+}
+
+export const describeReason = (reason) => state.site.reason_texts[reason] ?? reason;
+export const formatAgo = (unixTime) => `${formatDuration(getUnixTime() - unixTime)} ago`;
+
+export function renderIcon(name) {
+  return svg.svg({ class: "icon", viewBox: "0 0 24 24", "aria-hidden": "true" }, svg.path({ d: ICON_PATHS[name] }));
+}
+
+export const renderBadge = ({ label, tone, icon }) => span({ class: `badge ${tone}` }, renderIcon(icon), label);
+export const renderBackLink = () => a({ href: "#/map", class: "back" }, "← Overview");
+export const renderRegionLink = (index) => a({ href: `#/region/${index}` }, `Region ${index}`);
+export const renderIncidentLink = (id) => a({ href: `#/incident/${id}` }, id);
+
+export function renderSection(title, ...children) {
+  return section({ "data-key": title }, h2(title), children);
+}
+
+/** `rows` are [label, value]. Rows that are false or have no value are left out. */
+export function renderFacts(rows) {
+  return dl({ class: "facts" }, rows.filter((row) => row && row[1] != null).map(([label, value]) => [dt(label), dd(value)]));
+}
+
+export function renderTable(headings, rows, emptyText = "None.") {
+  if (rows.length === 0) return p({ class: "muted" }, emptyText);
+  return table(thead(tr(headings.map((heading) => th(heading)))), tbody(rows.map((cells) => tr(cells.map((cell) => td(cell))))));
+}
+
+/** A button that writes to the desk. Viewers see it disabled. */
+export function renderOperatorButton(attributes, ...children) {
+  const obstacle = !state.isOperator ? "Needs the operator token" : !state.isConnected && "No connection";
+  return button({ ...attributes, disabled: Boolean(obstacle), title: obstacle || attributes.title }, children);
+}
+
+export function renderAcknowledgeButton(incidents, label = "Acknowledge") {
+  const ids = incidents.map((incident) => incident.incident).join(" ");
+  return renderOperatorButton({ class: "primary", "data-key": ids, "data-action": "acknowledge", "data-ids": ids }, label);
+}
+
+export function renderDownloadButton(label, path, name) {
+  return button({ type: "button", "data-action": "download", "data-path": path, "data-name": name }, label);
+}
+
+/** Render the `{ value, error }` of the resource cache. */
+export function renderResource({ value, error }, renderValue, loadingText = "Loading…") {
+  if (value !== undefined) return renderValue(value);
+  return p({ class: "muted" }, error ? `Not available: ${error}` : loadingText);
+}
+
+export function renderRecord(record, formatStamp = formatTime) {
+  const verbs = { acknowledgement: "acknowledged", note: "noted", handover: "handed over" };
+  const verb = verbs[record.kind] ?? `recorded: ${DISPOSITION_LABELS[record.disposition]}`;
+  return div(
+    { class: "record" },
+    span({ class: "muted" }, formatStamp(record.created_at)),
+    div(html.strong(record.operator), ` ${verb}`, record.text ? p(record.text) : null),
+  );
+}
