@@ -20,6 +20,7 @@ from gammamesh.model.plan import DetectorPlan
 from gammamesh.model.reading import LOG_START, MAX_COUNT, NO_READING, LogPosition
 from gammamesh.radio.port import FRAME_OVERHEAD_BYTES, Priority, Radio
 from gammamesh.wire.mesh_control import (
+    NO_ROUTE,
     TICKS_PER_S,
     Ack,
     SlotAck,
@@ -55,6 +56,7 @@ from gammamesh.wire.mesh_uplink import (
 INFINITY = math.inf
 PROPAGATION_DELAY_S = 0.035
 MAX_FRESH_AGE_S = 2.0
+HEARTBEAT_INTERVAL_S = MAX_ACK_PERIOD_S + 0.6
 KEEPALIVE_DELAY_S = 2.2
 KEEPALIVE_INTERVAL_S = 1.0
 BAD_CLOCK_INTERVAL_S = 30.0
@@ -97,8 +99,9 @@ class DetectorStation:
         self._witness = self._parent_witness = LOG_START
         self._beacon_offset_s = 0.0
         self._reported_correction_s = 0
-        self._status_due_at = self._keepalive_at = INFINITY
+        self._status_due_at = self._keepalive_at = self._acks_due_at = INFINITY
         self._round_sent_until = -INFINITY
+        self._has_sent_records = False
         self._messages: deque[tuple[int, bytes]] = deque(maxlen=MAX_QUEUED_MESSAGES)
         self._urgent = RecordQueue()
         self._ack_peers: dict[int, None] = {}
@@ -153,9 +156,11 @@ class DetectorStation:
                     self._messages.append((peer, solicit))
         if now >= self._keepalive_at:
             self._queue_keepalive(now)
+        if now >= self._acks_due_at:
+            self._schedule_child_acks(now)
         if now >= merger.deadline:
             self._send_round(now)
-        deadline = min(merger.deadline, router.deadline, self._keepalive_at)
+        deadline = min(merger.deadline, router.deadline, self._keepalive_at, self._acks_due_at)
         if self._messages or self._urgent.records or self._ack_peers or self._backfill.records:
             return min(deadline, self._use_gap(now))
         return deadline
@@ -187,11 +192,9 @@ class DetectorStation:
     def _receive_solicit(self, peer: int, solicit: Solicit, now: float) -> None:
         router = self.router
         self._observe_witness(solicit.witness)
-        if peer == router.parent:
-            router.expire_route(now)
         # A route that is less than a period newer may depend on the node that has just failed.
-        margin = 0 if peer in self._children else MAX_ACK_PERIOD_S * TICKS_PER_S
-        if router.has_route(now) and router.epoch > solicit.epoch + margin:
+        is_newer = router.epoch > solicit.epoch + MAX_ACK_PERIOD_S * TICKS_PER_S
+        if peer in self._children or (is_newer and router.has_route(now)):
             self._ack_peers[peer] = None
         else:
             self._solicitors[peer] = now + SOLICITATION_TIMEOUT_S
@@ -199,7 +202,7 @@ class DetectorStation:
     def _receive_ack(self, peer: int, ack: Ack, size: int, now: float) -> None:
         router = self.router
         old_parent = router.parent
-        if router.accept_route(peer, ack, now):
+        if router.handle_ack(peer, ack, now):
             delay_s = (size + FRAME_OVERHEAD_BYTES) / self._bytes_per_s + PROPAGATION_DELAY_S
             self._beacon_offset_s = ack.beacon / TICKS_PER_S + delay_s - now
             self.recorder.clock.observe_beacon(self._beacon_offset_s, now)
@@ -210,8 +213,13 @@ class DetectorStation:
                     self._keepalive_at = now
             if self._witness > ack.witness:
                 self._urgent.add_records([encode_witness_record(self._witness)])
-            if self._children or self._solicitors:
-                self._schedule_acks(now)
+            for solicitor, timeout_at in self._solicitors.items():
+                if now < timeout_at:
+                    self._ack_peers[solicitor] = None
+            self._solicitors.clear()
+            self._schedule_child_acks(now)
+        elif now < router.lost_at < self._acks_due_at:
+            self._acks_due_at = router.lost_at
         self._observe_witness(ack.witness)
         for slot_ack in ack.slot_acks:
             if slot_ack.slot == self._slot:
@@ -219,18 +227,17 @@ class DetectorStation:
             else:
                 self._slot_acks[slot_ack.slot] = slot_ack
 
-    def _schedule_acks(self, now: float) -> None:
-        """Pass a new epoch on, first to the detectors that are waiting for a route."""
-        for peer, timeout_at in self._solicitors.items():
-            if now < timeout_at:
-                self._ack_peers[peer] = None
-        self._solicitors.clear()
+    def _schedule_child_acks(self, now: float) -> None:
+        """Children hear from a live relay every period, even if it has nothing to pass on."""
         for peer, child in list(self._children.items()):
             child.expire_slots(now)
             if child.roster:
                 self._ack_peers[peer] = None
             else:
                 del self._children[peer]
+        self._acks_due_at = now + HEARTBEAT_INTERVAL_S if self._children else INFINITY
+        if now < self.router.lost_at < self._acks_due_at:
+            self._acks_due_at = self.router.lost_at
 
     def _observe_witness(self, witness: LogPosition) -> None:
         if witness > self._witness:
@@ -279,7 +286,9 @@ class DetectorStation:
         if recorder.times_s:
             time_code = recorder.times_s[-1] & TIME_CODE_MASK
             self._queue_late_block(time_code, [(self._slot, recorder.counts[-1])])
-        self._queue_status(None, now)
+        else:
+            self._queue_status(None, now)
+        self._has_sent_records = False
 
     def _send_round(self, now: float) -> None:
         readings = self._merger.close_round(now)
@@ -292,14 +301,14 @@ class DetectorStation:
         self.radio.send(parent, self._history.add_message(ROUND, body), Priority.FRESH, now)
         size = FRAME_OVERHEAD_BYTES + 1 + len(body)
         if 0 < self._urgent.byte_count <= MAX_PIGGYBACK_BYTES:
-            size += self._send_records(parent, self._urgent, MAX_PIGGYBACK_BYTES, now)
+            size += self._send_records(parent, self._urgent.take_records(MAX_PIGGYBACK_BYTES), now)
         start = max(now, self.radio.get_busy_until(parent))
         self._round_sent_until = start + size / self._bytes_per_s
+        self._has_sent_records = False
 
-    def _send_records(self, parent: int, queue: RecordQueue, max_size: float, now: float) -> int:
-        message = self._history.add_message(RECORDS, queue.take_body(max_size))
-        self.radio.send(parent, message, Priority.FRESH, now)
-        return len(message)
+    def _send_records(self, parent: int, body: bytes, now: float) -> int:
+        self.radio.send(parent, self._history.add_message(RECORDS, body), Priority.FRESH, now)
+        return len(body)
 
     def _use_gap(self, now: float) -> float:
         """Send one frame if it ends before the next round. Return when to try again."""
@@ -314,13 +323,18 @@ class DetectorStation:
             is_sent = self._send_messages(max_size, size_limit, now)
         elif parent is None:
             return INFINITY
-        elif self._ack_peers and (may_overrun or not self._urgent.records):
+        elif self._ack_peers and (self._has_sent_records or not self._urgent.records):
             is_sent = self._send_ack(size_limit, now)
         else:
-            queue = self._urgent if self._urgent.records else self._backfill
-            is_sent = len(queue.records[0]) < size_limit
+            first_size = len((self._urgent.records or self._backfill.records)[0])
+            is_sent = first_size < size_limit
             if is_sent:
-                self._send_records(parent, queue, max_size - 1, now)
+                max_size = min(max(max_size - 1, first_size), MAX_BODY_BYTES)
+                body = self._urgent.take_records(max_size)
+                if not self._ack_peers:
+                    body += self._backfill.take_records(max_size - len(body))
+                self._send_records(parent, body, now)
+                self._has_sent_records = True
         # A round, or the keepalive in its place, always follows.
         return now if is_sent else INFINITY
 
@@ -342,9 +356,9 @@ class DetectorStation:
         slots = sorted(child.roster & self._slot_acks.keys()) if child else []
         beacon = round((now + self._beacon_offset_s) * TICKS_PER_S)
         slot_acks = [self._slot_acks[slot] for slot in slots]
-        messages = encode_ack(
-            Ack(beacon, router.epoch, router.is_serving, self._witness, slot_acks)
-        )
+        hop_count = router.hop_count if now < router.lost_at else NO_ROUTE
+        ack = Ack(beacon, router.epoch, hop_count, router.is_serving, self._witness, slot_acks)
+        messages = encode_ack(ack)
         if len(messages[0]) > size_limit:
             return False
         del self._ack_peers[peer]

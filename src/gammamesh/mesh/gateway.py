@@ -241,7 +241,7 @@ class MeshGateway:
         link.acked_at, link.is_solicited = now, False
         ticks = max(round(site_time * TICKS_PER_S), 0)
         slot_acks = self._list_slot_acks(link, int(site_time), now)
-        ack = Ack(ticks, ticks, is_serving, max(commit, self.witness), slot_acks)
+        ack = Ack(ticks, ticks, 0, is_serving, max(commit, self.witness), slot_acks)
         for message in encode_ack(ack):
             self._radio.send(peer, message, Priority.FRESH, now)
 

@@ -3,7 +3,7 @@
 from collections import deque
 from collections.abc import Iterable
 
-from gammamesh.wire.mesh_uplink import MAX_BODY_BYTES, SEQUENCE_MASK
+from gammamesh.wire.mesh_uplink import SEQUENCE_MASK
 
 MAX_QUEUE_BYTES = 1500
 """About 10 s of spare link time. What overflows stays in its detector's buffer."""
@@ -25,11 +25,10 @@ class RecordQueue:
         while self.byte_count > MAX_QUEUE_BYTES:
             self.byte_count -= len(self.records.popleft())
 
-    def take_body(self, max_size: float) -> bytes:
-        """Return the first record, joined with those after it that keep it within `max_size`."""
-        records = self.records
-        body = records.popleft()
-        while records and len(body) + len(records[0]) <= min(max_size, MAX_BODY_BYTES):
+    def take_records(self, max_size: float) -> bytes:
+        """Return as many of the oldest records as fit in `max_size` bytes."""
+        records, body = self.records, b""
+        while records and len(body) + len(records[0]) <= max_size:
             body += records.popleft()
         self.byte_count -= len(body)
         return body

@@ -2,8 +2,8 @@
 
 Every acknowledgement carries an epoch: the time at which a replica issued it. Relays pass the
 epoch down unchanged, so a detector's epoch is never newer than its parent's. A detector changes
-parents only for a strictly newer epoch, which none of its descendants can have. It keeps sending
-to the old parent until then, so a false suspicion loses nothing. See journal/mesh-routing.md.
+parents only for a newer epoch, which none of its descendants can have. It keeps sending to the old
+parent until then, so a false suspicion loses nothing. See journal/mesh-routing.md.
 """
 
 import math
@@ -11,98 +11,131 @@ from itertools import cycle
 
 from gammamesh.model.address import is_detector
 from gammamesh.model.plan import DetectorPlan
-from gammamesh.wire.mesh_control import NO_EPOCH, TICKS_PER_S, Ack
+from gammamesh.wire.mesh_control import NO_EPOCH, NO_ROUTE, TICKS_PER_S, Ack
 
 MAX_ACK_PERIOD_S = 2.95
 DIRECT_TIMEOUT_S = MAX_ACK_PERIOD_S + 0.35
-RELAYED_TIMEOUT_S = MAX_ACK_PERIOD_S + 1.55
-"""A relay forwards acknowledgements between its rounds, which adds jitter."""
+RELAYED_TIMEOUT_S = MAX_ACK_PERIOD_S + 1.75
+"""A relay sends acknowledgements only between its rounds, which adds jitter."""
+EPOCH_TIMEOUT_S = 15.0
 STARTUP_PREFERENCE_S = 6.0
 SEARCH_DELAY_S = 0.9
+"""Time for a silent parent to answer a probe."""
+LOCAL_REPAIR_S = 1.2
+"""Time for a search to succeed before the children are told to search too."""
+FAST_SEARCH_S = 10.0
 FAST_INTERVAL_S = 0.5
 SLOW_INTERVAL_S = 2.0
-FAST_SEARCH_S = 10.0
-RETURN_INTERVAL_S = 10.0
-EPOCH_RESET_S = 15.0
-"""After this long without a new epoch every descendant has timed out too and offers nothing, so
-an older epoch is safe to take. It means that the region's time has stepped back."""
+MIN_IMPROVEMENT_INTERVAL_S = 4.0
+MAX_IMPROVEMENT_INTERVAL_S = 20.0
+AGE_MARGIN_S = 10.0
 
 
 class Router:
-    """Call `list_solicitations` at `deadline`, and `accept_route` with every acknowledgement."""
+    """Call `list_solicitations` at `deadline`, and `handle_ack` with every acknowledgement.
+
+    From `lost_at` on, the detector tells its children that it has no route.
+    """
 
     def __init__(self, plan: DetectorPlan, now: float) -> None:
         self.parent: int | None = None
         self.epoch = NO_EPOCH
+        self.hop_count = NO_ROUTE
         self.is_serving = False
+        self.deadline = self.lost_at = now
+        self._ranks = {peer: rank for rank, peer in enumerate(plan.parents)}
         self._planned_parent = plan.parents[0]
-        self._candidates = plan.parents
-        self._remaining_candidates = cycle(plan.parents)
+        self._planned_depth = plan.depth
+        self._candidates = cycle(plan.parents)
         self._started_at = self._renewed_at = self._expires_at = self._probe_at = now
         self._search_at = now + STARTUP_PREFERENCE_S + plan.depth
-        self._return_at = math.inf
-        self.deadline = now
+        self._improve_at = math.inf
+        self._improvement_interval_s = MIN_IMPROVEMENT_INTERVAL_S
 
     def has_route(self, now: float) -> bool:
         return now < self._expires_at
 
-    def accept_route(self, peer: int, ack: Ack, now: float) -> bool:
-        """Return whether `ack` renews the route, with `peer` as the parent from now on."""
-        if ack.epoch == self.epoch or (
-            ack.epoch < self.epoch and now - self._renewed_at < EPOCH_RESET_S
-        ):
-            return False
+    def handle_ack(self, peer: int, ack: Ack, now: float) -> bool:
+        """Return whether `ack` brings a new epoch, with `peer` as the parent from now on."""
+        is_renewal = ack.hop_count != NO_ROUTE and self._is_feasible(ack, now)
         if peer != self.parent:
-            if not self._is_better_parent(peer, ack, now):
+            if not (is_renewal and self._is_better_parent(peer, ack, now)):
                 return False
-            self.parent = peer
-            is_planned = peer == self._planned_parent
-            self._return_at = math.inf if is_planned else now + RETURN_INTERVAL_S
-        self.epoch, self._renewed_at = ack.epoch, now
-        timeout_s = RELAYED_TIMEOUT_S if is_detector(peer) else DIRECT_TIMEOUT_S
-        self._expires_at = self._probe_at = now + timeout_s
-        if ack.is_serving:
-            self._search_at = self._expires_at + SEARCH_DELAY_S
-        elif self.is_serving:
-            self._search_at = now
-        if ack.is_serving or self.is_serving:
-            self._remaining_candidates = cycle(self._candidates)
-        self.is_serving = ack.is_serving
-        self.deadline = min(self._probe_at, self._search_at, self._return_at)
-        return True
+            self.parent, self._improve_at = peer, math.inf
+            self._improvement_interval_s = MIN_IMPROVEMENT_INTERVAL_S
+        self._probe_at = now + (RELAYED_TIMEOUT_S if is_detector(peer) else DIRECT_TIMEOUT_S)
+        if is_renewal:
+            self.epoch, self._renewed_at = ack.epoch, now
+            self.hop_count = min(ack.hop_count + 1, NO_ROUTE - 1)
+            self.is_serving = ack.is_serving
+        if ack.hop_count == NO_ROUTE:
+            self.expire_route(now)
+        elif now < self._renewed_at + EPOCH_TIMEOUT_S:
+            self._extend_route(now)
+        self.deadline = min(self._probe_at, self._search_at, self._improve_at)
+        return is_renewal
 
     def expire_route(self, now: float) -> None:
-        """Start looking for a route now, because the parent has restarted or lost its own."""
+        """Start to search now, because the parent has restarted or lost its own route."""
         if self.has_route(now):
-            self._expires_at = self._probe_at = self.deadline = now
-            self._search_at = min(self._search_at, now + FAST_INTERVAL_S)
+            self._candidates = cycle(self._ranks)
+            self._expires_at = self._search_at = self.deadline = now
+            self.lost_at = now + LOCAL_REPAIR_S
 
     def list_solicitations(self, now: float) -> list[int]:
         """Return the peers to ask for a route now."""
         peers = []
         current = self._planned_parent if self.parent is None else self.parent
-        is_urgent = 0 <= now - self._expires_at < FAST_SEARCH_S and self.parent is not None
-        interval_s = FAST_INTERVAL_S if is_urgent else SLOW_INTERVAL_S
+        expired_s = now - self._expires_at
+        is_urgent = 0 <= expired_s < FAST_SEARCH_S and self.parent is not None
         if now >= self._probe_at:
             peers.append(current)
-            is_searching = now - self._expires_at > SEARCH_DELAY_S
-            self._probe_at = now + (max(interval_s, 1.0) if is_searching else interval_s)
+            is_first_probe = self._probe_at == self._expires_at
+            if is_first_probe:
+                self._candidates = cycle(self._ranks)
+            self._probe_at = now + (FAST_INTERVAL_S if is_first_probe else SLOW_INTERVAL_S)
         if now >= self._search_at:
-            candidate = next(self._remaining_candidates)
-            peers.append(next(self._remaining_candidates) if candidate == current else candidate)
-            self._search_at = now + interval_s
-        if now >= self._return_at:
-            peers.append(self._planned_parent)
-            self._return_at = now + RETURN_INTERVAL_S
-        self.deadline = min(self._probe_at, self._search_at, self._return_at)
+            peers.append(self._take_candidate(current))
+            self._search_at = now + (FAST_INTERVAL_S if is_urgent else SLOW_INTERVAL_S)
+        if now >= self._improve_at:
+            if current != self._planned_parent:
+                peers.append(self._planned_parent)
+            if self.hop_count > self._planned_depth:
+                peers.append(self._take_candidate(current))
+            interval_s = min(1.5 * self._improvement_interval_s, MAX_IMPROVEMENT_INTERVAL_S)
+            self._improve_at, self._improvement_interval_s = now + interval_s, interval_s
+        self.deadline = min(self._probe_at, self._search_at, self._improve_at)
         return peers
 
+    def _extend_route(self, now: float) -> None:
+        self._expires_at = self._probe_at
+        search_at = self._expires_at + SEARCH_DELAY_S
+        self.lost_at = search_at + LOCAL_REPAIR_S
+        self._search_at = search_at if self.is_serving else min(self._search_at, now + 1)
+        if self.parent == self._planned_parent and self.hop_count <= self._planned_depth:
+            self._improve_at = math.inf
+        elif self._improve_at == math.inf:
+            self._improve_at = now + self._improvement_interval_s
+
+    def _take_candidate(self, current: int) -> int:
+        candidate = next(self._candidates)
+        return next(self._candidates) if candidate == current else candidate
+
+    def _is_feasible(self, ack: Ack, now: float) -> bool:
+        """Return whether the route of `ack` cannot lead through this detector."""
+        age_s = (ack.beacon - ack.epoch) / TICKS_PER_S
+        if ack.epoch > self.epoch:
+            # An epoch from before this start may have passed through an earlier incarnation.
+            return age_s <= now - self._started_at
+        # A lower epoch that was issued long after ours means that the region's time stepped back.
+        return ack.epoch < self.epoch and age_s + AGE_MARGIN_S < now - self._renewed_at
+
     def _is_better_parent(self, peer: int, ack: Ack, now: float) -> bool:
-        # An epoch from before this start may have reached `peer` through an earlier incarnation.
-        if is_detector(peer) and ack.beacon - ack.epoch > (now - self._started_at) * TICKS_PER_S:
-            return False
-        if not self.has_route(now):
+        if self.parent is None or not self.has_route(now):
             return True
         if ack.is_serving != self.is_serving:
             return ack.is_serving
-        return peer == self._planned_parent
+        hop_count = ack.hop_count + 1
+        if self._ranks.get(peer, math.inf) < self._ranks.get(self.parent, math.inf):
+            return hop_count <= max(self.hop_count, self._planned_depth)
+        return hop_count < self.hop_count > self._planned_depth

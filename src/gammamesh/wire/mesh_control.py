@@ -24,6 +24,7 @@ TICKS_PER_S = 16
 MAX_TICKS = 2**44
 """Bounds every time and duration, so that their sums and differences can be encoded again."""
 NO_EPOCH = -1
+NO_ROUTE = 15
 NACK_WINDOW = 15
 MAX_REQUEST_COUNT = 4
 MAX_REQUEST_S = 256
@@ -48,11 +49,13 @@ class Ack(NamedTuple):
     """A parent's message to a child, and its offer to a detector that solicits a route.
 
     `beacon` is the region's time when transmission starts and `epoch` its time when a replica
-    issued this route, both in ticks. `witness` is the highest commit that the sender knows.
+    issued this route, both in ticks. `hop_count` is the sender's distance from that replica, at
+    most 14, or `NO_ROUTE`. `witness` is the highest commit that the sender knows.
     """
 
     beacon: int
     epoch: int
+    hop_count: int
     is_serving: bool
     witness: LogPosition
     slot_acks: Sequence[SlotAck]
@@ -84,7 +87,7 @@ def _read_interval(reader: BitReader, reference_s: int, max_length_s: int) -> In
 
 def _encode_ack_part(ack: Ack, slot_acks: Sequence[SlotAck]) -> bytes:
     writer = BitWriter()
-    writer.write_bits(ACK | ack.is_serving, 8)
+    writer.write_bits(ACK | ack.hop_count << 1 | ack.is_serving, 8)
     write_integer(writer, ack.epoch)
     writer.write_signed(ack.epoch - ack.beacon, 4)
     write_position(writer, ack.witness)
@@ -115,7 +118,7 @@ def encode_ack(ack: Ack) -> list[bytes]:
 
 def decode_ack(payload: bytes) -> Ack:
     reader = BitReader(payload)
-    is_serving = bool(reader.read_bits(8) & 1)
+    argument = reader.read_bits(8) & SEQUENCE_MASK
     epoch = read_integer(reader)
     if not 0 <= epoch <= MAX_TICKS:
         raise ProtocolError(f"epoch {epoch} is outside 0 to {MAX_TICKS}")
@@ -134,7 +137,7 @@ def decode_ack(payload: bytes) -> Ack:
             for _ in range(read_count(reader, MAX_REQUEST_COUNT))
         )
         slot_acks.append(SlotAck(slot, head_s, awaited, requests))
-    return Ack(beacon, epoch, is_serving, witness, slot_acks)
+    return Ack(beacon, epoch, argument >> 1, bool(argument & 1), witness, slot_acks)
 
 
 def encode_solicit(solicit: Solicit) -> bytes:
