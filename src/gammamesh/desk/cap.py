@@ -79,6 +79,8 @@ def _add_info(info: ElementTree.Element, incident: Incident, config: DeskConfig)
         for record in incident.records
         if record.disposition is not None
     ]
+    if incident.violation is not None:
+        remarks.append(f"{incident.violation}.")
     _add_children(
         info,
         category="CBRNE",

@@ -1,5 +1,7 @@
 """Incidents: sightings joined across regions and merges, with the operators' records. No I/O."""
 
+import functools
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 
@@ -10,11 +12,13 @@ from gammamesh.desk.schema import Incident, IncidentState, KnownSource
 from gammamesh.desk.sightings import Sighting
 from gammamesh.desk.wording import describe_location, describe_strength
 
+RENEWAL_STRENGTH_FACTOR = 3.0
+
 
 class IncidentBoard:
     """Call `add_sightings` or `invalidate` for each change, and then `refresh`.
 
-    Only open and changed incidents are rebuilt, so the cost does not grow with the history.
+    Only changed and quiet incidents are rebuilt, so the cost does not grow with the history.
     """
 
     def __init__(
@@ -29,10 +33,11 @@ class IncidentBoard:
         self._sightings: defaultdict[str, dict[int, Sighting]] = defaultdict(dict)
         self._merge_links: defaultdict[str, set[str]] = defaultdict(set)
         self._absorbed_ids: set[str] = set()
+        self._intervals_s: dict[str, tuple[float, float]] = {}
         self._stale_ids: set[str] = set()
         self.incidents: dict[str, Incident] = {}
         self.open_incidents: dict[str, Incident] = {}
-        self.escalated_ids: set[str] = set()
+        self._escalated_ids: set[str] = set()
 
     def add_sightings(self, sightings: Iterable[Sighting]) -> None:
         for sighting in sightings:
@@ -46,6 +51,11 @@ class IncidentBoard:
 
     def invalidate(self, subjects: Iterable[str]) -> None:
         self._stale_ids.update(subject for subject in subjects if subject in self._sightings)
+
+    def mark_escalated(self, incident_ids: Iterable[str]) -> None:
+        new_ids = set(incident_ids) - self._escalated_ids
+        self._escalated_ids |= new_ids
+        self.invalidate(new_ids)
 
     def list_members(self, incident_id: str) -> list[str]:
         """Return every id that is merged with `incident_id`, the survivor first."""
@@ -68,18 +78,28 @@ class IncidentBoard:
         return self.incidents.get(self.list_members(incident_id)[0])
 
     def refresh(self, known_sources: Sequence[KnownSource], unix_time: float) -> list[Incident]:
-        """Rebuild the open and invalidated incidents, and return those that changed."""
+        """Rebuild the incidents that may have changed, and return those that did."""
+        quiet_ids = {
+            incident.incident
+            for incident in self.open_incidents.values()
+            if incident.known_source is not None and incident.state == "active"
+        }
         groups = {}
-        for incident_id in self._stale_ids | self.open_incidents.keys():
+        for incident_id in self._stale_ids | quiet_ids:
             survivor_id, *absorbed_ids = self.list_members(incident_id)
-            groups[survivor_id] = self.list_sightings(survivor_id)
+            sightings = groups[survivor_id] = self.list_sightings(survivor_id)
+            self._intervals_s[survivor_id] = (
+                min(item.first_s for item in sightings),
+                max(math.inf if item.ended_s is None else item.ended_s for item in sightings),
+            )
             for absorbed_id in absorbed_ids:
-                self.incidents.pop(absorbed_id, None)
-                self.open_incidents.pop(absorbed_id, None)
+                for index in (self.incidents, self.open_incidents, self._intervals_s):
+                    index.pop(absorbed_id, None)
         self._stale_ids.clear()
         changed_incidents = []
         for incident_id, sightings in groups.items():
-            match = match_known_source(known_sources, sightings, groups.values(), unix_time)
+            list_concurrent = functools.partial(self._list_concurrent_sightings, incident_id)
+            match = match_known_source(known_sources, sightings, list_concurrent, unix_time)
             incident = self._build_incident(incident_id, sightings, *match)
             if incident != self.incidents.get(incident_id):
                 changed_incidents.append(incident)
@@ -87,6 +107,15 @@ class IncidentBoard:
             if incident.state == "closed":
                 del self.open_incidents[incident_id]
         return changed_incidents
+
+    def _list_concurrent_sightings(self, incident_id: str) -> list[list[Sighting]]:
+        """Return the sightings of each incident that overlaps this one in time, itself included."""
+        first_s, last_s = self._intervals_s[incident_id]
+        return [
+            self.list_sightings(other_id)
+            for other_id, (other_first_s, other_last_s) in self._intervals_s.items()
+            if other_first_s <= last_s and first_s <= other_last_s
+        ]
 
     def _build_incident(
         self,
@@ -100,12 +129,8 @@ class IncidentBoard:
             (record for member in members for record in self._records_by_subject.get(member, ())),
             key=lambda record: (record.created_at, record.id),
         )
-        # What an operator recorded about a quiet incident does not cover its later violation.
-        responses = [
-            record
-            for record in records
-            if record.kind != "note" and not (record.while_quiet and violation is not None)
-        ]
+        peak_strength_cps = max(sighting.peak_strength_cps for sighting in sightings)
+        responses, violation = _select_responses(records, peak_strength_cps, violation)
         disposition = find_effective_disposition(responses)
         newest = max(sightings, key=_rank_sighting)
         state: IncidentState = "active" if newest.is_active else "signal_lost"
@@ -134,6 +159,7 @@ class IncidentBoard:
             strength_cps=source.strength_cps,
             strength_low_cps=source.strength_low_cps,
             strength_high_cps=source.strength_high_cps,
+            peak_strength_cps=peak_strength_cps,
             saturated=source.saturated,
             strength_text=describe_strength(source, self._target_strength_cps),
             statistic=source.statistic,
@@ -143,12 +169,37 @@ class IncidentBoard:
             updated_at=max(sighting.updated_at for sighting in sightings),
             track=sorted({point for sighting in sightings for point in sighting.track}),
             known_source=known_source,
-            known_source_violation=violation,
+            violation=violation,
             acknowledged_by=responses[0].operator if responses else None,
-            escalated=not self.escalated_ids.isdisjoint(members),
+            escalated=not self._escalated_ids.isdisjoint(members),
             disposition=disposition.disposition if disposition else None,
             records=records,
         )
+
+
+def _select_responses(
+    records: Sequence[Record], peak_strength_cps: float, violation: str | None
+) -> tuple[list[Record], str | None]:
+    """Return the acknowledgements and dispositions that still apply, and the violation.
+
+    A response to a quiet incident lapses with a violation of the known source's limits. An
+    all-clear lapses, with the responses that preceded it, if the source grows much stronger.
+    """
+    responses = [
+        record
+        for record in records
+        if record.kind != "note" and not (record.while_quiet and violation is not None)
+    ]
+    outgrown = [
+        record
+        for record in responses
+        if peak_strength_cps > RENEWAL_STRENGTH_FACTOR * (record.peak_strength_cps or math.inf)
+    ]
+    disposition = find_effective_disposition(outgrown)
+    if disposition is None or disposition.disposition == "threat":
+        return responses, violation
+    violation = f"Over {RENEWAL_STRENGTH_FACTOR:g} times as strong as when it was cleared"
+    return [record for record in responses if record not in outgrown], violation
 
 
 def _rank_sighting(sighting: Sighting) -> tuple[bool, bool, int]:

@@ -1,7 +1,7 @@
 """Registered sources, and the test of whether an incident stays within one's limits."""
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from gammamesh.desk.records import KnownSourceLimits, Record
 from gammamesh.desk.schema import KnownSource
@@ -32,32 +32,29 @@ def build_known_sources(
 def match_known_source(
     known_sources: Iterable[KnownSource],
     sightings: Sequence[Sighting],
-    incidents: Iterable[Sequence[Sighting]],
+    list_concurrent_incidents: Callable[[], Iterable[Sequence[Sighting]]],
     unix_time: float,
 ) -> tuple[str | None, str | None]:
     """Return (name of the known source that explains `sightings`, None), or (None, violation).
 
-    Both are None if no known source applies. `incidents` holds the sightings of each open
-    incident. The tests use the whole track and the peak strength, so an incident that once
-    exceeded a limit never becomes quiet again under that registration.
+    Both are None if no known source applies. The tests use the incident's whole history, so once
+    it has exceeded a limit, it never becomes quiet again under that registration.
     """
-    last_seen_at = min(unix_time, _get_end_time(sightings))
     opened_at = min(sighting.opened_at for sighting in sightings)
+    ended_at = max(math.inf if item.is_active else item.updated_at for item in sightings)
+    peak_cps = max(math.inf if item.was_saturated else item.peak_strength_cps for item in sightings)
     violation = None
     for known in known_sources:
         limits = known.limits
-        if known.valid_until <= opened_at or not any(_test_track(sightings, limits)):
+        is_in_period = opened_at < known.valid_until and known.created_at < ended_at
+        if not is_in_period or not any(_test_track(sightings, limits)):
             continue
-        source_count = 1 + sum(
-            _overlaps_in_time(other, sightings) and any(_test_track(other, limits))
-            for other in incidents
-            if other is not sightings
-        )
-        if known.valid_until <= last_seen_at:
+        source_count = sum(any(_test_track(other, limits)) for other in list_concurrent_incidents())
+        if known.valid_until <= min(unix_time, ended_at):
             violation = f"The registration of {limits.name} has ended"
         elif not all(_test_track(sightings, limits)):
             violation = f"Seen outside the area registered for {limits.name}"
-        elif max(item.peak_strength_cps for item in sightings) > limits.max_strength_cps:
+        elif peak_cps > limits.max_strength_cps:
             violation = f"Above the {limits.max_strength_cps:g} cps registered for {limits.name}"
         elif source_count > limits.source_count:
             violation = f"{source_count} sources where {limits.name} has {limits.source_count}"
@@ -72,12 +69,3 @@ def _test_track(sightings: Sequence[Sighting], limits: KnownSourceLimits) -> Ite
         positions = [(point.x_m, point.y_m) for point in sighting.track]
         for position in (*positions, (sighting.source.x_m, sighting.source.y_m)):
             yield math.dist(position, (limits.x_m, limits.y_m)) <= limits.radius_m
-
-
-def _get_end_time(sightings: Sequence[Sighting]) -> float:
-    return max(math.inf if item.is_active else item.updated_at for item in sightings)
-
-
-def _overlaps_in_time(first: Sequence[Sighting], second: Sequence[Sighting]) -> bool:
-    start = max(min(item.opened_at for item in group) for group in (first, second))
-    return start < min(_get_end_time(first), _get_end_time(second))

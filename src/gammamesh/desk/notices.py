@@ -63,9 +63,8 @@ class Outbox:
             await self._append_notice(incident, event, suffix)
 
     async def announce_escalation(self, incident: Incident) -> None:
-        """Escalate once, and once more if a known source's limits are violated later."""
-        suffix = "" if incident.known_source_violation is None else ".violation"
-        await self._append_notice(incident, "escalated", suffix)
+        """Escalate once, and again each time that the operators' responses lapse."""
+        await self._append_notice(incident, "escalated", f".{_count_responses(incident)}")
 
     def _list_due_events(self, incident: Incident) -> Iterator[tuple[NoticeEvent, str]]:
         """Yield (event, key suffix). The caller stores each notice before it asks for the next."""
@@ -75,8 +74,8 @@ class Outbox:
         previous = self._by_incident[incident.incident][-1]
         if incident.state == "active" and _has_changed_materially(previous, incident):
             yield "updated", f"{version}.{len(incident.merged_incidents)}"
-        if incident.state == "active" and incident.known_source_violation is not None:
-            yield "updated", ".violation"
+        if incident.needs_attention and incident.violation is not None:
+            yield "updated", f".violation.{_count_responses(incident)}"
         if incident.state == "signal_lost":
             yield "signal_lost", version
         if incident.disposition and (record := find_effective_disposition(incident.records)):
@@ -127,6 +126,10 @@ class Outbox:
     def _index_notice(self, notice: Notice) -> None:
         self.notices[notice.key] = notice
         self._by_incident[notice.incident].append(notice)
+
+
+def _count_responses(incident: Incident) -> int:
+    return sum(record.kind != "note" for record in incident.records)
 
 
 def _has_changed_materially(previous: Notice, incident: Incident) -> bool:

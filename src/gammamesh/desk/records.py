@@ -44,8 +44,8 @@ class KnownSourceLimits(Struct, frozen=True, kw_only=True, forbid_unknown_fields
 class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """`subject` is an incident, a known source or an inspection item. `created_at` is Unix time.
 
-    `supersedes` lists the dispositions that the author's desk held. `while_quiet` marks a record
-    about an incident that matched a known source at the time.
+    `supersedes` lists the dispositions that the author's desk held. `while_quiet` (it matched a
+    known source) and `peak_strength_cps` describe the incident as the operator saw it.
     """
 
     id: str
@@ -58,6 +58,7 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
     disposition: Disposition | None = None
     supersedes: tuple[str, ...] = ()
     while_quiet: bool = False
+    peak_strength_cps: float | None = None
     limits: KnownSourceLimits | None = None
 
 

@@ -75,6 +75,7 @@ class Incident(Struct, frozen=True, kw_only=True):
     """One source across regions and merges. `region` and `sequence` name its newest decision.
 
     `needs_attention` means not closed, not acknowledged and not within a known source's limits.
+    `violation` says why a known source or an all-clear no longer applies.
     `track` holds (time_s, x_m, y_m, radius_m).
     """
 
@@ -95,6 +96,7 @@ class Incident(Struct, frozen=True, kw_only=True):
     strength_cps: float
     strength_low_cps: float
     strength_high_cps: float
+    peak_strength_cps: float
     saturated: bool
     strength_text: str
     statistic: float
@@ -104,7 +106,7 @@ class Incident(Struct, frozen=True, kw_only=True):
     updated_at: float
     track: list[TrackPoint]
     known_source: str | None
-    known_source_violation: str | None
+    violation: str | None
     acknowledged_by: str | None
     escalated: bool
     disposition: Disposition | None

@@ -76,7 +76,7 @@ class Desk:
         )
         self.inspections = InspectionBoard(geography, self.log)
         self.supervisor = IncidentSupervisor(
-            self.incidents, self.log, self.outbox, config.desk.escalation_s / clock.speed
+            self.incidents, self.log, self.outbox, config.desk.escalation_s, clock.speed
         )
         self.mirror = Mirror(
             store, geography, clock.read_site_time, self.supervisor.handle_sightings

@@ -32,18 +32,23 @@ class TrackPoint(NamedTuple):
 
 
 class Sighting(Struct, frozen=True, kw_only=True):
-    """`source` is from decision `last_sequence`. It is `is_active` until a decision omits it."""
+    """`source` is from decision `last_sequence`. `ended_s` is when a decision omitted it."""
 
     region: int
     source: Source
-    is_active: bool
+    ended_s: int | None
     first_sequence: int
     last_sequence: int
     first_s: int
     opened_at: float
     updated_at: float
     peak_strength_cps: float
+    was_saturated: bool
     track: tuple[TrackPoint, ...]
+
+    @property
+    def is_active(self) -> bool:
+        return self.ended_s is None
 
 
 def update_sightings(sightings: Mapping[str, Sighting], receipt: Receipt) -> Iterator[Sighting]:
@@ -51,7 +56,9 @@ def update_sightings(sightings: Mapping[str, Sighting], receipt: Receipt) -> Ite
     listed_incidents = {source.incident for source in receipt.decision.sources}
     for incident, sighting in sightings.items():
         if sighting.is_active and incident not in listed_incidents:
-            yield structs.replace(sighting, is_active=False, updated_at=receipt.received_at)
+            yield structs.replace(
+                sighting, ended_s=receipt.decision.time_s, updated_at=receipt.received_at
+            )
     for source in receipt.decision.sources:
         yield _extend_sighting(sightings.get(source.incident), source, receipt)
 
@@ -59,17 +66,17 @@ def update_sightings(sightings: Mapping[str, Sighting], receipt: Receipt) -> Ite
 def _extend_sighting(previous: Sighting | None, source: Source, receipt: Receipt) -> Sighting:
     decision = receipt.decision
     point = TrackPoint(source.last_s, source.x_m, source.y_m, source.radius_m)
-    strength_cps = math.inf if source.saturated else source.strength_cps
     sighting = Sighting(
         region=decision.region,
         source=source,
-        is_active=True,
+        ended_s=None,
         first_sequence=decision.sequence,
         last_sequence=decision.sequence,
         first_s=source.first_s,
         opened_at=receipt.received_at,
         updated_at=receipt.received_at,
-        peak_strength_cps=strength_cps,
+        peak_strength_cps=source.strength_cps,
+        was_saturated=source.saturated,
         track=(point,),
     )
     if previous is None:
@@ -82,7 +89,8 @@ def _extend_sighting(previous: Sighting | None, source: Source, receipt: Receipt
         first_sequence=previous.first_sequence,
         first_s=min(previous.first_s, source.first_s),
         opened_at=previous.opened_at,
-        peak_strength_cps=max(previous.peak_strength_cps, strength_cps),
+        peak_strength_cps=max(previous.peak_strength_cps, source.strength_cps),
+        was_saturated=previous.was_saturated or source.saturated,
         track=_extend_track(previous.track, point),
     )
 

@@ -10,31 +10,39 @@ from gammamesh.desk.known_sources import build_known_sources
 from gammamesh.desk.notices import Outbox
 from gammamesh.desk.operator_log import OperatorLog
 from gammamesh.desk.records import Record
-from gammamesh.desk.schema import KnownSource
+from gammamesh.desk.schema import Incident, KnownSource
 from gammamesh.desk.sightings import Sighting
 from gammamesh.runtime.logs import log_event
 from gammamesh.storage.errors import StorageError
 
 TICK_INTERVAL_S = 0.5
+REGION_HANDOVER_S = 5.0
+"""A moving source may reach its next region's log this long after it left the last one's."""
 
 
 class IncidentSupervisor:
-    """`escalation_s` is in wall seconds. `changed` fires whenever an incident may have changed."""
+    """`changed` fires on every decision and record. `speed` scales all delays."""
 
     def __init__(
-        self, board: IncidentBoard, log: OperatorLog, outbox: Outbox, escalation_s: float
+        self,
+        board: IncidentBoard,
+        log: OperatorLog,
+        outbox: Outbox,
+        escalation_s: float,
+        speed: float,
     ) -> None:
         self._board = board
         self._log = log
         self._outbox = outbox
-        self._escalation_s = escalation_s
+        self._escalation_s = escalation_s / speed
+        self._handover_s = REGION_HANDOVER_S / speed
         self._started_at = time.time()
         self._unannounced_ids: set[str] = set()
         self._outbox_lock = asyncio.Lock()
         self._deadlines: dict[str, float] = {}
         self.known_sources: list[KnownSource] = []
         self.changed = ChangeSignal()
-        board.escalated_ids.update(
+        board.mark_escalated(
             notice.incident for notice in outbox.notices.values() if notice.event == "escalated"
         )
         log.listeners.append(self._handle_records)
@@ -52,6 +60,8 @@ class IncidentSupervisor:
         by_kind = self._log.by_kind
         self.known_sources = build_known_sources(by_kind["known_source"], by_kind["revocation"])
         self._board.invalidate(record.subject for record in records)
+        if any(record.kind in ("known_source", "revocation") for record in records):
+            self._board.invalidate(self._board.open_incidents)
         self._refresh_board()
         self.changed.notify()
 
@@ -74,10 +84,20 @@ class IncidentSupervisor:
         for incident_id in sorted(self._unannounced_ids):
             incident = self._board.incidents.get(incident_id)
             if incident is not None:
+                if self._may_be_in_handover(incident):
+                    continue
                 async with self._outbox_lock:
                     await self._outbox.announce_changes(incident)
             if incident is self._board.incidents.get(incident_id):
                 self._unannounced_ids.discard(incident_id)
+
+    def _may_be_in_handover(self, incident: Incident) -> bool:
+        previous = self._outbox.find_latest_notice(incident.incident)
+        return (
+            (incident.state, incident.disposition) == ("signal_lost", None)
+            and previous is not None
+            and 0 <= time.time() - incident.updated_at < self._handover_s
+        )
 
     async def _escalate_overdue(self) -> None:
         """Deadlines are monotonic. Only the wait before a restart is taken from the wall clock."""
@@ -92,4 +112,4 @@ class IncidentSupervisor:
             if self._deadlines[incident.incident] <= now:
                 async with self._outbox_lock:
                     await self._outbox.announce_escalation(incident)
-                self._board.escalated_ids.add(incident.incident)
+                self._board.mark_escalated([incident.incident])

@@ -56,8 +56,9 @@ async def append_incident_record(
     desk: Desk, kind: RecordKind, incident_id: str, action: Action, key: str | None, **fields: Any
 ) -> Response:
     incident = require_incident(desk, incident_id)
-    is_quiet = incident.known_source is not None
-    return await append_record(desk, kind, incident_id, action, key, while_quiet=is_quiet, **fields)
+    fields["while_quiet"] = incident.known_source is not None
+    fields["peak_strength_cps"] = incident.peak_strength_cps
+    return await append_record(desk, kind, incident_id, action, key, **fields)
 
 
 @router.post("/incidents/{incident_id}/acknowledge", **describe_route(Record, Action))

@@ -21,9 +21,21 @@ export function describeFailure(error) {
   return "The desk did not answer, so this may not be saved. Try again.";
 }
 
-async function askOperatorName() {
-  operatorDialog.showModal();
-  await new Promise((resolve) => operatorDialog.addEventListener("close", resolve, { once: true }));
+/** Return the value of the button that closed `dialog`. Unlike confirm(), it stops no update. */
+async function showDialog(dialog) {
+  dialog.returnValue = "";
+  dialog.showModal();
+  await new Promise((resolve) => dialog.addEventListener("close", resolve, { once: true }));
+  return dialog.returnValue;
+}
+
+const askOperatorName = () => showDialog(operatorDialog);
+
+async function confirmAllClear(id, disposition) {
+  const dialog = document.getElementById("all-clear-dialog");
+  dialog.querySelector("p").textContent =
+    `Incident ${id} will be recorded as "${disposition}", and all recipients will be told to stand down.`;
+  if ((await showDialog(dialog)) !== "confirm") throw new RequestError("cancelled");
 }
 
 /** Post a record. A retry of an unconfirmed request reuses its key, so it is stored once. */
@@ -66,6 +78,7 @@ export const actions = {
   async respond({ id, text, disposition }) {
     const path = `api/incidents/${id}`;
     if (!disposition) return postRecord(`${path}/notes`, { text }, "Note saved");
+    if (disposition !== "threat") await confirmAllClear(id, disposition);
     await postRecord(`${path}/disposition`, { text, disposition }, `Recorded as ${disposition}`);
   },
   async registerKnownSource({ name, duration_h, ...numbers }) {
@@ -112,9 +125,9 @@ export const actions = {
       await postExercise({ action: tool, x_m, y_m }, "shower started");
     } else if (state.route.view === "known" && tool === null) {
       state.pickedPosition = { x_m, y_m };
-    } else {
-      location.hash = region < 0 ? "#/map" : `#/region/${region}`;
-      if (tool !== "kill_node" || region < 0) return;
+    } else if (region >= 0) {
+      location.hash = `#/region/${region}`;
+      if (tool !== "kill_node") return;
       const { leader } = await requestJson(`api/regions/${region}`);
       if (leader === null) throw new RequestError(`region ${region} has no leader`);
       await actions.killNode({ name: leader });

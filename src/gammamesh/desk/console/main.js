@@ -74,8 +74,9 @@ function attachListeners() {
     if (dataset) runAction(dataset.action, { ...dataset });
   });
   addEventListener("submit", async (event) => {
-    event.preventDefault();
     const form = event.target;
+    if (!form.dataset.submit) return;
+    event.preventDefault();
     const fields = Object.fromEntries(new FormData(form, event.submitter));
     if (await runAction(form.dataset.submit, fields)) form.reset();
   });

@@ -36,14 +36,24 @@ export class DetectorLayer {
     const { detector_ids: ids, detector_x_m: xsM, detector_y_m: ysM } = this.site;
     const sizePx = Math.round(Math.min(4, Math.max(1, spacingPx / 14)));
     const [originX, originY, scale] = [camera.toScreenX(0), camera.toScreenY(0), camera.scale];
-    Object.assign(context, { fillStyle: sizePx > 1 ? "#8194ab" : "#55667b", font: "11px sans-serif" });
+    Object.assign(context, { fillStyle: sizePx > 1 ? "#8194ab" : "#55667b", font: "11px sans-serif", textAlign: "center" });
+    const labelBoxes = [];
     for (let index = 0; index < ids.length; index++) {
       // Whole pixels avoid antialiasing, which dominates the cost of so many small shapes.
       const x = Math.round(originX + xsM[index] * scale - sizePx / 2);
       const y = Math.round(originY - ysM[index] * scale - sizePx / 2);
       if (x < 0 || y < 0 || x > camera.width || y > camera.height) continue;
       context.fillRect(x, y, sizePx, sizePx);
-      if (spacingPx > LABEL_SPACING_PX) context.fillText(ids[index], x + 8, y + 6);
+      if (spacingPx > LABEL_SPACING_PX) drawLabel(context, ids[index], x, y, labelBoxes);
     }
   }
+}
+
+/** Draw `text` below (x, y), unless it would overlap one of `boxes`. */
+function drawLabel(context, text, x, y, boxes) {
+  const halfWidth = context.measureText(text).width / 2 + 3;
+  const overlaps = (box) => Math.abs(box.y - y) < 13 && Math.abs(box.x - x) < box.halfWidth + halfWidth;
+  if (boxes.some(overlaps)) return;
+  boxes.push({ x, y, halfWidth });
+  context.fillText(text, x + 2, y + 16);
 }

@@ -16,10 +16,10 @@ export class RegionLayer {
     this.siteBounds = siteBounds;
     const createStyle = (color, fill, icon, lineWidth) => ({ color, fill, icon: new Path2D(ICON_PATHS[icon]), lineWidth });
     this.styles = {
-      clear: createStyle("#4fb887", "#3fb58012", "clear", 0),
+      clear: createStyle("#4fb887a0", "#3fb58010", "clear", 0),
       unknown: createStyle("#8793a3", createHatch(context, "#8793a338", true), "offline", 0),
       undecided: createStyle("#f2b544", createHatch(context, "#f2b54448", false), "undecided", 1.5),
-      alarm: createStyle("#ff5d5d", "#ff4d4d26", "alarm", 3.5),
+      alarm: createStyle("#ff5d5d", "#ff4d4d1c", "alarm", 3.5),
     };
   }
 
@@ -48,7 +48,7 @@ export class RegionLayer {
     context.strokeRect(left + inset, top + inset, width - 2 * inset, height - 2 * inset);
     const sizePx = Math.min(width, height);
     if (sizePx < 26) return;
-    const iconPx = Math.min(20, sizePx / (style.lineWidth ? 2.8 : 4));
+    const iconPx = sizePx < 130 && !style.lineWidth ? 9 : Math.min(20, sizePx / 2.6);
     const [x, y] = [Math.max(left, 0) + iconPx / 3, Math.max(top, 0) + iconPx / 3];
     if (x + iconPx > left + width || y + iconPx > top + height) return;
     context.save();

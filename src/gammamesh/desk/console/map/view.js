@@ -48,14 +48,15 @@ export class MapView {
     new ResizeObserver(() => this.#resize()).observe(container);
   }
 
-  /** Redraw, and move to the incident or the overview that the operator has just opened. */
+  /** Redraw, and move to what the operator has just opened. */
   update() {
     const { route } = state;
     this.canvas.classList.toggle("picking", state.tool !== null || route.view === "known");
     if (route !== this.#focusedRoute) {
       const incident = state.incidents.find((candidate) => candidate.incident === route.id);
+      const regionBounds = route.view === "region" && state.site.region_bounds_m[route.id];
       if (incident) this.focusOn(incident.x_m, incident.y_m);
-      else if (route.view === "map" && this.#focusedRoute?.view === "incident") this.fitSite();
+      else if (route.view === "map" || (regionBounds && !this.#camera.projectBounds(regionBounds))) this.fitSite();
       this.#focusedRoute = route;
     }
     this.#scheduleDraw();
@@ -116,11 +117,12 @@ export class MapView {
   /** A marker that is out of view stays at the map's edge, so an alarm is never hidden. */
   #renderMarker(incident) {
     const camera = this.#camera;
-    const clamp = (value, limit) => Math.min(limit - 16, Math.max(16, value));
+    const clamp = (value, limit) => Math.min(limit - FIT_MARGIN_PX, Math.max(FIT_MARGIN_PX, value));
     const [x, y] = [camera.toScreenX(incident.x_m), camera.toScreenY(incident.y_m)];
-    const [left, top] = [clamp(x, camera.width), clamp(y, camera.height)];
+    const outside = x < 0 || y < 0 || x > camera.width || y > camera.height;
+    const [left, top] = outside ? [clamp(x, camera.width), clamp(y, camera.height)] : [x, y];
     const { tone, icon } = describeIncidentStatus(incident);
-    const classes = { pulse: incident.needs_attention, outside: left !== x || top !== y, flipped: left > camera.width - 110 };
+    const classes = { pulse: incident.needs_attention, outside, flipped: left > camera.width - 110 };
     return html.a(
       {
         "data-key": incident.incident,
@@ -128,7 +130,7 @@ export class MapView {
         class: ["marker", tone, ...Object.keys(classes).filter((name) => classes[name])].join(" "),
         style: `left: ${left}px; top: ${top}px`,
       },
-      html.span(renderIcon(icon), incident.incident),
+      html.span(renderIcon(icon), incident.incident, outside && " (off view)"),
     );
   }
 }

@@ -36,7 +36,9 @@ function summarizeIncidents() {
   const isLost = first.state !== "active";
   const noun = first.disposition === "threat" ? "Threat" : isLost ? "Signal lost" : "Alarm";
   const others = open.length > 1 ? ` ${formatCount(open.length - 1, "more incident")} open.` : "";
-  const instruction = isLost ? "The source is not accounted for. Find out what it was, then record a disposition." : state.site.instruction;
+  let instruction = state.site.instruction;
+  if (isLost) instruction = "The source is not accounted for. Find out what it was, then record a disposition.";
+  if (first.disposition === "threat") instruction = "It stays open until an operator records it as resolved.";
   return {
     status: waiting.length > 0 ? "attention" : isLost && first.disposition === null ? "warning" : "alarm",
     icon: isLost ? "lost" : "alarm",
@@ -58,17 +60,20 @@ function summarizeRegions() {
     return {
       status: "warning",
       icon: "undecided",
-      title: `No new alarm, but ${formatCount(count, "region")} not yet clear`,
+      title: `${formatCount(count, "region")} not yet decided`,
       detail: `${describeReason(reason)} (${formatEvidenceAge(oldestAgeS)}). ${advice}`,
       sound: null,
     };
+  }
+  if (state.overview.problems.length > 0) {
+    return { status: "warning", icon: "inspection", title: "No alarm, but this desk has a fault", detail: state.overview.problems[0], sound: null };
   }
   if (state.regions.some((region) => region.verdict === "alarm")) {
     const detail = "Each source in view is registered or has a disposition. Nothing to do.";
     return { status: "quiet", icon: "quiet", title: "Only explained sources", detail, sound: null };
   }
   const [slow, blind] = ["slow_fraction", "blind_fraction"].map((field) => averageOverArea(field));
-  const limits = [slow >= 0.005 && `${Math.round(slow * 100)}% of the area takes up to 15 minutes`, blind > 0 && `${Math.ceil(blind * 100)}% of the area is blind`];
+  const limits = [slow >= 0.005 && `in ${Math.round(slow * 100)}% of the area a new one may take 15 minutes to find`, blind > 0 && `${Math.ceil(blind * 100)}% of the area is blind`];
   const detail = ["No source of the target strength", ...limits.filter(Boolean)].join("; ");
   return { status: "clear", icon: "clear", title: "All regions clear", detail: `${detail}.`, sound: null };
 }

@@ -72,7 +72,7 @@ export function renderSketch(incident) {
   const { detector_ids: ids, detector_x_m: xsM, detector_y_m: ysM } = state.site;
   const getDistanceM = (xM, yM) => Math.hypot(xM - incident.x_m, yM - incident.y_m);
   const distancesM = ids.map((_, index) => getDistanceM(xsM[index], ysM[index]));
-  const nearest = [...ids.keys()].sort((first, second) => distancesM[first] - distancesM[second]).slice(0, 12);
+  const nearest = [...ids.keys()].sort((first, second) => distancesM[first] - distancesM[second]).slice(0, 8);
   const extentM = 1.15 * Math.max(incident.radius_m, distancesM[nearest.at(-1)], ...incident.track.map(([, xM, yM]) => getDistanceM(xM, yM)));
   const scale = SKETCH_SIZE / 2 / extentM;
   const project = (xM, yM) => [SKETCH_SIZE / 2 + (xM - incident.x_m) * scale, SKETCH_SIZE / 2 - (yM - incident.y_m) * scale];

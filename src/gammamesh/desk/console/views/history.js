@@ -11,7 +11,7 @@ const MAX_ROW_COUNT = 200;
 export function renderIncidentTable(incidents, emptyText) {
   const renderRow = (incident) => [
     renderIncidentLink(incident.incident),
-    [renderBadge(describeIncidentStatus(incident)), div({ class: "muted" }, incident.state.replace("_", " "))],
+    [renderBadge(describeIncidentStatus(incident)), incident.state === "closed" && div({ class: "muted" }, "closed")],
     formatDateTime(incident.opened_at),
     incident.location_text,
     formatStrength(incident),

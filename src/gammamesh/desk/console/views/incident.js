@@ -65,7 +65,8 @@ function renderIncidentFacts(incident, formatStamp) {
     incident.latitude != null && ["Site grid", formatPosition({ x_m: incident.x_m, y_m: incident.y_m })],
     ["95% circle", `${formatMeters(incident.radius_m)} radius`],
     ["Strength", [formatStrength(incident), div({ class: "muted" }, incident.strength_text)]],
-    ["Alarm", `${formatStamp(incident.opened_at)}; signal since ${formatStamp(convertSiteTime(incident.first_s))}`],
+    ["Alarm", formatStamp(incident.opened_at)],
+    ["Signal since", formatStamp(convertSiteTime(incident.first_s))],
     ["Track", hasMoved ? `Moved ${formatMeters(movedM)} in ${formatDuration(incident.last_s - incident.track[0][0])}` : "No significant movement"],
     ["Seen by", incident.regions.map((region, index) => [index > 0 && ", ", renderRegionLink(region)])],
     incident.merged_incidents.length > 0 && ["Merged", incident.merged_incidents.join(", ")],
@@ -84,7 +85,7 @@ function renderResponseForm(incident) {
     { "data-submit": "respond" },
     input({ type: "hidden", name: "id", value: incident.incident }),
     textarea({ name: "text", rows: 2, required: true, maxlength: 4000, placeholder: "What was done or found", "aria-label": "Note" }),
-    div({ class: "buttons" }, renderOperatorButton({}, "Add note"), span({ class: "muted push" }, "It was"), choices.map(renderChoice)),
+    div({ class: "buttons dispositions" }, renderOperatorButton({}, "Add note"), div({ class: "push" }), choices.map(renderChoice)),
     incident.state === "active" && incident.disposition && isExplained(incident) && p({ class: "caveat" }, "The incident closes when its signal ends."),
   );
 }

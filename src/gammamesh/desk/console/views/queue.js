@@ -75,7 +75,7 @@ export function renderIncidentNotices(incident) {
   const region = state.regions[incident.region];
   const renderNotice = (text) => p({ class: "notice warning" }, text);
   return [
-    incident.known_source_violation && renderNotice(`${incident.known_source_violation}.`),
+    incident.violation && renderNotice(`${incident.violation}.`),
     incident.state === "signal_lost" && renderNotice(`Signal lost at ${formatTime(incident.updated_at)}. This is the last known position.`),
     incident.state === "active" && region.verdict === "undecided" &&
       renderNotice(`Not being updated. ${describeReason(region.reason)} (${formatEvidenceAge(region.evidence_age_s)}).`),
