@@ -1,6 +1,8 @@
 """Readings out of archived log entries."""
 
 from collections.abc import Iterable, Sequence
+from itertools import groupby
+from operator import itemgetter
 
 from gammamesh.model.reading import Reading
 from gammamesh.model.site import RegionLayout
@@ -18,14 +20,17 @@ def decode_entries(
 
 
 def read_archived_readings(store: RegionStore, first_s: int, last_s: int) -> list[Reading]:
-    """Return the readings of those seconds in the log through the checkpoint, sorted.
-
-    Segments overlap after a repair, so duplicates are dropped.
-    """
-    readings: set[Reading] = set()
+    """Return the readings of those seconds in the log through the checkpoint, sorted."""
+    readings: list[Reading] = []
     for segment in store.read_segments(first_s, last_s):
-        readings.update(decode_entries(*decode_segment(segment.data), first_s, last_s))
-    return sorted(readings)
+        readings += decode_entries(*decode_segment(segment.data), first_s, last_s)
+    return sort_distinct(readings)  # Segments overlap after a repair.
+
+
+def sort_distinct(readings: list[Reading]) -> list[Reading]:
+    """Return `sorted(set(readings))`, several times faster if they are in log order."""
+    nearly_sorted = sorted(readings, key=itemgetter(0))
+    return [reading for reading, _ in groupby(sorted(nearly_sorted))]
 
 
 def read_encoded_decisions(
