@@ -1,22 +1,34 @@
 """`gammamesh simulate`: seeded fault simulations of whole clusters."""
 
 import os
-from concurrent.futures import ProcessPoolExecutor
-from typing import Annotated
+from collections.abc import Callable, Iterator
+from multiprocessing import Pool
+from typing import Annotated, TypeVar
 
 import typer
 from rich.console import Console
-from rich.progress import track
+from rich.progress import Progress
 
 from gammamesh.decisions.monitor import compile_kernels
 from gammamesh.evaluation.simulation.campaign import SeedResult, run_seed
+from gammamesh.evaluation.simulation.measurements import Samples
+from gammamesh.evaluation.simulation.scenarios import SCENARIOS, summarize_trials
+from gammamesh.model.errors import InputError
+
+T = TypeVar("T")
 
 
 def run_command(
-    seeds: Annotated[int, typer.Option(min=1, help="Number of seeds to run.")] = 500,
+    seeds: Annotated[
+        int | None, typer.Option(min=1, help="Number of seeds. Default: 500, or 20 of a scenario.")
+    ] = None,
     first_seed: Annotated[int, typer.Option(min=0, help="The first of those seeds.")] = 0,
     seed: Annotated[
         int | None, typer.Option(min=0, help="Replay only this seed, and print its faults.")
+    ] = None,
+    scenario: Annotated[
+        str | None,
+        typer.Option(help=f"Measure one fault at full size instead: {', '.join(SCENARIOS)}."),
     ] = None,
     workers: Annotated[
         int | None, typer.Option(min=1, help="Worker processes. Default: one per CPU.")
@@ -26,26 +38,45 @@ def run_command(
 
     Exits with status 1 if any seed breaks an invariant or fails to recover.
     """
-    if seed is not None:
-        results = [run_seed(seed)]
-        print(*results[0].events, f"frame digest {results[0].digest:08x}", sep="\n")
-        print_failure(results[0])
-    else:
-        results = run_seeds(range(first_seed, first_seed + seeds), workers)
+    if scenario is not None and scenario not in SCENARIOS:
+        raise InputError(f"--scenario: {scenario!r} is not one of {', '.join(SCENARIOS)}")
+    count = seeds or (500 if scenario is None else 20)
+    seed_range = range(first_seed, first_seed + count) if seed is None else range(seed, seed + 1)
+    if scenario is not None:
+        print_table(scenario, list(map_seeds(SCENARIOS[scenario], seed_range, workers)))
+        return
+    results = []
+    for result in map_seeds(run_seed, seed_range, workers):
+        if seed is not None:
+            print(*result.events, f"frame digest {result.digest:08x}", sep="\n")
+        print_failure(result)
+        results.append(result._replace(events=()))
     print_summary(results)
     if any(result.failure for result in results):
         raise typer.Exit(1)
 
 
-def run_seeds(seeds: range, worker_count: int | None) -> list[SeedResult]:
+def map_seeds(run: Callable[[int], T], seeds: range, worker_count: int | None) -> Iterator[T]:
+    """Yield `run(seed)` for each seed in order. An exception gets a note that names its seed."""
     compile_kernels()
-    results = []
-    with ProcessPoolExecutor(worker_count or len(os.sched_getaffinity(0))) as pool:
-        pending = pool.map(run_seed, seeds)
-        for result in track(pending, "Simulating", len(seeds), console=Console(stderr=True)):
-            print_failure(result)
-            results.append(result._replace(events=()))
-    return results
+    worker_count = min(worker_count or len(os.sched_getaffinity(0)), len(seeds))
+    console = Console(stderr=True)
+    with Pool(worker_count) as pool, Progress(console=console, redirect_stdout=False) as progress:
+        results = pool.imap(run, seeds)
+        for seed in progress.track(seeds, description="Simulating"):
+            try:
+                yield next(results)
+            except Exception as error:
+                error.add_note(f"in seed {seed}")
+                raise
+
+
+def print_table(scenario: str, trials: list[Samples]) -> None:
+    summary = summarize_trials(trials)
+    columns = list(next(iter(summary.values())))
+    print(f"{f'{scenario}, {len(trials)} trials':34}", *(f"{name:>9}" for name in columns))
+    for name, row in summary.items():
+        print(f"{name:34} {row['count']:9}", *(f"{row[column]:9.2f}" for column in columns[1:]))
 
 
 def print_failure(result: SeedResult) -> None:

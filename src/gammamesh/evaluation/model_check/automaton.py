@@ -1,8 +1,8 @@
 """The production `RaftNode` as a finite automaton with numbered states and cached transitions.
 
 Time is abstracted away: the clock stands still, and the search fires each timer event whenever it
-likes. Every pre-vote succeeds, followers' leases are always expired, and a leader may resend from
-any index; these only add behaviours. Writes are durable at once: losing them is a special case of
+likes. Every pre-vote succeeds, followers forget their leader and commit index at once, and a
+leader may resend from any index; these only add behaviours. Writes are durable at once: losing them is a special case of
 an old disk. Snapshots and the short wire form are left to the randomized tests.
 """
 
@@ -18,6 +18,7 @@ from gammamesh.consensus.node import RaftNode, Role
 from gammamesh.consensus.types import Entry, Snapshot, StoredState
 from gammamesh.model.reading import LOG_START, LogPosition
 
+REPLICA_COUNT = 3
 NOW = 0.0
 AFTER_EVERY_TIMEOUT = 1000.0
 ONE_ENTRY_PER_MESSAGE = SizeLimits(message_bytes=1, backlog_bytes=0)
@@ -77,6 +78,8 @@ def build_fingerprint(value: Any) -> Hashable:
             for key, item in value.items()
             if key not in IGNORED_ATTRIBUTES
         )
+    if isinstance(value, Status):  # Recovery reads no other field once every timeout has passed.
+        return value.last, value.has_leader
     if isinstance(value, list):
         return tuple(value)
     if isinstance(value, Enum) or not hasattr(value, "__dict__"):
@@ -85,11 +88,14 @@ def build_fingerprint(value: Any) -> Hashable:
 
 
 class Automaton:
-    """`nodes[state]` must not be changed. `mutate` alters each started node, to plant a bug."""
+    """`nodes[state]` must not be changed. `mutate` alters each started node, to plant a bug.
 
-    def __init__(self, replica_count: int, mutate: Callable[[RaftNode], None] | None) -> None:
+    Poll ids only tell delayed answers from fresh ones. Without `has_poll_ids` they stay 0.
+    """
+
+    def __init__(self, mutate: Callable[[RaftNode], None] | None, has_poll_ids: bool) -> None:
         self.nodes: list[RaftNode] = []
-        self._replica_count = replica_count
+        self._has_poll_ids = has_poll_ids
         self._mutate = mutate
         self._states: dict[Hashable, int] = {}
         self._start_states: dict[tuple[int, Disk], int] = {}
@@ -99,7 +105,7 @@ class Automaton:
         if (rank, disk) not in self._start_states:
             stored = StoredState(disk.term, LOG_START, list(disk.entries))
             node = RaftNode(
-                rank, self._replica_count, stored, NOW, refuse_snapshot, ONE_ENTRY_PER_MESSAGE
+                rank, REPLICA_COUNT, stored, NOW, refuse_snapshot, ONE_ENTRY_PER_MESSAGE
             )
             if self._mutate is not None:
                 self._mutate(node)
@@ -118,6 +124,7 @@ class Automaton:
         return transition
 
     def _intern(self, node: RaftNode) -> int:
+        node.recovery.poll_id *= self._has_poll_ids
         state = self._states.setdefault(build_fingerprint(node), len(self.nodes))
         if state == len(self.nodes):
             self.nodes.append(node)
@@ -126,14 +133,14 @@ class Automaton:
     def _run_event(self, state: int, event: Event, argument: Any) -> Transition:
         node: RaftNode = pickle.loads(pickle.dumps(self.nodes[state]))
         _apply_event(node, event, argument)
-        if not node.is_leader:
-            node.leader_rank = None
         if node.take_write() is not None:
             node.confirm_write(NOW)
         open_rank = argument[0] if event is Event.SEND_APPEND else None
         outputs = node.take_messages(NOW, lambda peer: peer != open_rank)
         has_applied = bool(node.take_committed())
         committed = node.log.read_entries(1, 1 << 30)[: node.log.applied_index * has_applied]
+        if not node.is_leader:
+            node.leader_rank, node.log.commit_index, node.log.applied_index = None, 0, 0
         return Transition(self._intern(node), tuple(outputs), tuple(committed))
 
 
@@ -151,7 +158,7 @@ def _apply_event(node: RaftNode, event: Event, argument: Any) -> None:
         case Event.TIMEOUT:
             node.start_pre_vote(NOW)
             if node.role is Role.PRE_CANDIDATE:
-                node.receive((node.rank + 1) % 3, PRE_VOTE_GRANT, NOW)
+                node.receive((node.rank + 1) % REPLICA_COUNT, PRE_VOTE_GRANT, NOW)
         case Event.EVALUATE_POLL if node.recovery.is_polling:
             node.evaluate_poll(AFTER_EVERY_TIMEOUT)
         case Event.SEND_REQUESTS if node.role is Role.CANDIDATE or node.recovery.is_polling:

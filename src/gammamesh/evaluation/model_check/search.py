@@ -8,10 +8,15 @@ from gammamesh.consensus.limits import WITNESS_TERM_JUMP
 from gammamesh.consensus.messages import decode_message
 from gammamesh.consensus.node import RaftNode
 from gammamesh.consensus.types import Entry
-from gammamesh.evaluation.model_check.automaton import EMPTY_DISK, Automaton, Disk, Event
+from gammamesh.evaluation.model_check.automaton import (
+    EMPTY_DISK,
+    REPLICA_COUNT,
+    Automaton,
+    Disk,
+    Event,
+)
 from gammamesh.model.reading import LOG_START, LogPosition
 
-REPLICA_COUNT = 3
 RANKS = range(REPLICA_COUNT)
 FIRST_LEADER = 1
 
@@ -79,11 +84,11 @@ def get_commit_position(state: State) -> LogPosition:
 
 
 class Search:
-    """Checks that every leader holds all entries that were committed in its term or before."""
+    """Checks that commits agree, and that each leader holds the commits of earlier terms."""
 
     def __init__(self, bounds: Bounds, mutate: Callable[[RaftNode], None] | None = None) -> None:
         self._bounds = bounds
-        self._automaton = Automaton(REPLICA_COUNT, mutate)
+        self._automaton = Automaton(mutate, has_poll_ids=bounds.delayed_count > 0)
         self._is_in_bounds: list[bool] = []
 
     def run(self) -> Result:
@@ -120,12 +125,11 @@ class Search:
 
     def _find_violation(self, state: State) -> str | None:
         commit = get_commit_position(state)
+        if commit.log_index != len(state.committed):
+            return f"two entries are committed at one index: {state.committed}"
         for node in (self._automaton.nodes[index] for index in state.nodes):
             if node.is_leader and node.term >= commit.term and not node.log.contains(commit):
                 return f"rank {node.rank} leads term {node.term} without the committed {commit}"
-            applied = node.log.read_entries(1, 1 << 30)[: node.log.applied_index]
-            if tuple(applied) != state.committed[: len(applied)]:
-                return f"rank {node.rank} applied {applied}, but {state.committed} was committed"
         return None
 
     def _list_successors(self, state: State) -> Successors:
@@ -211,7 +215,7 @@ class Search:
             return
         label = ((rank, event, argument),)
         nodes = (*state.nodes[:rank], node, *state.nodes[rank + 1 :])
-        committed = state.committed + committed[len(state.committed) :]
+        committed = state.committed + tuple(e for e in committed if e not in state.committed)
         state = State(nodes, state.packets, state.faults, committed)
         yield label, state
         for peer, payload in outputs:

@@ -9,6 +9,7 @@ from gammamesh.consensus.limits import DEFAULT_SIZE_LIMITS, SizeLimits
 from gammamesh.evaluation.simulation.cluster import Cluster
 from gammamesh.evaluation.simulation.faults import Fault, FaultInjector
 from gammamesh.evaluation.simulation.liveness import wait_for_recovery
+from gammamesh.evaluation.simulation.measurements import plant_source
 from gammamesh.evaluation.simulation.records import InvariantError
 from gammamesh.evaluation.simulation.site import START_S, SiteSpec
 from gammamesh.ground_truth.scenario import SourceTruth
@@ -107,17 +108,9 @@ class SeededRun:
             fault.end()
 
     def _plant_source(self) -> None:
-        layout = self._random.choice(self.cluster.layouts)
-        min_x_m, min_y_m, max_x_m, max_y_m = layout.bounds_m
-        self._source = SourceTruth(
-            x_m=min_x_m + (max_x_m - min_x_m) * self._random.uniform(0.25, 0.75),
-            y_m=min_y_m + (max_y_m - min_y_m) * self._random.uniform(0.25, 0.75),
-            strength_cps=SOURCE_STRENGTH_CPS,
-            start_s=int(self.cluster.time_s),
-        )
-        self._source_region = layout.region
-        self.cluster.world.add_source(self._source)
-        self._log_event(f"plant a source in region {layout.region}")
+        region = self._source_region = self._random.randrange(len(self.cluster.layouts))
+        self._source = plant_source(self.cluster, self._random, region, SOURCE_STRENGTH_CPS)
+        self._log_event(f"plant a source in region {region}")
 
     def _read_desks(self) -> None:
         """Act as a reader, and compare the verdicts with the ground truth."""

@@ -24,6 +24,13 @@ def start_if_dead(*processes: Process) -> None:
             process.start()
 
 
+def corrupt_image(image: bytes, random: Random) -> bytes:
+    """Overwrite one byte or one page's worth of a database."""
+    start = random.randrange(len(image))
+    damage = random.randbytes(min(random.choice([1, 4096]), len(image) - start))
+    return image[:start] + damage + image[start + len(damage) :]
+
+
 def forge_frame(random: Random, frame: bytes) -> bytes:
     """Return a replayed, truncated, altered or random frame with the addresses of `frame`."""
     offset = random.randrange(ADDRESSES.size, len(frame))
@@ -46,10 +53,10 @@ def inject_forged_frames(cluster: Cluster, random: Random, frame_count: int) -> 
 
 
 class FaultInjector:
-    """Faults overlap freely, within two limits of the fault model.
+    """Faults overlap freely, within the limits of the fault model.
 
-    Only a minority of a region's disks is lost and not yet caught up, and only a minority of its
-    nodes has a wrong clock.
+    Only a minority of a region's disks is lost and not yet caught up, its last complete archive is
+    never lost, and only a minority of its nodes has a wrong clock.
     """
 
     def __init__(self, cluster: Cluster, random: Random) -> None:
@@ -107,10 +114,17 @@ class FaultInjector:
             if not (other.replica and other.replica.is_caught_up)
         ]
         lost_count = sum(other.region == node.region for other in set(self._lost_disks) | {node})
-        if lost_count > node.plan.replica_count // 2:
+        has_other_archive = any(
+            not (other is node or other in self._lost_disks or any(other.get_archive_gaps()))
+            for other in self._cluster.nodes[node.region]
+        )
+        if lost_count > node.plan.replica_count // 2 or not has_other_archive:
             return None
         self._lost_disks.append(node)
-        images = {"empty": None, "corrupt": self._corrupt_image(node.database.export_image())}
+        images = {
+            "empty": None,
+            "corrupt": corrupt_image(node.database.export_image(), self._random),
+        }
         images["old"] = self._old_images.get(node)
         kind = self._random.choice(list(images))
         node.replace_disk(images[kind])
@@ -204,11 +218,6 @@ class FaultInjector:
         addresses = self._cluster.list_detector_addresses(self._choose_node().region)
         count = round(len(addresses) * self._random.choice([0.1, 0.3, 1]))
         return sorted(self._random.sample(addresses, max(count, 1)))
-
-    def _corrupt_image(self, image: bytes) -> bytes:
-        start = self._random.randrange(len(image))
-        damage = self._random.randbytes(min(self._random.choice([1, 4096]), len(image) - start))
-        return image[:start] + damage + image[start + len(damage) :]
 
     def _cut(self, sides: str, first: list[int], second: list[int]) -> Fault:
         direction = self._random.choice(["both ways", "both ways", "outbound", "inbound"])

@@ -1,12 +1,16 @@
 """What must become true once all faults have ended."""
 
-from collections.abc import Iterator
+import itertools
+from collections.abc import Callable, Iterator
 
 from gammamesh.evaluation.simulation.cluster import Cluster
 from gammamesh.evaluation.simulation.records import InvariantError
 from gammamesh.model.decision import Verdict
 
 RECOVERY_TIMEOUT_S = 300.0
+REPAIR_TIMEOUT_S = 600.0
+"""Archives are repaired after the recovery, from segments that close every 256 s."""
+
 MAX_STAMP_ERROR_S = 4
 MAX_STAMP_AGE_S = 2.0
 
@@ -20,8 +24,6 @@ def list_unmet_conditions(cluster: Cluster, healed_s: float, has_source: bool) -
                 yield f"{node.name} has not caught up"
             elif record.commit_times_s[replica.applied_position.log_index - 1] < healed_s:
                 yield f"{node.name} has applied no new entry"
-            elif any(gaps := node.database.get_store(node.region).get_gaps()):
-                yield f"{node.name} has not repaired {gaps}"
         for desk in cluster.desks:
             status = desk.read_status(record.region)
             if status.sequence < max(1, len(record.decisions)):
@@ -41,18 +43,30 @@ def list_unmet_conditions(cluster: Cluster, healed_s: float, has_source: bool) -
             yield f"{desk.name} shows no alarm for the source"
 
 
+def list_archive_gaps(cluster: Cluster) -> Iterator[str]:
+    for node in itertools.chain(*cluster.nodes):
+        if any(gaps := node.get_archive_gaps()):
+            yield f"{node.name} has not repaired {gaps}"
+
+
+def wait_until_met(
+    cluster: Cluster, list_unmet: Callable[[], Iterator[str]], timeout_s: float
+) -> None:
+    if not cluster.run_until(lambda: not any(list_unmet()), timeout_s, interval_s=1):
+        conditions = "; ".join(itertools.islice(list_unmet(), 4))
+        raise InvariantError(f"liveness: after {timeout_s:.0f} s without faults, {conditions}")
+
+
 def wait_for_recovery(cluster: Cluster, has_source: bool) -> float:
     """Run until the cluster has recovered, check the archives, and return the seconds taken."""
     healed_s = cluster.time_s
-
-    def has_recovered() -> bool:
-        return not any(list_unmet_conditions(cluster, healed_s, has_source))
-
-    if not cluster.run_until(has_recovered, RECOVERY_TIMEOUT_S, interval_s=1):
-        conditions = "; ".join(list(list_unmet_conditions(cluster, healed_s, has_source))[:4])
-        raise InvariantError(f"liveness: {RECOVERY_TIMEOUT_S:.0f} s after the faults, {conditions}")
+    wait_until_met(
+        cluster, lambda: list_unmet_conditions(cluster, healed_s, has_source), RECOVERY_TIMEOUT_S
+    )
+    recovery_s = cluster.time_s - healed_s
+    wait_until_met(cluster, lambda: list_archive_gaps(cluster), REPAIR_TIMEOUT_S)
     check_archives(cluster)
-    return cluster.time_s - healed_s
+    return recovery_s
 
 
 def check_archives(cluster: Cluster) -> None:

@@ -7,7 +7,7 @@ from gammamesh.model.address import get_replica_address
 from gammamesh.model.plan import ReplicaPlan
 from gammamesh.radio.host import StationHost
 from gammamesh.region.replica import Replica
-from gammamesh.region.store import RegionWrite
+from gammamesh.region.store import ArchiveGaps, RegionWrite
 from gammamesh.storage.database import NodeDatabase
 from gammamesh.storage.errors import CorruptStorageError
 
@@ -54,6 +54,9 @@ class NodeProcess(Process):
         self.kill()
         self._checker.handle_disk_loss(self.region)
         self._open_database(image)
+
+    def get_archive_gaps(self) -> ArchiveGaps:
+        return self.database.get_store(self.region).get_gaps()
 
     def run(self) -> list[tuple[int, bytes]]:
         replica, host, tick = self.replica, self.host, self._environment.tick

@@ -1,0 +1,69 @@
+"""Nodes with one recovery rule removed. The search must find a violation for each."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+from gammamesh.consensus.follower import LogReceiver
+from gammamesh.consensus.messages import Ack, Append, Reject
+from gammamesh.consensus.node import RaftNode
+from gammamesh.consensus.recovery import Recovery
+from gammamesh.evaluation.model_check.search import Bounds
+from gammamesh.model.reading import LOG_START, LogPosition
+
+
+class RecoveryWithoutFloor(Recovery):
+    def admits_log(self, last: LogPosition) -> bool:
+        return self.is_voter and last >= self.witness
+
+
+class RecoveryWithoutTermJump(Recovery):
+    def evaluate_poll(self, now: float, has_leader: bool) -> int | None:
+        return None if super().evaluate_poll(now, has_leader) is None else 0
+
+
+class NodeWithoutWitnesses(RaftNode):
+    def observe_witness(self, position: LogPosition, now: float) -> None:
+        super().observe_witness(LOG_START, now)
+
+
+class NodeWithEarlyAcks(RaftNode):
+    def _receive_append(self, peer_rank: int, append: Append) -> Ack | Reject:
+        self._follow_leader(peer_rank, append.commit_index)
+        return LogReceiver(self.log).receive_append(append, is_voter=True)
+
+
+def trust_disk(node: RaftNode) -> None:
+    node.recovery.is_voter, node.recovery.is_polling = True, False
+
+
+def remove_floor(node: RaftNode) -> None:
+    node.recovery.__class__ = RecoveryWithoutFloor
+
+
+def remove_term_jump(node: RaftNode) -> None:
+    node.recovery.__class__ = RecoveryWithoutTermJump
+
+
+def ignore_witnesses(node: RaftNode) -> None:
+    node.__class__ = NodeWithoutWitnesses
+
+
+def count_early_acks(node: RaftNode) -> None:
+    node.__class__ = NodeWithEarlyAcks
+
+
+class Mutant(NamedTuple):
+    mutate: Callable[[RaftNode], None]
+    bounds: Bounds
+
+
+ONE_ROLLBACK = Bounds(max_term=3, delayed_count=0, restart_count=1, rollback_count=1)
+WITNESSED_ROLLBACK = ONE_ROLLBACK._replace(has_witnesses=True)
+
+MUTANTS = {
+    "trusts its disk, as plain Raft does": Mutant(trust_disk, ONE_ROLLBACK),
+    "votes below the polled log positions": Mutant(remove_floor, ONE_ROLLBACK),
+    "acknowledges before it has recovered": Mutant(count_early_acks, ONE_ROLLBACK),
+    "ignores the witnesses": Mutant(ignore_witnesses, WITNESSED_ROLLBACK),
+    "skips no terms in a witness recovery": Mutant(remove_term_jump, WITNESSED_ROLLBACK),
+}
