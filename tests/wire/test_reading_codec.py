@@ -8,6 +8,7 @@ from gammamesh.model.errors import ProtocolError
 from gammamesh.model.reading import MAX_COUNT, NO_READING
 from gammamesh.wire.bits import BitReader, BitWriter
 from gammamesh.wire.reading_codec import decode_readings, encode_readings
+from gammamesh.wire.selection import read_selection, write_selection
 
 counts = st.integers(0, 60) | st.just(NO_READING) | st.integers(0, MAX_COUNT)
 
@@ -45,3 +46,10 @@ def test_mutated_blocks_raise_only_protocol_errors():
             assert all(NO_READING <= count <= MAX_COUNT for _, _, count in readings)
             decoded_count += 1
     assert 0 < decoded_count < 3000
+
+
+@given(st.lists(st.booleans(), max_size=300))
+def test_selection_round_trip(flags):
+    writer = BitWriter()
+    write_selection(writer, flags)
+    assert read_selection(BitReader(writer.to_bytes()), len(flags)) == flags

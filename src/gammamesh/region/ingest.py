@@ -26,8 +26,8 @@ from gammamesh.region.state import AppliedState
 from gammamesh.wire.decision_codec import encode_decision
 from gammamesh.wire.forward_codec import SECOND_MODULUS, Forward, decode_forward, encode_forward
 
-FORWARD_DEADLINE_S = 0.55
-APPEND_DEADLINE_S = 0.92
+FORWARD_DEADLINE_S = 0.6
+APPEND_DEADLINE_S = 0.97
 FOLLOWER_TIMEOUT_S = 2.5
 REQUEUE_INTERVAL_S = 45.0
 MAX_FUTURE_S = 3

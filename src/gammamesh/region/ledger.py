@@ -1,14 +1,17 @@
 """Which readings a region's log holds, and the codec of its reading entries.
 
-An entry is coded against the ledger that precedes it. The ledger predicts each slot's run (the
-seconds after its head, up to the entry's time less the slot's usual lag), and the entry lists only
-the slots that differ. All arithmetic is on integers, so replicas cannot diverge.
+An entry is coded against the ledger that precedes it. For each slot heard from in the last
+`WINDOW_S`, the ledger knows which of those seconds it awaits, so the entry only selects among them:
+first in the entry's own second, where nearly all are present, then in the earlier ones. Any other
+reading is in an explicit run. All arithmetic is on integers, so replicas cannot diverge.
 
-Entry layout: a zero bit, the time step, the exceptions, the floors, padding, the counts.
+Entry layout: a zero bit, the time step, the two selections, the runs, the floors, padding, and the
+counts in slot and time order.
 """
 
 import zlib
 from collections.abc import Sequence
+from itertools import compress
 
 import msgspec
 import numpy as np
@@ -23,13 +26,15 @@ from gammamesh.wire.reading_codec import (
     encode_run_counts,
     list_runs,
     read_floors,
+    read_runs,
     write_floors,
+    write_runs,
 )
+from gammamesh.wire.selection import read_selection, write_selection
 
 Hole = tuple[int, int]
 
-MAX_PREDICTED_LAG_S = 3
-MAX_PREDICTED_RUN_S = 16
+WINDOW_S = 12
 
 
 class _State(msgspec.Struct, array_like=True):
@@ -37,7 +42,6 @@ class _State(msgspec.Struct, array_like=True):
     evidence_time_s: int
     reading_total: int
     heads: list[int]
-    lags: dict[int, tuple[int, int]]
     holes: dict[int, list[Hole]]
     count_models: list[list[int]]
 
@@ -54,8 +58,6 @@ class Ledger:
         self.evidence_time_s = -1
         self.reading_total = 0
         self._heads: list[int] = []
-        # For slots that were behind in the last entry: their lags in the last two entries.
-        self._lags: dict[int, tuple[int, int]] = {}
         self._holes: dict[int, list[Hole]] = {}
         self._count_models = create_count_models(0)
 
@@ -66,7 +68,7 @@ class Ledger:
             fields = msgspec.msgpack.decode(zlib.decompress(state), type=_State)
             ledger.time_s, ledger.evidence_time_s = fields.time_s, fields.evidence_time_s
             ledger.reading_total = fields.reading_total
-            ledger._heads, ledger._lags, ledger._holes = fields.heads, fields.lags, fields.holes
+            ledger._heads, ledger._holes = fields.heads, fields.holes
             ledger._count_models = np.array(fields.count_models, np.int64).T.copy()
         return ledger
 
@@ -76,7 +78,6 @@ class Ledger:
             self.evidence_time_s,
             self.reading_total,
             self._heads,
-            self._lags,
             self._holes,
             self._count_models.T.tolist(),
         )
@@ -101,34 +102,15 @@ class Ledger:
 
     def append(self, time_s: int, readings: list[Reading], floors: list[Floor]) -> bytes:
         """Apply and return a new entry. `readings` are sorted, distinct and awaited."""
-        runs = list_runs(readings)
-        actual: dict[int, list[Run]] = {}
-        for run in runs:
-            actual.setdefault(run[0], []).append(run)
-        predicted = self._predict_runs(time_s)
-        exception_slots = sorted(
-            slot
-            for slot in actual.keys() | predicted.keys()
-            if actual.get(slot) != [predicted.get(slot)]
-        )
         writer = BitWriter()
         writer.write_bits(0, 1)
         writer.write_unsigned(time_s - self.time_s, 1)
-        writer.write_unsigned(len(exception_slots))
-        order = self._get_slot_order(len(exception_slots))
-        next_slot = 0
-        for slot in exception_slots:
-            writer.write_unsigned(slot - next_slot, order)
-            next_slot = slot + 1
-            # Newest run first, each as its distance from the one before.
-            end_s = time_s + 1
-            for _, first_s, second_count in reversed(actual.get(slot, ())):
-                writer.write_bits(1, 1)
-                writer.write_unsigned(end_s - first_s - second_count)
-                writer.write_unsigned(second_count - 1)
-                end_s = first_s
-            writer.write_bits(0, 1)
+        unselected = {(reading[0], reading[1], 1): reading for reading in readings}
+        for candidates in self._list_candidates(time_s):
+            write_selection(writer, [unselected.pop(run, None) is not None for run in candidates])
+        write_runs(writer, list_runs(unselected.values()), time_s)
         write_floors(writer, floors, time_s)
+        runs = list_runs(readings)
         self._add_slots(runs, floors)
         data = writer.to_bytes() + encode_run_counts(readings, self._count_models)
         self._record(time_s, runs, readings, floors)
@@ -141,20 +123,10 @@ class Ledger:
         reader = BitReader(data)
         reader.read_bits(1)
         time_s = self.time_s + reader.read_unsigned(1)
-        predicted = self._predict_runs(time_s)
-        exception_count = reader.read_unsigned()
-        order = self._get_slot_order(exception_count)
         runs: list[Run] = []
-        slot = -1
-        for _ in range(exception_count):
-            slot += 1 + reader.read_unsigned(order)
-            predicted.pop(slot, None)
-            first_s = time_s + 1
-            while reader.read_bits(1):
-                end_s = first_s - reader.read_unsigned()
-                first_s = end_s - reader.read_unsigned() - 1
-                runs.append((slot, first_s, end_s - first_s))
-        runs += predicted.values()
+        for candidates in self._list_candidates(time_s):
+            runs += compress(candidates, read_selection(reader, len(candidates)))
+        runs += read_runs(reader, time_s)
         runs.sort()
         floors = read_floors(reader, time_s)
         self._add_slots(runs, floors)
@@ -162,24 +134,22 @@ class Ledger:
         self._record(time_s, runs, readings, floors)
         return readings
 
-    def _predict_runs(self, time_s: int) -> dict[int, Run]:
-        oldest_head = max(time_s - MAX_PREDICTED_RUN_S, 0)
-        runs = {
-            slot: (slot, head + 1, time_s - head)
-            for slot, head in enumerate(self._heads)
-            if oldest_head <= head < time_s
-        }
-        # One late entry is a lost frame, which the next entry makes up for; two are a pattern.
-        for slot, lags in self._lags.items():
-            lag_s = min(lags)
-            run = runs.pop(slot, None) if lag_s else None
-            if run and lag_s <= MAX_PREDICTED_LAG_S and lag_s < run[2]:
-                runs[slot] = (slot, run[1], run[2] - lag_s)
-        return runs
-
-    def _get_slot_order(self, exception_count: int) -> int:
-        """Return the Golomb order that suits the mean distance between exceptions."""
-        return (len(self._heads) // (2 * exception_count + 1)).bit_length()
+    def _list_candidates(self, time_s: int) -> tuple[list[Run], list[Run]]:
+        """Return the awaited readings of recently heard slots: of `time_s`, and before it."""
+        oldest_s = max(time_s - WINDOW_S, 0)
+        current: list[Run] = []
+        late: list[Run] = []
+        for slot, head in enumerate(self._heads):
+            if oldest_s <= head < time_s:
+                current.append((slot, time_s, 1))
+                if head < time_s - 1:
+                    late += [(slot, second, 1) for second in range(head + 1, time_s)]
+        for slot, holes in sorted(self._holes.items()):
+            for first_s, last_s in reversed(holes):
+                if last_s < oldest_s:
+                    break
+                late += [(slot, second, 1) for second in range(max(first_s, oldest_s), last_s + 1)]
+        return current, late
 
     def _add_slots(self, runs: list[Run], floors: list[Floor]) -> None:
         highest_slot = max((item[0] for item in (*runs[-1:], *floors)), default=-1)
@@ -203,12 +173,6 @@ class Ledger:
         for slot, floor_s in floors:
             self._close_holes(slot, 0, floor_s - 1)
             heads[slot] = max(heads[slot], floor_s - 1)
-        oldest_head = time_s - MAX_PREDICTED_RUN_S
-        self._lags = {
-            slot: (time_s - head, self._lags.get(slot, (0, 0))[0])
-            for slot, head in enumerate(heads)
-            if oldest_head <= head < time_s
-        }
         count_times_s = [reading[1] for reading in readings if reading[2] != NO_READING]
         self.reading_total += len(count_times_s)
         self.evidence_time_s = max(self.evidence_time_s, max(count_times_s, default=-1))

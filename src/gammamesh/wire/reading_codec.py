@@ -84,18 +84,12 @@ def read_floors(reader: BitReader, origin_s: int) -> list[Floor]:
     return floors
 
 
-def encode_readings(readings: Iterable[Reading]) -> bytes:
-    """Return a block of `readings`, which are distinct and in any order."""
-    ordered = sorted(readings)
-    runs = list_runs(ordered)
-    writer = BitWriter()
-    writer.write_unsigned(len(runs), 4)
-    if not runs:
-        return writer.to_bytes()
-    last_slot, last_first_s, last_second_count = 0, runs[0][1], 1
-    writer.write_unsigned(last_first_s, TIME_ORDER)
+def write_runs(writer: BitWriter, runs: list[Run], origin_s: int) -> None:
+    """Write `runs`, which are sorted. It is shortest if the first starts near `origin_s`."""
+    writer.write_unsigned(len(runs))
+    last_slot, last_first_s, last_second_count = 0, origin_s, 1
     for slot, first_s, second_count in runs:
-        # A run that has the previous run's seconds is one code, most often of 1 to 3 bits.
+        # A run that has the previous run's seconds is one code, most often of 2 to 4 bits.
         if first_s == last_first_s and second_count == last_second_count and slot > last_slot:
             writer.write_unsigned(slot - last_slot, 1)
         else:
@@ -104,25 +98,37 @@ def encode_readings(readings: Iterable[Reading]) -> bytes:
             writer.write_signed(first_s - last_first_s)
             writer.write_unsigned(second_count - 1)
         last_slot, last_first_s, last_second_count = slot, first_s, second_count
-    return writer.to_bytes() + encode_run_counts(ordered, create_count_models(last_slot + 1))
+
+
+def read_runs(reader: BitReader, origin_s: int) -> list[Run]:
+    runs: list[Run] = []
+    slot, first_s, second_count = 0, origin_s, 1
+    read_unsigned = reader.read_unsigned
+    for _ in range(read_unsigned()):
+        slot_step = read_unsigned(1)
+        if not slot_step:
+            slot_step = read_unsigned()
+            first_s += reader.read_signed()
+            second_count = read_unsigned() + 1
+        slot += slot_step
+        if slot > MAX_SLOT or not 0 <= first_s <= MAX_TIME_S:
+            raise ProtocolError(f"slot {slot} or first_s {first_s} is out of range")
+        runs.append((slot, first_s, second_count))
+    return runs
+
+
+def encode_readings(readings: Iterable[Reading]) -> bytes:
+    """Return a block of `readings`, which are distinct and in any order."""
+    ordered = sorted(readings)
+    origin_s, slot_count = (ordered[0][1], ordered[-1][0] + 1) if ordered else (0, 0)
+    writer = BitWriter()
+    writer.write_unsigned(origin_s, TIME_ORDER)
+    write_runs(writer, list_runs(ordered), origin_s)
+    return writer.to_bytes() + encode_run_counts(ordered, create_count_models(slot_count))
 
 
 def decode_readings(data: bytes) -> list[Reading]:
     """Return the readings of a block, sorted by slot and time."""
     reader = BitReader(data)
-    run_count = reader.read_unsigned(4)
-    if not run_count:
-        return []
-    runs: list[Run] = []
-    slot, first_s, second_count = 0, reader.read_unsigned(TIME_ORDER), 1
-    for _ in range(run_count):
-        slot_step = reader.read_unsigned(1)
-        if not slot_step:
-            slot_step = reader.read_unsigned()
-            first_s += reader.read_signed()
-            second_count = reader.read_unsigned() + 1
-        slot += slot_step
-        if slot > MAX_SLOT or not 0 <= first_s <= MAX_TIME_S:
-            raise ProtocolError(f"slot {slot} or first_s {first_s} is out of range")
-        runs.append((slot, first_s, second_count))
-    return decode_run_counts(runs, reader, create_count_models(slot + 1))
+    runs = read_runs(reader, reader.read_unsigned(TIME_ORDER))
+    return decode_run_counts(runs, reader, create_count_models(runs[-1][0] + 1 if runs else 0))
