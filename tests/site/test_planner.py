@@ -71,7 +71,7 @@ def test_no_single_failure_disconnects_a_detector(name):
 @settings(max_examples=60)
 @given(draw_clustered_points(), st.sampled_from([1, 10, 100]), st.sampled_from([1, 3, 5]))
 def test_any_site_is_planned_or_reported(points, region_size, replica_count):
-    site = build_site(points)
+    site = build_site(points, points[0] + 1)
     planner = PlannerConfig(detectors_per_region=region_size, replica_count=replica_count)
     deployment = plan_site(site, Config(planner=planner))
     check_processes(deployment.processes)
@@ -91,7 +91,7 @@ def test_components_equal_those_of_all_pairs(points):
 @settings(max_examples=20)
 @given(draw_clustered_points())
 def test_fragile_detectors_equal_those_of_trying_each_failure(points):
-    for _, parents in plan_network(build_site(points), Config(), b"").topologies:
+    for _, parents in plan_network(build_site(points, points[0] + 1), Config(), b"").topologies:
         detectors = set(range(len(parents)))
         expected = set()
         for failed in range(-3, len(parents)):
@@ -126,6 +126,15 @@ def test_distant_detectors_are_reported_and_do_not_stretch_the_region():
     deployment = plan_site(site)
     assert deployment.unreachable_ids == ("d25", "d26", "d27")
     assert deployment.layouts[0].bounds_m == pytest.approx((-20, -20, 176, 176), abs=3)
+
+
+@pytest.mark.parametrize(
+    ("points", "expected_message"),
+    [(build_lattice(3, 3, 200.0), "no two detectors"), ([(0, 0)] * 301, "position of 'd0'")],
+)
+def test_site_that_cannot_form_a_mesh_is_refused(points, expected_message):
+    with pytest.raises(InputError, match=expected_message):
+        plan_regions(build_site(points), PlannerConfig())
 
 
 def test_dense_halos_are_bounded():

@@ -20,7 +20,7 @@ from gammamesh.site.master import MasterPlan, check_unplanned, read_master, writ
 from gammamesh.site.network import SECRET_BYTES, Network, list_active_specs
 from gammamesh.site.placement import list_local_hosts, place_stations, replace_keys
 from gammamesh.site.plan_files import write_calibration
-from gammamesh.site.planner import plan_network
+from gammamesh.site.planner import pause_garbage_collection, plan_network
 from gammamesh.site.revision import Changes, revise_network
 from gammamesh.site.routes import list_fragile_detectors, measure_tree
 from gammamesh.site.site_file import read_site
@@ -31,6 +31,7 @@ MAX_UNFORCED_SHARE = 0.1
 MAX_UNFORCED_COUNT = 5
 
 
+@pause_garbage_collection()
 def run_command(
     site_path: Annotated[Path, typer.Argument(metavar="SITE")],
     directory: Annotated[Path | None, typer.Argument(metavar="DIR")] = None,

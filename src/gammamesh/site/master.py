@@ -52,7 +52,7 @@ def write_plan_directory(directory: Path, master: MasterPlan) -> tuple[list[str]
     try:
         for name in removed_names:
             get_plan_path(directory, name).unlink()
-        write_survey(directory, master.network, master.placement, hosts)
+        write_survey(directory / "survey", master.network, master.placement, hosts)
         write_units(directory / "systemd", {hosts[name].role for name in current_names})
     except OSError as error:
         raise InputError(f"{error.filename}: {error.strerror}") from None

@@ -1,6 +1,8 @@
 """Deployment planning: from a site to the plan of every process."""
 
-from collections.abc import Callable
+import gc
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from itertools import chain
 
 from gammamesh.model.config import Config
@@ -8,13 +10,25 @@ from gammamesh.model.plan import Role
 from gammamesh.model.site import DetectorSpec, Site
 from gammamesh.site.geometry import get_points
 from gammamesh.site.network import SECRET_BYTES, Network, list_active_specs
-from gammamesh.site.processes import Deployment, Placement, build_deployment
+from gammamesh.site.processes import Deployment as Deployment
+from gammamesh.site.processes import Placement, build_deployment
 from gammamesh.site.regions import list_unreachable_ids, plan_regions
 from gammamesh.site.topology import plan_topology
 
-__all__ = ["Deployment", "pack_detectors", "plan_deployment", "plan_network"]
+
+@contextmanager
+def pause_garbage_collection() -> Iterator[None]:
+    """Planning allocates millions of acyclic containers, which the collector would rescan."""
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        yield
+    finally:
+        if was_enabled:
+            gc.enable()
 
 
+@pause_garbage_collection()
 def plan_deployment(
     site: Site,
     config: Config,

@@ -7,6 +7,7 @@ from scipy.spatial import KDTree
 from scipy.spatial.distance import cdist
 
 from gammamesh.model.config.planner import PlannerConfig
+from gammamesh.model.errors import InputError
 from gammamesh.model.site import Bounds, DetectorSpec, RegionLayout, Site
 from gammamesh.site.geometry import (
     Indexes,
@@ -25,6 +26,8 @@ NO_REGION = -1
 MIN_ISLAND_SIZE = 3
 """The fewest mutually reachable detectors that get fusion nodes of their own. Fewer cannot
 localize a source."""
+MAX_REGION_SIZE = 300
+"""At about 0.66 B a reading, more detectors than this exceed a replication link by themselves."""
 MIN_PEER_COUNT = 8
 MIN_EXTENT_SPACINGS = 3.0
 """The least width of a site in detector spacings, so that a line of detectors has an area."""
@@ -33,12 +36,7 @@ MIN_EXTENT_SPACINGS = 3.0
 def plan_regions(site: Site, config: PlannerConfig) -> tuple[RegionLayout, ...]:
     """Return the regions of `site`. Detectors out of radio range are in none of them."""
     points = np.column_stack([site.x_m, site.y_m])
-    components = label_components(points, config.radio_range_m)
-    sizes = np.bincount(components)
-    if sizes.max() >= MIN_ISLAND_SIZE:
-        rows = np.flatnonzero(sizes[components] >= MIN_ISLAND_SIZE)
-    else:
-        rows = np.arange(len(points))
+    rows = _find_reachable_rows(site, points, config.radio_range_m)
     points = points[rows]
     spacings_m = measure_spacings(points)
     tiles, owners = _tile_site(points, float(np.median(spacings_m)), config)
@@ -77,6 +75,26 @@ def list_unreachable_ids(site: Site, layouts: Sequence[RegionLayout]) -> tuple[s
     """Return the ids of the detectors of `site` that no region owns."""
     planned = {spec.id for layout in layouts for spec in layout.detectors if not spec.retired}
     return tuple(detector_id for detector_id in site.ids if detector_id not in planned)
+
+
+def _find_reachable_rows(site: Site, points: Points, range_m: float) -> Indexes:
+    """Return the rows of the detectors in groups large enough for fusion nodes."""
+    _, first_rows, counts = np.unique(
+        (site.x_m + 1j * site.y_m).round(3), return_index=True, return_counts=True
+    )
+    if counts.max() > MAX_REGION_SIZE:
+        raise InputError(
+            f"{counts.max()} detectors have the position of {site.ids[first_rows[counts.argmax()]]!r}"
+            f"; a region holds at most {MAX_REGION_SIZE}"
+        )
+    components = label_components(points, range_m)
+    sizes = np.bincount(components)
+    if sizes.max() == 1 and len(points) > 1:
+        raise InputError(
+            f"no two detectors are within radio range ({range_m:g} m) of each other; "
+            "check the site's units, or set [planner] radio_range_m"
+        )
+    return np.flatnonzero(sizes[components] >= min(MIN_ISLAND_SIZE, sizes.max()))
 
 
 def _tile_site(

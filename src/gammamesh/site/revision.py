@@ -24,6 +24,7 @@ from gammamesh.site.geometry import (
 )
 from gammamesh.site.network import Network, list_active_specs
 from gammamesh.site.regions import (
+    MAX_REGION_SIZE,
     NO_REGION,
     adopt_detectors,
     list_neighbors,
@@ -34,8 +35,6 @@ from gammamesh.site.topology import Topology, build_range_graph, complete_topolo
 
 POSITION_TOLERANCE_M = 0.05
 """A smaller difference is rounding in the site file, not a move."""
-MAX_REGION_SIZE = 300
-"""At about 0.66 B a reading, more detectors than this exceed a replication link by themselves."""
 
 
 class Changes(NamedTuple):

@@ -30,7 +30,19 @@ def write_hosts_template(file: TextIO, network: Network) -> None:
 def write_survey(
     directory: Path, network: Network, placement: Placement, hosts: dict[str, Host]
 ) -> None:
-    """Write regions.csv and nodes.csv, which hold no secrets."""
+    """Write regions.csv, nodes.csv and detectors.csv, a site file. They hold no secrets."""
+    detectors = [
+        (
+            spec.id,
+            spec.x_m,
+            spec.y_m,
+            spec.height_m,
+            spec.region,
+            placement.detector_names[spec.index],
+        )
+        for layout in network.layouts
+        for spec in list_active_specs(layout)
+    ]
     regions = [
         (layout.region, *layout.bounds_m, len(list_active_specs(layout)))
         for layout in network.layouts
@@ -42,10 +54,15 @@ def write_survey(
             zip(names, network.topologies[region].node_positions, strict=True)
         )
     ]
-    with (directory / "regions.csv").open("w", encoding="utf-8", newline="") as file:
-        _write_table(file, "region,min_x_m,min_y_m,max_x_m,max_y_m,detector_count", regions)
-    with (directory / "nodes.csv").open("w", encoding="utf-8", newline="") as file:
-        _write_table(file, "name,host,failure_domain,region,rank,x_m,y_m", nodes)
+    tables: dict[str, tuple[str, Sequence[Sequence[object]]]] = {
+        "regions.csv": ("region,min_x_m,min_y_m,max_x_m,max_y_m,detector_count", regions),
+        "nodes.csv": ("name,host,failure_domain,region,rank,x_m,y_m", nodes),
+        "detectors.csv": ("id,x_m,y_m,height_m,region,name", detectors),
+    }
+    directory.mkdir(exist_ok=True)
+    for file_name, (header, rows) in tables.items():
+        with (directory / file_name).open("w", encoding="utf-8", newline="") as file:
+            _write_table(file, header, rows)
 
 
 def _write_table(file: TextIO, header: str, rows: Iterable[Sequence[object]]) -> None:

@@ -14,7 +14,7 @@ class PlannerConfig(Section, frozen=True):
     `max_halo_count` in total and `max_link_halo_count` from one neighbor.
     """
 
-    detectors_per_region: Annotated[int, Meta(ge=1, le=250)] = 100
+    detectors_per_region: Annotated[int, Meta(ge=1, le=200)] = 100
     replica_count: Literal[1, 3, 5, 7] = 3
     node_link_count: Annotated[int, Meta(ge=1, le=8)] = 8
     halo_m: Annotated[float, Meta(ge=0, le=1e6)] = 70.0
