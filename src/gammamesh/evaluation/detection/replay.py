@@ -1,5 +1,6 @@
 """Runs the production engine on a scenario."""
 
+from gammamesh.decisions.monitor import REPLAY_WINDOW_S, RegionMonitor
 from gammamesh.decisions.offline import OfflineNetwork, calibrate_regions
 from gammamesh.evaluation.detection.city import City
 from gammamesh.evaluation.detection.history import History
@@ -52,3 +53,16 @@ class Replay:
             counts = self.world.draw_counts(first_s, min(_BLOCK_S, end_s - first_s))
             self.history.extend(self.network.process_counts(first_s, counts))
         self.end_s = max(self.end_s, end_s)
+
+    def restart(self) -> None:
+        """Rebuild every monitor as a replica does: from its state, last decision and readings."""
+        first_s = max(self.end_s - REPLAY_WINDOW_S, 0)
+        counts = self.world.draw_counts(first_s, self.end_s - first_s)
+        standing = self.history.get_standing(self.end_s)
+        for layout in self.layouts:
+            state = self.network.monitors[layout.region].export_state()
+            monitor = RegionMonitor(layout, self.config, state)
+            monitor.adopt(standing[layout.region])
+            monitor.add_counts(first_s, counts[:, [spec.index for spec in layout.detectors]])
+            monitor.follow(self.end_s - 1)
+            self.network.monitors[layout.region] = monitor

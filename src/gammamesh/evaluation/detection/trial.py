@@ -101,7 +101,7 @@ def score_trial(
     region = city.find_region((truth.x_m, truth.y_m)).region
     replay = start_replay(calibration, scenario, config)
     history = replay.history
-    cell_class = _get_cell_class(replay, region, truth)
+    cell_class = get_cell_class(replay, region, truth)
     delay_s = advance_to_alarm(replay, truth, truth.start_s + HORIZON_S)
     first = later = None
     if alarm := history.find_alarm(truth):
@@ -128,7 +128,7 @@ def score_trial(
     )
 
 
-def _get_cell_class(replay: Replay, region: int, truth: SourceTruth) -> CellClass:
+def get_cell_class(replay: Replay, region: int, truth: SourceTruth) -> CellClass:
     coverage = replay.network.monitors[region].get_coverage()
     row, column = abs(coverage.y_m - truth.y_m).argmin(), abs(coverage.x_m - truth.x_m).argmin()
     return CellClass(coverage.classes[row, column])

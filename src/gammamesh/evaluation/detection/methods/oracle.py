@@ -26,15 +26,15 @@ from gammamesh.ground_truth.world import World
 from gammamesh.model.config.detection import DetectionConfig
 
 CORROBORATION_NATS = 4.4
-"""The log likelihood ratio that the best hypothesis must keep without its strongest detector.
+"""The log likelihood ratio that the best cell must keep without any one detector.
 Of the 3.8 detectors a week that step upward in a city, e^-4.4 leaves 0.05."""
 
 OVERSHOOT_NATS = 1.0
 """The sum of R gains 1 per cell and second, so the threshold log(cell-seconds / budget) is safe.
-R overshoots it, which makes alarms rarer by this much (measured by the suite `tuning`)."""
+R overshoots it, which makes alarms rarer by this much (measured by the suite `oracle`)."""
 
 _RELATIVE_STRENGTHS = np.array([0.25, 0.5, 1.0, 2.0])
-_STRENGTH_WEIGHTS = np.array([0.1, 0.2, 0.5, 0.2])
+_STRENGTH_WEIGHTS = np.array([0.05, 0.15, 0.7, 0.1])
 _CELL_REACH_M = 45.0
 _DETECTOR_REACH_M = 160.0
 _LEAD_S = 30
@@ -95,8 +95,14 @@ class Oracle:
             (total := values.cumsum(axis=0)) - total[onsets] + values[onsets]
             for values in (observed, expected)
         )
-        terms = observed_totals * self._weights[best] - expected_totals * self._rises[best]
-        return statistic, terms.sum(axis=1) - terms.max(axis=1)
+        # [strengths, seconds, detectors] at the best cell, whatever strength fits it best.
+        shape = (len(_RELATIVE_STRENGTHS), -1, counts.shape[1])
+        weights, rises = self._weights.reshape(shape), self._rises.reshape(shape)
+        cells = best % weights.shape[1]
+        terms = observed_totals * weights[:, cells] - expected_totals * rises[:, cells]
+        without_each = terms.sum(axis=2, keepdims=True) - terms
+        mixtures = np.logaddexp.reduce(without_each + np.log(_STRENGTH_WEIGHTS)[:, None, None])
+        return statistic, mixtures.min(axis=1)
 
 
 class LocalOracle:

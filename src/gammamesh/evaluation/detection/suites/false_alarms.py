@@ -286,7 +286,7 @@ def _run_episodes(task: Task, episode: Episode) -> list[Watch]:
     return [watch_region(calibration, region, scenario, duration_s) for scenario in scenarios]
 
 
-def _summarize_episodes(cases: dict[str, list[Watch]], options: Options) -> Report:
+def summarize_episodes(cases: dict[str, list[Watch]], options: Options) -> Report:
     rows = [
         {
             "Case": case,
@@ -305,7 +305,7 @@ def define_episode_suite(description: str, cases: dict[str, Episode]) -> Suite[E
         cases=cases,
         row_type=Watch,
         run_task=_run_episodes,
-        summarize=_summarize_episodes,
+        summarize=summarize_episodes,
         default_trial_count=1000,
         trials_per_task=10,
     )

@@ -1,0 +1,56 @@
+"""Moving-average background estimates for the practical methods."""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy.spatial import KDTree
+
+from gammamesh.ground_truth.detectors import Floats
+
+_EXCLUDED_NEIGHBOR_COUNT = 6
+_SCALE_NEIGHBOR_COUNT = 40
+_MAX_RATIO = 2.5
+_MIN_RATE_CPS = 1.0
+
+
+class MovingAverage(NamedTuple):
+    """Each detector's mean over `window_s`, ending `lag_s` ago so that a source is not absorbed.
+
+    With `is_scaled`, it is multiplied by the ratio of counts to means in a ring of neighbors,
+    which cancels the part of a shower that they share.
+    """
+
+    window_s: int
+    lag_s: int
+    is_scaled: bool
+
+    def estimate(self, counts: NDArray[np.int32], points_m: Floats) -> Floats:
+        """Return the expected counts. The first `window_s + lag_s` rows use a shorter window."""
+        is_present = counts >= 0
+        ends = np.maximum(np.arange(len(counts)) - self.lag_s, 30).clip(max=len(counts) - 1)
+        starts = np.maximum(ends - self.window_s, 0)
+        totals, present = (values.cumsum(axis=0) for values in (counts * is_present, is_present))
+        means: Floats = np.maximum(
+            (totals[ends] - totals[starts]) / np.maximum(present[ends] - present[starts], 1),
+            _MIN_RATE_CPS,
+        )
+        if not self.is_scaled:
+            return means
+        neighbor_count = min(_SCALE_NEIGHBOR_COUNT, len(points_m))
+        nearest = KDTree(points_m).query(points_m, neighbor_count)[1]
+        ring = np.zeros((len(points_m), len(points_m)))
+        np.put_along_axis(ring, nearest[:, _EXCLUDED_NEIGHBOR_COUNT:], 1, axis=1)
+        # Clipping keeps one faulty detector from moving the scale.
+        ratios = np.minimum(counts / means, _MAX_RATIO) * is_present
+        scale = (ratios @ ring.T) / np.maximum(is_present @ ring.T, 1)
+        return np.asarray(np.maximum(means * scale, _MIN_RATE_CPS))
+
+
+MOVING_AVERAGES = {
+    "2 min average": MovingAverage(120, 45, is_scaled=False),
+    "10 min average": MovingAverage(600, 120, is_scaled=False),
+    "3 min average, neighbor scale": MovingAverage(180, 60, is_scaled=True),
+    "10 min average, neighbor scale": MovingAverage(600, 120, is_scaled=True),
+}
+WARM_UP_S = max(average.window_s + average.lag_s for average in MOVING_AVERAGES.values())
