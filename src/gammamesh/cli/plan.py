@@ -7,19 +7,20 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated
 
+import numpy as np
 import typer
 from msgspec import structs
 
 from gammamesh.model.errors import InputError
 from gammamesh.model.reading import NO_READING
 from gammamesh.model.site import Site
+from gammamesh.runtime.preparation import SiteInputs, calibrate_cluster
 from gammamesh.site.config_file import read_config
 from gammamesh.site.count_file import read_counts
 from gammamesh.site.hosts_file import read_hosts
 from gammamesh.site.master import MasterPlan, check_unplanned, read_master, write_plan_directory
 from gammamesh.site.network import SECRET_BYTES, Network, list_active_specs
 from gammamesh.site.placement import list_local_hosts, place_stations, replace_keys
-from gammamesh.site.plan_files import write_calibration
 from gammamesh.site.planner import pause_garbage_collection, plan_network
 from gammamesh.site.revision import Changes, revise_network
 from gammamesh.site.routes import list_fragile_detectors, measure_tree
@@ -85,13 +86,15 @@ def run_command(
     else:
         check_unplanned(directory)
         site, master = _create_plan(site_path, hosts_path, config_path, crs)
-    states = _calibrate(master.network, site, counts_path, calibration_s) if counts_path else []
+    calibration = counts_path and _read_calibration_inputs(
+        master.network, site, counts_path, calibration_s
+    )
     _print_summary(master)
     if dry_run:
         return
     changed_names, removed_names = write_plan_directory(directory, master)
-    for region, state in enumerate(states):
-        write_calibration(directory, region, state)
+    if calibration:
+        calibrate_cluster(directory, calibration, master.network.layouts)
     typer.echo(f"Wrote revision {master.network.revision} to {directory}")
     if revise:
         _print_names("Copy the plan and restart", changed_names)
@@ -149,21 +152,26 @@ def _check_changes(site_path: Path, changes: Changes, detector_count: int, force
         )
 
 
-def _calibrate(
+def _read_calibration_inputs(
     network: Network, site: Site, counts_path: Path, calibration_s: int | None
-) -> list[bytes]:
-    from gammamesh.decisions.monitor import calibrate_region
-
+) -> SiteInputs:
     first_s, counts = read_counts(counts_path, site)
     if calibration_s and calibration_s > len(counts):
         raise InputError(f"{counts_path}: has {len(counts)} s, less than --calibration-s")
-    columns = {detector_id: column for column, detector_id in enumerate(site.ids)}
-    states = []
-    for layout in network.layouts:
-        selected = counts[:calibration_s, [columns.get(spec.id, 0) for spec in layout.detectors]]
-        selected[:, [spec.retired for spec in layout.detectors]] = NO_READING
-        states.append(calibrate_region(layout, network.config.detection, selected, first_s))
-    return states
+    counts = counts[:calibration_s]
+    rows = {detector_id: row for row, detector_id in enumerate(site.ids)}
+    columns = np.full(network.index_count, -1)
+    for spec in (spec for layout in network.layouts for spec in list_active_specs(layout)):
+        columns[spec.index] = rows[spec.id]
+    return SiteInputs(
+        site=site,
+        config=network.config,
+        first_s=first_s,
+        start_s=first_s + len(counts),
+        read_calibration_counts=lambda indexes: np.where(
+            columns[indexes] >= 0, counts[:, columns[indexes]], NO_READING
+        ),
+    )
 
 
 def _print_summary(master: MasterPlan) -> None:

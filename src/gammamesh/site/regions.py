@@ -83,9 +83,10 @@ def _find_reachable_rows(site: Site, points: Points, range_m: float) -> Indexes:
         (site.x_m + 1j * site.y_m).round(3), return_index=True, return_counts=True
     )
     if counts.max() > MAX_REGION_SIZE:
+        detector_id = site.ids[first_rows[counts.argmax()]]
         raise InputError(
-            f"{counts.max()} detectors have the position of {site.ids[first_rows[counts.argmax()]]!r}"
-            f"; a region holds at most {MAX_REGION_SIZE}"
+            f"{counts.max()} detectors have the position of {detector_id!r}; "
+            f"a region holds at most {MAX_REGION_SIZE}"
         )
     components = label_components(points, range_m)
     sizes = np.bincount(components)

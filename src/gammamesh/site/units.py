@@ -15,7 +15,7 @@ StartLimitIntervalSec=0
 User=gammamesh
 EnvironmentFile=-/etc/gammamesh/%i.env
 Environment=NUMBA_CACHE_DIR=%C/gammamesh
-ExecStart=/opt/gammamesh/bin/gammamesh {role} --plan /etc/gammamesh --name %i {data_option}$OPTIONS
+ExecStart=/opt/gammamesh/bin/gammamesh {role} --plan /etc/gammamesh --name %i {options} $OPTIONS
 Restart=always
 RestartSec=2
 StateDirectory=gammamesh/%i
@@ -30,10 +30,16 @@ PrivateTmp=yes
 [Install]
 WantedBy=multi-user.target
 """
+ROLE_OPTIONS: dict[HostRole, str] = {
+    "node": "--data %S/gammamesh/%i",
+    "desk": "--data %S/gammamesh/%i",
+    "detector": "--data %S/gammamesh/%i",
+    "detectors": "--site /etc/gammamesh/detectors.csv",
+}
 
 
 def write_units(directory: Path, roles: set[HostRole]) -> None:
     directory.mkdir(exist_ok=True)
     for role in roles:
-        unit = UNIT_TEMPLATE.format(role=role, data_option="--data %S/gammamesh/%i ")
+        unit = UNIT_TEMPLATE.format(role=role, options=ROLE_OPTIONS[role])
         (directory / f"gammamesh-{role}@.service").write_text(unit)
