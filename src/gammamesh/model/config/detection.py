@@ -11,6 +11,7 @@ class DetectionConfig(Section, frozen=True):
     target_strength_cps: Positive = 3.5
     reference_distance_m: Positive = 25.0
     attenuation_length_m: Positive = 200.0
+    saturation_cps: Positive = 30_000.0
     false_alarms_per_week: Positive = 0.1
     detector_fault_fraction_per_year: Fraction = 0.01
     # Added to every alarm threshold. Negative values break the false-alarm budget; evaluation

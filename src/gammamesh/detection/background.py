@@ -1,0 +1,266 @@
+"""Learns each detector's background, one block at a time.
+
+A detector's rate is
+
+    level + offset * (1 + error)        d level = response * d field + drift
+
+`field` is the weather's relative rise at that position, and `offset` the excess that accepted
+sources add. A Kalman filter per detector estimates (level, response, error). Two alpha-beta
+filters estimate the field, from the mean and from a spatial average of the innovations. Their
+gains follow `activity`, which is 0 in dry weather, so that a field that cannot move does not
+absorb a source.
+"""
+
+import math
+
+import numpy as np
+
+from gammamesh.detection.arrays import Counts, Indexes, Singles, compile_kernel
+from gammamesh.detection.geometry import Geometry
+from gammamesh.detection.history import (
+    ACTIVITY,
+    BLOCK_COUNT,
+    BLOCK_S,
+    COMMON_TREND,
+    DISPERSION,
+    ERROR,
+    EXPOSURE,
+    FIELD,
+    LEARNED,
+    LEARNED_S,
+    LEVEL,
+    OFFSET,
+    P_EE,
+    P_LE,
+    P_LL,
+    P_LR,
+    P_RE,
+    P_RR,
+    RAIN,
+    RESPONSE,
+    ROW_COUNT,
+    SLOPE,
+    TOTAL,
+    TREND,
+    USABLE,
+    open_blocks,
+)
+
+SETTLE_S = 4
+"""A block is learned this long after its end, when nearly all of its readings have arrived."""
+
+MIN_LEVEL_CPS = 0.02
+DRIFT_VARIANCE_PER_S = 0.007**2 / 3600
+"""Of a level's random walk, relative to the squared level."""
+
+RESPONSE_VARIANCE = 0.3**2
+"""Of an unlearned rain response, relative to the squared level."""
+
+RESPONSE_MEMORY_S = 60 * 86_400
+ERROR_VARIANCE = 0.15**2
+"""Of one detector's excess about the source model, relative to the squared offset."""
+
+ERROR_MEMORY_S = 7200
+SMOOTHING_M = 60.0
+CLIP_SIGMAS = 4.0
+"""Innovations are clipped here, so that a faulty detector barely moves the field."""
+
+FULL_ACTIVITY_SLOPE = 0.006
+"""The field's change per block at which the gains are highest."""
+
+TREND_MEMORY = 0.75
+TREND_INPUT = math.sqrt(1 - TREND_MEMORY**2)
+SCRATCH_ROW_COUNT = 5
+_WEIGHT, _SCORE, _SMOOTH_WEIGHT, _SMOOTH_SCORE, _CORRECTION = range(SCRATCH_ROW_COUNT)
+
+
+def build_smoother(geometry: Geometry) -> Singles:
+    """Return the Gaussian weights [slots, slots] of the field's spatial average."""
+    length_m = max(SMOOTHING_M, 1.5 * geometry.spacing_m)
+    x, y = (geometry.positions[:, :2] - geometry.positions[0, :2]).T.astype(np.float32) / length_m
+    exponents = -0.5 * (np.subtract.outer(x, x) ** 2 + np.subtract.outer(y, y) ** 2)
+    smoother: Singles = np.exp(np.maximum(exponents, -30), dtype=np.float32)
+    return smoother
+
+
+@compile_kernel
+def _move_field(block: Singles, changes: Singles) -> None:
+    for slot in range(len(changes)):
+        change = changes[slot]
+        block[FIELD, slot] += change
+        block[LEVEL, slot] += block[RESPONSE, slot] * change
+        block[P_LL, slot] += change * (block[P_LR, slot] * 2 + change * block[P_RR, slot])
+        block[P_LR, slot] += change * block[P_RR, slot]
+        block[P_LE, slot] += change * block[P_RE, slot]
+
+
+@compile_kernel
+def _predict(previous: Singles, block: Singles) -> None:
+    for row in range(FIELD, ROW_COUNT):
+        source, destination = previous[row], block[row]
+        for slot in range(len(source)):
+            destination[slot] = source[slot]
+    _move_field(block, block[SLOPE])
+    for slot in range(block.shape[1]):
+        squared_cps = block[LEVEL, slot] ** 2
+        block[P_LL, slot] += squared_cps * (DRIFT_VARIANCE_PER_S * BLOCK_S)
+        block[P_RR, slot] += squared_cps * (RESPONSE_VARIANCE * BLOCK_S / RESPONSE_MEMORY_S)
+        offset = block[OFFSET, slot]
+        if offset > 0 or previous[OFFSET, slot] > 0:
+            if offset != previous[OFFSET, slot]:
+                block[ERROR, slot] = block[P_LE, slot] = block[P_RE, slot] = 0
+                block[P_EE, slot] = ERROR_VARIANCE
+            elif block[P_EE, slot] < ERROR_VARIANCE:
+                block[P_EE, slot] += ERROR_VARIANCE * BLOCK_S / ERROR_MEMORY_S
+
+
+@compile_kernel
+def _compute_innovation(block: Singles, slot: int, dispersion: float) -> tuple[float, float]:
+    """Return the block's mean count minus its prediction, and the variance of that difference."""
+    offset, exposure = block[OFFSET, slot], block[EXPOSURE, slot]
+    expected = max(block[LEVEL, slot] + offset * (1 + block[ERROR, slot]), MIN_LEVEL_CPS)
+    variance = dispersion * expected / exposure + block[P_LL, slot]
+    variance += offset * (2 * block[P_LE, slot] + offset * block[P_EE, slot])
+    return block[TOTAL, slot] / exposure - expected, variance
+
+
+@compile_kernel
+def _score_field(block: Singles, dispersion: float, scratch: Singles) -> tuple[float, float]:
+    """Fill in each detector's information and score on the field, and return their sums."""
+    weight_sum = score_sum = 0.0
+    for slot in range(block.shape[1]):
+        weight = score = 0.0
+        if block[EXPOSURE, slot] * block[USABLE, slot] * block[LEVEL, slot] > 0:
+            innovation, variance = _compute_innovation(block, slot, dispersion)
+            # An offset's error persists, so it must not be averaged down over blocks.
+            variance += 4 * ERROR_VARIANCE * block[OFFSET, slot] ** 2
+            limit = CLIP_SIGMAS * math.sqrt(variance)
+            response = max(block[RESPONSE, slot], 0.0)
+            weight = response * response / variance
+            score = response * min(max(innovation, -limit), limit) / variance
+        scratch[_WEIGHT, slot], scratch[_SCORE, slot] = weight, score
+        weight_sum += weight
+        score_sum += score
+    return weight_sum, score_sum
+
+
+@compile_kernel
+def _smooth_scores(block: Singles, smoother: Singles, common: float, scratch: Singles) -> float:
+    """Average the scores over space, and return the mean square of their running z values."""
+    weights, scores = scratch[_WEIGHT], scratch[_SCORE]
+    energy = 0.0
+    for slot in range(len(weights)):
+        row = smoother[slot]
+        weight = score = np.float32(0)
+        for other in range(len(weights)):
+            weight += row[other] * weights[other]
+            score += row[other] * scores[other]
+        residual = score - common * weight
+        # The squared Gaussian weights sum to half of the weights, except for the detector's own.
+        z_value = residual / math.sqrt(0.5 * (weight + weights[slot]) + 1e-9)
+        block[TREND, slot] = TREND_MEMORY * block[TREND, slot] + TREND_INPUT * z_value
+        energy += block[TREND, slot] ** 2
+        scratch[_SMOOTH_WEIGHT, slot], scratch[_SMOOTH_SCORE, slot] = weight, residual
+    return energy / len(weights)
+
+
+@compile_kernel
+def _update_field(block: Singles, scalars: Singles, smoother: Singles, scratch: Singles) -> None:
+    slot_count = block.shape[1]
+    weight_sum, score_sum = _score_field(block, scalars[DISPERSION], scratch)
+    common = score_sum / (weight_sum + 1e-9)
+    energy = _smooth_scores(block, smoother, common, scratch)
+    trend = TREND_MEMORY * scalars[COMMON_TREND] + TREND_INPUT * common * math.sqrt(weight_sum)
+    slope_square_sum = 0.0
+    for slot in range(slot_count):
+        slope_square_sum += block[SLOPE, slot] ** 2
+    activity = math.sqrt(slope_square_sum / slot_count) / FULL_ACTIVITY_SLOPE
+    activity = max(activity, 0.92 * scalars[ACTIVITY], (abs(trend) - 3) / 5, (energy - 4) / 12)
+    if weight_sum == 0:
+        activity = scalars[ACTIVITY] + 0.05  # the weather may have changed unseen
+    activity = min(activity, 1.0)
+    scalars[ACTIVITY], scalars[COMMON_TREND] = activity, trend
+    common_gain, local_gain = 0.02 + 0.55 * activity, 0.002 + 0.55 * activity
+    # The floor keeps an isolated detector from determining its own field.
+    min_weight = 7 * weight_sum / slot_count + 1e-9
+    damping = 0.99 if weight_sum > 0 else 0.8
+    correction_sum = 0.0
+    for slot in range(slot_count):
+        local = scratch[_SMOOTH_SCORE, slot] / max(scratch[_SMOOTH_WEIGHT, slot], min_weight)
+        scratch[_CORRECTION, slot] = common_gain * common + local_gain * local
+        correction_sum += scratch[_CORRECTION, slot] + block[SLOPE, slot]
+        slope_change = 0.45 * (common_gain**2 * common + local_gain**2 * local)
+        block[SLOPE, slot] = damping * block[SLOPE, slot] + slope_change
+    _move_field(block, scratch[_CORRECTION])
+    scalars[RAIN] = max(scalars[RAIN] * (1 - BLOCK_S / 14_400) + correction_sum / slot_count, 0.0)
+
+
+@compile_kernel
+def _start_detector(block: Singles, slot: int) -> None:
+    exposure = block[EXPOSURE, slot]
+    rate_cps = (block[TOTAL, slot] + 0.5) / exposure
+    block[LEVEL, slot] = block[RESPONSE, slot] = max(rate_cps - block[OFFSET, slot], 0.1 * rate_cps)
+    block[P_LL, slot] = 2 * (rate_cps + 1) / exposure + ERROR_VARIANCE * block[OFFSET, slot] ** 2
+    block[P_RR, slot] = RESPONSE_VARIANCE * block[LEVEL, slot] ** 2
+    block[P_LR, slot] = block[P_LE, slot] = block[P_RE, slot] = 0
+
+
+@compile_kernel
+def _update_detectors(block: Singles, scalars: Singles) -> None:
+    # In dry weather the field's changes are estimation noise, which says nothing about responses.
+    response_gate = min(max(10 * scalars[ACTIVITY] - 0.5, 0.0), 1.0)
+    square_sum, sample_count = 0.0, 0
+    for slot in range(block.shape[1]):
+        if block[EXPOSURE, slot] * block[USABLE, slot] == 0:
+            continue
+        if block[LEVEL, slot] == 0:
+            _start_detector(block, slot)
+            continue
+        innovation, variance = _compute_innovation(block, slot, scalars[DISPERSION])
+        limit = CLIP_SIGMAS * math.sqrt(variance)
+        innovation = min(max(innovation, -limit), limit)
+        square_sum += innovation * innovation / variance
+        sample_count += 1
+        offset, weight = block[OFFSET, slot], 1 / variance
+        level = block[P_LL, slot] + offset * block[P_LE, slot]
+        response = block[P_LR, slot] + offset * block[P_RE, slot]
+        error = block[P_LE, slot] + offset * block[P_EE, slot]
+        step = level * weight * innovation
+        block[LEVEL, slot] = max(block[LEVEL, slot] + step, MIN_LEVEL_CPS)
+        block[ERROR, slot] += error * weight * innovation
+        block[RESPONSE, slot] += response_gate * response * weight * innovation
+        if scalars[LEARNED_S] < 600 and response_gate == 0:
+            block[RESPONSE, slot] += step  # the prior follows the level while that is imprecise
+        block[P_LL, slot] -= level * level * weight
+        block[P_LR, slot] -= level * response * weight
+        block[P_LE, slot] -= level * error * weight
+        block[P_RR, slot] -= response_gate * (2 - response_gate) * response * response * weight
+        block[P_RE, slot] -= response * error * weight
+        block[P_EE, slot] -= error * error * weight
+    if sample_count > 0:
+        scalars[LEARNED_S] = min(scalars[LEARNED_S] + BLOCK_S, 86_400)
+        memory_count = min(sample_count * scalars[LEARNED_S] / BLOCK_S + 400, 20_000)
+        change = (square_sum - sample_count) / memory_count
+        scalars[DISPERSION] = min(max(scalars[DISPERSION] * (1 + change), 1.0), 100.0)
+
+
+@compile_kernel
+def learn_blocks(
+    counts: Counts,
+    blocks: Singles,
+    scalars: Singles,
+    cursors: Indexes,
+    smoother: Singles,
+    scratch: Singles,
+    time_s: int,
+) -> None:
+    """Learn every block that has settled at the second `time_s`."""
+    open_blocks(counts, blocks, cursors, time_s // BLOCK_S)
+    while (cursors[LEARNED] + 2) * BLOCK_S - 1 + SETTLE_S <= time_s:
+        previous, index = cursors[LEARNED] % BLOCK_COUNT, (cursors[LEARNED] + 1) % BLOCK_COUNT
+        for column in range(scalars.shape[1]):
+            scalars[index, column] = scalars[previous, column]
+        _predict(blocks[previous], blocks[index])
+        _update_field(blocks[index], scalars[index], smoother, scratch)
+        _update_detectors(blocks[index], scalars[index])
+        cursors[LEARNED] += 1

@@ -1,0 +1,179 @@
+"""Where a region can find a target source, and whether its readings exclude one."""
+
+import math
+from enum import IntEnum
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from gammamesh.detection.arrays import Flags, Floats, Indexes, Singles, compile_kernel
+from gammamesh.detection.background import DRIFT_VARIANCE_PER_S
+from gammamesh.detection.geometry import Geometry, build_grid
+from gammamesh.detection.thresholds import Thresholds, compute_thresholds
+from gammamesh.model.config.detection import DetectionConfig
+from gammamesh.model.site import RegionLayout
+
+COVERED_S, SLOW_S = 80, 860
+TAP_COUNT = 16
+MISS_NATS = math.log(1000)
+"""The SPRT's lower threshold, for a miss probability of 0.001."""
+
+DETECTION_MARGIN_SIGMAS = 2.33
+"""The normal quantile of a detection probability of 0.99."""
+
+MIXTURE_PENALTY_NATS = 3.0
+"""How far the log of the mixture lies below the highest log likelihood ratio in it."""
+
+RAIN_EFFICIENCY = 0.65
+"""The fraction of a source's information that remains while the field's gains are highest."""
+
+
+class CellClass(IntEnum):
+    BLIND = 0
+    SLOW = 1
+    COVERED = 2
+
+
+Classes = NDArray[np.uint8]
+
+
+class Coverage(NamedTuple):
+    """Cells [len(y_m), len(x_m)]. The weakest strength is that found in 90 s at the desk."""
+
+    x_m: Floats
+    y_m: Floats
+    classes: Classes
+    weakest_strength_cps: Floats
+
+
+@compile_kernel
+def _fill_weakest(
+    slots: Indexes, squares: Singles, weights: Singles, total: float, rest: float, out: Singles
+) -> None:
+    """Fill in each cell's squared weakest strength: the larger of what each of two tests needs.
+
+    The present test needs the information `total`, and corroboration needs `rest` from the
+    detectors other than the most informative one.
+    """
+    for cell in range(len(slots)):
+        information, largest = np.float32(1e-20), np.float32(0)
+        for tap in range(slots.shape[1]):
+            term = squares[cell, tap] * weights[slots[cell, tap]]
+            information += term
+            largest = max(largest, term)
+        out[cell] = max(total / information, rest / max(information - largest, 1e-20))
+
+
+@compile_kernel
+def _count_unexcluded(
+    slots: Indexes, responses: Singles, classes: Classes, terms: Singles, covered_window_count: int
+) -> int:
+    """Count the cells in which no window's log likelihood ratio is below the lower threshold.
+
+    `terms` is [windows, slots, 2]: the score and half the information, for the target strength.
+    """
+    count = 0
+    for cell in range(len(slots)):
+        if classes[cell] == 0:
+            continue
+        count += 1
+        for window in range(covered_window_count if classes[cell] == 2 else len(terms)):
+            ratio = np.float32(0)
+            for tap in range(slots.shape[1]):
+                slot, response = slots[cell, tap], responses[cell, tap]
+                ratio += response * (terms[window, slot, 0] - response * terms[window, slot, 1])
+            if ratio < -MISS_NATS:
+                count -= 1
+                break
+    return count
+
+
+class CellTable:
+    """A region's cells, each with its nearest detectors."""
+
+    def __init__(self, geometry: Geometry, config: DetectionConfig, thresholds: Thresholds) -> None:
+        self.x_m, self.y_m = geometry.build_axes(geometry.cell_m)
+        points = build_grid(self.x_m, self.y_m)
+        slots, self._responses = geometry.compute_nearest_responses(points, TAP_COUNT)
+        self._slots = slots.astype(np.uint16)
+        self._squares = self._responses**2
+        self._target_cps = config.target_strength_cps
+        alarm_sigmas = math.sqrt(2 * max(thresholds.alarm + MIXTURE_PENALTY_NATS, 0))
+        self._total_information = (alarm_sigmas + DETECTION_MARGIN_SIGMAS) ** 2
+        # The log likelihood ratio at the true strength has mean I / 2 and variance I.
+        margin = DETECTION_MARGIN_SIGMAS
+        self._rest_information = (margin + math.sqrt(margin**2 + 2 * thresholds.corroboration)) ** 2
+
+    def compute_weakest_squares(self, variances: Floats) -> Singles:
+        """Return the squared strength found with probability 0.99, from each slot's variance."""
+        out = np.empty(len(self._slots), np.float32)
+        weights = (1 / variances).astype(np.float32)
+        _fill_weakest(
+            self._slots, self._squares, weights, self._total_information, self._rest_information, out
+        )
+        return out
+
+    def find_detectable(self, variances: Floats) -> Flags:
+        return self.compute_weakest_squares(variances) <= self._target_cps**2
+
+    def classify(self, covered_variances: Floats, slow_variances: Floats) -> Classes:
+        """Return each cell's class from the variances of windows of COVERED_S and SLOW_S."""
+        classes = self.find_detectable(slow_variances).astype(np.uint8)
+        classes[self.find_detectable(covered_variances)] = CellClass.COVERED
+        return classes
+
+    def build_coverage(self, covered_variances: Floats, slow_variances: Floats) -> Coverage:
+        shape = len(self.y_m), len(self.x_m)
+        classes = self.classify(covered_variances, slow_variances).reshape(shape)
+        weakest_cps = np.sqrt(self.compute_weakest_squares(covered_variances), dtype=np.float64)
+        return Coverage(self.x_m, self.y_m, classes, weakest_cps.reshape(shape))
+
+    def count_unexcluded(
+        self,
+        classes: Classes,
+        excesses: Floats,
+        variances: Floats,
+        covered_window_count: int,
+        efficiency: float,
+    ) -> int:
+        """Return how many covered and slow cells may still hold a target source.
+
+        Covered cells may use only the first `covered_window_count` windows. `efficiency` is the
+        fraction of a source's excess that the field leaves in `excesses` [windows, slots].
+        """
+        strength_cps = efficiency * self._target_cps
+        terms = np.empty((*excesses.shape, 2), np.float32)
+        terms[..., 0] = strength_cps * excesses / variances
+        terms[..., 1] = 0.5 * strength_cps**2 / variances
+        return _count_unexcluded(self._slots, self._responses, classes, terms, covered_window_count)
+
+
+def predict_variance(
+    duration_s: int, count_variance: Floats, level_cps: Floats, level_variance: Floats
+) -> Floats:
+    """Return the variance of the mean excess of the next `duration_s` seconds."""
+    drift_variance = DRIFT_VARIANCE_PER_S * duration_s / 3 * level_cps**2
+    return count_variance / duration_s + level_variance + drift_variance
+
+
+def compute_coverage(
+    layout: RegionLayout,
+    config: DetectionConfig,
+    background_cps: float | Floats = 30.0,
+    live: Flags | None = None,
+    rain_fraction: float = 0.0,
+) -> Coverage:
+    """Return the coverage of the `live` slots (default: all) once the background is learned."""
+    geometry = Geometry(layout, config)
+    level_cps = np.full(geometry.slot_count, np.maximum(background_cps, 0.1) * (1 + rain_fraction))
+    level_variance = np.sqrt(DRIFT_VARIANCE_PER_S * level_cps**3)  # the filter's steady state
+    efficiency = 1 - (1 - RAIN_EFFICIENCY) * min(rain_fraction / 0.3, 1)
+    is_usable = geometry.active if live is None else geometry.active & live
+    covered_variances, slow_variances = (
+        np.where(is_usable, predict_variance(duration_s, level_cps, level_cps, level_variance), 1e30)
+        / efficiency
+        for duration_s in (COVERED_S, SLOW_S)
+    )
+    table = CellTable(geometry, config, compute_thresholds(layout, config))
+    return table.build_coverage(covered_variances, slow_variances)
