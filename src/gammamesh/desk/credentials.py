@@ -9,6 +9,7 @@ from typing import Annotated, TypeVar
 import msgspec
 
 from gammamesh.model.errors import InputError
+from gammamesh.runtime.control import write_json
 
 CREDENTIALS_FILE_NAME = "credentials.json"
 CONTACT_FILE_NAME = "desk.json"
@@ -40,7 +41,14 @@ def create_credentials() -> Credentials:
 
 
 def write_credentials(data_directory: Path, credentials: Credentials) -> None:
-    write_private_json(data_directory / CREDENTIALS_FILE_NAME, credentials)
+    path = data_directory / CREDENTIALS_FILE_NAME
+    try:
+        data_directory.mkdir(parents=True, exist_ok=True)
+        write_json(path, credentials)
+        with path.open("rb") as file:
+            os.fsync(file.fileno())
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror}") from error
 
 
 def load_credentials(data_directory: Path) -> Credentials:
@@ -61,15 +69,3 @@ def read_json(path: Path, document_type: type[Document]) -> Document:
         raise InputError(f"{path}: {error.strerror}") from error
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise InputError(f"{path}: {error}") from error
-
-
-def write_private_json(path: Path, document: object) -> None:
-    """Replace `path` atomically with a file that only its owner can read."""
-    path.parent.mkdir(parents=True, exist_ok=True)
-    temporary_path = path.with_suffix(".tmp")
-    temporary_path.unlink(missing_ok=True)
-    with open(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
-        file.write(msgspec.json.format(msgspec.json.encode(document)) + b"\n")
-        file.flush()
-        os.fsync(file.fileno())
-    temporary_path.replace(path)

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from gammamesh.desk.api.application import build_application
-from gammamesh.desk.credentials import CONTACT_FILE_NAME, DeskContact, write_private_json
+from gammamesh.desk.credentials import CONTACT_FILE_NAME, DeskContact
 from gammamesh.desk.geography import Geography
 from gammamesh.desk.link import DeskLink
 from gammamesh.desk.mirror import Mirror
@@ -14,7 +14,7 @@ from gammamesh.desk.service import Desk, DeskOptions
 from gammamesh.desk.store import open_store
 from gammamesh.model.address import get_desk_address
 from gammamesh.model.plan import ProcessPlan
-from gammamesh.runtime.control import join_cluster
+from gammamesh.runtime.control import join_cluster, write_json
 from gammamesh.runtime.logs import log_event
 from gammamesh.runtime.udp import UdpRunner, run_process
 
@@ -48,7 +48,7 @@ def run_desk(
             contact = DeskContact(
                 listener.url, credentials.viewer_token, credentials.operator_token
             )
-            write_private_json(data_directory / CONTACT_FILE_NAME, contact)
+            write_json(data_directory / CONTACT_FILE_NAME, contact)
             log_event("serving", url=listener.url)
 
         desk = Desk(geography, desk_plan, plan.config, options, store, clock, create_link)

@@ -1,0 +1,86 @@
+# Example alert rules. They expect every desk to be scraped by a job named "gammamesh":
+#
+#   scrape_configs:
+#     - job_name: gammamesh
+#       scrape_interval: 15s
+#       scheme: https
+#       authorization: {credentials_file: /etc/prometheus/gammamesh-viewer-token}
+#       static_configs: [{targets: ["desk-0.example:8600", "desk-1.example:8600"]}]
+#
+# Rules about regions take the best desk's view, so one cut-off desk raises one alert.
+groups:
+  - name: gammamesh-incidents
+    rules:
+      - alert: IncidentUnacknowledged
+        expr: max(gammamesh_unacknowledged_age_seconds) > 60
+        labels: {severity: page}
+        annotations: {summary: No operator has acknowledged an alarm for over a minute.}
+      - alert: SignalLostUnresolved
+        expr: max(gammamesh_incidents{state="signal_lost"}) > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: An incident whose signal was lost has no closing disposition.}
+
+  - name: gammamesh-regions
+    rules:
+      - alert: RegionUnwatched
+        expr: min by (region) (gammamesh_region_evidence_age_seconds) > 60
+        labels: {severity: page}
+        annotations: {summary: "Region {{ $labels.region }} has no evidence from the last minute."}
+      - alert: RegionUndecided
+        expr: min by (region) (gammamesh_region_status{verdict="undecided"}) == 1
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "Region {{ $labels.region }} has been undecided for 30 minutes."}
+      - alert: FusionNodeImpaired
+        expr: min by (region) (gammamesh_region_impaired_nodes) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "A fusion node of region {{ $labels.region }} is down or behind."}
+      - alert: DetectorsSilent
+        expr: min by (region) (gammamesh_region_silent_detectors) >= 5
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} detectors of region {{ $labels.region }} are silent."}
+      - alert: ClocksWrong
+        expr: min by (region) (gammamesh_region_bad_clocks) > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "Region {{ $labels.region }} has wrong clocks."}
+      - alert: LinkSaturated
+        expr: >-
+          min by (region) (gammamesh_region_link_bytes_per_second)
+          > 0.9 * scalar(max(gammamesh_link_limit_bytes_per_second))
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "A link of region {{ $labels.region }} is over 90% loaded."}
+      - alert: FramesRejected
+        expr: max by (region) (delta(gammamesh_region_rejected_frames[10m])) > 100
+        labels: {severity: ticket}
+        annotations: {summary: "Region {{ $labels.region }} rejects forged or damaged frames."}
+
+  - name: gammamesh-desks
+    rules:
+      - alert: DeskDown
+        expr: up{job="gammamesh"} == 0 or absent(up{job="gammamesh"})
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Desk {{ $labels.instance }} does not answer."}
+      - alert: DeskCutOff
+        expr: min by (instance) (gammamesh_region_confirmed_age_seconds) > 30
+        labels: {severity: page}
+        annotations: {summary: "Desk {{ $labels.instance }} hears from no region."}
+      - alert: DeskStorageFailed
+        expr: gammamesh_storage_failed == 1
+        labels: {severity: page}
+        annotations: {summary: "Desk {{ $labels.instance }} cannot store, and so show, decisions."}
+      - alert: WebhookFailing
+        expr: gammamesh_webhook_pending > 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "Desk {{ $labels.instance }} cannot deliver its notices."}
+      - alert: DeskPeerUnreachable
+        expr: gammamesh_unreachable_peers > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Desk {{ $labels.instance }} gets no records from another desk."}

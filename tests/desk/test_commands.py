@@ -1,0 +1,120 @@
+"""The reader commands, credentials, TLS and outline files."""
+
+import json
+import shutil
+import ssl
+import stat
+import subprocess
+import sys
+
+import httpx
+import pytest
+
+from gammamesh.desk.client import check_url
+from gammamesh.desk.credentials import CREDENTIALS_FILE_NAME, load_credentials
+from gammamesh.desk.geography import Geography
+from gammamesh.desk.server import open_listener
+from gammamesh.desk.site_map import read_outlines
+from gammamesh.model.errors import InputError
+from tests.desk.scripted_desk import (
+    CREDENTIALS,
+    CRS,
+    build_decision,
+    build_plan,
+    build_source,
+    wait_until,
+)
+
+
+def build_command(desk, *arguments, token=CREDENTIALS.viewer_token):
+    return [sys.executable, "-m", "gammamesh", *arguments, "--url", desk.url, "--token", token]
+
+
+def run_command(desk, *arguments, **options):
+    return subprocess.run(
+        build_command(desk, *arguments, **options), capture_output=True, text=True
+    )
+
+
+def test_status_and_decisions_print_text_and_json(desk):
+    desk.publish(build_decision(0, 1), build_decision(0, 2, build_source("0-2")))
+    text = run_command(desk, "status").stdout
+    assert text.startswith("1 alarm, 3 undecided, 0 clear\nincident 0-2 (active, NOT ACKNOWLEDGED)")
+    assert json.loads(run_command(desk, "status", "0", "--json").stdout)["verdict"] == "alarm"
+    assert "region 0 #2  ALARM" in run_command(desk, "decisions", "0", "--after", "1").stdout
+    lines = run_command(desk, "decisions", "0", "--json").stdout.splitlines()
+    assert list(map(json.loads, lines)) == desk.get_json("/api/regions/0/decisions")
+
+
+def test_watch_prints_decisions_and_reports_outages(desk):
+    desk.publish(build_decision(0, 1))
+    command = build_command(desk, "watch", "--json")
+    with subprocess.Popen(
+        command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
+    ) as process:
+        try:
+            assert json.loads(process.stdout.readline())["sequence"] == 1
+            desk.link.lost_regions.add(0)
+            assert "region 0 is now UNDECIDED: A majority" in process.stderr.readline()
+            desk.stop()
+            assert "NO CONNECTION" in process.stderr.readline()
+            desk.start().publish(build_decision(0, 2))
+            assert json.loads(process.stdout.readline())["sequence"] == 2
+        finally:
+            process.terminate()
+
+
+def test_wrong_token_and_stopped_desk_exit_with_one_message(desk):
+    refused = run_command(desk, "watch", token="wrong")
+    desk.stop()
+    for result, cause in ((refused, "HTTP 401"), (run_command(desk, "status"), "no answer")):
+        assert (result.returncode, result.stderr.count("\n")) == (2, 1)
+        assert cause in result.stderr
+
+
+def test_credentials_are_private_stable_and_unique(tmp_path):
+    credentials = load_credentials(tmp_path / "a")
+    path = tmp_path / "a" / CREDENTIALS_FILE_NAME
+    assert stat.S_IMODE(path.stat().st_mode) == 0o600
+    assert load_credentials(tmp_path / "a") == credentials != load_credentials(tmp_path / "b")
+    path.write_text(path.read_text().replace(credentials.viewer_token, ""))
+    with pytest.raises(InputError, match="viewer_token"):
+        load_credentials(tmp_path / "a")
+
+
+def test_plain_http_is_refused_off_loopback(monkeypatch):
+    monkeypatch.setattr("socket.create_server", lambda *_, **__: pytest.fail("a socket was bound"))
+    with pytest.raises(InputError, match="needs --tls-certificate"):
+        open_listener("desk.invalid", 0)
+    with pytest.raises(InputError, match="use https"):
+        check_url("http://desk.invalid:8600", "--peer")
+
+
+@pytest.mark.skipif(shutil.which("openssl") is None, reason="openssl is not on PATH")
+def test_records_cross_tls_only_to_a_desk_that_trusts_the_certificate(create_desk, tmp_path):
+    certificate, key = tmp_path / "desk.pem", tmp_path / "desk.key"
+    options = "req -x509 -newkey ed25519 -nodes -subj /CN=desk -addext subjectAltName=IP:127.0.0.1"
+    command = ["openssl", *options.split(), "-keyout", key, "-out", certificate]
+    subprocess.run(command, check=True, capture_output=True)
+    secure = create_desk(tls_paths=(certificate, key)).start()
+    context = ssl.create_default_context(cafile=certificate)
+    trusting = create_desk(peer_urls=(secure.url,), peer_tls_context=context).start()
+    distrusting = create_desk(peer_urls=(secure.url,)).start()
+    with httpx.Client(headers=secure.http.headers, verify=context, trust_env=False) as client:
+        record = client.post(f"{secure.url}/api/handover", json={"operator": "Ada"}).json()
+    assert wait_until(lambda: trusting.get_json("/api/records")["records"]) == [record]
+    assert "CERTIFICATE" in wait_until(lambda: distrusting.get_json("/api/health")["problems"])[0]
+
+
+def test_outlines_in_degrees_are_projected_and_those_in_metres_are_kept(tmp_path):
+    path = tmp_path / "outlines.geojson"
+    geography = Geography(build_plan().layouts, CRS)
+    path.write_text(json.dumps({"type": "LineString", "coordinates": [[4.1, 51.9], [4.1, 51.901]]}))
+    (outline,) = read_outlines(path, geography)
+    assert outline.paths[0][1] == pytest.approx((0, 111.3), abs=0.1)
+    ring = [[0, 0], [400, 0], [0, 400], [0, 0]]
+    path.write_text(json.dumps({"type": "MultiPolygon", "coordinates": [[ring], [ring]]}))
+    assert [outline.paths[0][1] for outline in read_outlines(path, geography)] == [(400, 0)] * 2
+    path.write_text(json.dumps({"type": "Polygon", "coordinates": [1, 2]}))
+    with pytest.raises(InputError, match="not valid GeoJSON"):
+        read_outlines(path, geography)

@@ -1,0 +1,234 @@
+"""Statuses, decision logs, cursors and durability, through HTTP."""
+
+import itertools
+import json
+import sqlite3
+import threading
+
+import httpx
+import msgspec
+import pytest
+
+from gammamesh.desk.client import DeskClient, parse_events
+from gammamesh.desk.mirror import PAGE_SIZE
+from gammamesh.desk.schema import DecisionRecord
+from gammamesh.desk.store import FILE_NAME, DeskStore
+from gammamesh.model.errors import InputError
+from gammamesh.model.reading import LogPosition
+from gammamesh.storage.errors import DiskFullError
+from tests.desk.scripted_desk import CREDENTIALS, build_decision, build_source, wait_until
+
+
+def read_events(desk, count, last_event_id=None, **parameters):
+    """Return (id, name, data) of the next `count` events."""
+    headers = {"Last-Event-ID": last_event_id} if last_event_id else {}
+    with desk.http.stream("GET", "/api/events", params=parameters, headers=headers) as response:
+        events = (fields for fields in parse_events(response.iter_bytes()) if "data" in fields)
+        return [
+            (fields.get("id"), fields["event"], json.loads(fields["data"]))
+            for fields in itertools.islice(events, count)
+        ]
+
+
+def list_positions(events):
+    return [(data["region"], data["sequence"]) for _, _, data in events]
+
+
+def test_decision_record_has_the_documented_fields(desk):
+    desk.publish(build_decision(0, 1), build_decision(0, 2, build_source(x_m=0.0, y_m=0.0)))
+    response = desk.http.get("/api/regions/0/decisions", params={"after": 1})
+    (record,) = msgspec.json.decode(response.content, type=list[DecisionRecord])
+    assert (record.sequence, record.verdict, record.received_s >= 3800) == (2, "alarm", True)
+    assert (record.sources[0].latitude, record.sources[0].longitude) == (51.9, 4.1)
+    assert record.batches[0].detector == desk.plan.layouts[0].detectors[0].id
+
+
+def test_open_incidents_stay_listed_beside_an_undecided_status(desk):
+    desk.publish(build_decision(1, 1, build_source("1-1")))
+    status = desk.get_json("/api/regions")[1]
+    assert (status["verdict"], status["leader"]) == ("alarm", "node-3")
+    desk.link.lost_regions.add(1)
+    status = desk.get_json("/api/regions/1", confirm=True)
+    assert (status["verdict"], status["reason"], status["leader"]) == (
+        "undecided",
+        "no_quorum",
+        None,
+    )
+    assert (status["open_incidents"], status["evidence_age_s"]) == (["1-1"], 42.0)
+
+
+def test_ordinary_reads_send_no_radio_requests(desk):
+    desk.publish(build_decision(0, 1, build_source("0-1")))
+    paths = desk.get_json("/openapi.json")["paths"]
+    radio_paths = ("/api/regions/{region}/readings", "/api/incidents/{incident_id}/counts")
+    for path in paths.keys() - {"/api/events", "/api/cap/{key}", *radio_paths}:
+        if "get" in paths[path]:
+            desk.http.get(path.format(region=0, incident_id="0-1")).raise_for_status()
+    assert desk.link.request_count == 0
+    for _ in range(3):
+        assert len(desk.get_json("/api/incidents/0-1/counts")) == 4
+    assert desk.link.request_count == 1
+
+
+def test_long_log_is_complete_after_a_restart(desk):
+    count = 2 * PAGE_SIZE + 7
+    desk.desk.mirror.handle_witness(0, LogPosition(3, 99))
+    desk.publish(*(build_decision(0, sequence) for sequence in range(1, count + 1)))
+    expected = desk.get_json("/api/regions/0/decisions")
+    desk.restart()
+    assert [record["sequence"] for record in expected] == list(range(1, count + 1))
+    assert desk.get_json("/api/regions/0/decisions") == expected
+    assert desk.get_json("/api/regions/0/decisions", after=5, limit=3) == expected[5:8]
+    assert desk.desk.store.initial.witnesses == {0: LogPosition(3, 99)}
+
+
+def test_lagging_desk_refuses_a_reader_that_is_ahead(create_desk):
+    first, second = create_desk().start(), create_desk().start()
+    first.publish(build_decision(2, 1), build_decision(2, 2, build_source()))
+    second.publish(build_decision(2, 1))
+    cursor = first.http.get("/api/regions").headers["X-Cursor"]
+    paths = (
+        "/api/regions/2/decisions?after=2",
+        "/api/regions/2?after=2",
+        f"/api/regions?cursor={cursor}",
+    )
+    assert [second.http.get(path).status_code for path in paths] == [503] * 3
+    second.publish(build_decision(2, 2, build_source()))
+    assert [second.http.get(path).status_code for path in paths] == [200] * 3
+
+
+def test_every_event_id_resumes_exactly_on_another_desk(create_desk):
+    decisions = [
+        build_decision(region, sequence) for sequence in range(1, 8) for region in range(3)
+    ]
+    first, second = create_desk().start(), create_desk().start()
+    first.publish(*decisions)
+    second.publish(*sorted(decisions, key=lambda decision: -decision.region))
+    events = read_events(first, len(decisions), start="beginning")
+    for seen_count in range(1, len(decisions)):
+        rest = read_events(second, len(decisions) - seen_count, events[seen_count - 1][0])
+        positions = list_positions(events[:seen_count] + rest)
+        for region in range(3):
+            assert [item[1] for item in positions if item[0] == region] == list(range(1, 8))
+
+
+def test_stream_of_a_lagging_desk_skips_older_decisions_and_statuses(create_desk):
+    first, second = create_desk().start(), create_desk().start()
+    log = [build_decision(0, 1), build_decision(0, 2), build_decision(0, 3, build_source())]
+    first.publish(*log)
+    second.publish(log[0], build_decision(1, 1))
+    ((event_id, _, _),) = read_events(first, 1)
+    events = read_events(second, 4, event_id, statuses=True)
+    assert [name for _, name, _ in events] == ["decision", "status", "status", "status"]
+    assert list_positions(events) == [(1, 1), (1, 1), (2, 0), (3, 0)]
+    second.publish(*log[1:], build_decision(0, 4))
+    assert list_positions(read_events(second, 1, events[0][0])) == [(0, 4)]
+
+
+def test_client_gets_each_decision_once_across_a_restart(desk):
+    desk.publish(build_decision(0, 1))
+    decisions = DeskClient(desk.url, CREDENTIALS.viewer_token).follow_decisions()
+    assert next(decisions)["sequence"] == 1
+    desk.restart()
+    desk.publish(build_decision(0, 2), build_decision(0, 3))
+    assert [next(decisions)["sequence"] for _ in range(2)] == [2, 3]
+
+
+def test_no_reader_sees_a_decision_or_a_stale_clear_before_the_fsync(desk, monkeypatch):
+    desk.publish(build_decision(0, 1))
+    is_writing, may_finish = threading.Event(), threading.Event()
+    commit = DeskStore._commit
+
+    def commit_slowly(store, statements):
+        is_writing.set()
+        may_finish.wait()
+        commit(store, statements)
+
+    monkeypatch.setattr(DeskStore, "_commit", commit_slowly)
+    desk.deliver(build_decision(0, 2, build_source()))
+    try:
+        is_writing.wait()
+        assert desk.get_json("/api/regions/0/decisions", after=1) == []
+        assert desk.get_json("/api/incidents") == []
+        for status in (desk.get_json("/api/regions")[0], desk.get_json("/api/regions/0")):
+            assert (status["verdict"], status["sequence"]) == ("undecided", 1)
+    finally:
+        may_finish.set()
+    wait_until(lambda: desk.get_json("/api/regions/0")["verdict"] == "alarm")
+
+
+def test_full_disk_is_reported_and_loses_nothing(desk, monkeypatch):
+    def fail_commit(store, statements):
+        raise DiskFullError("disk is full")
+
+    desk.publish(build_decision(0, 1, build_source("0-1")))
+    with monkeypatch.context() as patch:
+        patch.setattr(DeskStore, "_commit", fail_commit)
+        desk.deliver(build_decision(1, 1, build_source("1-1")))
+        assert "disk is full" in wait_until(lambda: desk.get_json("/api/health")["problems"])[0]
+        response = desk.http.post("/api/incidents/0-1/acknowledge", json={"operator": "Ada"})
+        assert response.status_code == 503
+        assert desk.get_json("/api/incidents/0-1")["needs_attention"]
+    wait_until(lambda: len(desk.get_json("/api/incidents")) == 2)
+    assert desk.get_json("/api/health")["problems"] == []
+
+
+def test_corrupt_decision_is_never_served_and_operator_records_survive(desk):
+    desk.publish(build_decision(0, 1, build_source("0-1")), build_decision(0, 2))
+    record = desk.post_action("/api/incidents/0-1/notes", text="irreplaceable")
+    desk.stop()
+    with sqlite3.connect(desk.directory / FILE_NAME) as connection:
+        connection.execute("UPDATE decisions SET body = zeroblob(40) WHERE sequence = 1")
+    connection.close()
+    desk.start()
+    assert desk.http.get("/api/regions/0/decisions").status_code == 503
+    wait_until(lambda: desk.failure)
+    desk.restart()
+    assert desk.get_json("/api/regions/0/decisions") == []
+    assert desk.get_json("/api/records")["records"] == [record]
+
+
+def test_second_process_cannot_use_the_same_data_directory(desk, create_desk):
+    other = create_desk()
+    other.directory = desk.directory
+    with pytest.raises(InputError, match="another process"):
+        other.start()
+
+
+@pytest.mark.parametrize(
+    ("path", "status_code", "cause"),
+    [
+        ("/api/regions/4", 404, "regions are 0 to 3"),
+        ("/api/regions/-1/decisions", 404, "no region -1"),
+        ("/api/regions/0/decisions?after=-1", 422, "after"),
+        (f"/api/regions/0/decisions?after={10**30}", 503, "behind"),
+        ("/api/events?cursor=1abc", 400, "cursor"),
+        ("/api/incidents/9-9/history", 404, "no incident 9-9"),
+        ("/api/regions/0/readings?first_s=9&last_s=1", 422, "must cover"),
+        ("/api/regions/0/readings?first_s=0&last_s=1&detector=x", 404, "detector x"),
+    ],
+)
+def test_bad_request_names_its_cause(desk, path, status_code, cause):
+    response = desk.http.get(path)
+    assert (response.status_code, cause in response.json()["detail"]) == (status_code, True)
+
+
+def test_every_route_needs_a_token_and_every_write_the_operator_token(desk):
+    viewer = {"Authorization": f"Bearer {CREDENTIALS.viewer_token}"}
+    with httpx.Client(base_url=desk.url, trust_env=False) as client:
+        for template, operations in client.get("/openapi.json").json()["paths"].items():
+            path = template.replace("{", "").replace("}", "")
+            for method in operations:
+                for headers in ({}, {"Authorization": "Bearer wrong"}):
+                    assert client.request(method, path, headers=headers).status_code == 401
+            if "post" in operations:
+                assert client.post(path, headers=viewer).status_code == 403
+
+
+def test_openapi_types_every_response_and_resolves_every_reference(desk):
+    document = desk.get_json("/openapi.json")
+    for operations in document["paths"].values():
+        for operation in operations.values():
+            assert all(item["schema"] for item in operation["responses"]["200"]["content"].values())
+    references = json.dumps(document).split("#/components/schemas/")[1:]
+    assert {text.split('"')[0] for text in references} <= document["components"]["schemas"].keys()

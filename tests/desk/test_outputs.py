@@ -1,0 +1,183 @@
+"""What leaves the desk: webhooks, CAP, GeoJSON, CSV and metrics."""
+
+import base64
+import csv
+import hashlib
+import hmac
+import http.server
+import io
+import json
+import re
+import threading
+from pathlib import Path
+
+import pytest
+from lxml import etree
+from prometheus_client.parser import text_string_to_metric_families
+
+from gammamesh.model.config import Config
+from gammamesh.model.config.desk import DeskConfig
+from tests.desk.scripted_desk import (
+    CREDENTIALS,
+    build_decision,
+    build_plan,
+    build_source,
+    wait_until,
+)
+
+REPOSITORY = Path(__file__).parents[2]
+CAP_SCHEMA_PATH = REPOSITORY.parent / "shared" / "data" / "CAP-v1.2.xsd"
+ALARM = build_decision(0, 1, build_source("0-1", x_m=0.0, y_m=0.0))
+MARKUP = '</description><b a="1">&amp; ]]>'
+
+
+class WebhookHandler(http.server.BaseHTTPRequestHandler):
+    def do_POST(self):
+        body = self.rfile.read(int(self.headers["Content-Length"]))
+        status_code = self.server.choose_status(json.loads(body))
+        self.server.requests.append((status_code, self.headers, body))
+        self.send_response(status_code)
+        self.end_headers()
+
+
+class WebhookReceiver(http.server.HTTPServer):
+    def __init__(self):
+        super().__init__(("127.0.0.1", 0), WebhookHandler)
+        self.url = f"http://127.0.0.1:{self.server_port}/hook"
+        self.requests = []
+        self.choose_status = lambda payload: 204
+
+    def list_events(self):
+        payloads = [json.loads(body) for status, _, body in self.requests if status == 204]
+        return [(payload["incident"]["incident"], payload["event"]) for payload in payloads]
+
+
+@pytest.fixture
+def receiver():
+    with WebhookReceiver() as server:
+        threading.Thread(target=server.serve_forever, args=(0.05,)).start()
+        yield server
+        server.shutdown()
+
+
+def test_webhook_is_signed_and_retried_across_a_restart(create_desk, receiver):
+    receiver.choose_status = lambda payload: 500
+    config = Config(desk=DeskConfig(webhook_url=receiver.url, escalation_s=1e6))
+    desk = create_desk(config=config).start()
+    desk.publish(ALARM)
+    assert "HTTP 500" in wait_until(lambda: desk.get_json("/api/health")["problems"])[0]
+    desk.stop()
+    receiver.choose_status = lambda payload: 204
+    desk.start()
+    wait_until(lambda: desk.get_json("/api/health")["pending_webhook_count"] == 0)
+    desk.restart()
+    desk.post_action("/api/incidents/0-1/disposition", disposition="threat")
+    wait_until(lambda: ("0-1", "disposition") in receiver.list_events())
+    assert receiver.list_events() == [("0-1", "opened"), ("0-1", "disposition")]
+    attempts = receiver.requests[:-1]
+    assert len({(headers["Idempotency-Key"], body) for _, headers, body in attempts}) == 1
+    secret = base64.b64decode(CREDENTIALS.webhook_secret[len("whsec_") :])
+    for _, headers, body in receiver.requests:
+        content = f"{headers['webhook-id']}.{headers['webhook-timestamp']}.".encode() + body
+        digest = base64.b64encode(hmac.new(secret, content, hashlib.sha256).digest()).decode()
+        assert headers["webhook-signature"] == f"v1,{digest}"
+
+
+def test_refused_notice_does_not_block_other_incidents(create_desk, receiver):
+    receiver.choose_status = lambda payload: 400 if ".0-1." in payload["key"] else 204
+    desk = create_desk(config=Config(desk=DeskConfig(webhook_url=receiver.url))).start()
+    desk.publish(ALARM, build_decision(1, 1, build_source("1-1")))
+    assert wait_until(receiver.list_events)[0] == ("1-1", "opened")
+
+
+def test_only_unacknowledged_incidents_escalate_and_only_once(create_desk, receiver):
+    desk = create_desk().start()
+    desk.publish(ALARM, build_decision(1, 1, build_source("1-1")))
+    desk.post_action("/api/incidents/0-1/acknowledge")
+    settings = DeskConfig(webhook_url=receiver.url, escalation_s=0.1, webhook_events=("escalated",))
+    desk.config = Config(desk=settings)
+    desk.restart()
+    wait_until(lambda: receiver.requests and not desk.desk.outbox.pending_keys)
+    desk.restart()
+    desk.publish(build_decision(2, 1, build_source("2-1")))
+    wait_until(lambda: len(receiver.requests) >= 2)
+    assert receiver.list_events() == [("1-1", "escalated"), ("2-1", "escalated")]
+    assert desk.get_json("/api/incidents/1-1")["escalated"]
+
+
+def collect_cap_messages(desk):
+    """Take an incident through its life, and return its CAP messages from the feed."""
+    desk.publish(ALARM)
+    desk.http.get("/api/incidents/0-1/cap").raise_for_status()
+    desk.publish(build_decision(0, 2, build_source("0-1", x_m=60.0)))
+    desk.http.get("/api/incidents/0-1/cap").raise_for_status()
+    desk.publish(build_decision(0, 3))
+    wait_until(lambda: "Signal lost" in desk.http.get("/api/incidents/0-1/cap").text)
+    desk.post_action("/api/incidents/0-1/disposition", disposition="innocent", text=MARKUP)
+    desk.http.get("/api/incidents/0-1/cap").raise_for_status()
+    links = etree.fromstring(desk.http.get("/api/cap").content).findall(".//{*}link")
+    return [etree.fromstring(desk.http.get(link.get("href")).content) for link in links[::-1]]
+
+
+@pytest.fixture(autouse=True)
+def skip_handover_delay(monkeypatch):
+    monkeypatch.setattr("gammamesh.desk.supervisor.REGION_HANDOVER_S", 0.0)
+
+
+@pytest.mark.parametrize(("is_drill", "status"), [(False, "Actual"), (True, "Exercise")])
+def test_cap_all_clear_follows_only_the_disposition(create_desk, is_drill, status):
+    messages = collect_cap_messages(create_desk(is_drill=is_drill).start())
+
+    def list_texts(tag):
+        return [message.findtext(f".//{{*}}{tag}") for message in messages]
+
+    assert list_texts("status") == [status] * 4
+    assert list_texts("msgType") == ["Alert", "Update", "Update", "Update"]
+    assert list_texts("responseType") == ["Assess", "Assess", "Assess", "AllClear"]
+    names = zip(*map(list_texts, ("sender", "identifier", "sent")), strict=True)
+    assert list_texts("references") == [None, *map(",".join, names)][:-1]
+    assert list_texts("circle")[0] == "51.9,4.1 0.0140"
+    assert list_texts("description")[-1].endswith(MARKUP)
+
+
+@pytest.mark.skipif(not CAP_SCHEMA_PATH.exists(), reason="the CAP schema is absent")
+@pytest.mark.parametrize("plan", [build_plan(), build_plan(crs=None)], ids=["crs", "no-crs"])
+def test_cap_messages_are_valid_against_the_schema(create_desk, plan):
+    schema = etree.XMLSchema(file=str(CAP_SCHEMA_PATH))
+    messages = collect_cap_messages(create_desk(plan=plan).start())
+    assert [schema.validate(message) for message in messages] == [True] * 4
+
+
+def test_geojson_is_longitude_first_and_has_no_geometry_without_a_crs(create_desk):
+    geometries = []
+    for plan in (build_plan(), build_plan(crs=None)):
+        desk = create_desk(plan=plan).start()
+        desk.publish(ALARM)
+        geometries.append(desk.get_json("/api/incidents.geojson")["features"][0]["geometry"])
+    assert geometries == [{"type": "Point", "coordinates": [4.1, 51.9]}, None]
+
+
+def test_csv_keeps_formulas_as_text_and_negative_numbers_as_numbers(desk):
+    desk.publish(build_decision(0, 1, build_source("0-1", x_m=-5.0)))
+    desk.post_action("/api/incidents/0-1/acknowledge", " =1+1", text='a,"b"\n@c')
+    (row,) = csv.DictReader(
+        io.StringIO(desk.http.get("/api/incidents.csv").content.decode("utf-8-sig"))
+    )
+    assert (row["acknowledged_by"], row["x_m"]) == ("' =1+1", "-5.0")
+    assert row["notes"] == '\' =1+1: a,"b"\n@c'
+
+
+def test_metrics_follow_the_desk_and_cover_the_alert_rules(desk):
+    desk.publish(ALARM, build_decision(1, 1))
+    desk.link.lost_regions.add(1)
+    values = {
+        (sample.name, *sample.labels.values()): sample.value
+        for family in text_string_to_metric_families(desk.http.get("/metrics").text)
+        for sample in family.samples
+    }
+    assert values["gammamesh_region_status", "0", "alarm"] == 1
+    assert values["gammamesh_region_status", "1", "clear"] == 0
+    assert values["gammamesh_region_evidence_age_seconds", "1"] == 42
+    assert values["gammamesh_unacknowledged_incidents",] == 1
+    rules = (REPOSITORY / "deploy" / "prometheus-rules.yml").read_text()
+    assert set(re.findall(r"gammamesh_\w+", rules)) <= {key[0] for key in values}
