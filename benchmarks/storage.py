@@ -100,9 +100,7 @@ def measure_full_archive(directory: Path, writes: list[RegionWrite]) -> None:
         print_duration("1 hour of readings", lambda: read_archived_readings(store, 1, 3600))
         print_duration("segment look-up", lambda: store.find_segment((1, 1000)))
     size = (directory / FILE_NAME).stat().st_size
-    print(
-        f"30 days: {size / 1e6:.0f} MB, {8 * size / 30 / 86_400 / DETECTOR_COUNT:.2f} bits a reading"
-    )
+    print(f"30 days: {size / 1e6:.0f} MB, {8 * size / 30 / 86_400 / DETECTOR_COUNT:.2f} bits each")
 
     def start_node() -> None:
         with closing(NodeDatabase.open(directory, "", CONFIG)) as database:

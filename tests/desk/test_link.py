@@ -44,7 +44,9 @@ class ScriptedReplica:
         keys = {DESK: ADDRESSES[rank].to_bytes(16)}
         self.radio = Radio(ADDRESSES[rank], keys, network.config, network.random.randbytes)
         self.store = cluster.databases[rank].get_store(0)
-        self.reporter = DeskReporter(SimpleNamespace(link_keys=keys), self.radio, self.store, self)
+        self.reporter = DeskReporter(
+            SimpleNamespace(rank=rank, link_keys=keys), self.radio, self.store, self
+        )
         self.receive, self.handle_session = self.reporter.receive, self.reporter.handle_session
         self.is_caught_up = True
         self.confirmed_round = 0
@@ -235,10 +237,10 @@ def test_concurrent_confirmations_share_polls_and_follow_the_request(cluster):
     assert not results
     cluster.run_for(2.7)
     assert [status.verdict for status in results] == [Verdict.CLEAR] * 100
-    assert cluster.round_count - round_count <= 2
+    assert cluster.round_count - round_count <= 3
     cluster.has_quorum = False
     cluster.request_confirmation(results)
-    cluster.run_for(6.1)
+    cluster.run_for(8.1)
     assert (results[100].verdict, results[100].reason) == (Verdict.UNDECIDED, Reason.NO_QUORUM)
 
 

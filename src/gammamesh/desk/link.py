@@ -110,7 +110,7 @@ class RegionLink:
         tracker = self.tracker
         tracker.resolve_waiters(now)
         if poll := tracker.take_poll(now):
-            payload = encode_message(Poll(poll[0], self._witness))
+            payload = encode_message(Poll(poll[0], tracker.confirmed_poll_id, self._witness))
             for address in self._addresses if poll[1] is None else [self._addresses[poll[1]]]:
                 if not self._radio.get_backlog_bytes(address, Priority.CONTROL):
                     self._radio.send(address, payload, Priority.CONTROL, now)

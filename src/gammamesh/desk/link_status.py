@@ -19,13 +19,17 @@ RETRY_AFTER_S = 5.2
 """From this age of the confirmation on, a poll or its answer is overdue."""
 
 RETRY_INTERVAL_S = 0.6
+LOSSY_AGE_S = 7.5
+LOSSY_DURATION_S = 120.0
+LOSSY_INTERVAL_S = 1.2
+"""The poll interval for LOSSY_DURATION_S after a confirmation has reached LOSSY_AGE_S."""
+
 BROADCAST_AFTER_S = 7.0
 """From this age of the confirmation on, polls go to every replica."""
 
 OUTAGE_INTERVAL_S = 2.0
 MIN_POLL_INTERVAL_S = 0.5
-WAITER_RETRY_S = 2.4
-WAITER_TIMEOUT_S = 6.0
+WAITER_TIMEOUT_S = 8.0
 REACHABLE_TIMEOUT_S = 7.0
 MAX_CLEAR_EVIDENCE_AGE_S = 20.0
 """A logged `clear` does not stand for a region whose newest reading is older than this."""
@@ -73,9 +77,10 @@ class StatusTracker:
         self._verdict_sequence = -1
         self._leader_rank: int | None = None
         self._confirming_rank: int | None = None
-        self._poll_id = self._confirmed_poll_id = 0
+        self._poll_id = self.confirmed_poll_id = 0
         self._poll_times: dict[int, float] = {}
         self._polled_at = self._confirmed_at = self._heard_at = self._evidence_at = -math.inf
+        self._lossy_until = -math.inf
         self._has_fresh_evidence = False
         self._first_poll_time = first_poll_time
         self._is_poll_urgent = False
@@ -99,7 +104,7 @@ class StatusTracker:
             reason=reason,
             sequence=self.sequence,
             evidence_age_s=now - self._evidence_at if self._evidence_at > -math.inf else None,
-            confirmed_age_s=confirmed_age_s if self._confirmed_poll_id else None,
+            confirmed_age_s=confirmed_age_s if self.confirmed_poll_id else None,
             leader_rank=self._confirming_rank if is_confirmed else None,
             health=self.health,
             repair_backlogs=self.repair_backlogs,
@@ -110,7 +115,7 @@ class StatusTracker:
         self._heard_at = now
         self.newest_sequence = max(self.newest_sequence, decision.sequence)
         # It was committed after the confirmed state, so that confirmation covers it.
-        if self._confirmed_poll_id and decision.sequence > self._verdict_sequence:
+        if self.confirmed_poll_id and decision.sequence > self._verdict_sequence:
             self._verdict, self._reason = decision.verdict, decision.reason
             self._verdict_sequence = decision.sequence
 
@@ -120,13 +125,15 @@ class StatusTracker:
         self.newest_sequence = max(self.newest_sequence, report.sequence)
         age_s = math.inf if report.evidence_age_ds is None else report.evidence_age_ds / 10
         polled_at = self._poll_times.get(report.confirmed_poll_id)
-        if polled_at is None or report.confirmed_poll_id <= self._confirmed_poll_id:
+        if polled_at is None or report.confirmed_poll_id <= self.confirmed_poll_id:
             if self._evidence_at == -math.inf:
                 self._evidence_at = now - age_s
             if report.leader_rank == rank != self._leader_rank:
                 self._leader_rank, self._is_poll_urgent = rank, True
             return
-        self._confirmed_poll_id, self._confirmed_at = report.confirmed_poll_id, polled_at
+        if rank == self._confirming_rank and now - self._confirmed_at >= LOSSY_AGE_S:
+            self._lossy_until = now + LOSSY_DURATION_S
+        self.confirmed_poll_id, self._confirmed_at = report.confirmed_poll_id, polled_at
         self._leader_rank = self._confirming_rank = rank
         self._has_fresh_evidence = age_s <= MAX_CLEAR_EVIDENCE_AGE_S
         if age_s < math.inf:
@@ -140,7 +147,7 @@ class StatusTracker:
 
     def resolve_waiters(self, now: float) -> None:
         while self._waiters:
-            is_confirmed = self._waiters[0].first_poll_id <= self._confirmed_poll_id
+            is_confirmed = self._waiters[0].first_poll_id <= self.confirmed_poll_id
             is_ready = is_confirmed and self.sequence == self.newest_sequence
             if not is_ready and now < self._waiters[0].deadline:
                 return
@@ -169,4 +176,5 @@ class StatusTracker:
         if polled_at - self._confirmed_at >= CONFIRMATION_LIFETIME_S:
             return polled_at + OUTAGE_INTERVAL_S
         retry_time = max(self._confirmed_at + RETRY_AFTER_S, polled_at + RETRY_INTERVAL_S)
-        return min(retry_time, polled_at + (WAITER_RETRY_S if self._waiters else POLL_INTERVAL_S))
+        is_quick = self._waiters or polled_at < self._lossy_until
+        return min(retry_time, polled_at + (LOSSY_INTERVAL_S if is_quick else POLL_INTERVAL_S))

@@ -78,6 +78,7 @@ class DeskSession:
 
     is_open: bool = False
     last_poll_id: int = 0
+    confirmed_poll_id: int = 0
     pending_polls: deque[tuple[int, int, float]] = field(default_factory=deque)
     sent_health: RegionHealth | None = None
     health_sent_at: float = -math.inf
@@ -108,12 +109,13 @@ class DeskReporter:
     def __init__(
         self, plan: ReplicaPlan, radio: Radio, store: RegionStore, view: ReplicaView
     ) -> None:
+        self._rank = plan.rank
         self._radio = radio
         self._store = store
         self._view = view
         self._sessions = {peer: DeskSession() for peer in plan.link_keys if is_desk(peer)}
         self._unpolled_desks = set(self._sessions)
-        self._was_leader = False
+        self._is_elected = False
         self._next_round: float = math.inf
         self._witness_deadline = self._update_deadline = -math.inf
 
@@ -131,7 +133,7 @@ class DeskReporter:
         match message:
             case Poll():
                 self._view.observe_witness(LogPosition(*message.witness), now)
-                self._receive_poll(peer, message.poll_id, now)
+                self._receive_poll(peer, message, now)
             case Witness():
                 self._view.observe_witness(LogPosition(*message.position), now)
                 self._unpolled_desks.discard(peer)
@@ -157,9 +159,9 @@ class DeskReporter:
 
     def poll(self, now: float) -> float:
         """Call after the replica has applied its committed entries."""
-        if self._view.is_leader != self._was_leader:
+        if (self._view.leader_rank == self._rank) != self._is_elected:
             self._announce_role(now)
-        if self._view.confirmed_round >= self._next_round:
+        if self._view.confirmed_round >= self._next_round and self._view.is_leader:
             self._answer_polls(now)
         if now >= self._update_deadline:
             self._update_deadline = now + UPDATE_INTERVAL_S
@@ -173,15 +175,17 @@ class DeskReporter:
                     self._send_report(peer, 0, now)
         return min(self._update_deadline, self._witness_deadline)
 
-    def _receive_poll(self, peer: int, poll_id: int, now: float) -> None:
+    def _receive_poll(self, peer: int, poll: Poll, now: float) -> None:
         session = self._sessions[peer]
-        if poll_id <= session.last_poll_id:
+        if poll.poll_id <= session.last_poll_id:
             return
-        session.last_poll_id = poll_id
+        session.last_poll_id = poll.poll_id
         pending = session.pending_polls
-        if not self._view.is_leader or (pending and now - pending[0][2] > STALLED_ROUND_S):
+        if self._view.is_leader and poll.confirmed_poll_id < session.confirmed_poll_id:
+            self._send_report(peer, session.confirmed_poll_id, now)  # The first report was lost.
+        elif not self._is_elected or (pending and now - pending[0][2] > STALLED_ROUND_S):
             self._send_report(peer, 0, now)
-        if self._view.is_leader:
+        if self._is_elected:
             self._start_round(session, now)
 
     def _start_round(self, session: DeskSession, now: float) -> None:
@@ -192,13 +196,14 @@ class DeskReporter:
         self._next_round = min(self._next_round, round_index)
 
     def _announce_role(self, now: float) -> None:
-        self._was_leader = self._view.is_leader
+        """A new leader starts its rounds at once, so that its first commit confirms them."""
+        self._is_elected = not self._is_elected
         self._next_round, self._update_deadline = math.inf, now
         for peer, session in self._sessions.items():
             session.pending_polls.clear()
             session.sent_health = None
             self._send_report(peer, 0, now)
-            if self._was_leader and session.last_poll_id:
+            if self._is_elected and session.last_poll_id:
                 self._start_round(session, now)
 
     def _answer_polls(self, now: float) -> None:
@@ -208,6 +213,7 @@ class DeskReporter:
             while pending and pending[0][0] <= self._view.confirmed_round:
                 poll_id = pending.popleft()[1]
             if poll_id:
+                session.confirmed_poll_id = poll_id
                 self._send_report(peer, poll_id, now)
             if pending:
                 self._next_round = min(self._next_round, pending[0][0])
@@ -234,7 +240,7 @@ class DeskReporter:
         """Send the repair backlog and, on the leader, the health, where a desk's copy differs."""
         gaps = self._store.get_gaps()
         repair = RepairUpdate(count_members(gaps.sequences), count_members(gaps.log_indexes))
-        health = self._view.get_health(now) if self._was_leader else None
+        health = self._view.get_health(now) if self._view.is_leader else None
         for peer, session in self._sessions.items():
             if not session.is_open:
                 continue

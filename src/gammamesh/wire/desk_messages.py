@@ -34,9 +34,13 @@ class Message(Struct, array_like=True, frozen=True, gc=False):
 
 
 class Poll(Message, tag=0, frozen=True):
-    """Desk to replica: confirm the state with a quorum. `poll_id` ascends from 1."""
+    """Desk to replica: confirm the state with a quorum. `poll_id` ascends from 1.
+
+    `confirmed_poll_id` is the last poll whose confirmation the desk has received.
+    """
 
     poll_id: Unsigned
+    confirmed_poll_id: Unsigned
     witness: Position
 
 
