@@ -106,12 +106,16 @@ class Leadership:
         self, now: float, get_backlog_bytes: Callable[[int], int]
     ) -> list[tuple[int, Message]]:
         """Return at most one message per follower, and none for a link with a backlog."""
+        log = self._log
+        # Until the no-op commits, quick heartbeats make the radio notice a lost frame sooner.
+        is_established = log.get_position(log.commit_index).term == log.term
+        interval_s = limits.HEARTBEAT_INTERVAL_S if is_established else limits.RETRY_INTERVAL_S
         messages: list[tuple[int, Message]] = []
         for peer, stream in self.streams.items():
             if self._contacts.is_silent(peer, now):
                 stream.skip_to_end()
             if stream.has_unsent_data or now >= stream.heartbeat_deadline:
-                stream.heartbeat_deadline = now + limits.HEARTBEAT_INTERVAL_S
+                stream.heartbeat_deadline = now + interval_s
                 if get_backlog_bytes(peer) <= self._size_limits.backlog_bytes:
                     messages.append((peer, stream.build_message()))
         return messages

@@ -15,6 +15,15 @@ ELECTION_TIMEOUT_S = 3.0
 RANK_DELAY_S = 0.5
 """Added to the election timeout for each rank between the last leader and this replica."""
 
+SILENCE_MEMORY_S = 200.0
+USUAL_SILENCE_COUNT = 5.0
+MARGIN_PER_SILENCE_S = 0.5
+MAX_LOSS_MARGIN_S = 1.0
+"""Each recent silence of the leader's link beyond the usual count lengthens lease and timeout.
+
+At 2% burst loss a link rarely has that many; at 10% it has about twice as many.
+"""
+
 CAMPAIGN_TIMEOUT_S = 2.0
 """A replica that learns of a new term leaves its owner this long to win."""
 
@@ -22,7 +31,7 @@ MAX_RETRY_BACKLOG_BYTES = 40
 """Probes and vote requests, which are repeated anyway, are dropped above this link backlog."""
 
 RETRY_INTERVAL_S = 0.4
-QUICK_RETRY_COUNT = 6
+QUICK_RETRY_COUNT = 15
 SLOW_RETRY_INTERVAL_S = 1.0
 
 PEER_TIMEOUT_S = 7.0

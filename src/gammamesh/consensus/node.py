@@ -242,8 +242,10 @@ class RaftNode:
         is_quick = self._retry_count < limits.QUICK_RETRY_COUNT
         interval_s = limits.RETRY_INTERVAL_S if is_quick else limits.SLOW_RETRY_INTERVAL_S
         self._retry_time = now + interval_s
-        self._retry_count += 1
         is_ping = self.role is Role.FOLLOWER and not self.recovery.is_polling
+        if is_ping and self._retry_count == 0:
+            self._contacts.record_leader_silence(now)
+        self._retry_count += 1
         for peer in self._contacts.times:
             if self.role is Role.CANDIDATE:
                 if peer not in self._votes:
@@ -315,7 +317,8 @@ class RaftNode:
     def _has_leader(self, now: float) -> bool:
         if self.leader_rank is None or self.leader_rank == self.rank:
             return self.is_leader
-        return now - self._contacts.times[self.leader_rank] < limits.LEADER_LEASE_S
+        lease_s = limits.LEADER_LEASE_S + self._contacts.loss_margin_s
+        return now - self._contacts.times[self.leader_rank] < lease_s
 
     def _admits_log(self, last: LogPosition) -> bool:
         return last >= self.log.last and self.recovery.admits_log(last)
@@ -330,7 +333,9 @@ class RaftNode:
     def _get_election_deadline(self) -> float:
         if self.leader_rank is None:
             return self._election_deadline
-        timeout_s = limits.ELECTION_TIMEOUT_S + self._get_rank_delay_s()
+        timeout_s = (
+            limits.ELECTION_TIMEOUT_S + self._contacts.loss_margin_s + self._get_rank_delay_s()
+        )
         return self._contacts.times[self.leader_rank] + timeout_s
 
     def _get_retry_time(self) -> float:

@@ -17,7 +17,10 @@ class PeerContacts:
 
     def __init__(self, peer_ranks: list[int]) -> None:
         self.times = dict.fromkeys(peer_ranks, -math.inf)
+        self.loss_margin_s = 0.0
         self._message_times = dict(self.times)
+        self._silence_count = 0.0
+        self._silence_time = -math.inf
 
     def record_message(self, peer_rank: int, now: float) -> None:
         self.times[peer_rank] = self._message_times[peer_rank] = now
@@ -26,6 +29,15 @@ class PeerContacts:
         for peer, message_time in self._message_times.items():
             heard_time = min(get_last_heard(peer), message_time + limits.LINK_CREDIT_S)
             self.times[peer] = max(self.times[peer], heard_time)
+
+    def record_leader_silence(self, now: float) -> None:
+        """Update `loss_margin_s`, the extra time that a leader on a lossy link is given."""
+        decay = math.exp((self._silence_time - now) / limits.SILENCE_MEMORY_S)
+        self._silence_count, self._silence_time = self._silence_count * decay + 1, now
+        excess_count = max(self._silence_count - limits.USUAL_SILENCE_COUNT, 0.0)
+        self.loss_margin_s = min(
+            excess_count * limits.MARGIN_PER_SILENCE_S, limits.MAX_LOSS_MARGIN_S
+        )
 
     def is_silent(self, peer_rank: int, now: float) -> bool:
         return now - self.times[peer_rank] > limits.PEER_TIMEOUT_S

@@ -1,9 +1,9 @@
 """The production `RaftNode` as a finite automaton with numbered states and cached transitions.
 
 Time is abstracted away: the clock stands still, and the search fires each timer event whenever it
-likes. Every pre-vote succeeds, followers forget their leader and commit index at once, and a
-leader may resend from any index; these only add behaviours. Writes are durable at once: losing them is a special case of
-an old disk. Snapshots and the short wire form are left to the randomized tests.
+likes. Every pre-vote succeeds, followers forget their leader and commit index at once, and a leader
+may resend from any index; these only add behaviours. Writes are durable at once: losing them is a
+special case of an old disk. Snapshots and the short wire form are left to the randomized tests.
 """
 
 import math
