@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
+from scipy.ndimage import maximum_filter1d, uniform_filter1d
 from scipy.spatial import KDTree
 
 from gammamesh.ground_truth.detectors import Floats
@@ -12,21 +13,25 @@ _EXCLUDED_NEIGHBOR_COUNT = 6
 _SCALE_NEIGHBOR_COUNT = 40
 _MAX_RATIO = 2.5
 _MIN_RATE_CPS = 1.0
+_INHIBIT_WINDOW_S = 21
+_INHIBIT_HOLD_S = 121
 
 
 class MovingAverage(NamedTuple):
     """Each detector's mean over `window_s`, ending `lag_s` ago so that a source is not absorbed.
 
     With `is_scaled`, it is multiplied by the ratio of counts to means in a ring of neighbors,
-    which cancels the part of a shower that they share.
+    which cancels the part of a shower that they share. With `inhibit_fraction`, a detector's
+    readings are also ignored while that ratio has recently been further than this from 1.
     """
 
     window_s: int
     lag_s: int
     is_scaled: bool
+    inhibit_fraction: float | None = None
 
     def estimate(self, counts: NDArray[np.int32], points_m: Floats) -> Floats:
-        """Return the expected counts. The first `window_s + lag_s` rows use a shorter window."""
+        """Return the expected counts, or NaN where inhibited. Early rows use a shorter window."""
         is_present = counts >= 0
         ends = np.maximum(np.arange(len(counts)) - self.lag_s, 30).clip(max=len(counts) - 1)
         starts = np.maximum(ends - self.window_s, 0)
@@ -44,13 +49,19 @@ class MovingAverage(NamedTuple):
         # Clipping keeps one faulty detector from moving the scale.
         ratios = np.minimum(counts / means, _MAX_RATIO) * is_present
         scale = (ratios @ ring.T) / np.maximum(is_present @ ring.T, 1)
-        return np.asarray(np.maximum(means * scale, _MIN_RATE_CPS))
+        expected: Floats = np.maximum(means * scale, _MIN_RATE_CPS)
+        if self.inhibit_fraction is not None:
+            recent = uniform_filter1d(scale, _INHIBIT_WINDOW_S, 0, origin=_INHIBIT_WINDOW_S // 2)
+            is_changing = abs(recent - 1) > self.inhibit_fraction
+            hold = {"size": _INHIBIT_HOLD_S, "axis": 0, "origin": _INHIBIT_HOLD_S // 2}
+            expected[maximum_filter1d(is_changing, **hold)] = np.nan
+        return expected
 
 
 MOVING_AVERAGES = {
-    "2 min average": MovingAverage(120, 45, is_scaled=False),
-    "10 min average": MovingAverage(600, 120, is_scaled=False),
-    "3 min average, neighbor scale": MovingAverage(180, 60, is_scaled=True),
-    "10 min average, neighbor scale": MovingAverage(600, 120, is_scaled=True),
+    "2 min average": MovingAverage(120, 45, False),
+    "3 min average, neighbor scale": MovingAverage(180, 60, True),
+    "5 min average, neighbor scale, rain inhibit": MovingAverage(300, 90, True, 0.035),
+    "10 min average, neighbor scale, rain inhibit": MovingAverage(600, 120, True, 0.035),
 }
 WARM_UP_S = max(average.window_s + average.lag_s for average in MOVING_AVERAGES.values())

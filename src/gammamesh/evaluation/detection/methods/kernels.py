@@ -55,7 +55,9 @@ def create_trace(totals: Floats) -> Floats:
 
 
 @njit(cache=True)
-def trace_cusums(steps: Floats, totals: Floats, members: Indexes, weights: Floats) -> Floats:
+def trace_cusums(
+    steps: NDArray[np.floating], totals: Floats, members: Indexes, weights: Floats
+) -> Floats:
     """Run Page's CUSUM on the log likelihood ratios `steps` [seconds, hypotheses]."""
     trace = create_trace(totals)
     sums, onsets = np.zeros(steps.shape[1]), np.zeros(steps.shape[1], np.int64)

@@ -54,8 +54,9 @@ class PracticalMethods:
 
     def compute_traces(self, counts: NDArray[np.int32], expected: Floats) -> Floats:
         """Return the traces [methods, seconds, corroboration levels], in METHOD_NAMES order."""
-        mean_cps = expected.mean(axis=0)
-        observed, expected = np.maximum(counts, 0.0), expected * (counts >= 0)
+        is_used = (counts >= 0) & ~np.isnan(expected)
+        observed, expected = np.where(is_used, counts, 0.0), np.where(is_used, expected, 0.0)
+        mean_cps = np.maximum(expected.sum(axis=0) / np.maximum(is_used.sum(axis=0), 1), 1.0)
         totals = np.zeros((2, len(counts) + 1, counts.shape[1]))
         np.cumsum(observed - expected, axis=0, out=totals[0, 1:])
         np.cumsum(expected, axis=0, out=totals[1, 1:])
@@ -71,8 +72,11 @@ class PracticalMethods:
 
         rises = self._cell_signals / mean_cps[self._cell_members]
         weights = np.log1p(rises)
-        scan_steps = observed @ _spread_weights(self._cell_members, weights, detector_count)
-        scan_steps -= expected @ _spread_weights(self._cell_members, rises, detector_count)
+        matrix = np.vstack(
+            [_spread_weights(self._cell_members, w, detector_count) for w in (weights, -rises)],
+            dtype=np.float32,
+        )
+        scan_steps = np.hstack([observed, expected], dtype=np.float32) @ matrix
         return np.stack(
             [
                 trace_rao_chin(totals, self._points_m, self._neighborhoods),
