@@ -17,10 +17,11 @@ from gammamesh.radio.port import Station
 from gammamesh.wire.frame import ADDRESSES, FRAME_OVERHEAD_BYTES, MAX_FRAME_BYTES
 
 INFINITY = math.inf
-TICKS_PER_S = 100
+TICKS_PER_S = 50
 """Deadlines are rounded up to a tick, so that events share wake-ups and datagrams."""
-MIN_DELAY_TICKS = 2
-DELAY_CHOICES = 3
+MIN_DELAY_S = 0.02
+RANDOM_DELAY_S = 0.05 - MIN_DELAY_S - 1 / TICKS_PER_S
+"""Rounding up to a tick supplies the rest of the 20 to 50 ms."""
 NO_TICK = -(2**62)
 
 
@@ -106,6 +107,15 @@ class StationHost:
 
     def advance(self, now: float) -> list[tuple[int, bytes]]:
         """Poll the stations that are due. Return (destination, frame) for each arrival now."""
+        outgoing_frames = self.take_due_frames(now)
+        if self._ready:
+            ready, self._ready = self._ready, {}
+            for entry in ready.values():
+                self._poll_station(entry, now)
+        return outgoing_frames
+
+    def take_due_frames(self, now: float) -> list[tuple[int, bytes]]:
+        """Do the part of `advance` that polls no station."""
         outgoing_frames: list[tuple[int, bytes]] = []
         ticks = self._ticks
         while ticks and ticks[0] / TICKS_PER_S <= now:
@@ -120,10 +130,6 @@ class StationHost:
                 destination, source = ADDRESSES.unpack_from(frame)
                 if destination in self._entries:
                     self._deliver_frame(self._entries[destination], source, frame, now)
-        if self._ready:
-            ready, self._ready = self._ready, {}
-            for entry in ready.values():
-                self._poll_station(entry, now)
         return outgoing_frames
 
     def get_deadline(self) -> float:
@@ -149,8 +155,8 @@ class StationHost:
         radio = entry.radio
         if radio.active_links:
             for finished_at, peer, frame in radio.take_frames(now):
-                delay_ticks = MIN_DELAY_TICKS + int(self._draw() * DELAY_CHOICES)
-                tick = math.ceil(finished_at * TICKS_PER_S) + delay_ticks
+                arrives_at = finished_at + MIN_DELAY_S + self._draw() * RANDOM_DELAY_S
+                tick = math.ceil(arrives_at * TICKS_PER_S)
                 bucket = self._buckets.get(tick) or self._get_bucket(tick)
                 bucket.outgoing_frames.append((peer, frame))
             if radio.deadline < deadline:

@@ -52,7 +52,7 @@ class DetectorHost:
         self._stopped_addresses: frozenset[int] = frozenset()
 
     async def play_counts(self, count_source: CountSource, first_s: int, end_s: float) -> None:
-        clock, wake = self._runner.clock, self._runner.wake
+        clock = self._runner.clock
         time_s = first_s
         while time_s < end_s:
             counts = count_source(time_s)
@@ -64,7 +64,7 @@ class DetectorHost:
             for station, count in zip(self._stations, counts, strict=True):
                 if station is not None:
                     station.record_count(count, now, age_s)
-                    wake(station)
+            self._runner.wake(*filter(None, self._stations))
             if self._history is not None:
                 self._history.flush()
             time_s += 1

@@ -18,13 +18,17 @@ from gammamesh.storage.database import NodeDatabase
 from gammamesh.storage.errors import StorageError
 
 STORAGE_RETRY_INTERVAL_S = 5.0
+PAUSE_PER_REPLICA_S = 0.002
+MAX_PAUSE_S = 0.05
+"""A node with many replicas pauses between commits, so that more of them share each fsync."""
 
 
 class GroupCommitter:
     """Makes all the writes that arrive during one fsync durable with the next."""
 
-    def __init__(self, database: NodeDatabase, runner: UdpRunner) -> None:
+    def __init__(self, database: NodeDatabase, runner: UdpRunner, replica_count: int) -> None:
         self._database = database
+        self._pause_s = min((replica_count - 1) * PAUSE_PER_REPLICA_S, MAX_PAUSE_S)
         self._runner = runner
         self._pending: list[tuple[DurableReplica, RegionWrite]] = []
         self._has_work = asyncio.Event()
@@ -53,7 +57,9 @@ class GroupCommitter:
                 now = self._runner.clock.get_now()
                 for station, _ in batch:
                     station.replica.confirm_write(now)
-                    self._runner.wake(station)
+                self._runner.wake(*(station for station, _ in batch))
+                if self._pause_s:
+                    await asyncio.sleep(self._pause_s / self._runner.clock.speed)
 
 
 class DurableReplica:
@@ -122,7 +128,7 @@ async def _serve(
             database = NodeDatabase.open(data_directory, identity, plan.config.storage)
             stations = []
             try:
-                committer = GroupCommitter(database, runner)
+                committer = GroupCommitter(database, runner, len(plan.replicas))
                 stations = [
                     DurableReplica(create_replica(replica_plan, database), committer)
                     for replica_plan in plan.replicas

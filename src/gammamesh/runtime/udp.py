@@ -16,7 +16,7 @@ import uvloop
 
 from gammamesh.model.errors import InputError
 from gammamesh.model.plan import LinkKeys, ProcessPlan
-from gammamesh.radio.host import StationHost
+from gammamesh.radio.host import TICKS_PER_S, StationHost
 from gammamesh.radio.port import Radio, Station
 from gammamesh.runtime.clock import SiteClock
 from gammamesh.runtime.control import ControlDirectory, Faults
@@ -25,7 +25,8 @@ from gammamesh.runtime.logs import log_event
 
 SOCKET_BUFFER_BYTES = 8 << 20
 RECEIVE_BYTES = 2048
-MAX_DATAGRAMS_PER_READ = 256
+MAX_DATAGRAMS_PER_READ = 2048
+READ_DELAY_S = 0.003
 TIMER_RESOLUTION_S = 0.001
 FAULT_POLL_INTERVAL_S = 0.25
 GC_THRESHOLDS = (20_000, 20, 100)
@@ -55,6 +56,7 @@ class UdpRunner:
         self._failure: asyncio.Future[None] | None = None
         self._timer: asyncio.Handle | None = None
         self._timer_deadline = math.inf
+        self._is_watching_socket = False
         self._refresh_faults()
 
     def create_radio(self, address: int, link_keys: LinkKeys) -> Radio:
@@ -67,18 +69,21 @@ class UdpRunner:
 
     def add_station(self, station: Station) -> None:
         self.host.add_station(station, self.clock.get_now())
-        self._schedule_timer()
+        self.wake(station)
 
-    def wake(self, station: Station) -> None:
-        """Poll `station` soon, since its state changed outside `receive` and `poll`."""
-        self.host.wake(station, self.clock.get_now())
-        self._schedule_timer()
+    def wake(self, *stations: Station) -> None:
+        """Poll `stations` within a tick, since they changed outside `receive` and `poll`."""
+        now = self.clock.get_now()
+        for station in stations:
+            self.host.wake(station, now)
+        if self._is_watching_socket:
+            self._schedule_timer()
 
     async def run(self) -> None:
         """Run until cancelled. An exception in a station ends the run and is raised here."""
         loop = asyncio.get_running_loop()
         self._failure = loop.create_future()
-        loop.add_reader(self._socket, self._handle_events, True)
+        self._watch_socket(True)
         self._schedule_timer()
         try:
             timeout_s = None if self._control is None else FAULT_POLL_INTERVAL_S
@@ -110,17 +115,41 @@ class UdpRunner:
             self.faults = faults
             self.host.is_link_cut = faults.is_link_cut if faults.cuts else None
 
-    def _handle_events(self, is_readable: bool) -> None:
+    def _call_guarded(self, handle_event: Callable[[], None]) -> None:
         if self._failure is None or self._failure.done():
             return
         try:
-            if not is_readable:
-                self._timer, self._timer_deadline = None, math.inf
-            self._receive_frames()
-            self._send_frames(self.host.advance(self.clock.get_now()))
-            self._schedule_timer()
+            handle_event()
         except Exception as error:
             self._failure.set_exception(error)
+
+    def _handle_tick(self) -> None:
+        """Send what is due. A busy process then lets the other senders' datagrams arrive."""
+        self._timer, self._timer_deadline = None, math.inf
+        self._send_frames(self.host.take_due_frames(self.clock.get_now()))
+        if self._is_watching_socket:
+            self._run_stations()
+        else:
+            delay_s = READ_DELAY_S / self.clock.speed
+            asyncio.get_running_loop().call_later(delay_s, self._call_guarded, self._run_stations)
+
+    def _run_stations(self) -> None:
+        self._receive_frames()
+        now = self.clock.get_now()
+        self._send_frames(self.host.advance(now))
+        self._schedule_timer()
+        # A busy process reads once per tick: a wake-up per datagram costs more than its frames.
+        self._watch_socket(self._timer_deadline - now > 1 / TICKS_PER_S)
+
+    def _watch_socket(self, is_watching: bool) -> None:
+        if is_watching != self._is_watching_socket:
+            self._is_watching_socket = is_watching
+            if is_watching:
+                asyncio.get_running_loop().add_reader(
+                    self._socket, self._call_guarded, self._run_stations
+                )
+            else:
+                asyncio.get_running_loop().remove_reader(self._socket)
 
     def _receive_frames(self) -> None:
         receive_frame = self.host.receive_frame
@@ -158,7 +187,9 @@ class UdpRunner:
         delay_s = (deadline - self.clock.get_now()) / self.clock.speed
         # uvloop rounds to the nearest millisecond; firing early would cost a second wake-up.
         delay_s = delay_s + TIMER_RESOLUTION_S if delay_s > 0 else 0
-        self._timer = self._failure.get_loop().call_later(delay_s, self._handle_events, False)
+        self._timer = self._failure.get_loop().call_later(
+            delay_s, self._call_guarded, self._handle_tick
+        )
 
 
 def run_process(name: str, *coroutines: Coroutine[None, None, None]) -> None:
