@@ -7,7 +7,15 @@ from msgspec.structs import replace
 from gammamesh.ground_truth import events
 from gammamesh.ground_truth.layouts import generate_layout, generate_site
 from gammamesh.ground_truth.presets import apply_preset
-from gammamesh.ground_truth.scenario import IDEAL, Fault, RainSeries, Scenario, Shower, SourceTruth
+from gammamesh.ground_truth.scenario import (
+    IDEAL,
+    Fault,
+    Obstruction,
+    RainSeries,
+    Scenario,
+    Shower,
+    SourceTruth,
+)
 from gammamesh.ground_truth.weather import compute_progeny_decay
 from gammamesh.ground_truth.world import World
 from gammamesh.model.reading import NO_READING
@@ -159,3 +167,10 @@ def test_default_realism_has_the_stated_rates() -> None:
     response = world.detectors.rain_response
     assert (response < 0.15).mean() == pytest.approx(0.05, abs=0.015)
     assert response[response > 0.15].std() == pytest.approx(0.2, abs=0.02)
+
+
+def test_an_obstruction_lowers_nearby_rates_while_it_stands() -> None:
+    site, scenario = build_site((0, 0), (25, 0), (60, 0)), Scenario(realism=IDEAL)
+    obstructed = replace(scenario, obstructions=(Obstruction(x_m=0, y_m=0, start_s=1, end_s=2),))
+    clear, lowered = (World(site, s).compute_background(0, 3) for s in (scenario, obstructed))
+    np.testing.assert_allclose(lowered / clear, [[1, 1, 1], [0.85, 0.8875, 1], [1, 1, 1]], 1e-6)

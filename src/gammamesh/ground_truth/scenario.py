@@ -80,6 +80,17 @@ class RainSeries(Record, frozen=True, kw_only=True):
     speed_m_s: Positive = 8.0
 
 
+class Obstruction(Record, frozen=True, kw_only=True):
+    """A parked truck or a ship. It lowers the rates within `radius_m` by up to `fraction`."""
+
+    x_m: Finite
+    y_m: Finite
+    start_s: int
+    end_s: int | None = None
+    radius_m: Positive = 50.0
+    fraction: Fraction = 0.15
+
+
 class Fault(Record, frozen=True, kw_only=True):
     """A defect of the detector in site row `detector`, from `start_s` until `end_s` (exclusive).
 
@@ -140,6 +151,7 @@ class Scenario(Record, frozen=True, kw_only=True):
     sources: tuple[SourceTruth, ...] = ()
     showers: tuple[Shower, ...] = ()
     rain_series: RainSeries | None = None
+    obstructions: tuple[Obstruction, ...] = ()
     faults: tuple[Fault, ...] = ()
     realism: Realism = Realism()
     layout: LayoutName = "grid"

@@ -44,6 +44,7 @@ class World:
         self.detectors = Detectors(site, scenario, indexes)
         self._realism = scenario.realism
         self._rain_series = scenario.rain_series
+        self._obstructions = scenario.obstructions
         self._count_keys, self._vehicle_keys, self._outage_keys = (
             sampling.derive_keys(self.detectors.keys, label, scenario.noise_seed)
             for label in ("count", "vehicle", "outage")
@@ -111,6 +112,11 @@ class World:
     def _apply_shadows(self, rates: Rates, first_s: int) -> None:
         per_hour = float(self._realism.vehicles_per_hour)
         sampling.apply_vehicle_shadows(rates, self._vehicle_keys, first_s, per_hour)
+        for obstruction in self._obstructions:
+            rows = _select_rows(obstruction.start_s, obstruction.end_s, first_s, len(rates))
+            x_m, y_m = self.detectors.x_m - obstruction.x_m, self.detectors.y_m - obstruction.y_m
+            overlap = np.maximum(1 - (x_m**2 + y_m**2) / obstruction.radius_m**2, 0)
+            rates[rows] *= 1 - obstruction.fraction * overlap
 
     def _draw_block(self, first_s: int, second_count: int) -> NDArray[np.int32]:
         rates = self._interpolate_background(first_s, second_count)

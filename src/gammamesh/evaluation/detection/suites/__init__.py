@@ -14,6 +14,7 @@ from gammamesh.evaluation.detection.suites import (
     moving,
     oracle,
     real_data,
+    stress,
 )
 
 SUITES: dict[str, Suite[Any, Any]] = {
@@ -37,6 +38,8 @@ SUITES: dict[str, Suite[Any, Any]] = {
     "present-in-calibration": lifecycle.HOT_SPOTS,
     "screening": design.SCREENING,
     "regions": design.REGIONS,
+    "stress-sources": stress.SOURCES,
+    "stress-quiet": stress.QUIET,
     "irss": real_data.IRSS,
     "real-showers": real_data.REAL_SHOWERS,
 }

@@ -103,7 +103,7 @@ def _observe(task: Task, episode: Episode | None) -> list[Observation]:
     region = city.regions[generator.integers(len(city.regions))]
     calibration = draw_calibration(task, generator, get_center(region.bounds_m), _CONDITIONS)
     per_week = WEEK_S / _EPISODE_S / region.budget_share
-    if episode.has_shower:
+    if episode.shower_count:
         per_week = _SHOWERS_PER_WEEK / region.budget_share
     elif episode.fault_kind:
         per_week = FAULTS_PER_DETECTOR_YEAR * len(city.site.ids) * WEEK_S / (365 * DAY_S)
@@ -218,7 +218,7 @@ COMPARISON: Suite[Episode | None, Observation] = Suite(
     cases={
         "sources": None,
         "quiet": Episode(),
-        "showers": Episode(has_shower=True),
+        "showers": Episode(shower_count=1),
         "hot": Episode(fault_kind="hot"),
         "bursting": Episode(fault_kind="bursting"),
     },

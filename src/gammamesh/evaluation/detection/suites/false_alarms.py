@@ -15,7 +15,7 @@ from gammamesh.evaluation.detection.statistics import format_rate, measure_share
 from gammamesh.evaluation.detection.suite import Options, Suite, Task
 from gammamesh.ground_truth import events
 from gammamesh.ground_truth.detectors import DAY_S
-from gammamesh.ground_truth.scenario import Fault, FaultKind, Scenario
+from gammamesh.ground_truth.scenario import Fault, FaultKind, Obstruction, Scenario
 from gammamesh.ground_truth.world import World
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.decision import Verdict
@@ -241,9 +241,10 @@ def _summarize_lowered(cases: dict[str, list[Watch]], options: Options) -> Repor
 
 
 class Episode(Struct, frozen=True):
-    """An hour of one region that holds a shower, a fault, or both."""
+    """An hour of one region. An obstruction stands for `obstruction_s`, then leaves."""
 
-    has_shower: bool = False
+    shower_count: int = 0
+    obstruction_s: int = 0
     fault_kind: FaultKind | None = None
     conditions: Conditions = Conditions()
 
@@ -258,10 +259,17 @@ def draw_episode(
 ) -> Scenario:
     """Return `scenario` with fresh noise and the episode's events, none before `start_s`."""
     scenario = replace(scenario, noise_seed=draw_seed(generator))
-    if episode.has_shower:
+    for index in range(episode.shower_count):
         position_m = city.draw_position(generator, region.bounds_m)
-        shower = events.draw_shower(generator, position_m, start_s + 200)
+        shower = events.draw_shower(generator, position_m, start_s + 200 * (index + 1))
         scenario = replace(scenario, showers=(*scenario.showers, shower))
+    if episode.obstruction_s:
+        x_m, y_m = city.draw_position(generator, region.bounds_m)
+        arrival_s = start_s + 200
+        obstruction = Obstruction(
+            x_m=x_m, y_m=y_m, start_s=arrival_s, end_s=arrival_s + episode.obstruction_s
+        )
+        scenario = replace(scenario, obstructions=(obstruction,))
     if episode.fault_kind:
         spec = region.detectors[generator.choice(region.list_owned_slots(region.region))]
         fault_start_s = start_s + int(generator.integers(100, 700))
@@ -330,12 +338,12 @@ LOWERED = Suite(
 SHOWERS = define_episode_suite(
     "False alarms in a region's first hour of a shower.",
     {
-        "first shower": Episode(has_shower=True),
-        "learned": Episode(has_shower=True, conditions=Conditions(is_learned=True)),
+        "first shower": Episode(shower_count=1),
+        "learned": Episode(shower_count=1, conditions=Conditions(is_learned=True)),
     },
 )
 FAULTS = define_episode_suite(
     "False alarms in the first hour of a detector fault.",
     {kind: Episode(fault_kind=kind) for kind in get_args(FaultKind)}
-    | {"hot, in a first shower": Episode(has_shower=True, fault_kind="hot")},
+    | {"hot, in a first shower": Episode(shower_count=1, fault_kind="hot")},
 )
