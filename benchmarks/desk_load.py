@@ -1,0 +1,227 @@
+"""A real desk process under load: start-up, CPU, reader latency, history and the console.
+
+    python benchmarks/desk_load.py --detectors 20000 --days 30
+
+Prints one JSON object. Times are in milliseconds unless their name says otherwise.
+"""
+
+import asyncio
+import json
+import multiprocessing
+import os
+import random
+import re
+import shutil
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Annotated
+
+import httpx
+import psutil
+import typer
+import uvloop
+
+sys.path.insert(0, str(Path(__file__).parents[1]))
+
+from benchmarks.desk_workload import run_regions, write_history
+from benchmarks.workload import summarize_values
+from gammamesh.desk.credentials import CONTACT_FILE_NAME, DeskContact, read_json
+from gammamesh.ground_truth.layouts import generate_site
+from gammamesh.model.config import Config
+from gammamesh.runtime.processes import GAMMAMESH_COMMAND
+from gammamesh.runtime.resources import LOOPBACK, PortAllocator
+from gammamesh.site.plan_files import get_plan_path, write_record
+from gammamesh.site.planner import plan_deployment
+from tests.desk.chromium import launch_chromium, open_console
+from tests.desk.scripted_desk import wait_until
+
+READER_COUNT = 100
+REPEAT_COUNT = 5
+QUERIES = (
+    "/api/regions",
+    "/api/overview",
+    "/api/health",
+    "/metrics",
+    "/api/regions/60/decisions",
+    "/api/regions/0/decisions?after=20000&limit=100",
+    "/api/regions/0/decisions",
+    "/api/incidents?all=true",
+    "/api/incidents.csv?all=true",
+    "/api/incidents/0-1/history",
+)
+PAN_SCRIPT = """
+async () => {
+  const canvas = document.querySelector("canvas"), durations = [];
+  let previous = await new Promise(requestAnimationFrame);
+  for (let step = 0; step < 120; step++) {
+    canvas.dispatchEvent(new KeyboardEvent("keydown", { key: step % 2 ? "ArrowLeft" : "ArrowRight" }));
+    const time = await new Promise(requestAnimationFrame);
+    durations.push(time - previous);
+    previous = time;
+  }
+  return durations;
+}
+"""
+
+
+async def open_request(contact: DeskContact, path: str):
+    """Send a request on a raw connection: a full HTTP client would dominate the measurement."""
+    reader, writer = await asyncio.open_connection(
+        LOOPBACK, httpx.URL(contact.url).port, limit=2**26
+    )
+    writer.write(
+        f"GET {path} HTTP/1.1\r\nAuthorization: Bearer {contact.viewer_token}\r\n\r\n".encode()
+    )
+    return reader, writer
+
+
+async def follow_stream(contact: DeskContact, delays_ms: list[float]) -> None:
+    reader, writer = await open_request(contact, "/api/events?start=now")
+    try:
+        while line := await reader.readline():
+            if line.startswith(b"data: "):
+                received_at = re.search(rb'"received_at":([0-9.]+)', line[-80:])[1]
+                delays_ms.append(1000 * (time.time() - float(received_at)))
+    finally:
+        writer.close()
+
+
+async def poll_overview(contact: DeskContact, delays_ms: list[float]) -> None:
+    """Poll as the console does, and time each incident update that is new to this reader."""
+    revision, seen_at = -1, time.time()
+    await asyncio.sleep(random.random())
+    while True:
+        reader, writer = await open_request(contact, f"/api/overview?revision={revision}")
+        try:
+            header = await reader.readuntil(b"\r\n\r\n")
+            body = await reader.readexactly(int(re.search(rb"content-length: (\d+)", header)[1]))
+        finally:
+            writer.close()
+        updates = [float(text) for text in re.findall(rb'"updated_at":([0-9.]+)', body)]
+        if revision >= 0:
+            delays_ms += [1000 * (time.time() - value) for value in updates if value > seen_at]
+        revision, seen_at = int(re.match(rb'{"revision":(\d+)', body)[1]), max(updates)
+
+
+async def measure_readers(process, contact, read, reader_count, duration_s, background_path=None):
+    delays_ms = []
+    tasks = [asyncio.create_task(read(contact, delays_ms)) for _ in range(reader_count)]
+    cpu_before_s = sum(process.cpu_times()[:2])
+    deadline = time.monotonic() + duration_s
+    while background_path and time.monotonic() < deadline:
+        await asyncio.to_thread(time_query, contact, background_path)
+    await asyncio.sleep(deadline - time.monotonic())
+    elapsed_s = time.monotonic() - deadline + duration_s
+    assert not any(task.done() for task in tasks), "a reader failed"
+    cores = round((sum(process.cpu_times()[:2]) - cpu_before_s) / elapsed_s, 3)
+    return {"desk_cores": cores, "delay": summarize_values(delays_ms)}
+
+
+def time_query(contact: DeskContact, path: str) -> tuple[float, int]:
+    """Return the milliseconds until the last byte, and the size of the response."""
+    with socket.create_connection((LOOPBACK, httpx.URL(contact.url).port)) as connection:
+        started = time.perf_counter()
+        request = f"GET {path} HTTP/1.0\r\nAuthorization: Bearer {contact.viewer_token}\r\n\r\n"
+        connection.sendall(request.encode())
+        first_chunk = connection.recv(2**20)
+        assert b" 200 " in first_chunk[:16], (path, first_chunk[:300])
+        size = len(first_chunk) + sum(map(len, iter(lambda: connection.recv(2**20), b"")))
+    return round(1000 * (time.perf_counter() - started), 1), size
+
+
+def measure_console(contact: DeskContact) -> dict:
+    """Each load has an empty cache, and lasts until the map is drawn with live statuses."""
+    loads_ms, frames_ms = [], []
+    with launch_chromium() as browser:
+        for _ in range(REPEAT_COUNT):
+            page = browser.new_page(viewport={"width": 1920, "height": 1080})
+            started = time.perf_counter()
+            open_console(page, contact.url, contact.viewer_token)
+            loads_ms.append(round(1000 * (time.perf_counter() - started)))
+            frames_ms += page.evaluate(PAN_SCRIPT)
+            page.context.close()
+    return {"loads": loads_ms, "pan_frame": summarize_values(frames_ms)}
+
+
+def measure_desk(command: list[str], contact_path: Path, is_busy, duration_s: int) -> dict:
+    started = time.perf_counter()
+    with psutil.Popen(command, stderr=subprocess.DEVNULL) as process, ExitStack() as stack:
+        stack.callback(process.terminate)
+        wait_until(contact_path.exists)
+        contact = read_json(contact_path, DeskContact)
+        time_query(contact, "/api/regions")
+        result = {"start_s": round(time.perf_counter() - started, 2)}
+        headers = {"Authorization": f"Bearer {contact.viewer_token}"}
+        client = stack.enter_context(
+            httpx.Client(base_url=contact.url, headers=headers, trust_env=False)
+        )
+        wait_until(lambda: b"undecided" not in client.get("/api/regions").content, 300)
+        result["all_confirmed_s"] = round(time.perf_counter() - started, 2)
+        result["event_id_size"] = len(client.get("/api/regions").headers["X-Cursor"])
+        time.sleep(10)
+        result["idle"] = uvloop.run(measure_readers(process, contact, None, 0, duration_s))[
+            "desk_cores"
+        ]
+        result["idle_memory_mb"] = round(process.memory_info().rss / 1e6)
+        for path in QUERIES:
+            times_ms, sizes = zip(
+                *(time_query(contact, path) for _ in range(REPEAT_COUNT)), strict=True
+            )
+            result[path] = {"times": times_ms, "size": sizes[0]}
+        is_busy.set()
+        for name, read, background_path in (
+            ("streams", follow_stream, None),
+            ("streams_during_export", follow_stream, "/api/regions/0/decisions"),
+            ("consoles", poll_overview, None),
+        ):
+            arguments = (read, READER_COUNT, duration_s, background_path)
+            result[name] = uvloop.run(measure_readers(process, contact, *arguments))
+        if shutil.which("chromium"):
+            result["console"] = measure_console(contact)
+        result["final_memory_mb"] = round(process.memory_info().rss / 1e6)
+        result["final_undecided_count"] = client.get("/api/regions").content.count(b"undecided")
+    return result
+
+
+def main(
+    detector_count: Annotated[int, typer.Option("--detectors", min=10_000)] = 20_000,
+    day_count: Annotated[int, typer.Option("--days", min=1)] = 30,
+    duration_s: int = 20,
+) -> None:
+    ports = PortAllocator()
+    deployment = plan_deployment(
+        generate_site("grid", detector_count, random.randrange(10**9)),
+        Config(),
+        node_count=1,
+        detector_host_count=1,
+        desk_count=1,
+        assign_endpoint=lambda name, role: (LOOPBACK, ports.allocate_port(socket.SOCK_DGRAM)),
+        nonce_source=os.urandom,
+    )
+    node_plan, _, desk_plan = deployment.processes
+    with tempfile.TemporaryDirectory() as name, ExitStack() as stack:
+        directory = Path(name)
+        write_record(get_plan_path(directory, desk_plan.name), desk_plan)
+        sequences = asyncio.run(write_history(desk_plan, directory, day_count))
+        context = multiprocessing.get_context("fork")
+        is_busy = context.Event()
+        regions = context.Process(target=run_regions, args=(node_plan, sequences, is_busy))
+        regions.start()
+        stack.callback(regions.terminate)
+        command = [*GAMMAMESH_COMMAND, "desk", "--plan", name, "--name", desk_plan.name]
+        command += ["--data", name, "--port", "0"]
+        result = {"regions": len(sequences), "stored_decisions": sum(sequences)}
+        result["store_mb"] = round(
+            sum(path.stat().st_size for path in directory.glob("*.sqlite")) / 1e6
+        )
+        result |= measure_desk(command, directory / CONTACT_FILE_NAME, is_busy, duration_s)
+    print(json.dumps(result | {"load_average": os.getloadavg()[0]}))
+
+
+if __name__ == "__main__":
+    typer.run(main)

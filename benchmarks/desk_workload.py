@@ -1,0 +1,187 @@
+"""Load for a desk: a stored history, and regions that only speak the desk protocol.
+
+The regions use the real radio and reporter, so the desk does all its usual work, but they need
+no detectors, consensus or engine, so 2,000 of them fit on one core.
+"""
+
+import asyncio
+import itertools
+import random
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from gammamesh.desk.geography import Geography
+from gammamesh.desk.mirror import Mirror
+from gammamesh.desk.operator_log import OperatorLog
+from gammamesh.desk.store import open_store
+from gammamesh.model.address import get_replica_address
+from gammamesh.model.decision import BatchReference, Decision, Reason, Source, Verdict
+from gammamesh.model.plan import ProcessPlan, ReplicaPlan
+from gammamesh.model.reading import LogPosition
+from gammamesh.model.site import RegionLayout
+from gammamesh.model.status import EngineHealth, RegionHealth, ReplicaState
+from gammamesh.region.reporter import DeskReporter
+from gammamesh.region.store import ArchiveGaps
+from gammamesh.runtime.clock import SiteClock
+from gammamesh.runtime.udp import UdpRunner, run_process
+
+QUIET_DECISIONS_PER_DAY = 48
+STANDING_DECISIONS_PER_DAY = 1440
+"""Region 0 has a source throughout, with one update a minute."""
+CLOSED_INCIDENTS_PER_DAY = 50
+BUSY_REGION_COUNT = 50
+UPDATES_PER_S = 10
+HEALTH = RegionHealth(
+    engine=EngineHealth(calibration_fraction=1.0, background_cps=30.0),
+    replica_states=(ReplicaState.LEADER, ReplicaState.FOLLOWER, ReplicaState.FOLLOWER),
+)
+
+
+def build_decision(layout: RegionLayout, sequence: int, time_s: int, incident: str | None):
+    """Return an alarm that cites every detector of `layout`, or clear if `incident` is None."""
+    fields = {"verdict": Verdict.CLEAR, "reason": Reason.SOURCE_EXCLUDED}
+    if incident is not None:
+        source = Source(
+            incident=incident,
+            x_m=(layout.bounds_m[0] + layout.bounds_m[2]) / 2 + random.gauss(0, 4),
+            y_m=(layout.bounds_m[1] + layout.bounds_m[3]) / 2 + random.gauss(0, 4),
+            radius_m=12.0,
+            strength_cps=3.5,
+            strength_low_cps=2.5,
+            strength_high_cps=4.9,
+            first_s=time_s - 60,
+            last_s=time_s,
+            statistic=30.0,
+        )
+        slots = range(len(layout.detectors))
+        fields = {
+            "verdict": Verdict.ALARM,
+            "reason": Reason.INCIDENT_UPDATED,
+            "sources": (source,),
+            "batches": tuple(BatchReference(slot, time_s - 60, time_s) for slot in slots),
+        }
+    return Decision(
+        region=layout.region,
+        sequence=sequence,
+        time_s=time_s,
+        covered_fraction=0.93,
+        slow_fraction=0.07,
+        blind_fraction=0.0,
+        **fields,
+    )
+
+
+def generate_day(layouts, sequences: list[int], start_s: int) -> Iterator[Decision]:
+    def build_next(region: int, offset_s: int, incident: str | None) -> Decision:
+        sequences[region] += 1
+        return build_decision(layouts[region], sequences[region], start_s + offset_s, incident)
+
+    for index in range(STANDING_DECISIONS_PER_DAY):
+        yield build_next(0, 60 * index, "0-1")
+    for index in range(CLOSED_INCIDENTS_PER_DAY):
+        region = random.randrange(1, len(layouts))
+        incident = f"{region}-{sequences[region] + 1}"
+        for update in range(10):
+            yield build_next(region, 600 * index + update, incident if update < 9 else None)
+    for index, region in itertools.product(range(QUIET_DECISIONS_PER_DAY), range(1, len(layouts))):
+        yield build_next(region, 40_000 + index, None)
+
+
+async def write_history(plan: ProcessPlan, directory: Path, day_count: int) -> list[int]:
+    """Fill a desk's store through its own mirror. Return each region's last sequence."""
+    layouts, incidents = plan.desk.layouts, set()
+    store = open_store(directory, f"{plan.deployment_id}/desk", len(layouts))
+    mirror = Mirror(
+        store,
+        Geography(layouts, None),
+        time.time,
+        lambda sightings: incidents.update(item.source.incident for item in sightings),
+    )
+    writer, sequences = asyncio.create_task(mirror.run_writer()), [0] * len(layouts)
+    for day in range(day_count):
+        for decision in generate_day(
+            layouts, sequences, int(time.time()) - 86_400 * (day_count - day)
+        ):
+            mirror.handle_decision(decision, 0.0)
+        await mirror.wait_for_commit(timeout_s=600)
+    log = OperatorLog(store, 0)
+    for incident in incidents:
+        await log.append("disposition", incident, "Ada", None, disposition="innocent")
+    writer.cancel()
+    store.close()
+    return sequences
+
+
+class ReportingReplica:
+    """A Station, and its reporter's view and store. Rank 0 leads and confirms at once."""
+
+    leader_rank = 0
+    is_caught_up = True
+    confirmed_round = 0
+
+    def __init__(self, plan: ReplicaPlan, radio, log: list[Decision]) -> None:
+        self.radio = radio
+        self.is_leader = plan.rank == 0
+        self.reporter = DeskReporter(plan, radio, self, self)
+        self.receive = self.reporter.receive
+        self.handle_session = self.reporter.handle_session
+        self.poll = self.reporter.poll
+        self._log = log
+
+    last_decision = property(lambda self: self._log[-1])
+    evidence_time_s = property(lambda self: int(time.time()) - 2)
+    applied_position = property(lambda self: LogPosition(1, self.evidence_time_s % 10**7))
+
+    def get_site_time(self, now):
+        return time.time()
+
+    def get_health(self, now):
+        return HEALTH
+
+    def request_confirmation(self, now):
+        self.confirmed_round += 1
+        return self.confirmed_round
+
+    def observe_witness(self, position, now):
+        """There is no log to compare `position` with."""
+
+    def get_gaps(self):
+        return ArchiveGaps()
+
+    def read_decisions(self, after_sequence, limit):
+        return [item for item in self._log if item.sequence > after_sequence][:limit]
+
+
+def run_regions(plan: ProcessPlan, sequences: list[int], is_busy) -> None:
+    """Serve every region of `plan`. While the event `is_busy` is set, 50 of them update alarms."""
+    runner = UdpRunner(plan, SiteClock())
+    layouts = {replica.layout.region: replica.layout for replica in plan.replicas}
+    logs = {
+        region: [build_decision(layout, sequences[region], 100, None if region else "0-1")]
+        for region, layout in layouts.items()
+    }
+    replicas = {region: [] for region in layouts}
+    for replica_plan in plan.replicas:
+        region = replica_plan.layout.region
+        address = get_replica_address(region, replica_plan.rank)
+        radio = runner.create_radio(address, replica_plan.link_keys)
+        replicas[region].append(ReportingReplica(replica_plan, radio, logs[region]))
+        runner.add_station(replicas[region][-1])
+
+    async def publish_updates() -> None:
+        for region in itertools.cycle(range(1, min(len(layouts), BUSY_REGION_COUNT + 1))):
+            await asyncio.sleep(random.expovariate(UPDATES_PER_S))
+            if is_busy.is_set():
+                sequence, incident = (
+                    logs[region][-1].sequence + 1,
+                    f"{region}-{sequences[region] + 1}",
+                )
+                logs[region].append(
+                    build_decision(layouts[region], sequence, int(time.time()), incident)
+                )
+                for replica in replicas[region]:
+                    replica.reporter.publish(logs[region][-1], runner.clock.get_now())
+                    runner.wake(replica)
+
+    run_process(plan.name, runner.run(), publish_updates())
