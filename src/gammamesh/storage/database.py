@@ -78,6 +78,10 @@ class NodeDatabase:
     def list_regions(self) -> list[int]:
         return sorted(self._stores)
 
+    def has_damaged_rows(self) -> bool:
+        """Return whether a read has met an archived row that fails its checksum."""
+        return any(store.has_damaged_rows() for store in self._stores.values())
+
     def get_store(self, region: int) -> SqliteRegionStore:
         if region not in self._stores:
             self._stores[region] = SqliteRegionStore(self.file, region, RegionLog())

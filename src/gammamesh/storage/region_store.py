@@ -50,6 +50,9 @@ class SqliteRegionStore:
         if has_snapshot or write.segments or (write.decisions and self._gaps.sequences):
             self._revision += 1
 
+    def has_damaged_rows(self) -> bool:
+        return bool(self._damaged_sequences or self._damaged_segments)
+
     def read_decisions(self, after_sequence: int, limit: int) -> list[Decision]:
         decisions: list[Decision] = []
         for sequence, checksum, data in self._query(

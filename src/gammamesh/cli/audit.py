@@ -1,0 +1,92 @@
+"""`gammamesh audit`."""
+
+import sys
+from contextlib import closing
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+from gammamesh.cli.desk_access import (
+    DeskDataOption,
+    JsonOption,
+    TokenOption,
+    UrlOption,
+    connect_desk,
+    format_source,
+)
+from gammamesh.desk.audit import AuditReport, verify_readings
+from gammamesh.desk.audit_evidence import Evidence
+from gammamesh.desk.audit_files import NodeFiles
+from gammamesh.model.errors import InputError
+from gammamesh.site.plan_files import read_process_plan
+
+AUDIT_LEAD_S = 300
+DESK_NAME = "desk-0"
+FETCH_TIMEOUT_S = 3600.0
+
+NodesOption = Annotated[
+    list[Path] | None,
+    typer.Option(
+        "--nodes",
+        exists=True,
+        file_okay=False,
+        help="Read files and not the radio: a node's data directory, or that of `up`. Repeatable.",
+    ),
+]
+PlanOption = Annotated[
+    Path | None, typer.Option("--plan", help="The plan directory. Default: NODES/plan.")
+]
+
+
+def run_command(
+    region: Annotated[int, typer.Argument(min=0)],
+    sequence: Annotated[int, typer.Argument(min=1, max=2**60)],
+    data_directory: DeskDataOption = None,
+    url: UrlOption = None,
+    token: TokenOption = None,
+    node_directories: NodesOption = None,
+    plan_directory: PlanOption = None,
+    recompute: Annotated[
+        bool, typer.Option(help="Without it, only verify the cited readings, which is quicker.")
+    ] = True,
+    as_json: JsonOption = False,
+) -> None:
+    """Recompute an alarm from its archived readings. The exit status is 1 on a mismatch."""
+    lead_s = AUDIT_LEAD_S if recompute else 0
+    if node_directories:
+        plan = read_process_plan(plan_directory or node_directories[0] / "plan", DESK_NAME)
+        with closing(NodeFiles(plan, node_directories)) as files:
+            evidence = files.read_evidence(region, sequence, lead_s)
+        file_mismatches = files.mismatches
+    else:
+        client = connect_desk(data_directory, url, token)
+        print("Fetching the readings over the radio, which may take minutes.", file=sys.stderr)
+        path = f"/api/regions/{region}/decisions/{sequence}/evidence"
+        document = client.get_json(path, timeout_s=FETCH_TIMEOUT_S, lead_s=lead_s)
+        evidence, file_mismatches = msgspec.convert(document, Evidence), []
+    if not evidence.decision.sources:
+        raise InputError(
+            f"decision {sequence} of region {region} is {evidence.decision.verdict}, not an alarm"
+        )
+    report = verify_readings(evidence)
+    report.mismatches += file_mismatches
+    print(msgspec.json.encode(report).decode() if as_json else format_report(report))
+    if report.mismatches:
+        raise typer.Exit(1)
+
+
+def format_report(report: AuditReport) -> str:
+    lines = [
+        f"region {report.region} #{report.sequence}: {report.cited_reading_count} cited readings, "
+        f"{report.missing_reading_count} missing"
+    ]
+    for comparison in report.sources:
+        lines.append(f"incident {comparison.logged.incident}")
+        for label, source in (("logged", comparison.logged), ("recomputed", comparison.recomputed)):
+            if source is not None:
+                text = format_source(msgspec.to_builtins(source))
+                lines.append(f"    {label:<10}  {text}, statistic {source.statistic:.1f}")
+    lines += [f"MISMATCH: {mismatch}" for mismatch in report.mismatches] or ["No mismatch."]
+    return "\n".join(lines)
