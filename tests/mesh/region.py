@@ -165,7 +165,9 @@ class Region:
 
     def start_replica(self, rank):
         plan = self.replica_plans[rank]
-        radio = Radio(get_replica_address(0, rank), plan.link_keys, self.config, self.random.randbytes)
+        radio = Radio(
+            get_replica_address(0, rank), plan.link_keys, self.config, self.random.randbytes
+        )
         self.replicas[rank] = ReplicaModel(self, plan, radio)
         self.host.add_station(self.replicas[rank], self.now)
 
@@ -230,7 +232,8 @@ class Region:
         for address in self.detectors:
             path = [address]
             while path[-1] in self.detectors:
-                parent = self.detectors[path[-1]].router.parent
+                router = self.detectors[path[-1]].router
+                parent = router.parent if router.is_attached else None
                 assert parent not in path, f"routing loop {path} at {self.now} s"
                 path.append(parent)
             ends[address] = path[-1]

@@ -5,7 +5,9 @@ still has to replicate, so it pulls at the rate that it can commit. See journal/
 """
 
 import math
+from collections import defaultdict
 from collections.abc import Sequence
+from dataclasses import dataclass, field
 
 from gammamesh.wire.mesh_control import MAX_REQUEST_COUNT, Interval
 
@@ -15,11 +17,14 @@ MAX_PENDING_COUNT = 500
 MAX_CREDIT = 600.0
 RECENT_RESERVE = 400.0
 """Credit that only recent readings may use: a failover leaves about this many behind."""
-MIN_OLD_GRANT = 80
-MAX_LINK_GRANT = 160
+LINK_WINDOW = 200
+"""Readings that may be requested and unanswered on one link."""
+MAX_RUN_S = 48
+MAX_BRIDGED_S = 10
+"""A run's header and its request cost as much as this many counts."""
 RECENT_S = 90
-RECENT_TIMEOUT_S = 5.0
-OLD_TIMEOUT_S = 11.0
+MIN_TIMEOUT_S = 5.0
+MAX_TIMEOUT_S = 30.0
 COMMIT_TIMEOUT_S = 45.0
 """Received readings are requested again if the log still lacks them after this long."""
 
@@ -34,14 +39,39 @@ def subtract_interval(intervals: Sequence[Interval], first_s: int, last_s: int) 
     return parts
 
 
+def select_runs(intervals: Sequence[Interval]) -> list[Interval]:
+    """Return requests for the oldest `MAX_RUN_S` seconds of `intervals`, bridging short gaps."""
+    runs: list[Interval] = []
+    remaining_s = MAX_RUN_S
+    for first_s, last_s in intervals:
+        if runs and first_s - runs[-1][1] <= min(MAX_BRIDGED_S, remaining_s):
+            first_s, previous_last_s = runs.pop()
+            remaining_s += previous_last_s + 1 - first_s
+        elif len(runs) == MAX_REQUEST_COUNT or not remaining_s:
+            break
+        runs.append((first_s, min(last_s, first_s + remaining_s - 1)))
+        remaining_s -= runs[-1][1] + 1 - first_s
+    return runs
+
+
+@dataclass(slots=True)
+class _SlotState:
+    """`unanswered_since` dates the first of the requests since the last answer."""
+
+    requested_count: int = 0
+    timeout_at: float = -math.inf
+    unanswered_since: float = math.inf
+    round_trip_s: float = 0.0
+    received: list[tuple[int, int, float]] = field(default_factory=list)
+
+
 class BackfillScheduler:
-    """A credit bucket for the replica, and at most one unanswered request for each slot."""
+    """A credit bucket for the replica, a window for each link and one request at a time a slot."""
 
     def __init__(self, now: float) -> None:
         self._credit = MAX_CREDIT
         self._credited_at = now
-        self._timeouts: dict[int, float] = {}
-        self._received: dict[int, list[tuple[int, int, float]]] = {}
+        self._slots: defaultdict[int, _SlotState] = defaultdict(_SlotState)
 
     def add_credit(self, pending_count: int, is_serving: bool, now: float) -> None:
         if is_serving and pending_count <= MAX_PENDING_COUNT:
@@ -51,48 +81,44 @@ class BackfillScheduler:
 
     def record_answer(self, slot: int, first_s: int, last_s: int, now: float) -> None:
         """Note that these seconds have arrived, or were declared lost, and await their commit."""
-        self._timeouts.pop(slot, None)
-        received = [item for item in self._received.get(slot, ()) if item[2] > now]
-        self._received[slot] = [*received, (first_s, last_s, now + COMMIT_TIMEOUT_S)]
+        state = self._slots[slot]
+        if now >= state.unanswered_since:
+            state.round_trip_s = (state.round_trip_s + now - state.unanswered_since) / 2
+        state.timeout_at, state.unanswered_since = -math.inf, math.inf
+        state.received = [item for item in state.received if item[2] > now]
+        state.received.append((first_s, last_s, now + COMMIT_TIMEOUT_S))
 
     def plan_requests(
         self, missing: dict[int, list[Interval]], time_s: int, now: float
     ) -> dict[int, list[Interval]]:
         """Return what to request on one link: the last 90 s oldest first, then older seconds."""
-        recent: dict[int, list[Interval]] = {}
-        old: dict[int, list[Interval]] = {}
+        window = LINK_WINDOW
+        candidates = []
         for slot, intervals in missing.items():
-            if now < self._timeouts.get(slot, -math.inf):
+            state = self._slots[slot]
+            if now < state.timeout_at:
+                window -= state.requested_count
                 continue
-            for first_s, last_s, expires_at in self._received.get(slot, ()):
+            for first_s, last_s, expires_at in state.received:
                 if now < expires_at:
                     intervals = subtract_interval(intervals, first_s, last_s)
-            if recent_intervals := subtract_interval(intervals, 0, time_s - RECENT_S):
-                recent[slot] = recent_intervals
-            elif intervals:
-                old[slot] = intervals
-        credit_before = self._credit
-        requests = self._grant(recent, min(self._credit, MAX_LINK_GRANT), now + RECENT_TIMEOUT_S)
-        if self._credit - RECENT_RESERVE >= MIN_OLD_GRANT:
-            link_credit = MAX_LINK_GRANT - (credit_before - self._credit)
-            allowance = min(self._credit - RECENT_RESERVE, link_credit)
-            requests |= self._grant(old, allowance, now + OLD_TIMEOUT_S)
+            recent_intervals = subtract_interval(intervals, 0, time_s - RECENT_S)
+            if runs := select_runs(recent_intervals or intervals):
+                is_retry = now >= state.unanswered_since
+                candidates.append((not recent_intervals, is_retry, runs, slot))
+        requests = {}
+        for is_old, _, runs, slot in sorted(candidates):
+            if window <= 0 or self._credit <= (RECENT_RESERVE if is_old else 0):
+                break
+            requests[slot] = runs
+            window -= self._record_request(self._slots[slot], runs, now)
         return requests
 
-    def _grant(
-        self, missing: dict[int, list[Interval]], allowance: float, timeout_at: float
-    ) -> dict[int, list[Interval]]:
-        """Share `allowance` readings evenly, so that all slots catch up through time together."""
-        requests: dict[int, list[Interval]] = {}
-        if allowance < 1:
-            return requests
-        for slot, intervals in missing.items():
-            remaining_count = math.ceil(allowance / len(missing))
-            requests[slot] = []
-            for first_s, last_s in intervals[:MAX_REQUEST_COUNT]:
-                if length_s := min(last_s + 1 - first_s, remaining_count):
-                    requests[slot].append((first_s, first_s + length_s - 1))
-                    remaining_count -= length_s
-                    self._credit -= length_s
-            self._timeouts[slot] = timeout_at
-        return requests
+    def _record_request(self, state: _SlotState, runs: list[Interval], now: float) -> int:
+        """Charge for `runs` and return their size. The timeout doubles while no answer comes."""
+        state.unanswered_since = min(state.unanswered_since, now)
+        timeout_s = max(MIN_TIMEOUT_S, 1.5 * state.round_trip_s, now - state.unanswered_since)
+        state.timeout_at = now + min(timeout_s, MAX_TIMEOUT_S)
+        state.requested_count = sum(last_s + 1 - first_s for first_s, last_s in runs)
+        self._credit -= state.requested_count
+        return state.requested_count

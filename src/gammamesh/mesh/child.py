@@ -5,7 +5,7 @@ import math
 from gammamesh.wire.mesh_control import NACK_WINDOW, encode_nack
 from gammamesh.wire.mesh_uplink import SEQUENCE_MASK
 
-NACK_INTERVAL_S = 0.8
+NACK_INTERVAL_S = 1.5
 MAX_NACK_ATTEMPTS = 3
 SEQUENCE_TIMEOUT_S = 12.0
 """After a longer silence, the sequence number may have wrapped or served another parent."""
@@ -56,7 +56,7 @@ class ChildLink:
             gap_mask = (1 << distance - 1) - 1
             self._missing_mask = (self._missing_mask << distance | gap_mask) % (1 << NACK_WINDOW)
             if gap_mask:
-                self._nack_attempt_count = 0
+                self._nack_attempt_count, self._nack_allowed_at = 0, now
         self._sequence, self._heard_at = sequence, now
         return True
 

@@ -28,6 +28,7 @@ from gammamesh.wire.mesh_uplink import (
     SOLICIT,
     TIME_CODE_MASK,
     Block,
+    Late,
     Record,
     Run,
     Status,
@@ -39,6 +40,7 @@ from gammamesh.wire.mesh_uplink import (
 PERIOD_STEP_S = 0.04
 """Each link has its own period, so that each is regularly the one with the newest epoch."""
 MIN_ACK_INTERVAL_S = 0.4
+MAX_ROUTINE_ACK_COUNT = 16
 MAX_FUTURE_S = 3
 MAX_BLOCK_AGE_S = 600
 HOP_RECOVERY_S = 4
@@ -64,7 +66,7 @@ class Uplink(NamedTuple):
 
 
 class _RootLink(ChildLink):
-    __slots__ = ("ack_due_at", "acked_at", "acked_slots", "is_solicited", "period_s")
+    __slots__ = ("ack_due_at", "acked_at", "acked_slots", "is_solicited", "period_s", "turn")
 
     def __init__(self, period_s: float, now: float) -> None:
         super().__init__(now)
@@ -73,6 +75,7 @@ class _RootLink(ChildLink):
         self.acked_at = -math.inf
         self.acked_slots: set[int] = set()
         self.is_solicited = False
+        self.turn = 0
 
 
 class MeshGateway:
@@ -192,8 +195,9 @@ class MeshGateway:
             self.witness = max(self.witness, record)
         elif site_time is None:
             return
-        elif isinstance(record, Block):
-            self._add_block(link, record, site_time, uplink)
+        elif isinstance(record, Late):
+            for slot, time_code, count in record.readings:
+                self._add_block(link, Block(time_code, [slot], [count]), site_time, uplink)
         elif record.slot not in self._own_slots:
             return
         elif isinstance(record, Run):
@@ -241,12 +245,14 @@ class MeshGateway:
         link.acked_at, link.is_solicited = now, False
         ticks = max(round(site_time * TICKS_PER_S), 0)
         slot_acks = self._list_slot_acks(link, int(site_time), now)
-        ack = Ack(ticks, ticks, 0, is_serving, max(commit, self.witness), slot_acks)
+        ack = Ack(ticks, ticks, 0, is_serving, False, max(commit, self.witness), slot_acks)
         for message in encode_ack(ack):
             self._radio.send(peer, message, Priority.FRESH, now)
 
     def _list_slot_acks(self, link: _RootLink, time_s: int, now: float) -> list[SlotAck]:
+        """In a large tree, the slots that are neither new nor asked for anything take turns."""
         slots = link.roster & self._own_slots
+        new_slots, link.acked_slots = slots - link.acked_slots, slots
         slot_acks = []
         missing: dict[int, list[Interval]] = {}
         for slot in sorted(slots):
@@ -254,10 +260,18 @@ class MeshGateway:
             slot_acks.append(SlotAck(slot, head_s, (holes[0][0], holes[-1][1]) if holes else None))
             if holes:
                 missing[slot] = subtract_interval(holes, time_s - HOP_RECOVERY_S, head_s)
-            if slot not in link.acked_slots and 0 <= head_s < time_s - HOP_RECOVERY_S:
+            if slot in new_slots and 0 <= head_s < time_s - HOP_RECOVERY_S:
                 # After a re-route, waiting for the gap to become a hole would cost a commit.
                 missing.setdefault(slot, []).append((head_s + 1, time_s - 2))
-        link.acked_slots = slots
-        if missing and (requests := self._backfill.plan_requests(missing, time_s, now)):
-            return [item._replace(requests=requests.get(item.slot, ())) for item in slot_acks]
-        return slot_acks
+        requests = self._backfill.plan_requests(missing, time_s, now) if missing else {}
+        turn_count = math.ceil(len(slots) / MAX_ROUTINE_ACK_COUNT)
+        if turn_count <= 1 and not requests:
+            return slot_acks
+        link.turn += 1
+        return [
+            slot_ack._replace(requests=requests.get(slot_ack.slot, ()))
+            for index, slot_ack in enumerate(slot_acks)
+            if index // MAX_ROUTINE_ACK_COUNT == link.turn % turn_count
+            or slot_ack.slot in requests
+            or slot_ack.slot in new_slots
+        ]

@@ -80,7 +80,7 @@ class RoundMerger:
         readings, self.readings = self.readings, {}
         return sorted(readings.items())
 
-    def get_free_time(self, now: float) -> float:
+    def get_free_s(self, now: float) -> float:
         """Return the seconds until the next round is likely to need the transmitter."""
         due_at = self._opened_at + self._expected_wait_s
         if self.readings:

@@ -17,12 +17,15 @@ MAX_ACK_PERIOD_S = 2.95
 DIRECT_TIMEOUT_S = MAX_ACK_PERIOD_S + 0.35
 RELAYED_TIMEOUT_S = MAX_ACK_PERIOD_S + 1.75
 """A relay sends acknowledgements only between its rounds, which adds jitter."""
-EPOCH_TIMEOUT_S = 15.0
+BUSY_TIMEOUT_S = MAX_ACK_PERIOD_S + RELAYED_TIMEOUT_S
+EPOCH_TIMEOUT_S = 20.0
 STARTUP_PREFERENCE_S = 6.0
 SEARCH_DELAY_S = 0.9
 """Time for a silent parent to answer a probe."""
 LOCAL_REPAIR_S = 1.2
 """Time for a search to succeed before the children are told to search too."""
+SELECTIVE_SEARCH_S = 3.0
+"""For this long after a route expires, a busy route is taken only from a planned parent."""
 FAST_SEARCH_S = 10.0
 FAST_INTERVAL_S = 0.5
 SLOW_INTERVAL_S = 2.0
@@ -34,14 +37,16 @@ AGE_MARGIN_S = 10.0
 class Router:
     """Call `list_solicitations` at `deadline`, and `handle_ack` with every acknowledgement.
 
-    From `lost_at` on, the detector tells its children that it has no route.
+    `parent` is the planned one until `is_attached`. From `lost_at` on, the detector tells its
+    children that it has no route.
     """
 
     def __init__(self, plan: DetectorPlan, now: float) -> None:
-        self.parent: int | None = None
+        self.parent = plan.parents[0]
+        self.is_attached = False
         self.epoch = NO_EPOCH
         self.hop_count = NO_ROUTE
-        self.is_serving = False
+        self.is_serving = self.is_busy = False
         self.deadline = self.lost_at = now
         self._ranks = {peer: rank for rank, peer in enumerate(plan.parents)}
         self._planned_parent = plan.parents[0]
@@ -57,13 +62,17 @@ class Router:
 
     def handle_ack(self, peer: int, ack: Ack, now: float) -> bool:
         """Return whether `ack` brings a new epoch, with `peer` as the parent from now on."""
+        if peer not in self._ranks:
+            return False
         is_renewal = ack.hop_count != NO_ROUTE and self._is_feasible(ack, now)
-        if peer != self.parent:
+        if peer != self.parent or not self.is_attached:
             if not (is_renewal and self._is_better_parent(peer, ack, now)):
                 return False
-            self.parent, self._improve_at = peer, math.inf
+            self.parent, self.is_attached, self._improve_at = peer, True, math.inf
             self._improvement_interval_s = MIN_IMPROVEMENT_INTERVAL_S
-        self._probe_at = now + (RELAYED_TIMEOUT_S if is_detector(peer) else DIRECT_TIMEOUT_S)
+        self.is_busy = ack.is_busy
+        timeout_s = RELAYED_TIMEOUT_S if is_detector(peer) else DIRECT_TIMEOUT_S
+        self._probe_at = now + (BUSY_TIMEOUT_S if ack.is_busy else timeout_s)
         if is_renewal:
             self.epoch, self._renewed_at = ack.epoch, now
             self.hop_count = min(ack.hop_count + 1, NO_ROUTE - 1)
@@ -85,9 +94,9 @@ class Router:
     def list_solicitations(self, now: float) -> list[int]:
         """Return the peers to ask for a route now."""
         peers = []
-        current = self._planned_parent if self.parent is None else self.parent
+        current = self.parent
         expired_s = now - self._expires_at
-        is_urgent = 0 <= expired_s < FAST_SEARCH_S and self.parent is not None
+        is_urgent = 0 <= expired_s < FAST_SEARCH_S and self.is_attached
         if now >= self._probe_at:
             peers.append(current)
             is_first_probe = self._probe_at == self._expires_at
@@ -131,11 +140,14 @@ class Router:
         return ack.epoch < self.epoch and age_s + AGE_MARGIN_S < now - self._renewed_at
 
     def _is_better_parent(self, peer: int, ack: Ack, now: float) -> bool:
-        if self.parent is None or not self.has_route(now):
-            return True
+        rank = self._ranks[peer]
+        if not self.has_route(now):
+            return not ack.is_busy or rank <= 1 or now > self._expires_at + SELECTIVE_SEARCH_S
         if ack.is_serving != self.is_serving:
             return ack.is_serving
+        if ack.is_busy and rank > 0:
+            return False
         hop_count = ack.hop_count + 1
-        if self._ranks.get(peer, math.inf) < self._ranks.get(self.parent, math.inf):
+        if rank < self._ranks[self.parent]:
             return hop_count <= max(self.hop_count, self._planned_depth)
         return hop_count < self.hop_count > self._planned_depth

@@ -50,13 +50,15 @@ class Ack(NamedTuple):
 
     `beacon` is the region's time when transmission starts and `epoch` its time when a replica
     issued this route, both in ticks. `hop_count` is the sender's distance from that replica, at
-    most 14, or `NO_ROUTE`. `witness` is the highest commit that the sender knows.
+    most 14, or `NO_ROUTE`. A busy route acknowledges only every second period.
+    `witness` is the highest commit that the sender knows.
     """
 
     beacon: int
     epoch: int
     hop_count: int
     is_serving: bool
+    is_busy: bool
     witness: LogPosition
     slot_acks: Sequence[SlotAck]
 
@@ -88,6 +90,7 @@ def _read_interval(reader: BitReader, reference_s: int, max_length_s: int) -> In
 def _encode_ack_part(ack: Ack, slot_acks: Sequence[SlotAck]) -> bytes:
     writer = BitWriter()
     writer.write_bits(ACK | ack.hop_count << 1 | ack.is_serving, 8)
+    writer.write_bits(ack.is_busy, 1)
     write_integer(writer, ack.epoch)
     writer.write_signed(ack.epoch - ack.beacon, 4)
     write_position(writer, ack.witness)
@@ -119,6 +122,7 @@ def encode_ack(ack: Ack) -> list[bytes]:
 def decode_ack(payload: bytes) -> Ack:
     reader = BitReader(payload)
     argument = reader.read_bits(8) & SEQUENCE_MASK
+    is_busy = bool(reader.read_bits(1))
     epoch = read_integer(reader)
     if not 0 <= epoch <= MAX_TICKS:
         raise ProtocolError(f"epoch {epoch} is outside 0 to {MAX_TICKS}")
@@ -137,7 +141,7 @@ def decode_ack(payload: bytes) -> Ack:
             for _ in range(read_count(reader, MAX_REQUEST_COUNT))
         )
         slot_acks.append(SlotAck(slot, head_s, awaited, requests))
-    return Ack(beacon, epoch, argument >> 1, bool(argument & 1), witness, slot_acks)
+    return Ack(beacon, epoch, argument >> 1, bool(argument & 1), is_busy, witness, slot_acks)
 
 
 def encode_solicit(solicit: Solicit) -> bytes:

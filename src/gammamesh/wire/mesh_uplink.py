@@ -17,7 +17,7 @@ KIND_MASK = 0xE0
 SEQUENCE_MASK = 0x1F
 ROUND, RECORDS, NACK, SOLICIT, ACK = 0x00, 0x20, 0x40, 0x60, 0x80
 
-BLOCK_RECORD, RUN_RECORD, STATUS_RECORD, WITNESS_RECORD = 0x00, 0x40, 0x80, 0xC0
+LATE_RECORD, RUN_RECORD, STATUS_RECORD, WITNESS_RECORD = 0x00, 0x40, 0x80, 0xC0
 MAX_RECORD_BODY_BYTES = 64
 MAX_BODY_BYTES = MAX_FRAME_PAYLOAD_BYTES - 1
 
@@ -39,6 +39,12 @@ class Block(NamedTuple):
     counts: list[int]
 
 
+class Late(NamedTuple):
+    """Readings that missed their round, as (slot, time_code, count)."""
+
+    readings: list[tuple[int, int, int]]
+
+
 class Run(NamedTuple):
     """Consecutive seconds of one detector."""
 
@@ -55,7 +61,7 @@ class Status(NamedTuple):
     floor_s: int | None
 
 
-Record = Block | Run | Status | LogPosition
+Record = Late | Run | Status | LogPosition
 
 
 def subtract_time_codes(time_code: int, reference: int) -> int:
@@ -157,11 +163,34 @@ def _frame_record(record_type: int, body: bytes) -> bytes:
     return (record_type | len(body) - 1).to_bytes(1) + body
 
 
-def encode_block_records(time_code: int, readings: Sequence[tuple[int, int]]) -> list[bytes]:
-    bodies = encode_in_parts(
-        readings, lambda part: encode_block(time_code, part), MAX_RECORD_BODY_BYTES
-    )
-    return [_frame_record(BLOCK_RECORD, body) for body in bodies]
+def _encode_late_part(readings: Sequence[tuple[int, int, int]]) -> bytes:
+    writer = BitWriter()
+    previous_slot, previous_code = 0, readings[0][1]
+    writer.write_bits(previous_code, TIME_CODE_BITS)
+    writer.write_unsigned(len(readings) - 1)
+    order = SLOT_ORDER
+    for slot, time_code, _ in readings:
+        writer.write_unsigned(slot - previous_slot, order)
+        writer.write_signed(subtract_time_codes(time_code, previous_code))
+        previous_slot, previous_code, order = slot, time_code, 1
+    _write_counts(writer, [count for _, _, count in readings])
+    return writer.to_bytes()
+
+
+def encode_late_records(late: Late) -> list[bytes]:
+    """`late.readings` is sorted. Each has its own time, since a deep tree mixes many seconds."""
+    bodies = encode_in_parts(late.readings, _encode_late_part, MAX_RECORD_BODY_BYTES)
+    return [_frame_record(LATE_RECORD, body) for body in bodies]
+
+
+def _read_late(reader: BitReader) -> Late:
+    slot, time_code, order, keys = 0, reader.read_bits(TIME_CODE_BITS), SLOT_ORDER, []
+    for _ in range(reader.read_unsigned() + 1):
+        slot, order = slot + read_count(reader, MAX_SLOT - slot, order), 1
+        time_code = time_code + reader.read_signed() & TIME_CODE_MASK
+        keys.append((slot, time_code))
+    counts = _read_counts(reader, len(keys))
+    return Late([(*key, count) for key, count in zip(keys, counts, strict=True)])
 
 
 def encode_run_records(run: Run) -> list[bytes]:
@@ -194,9 +223,9 @@ def encode_witness_record(witness: LogPosition) -> bytes:
 
 
 def _decode_record(record_type: int, body: bytes) -> Record:
-    if record_type == BLOCK_RECORD:
-        return decode_block(body)
     reader = BitReader(body)
+    if record_type == LATE_RECORD:
+        return _read_late(reader)
     if record_type == WITNESS_RECORD:
         return read_position(reader)
     slot = read_count(reader, MAX_SLOT, SLOT_ORDER)

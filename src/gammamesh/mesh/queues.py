@@ -1,12 +1,13 @@
-"""A detector's traffic to its parent: sequence numbers, the resend history and record queues."""
+"""What waits for a detector's transmitter. What overflows stays in its detector's buffer."""
 
 from collections import deque
 from collections.abc import Iterable
 
-from gammamesh.wire.mesh_uplink import SEQUENCE_MASK
+from gammamesh.wire.mesh_uplink import SEQUENCE_MASK, Late, encode_late_records
 
 MAX_QUEUE_BYTES = 1500
-"""About 10 s of spare link time. What overflows stays in its detector's buffer."""
+"""About 10 s of spare link time."""
+MAX_LATE_COUNT = 600
 
 
 class RecordQueue:
@@ -32,6 +33,23 @@ class RecordQueue:
             body += records.popleft()
         self.byte_count -= len(body)
         return body
+
+
+class LateReadings:
+    """Readings that missed their round. They merge into one record for as long as they wait."""
+
+    __slots__ = ("readings",)
+
+    def __init__(self) -> None:
+        self.readings: deque[tuple[int, int, int]] = deque(maxlen=MAX_LATE_COUNT)
+
+    def add_second(self, time_code: int, readings: Iterable[tuple[int, int]]) -> None:
+        self.readings.extend((slot, time_code, count) for slot, count in readings)
+
+    def take_records(self) -> list[bytes]:
+        readings = sorted(set(self.readings))
+        self.readings.clear()
+        return encode_late_records(Late(readings)) if readings else []
 
 
 class SendHistory:
