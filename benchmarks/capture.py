@@ -2,7 +2,7 @@
 
     python -m benchmarks.capture DIR/cluster.json --duration-s 60
 
-It runs tcpdump on the cluster's own loopback ports. The parser deliberately shares no code with
+It runs tcpdump on the cluster's own ports. The parser deliberately shares no code with
 the link layer: it follows docs/link-layer.md.
 """
 
@@ -23,7 +23,8 @@ import typer
 
 REPLICA_BASE = 0x4000_0000
 DESK_BASE = 0x7F00_0000
-UDP_PAYLOAD_OFFSET = 14 + 20 + 8
+UDP_PAYLOAD_OFFSET = 16 + 20 + 8
+"""After the Linux cooked capture, IPv4 and UDP headers."""
 LIMIT_BYTES_PER_S = 200
 MAX_FRAME_BYTES = 255
 WINDOW_S = 10.0
@@ -32,16 +33,17 @@ SUSTAINED_WINDOW_S = 60.0
 
 @contextmanager
 def capture_ports(ports: list[int], path: Path) -> Iterator[None]:
-    """Write the loopback datagrams sent to `ports` to `path`. Fails if the kernel drops any."""
+    """Write the datagrams sent from `ports` to `path`. Fails if the kernel drops any."""
     groups = groupby(enumerate(sorted(ports)), lambda item: item[1] - item[0])
     runs = [[port for _, port in group] for _, group in groups]
-    port_filter = " or ".join(f"udp dst portrange {run[0]}-{run[-1]}" for run in runs)
-    command = ["tcpdump", "-i", "lo", "-n", "-s", "1500", "-B", "262144", "-w", "-", port_filter]
+    port_filter = " or ".join(f"udp src portrange {run[0]}-{run[-1]}" for run in runs)
+    command = ["tcpdump", "-i", "any", "-y", "LINUX_SLL", "-n", "-s", "1500", "-B", "262144"]
+    command += ["-w", "-", port_filter]
     with path.open("wb") as file:
         process = subprocess.Popen(command, stdout=file, stderr=subprocess.PIPE, text=True)
     try:
-        if "listening" not in (line := process.stderr.readline()):
-            raise RuntimeError(f"tcpdump did not start: {line}")
+        if not any("listening" in line for line in process.stderr):
+            raise RuntimeError(f"{' '.join(command)} did not start")
         yield
     finally:
         process.terminate()

@@ -12,66 +12,38 @@ import subprocess
 import sys
 import tempfile
 import time
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Annotated, Literal
 
 import msgspec
 import numpy as np
-import psutil
 import typer
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
-from gammamesh.desk.client import DeskClient
-
 from benchmarks.capture import capture_ports, summarize_capture
-from benchmarks.workload import WARM_UP_S, build_scenario, score_decisions, summarize_values
+from benchmarks.measurement import (
+    list_log_exceptions,
+    measure_cpu,
+    measure_memory,
+    subtract_cpu,
+    sum_sent_bytes,
+)
+from benchmarks.workload import WARM_UP_S, build_scenario, score_decisions, summarize_ages
+from gammamesh.desk.client import DeskClient
 from gammamesh.ground_truth.scenario import Scenario
 from gammamesh.runtime.launched import LaunchedCluster
 from gammamesh.runtime.processes import GAMMAMESH_COMMAND
 
 ROLES = ("node", "detectors", "desk")
 END_MARGIN_S = 5
-MEGABYTE = 1e6
-
-
-def measure_cpu(cluster: LaunchedCluster) -> dict[str, float]:
-    """Return the CPU seconds so far of each live process."""
-    seconds = {}
-    for name, record in cluster.processes.items():
-        with suppress(psutil.NoSuchProcess):
-            seconds[name] = sum(psutil.Process(record.pid).cpu_times()[:2])
-    return seconds
-
-
-def measure_memory(cluster: LaunchedCluster) -> dict:
-    """Return MB by role. PSS divides shared pages among their users, so it adds up."""
-    rows = {role: [] for role in (*ROLES, "launcher")}
-    pids = [(record.role, record.pid) for record in cluster.processes.values()]
-    for role, pid in [*pids, ("launcher", cluster.launcher.pid)]:
-        with suppress(psutil.NoSuchProcess, FileNotFoundError, IndexError):
-            memory = psutil.Process(pid).memory_full_info()
-            status = Path(f"/proc/{pid}/status").read_text()
-            peak_bytes = int(status.split("VmHWM:")[1].split()[0]) * 1024
-            rows[role].append((peak_bytes, memory.pss, memory.uss))
-    summary = {}
-    for role, role_rows in rows.items():
-        values = np.array(role_rows) / MEGABYTE
-        maxima = zip(("peak_rss", "pss", "private"), values.max(axis=0).round(1), strict=True)
-        summary[role] = {**dict(maxima), "total_pss": values[:, 1].sum().round()}
-    return summary
 
 
 def read_statuses(cluster: LaunchedCluster) -> list[dict]:
     return DeskClient(cluster.description.desk_url, cluster.description.token).get_json(
         "/api/regions"
     )
-
-
-def summarize_ages(statuses: list[dict]) -> dict:
-    ages_s = [status["evidence_age_s"] for status in statuses]
-    return summarize_values([np.inf if age_s is None else age_s for age_s in ages_s])
 
 
 def kill_leaders(cluster: LaunchedCluster, scenario: Scenario) -> int:
@@ -95,17 +67,16 @@ def observe_cluster(
 ) -> dict:
     """Measure the steady state: from the end of the warm-up until just before the counts end."""
     first_s, end_s = scenario.calibration_s + WARM_UP_S, scenario.duration_s - END_MARGIN_S
+    records = cluster.processes.values()
     cluster.sleep_until(first_s)
     first_statuses = read_statuses(cluster)
-    first_s, first_cpu = round(cluster.clock.read_site_time()), measure_cpu(cluster)
+    first_s, first_cpu = round(cluster.clock.read_site_time()), measure_cpu(records)
     killed_count = kill_leaders(cluster, scenario) if kills_leaders else 0
     cluster.sleep_until(end_s)
-    last_cpu = measure_cpu(cluster)
+    last_cpu = measure_cpu(records)
     last_statuses = read_statuses(cluster)
-    cpu_s = dict.fromkeys(ROLES, 0.0)
-    for name, seconds in last_cpu.items():
-        cpu_s[cluster.processes[name].role] += seconds - first_cpu[name]
-    roles = [record.role for record in cluster.processes.values()]
+    cpu_s = subtract_cpu(last_cpu, first_cpu)
+    roles = [record.role for record in records]
     return {
         "region_count": len(last_statuses),
         "process_count": {role: roles.count(role) for role in ROLES},
@@ -114,14 +85,8 @@ def observe_cluster(
         "cores": {role: round(cpu_s[role] / (end_s - first_s), 3) for role in ROLES},
         "first_evidence_age_s": summarize_ages(first_statuses),
         "last_evidence_age_s": summarize_ages(last_statuses),
-        "memory_mb": measure_memory(cluster),
+        "memory_mb": measure_memory(records),
     }
-
-
-def sum_sent_bytes(log_directory: Path) -> int:
-    """Return the radio bytes that the processes logged as they stopped."""
-    lines = [line for path in log_directory.iterdir() for line in path.read_text().splitlines()]
-    return sum(json.loads(line)["sent_bytes"] for line in lines if '"radio_totals"' in line)
 
 
 def run_cluster(
@@ -156,9 +121,7 @@ def run_cluster(
         result["errors"].append(f"`up` ended with status {status}")
     if captures and not result["capture"]["is_within_budget"]:
         result["errors"].append("a link exceeded its budget")
-    for path in (cluster.directory / "logs").iterdir():
-        if "Traceback" in path.read_text():
-            result["errors"].append(f"{path.stem} logged an exception")
+    result["errors"] += list_log_exceptions(cluster.directory / "logs")
     return result
 
 

@@ -71,6 +71,11 @@ def summarize_values(values: list[float]) -> dict:
     return summary
 
 
+def summarize_ages(statuses: list[dict]) -> dict:
+    ages_s = [status["evidence_age_s"] for status in statuses]
+    return summarize_values([np.inf if age_s is None else age_s for age_s in ages_s])
+
+
 def summarize_share(successes: list[bool]) -> dict:
     """Return a count of successes with its exact 95% interval."""
     if not successes:

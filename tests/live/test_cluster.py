@@ -13,8 +13,8 @@ import msgspec
 import numpy as np
 import psutil
 import pytest
-from gammamesh.desk.client import DeskClient
 
+from gammamesh.desk.client import DeskClient
 from gammamesh.ground_truth.scenario import Scenario, SourceTruth
 from gammamesh.runtime.launched import LaunchedCluster
 from gammamesh.runtime.processes import GAMMAMESH_COMMAND

@@ -24,7 +24,12 @@ from gammamesh.runtime import preparation, resources
 from gammamesh.runtime.clock import SiteClock
 from gammamesh.runtime.control import ControlDirectory, write_json
 from gammamesh.runtime.preparation import SiteInputs
-from gammamesh.runtime.processes import GAMMAMESH_COMMAND, ClusterFile, ProcessGroup, ProcessRecord
+from gammamesh.runtime.processes import (
+    ClusterFile,
+    ProcessGroup,
+    ProcessRecord,
+    build_process_record,
+)
 
 DEFAULT_PORT = 8600
 POLL_INTERVAL_S = 0.1
@@ -222,32 +227,18 @@ class Cluster:
         return plans, start_s
 
     def _build_record(self, plan: ProcessPlan) -> ProcessRecord:
-        data_directory = str(self._directory / plan.name)
-        command = [*GAMMAMESH_COMMAND, plan.role, "--name", plan.name]
-        command += ["--plan", str(self._plan_directory), "--data", data_directory]
-        command += ["--control", str(self._control.path)]
-        regions = {replica.layout.region for replica in plan.replicas}
-        regions.update(detector.region for detector in plan.detectors)
-        url = None
+        record = build_process_record(plan, self._directory)
         if plan.role == "detectors":
-            command += self._options.detector_arguments
-            command += ["--end-s", str(self.end_s)] if self.end_s < math.inf else []
-            command += ["--record-history"] if self._options.record_history else []
+            record.command += self._options.detector_arguments
+            record.command += ["--end-s", str(self.end_s)] if self.end_s < math.inf else []
+            record.command += ["--record-history"] if self._options.record_history else []
         elif plan.desk is not None:
             port = self._desk_ports[plan.desk.desk_index]
             peer_port = self._desk_ports[1 - plan.desk.desk_index]
-            command += ["--port", str(port), "--peer", _format_url(peer_port)]
-            command += self._options.desk_arguments
-            regions, url = set(range(len(self.layouts))), _format_url(port)
-        return ProcessRecord(
-            name=plan.name,
-            role=plan.role,
-            regions=sorted(regions),
-            udp_port=plan.udp_port,
-            data_directory=data_directory,
-            command=command,
-            url=url,
-        )
+            record.command += ["--port", str(port), "--peer", _format_url(peer_port)]
+            record.command += self._options.desk_arguments
+            record.url = _format_url(port)
+        return record
 
     def _check_start(self) -> None:
         """Wait briefly, and fail if a process has ended during start-up."""

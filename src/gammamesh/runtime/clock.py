@@ -22,5 +22,8 @@ class SiteClock(Struct, frozen=True):
     def read_site_time(self) -> float:
         return self.convert_unix_time(time.time())
 
+    def sleep_until(self, site_time_s: float) -> None:
+        time.sleep(max(site_time_s - self.read_site_time(), 0) / self.speed)
+
     def convert_unix_time(self, unix_time_s: float) -> float:
         return self.site_origin_s + (unix_time_s - self.unix_origin_s) * self.speed

@@ -61,7 +61,7 @@ class LaunchedCluster:
         return self.launcher.wait()
 
     def sleep_until(self, site_time_s: float) -> None:
-        time.sleep(max(site_time_s - self.clock.read_site_time(), 0) / self.clock.speed)
+        self.clock.sleep_until(site_time_s)
 
     def signal_process(self, name: str, signal_number: int) -> None:
         os.kill(self.processes[name].pid, signal_number)

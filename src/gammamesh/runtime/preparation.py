@@ -93,14 +93,14 @@ def calibrate_cluster(
 ) -> None:
     """Write each region's calibration into `directory`, on all cores."""
 
-    def calibrate(region: int) -> None:
-        layout = layouts[region]
+    def calibrate(index: int) -> None:
+        layout = layouts[index]
         counts = inputs.read_calibration_counts([spec.index for spec in layout.detectors])
         state = calibrate_region(layout, inputs.config.detection, counts, inputs.first_s)
-        write_calibration(directory, region, state)
+        write_calibration(directory, layout.region, state)
 
     compile_kernels()
-    if inputs.start_s == inputs.first_s:
+    if inputs.start_s == inputs.first_s or not layouts:
         return
     # The first region loads every kernel, which the forked workers then share.
     calibrate(0)
@@ -150,5 +150,5 @@ def _start_worker(job: Callable[[int], None]) -> None:
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
 
 
-def _run_worker_job(region: int) -> None:
-    _worker_job(region)
+def _run_worker_job(index: int) -> None:
+    _worker_job(index)

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from gammamesh.model.plan import Role
+from gammamesh.model.plan import ProcessPlan, Role
 from gammamesh.runtime.clock import SiteClock
 
 GAMMAMESH_COMMAND = (sys.executable, "-m", "gammamesh")
@@ -37,6 +37,24 @@ class ClusterFile(Struct):
     control_directory: str
     clock: SiteClock
     processes: list[ProcessRecord]
+
+
+def build_process_record(plan: ProcessPlan, directory: Path) -> ProcessRecord:
+    """Return the process of the cluster in `directory`, with the options that all roles take."""
+    data_directory = str(directory / plan.name)
+    command = [*GAMMAMESH_COMMAND, plan.role, "--name", plan.name, "--data", data_directory]
+    command += ["--plan", str(directory / "plan"), "--control", str(directory / "control")]
+    layouts = plan.desk.layouts if plan.desk else [replica.layout for replica in plan.replicas]
+    regions = {layout.region for layout in layouts}
+    regions.update(detector.region for detector in plan.detectors)
+    return ProcessRecord(
+        name=plan.name,
+        role=plan.role,
+        regions=sorted(regions),
+        udp_port=plan.udp_port,
+        data_directory=data_directory,
+        command=command,
+    )
 
 
 class ProcessGroup:

@@ -9,6 +9,7 @@ import signal
 import socket
 from collections import defaultdict
 from collections.abc import Callable, Coroutine
+from ipaddress import ip_address
 from pathlib import Path
 
 import msgspec
@@ -222,12 +223,14 @@ def _resolve_endpoint(host: str, port: int, family: int = 0) -> tuple[int, tuple
 
 
 def _bind_socket(plan: ProcessPlan) -> socket.socket:
+    """Bind all interfaces unless the plan is local, since peers may reach this host through NAT."""
     family, endpoint = _resolve_endpoint(plan.host, plan.udp_port)
+    is_loopback = plan.host in ("localhost", endpoint[0]) and ip_address(endpoint[0]).is_loopback
     udp_socket = socket.socket(family, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
     for option in (socket.SO_RCVBUF, socket.SO_SNDBUF):
         udp_socket.setsockopt(socket.SOL_SOCKET, option, SOCKET_BUFFER_BYTES)
     try:
-        udp_socket.bind(endpoint)
+        udp_socket.bind(endpoint if is_loopback else ("", plan.udp_port))
     except OSError as error:
         udp_socket.close()
         raise InputError(

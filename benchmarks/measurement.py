@@ -1,0 +1,59 @@
+"""CPU, memory and logs of a cluster's processes, read from the operating system."""
+
+import json
+from collections import defaultdict
+from collections.abc import Iterable
+from contextlib import suppress
+from pathlib import Path
+
+import numpy as np
+import psutil
+
+from gammamesh.runtime.processes import ProcessRecord
+
+MEGABYTE = 1e6
+
+
+def measure_cpu(records: Iterable[ProcessRecord]) -> dict[tuple[str, int], float]:
+    """Return the CPU seconds so far of each live process, by (role, pid)."""
+    seconds = {}
+    for record in records:
+        with suppress(psutil.NoSuchProcess):
+            seconds[record.role, record.pid] = sum(psutil.Process(record.pid).cpu_times()[:2])
+    return seconds
+
+
+def subtract_cpu(last: dict, first: dict) -> dict[str, float]:
+    """Return the CPU seconds by role between two results of `measure_cpu`."""
+    totals = defaultdict(float)
+    for (role, pid), seconds in last.items():
+        totals[role] += seconds - first.get((role, pid), 0.0)
+    return totals
+
+
+def measure_memory(records: Iterable[ProcessRecord]) -> dict:
+    """Return each role's maxima and total in MB. PSS splits shared pages, so it adds up."""
+    rows = defaultdict(list)
+    for record in records:
+        with suppress(psutil.NoSuchProcess, FileNotFoundError, IndexError):
+            memory = psutil.Process(record.pid).memory_full_info()
+            status = Path(f"/proc/{record.pid}/status").read_text()
+            peak_bytes = int(status.split("VmHWM:")[1].split()[0]) * 1024
+            rows[record.role].append((peak_bytes, memory.rss, memory.pss, memory.uss))
+    summary = {}
+    for role, role_rows in rows.items():
+        values = np.array(role_rows) / MEGABYTE
+        maxima = zip(("peak_rss", "rss", "pss", "private"), values.max(axis=0).round(), strict=True)
+        summary[role] = {**dict(maxima), "total_pss": values[:, 2].sum().round()}
+    return summary
+
+
+def sum_sent_bytes(log_directory: Path) -> int:
+    """Return the radio bytes that the processes logged as they stopped."""
+    lines = [line for path in log_directory.iterdir() for line in path.read_text().splitlines()]
+    return sum(json.loads(line)["sent_bytes"] for line in lines if '"radio_totals"' in line)
+
+
+def list_log_exceptions(log_directory: Path) -> list[str]:
+    paths = [path for path in log_directory.iterdir() if "Traceback" in path.read_text()]
+    return [f"{path.stem} logged an exception" for path in paths]
