@@ -1,0 +1,129 @@
+"""`gammamesh coverage`."""
+
+import json
+import math
+from collections.abc import Sequence
+from functools import partial
+from pathlib import Path
+from typing import Annotated, Any
+
+import numpy as np
+import typer
+from matplotlib.path import Path as Polygon
+from numpy.typing import NDArray
+
+from gammamesh.desk.geography import Geography
+from gammamesh.desk.site_map import Outline, read_outlines
+from gammamesh.model.errors import InputError
+from gammamesh.model.site import Site
+from gammamesh.site.config_file import read_config
+from gammamesh.site.count_file import read_counts
+from gammamesh.site.coverage_picture import draw_coverage
+from gammamesh.site.coverage_survey import CoverageSurvey
+from gammamesh.site.geometry import Points
+from gammamesh.site.regions import list_unreachable_ids, plan_regions
+from gammamesh.site.site_file import read_site
+
+PICTURE_SUFFIXES = (".png", ".svg", ".pdf")
+MAX_BACKGROUND_S = 600
+
+
+def run_command(
+    site_path: Annotated[Path, typer.Argument(metavar="SITE")],
+    output_path: Annotated[
+        Path, typer.Option("--output", help="The picture: .png, .svg or .pdf.")
+    ] = Path("coverage.png"),
+    added_count: Annotated[
+        int, typer.Option("--add", min=0, max=10_000, help="Suggest this many more detectors.")
+    ] = 0,
+    config_path: Annotated[Path | None, typer.Option("--config", help="TOML settings.")] = None,
+    background_cps: Annotated[
+        float, typer.Option(min=0.01, max=1e6, help="Every detector's background.")
+    ] = 30.0,
+    counts_path: Annotated[
+        Path | None,
+        typer.Option("--counts", help="Measure backgrounds on this file's first 10 minutes."),
+    ] = None,
+    rain_fraction: Annotated[
+        float, typer.Option(min=0, max=10, help="The background's rise in rain, such as 0.3.")
+    ] = 0.0,
+    outlines_path: Annotated[
+        Path | None,
+        typer.Option("--outlines", help="GeoJSON to draw. Nothing is suggested on its water."),
+    ] = None,
+    crs: Annotated[
+        str | None, typer.Option(help="The projection of x_m and y_m, such as EPSG:32631.")
+    ] = None,
+    is_json: Annotated[bool, typer.Option("--json", help="Print JSON.")] = False,
+) -> None:
+    """Draw the weakest source found in 90 s at each position, and suggest more detectors."""
+    if output_path.suffix.lower() not in PICTURE_SUFFIXES:
+        raise InputError(f"--output {output_path}: expected {', '.join(PICTURE_SUFFIXES)}")
+    if math.isnan(background_cps + rain_fraction):
+        raise InputError("--background-cps and --rain-fraction must be numbers")
+    site, config = read_site(site_path, crs), read_config(config_path)
+    backgrounds_cps = np.full(len(site.ids), background_cps)
+    if counts_path:
+        backgrounds_cps = _measure_backgrounds(counts_path, site)
+    layouts = plan_regions(site, config.planner)
+    geography = Geography(layouts, site.crs)
+    outlines = read_outlines(outlines_path, geography) if outlines_path else []
+    survey = CoverageSurvey(layouts, config, backgrounds_cps, rain_fraction)
+    maps, fractions = list(survey.maps), _format_fractions(survey)
+    suggestions = survey.add_detectors(added_count, partial(_is_on_land, outlines))
+    lines = [points for outline in outlines for points in outline.paths]
+    target_strength_cps = config.detection.target_strength_cps
+    draw_coverage(output_path, site, layouts, maps, suggestions, lines, target_strength_cps)
+    records = []
+    for suggestion in suggestions:
+        x_m, y_m = round(suggestion.x_m, 1), round(suggestion.y_m, 1)
+        latitude, longitude = geography.convert_to_degrees(x_m, y_m)
+        degrees = {"latitude": latitude, "longitude": longitude} if site.crs else {}
+        gain = {"region": suggestion.region, "gain_m2": round(suggestion.gain_m2)}
+        records.append({"x_m": x_m, "y_m": y_m} | degrees | gain)
+    report = {
+        "fractions": fractions,
+        "unreachable_ids": list_unreachable_ids(site, layouts),
+        "suggestions": records,
+        "fractions_with_suggestions": _format_fractions(survey),
+    }
+    typer.echo(json.dumps(report) if is_json else _format_report(report))
+    typer.echo(f"Wrote {output_path}", err=True)
+
+
+def _measure_backgrounds(path: Path, site: Site) -> NDArray[np.float64]:
+    """Return each detector's mean count, or NaN if it counted nothing."""
+    counts = read_counts(path, site)[1][:MAX_BACKGROUND_S]
+    totals = counts.sum(axis=0, where=counts >= 0, dtype=np.float64)
+    return np.where(totals > 0, totals / np.maximum((counts >= 0).sum(axis=0), 1), np.nan)
+
+
+def _is_on_land(outlines: Sequence[Outline], points: Points) -> NDArray[np.bool_]:
+    """Later polygons lie on top of earlier ones, as a pier does on water."""
+    is_land = np.ones(len(points), bool)
+    for outline in outlines:
+        if outline.is_polygon:
+            # A polygon's holes are the rings after its first.
+            ring_counts = sum(Polygon(ring).contains_points(points) for ring in outline.paths)
+            is_land[np.asarray(ring_counts) % 2 == 1] = outline.kind != "water"
+    return is_land
+
+
+def _format_fractions(survey: CoverageSurvey) -> dict[str, float]:
+    fractions = survey.measure_fractions()
+    return {key.name.lower(): round(fractions[key], 5) for key in sorted(fractions, reverse=True)}
+
+
+def _format_report(report: dict[str, Any]) -> str:
+    def format_shares(key: str) -> str:
+        return ", ".join(f"{name} {fraction:.2%}" for name, fraction in report[key].items())
+
+    lines = [f"Area: {format_shares('fractions')}"]
+    if report["unreachable_ids"]:
+        lines.append(f"Out of radio range, so not counted: {' '.join(report['unreachable_ids'])}")
+    if suggestions := report["suggestions"]:
+        lines.append(f"With {len(suggestions)} more: {format_shares('fractions_with_suggestions')}")
+        rows = [("number", *suggestions[0])]
+        rows += [(number, *record.values()) for number, record in enumerate(suggestions, 1)]
+        lines += ["".join(f"{cell:>13}" for cell in row) for row in rows]
+    return "\n".join(lines)
