@@ -23,7 +23,7 @@ from gammamesh.radio.port import Radio
 from gammamesh.region.archive import read_archived_readings
 from gammamesh.region.reporter import DeskReporter
 from gammamesh.storage.database import NodeDatabase
-from gammamesh.wire.desk_messages import Report, encode_message
+from gammamesh.wire.desk_messages import ReadIndexReply, Report, encode_message
 from tests.radio.network import Network
 from tests.storage.history import History, create_decision
 
@@ -41,17 +41,26 @@ class ScriptedReplica:
     def __init__(self, cluster, rank):
         network = cluster.network
         self.cluster, self.rank = cluster, rank
-        keys = {DESK: ADDRESSES[rank].to_bytes(16)}
+        keys = {peer: (peer ^ ADDRESSES[rank]).to_bytes(16) for peer in (DESK, *ADDRESSES)}
         self.radio = Radio(ADDRESSES[rank], keys, network.config, network.random.randbytes)
         self.store = cluster.databases[rank].get_store(0)
         self.reporter = DeskReporter(
-            SimpleNamespace(rank=rank, link_keys=keys), self.radio, self.store, self
+            SimpleNamespace(layout=LAYOUT, rank=rank, link_keys=keys), self.radio, self.store, self
         )
-        self.receive, self.handle_session = self.reporter.receive, self.reporter.handle_session
         self.is_caught_up = True
         self.confirmed_round = 0
         self.witnesses = []
         network.host.add_station(self, network.now)
+
+    def receive(self, peer, payload, now):
+        if peer == DESK:
+            self.reporter.receive(peer, payload, now)
+        else:
+            self.reporter.follower_reads.receive(peer, payload[1:], now)
+
+    def handle_session(self, peer, now):
+        if peer == DESK:
+            self.reporter.handle_session(peer, now)
 
     def poll(self, now):
         cluster = self.cluster
@@ -101,7 +110,7 @@ class Cluster:
 
     def start_desk(self):
         network = self.network
-        keys = {address: address.to_bytes(16) for address in ADDRESSES}
+        keys = {address: (address ^ DESK).to_bytes(16) for address in ADDRESSES}
         radio = Radio(DESK, keys, network.config, network.random.randbytes)
         plan = DeskPlan(
             desk_index=0, layouts=(LAYOUT,), node_names=(("a", "b", "c"),), link_keys=keys
@@ -124,8 +133,8 @@ class Cluster:
             self.network.host.wake(replica, self.network.now)
 
     def cut_links(self, *ranks):
-        cut = {ADDRESSES[rank] for rank in ranks}
-        self.network.host.is_link_cut = lambda source, target: bool({source, target} & cut)
+        cut = [{DESK, ADDRESSES[rank]} for rank in ranks]
+        self.network.host.is_link_cut = lambda source, target: {source, target} in cut
 
     def get_status(self):
         return self.link.get_status(0, self.network.now)
@@ -186,6 +195,26 @@ def test_clear_expires_within_10_s_and_returns(cluster, reason):
     cluster.cut_links()
     cluster.run_for(8)
     assert cluster.get_status().verdict is Verdict.CLEAR
+
+
+def test_followers_confirm_while_the_desk_cannot_reach_the_leader(cluster):
+    cluster.cut_links(0)
+    statuses = cluster.sample_statuses(60)
+    assert {(status.verdict, status.leader_rank) for status in statuses} == {(Verdict.CLEAR, 0)}
+    cluster.has_quorum = False
+    cluster.run_for(10)
+    assert cluster.get_status().reason is Reason.NO_QUORUM
+
+
+def test_a_follower_does_not_take_a_deposed_leaders_index_for_a_confirmation(cluster):
+    reads, confirmations = cluster.replicas[1].reporter.follower_reads, []
+    reads.request_confirmation(ADDRESSES[0], confirmations.append, 100.0)
+    for request_id in range(10):
+        reads.receive(ADDRESSES[0], encode_message(ReadIndexReply(request_id, (3, 50))), 100.0)
+    reads.poll(LogPosition(3, 49), 101.0)
+    reads.poll(LogPosition(4, 60), 102.0)
+    reads.poll(LogPosition(3, 50), 103.0)
+    assert confirmations == [103.0]
 
 
 def test_a_delayed_or_unrequested_confirmation_does_not_count(cluster):

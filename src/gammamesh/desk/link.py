@@ -71,9 +71,9 @@ class RegionLink:
 
     def receive(self, rank: int, payload: bytes, now: float) -> None:
         message = decode_message(REPLICA_DECODER, payload)
-        region = self._layout.region
         match message:
             case Report():
+                self._check_ranks([message.leader_rank or 0])
                 self.tracker.receive_report(rank, message, now)
                 self._observe_position(LogPosition(*message.position))
                 if message.needs_witness:
@@ -95,10 +95,7 @@ class RegionLink:
                 engine = health.engine
                 self._check_slots(engine.silent_slots + engine.quarantined_slots)
                 self._check_slots(engine.hot_spot_slots + health.bad_clock_slots)
-                if max(len(health.replica_states) - 1, *health.bad_clock_ranks, 0) >= len(
-                    self._addresses
-                ):
-                    raise ProtocolError(f"health of region {region} names an unknown rank")
+                self._check_ranks([len(health.replica_states) - 1, *health.bad_clock_ranks])
                 self.tracker.health = health
             case RepairUpdate(decision_count, entry_count):
                 backlogs = [item for item in self.tracker.repair_backlogs if item.rank != rank]
@@ -133,6 +130,10 @@ class RegionLink:
         if position > self._witness:
             self._witness = position
             self._listener.handle_witness(self._layout.region, position)
+
+    def _check_ranks(self, ranks: Iterable[int]) -> None:
+        if max(ranks) >= len(self._addresses):
+            raise ProtocolError(f"region {self._layout.region} names a rank that the plan lacks")
 
     def _check_slots(self, slots: Iterable[int]) -> None:
         if max(slots, default=-1) >= len(self._layout.detectors):

@@ -24,8 +24,8 @@ LOSSY_DURATION_S = 120.0
 LOSSY_INTERVAL_S = 1.2
 """The poll interval for LOSSY_DURATION_S after a confirmation has reached LOSSY_AGE_S."""
 
-BROADCAST_AFTER_S = 7.0
-"""From this age of the confirmation on, polls go to every replica."""
+BROADCAST_AFTER_S = 5.7
+"""From this age of the confirmation on, polls go to every replica: followers confirm too."""
 
 OUTAGE_INTERVAL_S = 2.0
 MIN_POLL_INTERVAL_S = 0.5
@@ -76,7 +76,8 @@ class StatusTracker:
         self._verdict, self._reason = Verdict.UNDECIDED, Reason.CATCHING_UP
         self._verdict_sequence = -1
         self._leader_rank: int | None = None
-        self._confirming_rank: int | None = None
+        self._confirmed_leader_rank: int | None = None
+        self._is_leader_reachable = False
         self._poll_id = self.confirmed_poll_id = 0
         self._poll_times: dict[int, float] = {}
         self._polled_at = self._confirmed_at = self._heard_at = self._evidence_at = -math.inf
@@ -105,7 +106,7 @@ class StatusTracker:
             sequence=self.sequence,
             evidence_age_s=now - self._evidence_at if self._evidence_at > -math.inf else None,
             confirmed_age_s=confirmed_age_s if self.confirmed_poll_id else None,
-            leader_rank=self._confirming_rank if is_confirmed else None,
+            leader_rank=self._confirmed_leader_rank if is_confirmed else None,
             health=self.health,
             repair_backlogs=self.repair_backlogs,
         )
@@ -131,10 +132,14 @@ class StatusTracker:
             if report.leader_rank == rank != self._leader_rank:
                 self._leader_rank, self._is_poll_urgent = rank, True
             return
-        if rank == self._confirming_rank and now - self._confirmed_at >= LOSSY_AGE_S:
+        if (
+            report.leader_rank == self._confirmed_leader_rank
+            and now - self._confirmed_at >= LOSSY_AGE_S
+        ):
             self._lossy_until = now + LOSSY_DURATION_S
         self.confirmed_poll_id, self._confirmed_at = report.confirmed_poll_id, polled_at
-        self._leader_rank = self._confirming_rank = rank
+        self._leader_rank = self._confirmed_leader_rank = report.leader_rank
+        self._is_leader_reachable = rank == report.leader_rank
         self._has_fresh_evidence = age_s <= MAX_CLEAR_EVIDENCE_AGE_S
         if age_s < math.inf:
             self._evidence_at = now - age_s
@@ -161,7 +166,9 @@ class StatusTracker:
         self._polled_at, self._is_poll_urgent = now, False
         self._poll_times[self._poll_id] = now
         self._poll_times.pop(self._poll_id - int(CONFIRMATION_LIFETIME_S / MIN_POLL_INTERVAL_S), 0)
-        is_broadcast = now - self._confirmed_at >= BROADCAST_AFTER_S
+        is_broadcast = (
+            now - self._confirmed_at >= BROADCAST_AFTER_S or not self._is_leader_reachable
+        )
         return self._poll_id, None if is_broadcast else self._leader_rank
 
     def get_deadline(self) -> float:

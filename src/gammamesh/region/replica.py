@@ -250,6 +250,9 @@ class Replica:
         elif kind == messages.REPAIR:
             self._repair.receive(peer, payload, now)
             self._repair_deadline = now
+        elif kind == messages.READ_INDEX:
+            self._reporter.follower_reads.receive(peer, body, now)
+            self._reporter_deadline = now
         else:
             raise ProtocolError(f"message kind {kind!r} is unknown within a region")
 

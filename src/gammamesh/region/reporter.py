@@ -7,7 +7,7 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
-from gammamesh.model.address import is_desk
+from gammamesh.model.address import get_replica_address, is_desk
 from gammamesh.model.decision import Decision, Reason, Verdict
 from gammamesh.model.errors import ProtocolError
 from gammamesh.model.plan import ReplicaPlan
@@ -15,6 +15,7 @@ from gammamesh.model.reading import LogPosition, Reading
 from gammamesh.model.status import RegionHealth
 from gammamesh.radio.port import MAX_MESSAGE_BYTES, Priority, Radio
 from gammamesh.region.archive import read_encoded_decisions
+from gammamesh.region.follower_reads import FollowerReads
 from gammamesh.region.store import RegionStore, count_members
 from gammamesh.wire.decision_codec import REASONS, VERDICTS, encode_decision
 from gammamesh.wire.desk_messages import (
@@ -109,6 +110,8 @@ class DeskReporter:
     def __init__(
         self, plan: ReplicaPlan, radio: Radio, store: RegionStore, view: ReplicaView
     ) -> None:
+        self.follower_reads = FollowerReads(radio, self._start_follower_round)
+        self._region = plan.layout.region
         self._rank = plan.rank
         self._radio = radio
         self._store = store
@@ -163,6 +166,7 @@ class DeskReporter:
             self._announce_role(now)
         if self._view.confirmed_round >= self._next_round and self._view.is_leader:
             self._answer_polls(now)
+        self.follower_reads.poll(self._view.applied_position, now)
         if now >= self._update_deadline:
             self._update_deadline = now + UPDATE_INTERVAL_S
             self._send_updates(now)
@@ -181,12 +185,31 @@ class DeskReporter:
             return
         session.last_poll_id = poll.poll_id
         pending = session.pending_polls
-        if self._view.is_leader and poll.confirmed_poll_id < session.confirmed_poll_id:
+        if self._view.is_caught_up and poll.confirmed_poll_id < session.confirmed_poll_id:
             self._send_report(peer, session.confirmed_poll_id, now)  # The first report was lost.
         elif not self._is_elected or (pending and now - pending[0][2] > STALLED_ROUND_S):
             self._send_report(peer, 0, now)
         if self._is_elected:
             self._start_round(session, now)
+        elif self._view.is_caught_up and self._view.leader_rank is not None:
+            self._confirm_through_leader(self._view.leader_rank, now)
+
+    def _confirm_through_leader(self, leader_rank: int, now: float) -> None:
+        polls = [(peer, session, session.last_poll_id) for peer, session in self._sessions.items()]
+
+        def answer_polls(confirmed_at: float) -> None:
+            for peer, session, poll_id in polls:
+                if session is self._sessions[peer] and poll_id > session.confirmed_poll_id:
+                    session.confirmed_poll_id = poll_id
+                    self._send_report(peer, poll_id, confirmed_at)
+
+        leader = get_replica_address(self._region, leader_rank)
+        self.follower_reads.request_confirmation(leader, answer_polls, now)
+
+    def _start_follower_round(self, now: float) -> LogPosition | None:
+        if not self._view.is_leader:
+            return None
+        return LogPosition(self._view.applied_position.term, self._view.request_confirmation(now))
 
     def _start_round(self, session: DeskSession, now: float) -> None:
         if len(session.pending_polls) == MAX_PENDING_POLL_COUNT:

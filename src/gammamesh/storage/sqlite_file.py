@@ -3,6 +3,7 @@
 import errno
 import fcntl
 import itertools
+import logging
 import os
 import sqlite3
 import zlib
@@ -12,7 +13,6 @@ from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
-import structlog
 
 from gammamesh.model.errors import InputError
 from gammamesh.storage.errors import CorruptStorageError, DiskFullError, StorageError
@@ -208,9 +208,7 @@ class SqliteFile:
             if Path(f"{path}{suffix}").exists():
                 Path(f"{path}{suffix}").rename(f"{target}{suffix}")
         sync_directory(path.parent)
-        structlog.get_logger().error(
-            "corrupt_file_set_aside", path=str(target), cause=str(self.failure)
-        )
+        logging.getLogger(__name__).error("%s; set aside as %s", self.failure, target)
 
 
 def sync_directory(directory: Path) -> None:

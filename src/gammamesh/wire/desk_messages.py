@@ -26,7 +26,7 @@ REPLICA_STATES = tuple(ReplicaState)
 Decoded = TypeVar("Decoded")
 Unsigned = Annotated[int, Meta(ge=0, le=2**60)]
 Position = tuple[Unsigned, Unsigned]
-"""(term, log_index) of a committed entry."""
+"""(term, log_index)."""
 
 
 class Message(Struct, array_like=True, frozen=True, gc=False):
@@ -111,12 +111,29 @@ class RepairUpdate(Message, tag=9, frozen=True):
     missing_entry_count: Unsigned
 
 
+class ReadIndexRequest(Message, tag=10, frozen=True):
+    """Follower to leader, on behalf of the desks."""
+
+    request_id: Unsigned
+
+
+class ReadIndexReply(Message, tag=11, frozen=True):
+    """`position` is that of the leader's next entry."""
+
+    request_id: Unsigned
+    position: Position
+
+
+ReadIndexMessage = ReadIndexRequest | ReadIndexReply
 DeskMessage = Poll | Witness | DecisionRequest | ReadingRequest
 ReplicaMessage = Report | DecisionPush | DecisionReply | ReadingReply | HealthUpdate | RepairUpdate
 
 encode_message = msgspec.msgpack.Encoder().encode
 DESK_DECODER: "msgspec.msgpack.Decoder[DeskMessage]" = msgspec.msgpack.Decoder(DeskMessage)
 REPLICA_DECODER: "msgspec.msgpack.Decoder[ReplicaMessage]" = msgspec.msgpack.Decoder(ReplicaMessage)
+READ_INDEX_DECODER: "msgspec.msgpack.Decoder[ReadIndexMessage]" = msgspec.msgpack.Decoder(
+    ReadIndexMessage
+)
 
 
 def decode_message(decoder: "msgspec.msgpack.Decoder[Decoded]", payload: bytes) -> Decoded:
