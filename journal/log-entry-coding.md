@@ -32,7 +32,7 @@ integers in the ledger, so replicas agree bit for bit and a snapshot carries the
 2 B/s) and was not built.
 
 The price of coding against the ledger is that an entry cannot be read alone. The archive stores the
-ledger every 256 entries, and a new leader waits for its no-op to commit before it appends readings.
+ledger every 256 entries, and a new leader first decodes its uncommitted entries.
 
 ## Deadlines
 
@@ -48,3 +48,12 @@ appends likewise. With the first coding at 2% loss:
 
 Tight deadlines lose on both counts, because punctual two-hop readings miss them and wait a whole
 second. The deadlines are 0.60 and 0.97 s (p50 1.59, mean 1.88, entry 67.1 B with the second coding).
+
+## After an election
+
+The first version waited for the new leader's no-op to commit, then sent the whole backlog in an entry
+of up to 400 B. A follower also queued a 150 B forward ahead of its acknowledgement of the no-op. From
+the leader's death to the first committed readings took p50 7.8 s, worst 13.0 s (30 simulated kills or
+pauses). Three changes, measured together, gave 4.8 s and 8.1 s: the leader appends behind its
+uncommitted entries at once, an entry fits one frame, and the first forward waits 0.15 s. In a trace of
+the first version, the forward cost 0.9 s and the long entry 1.9 s.

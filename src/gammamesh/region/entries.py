@@ -1,5 +1,8 @@
 """The kinds of log entry. The first bit tells them apart; a leader's no-op is empty."""
 
+from gammamesh.model.decision import Decision
+from gammamesh.wire.decision_codec import decode_decision, encode_decision
+
 DECISION_PREFIX = b"\x80"
 
 
@@ -9,3 +12,11 @@ def is_reading_entry(data: bytes) -> bool:
 
 def is_decision_entry(data: bytes) -> bool:
     return data.startswith(DECISION_PREFIX)
+
+
+def encode_decision_entry(decision: Decision) -> bytes:
+    return DECISION_PREFIX + encode_decision(decision)
+
+
+def decode_decision_entry(data: bytes, region: int) -> Decision:
+    return decode_decision(data[len(DECISION_PREFIX) :], region)

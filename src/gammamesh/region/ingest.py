@@ -6,6 +6,7 @@ with the next second.
 """
 
 import math
+import sys
 
 import msgspec
 
@@ -18,12 +19,11 @@ from gammamesh.model.reading import LOG_START, Floor, Reading
 from gammamesh.model.status import ReplicaState
 from gammamesh.radio.port import Priority, Radio
 from gammamesh.region import messages
-from gammamesh.region.entries import DECISION_PREFIX
+from gammamesh.region.entries import decode_decision_entry, encode_decision_entry, is_decision_entry
 from gammamesh.region.ledger import Ledger
 from gammamesh.region.pending import PendingReadings
 from gammamesh.region.scoring import Scorer, convert_to_array
 from gammamesh.region.state import AppliedState
-from gammamesh.wire.decision_codec import encode_decision
 from gammamesh.wire.forward_codec import SECOND_MODULUS, Forward, decode_forward, encode_forward
 
 FORWARD_DEADLINE_S = 0.6
@@ -33,11 +33,14 @@ REQUEUE_INTERVAL_S = 45.0
 MAX_FUTURE_S = 3
 MIN_GAP_S = 10
 
+# A new leader's no-op needs an acknowledgement, which must not wait behind a long forward.
+FIRST_FORWARD_DELAY_S = 0.15
 MAX_FORWARD_COUNT = 400
 MAX_FORWARD_BACKLOG_BYTES = 400
 BACKFILL_FORWARD_COUNT = 90
-MAX_ENTRY_BYTES = 400
-# Entry sizes that backfill may fill, as fractions of a second of the link.
+# Entry sizes, as fractions of a second of the link. Backfill is added only to small entries.
+MAX_ENTRY_FRACTION = 0.85
+MAX_UNAPPLIED_FRACTION = 2.0
 BACKFILL_ENTRY_FRACTION = 0.7
 CATCH_UP_ENTRY_FRACTION = 0.42
 
@@ -77,6 +80,7 @@ class Ingest:
         self._tail: Ledger | None = None
         self._handled_s = -1
         self._requeue_at = math.inf
+        self._forward_from = -math.inf
         self._forwards: dict[int, tuple[int, float]] = {}
         self._bytes_per_reading = 0.7
 
@@ -107,6 +111,8 @@ class Ingest:
         time_s = math.floor(site_time) - 1
         ended_at = now - site_time + time_s + 1
         deadline_s = APPEND_DEADLINE_S if raft.is_leader else FORWARD_DEADLINE_S
+        if now < self._forward_from:
+            return self._forward_from
         if time_s <= self._handled_s:
             return ended_at + 1 + deadline_s
         if now < ended_at + deadline_s - 1e-3 and not self._is_second_complete(time_s, now):
@@ -129,15 +135,28 @@ class Ingest:
             self._leadership = (raft.term, raft.leader_rank)
             self._tail, self._requeue_at = None, now
             self._handled_s -= 1
-        # A new leader codes entries against its whole log, so it waits for its no-op to apply.
-        if raft.is_leader and self._tail is None and self._state.position == raft.last_position:
-            self._tail = Ledger.from_state(self._state.ledger.export_state())
-            self._requeue_at, self._handled_s = now, self._tail.time_s
-            self._scorer.catch_up(self._tail.time_s)
+            self._forward_from = -math.inf if raft.is_leader else now + FIRST_FORWARD_DELAY_S
+        if raft.is_leader and self._tail is None and not self.unapplied:
+            self._take_over(now)
+
+    def _take_over(self, now: float) -> None:
+        """Bring a copy of the ledger and the engine to the end of the log, committed or not."""
+        log = self._raft.log
+        if log.has_unapplied_snapshot or log.applied_index != self._state.position.log_index:
+            return
+        tail = self._tail = Ledger.from_state(self._state.ledger.export_state())
+        for entry in log.read_entries(log.applied_index + 1, sys.maxsize):
+            self.unapplied[entry.log_index] = (entry.term, len(entry.data))
+            if is_decision_entry(entry.data):
+                self._scorer.follow_decision(decode_decision_entry(entry.data, self._region))
+            else:
+                self._scorer.follow_readings(convert_to_array(tail.apply(entry.data)), tail.time_s)
+        self._requeue_at, self._handled_s = now, tail.time_s
+        self._scorer.take_over(tail.time_s)
 
     def _requeue(self, now: float) -> None:
         """Take every held reading again, in case the leader did not keep it."""
-        self.pending.requeue(self._state.ledger)
+        self.pending.requeue(self._state.ledger, self._tail)
         self._requeue_at = now + REQUEUE_INTERVAL_S
 
     def _is_second_complete(self, time_s: int, now: float) -> bool:
@@ -167,7 +186,10 @@ class Ingest:
     def _append(self, tail: Ledger, time_s: int, now: float) -> None:
         """Append the entry of `time_s`, and its decisions directly behind it."""
         unapplied_bytes = sum(size for _, size in self.unapplied.values())
-        if unapplied_bytes > MAX_ENTRY_BYTES or time_s < tail.time_s:
+        if (
+            unapplied_bytes > MAX_UNAPPLIED_FRACTION * self._link_bytes_per_s
+            or time_s < tail.time_s
+        ):
             return
         if tail.time_s >= 0 and time_s - tail.time_s > MIN_GAP_S:
             gap = self._scorer.monitor.declare_gap(tail.time_s + 1, time_s - 1)
@@ -186,7 +208,8 @@ class Ingest:
     def _take_readings(
         self, tail: Ledger, time_s: int, unapplied_bytes: int, now: float
     ) -> list[Reading]:
-        fresh = self.pending.take_fresh(time_s, int(MAX_ENTRY_BYTES / self._bytes_per_reading))
+        max_bytes = MAX_ENTRY_FRACTION * self._link_bytes_per_s
+        fresh = self.pending.take_fresh(time_s, int(max_bytes / self._bytes_per_reading))
         readings = [reading for reading in fresh if tail.is_awaited(reading[0], reading[1])]
         if self.pending.has_backfill:
             spare_bytes = self._get_backfill_entry_bytes(unapplied_bytes, now)
@@ -215,7 +238,7 @@ class Ingest:
         decision = msgspec.structs.replace(
             decision, log_index=self._raft.last_position.log_index, reading_total=tail.reading_total
         )
-        self._propose(DECISION_PREFIX + encode_decision(decision), now)
+        self._propose(encode_decision_entry(decision), now)
 
     def _propose(self, data: bytes, now: float) -> None:
         self.unapplied[self._raft.propose(data, now)] = (self._raft.term, len(data))

@@ -73,8 +73,8 @@ class PendingReadings:
                 if not counts:
                     del held[time_s]
 
-    def requeue(self, ledger: Ledger) -> None:
-        """Drop what `ledger` no longer awaits, and queue all the rest again."""
+    def requeue(self, ledger: Ledger, tail: Ledger | None = None) -> None:
+        """Drop what `ledger` no longer awaits, and queue the rest again unless `tail` has it."""
         readings = [
             (slot, time_s, count)
             for time_s, counts in self._held.items()
@@ -82,6 +82,8 @@ class PendingReadings:
         ]
         self._queued = [reading for reading in readings if ledger.is_awaited(*reading[:2])]
         self.remove_committed(set(readings).difference(self._queued))
+        if tail is not None:
+            self._queued = [reading for reading in self._queued if tail.is_awaited(*reading[:2])]
         self._queued_backfill.clear()
         self._floors = {
             slot: floor_s

@@ -76,6 +76,12 @@ class Scorer:
             self.monitor.adopt(decision)
         self._follow(time_s)
 
+    def take_over(self, time_s: int) -> None:
+        """Catch up with a log that ends at `time_s`, and adopt all of its decisions."""
+        self.catch_up(time_s)
+        while self._decisions:
+            self.monitor.adopt(self._decisions.popleft())
+
     def score(self, readings: Integers, time_s: int) -> list[Decision]:
         """Score a new entry, as the leader."""
         self._blocks.append(readings)

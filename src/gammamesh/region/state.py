@@ -9,8 +9,8 @@ from gammamesh.consensus.types import Entry, Snapshot
 from gammamesh.decisions.monitor import REPLAY_WINDOW_S
 from gammamesh.model.decision import Decision
 from gammamesh.model.reading import LOG_START, LogPosition, Reading
-from gammamesh.region.archive import decode_entries, read_archived_readings
-from gammamesh.region.entries import DECISION_PREFIX, is_decision_entry
+from gammamesh.region.archive import decode_entries, read_archived_readings, sort_distinct
+from gammamesh.region.entries import decode_decision_entry, is_decision_entry
 from gammamesh.region.ledger import Ledger
 from gammamesh.region.scoring import FOLLOWER_LAG_S, FOLLOWER_PERIOD_S, Scorer
 from gammamesh.region.store import (
@@ -65,7 +65,7 @@ class AppliedState:
         """Apply a committed entry and return its readings."""
         self.position = LogPosition(entry.term, entry.log_index)
         if is_decision_entry(entry.data):
-            self.last_decision = decode_decision(entry.data[len(DECISION_PREFIX) :], self._region)
+            self.last_decision = decode_decision_entry(entry.data, self._region)
             self.get_write().decisions.append(self.last_decision)
             return []
         readings = self.ledger.apply(entry.data)
@@ -101,13 +101,11 @@ class AppliedState:
 
     def read_readings(self, first_s: int, last_s: int) -> list[Reading]:
         """Return the committed readings of those seconds that this replica holds, sorted."""
-        readings = set(read_archived_readings(self._store, first_s, last_s))
+        readings = read_archived_readings(self._store, first_s, last_s)
         for segment in self._recent_segments:
             if segment.span_s and segment.span_s[0] <= last_s and first_s <= segment.span_s[1]:
-                readings.update(
-                    decode_entries(segment.ledger_state, segment.entries, first_s, last_s)
-                )
-        return sorted(readings)
+                readings += decode_entries(segment.ledger_state, segment.entries, first_s, last_s)
+        return sort_distinct(readings)
 
     def _load(self, checkpoint: Checkpoint) -> None:
         self.position = checkpoint.position
