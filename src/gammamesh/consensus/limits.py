@@ -30,8 +30,8 @@ CAMPAIGN_TIMEOUT_S = 2.0
 MAX_RETRY_BACKLOG_BYTES = 40
 """Probes and vote requests, which are repeated anyway, are dropped above this link backlog."""
 
-RETRY_INTERVAL_S = 0.4
-QUICK_RETRY_COUNT = 15
+RETRY_INTERVAL_S = 0.5
+QUICK_RETRY_COUNT = 12
 SLOW_RETRY_INTERVAL_S = 1.0
 
 PEER_TIMEOUT_S = 7.0
