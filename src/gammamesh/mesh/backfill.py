@@ -24,7 +24,7 @@ MAX_BRIDGED_S = 10
 """A run's header and its request cost as much as this many counts."""
 RECENT_S = 90
 MIN_TIMEOUT_S = 5.0
-MAX_TIMEOUT_S = 30.0
+MAX_TIMEOUT_S = 20.0
 COMMIT_TIMEOUT_S = 45.0
 """Received readings are requested again if the log still lacks them after this long."""
 
@@ -83,7 +83,8 @@ class BackfillScheduler:
         """Note that these seconds have arrived, or were declared lost, and await their commit."""
         state = self._slots[slot]
         if now >= state.unanswered_since:
-            state.round_trip_s = (state.round_trip_s + now - state.unanswered_since) / 2
+            # A long sample may only mean that the first request was lost.
+            state.round_trip_s = min(now - state.unanswered_since, state.round_trip_s + 4)
         state.timeout_at, state.unanswered_since = -math.inf, math.inf
         state.received = [item for item in state.received if item[2] > now]
         state.received.append((first_s, last_s, now + COMMIT_TIMEOUT_S))
@@ -115,9 +116,9 @@ class BackfillScheduler:
         return requests
 
     def _record_request(self, state: _SlotState, runs: list[Interval], now: float) -> int:
-        """Charge for `runs` and return their size. The timeout doubles while no answer comes."""
+        """Charge for `runs` and return their size. The timeout grows while no answer comes."""
         state.unanswered_since = min(state.unanswered_since, now)
-        timeout_s = max(MIN_TIMEOUT_S, 1.5 * state.round_trip_s, now - state.unanswered_since)
+        timeout_s = max(MIN_TIMEOUT_S, state.round_trip_s + 1, (now - state.unanswered_since) / 3)
         state.timeout_at = now + min(timeout_s, MAX_TIMEOUT_S)
         state.requested_count = sum(last_s + 1 - first_s for first_s, last_s in runs)
         self._credit -= state.requested_count

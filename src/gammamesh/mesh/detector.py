@@ -50,6 +50,8 @@ from gammamesh.wire.mesh_uplink import (
 
 INFINITY = math.inf
 PROPAGATION_DELAY_S = 0.035
+COMMIT_DELAY_S = 2.0
+"""A replica that fails takes with it what it has received for about this long."""
 MAX_FRESH_AGE_S = 2.0
 KEEPALIVE_DELAY_S = 2.2
 KEEPALIVE_INTERVAL_S = 1.0
@@ -128,6 +130,7 @@ class DetectorStation:
     def handle_session(self, peer: int, now: float) -> None:
         self._downlink.children.pop(peer, None)
         if peer == self.router.parent:
+            self._transmitter.resend_rounds(self.router.renewed_at - COMMIT_DELAY_S)
             self.router.expire_route(now)
             self._downlink.track_route_loss(now)
 
@@ -186,7 +189,8 @@ class DetectorStation:
 
     def _receive_ack(self, peer: int, ack: Ack, size: int, now: float) -> None:
         router, downlink = self.router, self._downlink
-        old_parent = router.parent
+        old_parent, renewed_at = router.parent, router.renewed_at
+        was_healthy = router.has_route(now) and router.is_serving
         is_renewal = router.handle_ack(peer, ack, now)
         if is_renewal:
             delay_s = (size + FRAME_OVERHEAD_BYTES) / self.radio.bytes_per_s + PROPAGATION_DELAY_S
@@ -194,6 +198,8 @@ class DetectorStation:
             self.recorder.clock.observe_beacon(downlink.beacon_offset_s, now)
             if peer != old_parent:
                 self._transmitter.history.clear_messages()
+                if not was_healthy:
+                    self._transmitter.resend_rounds(renewed_at - COMMIT_DELAY_S)
             if self._keepalive_at == INFINITY:
                 self._keepalive_at = now
             self._parent_witness = ack.witness

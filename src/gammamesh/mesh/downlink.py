@@ -58,7 +58,7 @@ class Downlink:
             self._solicitors[peer] = now + SOLICITATION_TIMEOUT_S
 
     def add_slot_ack(self, slot_ack: SlotAck) -> None:
-        """Hold a descendant's acknowledgement. It inherits any request that is not passed on yet."""
+        """Hold a descendant's acknowledgement. It inherits a request that is still held."""
         previous = self._slot_acks.get(slot_ack.slot)
         if previous is not None and previous.requests and not slot_ack.requests:
             slot_ack = slot_ack._replace(requests=previous.requests)

@@ -260,9 +260,6 @@ class MeshGateway:
             slot_acks.append(SlotAck(slot, head_s, (holes[0][0], holes[-1][1]) if holes else None))
             if holes:
                 missing[slot] = subtract_interval(holes, time_s - HOP_RECOVERY_S, head_s)
-            if slot in new_slots and 0 <= head_s < time_s - HOP_RECOVERY_S:
-                # After a re-route, waiting for the gap to become a hole would cost a commit.
-                missing.setdefault(slot, []).append((head_s + 1, time_s - 2))
         requests = self._backfill.plan_requests(missing, time_s, now) if missing else {}
         turn_count = math.ceil(len(slots) / MAX_ROUTINE_ACK_COUNT)
         if turn_count <= 1 and not requests:

@@ -52,7 +52,7 @@ class Router:
         self._planned_parent = plan.parents[0]
         self._planned_depth = plan.depth
         self._candidates = cycle(plan.parents)
-        self._started_at = self._renewed_at = self._expires_at = self._probe_at = now
+        self._started_at = self.renewed_at = self._expires_at = self._probe_at = now
         self._search_at = now + STARTUP_PREFERENCE_S + plan.depth
         self._improve_at = math.inf
         self._improvement_interval_s = MIN_IMPROVEMENT_INTERVAL_S
@@ -74,12 +74,12 @@ class Router:
         timeout_s = RELAYED_TIMEOUT_S if is_detector(peer) else DIRECT_TIMEOUT_S
         self._probe_at = now + (BUSY_TIMEOUT_S if ack.is_busy else timeout_s)
         if is_renewal:
-            self.epoch, self._renewed_at = ack.epoch, now
+            self.epoch, self.renewed_at = ack.epoch, now
             self.hop_count = min(ack.hop_count + 1, NO_ROUTE - 1)
             self.is_serving = ack.is_serving
         if ack.hop_count == NO_ROUTE:
             self.expire_route(now)
-        elif now < self._renewed_at + EPOCH_TIMEOUT_S:
+        elif now < self.renewed_at + EPOCH_TIMEOUT_S:
             self._extend_route(now)
         self.deadline = min(self._probe_at, self._search_at, self._improve_at)
         return is_renewal
@@ -137,7 +137,7 @@ class Router:
             # An epoch from before this start may have passed through an earlier incarnation.
             return age_s <= now - self._started_at
         # A lower epoch that was issued long after ours means that the region's time stepped back.
-        return ack.epoch < self.epoch and age_s + AGE_MARGIN_S < now - self._renewed_at
+        return ack.epoch < self.epoch and age_s + AGE_MARGIN_S < now - self.renewed_at
 
     def _is_better_parent(self, peer: int, ack: Ack, now: float) -> bool:
         rank = self._ranks[peer]

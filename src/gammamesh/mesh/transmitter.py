@@ -16,9 +16,10 @@ from gammamesh.wire.frame import CHUNK_OVERHEAD_BYTES
 from gammamesh.wire.mesh_uplink import MAX_BODY_BYTES, RECORDS, ROUND, encode_block
 
 FRESH = Priority.FRESH
+ROUND_COUNT = 12
 MAX_PIGGYBACK_BYTES = 16
 MAX_QUEUED_MESSAGES = 32
-OVERRUN_WINDOW_S = 0.05
+OVERRUN_WINDOW_S = 0.08
 """A frame that starts this soon after a round may overrun the gap. Otherwise a relay whose rounds
 fill half of its budget could never send an acknowledgement."""
 
@@ -31,6 +32,7 @@ class Transmitter:
         "_has_sent_records",
         "_radio",
         "_round_sent_until",
+        "_rounds",
         "backfill",
         "history",
         "late",
@@ -46,6 +48,7 @@ class Transmitter:
         self.history = SendHistory()
         self._radio = radio
         self._downlink = downlink
+        self._rounds: deque[tuple[float, int, list[tuple[int, int]]]] = deque(maxlen=ROUND_COUNT)
         self._round_sent_until = -math.inf
         self._has_sent_records = False
 
@@ -65,6 +68,7 @@ class Transmitter:
     def send_round(
         self, parent: int, time_code: int, readings: list[tuple[int, int]], now: float
     ) -> None:
+        self._rounds.append((now, time_code, readings))
         body = encode_block(time_code, readings)
         if len(body) > MAX_BODY_BYTES:
             self.late.add_second(time_code, readings)
@@ -77,6 +81,13 @@ class Transmitter:
         start = max(now, self._radio.get_busy_until(parent))
         self._round_sent_until = start + size / self._radio.bytes_per_s
         self._has_sent_records = False
+
+    def resend_rounds(self, since: float) -> None:
+        """Send the rounds from `since` on again, because the route that they took has failed."""
+        for sent_at, time_code, readings in self._rounds:
+            if sent_at >= since:
+                self.late.add_second(time_code, readings)
+        self._rounds.clear()
 
     def use_gap(self, parent: int, free_s: float, now: float) -> float:
         """Send one frame if it takes at most `free_s`. Return when to call again.
