@@ -23,7 +23,7 @@ from gammamesh.radio.port import Radio
 from gammamesh.region.archive import read_archived_readings
 from gammamesh.region.reporter import DeskReporter
 from gammamesh.storage.database import NodeDatabase
-from gammamesh.wire.desk_messages import ReadIndexReply, Report, encode_message
+from gammamesh.wire.desk_messages import Poll, ReadIndexReply, Report, encode_message
 from tests.radio.network import Network
 from tests.storage.history import History, create_decision
 
@@ -257,6 +257,14 @@ def test_a_new_leader_is_confirmed_by_its_first_commit(cluster):
     cluster.leader_rank = 2
     cluster.run_for(3)
     assert cluster.get_status().leader_rank == 2
+
+
+def test_a_poll_may_arrive_between_an_election_and_the_reporters_next_step(cluster):
+    replica = cluster.replicas[1]
+    cluster.leader_rank = replica.leader_rank = 1
+    round_count = cluster.round_count
+    replica.receive(DESK, encode_message(Poll(1000, 999, (1, 1))), cluster.network.now)
+    assert cluster.round_count > round_count
 
 
 def test_concurrent_confirmations_share_polls_and_follow_the_request(cluster):

@@ -19,12 +19,12 @@ RETRY_AFTER_S = 5.2
 """From this age of the confirmation on, a poll or its answer is overdue."""
 
 RETRY_INTERVAL_S = 0.6
-LOSSY_AGE_S = 7.5
+LOSSY_AGE_S = 8.3
 LOSSY_DURATION_S = 120.0
 LOSSY_INTERVAL_S = 1.2
 """The poll interval for LOSSY_DURATION_S after a confirmation has reached LOSSY_AGE_S."""
 
-BROADCAST_AFTER_S = 5.7
+BROADCAST_AFTER_S = 6.2
 """From this age of the confirmation on, polls go to every replica: followers confirm too."""
 
 OUTAGE_INTERVAL_S = 2.0

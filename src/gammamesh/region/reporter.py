@@ -162,8 +162,7 @@ class DeskReporter:
 
     def poll(self, now: float) -> float:
         """Call after the replica has applied its committed entries."""
-        if (self._view.leader_rank == self._rank) != self._is_elected:
-            self._announce_role(now)
+        self._track_role(now)
         if self._view.confirmed_round >= self._next_round and self._view.is_leader:
             self._answer_polls(now)
         self.follower_reads.poll(self._view.applied_position, now)
@@ -180,6 +179,7 @@ class DeskReporter:
         return min(self._update_deadline, self._witness_deadline)
 
     def _receive_poll(self, peer: int, poll: Poll, now: float) -> None:
+        self._track_role(now)
         session = self._sessions[peer]
         if poll.poll_id <= session.last_poll_id:
             return
@@ -218,8 +218,10 @@ class DeskReporter:
         session.pending_polls.append((round_index, session.last_poll_id, now))
         self._next_round = min(self._next_round, round_index)
 
-    def _announce_role(self, now: float) -> None:
+    def _track_role(self, now: float) -> None:
         """A new leader starts its rounds at once, so that its first commit confirms them."""
+        if (self._view.leader_rank == self._rank) == self._is_elected:
+            return
         self._is_elected = not self._is_elected
         self._next_round, self._update_deadline = math.inf, now
         for peer, session in self._sessions.items():
