@@ -1,4 +1,4 @@
-"""Compare ways to shortlist positions for `gammamesh coverage --add`.
+"""Compare ways to rank positions for `gammamesh coverage --add`.
 
 python experiments/coverage_suggestions.py
 """
@@ -15,20 +15,33 @@ from gammamesh.site import coverage_survey
 from gammamesh.site.regions import plan_regions
 
 ADDED_COUNT = 20
+
+
+class MeasuringSurvey(coverage_survey.CoverageSurvey):
+    """Ranks the regions' best cells by the deficit that each removes, not by their scores."""
+
+    def _find_best_position(self, layout, is_allowed):
+        suggestion = super()._find_best_position(layout, is_allowed)
+        if suggestion is None:
+            return None
+        added = self._compute_map(coverage_survey.append_detector(layout, suggestion))
+        gains = self._compute_deficits(self.maps[layout.region]) - self._compute_deficits(added)
+        return suggestion._replace(score=gains.sum())
+
+
 OPTIONS = {
-    "worst cell, unverified": {"TYPICAL_SCALE": 0.0, "SHORTLIST_SIZE": 1},
-    "6 worst cells, verified": {"TYPICAL_SCALE": 0.0},
-    "likeliest gain, unverified": {"SHORTLIST_SIZE": 1},
-    "6 likeliest gains, verified (default)": {"SHORTLIST_SIZE": 6},
-    "every separate cell, verified": {"SHORTLIST_SIZE": 10_000},
+    "worst area": (coverage_survey.CoverageSurvey, 0.0),
+    "worst area, measured": (MeasuringSurvey, 0.0),
+    "likely gain": (coverage_survey.CoverageSurvey, coverage_survey.TYPICAL_SCALE),
+    "likely gain, measured": (MeasuringSurvey, coverage_survey.TYPICAL_SCALE),
 }
 
 
-def measure_option(layout_name: str, seed: int) -> tuple[float, float]:
+def measure_option(survey_type: type, layout_name: str, seed: int) -> tuple[float, float]:
     """Return the covered area gained in percentage points, and the CPU seconds."""
     layout, config = generate_layout(layout_name, 1000, seed), Config()
     regions = plan_regions(layout.site, config.planner)
-    survey = coverage_survey.CoverageSurvey(regions, config, np.full(1000, 30.0), 0.0)
+    survey = survey_type(regions, config, np.full(1000, 30.0), 0.0)
     before = survey.measure_fractions()[CellClass.COVERED]
     start_s = time.process_time()
     survey.add_detectors(ADDED_COUNT, lambda points: layout.is_on_land(*points.T))
@@ -38,10 +51,10 @@ def measure_option(layout_name: str, seed: int) -> tuple[float, float]:
 
 def main() -> None:
     for layout_name in ("grid", "harbor"):
-        for label, constants in OPTIONS.items():
-            with patch.multiple(coverage_survey, **constants):
+        for label, (survey_type, scale) in OPTIONS.items():
+            with patch.multiple(coverage_survey, TYPICAL_SCALE=scale):
                 gain, cpu_s = np.mean(
-                    [measure_option(layout_name, seed) for seed in (1, 2)], axis=0
+                    [measure_option(survey_type, layout_name, seed) for seed in (1, 2)], axis=0
                 )
             print(f"{layout_name:8}{label:40}{gain:6.2f} points {cpu_s:6.2f} s")
 

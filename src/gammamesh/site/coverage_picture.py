@@ -34,8 +34,10 @@ def draw_coverage(
     """Write the picture in the format of the suffix of `path`."""
     bounds = compute_bounds(np.array([layout.bounds_m for layout in layouts]).reshape(-1, 2))
     left, bottom, right, top = bounds
-    height_inches = float(np.clip(9 * (top - bottom) / (right - left) + 1.2, 4, 14))
-    figure = Figure(figsize=(11, height_inches), dpi=150, layout="constrained")
+    height_inches = float(np.clip(8.7 * (top - bottom) / (right - left) + 1.2, 4, 14))
+    figure = Figure(figsize=(11, height_inches), dpi=150)
+    # Fixed margins: an automatic layout would render the raster twice.
+    figure.subplots_adjust(0.09, 0.65 / height_inches, 0.99, 1 - 0.45 / height_inches)
     axes = figure.add_subplot(xlabel="x (m)", ylabel="y (m)")
     levels_cps = target_strength_cps * np.array(TARGET_RATIOS)
     image = axes.imshow(
@@ -43,10 +45,13 @@ def draw_coverage(
         extent=(left, right, bottom, top),
         origin="lower",
         interpolation="nearest",
+        interpolation_stage="data",
         cmap=ListedColormap(COLORS),
         norm=BoundaryNorm(levels_cps, len(COLORS), extend="both"),
     )
-    figure.colorbar(image, format="%.3g", shrink=0.7, label="Strength (cps)")
+    figure.colorbar(
+        image, format="%.3g", shrink=0.7, fraction=0.1, pad=0.02, label="Strength (cps)"
+    )
     borders = [
         [(x0, y0), (x1, y0), (x1, y1), (x0, y1), (x0, y0)]
         for x0, y0, x1, y1 in (layout.bounds_m for layout in layouts)

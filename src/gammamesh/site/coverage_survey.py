@@ -12,27 +12,25 @@ from scipy.spatial import KDTree
 from gammamesh.detection.coverage import CellClass, Coverage, compute_coverage
 from gammamesh.model.config import Config
 from gammamesh.model.site import Bounds, DetectorSpec, RegionLayout
-from gammamesh.site.geometry import Points, compute_bounds, get_points, measure_rectangle_distances
+from gammamesh.site.geometry import Points, get_points, measure_rectangle_distances
 from gammamesh.site.network import list_active_specs
 
 DEFICIT_STEEPNESS = 6
-SHORTLIST_SIZE = 6
 TYPICAL_SCALE = 0.6
 """The factor by which a new detector typically lowers the weakest strength around it."""
 MAX_OFFSET_SPACINGS = 1.5
 """Farther from every detector there is probably no land or power for another."""
-WINDOW_SPACINGS = 2.5
-"""The half-width of the window in which a new detector's gain is measured."""
 
 
 class Suggestion(NamedTuple):
-    """`gain_m2` is the reduction of the deficit, a smooth form of the area that is not covered."""
+    """`score` ranks positions. `gain_m2` is the area that adding the detector made covered."""
 
-    gain_m2: float
+    score: float
     region: int
     x_m: float
     y_m: float
     height_m: float
+    gain_m2: float = 0.0
 
 
 class CoverageSurvey:
@@ -53,15 +51,9 @@ class CoverageSurvey:
 
     def measure_fractions(self) -> dict[CellClass, float]:
         """Return each class's share of the area of all regions."""
-        areas_m2 = [_measure_area(layout.bounds_m) for layout in self.layouts]
-        return {
-            cell_class: float(
-                np.average(
-                    [np.mean(item.classes == cell_class) for item in self.maps], weights=areas_m2
-                )
-            )
-            for cell_class in CellClass
-        }
+        regions = range(len(self.layouts))
+        areas_m2 = {key: self._measure_class_area(key, regions) for key in CellClass}
+        return {key: area_m2 / sum(areas_m2.values()) for key, area_m2 in areas_m2.items()}
 
     def add_detectors(
         self, count: int, is_allowed: Callable[[Points], NDArray[np.bool_]]
@@ -75,10 +67,22 @@ class CoverageSurvey:
         suggestions: list[Suggestion] = []
         while len(suggestions) < count and any(best.values()):
             suggestion = max(filter(None, best.values()))
-            suggestions.append(suggestion)
-            for region in self._add_detector(suggestion):
+            regions = self._list_affected_regions(suggestion)
+            before_m2 = self._measure_class_area(CellClass.COVERED, regions)
+            for region in regions:
+                self.layouts[region] = append_detector(self.layouts[region], suggestion)
+                self.maps[region] = self._compute_map(self.layouts[region])
                 best[region] = self._find_best_position(self.layouts[region], is_allowed)
+            gain_m2 = self._measure_class_area(CellClass.COVERED, regions) - before_m2
+            suggestions.append(suggestion._replace(gain_m2=gain_m2))
         return suggestions
+
+    def _measure_class_area(self, cell_class: CellClass, regions: Sequence[int]) -> float:
+        return sum(
+            float(np.mean(self.maps[region].classes == cell_class))
+            * _measure_area(self.layouts[region].bounds_m)
+            for region in regions
+        )
 
     def _compute_map(self, layout: RegionLayout) -> Coverage:
         """A detector without a background is dead; a suggested one has the region's median."""
@@ -103,7 +107,7 @@ class CoverageSurvey:
     def _find_best_position(
         self, layout: RegionLayout, is_allowed: Callable[[Points], NDArray[np.bool_]]
     ) -> Suggestion | None:
-        """Shortlist separate cells by the likely gain around them, then measure each one's gain."""
+        """Score each cell by how much of the area around it is just short of the target."""
         coverage = self.maps[layout.region]
         cells = np.stack(np.meshgrid(coverage.x_m, coverage.y_m), axis=-1).reshape(-1, 2)
         cell_size_m = np.sqrt(_measure_area(layout.bounds_m) / len(cells))
@@ -115,47 +119,26 @@ class CoverageSurvey:
         max_offset_m = min(
             MAX_OFFSET_SPACINGS * layout.spacing_m, self._config.planner.radio_range_m
         )
-        is_candidate = (offsets_m <= max_offset_m) & is_allowed(cells)
+        scores[(offsets_m > max_offset_m) | ~is_allowed(cells)] = 0
+        if scores.max() <= 0:
+            return None
+        x_m, y_m = cells[scores.argmax()].tolist()
         height_m = float(np.median([spec.height_m for spec in own]))
-        suggestions: list[Suggestion] = []
-        while len(suggestions) < SHORTLIST_SIZE and is_candidate.any():
-            x_m, y_m = cells[np.where(is_candidate, scores, -1).argmax()].tolist()
-            is_candidate &= np.hypot(*(cells - (x_m, y_m)).T) > layout.spacing_m / 2
-            suggestion = Suggestion(0.0, layout.region, x_m, y_m, height_m)
-            suggestions.append(suggestion._replace(gain_m2=self._measure_gain(suggestion)))
-        return max((item for item in suggestions if item.gain_m2 > 0), default=None)
+        return Suggestion(float(scores.max()), layout.region, x_m, y_m, height_m)
 
-    def _measure_gain(self, suggestion: Suggestion) -> float:
-        layout = self.layouts[suggestion.region]
+    def _list_affected_regions(self, suggestion: Suggestion) -> list[int]:
+        """Return the detector's region and those whose halo holds it."""
         position = np.array([(suggestion.x_m, suggestion.y_m)])
-        window = compute_bounds(position, WINDOW_SPACINGS * layout.spacing_m)
-        bounds = compute_bounds(
-            np.clip([window[:2], window[2:]], layout.bounds_m[:2], layout.bounds_m[2:])
-        )
-        before = structs.replace(layout, bounds_m=bounds)
-        deficits = [
-            self._compute_deficits(self._compute_map(item)).mean()
-            for item in (before, _append_detector(before, suggestion))
-        ]
-        return float(deficits[0] - deficits[1]) * _measure_area(bounds)
-
-    def _add_detector(self, suggestion: Suggestion) -> list[int]:
-        """Add the detector to its region and to the halos that hold it. Return those regions."""
-        position = np.array([(suggestion.x_m, suggestion.y_m)])
-        regions = [
+        return [
             region
             for region in (suggestion.region, *self.layouts[suggestion.region].neighbors)
             if measure_rectangle_distances(position, self.layouts[region].bounds_m)[0]
             <= self._config.planner.halo_m
         ]
-        for region in regions:
-            self.layouts[region] = _append_detector(self.layouts[region], suggestion)
-            self.maps[region] = self._compute_map(self.layouts[region])
-        return regions
 
 
-def _append_detector(layout: RegionLayout, suggestion: Suggestion) -> RegionLayout:
-    _, region, x_m, y_m, height_m = suggestion
+def append_detector(layout: RegionLayout, suggestion: Suggestion) -> RegionLayout:
+    _, region, x_m, y_m, height_m, _ = suggestion
     spec = DetectorSpec(-1, "", x_m, y_m, height_m, region)
     return structs.replace(layout, detectors=(*layout.detectors, spec))
 

@@ -135,18 +135,26 @@ def _transfer_weak_detectors(
     """
     tree = KDTree(points)
     for region in range(region_count):
-        members = np.flatnonzero(owners == region)
-        peer_counts = (cdist(points[members], points[members]) <= range_m).sum(axis=1) - 1
-        order = np.argsort(peer_counts, kind="stable")
-        weak = members[order[peer_counts[order] < MIN_PEER_COUNT]]
-        # The second pass moves those that were still relaying for others in the first.
-        for detector in np.tile(weak, 2):
-            near = np.array(tree.query_ball_point(points[detector], range_m), np.intp)
-            counts = np.bincount(owners[near[near != detector]], minlength=region + 1)
-            if owners[detector] == region and counts.max() >= max(2 * counts[region], 2):
-                remaining = members[(owners[members] == region) & (members != detector)]
-                if len(remaining) and not label_components(points[remaining], range_m).any():
-                    owners[detector] = counts.argmax()
+        # Each move can weaken a further detector, or free one that was relaying.
+        while _transfer_weakest_detector(tree, owners, region, range_m):
+            pass
+
+
+def _transfer_weakest_detector(tree: KDTree, owners: Indexes, region: int, range_m: float) -> bool:
+    """Return whether a detector of `region` moved. The region stays connected and not empty."""
+    members = np.flatnonzero(owners == region)
+    points = tree.data[members]
+    peer_counts = (cdist(points, points) <= range_m).sum(axis=1) - 1
+    order = np.argsort(peer_counts, kind="stable")
+    for member in order[peer_counts[order] < MIN_PEER_COUNT]:
+        counts = np.bincount(owners[tree.query_ball_point(points[member], range_m)])
+        counts[region] = 0
+        if peer_counts[member] and counts.max() >= 2 * peer_counts[member]:
+            remaining = np.delete(points, member, axis=0)
+            if not label_components(remaining, range_m).any():
+                owners[members[member]] = counts.argmax()
+                return True
+    return False
 
 
 def adopt_detectors(points: Points, owners: Indexes, range_m: float) -> None:
