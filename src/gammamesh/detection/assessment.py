@@ -97,9 +97,8 @@ class Assessor:
         if not is_learned.all():
             level_cps = np.where(is_learned, level_cps, max(level_cps.max(), 1.0))
         indexes = history.list_ring_indexes(time_s - 8 * BLOCK_S, time_s - 2 * BLOCK_S)
-        delivery = np.ones(geometry.slot_count)
-        if len(indexes):
-            delivery = np.maximum(history.blocks[indexes, EXPOSURE].mean(axis=0) / BLOCK_S, 0.1)
+        exposures = history.blocks[indexes, EXPOSURE].sum(axis=0) + 1
+        delivery = exposures / exposures.max()
         is_usable = is_learned & self.find_live_slots(time_s) & geometry.active
         is_usable &= history.get_block(time_s // BLOCK_S)[USABLE] > 0
         level_variance = rows[P_LL] + rows[P_RR] * (rows[SLOPE] * (COVERED_S / BLOCK_S / 2)) ** 2

@@ -177,7 +177,7 @@ def _update_field(block: Singles, scalars: Singles, smoother: Singles, scratch: 
     activity = math.sqrt(slope_square_sum / slot_count) / FULL_ACTIVITY_SLOPE
     activity = max(activity, 0.92 * scalars[ACTIVITY], (abs(trend) - 3) / 5, (energy - 4) / 12)
     if weight_sum == 0:
-        activity = scalars[ACTIVITY] + 0.05  # the weather may have changed unseen
+        activity = scalars[ACTIVITY] + 0.02  # the weather may have changed unseen
     activity = min(activity, 1.0)
     scalars[ACTIVITY], scalars[COMMON_TREND] = activity, trend
     common_gain, local_gain = 0.02 + 0.55 * activity, 0.002 + 0.55 * activity

@@ -110,7 +110,12 @@ class CellTable:
         out = np.empty(len(self._slots), np.float32)
         weights = (1 / variances).astype(np.float32)
         _fill_weakest(
-            self._slots, self._squares, weights, self._total_information, self._rest_information, out
+            self._slots,
+            self._squares,
+            weights,
+            self._total_information,
+            self._rest_information,
+            out,
         )
         return out
 
@@ -171,7 +176,9 @@ def compute_coverage(
     efficiency = 1 - (1 - RAIN_EFFICIENCY) * min(rain_fraction / 0.3, 1)
     is_usable = geometry.active if live is None else geometry.active & live
     covered_variances, slow_variances = (
-        np.where(is_usable, predict_variance(duration_s, level_cps, level_cps, level_variance), 1e30)
+        np.where(
+            is_usable, predict_variance(duration_s, level_cps, level_cps, level_variance), 1e30
+        )
         / efficiency
         for duration_s in (COVERED_S, SLOW_S)
     )

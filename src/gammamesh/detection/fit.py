@@ -202,11 +202,18 @@ class SourceFit:
         return True
 
     def _build_estimate(
-        self, center: Floats, mode: Floats, radius_m: float, strength_cps: float, log_variance: float
+        self,
+        center: Floats,
+        mode: Floats,
+        radius_m: float,
+        strength_cps: float,
+        log_variance: float,
     ) -> Estimate:
         slots, window = self._statistic_inputs
         responses = self._geometry.compute_responses(mode[None], slots, self._attenuation_per_m)[0]
-        weights = responses / (window.variance + np.maximum(window.excess, 0) / (3 * window.reading_count))
+        weights = responses / (
+            window.variance + np.maximum(window.excess, 0) / (3 * window.reading_count)
+        )
         statistic = 0.5 * max(weights @ window.excess, 0) ** 2 / (weights @ responses)
         return Estimate(
             point=(float(center[0]), float(center[1])),
@@ -221,6 +228,8 @@ class SourceFit:
 
 def predict_excess(geometry: Geometry, estimate: Estimate) -> Floats:
     """Return the excess cps that `estimate` adds at each slot."""
-    responses = geometry.compute_responses(np.array([estimate.point]), None, estimate.attenuation_per_m)
+    responses = geometry.compute_responses(
+        np.array([estimate.point]), None, estimate.attenuation_per_m
+    )
     excess: Floats = estimate.strength_cps * responses[0]
     return excess

@@ -59,7 +59,10 @@ def _fill_nearest(
             filled = min(filled + 1, width)
             rank = filled - 1
             while rank > 0 and nearest_m2[rank - 1] > squared_m2:
-                nearest_m2[rank], nearest_slots[rank] = nearest_m2[rank - 1], nearest_slots[rank - 1]
+                nearest_m2[rank], nearest_slots[rank] = (
+                    nearest_m2[rank - 1],
+                    nearest_slots[rank - 1],
+                )
                 rank -= 1
             nearest_m2[rank], nearest_slots[rank] = squared_m2, slot
         for rank in range(width):

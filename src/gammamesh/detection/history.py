@@ -141,7 +141,7 @@ class History:
 
     def list_ring_indexes(self, first_s: int, last_s: int) -> Indexes:
         """Return the indexes in `blocks` of the retained blocks that overlap the interval."""
-        first_block = max(first_s, self.floor_s) // BLOCK_S
+        first_block = max(first_s // BLOCK_S, min(self.floor_s // BLOCK_S, self.head_block))
         return np.arange(first_block, min(last_s // BLOCK_S, self.head_block) + 1) % BLOCK_COUNT
 
     def rewind(self, time_s: int) -> None:

@@ -47,11 +47,11 @@ class Evidence(NamedTuple):
 
     point: Point
     slot: int
+    slot_excess_cps: float
     slot_sigmas: float
     first_s: int
     statistic: float
     corroboration: float
-    slots: Indexes
 
 
 class _Neighborhood(NamedTuple):
@@ -145,11 +145,11 @@ class PresentTest:
         return Evidence(
             point=tuple(near.points[point].tolist()),
             slot=slot,
+            slot_excess_cps=float(local.excess[row, 0]),
             slot_sigmas=float(local.excess[row, 0] / math.sqrt(local.variance[row, 0])),
             first_s=int(firsts_s[row]),
             statistic=float(statistic),
             corroboration=float(statistic - fault_statistic),
-            slots=near.slots,
         )
 
     def _get_neighborhood(self, slot: int) -> _Neighborhood:
@@ -179,7 +179,8 @@ class PresentTest:
         rows = np.arange(len(scores))[:, None]
         responses = np.exp(near.step_log_responses)
         ratios = self._integrate_strength(
-            scores[rows, highest, None] * responses, informations[rows, highest, None] * responses**2
+            scores[rows, highest, None] * responses,
+            informations[rows, highest, None] * responses**2,
         )
         steps = sum_logs(ratios + near.step_log_priors, 2)
         second = steps[:, -1] - DOUBLE_FAULT_NATS if scores.shape[1] > 1 else -np.inf
@@ -196,8 +197,12 @@ class PresentTest:
         """Mask detectors far above the best source's prediction: other faults or other sources."""
         row, point = np.unravel_index(sources.argmax(), sources.shape)
         excess, variance, responses = local.excess[row], local.variance[row], near.responses[point]
-        predicted = responses * max(excess @ (responses / variance), 0) / (responses**2 @ (1 / variance))
-        is_outlier = excess - 3 * predicted - 2 * max(np.median(excess), 0) > 3.5 * np.sqrt(variance)
+        predicted = (
+            responses * max(excess @ (responses / variance), 0) / (responses**2 @ (1 / variance))
+        )
+        is_outlier = excess - 3 * predicted - 2 * max(np.median(excess), 0) > 3.5 * np.sqrt(
+            variance
+        )
         is_outlier[0] = False
         if np.count_nonzero(is_outlier) > 3:
             return False  # a field or a second source, which the nuisances must explain

@@ -5,9 +5,20 @@ from typing import NamedTuple
 import numpy as np
 
 from gammamesh.detection import background, screen, windows
-from gammamesh.detection.arrays import Counts, Floats, Indexes, Point
+from gammamesh.detection.arrays import Counts, Floats, Indexes, Point, Singles
 from gammamesh.detection.geometry import Geometry
-from gammamesh.detection.history import ACTIVITY, BLOCK_S, FLOOR, LEVEL, P_LL, TOTAL, EXPOSURE, History
+from gammamesh.detection.history import (
+    ACTIVITY,
+    BLOCK_S,
+    DISPERSION,
+    FLOOR,
+    LEVEL,
+    P_LL,
+    P_LR,
+    RESPONSE,
+    SLOPE,
+    History,
+)
 from gammamesh.detection.state import BackgroundState, age_state, build_empty_state
 
 
@@ -81,7 +92,9 @@ class Learner:
 
     def list_onsets(self, lengths_s: Indexes, last_s: int, floor_s: int = 0) -> Indexes:
         """Return the distinct first seconds, descending, of windows clipped to the history."""
-        firsts_s = np.maximum(last_s + 1 - lengths_s, min(max(floor_s, self.history.floor_s), last_s))
+        firsts_s = np.maximum(
+            last_s + 1 - lengths_s, min(max(floor_s, self.history.floor_s), last_s)
+        )
         return firsts_s[: firsts_s.argmin() + 1]
 
     def measure(
@@ -104,33 +117,42 @@ class Learner:
         firsts_s = self.list_onsets(np.array([last_s + 1 - first_s]), last_s)
         return self.measure(firsts_s, last_s, is_net=is_net).select(0)
 
-    def absorb_step(self, first_s: int, last_s: int) -> None:
-        """Accept the levels since `first_s` as background, and start all later windows there."""
+    def predict_second(self, time_s: int) -> tuple[Singles, Singles]:
+        """Return each slot's expected count in `time_s` from earlier seconds, and its variance."""
+        self.learn(time_s)
+        block = self.history.learned_block
+        rows = self.history.get_block(block)
+        rise = rows[SLOPE] * ((time_s + 0.5) / BLOCK_S - 0.5 - block)
+        expected_cps = np.maximum(rows[LEVEL] + rows[RESPONSE] * rise, background.MIN_LEVEL_CPS)
+        return expected_cps, self.history.get_scalars(block)[DISPERSION] * expected_cps + rows[P_LL]
+
+    def absorb_step(self, time_s: int) -> None:
+        """Accept the present levels as background, and start all later windows from them."""
         history = self.history
-        first_s = max(first_s, history.floor_s)
-        history.rewind(first_s)
-        step = self.measure_window(last_s - 3, last_s, is_net=True)
-        history.rewind(first_s)
-        block = first_s // BLOCK_S
-        self.learn(block * BLOCK_S + background.SETTLE_S - 1)
-        rows = history.get_block(block - 1)
+        self.learn(time_s)
+        block = history.learned_block
+        step = self.measure_window((block + 1) * BLOCK_S, time_s, is_net=True)
+        rows = history.get_block(block)
         is_measured = step.reading_count > 0
         rows[LEVEL] = np.where(is_measured, np.maximum(rows[LEVEL] + step.excess, 0.1), rows[LEVEL])
-        rows[P_LL] += np.where(is_measured, 0.1 * step.excess**2 + 4 * step.variance, 0)
-        history.get_block(block)[[TOTAL, EXPOSURE]] = 0
-        history.counts[np.arange(block * BLOCK_S, (block + 1) * BLOCK_S) % len(history.counts)] = -1
-        history.cursors[FLOOR] = block
+        rows[P_LL] += np.where(is_measured, 0.01 * step.excess**2 + 4 * step.variance, 0)
+        rows[[SLOPE, P_LR]] = 0
+        history.cursors[FLOOR] = block + 1
 
 
 class Scanner(Learner):
-    """Also screens each second. `triggers` holds each coarse cell's trigger, in sigmas."""
+    """Also screens each second. `triggers` are each cell's and, last, a drop's, in sigmas."""
 
     def __init__(self, geometry: Geometry, trigger_sigmas: float, is_dense: bool) -> None:
         super().__init__(geometry)
         self.table = screen.build_screen_table(geometry, is_dense)
-        self.trigger_sigmas = trigger_sigmas
-        self.triggers = np.full(len(self.table.points), trigger_sigmas, np.float32)
+        self._trigger_sigmas = trigger_sigmas
+        self.triggers = np.empty(len(self.table.points) + 1, np.float32)
+        self.reset_triggers()
         self._result = np.zeros(screen.RESULT_LENGTH, np.int64)
+
+    def reset_triggers(self) -> None:
+        self.triggers[:-1], self.triggers[-1] = self._trigger_sigmas, screen.DROP_SIGMAS
 
     def scan(self, first_s: int, last_s: int, stride_s: int = 1) -> ScanResult:
         """Screen every `stride_s` seconds from `first_s`, until a trigger, a drop or `last_s`."""
@@ -149,7 +171,9 @@ class Scanner(Learner):
         trigger = None
         if cell >= 0:
             trigger = Trigger(tuple(self.table.points[cell].tolist()), cell_first_s, z_value)
-        return ScanResult(time_s, trigger, Drop(drop_slot, drop_first_s) if drop_slot >= 0 else None)
+        return ScanResult(
+            time_s, trigger, Drop(drop_slot, drop_first_s) if drop_slot >= 0 else None
+        )
 
 
 def calibrate_background(geometry: Geometry, counts: Counts, first_s: int) -> BackgroundState:

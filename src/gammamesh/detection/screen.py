@@ -81,7 +81,12 @@ def find_peak(
         weights[slot] = np.float32(1) / variances[slot]
         scores[slot] = excesses[slot] * weights[slot]
     seed_square = np.float32(table.seed_sigmas * abs(table.seed_sigmas))
-    best_cell, best_square, drop_slot, drop_square = -1, 0.0, -1, -(DROP_SIGMAS**2)
+    best_cell, best_square, drop_slot, drop_square = (
+        -1,
+        0.0,
+        -1,
+        -(triggers[len(triggers) - 1] ** 2),
+    )
     for slot in range(len(excesses)):
         signed_square = scores[slot] * abs(excesses[slot])
         if signed_square < drop_square:

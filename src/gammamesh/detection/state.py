@@ -46,7 +46,10 @@ class BackgroundState(NamedTuple):
 
 
 def build_empty_state(slot_count: int, time_s: int = 0) -> BackgroundState:
-    rows, scalars = np.zeros((ROW_COUNT, slot_count), np.float32), np.zeros(SCALAR_COUNT, np.float32)
+    rows, scalars = (
+        np.zeros((ROW_COUNT, slot_count), np.float32),
+        np.zeros(SCALAR_COUNT, np.float32),
+    )
     rows[P_EE] = ERROR_VARIANCE
     scalars[DISPERSION] = 1
     return BackgroundState(time_s, rows, scalars, np.zeros(slot_count, np.int8))
@@ -69,7 +72,13 @@ def encode_state(state: BackgroundState) -> bytes:
     scale = np.maximum(rows[LEVEL], 1e-3)
     level_sd, response_sd = np.sqrt(np.maximum(rows[[P_LL, P_RR]], 1e-12))
     correlation = np.clip(rows[P_LR] / (level_sd * response_sd), -0.999, 0.999)
-    ratios = [rows[RESPONSE] / scale, level_sd / scale, response_sd / scale, correlation, rows[SLOPE]]
+    ratios = [
+        rows[RESPONSE] / scale,
+        level_sd / scale,
+        response_sd / scale,
+        correlation,
+        rows[SLOPE],
+    ]
     slots = np.empty(len(scale), _SLOT)
     slots["level"], slots["quarantine"] = rows[LEVEL], state.quarantine
     slots["ratios"] = np.clip(ratios, -60_000, 60_000).T

@@ -7,7 +7,12 @@ that a detector learned inside the window enters, so a source is not compared wi
 import numpy as np
 
 from gammamesh.detection.arrays import Counts, Indexes, Singles, compile_kernel
-from gammamesh.detection.background import DRIFT_VARIANCE_PER_S, ERROR_MEMORY_S, ERROR_VARIANCE, MIN_LEVEL_CPS
+from gammamesh.detection.background import (
+    DRIFT_VARIANCE_PER_S,
+    ERROR_MEMORY_S,
+    ERROR_VARIANCE,
+    MIN_LEVEL_CPS,
+)
 from gammamesh.detection.history import (
     BLOCK_COUNT,
     BLOCK_S,
