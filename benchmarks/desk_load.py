@@ -13,7 +13,6 @@ import random
 import re
 import shutil
 import socket
-import subprocess
 import sys
 import tempfile
 import time
@@ -48,7 +47,7 @@ QUERIES = (
     "/api/health",
     "/metrics",
     "/api/regions/60/decisions",
-    "/api/regions/0/decisions?after=20000&limit=100",
+    "/api/regions/0/decisions?after=1000&limit=100",
     "/api/regions/0/decisions",
     "/api/incidents?all=true",
     "/api/incidents.csv?all=true",
@@ -59,7 +58,8 @@ async () => {
   const canvas = document.querySelector("canvas"), durations = [];
   let previous = await new Promise(requestAnimationFrame);
   for (let step = 0; step < 120; step++) {
-    canvas.dispatchEvent(new KeyboardEvent("keydown", { key: step % 2 ? "ArrowLeft" : "ArrowRight" }));
+    const key = step % 2 ? "ArrowLeft" : "ArrowRight";
+    canvas.dispatchEvent(new KeyboardEvent("keydown", { key }));
     const time = await new Promise(requestAnimationFrame);
     durations.push(time - previous);
     previous = time;
@@ -69,14 +69,17 @@ async () => {
 """
 
 
+def format_request(contact: DeskContact, path: str) -> bytes:
+    headers = f"Host: desk\r\nConnection: close\r\nAuthorization: Bearer {contact.viewer_token}"
+    return f"GET {path} HTTP/1.1\r\n{headers}\r\n\r\n".encode()
+
+
 async def open_request(contact: DeskContact, path: str):
     """Send a request on a raw connection: a full HTTP client would dominate the measurement."""
     reader, writer = await asyncio.open_connection(
         LOOPBACK, httpx.URL(contact.url).port, limit=2**26
     )
-    writer.write(
-        f"GET {path} HTTP/1.1\r\nAuthorization: Bearer {contact.viewer_token}\r\n\r\n".encode()
-    )
+    writer.write(format_request(contact, path))
     return reader, writer
 
 
@@ -117,7 +120,8 @@ async def measure_readers(process, contact, read, reader_count, duration_s, back
         await asyncio.to_thread(time_query, contact, background_path)
     await asyncio.sleep(deadline - time.monotonic())
     elapsed_s = time.monotonic() - deadline + duration_s
-    assert not any(task.done() for task in tasks), "a reader failed"
+    for task in filter(asyncio.Task.done, tasks):
+        raise RuntimeError("a reader ended") from task.exception()
     cores = round((sum(process.cpu_times()[:2]) - cpu_before_s) / elapsed_s, 3)
     return {"desk_cores": cores, "delay": summarize_values(delays_ms)}
 
@@ -126,8 +130,7 @@ def time_query(contact: DeskContact, path: str) -> tuple[float, int]:
     """Return the milliseconds until the last byte, and the size of the response."""
     with socket.create_connection((LOOPBACK, httpx.URL(contact.url).port)) as connection:
         started = time.perf_counter()
-        request = f"GET {path} HTTP/1.0\r\nAuthorization: Bearer {contact.viewer_token}\r\n\r\n"
-        connection.sendall(request.encode())
+        connection.sendall(format_request(contact, path))
         first_chunk = connection.recv(2**20)
         assert b" 200 " in first_chunk[:16], (path, first_chunk[:300])
         size = len(first_chunk) + sum(map(len, iter(lambda: connection.recv(2**20), b"")))
@@ -150,7 +153,7 @@ def measure_console(contact: DeskContact) -> dict:
 
 def measure_desk(command: list[str], contact_path: Path, is_busy, duration_s: int) -> dict:
     started = time.perf_counter()
-    with psutil.Popen(command, stderr=subprocess.DEVNULL) as process, ExitStack() as stack:
+    with psutil.Popen(command) as process, ExitStack() as stack:
         stack.callback(process.terminate)
         wait_until(contact_path.exists)
         contact = read_json(contact_path, DeskContact)
