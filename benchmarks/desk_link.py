@@ -3,14 +3,22 @@
 Usage: python benchmarks/desk_link.py [--seed N] [--duration-s S]
 """
 
+import time
+from collections import deque
 from itertools import pairwise
+from types import SimpleNamespace
 
 import numpy as np
 import typer
 
+from gammamesh.desk.link import DeskLink
 from gammamesh.evaluation.simulation.cluster import Cluster
 from gammamesh.evaluation.simulation.site import SiteSpec
+from gammamesh.model.address import split_replica_address
 from gammamesh.model.config.radio import RadioConfig
+from gammamesh.model.plan import DeskPlan
+from gammamesh.model.site import RegionLayout
+from gammamesh.wire.desk_messages import DESK_DECODER, Report, encode_message
 
 SAMPLE_INTERVAL_S = 0.25
 
@@ -70,7 +78,33 @@ def measure_failover(seed: int, trial_count: int) -> None:
     print(f"leader killed, until the next one is confirmed: {format_quantiles(delays_s)}")
 
 
+def measure_desk_cpu(region_count: int) -> None:
+    """The link alone, without the radio layer: every leader confirms each poll after 2 s."""
+    replies: deque[tuple[float, int, bytes]] = deque()
+
+    def answer_poll(peer: int, payload: bytes, priority: int, now: float) -> None:
+        poll_id = DESK_DECODER.decode(payload).poll_id
+        if split_replica_address(peer)[1] == 0:
+            report = Report(poll_id, 0, (1, poll_id), 0, 2, 6, 20, False)
+            replies.append((now + 2, peer, encode_message(report)))
+
+    layouts = tuple(RegionLayout(r, (0, 0, 1, 1), (), (), 39.0, 1.0) for r in range(region_count))
+    plan = DeskPlan(
+        desk_index=0, layouts=layouts, node_names=(("",) * 3,) * region_count, link_keys={}
+    )
+    radio = SimpleNamespace(send=answer_poll, get_backlog_bytes=lambda peer, priority: 0)
+    listener = SimpleNamespace(handle_witness=lambda region, position: None)
+    link, cpu_before = DeskLink(plan, radio, {}, {}, listener, 0.0), time.process_time()
+    for now in np.arange(0, 60, 0.02).tolist():
+        while replies and replies[0][0] <= now:
+            link.receive(*replies.popleft()[1:], now)
+        link.poll(now)
+    assert all(link.get_status(region, 60).leader_rank == 0 for region in range(region_count))
+    print(f"{region_count} regions: {(time.process_time() - cpu_before) / 60:.1%} of a core")
+
+
 def main(seed: int = 1, duration_s: int = 3600, trial_count: int = 30) -> None:
+    measure_desk_cpu(2000)
     for loss_fraction in (0.02, 0.1):
         print(f"loss {loss_fraction:.0%}")
         measure_availability(start_cluster(seed, loss_fraction), duration_s)

@@ -172,8 +172,10 @@ def cluster():
 def test_a_decision_arrives_at_once_over_any_link(cluster, cut_ranks):
     cluster.cut_links(*cut_ranks)
     published_at = cluster.network.now
+    position = cluster.replicas[2].applied_position
     cluster.publish_alarm()
     cluster.run_for(1)
+    assert cluster.witnesses[0] >= position
     assert cluster.decisions == cluster.history.decisions
     assert cluster.arrival_times[-1] - published_at < 0.5
     assert cluster.get_status().verdict is Verdict.ALARM

@@ -80,6 +80,19 @@ def test_a_snapshot_leaves_gaps_and_a_partial_segment():
     assert read_archived_readings(store, 1, 48) == history.list_readings(41, 48)
 
 
+def test_a_snapshot_behind_the_archive_removes_the_decisions_of_the_lost_log():
+    lost, database, store = create_history()
+    for _ in range(3):
+        lost.append_seconds(16)
+        lost.append_decision()
+    history = History()
+    history.append_seconds(16)
+    history.append_decision()
+    history.install_snapshot(database)
+    assert store.read_decisions(0, 10) == history.decisions
+    assert read_archived_readings(store, 1, 48) == history.list_readings(1, 16)
+
+
 def test_rows_that_fail_their_checksum_become_gaps():
     history, database, store = create_history()
     history.append_seconds(48)

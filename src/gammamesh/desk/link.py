@@ -81,7 +81,8 @@ class RegionLink:
                     self._radio.send(self._addresses[rank], answer, Priority.CONTROL, now)
             case DecisionPush():
                 decisions = self._decode_decisions([message.data])
-                self._observe_position(LogPosition(message.term, decisions[0].log_index))
+                log_index = decisions[0].log_index + message.index_offset
+                self._observe_position(LogPosition(message.term, log_index))
                 self._deliver_decisions(decisions, now)
             case DecisionReply():
                 decisions = self._decode_decisions(message.decisions)

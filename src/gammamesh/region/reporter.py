@@ -155,7 +155,8 @@ class DeskReporter:
         Followers push too: their links are idle and lose frames independently of the leader's.
         """
         if self._view.is_leader or self._view.is_caught_up:
-            push = DecisionPush(self._view.applied_position.term, encode_decision(decision))
+            term, log_index = self._view.applied_position
+            push = DecisionPush(term, log_index - decision.log_index, encode_decision(decision))
             for peer in self._sessions:
                 if self._radio.get_backlog_bytes(peer, Priority.CONTROL) < MAX_PUSH_BACKLOG_BYTES:
                     self._send_reliably(peer, push, Priority.CONTROL, now)

@@ -62,6 +62,16 @@ class ArchiveWriter:
         )
         self._insert_row(segment)
 
+    def delete_after(self, log_index: int, sequence: int) -> None:
+        """Delete what follows a snapshot, which after a double fault may be of a lost log."""
+        for table, key, limit in (
+            ("segments", "first_index", log_index),
+            ("decisions", "sequence", sequence),
+        ):
+            self._connection.execute(
+                f"DELETE FROM {table} WHERE region = ? AND {key} > ?", (self._region, limit)
+            )
+
     def expire_segments(self, before_index: float, before_s: float) -> None:
         """Drop the data of uncited segments that end before both limits.
 

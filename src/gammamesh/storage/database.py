@@ -145,6 +145,9 @@ class NodeDatabase:
             archive.insert_pin(interval_s)
         for segment in segments:
             archive.insert_segment(segment)
+        if write.checkpoint and write.raft and write.raft.snapshot:
+            sequence = decisions[-1].sequence if write.checkpoint.decision else 0
+            archive.delete_after(write.checkpoint.position.log_index, sequence)
         if write.keyframes:
             # The log gains an entry a second, so the index limit keeps a clock that jumps ahead
             # from expiring the archive.

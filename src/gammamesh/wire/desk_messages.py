@@ -80,9 +80,10 @@ class Report(Message, tag=4, frozen=True):
 
 
 class DecisionPush(Message, tag=5, frozen=True):
-    """A decision that has just been committed in `term`."""
+    """A decision that has just been committed in `term`, `index_offset` after its `log_index`."""
 
     term: Unsigned
+    index_offset: Unsigned
     data: bytes
 
 
