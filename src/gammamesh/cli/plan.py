@@ -176,10 +176,10 @@ def _read_calibration_inputs(
 
 def _print_summary(master: MasterPlan) -> None:
     network, placement = master.network, master.placement
-    node_count = len({name for names in placement.node_names for name in names})
+    node_names = {name for names in placement.node_names for name in names}
     typer.echo(
         f"Detectors: {len(placement.detector_names)}; regions: {len(network.layouts)}; "
-        f"fusion nodes: {node_count}; desks: {len(placement.desk_names)}"
+        f"fusion nodes: {len(node_names)}; desks: {len(placement.desk_names)}"
     )
     depths = Counter(
         depth for topology in network.topologies for depth in measure_tree(topology.parents)[0]
@@ -187,6 +187,11 @@ def _print_summary(master: MasterPlan) -> None:
     typer.echo(
         "Detectors by hops to a fusion node: "
         + ", ".join(f"{depth}: {count}" for depth, count in sorted(depths.items()))
+    )
+    used_names = {*placement.detector_names.values(), *placement.desk_names, *node_names}
+    _print_names(
+        "Rows with nothing to run, so without a plan",
+        [host.name for host in master.hosts if host.name not in used_names],
     )
     range_m = network.config.planner.radio_range_m
     _print_names(f"Out of radio range ({range_m:g} m), so not planned", network.unreachable_ids)

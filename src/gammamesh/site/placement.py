@@ -1,8 +1,8 @@
 """Assignment of stations to the processes of a hosts file, across failure domains."""
 
-import heapq
-from collections import Counter, defaultdict
+from collections import Counter
 
+import numpy as np
 from msgspec import structs
 
 from gammamesh.model.address import get_desk_address, get_replica_address
@@ -85,28 +85,30 @@ def _count_tolerated_failures(replica_count: int) -> int:
 
 
 class _NodePool:
-    """The nodes without a fixed region, as one heap by replica count per failure domain."""
+    """The nodes without a fixed region, and the number of replicas on each."""
 
     def __init__(self, nodes: list[Host], loads: Counter[str]) -> None:
-        self._heaps: dict[str, list[tuple[int, int, Host]]] = defaultdict(list)
-        for row, node in enumerate(nodes):
-            heapq.heappush(self._heaps[node.failure_domain], (loads[node.name], row, node))
+        self._nodes = nodes
+        self._rows = {node.name: row for row, node in enumerate(nodes)}
+        self._loads = np.array([loads[node.name] for node in nodes], float)
+        self._domains = np.array([node.failure_domain for node in nodes], str)
+        self._domain_indexes = np.unique(self._domains, return_inverse=True)[1]
 
     def take_node(self, chosen: list[Host], domain_limit: int) -> Host | None:
         """Return the least loaded node outside `chosen` whose domain is below `domain_limit`."""
-        domains = Counter(node.failure_domain for node in chosen)
-        heaps = [heap for domain, heap in self._heaps.items() if domains[domain] < domain_limit]
+        is_eligible = np.ones(len(self._nodes), bool)
+        is_eligible[[self._rows[node.name] for node in chosen if node.name in self._rows]] = False
+        for domain, count in Counter(node.failure_domain for node in chosen).items():
+            if count >= domain_limit:
+                is_eligible &= self._domains != domain
+        if not is_eligible.any():
+            return None
+        rows = np.flatnonzero(is_eligible & (self._loads == self._loads[is_eligible].min()))
         # Among equal loads the largest domain goes first, so that it is not left over alone.
-        for heap in sorted(heaps, key=lambda heap: (heap[0][0], -self._count_lightest(heap))):
-            if heap[0][2] not in chosen:
-                load, row, node = heap[0]
-                heapq.heapreplace(heap, (load + 1, row, node))
-                return node
-        return None
-
-    @staticmethod
-    def _count_lightest(heap: list[tuple[int, int, Host]]) -> int:
-        return sum(load == heap[0][0] for load, _, _ in heap)
+        domain_indexes = self._domain_indexes[rows]
+        row = int(rows[np.bincount(domain_indexes)[domain_indexes].argmax()])
+        self._loads[row] += 1
+        return self._nodes[row]
 
 
 def _place_replicas(
@@ -192,7 +194,8 @@ def _place_detectors(
             raise InputError(f"{host.location}: the site file has no detector {detector_id!r}")
     simulators = [host.name for host in hosts if host.role == "detectors"]
     packed = pack_detectors(regions, simulators) if simulators else {}
-    packed |= {index: name for index, name in previous.items() if name in set(simulators)}
+    simulator_names = set(simulators)
+    packed |= {index: name for index, name in previous.items() if name in simulator_names}
     names = {}
     for spec in (spec for specs in regions for spec in specs):
         if spec.id in devices:
