@@ -119,7 +119,7 @@ class Group:
         if (write := node.take_write()) is not None:
             self._disk_times[rank] = max(self._disk_times[rank], self.now + self.fsync_s)
             self._schedule(self._disk_times[rank], lambda: self._confirm_write(node, write))
-        for peer, payload in node.take_messages(self.now, lambda p: self._get_backlog(rank, p)):
+        for peer, payload, _ in node.take_messages(self.now, lambda p: self._get_backlog(rank, p)):
             self._transmit(node, peer, payload)
         self._apply_committed(node)
         if not self.now < self._deadlines[rank] <= deadline:

@@ -27,9 +27,6 @@ At 2% burst loss a link rarely has that many; at 10% it has about twice as many.
 CAMPAIGN_TIMEOUT_S = 2.0
 """A replica that learns of a new term leaves its owner this long to win."""
 
-MAX_RETRY_BACKLOG_BYTES = 40
-"""Probes and vote requests, which are repeated anyway, are dropped above this link backlog."""
-
 RETRY_INTERVAL_S = 0.5
 QUICK_RETRY_COUNT = 12
 SLOW_RETRY_INTERVAL_S = 1.0

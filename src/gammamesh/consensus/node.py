@@ -20,9 +20,11 @@ from gammamesh.consensus.log import RaftLog
 from gammamesh.consensus.messages import Ack, Append, Probe, Reject, Status, Vote, VoteRequest
 from gammamesh.consensus.peers import Outbox, PeerContacts
 from gammamesh.consensus.recovery import Recovery
-from gammamesh.consensus.types import Entry, Snapshot, StoredState, Write
+from gammamesh.consensus.types import Entry, Outgoing, Snapshot, StoredState, Write
 from gammamesh.model.reading import LogPosition
 from gammamesh.model.status import ReplicaState
+
+ElectionMessage = Probe | Status | VoteRequest | Vote
 
 
 class Role(Enum):
@@ -156,14 +158,15 @@ class RaftNode:
             self.send_requests(now)
         return min(self._get_election_deadline(), self._get_retry_time())
 
-    def take_messages(
-        self, now: float, get_backlog_bytes: Callable[[int], int]
-    ) -> list[tuple[int, bytes]]:
-        """Return (peer rank, payload) for everything that may be sent now."""
-        outgoing = self._outbox.take(get_backlog_bytes)
+    def take_messages(self, now: float, get_backlog_bytes: Callable[[int], int]) -> list[Outgoing]:
+        """Return everything that may be sent now."""
+        outgoing = self._outbox.take()
         if self.leadership is not None:
             outgoing += self.leadership.build_messages(now, get_backlog_bytes)
-        return [(peer, messages.encode_message(message)) for peer, message in outgoing]
+        return [
+            Outgoing(peer, messages.encode_message(item), not isinstance(item, ElectionMessage))
+            for peer, item in outgoing
+        ]
 
     def take_write(self) -> Write | None:
         return self.log.take_write()

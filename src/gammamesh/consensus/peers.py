@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from gammamesh.consensus import limits
 from gammamesh.consensus.log import RaftLog
-from gammamesh.consensus.messages import Message, Probe, VoteRequest
+from gammamesh.consensus.messages import Message
 
 
 class PeerContacts:
@@ -62,17 +62,9 @@ class Outbox:
     def discard(self, peer_rank: int) -> None:
         self._items = [item for item in self._items if item[1] != peer_rank]
 
-    def take(self, get_backlog_bytes: Callable[[int], int]) -> list[tuple[int, Message]]:
+    def take(self) -> list[tuple[int, Message]]:
         if not self._items:
             return []
         confirmed_count, items = self._log.confirmed_write_count, self._items
         self._items = [item for item in items if item[0] > confirmed_count]
-        return [
-            (peer, message)
-            for barrier, peer, message in items
-            if barrier <= confirmed_count
-            and not (
-                isinstance(message, Probe | VoteRequest)
-                and get_backlog_bytes(peer) > limits.MAX_RETRY_BACKLOG_BYTES
-            )
-        ]
+        return [(peer, message) for barrier, peer, message in items if barrier <= confirmed_count]

@@ -44,5 +44,16 @@ class Write(NamedTuple):
     entries: list[Entry]
 
 
+class Outgoing(NamedTuple):
+    """A message to a peer. Safety never depends on `is_reliable`, only efficiency.
+
+    Election messages are repeated on a timer, and would only pile up on a reliable stream.
+    """
+
+    peer_rank: int
+    payload: bytes
+    is_reliable: bool
+
+
 def create_empty_state() -> StoredState:
     return StoredState(0, LOG_START, [])

@@ -288,11 +288,11 @@ class Replica:
         self._consensus_deadline = raft.tick(
             now, lambda rank: radio.get_last_heard(addresses[rank])
         )
-        for rank, payload in raft.take_messages(
+        for rank, payload, is_reliable in raft.take_messages(
             now, lambda rank: radio.get_backlog_bytes(addresses[rank], Priority.CONTROL)
         ):
             message = messages.RAFT + payload
-            radio.send(addresses[rank], message, Priority.CONTROL, now, reliable=True)
+            radio.send(addresses[rank], message, Priority.CONTROL, now, reliable=is_reliable)
         # `take_write` has installed the snapshot, because its checkpoint belongs in that write.
         raft.take_snapshot()
         if raft.leader_rank is not None:

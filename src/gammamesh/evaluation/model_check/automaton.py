@@ -141,7 +141,7 @@ class Automaton:
         committed = node.log.read_entries(1, 1 << 30)[: node.log.applied_index * has_applied]
         if not node.is_leader:
             node.leader_rank, node.log.commit_index, node.log.applied_index = None, 0, 0
-        return Transition(self._intern(node), tuple(outputs), tuple(committed))
+        return Transition(self._intern(node), tuple(item[:2] for item in outputs), tuple(committed))
 
 
 def _apply_event(node: RaftNode, event: Event, argument: Any) -> None:
