@@ -119,8 +119,8 @@ def _compute_innovation(block: Singles, slot: int, dispersion: float) -> tuple[f
     """Return the block's mean count minus its prediction, and the variance of that difference."""
     offset, exposure = block[OFFSET, slot], block[EXPOSURE, slot]
     expected = max(block[LEVEL, slot] + offset * (1 + block[ERROR, slot]), MIN_LEVEL_CPS)
-    variance = dispersion * expected / exposure + block[P_LL, slot]
-    variance += offset * (2 * block[P_LE, slot] + offset * block[P_EE, slot])
+    variance = block[P_LL, slot] + offset * (2 * block[P_LE, slot] + offset * block[P_EE, slot])
+    variance = max(variance, 0.0) + dispersion * expected / exposure
     return block[TOTAL, slot] / exposure - expected, variance
 
 
@@ -236,7 +236,7 @@ def _update_detectors(block: Singles, scalars: Singles) -> None:
         block[P_LE, slot] -= level * error * weight
         block[P_RR, slot] -= response_gate * (2 - response_gate) * response * response * weight
         block[P_RE, slot] -= response * error * weight
-        block[P_EE, slot] -= error * error * weight
+        block[P_EE, slot] = max(block[P_EE, slot] - error * error * weight, 1e-6)
     if sample_count > 0:
         scalars[LEARNED_S] = min(scalars[LEARNED_S] + BLOCK_S, 86_400)
         memory_count = min(sample_count * scalars[LEARNED_S] / BLOCK_S + 400, 20_000)

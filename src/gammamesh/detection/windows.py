@@ -145,6 +145,7 @@ def finish_window(
         change = offset - net * state[OFFSET, slot]
         variance += np.float32(ERROR_VARIANCE) * (change * change + error_drift * known * known)
         excess = sums[_COUNT_SUM, slot] * share - expected
+        variance = max(variance, zero)  # rounding, when the offset dwarfs the level
         variance += dispersion * (max(expected, MIN_LEVEL) + skew * max(excess, zero)) * share
         out[EXCESS, slot] = excess if is_measured else zero
         out[VARIANCE, slot] = variance if is_measured else UNMEASURED_VARIANCE
