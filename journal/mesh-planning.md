@@ -41,6 +41,7 @@ region's relays carry another's readings and acknowledgements.
 ## Time
 
 Planning 200,000 detectors is pure Python over 2 million link ends, with no single hot spot:
-topologies take about a third, tiling a fifth, keys and process plans a sixth. A process pool for the
-topologies would save about a quarter; it was left out because the launcher and the simulation
-call the planner too, and it runs once per deployment.
+topologies take about a third, tiling a fifth, keys and process plans a sixth. `gammamesh plan` plans the
+topologies of large sites in a process pool: 16.5 and 19.5 s against 21.5 to 24.8 s, on a busy
+machine. Pausing the garbage collector removed a visible part of the profile, but its gain by itself
+was lost in that machine's noise.

@@ -2,13 +2,14 @@ import csv
 import io
 from collections import Counter
 
+import numpy as np
 import pytest
 from typer.testing import CliRunner
 
 from gammamesh.cli.main import build_application
 from gammamesh.ground_truth.layouts import generate_site
 from gammamesh.model.errors import InputError
-from gammamesh.site.plan_files import read_process_plan
+from gammamesh.site.plan_files import read_calibration, read_process_plan
 from gammamesh.site.site_file import write_site
 from tests.site.invariants import check_processes, list_link_keys
 
@@ -115,6 +116,22 @@ def test_keys_are_never_overwritten(tmp_path):
     other = read_process_plan(tmp_path / "other", "node-0")
     assert other.deployment_id != before["node-0"].deployment_id
     assert other.replicas[0].link_keys != before["node-0"].replicas[0].link_keys
+
+
+def test_calibration_counts_are_matched_by_id_in_a_revision(tmp_path, monkeypatch):
+    monkeypatch.setattr("gammamesh.cli.plan.time.time", lambda: 1_800_000_000)
+    np.save(tmp_path / "counts.npy", np.random.default_rng(1).poisson(30, (120, 200)))
+    with pytest.raises(InputError, match="has 120 s, less than --calibration-s"):
+        run_plan("plan --local --counts counts.npy --calibration-s 121")
+    run_plan("plan --local --counts counts.npy")
+    expected = read_calibration(tmp_path / "plan", 1)
+    assert expected
+    (tmp_path / "plan/region-1.calibration").unlink()
+    header, *rows = (tmp_path / "site.csv").read_text().splitlines(keepends=True)
+    (tmp_path / "site.csv").write_text(header + "".join(reversed(rows)))
+    np.save(tmp_path / "reversed.npy", np.load(tmp_path / "counts.npy")[:, ::-1])
+    run_plan("plan --revise --counts reversed.npy")
+    assert read_calibration(tmp_path / "plan", 1) == expected
 
 
 def test_revision_restores_a_lost_plan_file(tmp_path):

@@ -137,6 +137,12 @@ def test_site_that_cannot_form_a_mesh_is_refused(points, expected_message):
         plan_regions(build_site(points), PlannerConfig())
 
 
+def test_workers_give_the_same_network(monkeypatch):
+    monkeypatch.setattr("gammamesh.site.planner.REGIONS_PER_WORKER", 2)
+    site = SITES["harbor"]
+    assert plan_network(site, Config(), b"", worker_count=2) == plan_network(site, Config(), b"")
+
+
 def test_dense_halos_are_bounded():
     config = PlannerConfig()
     for layout in plan_regions(SITES["dense_yard"], config):

@@ -2,6 +2,7 @@
 
 import secrets
 import sys
+import time
 from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
@@ -15,6 +16,7 @@ from gammamesh.model.errors import InputError
 from gammamesh.model.reading import NO_READING
 from gammamesh.model.site import Site
 from gammamesh.runtime.preparation import SiteInputs, calibrate_cluster
+from gammamesh.runtime.resources import count_cores
 from gammamesh.site.config_file import read_config
 from gammamesh.site.count_file import read_counts
 from gammamesh.site.hosts_file import read_hosts
@@ -30,6 +32,7 @@ from gammamesh.site.survey import write_hosts_template
 MAX_UNFORCED_SHARE = 0.1
 """Retiring or moving more of the detectors suggests the wrong site file."""
 MAX_UNFORCED_COUNT = 5
+MIN_UNIX_TIME_S = 1_000_000_000
 
 
 @pause_garbage_collection()
@@ -106,7 +109,7 @@ def _create_plan(
 ) -> tuple[Site, MasterPlan]:
     site, config = read_site(site_path, crs), read_config(config_path)
     hosts = read_hosts(hosts_path) if hosts_path else None
-    network = plan_network(site, config, secrets.token_bytes(SECRET_BYTES))
+    network = plan_network(site, config, secrets.token_bytes(SECRET_BYTES), count_cores())
     hosts = hosts or list_local_hosts(network)
     return site, MasterPlan(network, place_stations(network, hosts, None), hosts)
 
@@ -159,6 +162,9 @@ def _read_calibration_inputs(
     if calibration_s and calibration_s > len(counts):
         raise InputError(f"{counts_path}: has {len(counts)} s, less than --calibration-s")
     counts = counts[:calibration_s]
+    if first_s < MIN_UNIX_TIME_S:
+        # The engine distrusts a calibration by its age, so undated counts are taken to end now.
+        first_s = int(time.time()) - len(counts)
     rows = {detector_id: row for row, detector_id in enumerate(site.ids)}
     columns = np.full(network.index_count, -1)
     for spec in (spec for layout in network.layouts for spec in list_active_specs(layout)):

@@ -1,9 +1,10 @@
 """Deployment planning: from a site to the plan of every process."""
 
 import gc
+import multiprocessing
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from itertools import chain
+from itertools import chain, starmap
 
 from gammamesh.model.config import Config
 from gammamesh.model.plan import Role
@@ -14,6 +15,8 @@ from gammamesh.site.processes import Deployment as Deployment
 from gammamesh.site.processes import Placement, build_deployment
 from gammamesh.site.regions import list_unreachable_ids, plan_regions
 from gammamesh.site.topology import plan_topology
+
+REGIONS_PER_WORKER = 250
 
 
 @contextmanager
@@ -56,11 +59,16 @@ def plan_deployment(
     return build_deployment(network, placement, assign_endpoint)
 
 
-def plan_network(site: Site, config: Config, secret: bytes) -> Network:
+def plan_network(site: Site, config: Config, secret: bytes, worker_count: int = 1) -> Network:
+    """With `worker_count` above 1, large sites plan their topologies in forked processes."""
     layouts = plan_regions(site, config.planner)
-    topologies = [
-        plan_topology(get_points(list_active_specs(layout)), config.planner) for layout in layouts
-    ]
+    jobs = [(get_points(list_active_specs(layout)), config.planner) for layout in layouts]
+    worker_count = min(worker_count, len(jobs) // REGIONS_PER_WORKER)
+    if worker_count > 1:
+        with multiprocessing.get_context("fork").Pool(worker_count) as pool:
+            topologies = pool.starmap(plan_topology, jobs)
+    else:
+        topologies = list(starmap(plan_topology, jobs))
     return Network(
         config=config,
         secret=secret,
