@@ -3,6 +3,7 @@
 import multiprocessing
 import signal
 import time
+import traceback
 import zlib
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -10,7 +11,7 @@ from typing import Any
 
 import msgspec
 
-from gammamesh.evaluation.detection.report import Report
+from gammamesh.evaluation.detection.report import Check, Report
 from gammamesh.evaluation.detection.suite import Options, Task
 from gammamesh.evaluation.detection.suites import SUITES
 from gammamesh.model.errors import InputError
@@ -19,13 +20,14 @@ FORMAT_VERSION = 1
 
 
 class TaskResult(msgspec.Struct):
-    """`rows` is a JSON array of the suite's row type."""
+    """`rows` is a JSON array of the suite's row type. It is empty if the task raised `error`."""
 
     suite: str
     case: str
     number: int
     cpu_s: float
     rows: msgspec.Raw
+    error: str | None = None
 
 
 class ResultLine(msgspec.Struct):
@@ -41,9 +43,16 @@ def _run_task(job: tuple[str, Task]) -> bytes:
     name, task = job
     suite = SUITES[name]
     start_s = time.process_time()
-    rows = msgspec.json.encode(suite.run_task(task, suite.cases[task.case]))
+    rows, error = b"[]", None
+    try:
+        rows = msgspec.json.encode(suite.run_task(task, suite.cases[task.case]))
+    except (InputError, OSError):
+        raise
+    except Exception as exception:  # an engine failure is a result, and must not end a long run
+        traceback.print_exc()
+        error = repr(exception)
     cpu_s = time.process_time() - start_s
-    result = TaskResult(name, task.case, task.number, cpu_s, msgspec.Raw(rows))
+    result = TaskResult(name, task.case, task.number, cpu_s, msgspec.Raw(rows), error)
     return msgspec.json.encode(ResultLine(FORMAT_VERSION, zlib.crc32(rows), task.options, result))
 
 
@@ -90,4 +99,9 @@ def summarize_results(name: str, lines: Sequence[ResultLine]) -> Report:
     for (case, _), result in sorted(results.items()):
         builtins = msgspec.json.decode(result.rows)
         rows[case] += [msgspec.convert(row, suite.row_type) for row in builtins]
-    return suite.summarize({case: values for case, values in rows.items() if values}, options)
+    rows = {case: values for case, values in rows.items() if values}
+    report = suite.summarize(rows, options) if rows else Report([])
+    if failed := [result for result in results.values() if result.error]:
+        first = f"{failed[0].case}, task {failed[0].number}: {failed[0].error}"
+        report.checks.append(Check("No task fails", f"{len(failed)} failed; {first}", False))
+    return report

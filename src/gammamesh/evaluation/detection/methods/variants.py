@@ -51,6 +51,7 @@ def compute_variant_traces(
     world = World(city.site, scenario, indexes)
     counts = world.draw_counts(calibration.end_s, end_s - calibration.end_s)
     state = calibration.get_state(region)
+    assert state is not None
     expected, _ = trace_background(region, calibration.config, state, calibration.end_s, counts)
     methods = PracticalMethods(bounds_m, city.get_points(indexes), target_cps)
     traces.append(
