@@ -23,6 +23,7 @@ from tests.site.sites import build_lattice, build_site
 
 SITE_ORIGIN_S = 1_800_000_000
 COMMIT_PHASE_S = 0.9
+FRESH_AGE_S = 3
 EXTRA_READINGS_PER_ENTRY = 100
 LOSSLESS = RadioConfig(loss_fraction=0.0)
 DEFAULT = RadioConfig()
@@ -138,7 +139,8 @@ class Region:
     detector_class = DetectorStation
     gateway_class = MeshGateway
 
-    def __init__(self, plans, config=DEFAULT, seed=0):
+    def __init__(self, plans, config=DEFAULT, seed=0, *, is_checked=True):
+        self.is_checked = is_checked
         self.config = config
         self.random = Random(seed)
         self.host = StationHost(config, self.random)
@@ -181,7 +183,7 @@ class Region:
             Radio(address, plan.link_keys, self.config, self.random.randbytes),
             lambda: SITE_ORIGIN_S + self.now + self.clock_errors_s[address],
             self.now,
-            Observer(self, plan.slot),
+            Observer(self, plan.slot) if self.is_checked else None,
             is_first_start=is_first_start,
         )
         self.host.add_station(self.detectors[address], self.now)
@@ -204,7 +206,8 @@ class Region:
             self.run_until(start + 1)
             if self.is_counting:
                 self._record_counts()
-            self.list_route_ends()
+            if self.is_checked:
+                self.list_route_ends()
 
     def run_until(self, end):
         host = self.host
@@ -279,7 +282,8 @@ class Region:
         self.max_pending_count = max([self.max_pending_count, *pending_counts])
         serving = [replica for replica in self.replicas.values() if replica.is_serving]
         held = [(key, replica) for replica in serving for key in replica.readings]
-        held.sort(key=lambda item: -item[0][1])
+        fresh_s = self.site_origin_s + self.now - FRESH_AGE_S
+        held.sort(key=lambda item: (item[0][1] < fresh_s, item[0][1] < fresh_s - 90, item[0][1]))
         for key, replica in held[: len(self.detectors) + EXTRA_READINGS_PER_ENTRY]:
             ledger.add_reading(*key, replica.readings.pop(key))
         for replica in serving:

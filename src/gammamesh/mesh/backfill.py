@@ -9,6 +9,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
+from gammamesh.mesh.router import MAX_ACK_PERIOD_S
 from gammamesh.wire.mesh_control import MAX_REQUEST_COUNT, Interval
 
 READINGS_PER_S = 100.0
@@ -70,7 +71,8 @@ class BackfillScheduler:
 
     def __init__(self, now: float) -> None:
         self._credit = MAX_CREDIT
-        self._credited_at = now
+        self._credited_at = self._denied_until = now
+        self._denied_s = 0
         self._slots: defaultdict[int, _SlotState] = defaultdict(_SlotState)
 
     def add_credit(self, pending_count: int, is_serving: bool, now: float) -> None:
@@ -105,15 +107,25 @@ class BackfillScheduler:
                     intervals = subtract_interval(intervals, first_s, last_s)
             recent_intervals = subtract_interval(intervals, 0, time_s - RECENT_S)
             if runs := select_runs(recent_intervals or intervals):
-                is_retry = now >= state.unanswered_since
-                candidates.append((not recent_intervals, is_retry, runs, slot))
+                candidates.append((not recent_intervals, runs, slot))
         requests = {}
-        for is_old, _, runs, slot in sorted(candidates):
-            if window <= 0 or self._credit <= (RECENT_RESERVE if is_old else 0):
+        for is_old, runs, slot in sorted(candidates):
+            if window <= 0 or self._credit <= 0 or (is_old and not self._may_pull(runs[0][0], now)):
                 break
             requests[slot] = runs
             window -= self._record_request(self._slots[slot], runs, now)
         return requests
+
+    def _may_pull(self, first_s: int, now: float) -> bool:
+        """Old seconds go first to the link that is furthest behind, so that slots keep pace."""
+        is_contested = now < self._denied_until
+        if is_contested and first_s > self._denied_s + MAX_RUN_S:
+            return False
+        if self._credit > RECENT_RESERVE:
+            return True
+        if not is_contested or first_s < self._denied_s:
+            self._denied_s, self._denied_until = first_s, now + MAX_ACK_PERIOD_S
+        return False
 
     def _record_request(self, state: _SlotState, runs: list[Interval], now: float) -> int:
         """Charge for `runs` and return their size. The timeout grows while no answer comes."""

@@ -24,13 +24,13 @@ class ChildLink:
 
     __slots__ = (
         "_heard_at",
-        "_missing_mask",
         "_nack_allowed_at",
         "_nack_attempt_count",
         "_recent_slots",
         "_roster_rotated_at",
         "_sequence",
         "delay_s",
+        "missing_mask",
         "punctual_time_code",
         "roster",
     )
@@ -42,19 +42,19 @@ class ChildLink:
         self._recent_slots: set[int] = set()
         self._roster_rotated_at = now
         self._heard_at = self._nack_allowed_at = -math.inf
-        self._sequence = self._missing_mask = self._nack_attempt_count = 0
+        self._sequence = self.missing_mask = self._nack_attempt_count = 0
 
     def record_sequence(self, sequence: int, now: float) -> bool:
         """Return whether `sequence` is the newest so far, and note any gap before it."""
         distance = sequence - self._sequence & SEQUENCE_MASK
         if now - self._heard_at > SEQUENCE_TIMEOUT_S:
-            self._missing_mask = 0
+            self.missing_mask = 0
         elif not 0 < distance <= NACK_WINDOW + 1:
-            self._missing_mask &= ~(1 << SEQUENCE_MASK - distance)
+            self.missing_mask &= ~(1 << SEQUENCE_MASK - distance)
             return False
-        elif distance > 1 or self._missing_mask:
+        elif distance > 1 or self.missing_mask:
             gap_mask = (1 << distance - 1) - 1
-            self._missing_mask = (self._missing_mask << distance | gap_mask) % (1 << NACK_WINDOW)
+            self.missing_mask = (self.missing_mask << distance | gap_mask) % (1 << NACK_WINDOW)
             if gap_mask:
                 self._nack_attempt_count, self._nack_allowed_at = 0, now
         self._sequence, self._heard_at = sequence, now
@@ -62,19 +62,20 @@ class ChildLink:
 
     def take_nack(self, now: float) -> bytes:
         """Return the request for lost messages that is due, or b""."""
-        if not self._missing_mask or now < self._nack_allowed_at:
+        if not self.missing_mask or now < self._nack_allowed_at:
             return b""
-        nack = encode_nack(self._sequence, self._missing_mask)
+        nack = encode_nack(self._sequence, self.missing_mask)
         self._nack_allowed_at = now + NACK_INTERVAL_S
         self._nack_attempt_count += 1
         if self._nack_attempt_count == MAX_NACK_ATTEMPTS:
-            self._missing_mask = 0
+            self.missing_mask = 0
         return nack
 
     def record_round(self, time_code: int, delay_s: float) -> None:
         if delay_s <= MAX_PUNCTUAL_DELAY_S:
             self.punctual_time_code = time_code
-            self.delay_s = max(delay_s, 0.9 * self.delay_s + 0.1 * delay_s)
+            excess_s = self.delay_s - delay_s
+            self.delay_s = delay_s + 0.9 * excess_s if excess_s > 0 else delay_s
 
     def add_slots(self, slots: list[int]) -> bool:
         """Return whether any of `slots` is new to the roster."""

@@ -7,7 +7,6 @@ own readings until the region acknowledges them, and resends them only on reques
 import math
 from collections.abc import Callable
 
-from gammamesh.mesh.child import ChildLink
 from gammamesh.mesh.downlink import Downlink
 from gammamesh.mesh.merger import RoundMerger
 from gammamesh.mesh.recorder import DetectorObserver, Recorder
@@ -37,6 +36,7 @@ from gammamesh.wire.mesh_uplink import (
     SEQUENCE_MASK,
     SOLICIT,
     TIME_CODE_MASK,
+    Block,
     Late,
     Record,
     Run,
@@ -103,29 +103,36 @@ class DetectorStation:
             self._transmitter.late.add_second(merger.time_code, merger.close_round(now))
         if merger.early_readings and recorder.last_s - merger.time_code & TIME_CODE_MASK != 1:
             self._release_early_readings()
-        children = self._downlink.children.values()
-        merger.open_round(recorder.last_s, self._slot, count, children, now - age_s)
+        merger.open_round(recorder.last_s, self._slot, count, self._downlink.children, now - age_s)
         self._keepalive_at = now + KEEPALIVE_DELAY_S
         if recorder.clock.correction_s != self._reported_correction_s or now > self._status_due_at:
             self._queue_status(None, now)
 
     def receive(self, peer: int, payload: bytes, now: float) -> None:
         kind = payload[0] & KIND_MASK if payload else None
-        if kind == ACK:
+        is_from_detector = is_detector(peer)
+        # Without a route, a child's messages are dropped. Its detectors still hold the readings.
+        if kind == ROUND and is_from_detector:
+            block = decode_block(payload[1:])
+            if self.router.is_attached:
+                self._receive_round(peer, payload[0] & SEQUENCE_MASK, block, now)
+        elif kind == ACK:
             self._receive_ack(peer, decode_ack(payload), len(payload), now)
+        elif kind == RECORDS and is_from_detector:
+            records = decode_records(payload[1:])
+            if self.router.is_attached:
+                self._receive_records(peer, payload[0] & SEQUENCE_MASK, records, now)
+        elif kind == SOLICIT and is_from_detector:
+            solicit = decode_solicit(payload)
+            self._observe_witness(solicit.witness)
+            self._downlink.handle_solicitation(peer, solicit.epoch, now)
         elif kind == NACK:
             sequences = decode_nack(payload)
             if peer == self.router.parent:
                 for message in self._transmitter.history.list_messages(sequences):
                     self._transmitter.add_message(peer, message)
-        elif not is_detector(peer) or kind not in (ROUND, RECORDS, SOLICIT):
-            raise ProtocolError(f"message {payload[:1].hex()} from {peer} is not for a detector")
-        elif kind == SOLICIT:
-            solicit = decode_solicit(payload)
-            self._observe_witness(solicit.witness)
-            self._downlink.handle_solicitation(peer, solicit.epoch, now)
         else:
-            self._receive_uplink(peer, payload, now)
+            raise ProtocolError(f"message {payload[:1].hex()} from {peer} is not for a detector")
 
     def handle_session(self, peer: int, now: float) -> None:
         self._downlink.children.pop(peer, None)
@@ -152,40 +159,34 @@ class DetectorStation:
             return min(deadline, transmitter.use_gap(router.parent, merger.get_free_s(now), now))
         return deadline
 
-    def _receive_uplink(self, peer: int, payload: bytes, now: float) -> None:
-        child = self._downlink.children.get(peer) or ChildLink(now)
-        is_attached = self.router.is_attached
-        if payload[0] & KIND_MASK == ROUND:
-            block = decode_block(payload[1:])
-            is_newest = child.record_sequence(payload[0] & SEQUENCE_MASK, now)
-            child.add_slots(block.slots)
-            if not self._merger.merge_block(child, block, is_newest, now) and is_attached:
-                readings = zip(block.slots, block.counts, strict=True)
-                self._transmitter.late.add_second(block.time_code, readings)
-        else:
-            records = decode_records(payload[1:])
-            child.record_sequence(payload[0] & SEQUENCE_MASK, now)
-            for record, data in records:
-                self._forward_record(child, record, data)
-        if not is_attached:
-            return
-        self._downlink.children[peer] = child
-        if nack := child.take_nack(now):
+    def _receive_round(self, peer: int, sequence: int, block: Block, now: float) -> None:
+        child = self._downlink.children.get(peer) or self._downlink.add_child(peer, now)
+        is_newest = child.record_sequence(sequence, now)
+        time_code, slots, counts = block
+        child.add_slots(slots)
+        if not self._merger.merge_block(child, block, is_newest, now):
+            self._transmitter.late.add_second(time_code, dict(zip(slots, counts, strict=True)))
+        if child.missing_mask and (nack := child.take_nack(now)):
             self._transmitter.add_message(peer, nack)
 
-    def _forward_record(self, child: ChildLink, record: Record, data: bytes) -> None:
-        if isinstance(record, LogPosition):
-            self._observe_witness(record)
-        elif not self.router.is_attached:
-            return
-        elif isinstance(record, Late):
-            child.add_slots([slot for slot, _, _ in record.readings])
-            self._transmitter.late.readings.extend(record.readings)
-        elif isinstance(record, Run):
-            self._transmitter.backfill.add_records([data])
-        else:
-            child.add_slots([record.slot])
-            self._transmitter.urgent.add_records([data])
+    def _receive_records(
+        self, peer: int, sequence: int, records: list[tuple[Record, bytes]], now: float
+    ) -> None:
+        child = self._downlink.children.get(peer) or self._downlink.add_child(peer, now)
+        child.record_sequence(sequence, now)
+        for record, data in records:
+            if isinstance(record, LogPosition):
+                self._observe_witness(record)
+            elif isinstance(record, Late):
+                child.add_slots([slot for slot, _, _ in record.readings])
+                self._transmitter.late.readings.extend(record.readings)
+            elif isinstance(record, Run):
+                self._transmitter.backfill.add_records([data])
+            else:
+                child.add_slots([record.slot])
+                self._transmitter.urgent.add_records([data])
+        if nack := child.take_nack(now):
+            self._transmitter.add_message(peer, nack)
 
     def _receive_ack(self, peer: int, ack: Ack, size: int, now: float) -> None:
         router, downlink = self.router, self._downlink
@@ -250,7 +251,7 @@ class DetectorStation:
     def _release_early_readings(self) -> None:
         merger = self._merger
         readings, merger.early_readings = merger.early_readings, {}
-        self._transmitter.late.add_second(merger.time_code + 1 & TIME_CODE_MASK, readings.items())
+        self._transmitter.late.add_second(merger.time_code + 1 & TIME_CODE_MASK, readings)
 
     def _queue_keepalive(self, now: float) -> None:
         """Stay in the rosters without counts. The newest reading exposes any holes below it."""
@@ -259,7 +260,7 @@ class DetectorStation:
             self._release_early_readings()
         times_s, counts = self.recorder.times_s, self.recorder.counts
         if times_s:
-            reading = (self._slot, counts[-1])
-            self._transmitter.late.add_second(times_s[-1] & TIME_CODE_MASK, [reading])
+            reading = (self._slot, times_s[-1] & TIME_CODE_MASK, counts[-1])
+            self._transmitter.late.readings.append(reading)
         else:
             self._queue_status(None, now)

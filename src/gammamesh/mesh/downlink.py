@@ -47,6 +47,10 @@ class Downlink:
         self._scheduled_at = -math.inf
         self._solicitors: dict[int, float] = {}
 
+    def add_child(self, peer: int, now: float) -> ChildLink:
+        child = self.children[peer] = ChildLink(now)
+        return child
+
     def handle_solicitation(self, peer: int, epoch: int, now: float) -> None:
         """Answer `peer`, whose route has `epoch`, now or with the next new epoch."""
         router = self._router

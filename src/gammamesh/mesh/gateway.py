@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Sequence
+from itertools import repeat
 from typing import NamedTuple, Protocol
 
 from gammamesh.mesh.backfill import BackfillScheduler, subtract_interval
@@ -13,6 +14,7 @@ from gammamesh.model.plan import ReplicaPlan
 from gammamesh.model.reading import LOG_START, Floor, LogPosition, Reading
 from gammamesh.radio.port import Priority, Radio
 from gammamesh.wire.mesh_control import (
+    EPOCH_MASK,
     TICKS_PER_S,
     Ack,
     Interval,
@@ -111,7 +113,7 @@ class MeshGateway:
             if site_time is not None:
                 time_s = self._add_block(link, block, site_time, uplink)
                 if is_newest:
-                    link.record_round(block.time_code, site_time - time_s - 1)
+                    link.record_round(block[0], site_time - time_s - 1)
         elif kind == RECORDS:
             records = decode_records(payload[1:])
             link.record_sequence(payload[0] & SEQUENCE_MASK, now)
@@ -123,7 +125,7 @@ class MeshGateway:
             self._schedule_ack(link)
         else:
             raise ProtocolError(f"message {payload[:1].hex()} from {peer} is not for a replica")
-        if nack := link.take_nack(now):
+        if link.missing_mask and (nack := link.take_nack(now)):
             self._radio.send(peer, nack, Priority.CONTROL, now)
         return uplink
 
@@ -178,14 +180,11 @@ class MeshGateway:
         if link.add_slots(slots):
             self._schedule_ack(link)
         if -MAX_BLOCK_AGE_S <= offset_s < MAX_FUTURE_S and time_s >= 0:
-            own_slots = self._own_slots
-            uplink.readings.extend(
-                [
-                    (slot, time_s, count)
-                    for slot, count in zip(slots, counts, strict=True)
-                    if slot in own_slots
-                ]
-            )
+            readings = zip(slots, repeat(time_s), counts)
+            if self._own_slots.issuperset(slots):
+                uplink.readings.extend(readings)
+            else:
+                uplink.readings.extend(item for item in readings if item[0] in self._own_slots)
         return time_s
 
     def _add_record(
@@ -197,7 +196,7 @@ class MeshGateway:
             return
         elif isinstance(record, Late):
             for slot, time_code, count in record.readings:
-                self._add_block(link, Block(time_code, [slot], [count]), site_time, uplink)
+                self._add_block(link, (time_code, [slot], [count]), site_time, uplink)
         elif record.slot not in self._own_slots:
             return
         elif isinstance(record, Run):
@@ -243,7 +242,7 @@ class MeshGateway:
             link.acked_slots = set()
             return
         link.acked_at, link.is_solicited = now, False
-        ticks = max(round(site_time * TICKS_PER_S), 0)
+        ticks = max(round(site_time * TICKS_PER_S), 0) & EPOCH_MASK
         slot_acks = self._list_slot_acks(link, int(site_time), now)
         ack = Ack(ticks, ticks, 0, is_serving, False, max(commit, self.witness), slot_acks)
         for message in encode_ack(ack):

@@ -1,10 +1,9 @@
 """Merges one second of a relay's subtree into one block, waiting only as long as it must."""
 
 import math
-from collections.abc import Iterable
 
 from gammamesh.mesh.child import MAX_MISSED_ROUNDS, ChildLink
-from gammamesh.wire.mesh_uplink import TIME_CODE_MASK, Block, subtract_time_codes
+from gammamesh.wire.mesh_uplink import TIME_CODE_MASK, Block
 
 WAIT_MARGIN_S = 0.06
 MAX_ROUND_LATENESS_S = 0.5
@@ -39,16 +38,19 @@ class RoundMerger:
         self._last_wait_s = self._expected_wait_s = 0.0
 
     def open_round(
-        self, time_s: int, slot: int, count: int, children: Iterable[ChildLink], ended_at: float
+        self, time_s: int, slot: int, count: int, children: dict[int, ChildLink], ended_at: float
     ) -> None:
         """`early_readings` must be empty unless `time_s` follows the last round."""
         time_code = self.time_code = time_s & TIME_CODE_MASK
         self.readings, self.early_readings = self.early_readings, {}
         self.readings[slot] = count
         self._opened_at = ended_at
+        if not children:
+            self.deadline = -math.inf
+            return
         self._awaited = [
             child
-            for child in children
+            for child in children.values()
             if child.punctual_time_code is not None
             and 0 < time_code - child.punctual_time_code & TIME_CODE_MASK <= MAX_MISSED_ROUNDS
         ]
@@ -56,29 +58,30 @@ class RoundMerger:
 
     def merge_block(self, child: ChildLink, block: Block, is_newest: bool, now: float) -> bool:
         """Return False if `block` belongs to neither the open round nor the next."""
-        distance = subtract_time_codes(block.time_code, self.time_code)
+        time_code, slots, counts = block
+        distance = time_code - self.time_code & TIME_CODE_MASK
         elapsed_s = now - self._opened_at
-        if is_newest and 0 <= distance <= 1:
-            child.record_round(block.time_code, elapsed_s - distance)
+        if is_newest and distance <= 1:
+            child.record_round(time_code, elapsed_s - distance)
         if distance == 0 and self.readings:
-            self.readings.update(zip(block.slots, block.counts, strict=True))
+            self.readings.update(zip(slots, counts, strict=False))
             if child in self._awaited:
                 self._awaited.remove(child)
                 self._update_deadline()
         elif distance == 1 and elapsed_s < 1 + MAX_ROUND_LATENESS_S:
-            self.early_readings.update(zip(block.slots, block.counts, strict=True))
+            self.early_readings.update(zip(slots, counts, strict=False))
         else:
             return False
         return True
 
-    def close_round(self, now: float) -> list[tuple[int, int]]:
-        """Return the round's (slot, count) pairs in slot order."""
+    def close_round(self, now: float) -> dict[int, int]:
         wait_s = now - self._opened_at
-        self._expected_wait_s = min(wait_s, self._last_wait_s)
+        self._expected_wait_s = wait_s if wait_s < self._last_wait_s else self._last_wait_s
         self._last_wait_s = wait_s
         self.deadline = math.inf
+        self._awaited.clear()
         readings, self.readings = self.readings, {}
-        return sorted(readings.items())
+        return readings
 
     def get_free_s(self, now: float) -> float:
         """Return the seconds until the next round is likely to need the transmitter."""

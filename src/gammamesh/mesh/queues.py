@@ -43,8 +43,8 @@ class LateReadings:
     def __init__(self) -> None:
         self.readings: deque[tuple[int, int, int]] = deque(maxlen=MAX_LATE_COUNT)
 
-    def add_second(self, time_code: int, readings: Iterable[tuple[int, int]]) -> None:
-        self.readings.extend((slot, time_code, count) for slot, count in readings)
+    def add_second(self, time_code: int, readings: dict[int, int]) -> None:
+        self.readings.extend((slot, time_code, count) for slot, count in readings.items())
 
     def take_records(self) -> list[bytes]:
         readings = sorted(set(self.readings))

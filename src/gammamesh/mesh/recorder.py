@@ -16,11 +16,9 @@ from gammamesh.wire.mesh_control import SlotAck
 
 BUFFER_CAPACITY = 7200
 """Readings: two hours, in 86 kB."""
-MAX_EARLY_S = 0.6
-MAX_LATE_S = 0.95
+MAX_JITTER_S = 0.75
 """A count that ends this close to the expected time takes the next stamp, despite jitter."""
-ANCHOR_SLACK_S = 0.25
-RESTART_GUARD_S = MAX_CLOCK_ERROR_S + MAX_EARLY_S
+RESTART_GUARD_S = MAX_CLOCK_ERROR_S + MAX_JITTER_S
 """Bounds how far an earlier incarnation's stamps can lie beyond this one's start."""
 
 
@@ -110,8 +108,8 @@ class Recorder:
 
     def _stamp_count(self, count: int, end_time: float) -> bool:
         time_s = self.last_s + 1
-        if not -MAX_EARLY_S < end_time - time_s - 1 < MAX_LATE_S:
-            time_s = math.floor(end_time + ANCHOR_SLACK_S) - 1
+        if not -MAX_JITTER_S < end_time - time_s - 1 < MAX_JITTER_S:
+            time_s = round(end_time) - 1
             if time_s <= self.last_s:
                 self.discarded_count += 1
                 return False

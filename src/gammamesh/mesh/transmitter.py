@@ -48,7 +48,7 @@ class Transmitter:
         self.history = SendHistory()
         self._radio = radio
         self._downlink = downlink
-        self._rounds: deque[tuple[float, int, list[tuple[int, int]]]] = deque(maxlen=ROUND_COUNT)
+        self._rounds: deque[tuple[float, int, dict[int, int]]] = deque(maxlen=ROUND_COUNT)
         self._round_sent_until = -math.inf
         self._has_sent_records = False
 
@@ -65,21 +65,20 @@ class Transmitter:
         if (peer, message) not in self.messages:
             self.messages.append((peer, message))
 
-    def send_round(
-        self, parent: int, time_code: int, readings: list[tuple[int, int]], now: float
-    ) -> None:
+    def send_round(self, parent: int, time_code: int, readings: dict[int, int], now: float) -> None:
         self._rounds.append((now, time_code, readings))
         body = encode_block(time_code, readings)
         if len(body) > MAX_BODY_BYTES:
             self.late.add_second(time_code, readings)
             return
-        self._send_numbered(parent, ROUND, body, now)
+        radio = self._radio
+        radio.send(parent, self.history.add_message(ROUND, body), FRESH, now)
         size = FRAME_OVERHEAD_BYTES + 1 + len(body)
         if 0 < self.urgent.byte_count <= MAX_PIGGYBACK_BYTES:
             size += CHUNK_OVERHEAD_BYTES + 1 + self.urgent.byte_count
-            self._send_numbered(parent, RECORDS, self.urgent.take_records(math.inf), now)
-        start = max(now, self._radio.get_busy_until(parent))
-        self._round_sent_until = start + size / self._radio.bytes_per_s
+            body = self.urgent.take_records(MAX_PIGGYBACK_BYTES)
+            radio.send(parent, self.history.add_message(RECORDS, body), FRESH, now)
+        self._round_sent_until = max(now, radio.get_busy_until(parent)) + size / radio.bytes_per_s
         self._has_sent_records = False
 
     def resend_rounds(self, since: float) -> None:
@@ -107,12 +106,11 @@ class Transmitter:
             messages = self._downlink.take_ack(max_size, now)
         else:
             messages = self._take_records(parent, gap_size, max_size)
+        size = FRAME_OVERHEAD_BYTES
         for peer, message in messages:
             self._radio.send(peer, message, FRESH, now)
-        return now if messages else math.inf
-
-    def _send_numbered(self, parent: int, kind: int, body: bytes, now: float) -> None:
-        self._radio.send(parent, self.history.add_message(kind, body), FRESH, now)
+            size += len(message)
+        return now + size / self._radio.bytes_per_s if messages and self.has_work() else math.inf
 
     def _take_messages(self, gap_size: float, max_size: float) -> list[tuple[int, bytes]]:
         """Take the first queued message, and those behind it that can share its frame."""

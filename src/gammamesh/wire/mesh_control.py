@@ -1,27 +1,33 @@
 """Mesh messages for acknowledgement, hop recovery and routing. docs/protocol.md specifies them."""
 
 from collections.abc import Sequence
+from functools import partial
 from typing import NamedTuple
 
 from gammamesh.model.errors import ProtocolError
 from gammamesh.model.reading import LogPosition
-from gammamesh.wire.bits import BitReader, BitWriter
+from gammamesh.wire.bits import BitReader, BitWriter, decode_zigzag, encode_zigzag
 from gammamesh.wire.frame import MAX_FRAME_PAYLOAD_BYTES
 from gammamesh.wire.mesh_uplink import (
     ACK,
+    MAX_SLOT,
     NACK,
     SEQUENCE_MASK,
     SOLICIT,
     encode_in_parts,
-    read_ascending_slots,
+    get_gap_order,
     read_position,
-    write_ascending_slots,
     write_position,
 )
 from gammamesh.wire.numbers import read_count, read_integer, write_integer
 
 TICKS_PER_S = 16
-MAX_TICKS = 2**44
+EPOCH_BITS = 39
+EPOCH_MASK = (1 << EPOCH_BITS) - 1
+AGE_BITS = 10
+AGE_MASK = (1 << AGE_BITS) - 1
+ACK_HEADER_BITS = 9 + EPOCH_BITS + AGE_BITS
+MAX_TIME_S = 2**40
 """Bounds every time and duration, so that their sums and differences can be encoded again."""
 NO_EPOCH = -1
 NO_ROUTE = 15
@@ -70,78 +76,61 @@ class Solicit(NamedTuple):
     witness: LogPosition
 
 
-def _write_interval(writer: BitWriter, interval: Interval, reference_s: int) -> None:
-    writer.write_signed(reference_s - interval[1], 4)
-    writer.write_unsigned(interval[1] - interval[0], 3)
-
-
-def _read_time(reader: BitReader, reference_s: int, order: int) -> int:
-    time_s = reference_s - reader.read_signed(order)
-    if abs(time_s) > MAX_TICKS:
-        raise ProtocolError(f"time {time_s} exceeds {MAX_TICKS} in magnitude")
-    return time_s
-
-
-def _read_interval(reader: BitReader, reference_s: int, max_length_s: int) -> Interval:
-    last_s = _read_time(reader, reference_s, 4)
-    return last_s - read_count(reader, max_length_s - 1, 3), last_s
-
-
 def _encode_ack_part(ack: Ack, slot_acks: Sequence[SlotAck]) -> bytes:
+    beacon, epoch, hop_count, is_serving, is_busy, witness, _ = ack
+    age = min(max(beacon - epoch, 0), AGE_MASK)
+    flags = (ACK | hop_count << 1 | is_serving) << 1 | is_busy
     writer = BitWriter()
-    writer.write_bits(ACK | ack.hop_count << 1 | ack.is_serving, 8)
-    writer.write_bits(ack.is_busy, 1)
-    write_integer(writer, ack.epoch)
-    writer.write_signed(ack.epoch - ack.beacon, 4)
-    write_position(writer, ack.witness)
+    writer.write_bits((flags << EPOCH_BITS | epoch) << AGE_BITS | age, ACK_HEADER_BITS)
+    write_position(writer, witness)
     writer.write_unsigned(len(slot_acks), 1)
-    write_ascending_slots(writer, [slot_ack.slot for slot_ack in slot_acks])
-    previous_head_s = ack.epoch // TICKS_PER_S
-    for _, head_s, awaited, requests in slot_acks:
-        writer.write_signed(previous_head_s - head_s)
-        previous_head_s = head_s
-        if awaited is None and not requests:
-            writer.write_bits(0, 1)
-            continue
-        writer.write_bits(2 | (awaited is not None), 2)
-        if awaited is not None:
-            _write_interval(writer, awaited, head_s)
-        writer.write_unsigned(len(requests))
-        for request in requests:
-            _write_interval(writer, request, head_s)
+    order, next_slot, previous_head_s = get_gap_order(len(slot_acks)), 0, epoch // TICKS_PER_S
+    for slot, head_s, awaited, requests in slot_acks:
+        has_details = awaited is not None or bool(requests)
+        writer.write_unsigned(slot - next_slot, order)
+        writer.write_unsigned(encode_zigzag(previous_head_s - head_s) << 1 | has_details, 1)
+        next_slot, previous_head_s = slot + 1, head_s
+        if has_details:
+            writer.write_unsigned(len(requests) << 1 | (awaited is not None), 1)
+            for first_s, last_s in requests if awaited is None else (awaited, *requests):
+                writer.write_signed(head_s - last_s, 4)
+                writer.write_unsigned(last_s - first_s, 3)
     return writer.to_bytes()
 
 
 def encode_ack(ack: Ack) -> list[bytes]:
     """Return as many messages as `ack.slot_acks`, which ascend by slot, need."""
-    return encode_in_parts(
-        ack.slot_acks, lambda part: _encode_ack_part(ack, part), MAX_FRAME_PAYLOAD_BYTES
-    )
+    return encode_in_parts(ack.slot_acks, partial(_encode_ack_part, ack), MAX_FRAME_PAYLOAD_BYTES)
+
+
+def _read_interval(reader: BitReader, head_s: int, max_length_s: int) -> Interval:
+    last_s = head_s - decode_zigzag(read_count(reader, MAX_TIME_S, 4))
+    return last_s - read_count(reader, max_length_s - 1, 3), last_s
+
+
+def _read_details(reader: BitReader, slot: int, head_s: int) -> SlotAck:
+    code = read_count(reader, 2 * MAX_REQUEST_COUNT + 1, 1)
+    awaited = _read_interval(reader, head_s, MAX_TIME_S) if code & 1 else None
+    requests = [_read_interval(reader, head_s, MAX_REQUEST_S) for _ in range(code >> 1)]
+    return SlotAck(slot, head_s, awaited, requests or ())
 
 
 def decode_ack(payload: bytes) -> Ack:
     reader = BitReader(payload)
-    argument = reader.read_bits(8) & SEQUENCE_MASK
-    is_busy = bool(reader.read_bits(1))
-    epoch = read_integer(reader)
-    if not 0 <= epoch <= MAX_TICKS:
-        raise ProtocolError(f"epoch {epoch} is outside 0 to {MAX_TICKS}")
-    beacon = _read_time(reader, epoch, 4)
+    header = reader.read_bits(ACK_HEADER_BITS)
+    flags, epoch = header >> EPOCH_BITS + AGE_BITS, header >> AGE_BITS & EPOCH_MASK
     witness = read_position(reader)
-    head_s = epoch // TICKS_PER_S
-    slot_acks = []
-    for slot in read_ascending_slots(reader, reader.read_unsigned(1)):
-        head_s = _read_time(reader, head_s, 0)
-        if not reader.read_bits(1):
-            slot_acks.append(SlotAck(slot, head_s))
-            continue
-        awaited = _read_interval(reader, head_s, MAX_TICKS) if reader.read_bits(1) else None
-        requests = tuple(
-            _read_interval(reader, head_s, MAX_REQUEST_S)
-            for _ in range(read_count(reader, MAX_REQUEST_COUNT))
-        )
-        slot_acks.append(SlotAck(slot, head_s, awaited, requests))
-    return Ack(beacon, epoch, argument >> 1, bool(argument & 1), is_busy, witness, slot_acks)
+    slot_count = reader.read_unsigned(1)
+    order, slot, head_s, slot_acks = get_gap_order(slot_count), -1, epoch // TICKS_PER_S, []
+    for _ in range(slot_count):
+        slot += reader.read_unsigned(order) + 1
+        code = reader.read_unsigned(1)
+        head_s -= decode_zigzag(code >> 1)
+        if slot > MAX_SLOT or not -1 <= head_s <= MAX_TIME_S:
+            raise ProtocolError(f"slot {slot} or its head {head_s} is out of range")
+        slot_acks.append(_read_details(reader, slot, head_s) if code & 1 else SlotAck(slot, head_s))
+    beacon, hop_count = epoch + (header & AGE_MASK), flags >> 2 & NO_ROUTE
+    return Ack(beacon, epoch, hop_count, flags & 2 > 0, flags & 1 > 0, witness, slot_acks)
 
 
 def encode_solicit(solicit: Solicit) -> bytes:

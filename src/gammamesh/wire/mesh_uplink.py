@@ -27,16 +27,13 @@ TIME_CODE_MASK = (1 << TIME_CODE_BITS) - 1
 MAX_SLOT = 0xFFFF
 SLOT_ORDER = 6
 BASE_ORDER = 5
+ORDER_BITS = 5
 
 Item = TypeVar("Item")
 
 
-class Block(NamedTuple):
-    """One second of several detectors. `slots` ascend."""
-
-    time_code: int
-    slots: list[int]
-    counts: list[int]
+Block = tuple[int, list[int], list[int]]
+"""(time_code, ascending slots, counts): one second of several detectors."""
 
 
 class Late(NamedTuple):
@@ -85,48 +82,109 @@ def encode_in_parts(
     ]
 
 
-def _get_gap_order(slot_count: int) -> int:
-    return max(SLOT_ORDER + 1 - slot_count.bit_length(), 0)
+def get_gap_order(slot_count: int) -> int:
+    return SLOT_ORDER + 1 - slot_count.bit_length() if slot_count < 64 else 0
 
 
-def write_ascending_slots(writer: BitWriter, slots: Sequence[int]) -> None:
-    order, next_slot = _get_gap_order(len(slots)), 0
+# Every reading passes through the next functions at every hop. They work on a plain integer and
+# its width, which takes half the time of a `BitWriter` or `BitReader` call for each code.
+
+
+def _encode_slots(slots: Sequence[int]) -> tuple[int, int]:
+    """Return (bits, width) of the gaps between the ascending `slots`."""
+    order = get_gap_order(len(slots))
+    bias, bits, total_width, next_slot = 1 << order, 0, 0, 0
     for slot in slots:
-        writer.write_unsigned(slot - next_slot, order)
-        next_slot = slot + 1
+        code = slot - next_slot + bias
+        width = 2 * code.bit_length() - order - 1
+        bits, total_width, next_slot = bits << width | code, total_width + width, slot + 1
+    return bits, total_width
 
 
-def read_ascending_slots(reader: BitReader, slot_count: int) -> list[int]:
-    order, slot, slots = _get_gap_order(slot_count), -1, []
+def _decode_slots(bits: int, width: int, slot_count: int) -> tuple[list[int], int, int]:
+    """Invert `_encode_slots`. Return the slots, and the bits and width that follow them."""
+    order = get_gap_order(slot_count)
+    bias, slot, slots = (1 << order) - 1, -1, []
     for _ in range(slot_count):
-        slot += reader.read_unsigned(order) + 1
+        width = 2 * bits.bit_length() - width - order - 1
+        if width < 0:
+            raise ProtocolError(f"message ends within its {slot_count} slots")
+        code = bits >> width
+        bits ^= code << width
+        slot += code - bias
         slots.append(slot)
     if slot > MAX_SLOT:
         raise ProtocolError(f"slot {slot} exceeds {MAX_SLOT}")
-    return slots
+    return slots, bits, width
 
 
-def _write_counts(writer: BitWriter, counts: Sequence[int]) -> None:
-    """Write the minimum, then each offset from it in the Golomb order that suits the median."""
+def _encode_counts(counts: Sequence[int]) -> tuple[int, int]:
+    """Code the minimum, then each offset from it in the Golomb order that suits the median."""
     ordered = sorted(counts)
-    base = ordered[0]
-    writer.write_unsigned(base + 1, BASE_ORDER)
+    bits = ordered[0] + 1 + (1 << BASE_ORDER)
+    total_width = 2 * bits.bit_length() - BASE_ORDER - 1
     if len(counts) > 1:
-        order = (ordered[len(counts) // 2] - base).bit_length()
-        writer.write_unsigned(order, 2)
+        order = (ordered[len(counts) >> 1] - ordered[0]).bit_length() % (1 << ORDER_BITS)
+        bits, total_width = bits << ORDER_BITS | order, total_width + ORDER_BITS
+        bias = (1 << order) - ordered[0]
         for count in counts:
-            writer.write_unsigned(count - base, order)
+            width = 2 * (count + bias).bit_length() - order - 1
+            bits, total_width = bits << width | count + bias, total_width + width
+    return bits, total_width
 
 
-def _read_counts(reader: BitReader, length: int) -> list[int]:
-    base = reader.read_unsigned(BASE_ORDER) - 1
-    counts = [base]
-    if length > 1:
-        order = reader.read_unsigned(2)
-        counts = [base + reader.read_unsigned(order) for _ in range(length)]
+def _decode_counts(bits: int, width: int, length: int) -> list[int]:
+    try:
+        width = 2 * bits.bit_length() - width - BASE_ORDER - 1
+        code = bits >> width
+        base = code - 1 - (1 << BASE_ORDER)
+        if length == 1 and base <= MAX_COUNT:
+            return [base]
+        bits ^= code << width
+        width -= ORDER_BITS
+        order = bits >> width
+        bits ^= order << width
+        bias, counts = base - (1 << order), []
+        for _ in range(length):
+            width = 2 * bits.bit_length() - width - order - 1
+            code = bits >> width
+            bits ^= code << width
+            counts.append(code + bias)
+    except ValueError:  # A negative shift.
+        raise ProtocolError(f"message ends within its {length} counts") from None
     if max(counts) > MAX_COUNT:
         raise ProtocolError(f"count {max(counts)} exceeds {MAX_COUNT}")
     return counts
+
+
+def encode_block(time_code: int, readings: dict[int, int]) -> bytes:
+    """`readings` maps at least one slot to its count."""
+    slots = sorted(readings)
+    slot_bits, slot_width = _encode_slots(slots)
+    count_bits, count_width = _encode_counts([readings[slot] for slot in slots])
+    length_width = 2 * len(slots).bit_length() - 1
+    bits = ((time_code << length_width | len(slots)) << slot_width | slot_bits) << count_width
+    width = TIME_CODE_BITS + length_width + slot_width + count_width
+    return ((bits | count_bits) << (-width & 7)).to_bytes(width + 7 >> 3)
+
+
+def decode_block(data: bytes) -> Block:
+    bits, width = int.from_bytes(data), 8 * len(data) - TIME_CODE_BITS
+    try:
+        time_code = bits >> width
+        bits ^= time_code << width
+        width = 2 * bits.bit_length() - width - 1
+        length = bits >> width
+    except ValueError:  # A negative shift.
+        raise ProtocolError(f"block of {len(data)} bytes ends within its header") from None
+    slots, bits, width = _decode_slots(bits ^ length << width, width, length)
+    return time_code, slots, _decode_counts(bits, width, length)
+
+
+def _read_counts(reader: BitReader, length: int) -> list[int]:
+    """Read the counts that end a record."""
+    width = reader.remaining_bit_count
+    return _decode_counts(reader.read_bits(width), width, length)
 
 
 def write_position(writer: BitWriter, position: LogPosition) -> None:
@@ -139,24 +197,6 @@ def read_position(reader: BitReader) -> LogPosition:
     if position.log_index < 0:
         raise ProtocolError(f"log index {position.log_index} is negative")
     return position
-
-
-def encode_block(time_code: int, readings: Sequence[tuple[int, int]]) -> bytes:
-    """`readings` holds at least one (slot, count), in ascending slot order."""
-    slots, counts = zip(*readings, strict=True)
-    writer = BitWriter()
-    writer.write_bits(time_code, TIME_CODE_BITS)
-    writer.write_unsigned(len(slots) - 1)
-    write_ascending_slots(writer, slots)
-    _write_counts(writer, counts)
-    return writer.to_bytes()
-
-
-def decode_block(data: bytes) -> Block:
-    reader = BitReader(data)
-    time_code = reader.read_bits(TIME_CODE_BITS)
-    slots = read_ascending_slots(reader, reader.read_unsigned() + 1)
-    return Block(time_code, slots, _read_counts(reader, len(slots)))
 
 
 def _frame_record(record_type: int, body: bytes) -> bytes:
@@ -173,7 +213,7 @@ def _encode_late_part(readings: Sequence[tuple[int, int, int]]) -> bytes:
         writer.write_unsigned(slot - previous_slot, order)
         writer.write_signed(subtract_time_codes(time_code, previous_code))
         previous_slot, previous_code, order = slot, time_code, 1
-    _write_counts(writer, [count for _, _, count in readings])
+    writer.write_bits(*_encode_counts([count for _, _, count in readings]))
     return writer.to_bytes()
 
 
@@ -199,7 +239,7 @@ def encode_run_records(run: Run) -> list[bytes]:
         writer.write_unsigned(run.slot, SLOT_ORDER)
         write_integer(writer, run.first_s + offsets[0])
         writer.write_unsigned(len(offsets) - 1, 2)
-        _write_counts(writer, run.counts[offsets[0] : offsets[-1] + 1])
+        writer.write_bits(*_encode_counts(run.counts[offsets[0] : offsets[-1] + 1]))
         return writer.to_bytes()
 
     bodies = encode_in_parts(range(len(run.counts)), encode_part, MAX_RECORD_BODY_BYTES)
