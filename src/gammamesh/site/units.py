@@ -33,7 +33,7 @@ WantedBy=multi-user.target
 ROLE_OPTIONS: dict[HostRole, str] = {
     "node": "--data %S/gammamesh/%i",
     "desk": "--data %S/gammamesh/%i",
-    "detector": "--data %S/gammamesh/%i",
+    "detector": "",
     "detectors": "--site /etc/gammamesh/detectors.csv",
 }
 

@@ -1,0 +1,103 @@
+"""The process of one real detector."""
+
+import asyncio
+import concurrent.futures
+import math
+import threading
+from collections.abc import Iterator
+from pathlib import Path
+
+from gammamesh.mesh.detector import DetectorStation
+from gammamesh.model.errors import InputError
+from gammamesh.model.plan import ProcessPlan
+from gammamesh.runtime.control import join_cluster
+from gammamesh.runtime.logs import log_event
+from gammamesh.runtime.udp import UdpRunner, run_process
+
+REPORT_INTERVAL_S = 1.0
+DISCARD_REPORT_INTERVAL_S = 60.0
+DRAIN_TIMEOUT_S = 60.0
+
+
+class RealDetector:
+    """Records counts as they arrive. With `is_paced` it takes one at the end of each second."""
+
+    def __init__(self, plan: ProcessPlan, runner: UdpRunner, is_paced: bool) -> None:
+        (detector,) = plan.detectors
+        self._runner = runner
+        self._is_paced = is_paced
+        self.abandoned_count = 0
+        self.station = DetectorStation(
+            detector,
+            runner.create_radio(detector.address, detector.link_keys),
+            runner.create_clock_reader(detector.address),
+            runner.clock.get_now(),
+        )
+        runner.add_station(self.station)
+
+    async def record_until_drained(self, batches: Iterator[list[int]]) -> None:
+        """Record `batches` until they end, then wait for their acknowledgement."""
+        clock = self._runner.clock
+        while (counts := await _take_batch(batches)) is not None:
+            for index, count in enumerate(counts):
+                # Lines that arrive together were held up, and belong to the preceding seconds.
+                age_s = len(counts) - 1.0 - index
+                if self._is_paced:
+                    end_s = math.floor(clock.read_site_time()) + 1
+                    while (age_s := clock.read_site_time() - end_s) < 0:
+                        await asyncio.sleep(-age_s / clock.speed)
+                self.station.record_count(count, clock.get_now(), age_s)
+                self._runner.wake(self.station)
+        log_event("input_ended", unacknowledged_count=self.station.unacknowledged_count)
+        timeout_at = clock.get_now() + DRAIN_TIMEOUT_S
+        while self.station.unacknowledged_count and clock.get_now() < timeout_at:
+            await asyncio.sleep(REPORT_INTERVAL_S / clock.speed)
+        self.abandoned_count = self.station.unacknowledged_count
+
+    async def report_changes(self) -> None:
+        """Log the state whenever it changes, and discarded counts at most once a minute."""
+        clock, router, recorder = self._runner.clock, self.station.router, self.station.recorder
+        reported_state: object = None
+        reported_count, discard_report_at = 0, -math.inf
+        while True:
+            now = clock.get_now()
+            state = {
+                "parent": router.parent if now < router.lost_at else None,
+                "is_stamping": recorder.is_stamping,
+                "clock_correction_s": recorder.clock.correction_s,
+            }
+            if state != reported_state:
+                log_event("state", **state)
+                reported_state = state
+            if recorder.discarded_count > reported_count and now >= discard_report_at:
+                reported_count = recorder.discarded_count
+                discard_report_at = now + DISCARD_REPORT_INTERVAL_S
+                log_event("counts_discarded", total=reported_count)
+            await asyncio.sleep(REPORT_INTERVAL_S / clock.speed)
+
+
+async def _take_batch(batches: Iterator[list[int]]) -> list[int] | None:
+    """Block in a daemon thread: an executor's thread would keep the process from exiting."""
+    future: concurrent.futures.Future[list[int] | None] = concurrent.futures.Future()
+
+    def take() -> None:
+        future.set_running_or_notify_cancel()
+        try:
+            future.set_result(next(batches, None))
+        except OSError as error:
+            future.set_exception(InputError(f"cannot read counts: {error.strerror}"))
+
+    threading.Thread(target=take, daemon=True).start()
+    return await asyncio.wrap_future(future)
+
+
+def run_real_detector(
+    plan: ProcessPlan, batches: Iterator[list[int]], control_directory: Path | None, is_paced: bool
+) -> int:
+    """Run until `batches` ends or a signal arrives. Return the count that a drain left behind."""
+    runner = UdpRunner(plan, join_cluster(control_directory, plan.name), control_directory)
+    detector = RealDetector(plan, runner, is_paced)
+    run_process(
+        plan.name, runner.run(), detector.record_until_drained(batches), detector.report_changes()
+    )
+    return detector.abandoned_count
