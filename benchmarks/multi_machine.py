@@ -143,8 +143,7 @@ def run_machine(
     with control.acquire_lock(), ExitStack() as stack:
         stack.callback(group.stop_processes)
         control.reset()
-        for record in records:
-            group.start_process(record)
+        group.start_processes(records)
         write_json(directory / "processes.json", records)
         clock.sleep_until(scenario.calibration_s)
         control.write_clock(clock)

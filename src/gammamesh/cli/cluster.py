@@ -146,8 +146,7 @@ class Cluster:
             (self._directory / name / CONTACT_FILE_NAME).unlink(missing_ok=True)
         try:
             report_progress(f"Starting {len(self.records)} processes in {self._directory}")
-            for record in self.records.values():
-                self.processes.start_process(record)
+            self.processes.start_processes(list(self.records.values()))
             while self._control.list_markers("ready") < set(self.records):
                 self._check_start()
             self.clock = SiteClock(self._options.speed, self.start_s, time.time())

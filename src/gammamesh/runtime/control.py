@@ -126,6 +126,8 @@ class ControlDirectory:
 
     def join(self, name: str) -> SiteClock:
         """Report the process `name` as ready, and block until the site clock starts."""
+        if not self.path.is_dir():
+            raise InputError(f"{self.path}: no such control directory")
         self._watch_launcher()
         self.add_marker("ready", name)
         while (clock := self.read_clock()) is None:

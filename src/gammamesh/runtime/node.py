@@ -5,12 +5,12 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from gammamesh.decisions.monitor import compile_kernels
 from gammamesh.model.address import get_replica_address
 from gammamesh.model.plan import ProcessPlan, ReplicaPlan
 from gammamesh.region.replica import Replica
 from gammamesh.region.store import RegionWrite
 from gammamesh.runtime.control import join_cluster
+from gammamesh.runtime.kernels import load_kernels, release_compiler_pages
 from gammamesh.runtime.logs import log_event
 from gammamesh.runtime.udp import UdpRunner, run_process
 from gammamesh.site.plan_files import read_calibration
@@ -97,7 +97,8 @@ def run_node(
     """Run until SIGTERM or SIGINT. While the disk fails, the node is silent and keeps retrying."""
     regions = {replica.layout.region for replica in plan.replicas}
     calibrations = {region: read_calibration(plan_directory, region) for region in regions}
-    compile_kernels()
+    load_kernels()
+    release_compiler_pages()
     runner = UdpRunner(plan, join_cluster(control_directory, plan.name), control_directory)
 
     def create_replica(replica_plan: ReplicaPlan, database: NodeDatabase) -> Replica:

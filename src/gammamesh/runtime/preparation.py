@@ -14,13 +14,14 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from gammamesh.decisions.monitor import calibrate_region, compile_kernels
+from gammamesh.decisions.monitor import calibrate_region
 from gammamesh.model.config import Config
 from gammamesh.model.errors import InputError
 from gammamesh.model.plan import ProcessPlan
 from gammamesh.model.site import RegionLayout, Site
 from gammamesh.runtime import resources
 from gammamesh.runtime.clock import SiteClock
+from gammamesh.runtime.kernels import load_kernels
 from gammamesh.site.plan_files import (
     read_process_plan,
     read_record,
@@ -99,7 +100,7 @@ def calibrate_cluster(
         state = calibrate_region(layout, inputs.config.detection, counts, inputs.first_s)
         write_calibration(directory, layout.region, state)
 
-    compile_kernels()
+    load_kernels()
     if inputs.start_s == inputs.first_s or not layouts:
         return
     # The first region loads every kernel, which the forked workers then share.

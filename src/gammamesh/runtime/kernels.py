@@ -1,0 +1,44 @@
+"""Loads a node's compiled kernels, and releases the memory that only loading needs.
+
+See journal/node-memory.md.
+"""
+
+import ctypes
+import functools
+import mmap
+import sys
+from pathlib import Path
+
+import numpy as np
+
+from gammamesh.decisions.monitor import compile_kernels
+from gammamesh.wire.count_codec import create_count_models, encode_counts
+
+BLAS_MODULE_NAME = "scipy.linalg.cython_blas"
+
+
+@functools.cache
+def load_kernels() -> None:
+    """Load every kernel that a replica calls, and compile those missing from the disk cache."""
+    # Numba imports SciPy's BLAS to see whether it exists. That costs 8 MB, and no kernel uses it.
+    is_blas_hidden = sys.modules.setdefault(BLAS_MODULE_NAME, None) is None  # type: ignore[arg-type]
+    try:
+        compile_kernels()
+        encode_counts(np.zeros(1, np.int64), np.zeros(1, np.int64), create_count_models(1))
+    finally:
+        if is_blas_hidden:
+            del sys.modules[BLAS_MODULE_NAME]
+
+
+def release_compiler_pages() -> None:
+    """Unmap LLVM's unmodified pages from this process. Linux maps them again if they are used."""
+    libc = ctypes.CDLL(None)
+    mapping: list[str] = []
+    for fields in map(str.split, Path("/proc/self/smaps").read_text().splitlines()):
+        if not fields[0].endswith(":"):
+            mapping = fields
+        elif fields[:2] == ["Anonymous:", "0"] and "libllvmlite" in mapping[-1]:
+            start, end = (int(address, 16) for address in mapping[0].split("-"))
+            if "w" not in mapping[1]:
+                size = ctypes.c_size_t(end - start)
+                libc.madvise(ctypes.c_void_p(start), size, mmap.MADV_DONTNEED)
