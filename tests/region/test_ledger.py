@@ -5,6 +5,7 @@ from hypothesis import strategies as st
 
 from gammamesh.model.reading import NO_READING
 from gammamesh.region.ledger import Ledger
+from gammamesh.wire.packed import pack_readings
 
 slots = st.integers(0, 5)
 steps = st.tuples(
@@ -12,6 +13,13 @@ steps = st.tuples(
     st.dictionaries(st.tuples(slots, st.integers(0, 25)), st.integers(NO_READING, 200_000)),
     st.dictionaries(slots, st.integers(0, 30), max_size=2),
 )
+
+
+def is_awaited(ledger, slot, time_s):
+    is_in_hole = any(first <= time_s <= last for first, last in ledger.get_holes(slot))
+    is_selected = ledger.select_awaited(pack_readings([(slot, time_s, 0)])).size > 0
+    assert is_selected == (is_in_hole or time_s > ledger.get_head(slot))
+    return is_selected
 
 
 @given(st.lists(steps, max_size=12))
@@ -23,7 +31,7 @@ def test_ledger_matches_a_set_of_readings(step_list):
         readings = sorted(
             (slot, time_s - age_s, count)
             for (slot, age_s), count in offers.items()
-            if leader.is_awaited(slot, time_s - age_s)
+            if is_awaited(leader, slot, time_s - age_s)
         )
         new_floors = [(slot, time_s - age_s) for slot, age_s in floor_ages.items()]
         entry = leader.append(time_s, readings, new_floors)
@@ -36,7 +44,7 @@ def test_ledger_matches_a_set_of_readings(step_list):
     for slot in range(7):
         for second in range(time_s + 2):
             expected = (slot, second) not in held and second >= floors.get(slot, 0)
-            assert follower.is_awaited(slot, second) == expected
+            assert is_awaited(follower, slot, second) == expected
 
 
 @pytest.mark.parametrize(

@@ -3,14 +3,17 @@ from hypothesis import strategies as st
 
 from gammamesh.region.ledger import Ledger
 from gammamesh.region.pending import MAX_BACKFILL_COUNT, PendingReadings
+from gammamesh.wire.packed import join_readings, pack_readings, unpack_readings
 
 NOW_S = 1000
 keys = st.tuples(st.integers(0, 4), st.integers(NOW_S - 120, NOW_S))
 
 
-def drain(pending, ledger):
+def drain(pending):
     readings = []
-    while taken := pending.take_fresh(NOW_S, 7) + pending.take_backfill(NOW_S, 11, ledger):
+    while taken := unpack_readings(
+        join_readings([pending.take_fresh(NOW_S, 7), pending.take_backfill(NOW_S, 11)])
+    ):
         readings += taken
     return readings
 
@@ -18,34 +21,35 @@ def drain(pending, ledger):
 @given(st.lists(keys, max_size=150), st.sets(keys))
 def test_each_reading_is_taken_once_until_requeued(received, committed):
     ledger, pending = Ledger(), PendingReadings()
-    pending.add_readings([(*key, 30) for key in received], ledger, NOW_S)
-    assert sorted(drain(pending, ledger)) == sorted((*key, 30) for key in set(received))
+    pending.add_readings(pack_readings([(*key, 30) for key in received]), ledger, NOW_S)
+    assert sorted(drain(pending)) == sorted((*key, 30) for key in set(received))
     committed_readings = sorted((*key, 30) for key in committed)
     ledger.append(NOW_S, committed_readings, [])
-    pending.remove_committed(committed_readings)
+    pending.remove_committed(pack_readings(committed_readings))
     pending.requeue(ledger)
-    assert {reading[:2] for reading in drain(pending, ledger)} == set(received) - committed
+    assert {reading[:2] for reading in drain(pending)} == set(received) - committed
     assert pending.held_count == len(set(received) - committed)
 
 
 def test_future_readings_are_dropped():
     pending = PendingReadings()
-    pending.add_readings([(0, NOW_S + 300, 30)], Ledger(), NOW_S)
+    pending.add_readings(pack_readings([(0, NOW_S + 300, 30)]), Ledger(), NOW_S)
     assert pending.held_count == 0
 
 
 def test_backfill_leaves_room_for_fresh_readings():
     pending = PendingReadings()
     backfill = [(slot, time_s, 30) for slot in range(100) for time_s in range(900)]
-    pending.add_readings([*backfill, (0, NOW_S, 31)], Ledger(), NOW_S)
+    pending.add_readings(pack_readings(backfill), Ledger(), NOW_S)
+    pending.add_readings(pack_readings([(0, NOW_S - 60, 30), (0, NOW_S, 31)]), Ledger(), NOW_S)
     assert pending.held_count == MAX_BACKFILL_COUNT + 1
-    assert pending.take_fresh(NOW_S, 10) == [(0, NOW_S, 31)]
+    assert unpack_readings(pending.take_fresh(NOW_S, 10)) == [(0, NOW_S, 31)]
 
 
 def test_floor_waits_for_held_readings_below_it():
     ledger, pending = Ledger(), PendingReadings()
-    pending.add_readings([(0, NOW_S - 50, 30)], ledger, NOW_S)
+    pending.add_readings(pack_readings([(0, NOW_S - 50, 30)]), ledger, NOW_S)
     pending.add_floors([(0, NOW_S - 5)], ledger, NOW_S)
     assert pending.take_floors(NOW_S) == []
-    pending.remove_committed([(0, NOW_S - 50, 30)])
+    pending.remove_committed(pack_readings([(0, NOW_S - 50, 30)]))
     assert pending.take_floors(NOW_S) == [(0, NOW_S - 5)]

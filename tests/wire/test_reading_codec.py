@@ -6,9 +6,9 @@ from hypothesis import strategies as st
 
 from gammamesh.model.errors import ProtocolError
 from gammamesh.model.reading import MAX_COUNT, NO_READING
+from gammamesh.wire import bit_stream
 from gammamesh.wire.bits import BitReader, BitWriter
 from gammamesh.wire.reading_codec import decode_readings, encode_readings
-from gammamesh.wire.selection import read_selection, write_selection
 
 counts = st.integers(0, 60) | st.just(NO_READING) | st.integers(0, MAX_COUNT)
 
@@ -50,6 +50,10 @@ def test_mutated_blocks_raise_only_protocol_errors():
 
 @given(st.lists(st.booleans(), max_size=300))
 def test_selection_round_trip(flags):
-    writer = BitWriter()
-    write_selection(writer, flags)
-    assert read_selection(BitReader(writer.to_bytes()), len(flags)) == flags
+    writer = bit_stream.open_writer(len(flags))
+    bit_stream.code_selection(writer, np.array(flags, np.int64))
+    decoded = np.zeros(len(flags), np.int64)
+    reader = bit_stream.open_reader(bit_stream.get_written_bytes(writer))
+    bit_stream.code_selection(reader, decoded)
+    assert decoded.tolist() == flags
+    assert bit_stream.is_fully_read(reader)

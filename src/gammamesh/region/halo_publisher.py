@@ -4,6 +4,7 @@ from collections import deque
 from dataclasses import dataclass
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from gammamesh.model.address import split_replica_address
@@ -11,8 +12,10 @@ from gammamesh.model.decision import BatchReference, Decision
 from gammamesh.model.plan import ReplicaPlan
 from gammamesh.radio.port import Priority, Radio
 from gammamesh.region import messages
-from gammamesh.wire.count_codec import Integers
-from gammamesh.wire.halo_codec import HaloData, Subscription, encode_halo_data
+from gammamesh.wire.decision_codec import encode_sources
+from gammamesh.wire.halo_messages import HaloData, Subscription
+from gammamesh.wire.packed import TIME_MASK, Integers, PackedReadings, join_readings, map_slots
+from gammamesh.wire.reading_codec import encode_block
 
 HISTORY_ENTRY_COUNT = 64
 MAX_BACKLOG_BYTES = 300
@@ -21,7 +24,7 @@ LEASE_S = 150.0
 
 class _AppliedEntry(NamedTuple):
     log_index: int
-    readings: Integers
+    readings: PackedReadings
     batches: tuple[BatchReference, ...]
 
 
@@ -43,10 +46,10 @@ class HaloPublisher:
         self._radio = radio
         self._history: deque[_AppliedEntry] = deque(maxlen=HISTORY_ENTRY_COUNT)
         self._subscribers: dict[int, _Subscriber] = {}
-        # Slot to export position, or -1. The last element stands for every unknown slot.
+        # Slot to export position, or -1.
         self._positions: dict[int, Integers] = {}
         for region, slots in plan.halo_exports.items():
-            positions = np.full(len(plan.layout.detectors) + 1, -1, np.int64)
+            positions = np.full(len(plan.layout.detectors), -1, np.int64)
             positions[list(slots)] = np.arange(len(slots))
             self._positions[region] = positions
 
@@ -54,7 +57,9 @@ class HaloPublisher:
         region = split_replica_address(peer)[0]
         previous = self._subscribers.pop(peer, None)
         if subscription.period_s and region in self._positions:
-            subscriber = _Subscriber(region, *subscription, expires_at=now + LEASE_S, due_at=now)
+            subscriber = _Subscriber(
+                region, subscription.period_s, subscription.after_index, now + LEASE_S, now
+            )
             # A renewal crosses data in flight, which need not be sent twice.
             if previous is not None and subscription.after_index:
                 subscriber.after_index = max(subscriber.after_index, previous.after_index)
@@ -66,9 +71,9 @@ class HaloPublisher:
             self._subscribers[peer].sent_sequence = -1
 
     def record_entry(
-        self, log_index: int, readings: Integers, batches: tuple[BatchReference, ...] = ()
+        self, log_index: int, readings: PackedReadings, batches: tuple[BatchReference, ...] = ()
     ) -> None:
-        """Note an applied entry: its readings, of shape [n, 3], or its decision's batches."""
+        """Note an applied entry: its readings, or its decision's batches."""
         self._history.append(_AppliedEntry(log_index, readings, batches))
 
     def publish(
@@ -78,7 +83,6 @@ class HaloPublisher:
         if not self._history:
             return
         log_index = self._history[-1].log_index
-        sequence = decision.sequence if decision else 0
         for peer, subscriber in list(self._subscribers.items()):
             if now > subscriber.expires_at:
                 del self._subscribers[peer]
@@ -87,35 +91,38 @@ class HaloPublisher:
                 and log_index > subscriber.after_index
                 and self._radio.get_backlog_bytes(peer) <= MAX_BACKLOG_BYTES
             ):
-                entries = self._list_entries(subscriber.after_index)
-                sources = decision.sources if decision else ()
-                halo = HaloData(
-                    log_index,
-                    int(site_time),
-                    leader_rank,
-                    None if sequence == subscriber.sent_sequence else sources,
-                    self._get_cited_interval(entries, subscriber.region),
-                    self._select_readings(entries, subscriber.region),
-                )
-                payload = messages.HALO_DATA + encode_halo_data(halo)
+                halo = self._build_message(subscriber, decision, leader_rank, site_time)
+                payload = messages.HALO_DATA + msgspec.msgpack.encode(halo)
                 self._radio.send(peer, payload, Priority.FRESH, now, reliable=True)
-                subscriber.after_index, subscriber.sent_sequence = log_index, sequence
                 subscriber.due_at = now + subscriber.period_s - 1
 
+    def _build_message(
+        self,
+        subscriber: _Subscriber,
+        decision: Decision | None,
+        leader_rank: int | None,
+        site_time: float,
+    ) -> HaloData:
+        entries = self._list_entries(subscriber.after_index)
+        readings = join_readings([entry.readings for entry in entries])
+        block = encode_block(map_slots(readings, self._positions[subscriber.region], TIME_MASK))
+        subscriber.after_index = entries[0].log_index
+        halo = HaloData(subscriber.after_index, max(int(site_time), 0), leader_rank, block)
+        sequence = decision.sequence if decision else 0
+        if sequence != subscriber.sent_sequence:
+            subscriber.sent_sequence = sequence
+            halo.sources = encode_sources(decision.sources if decision else ())
+            halo.cited_s = self._get_cited_interval(entries, subscriber.region)
+        return halo
+
     def _list_entries(self, after_index: int) -> list[_AppliedEntry]:
+        """Return the entries after `after_index`, newest first."""
         entries = []
         for entry in reversed(self._history):
             if entry.log_index <= after_index:
                 break
             entries.append(entry)
         return entries
-
-    def _select_readings(
-        self, entries: list[_AppliedEntry], region: int
-    ) -> list[tuple[int, int, int]]:
-        readings = np.concatenate([entry.readings for entry in entries])
-        readings[:, 0] = self._positions[region].take(readings[:, 0], mode="clip")
-        return list(map(tuple, readings[readings[:, 0] >= 0].tolist()))
 
     def _get_cited_interval(
         self, entries: list[_AppliedEntry], region: int

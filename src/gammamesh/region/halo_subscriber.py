@@ -7,6 +7,9 @@ to learn backgrounds, so it takes blocks of `FOLLOWER_PERIOD_S`, which saves nin
 import math
 from dataclasses import dataclass
 
+import msgspec
+import numpy as np
+
 from gammamesh.model.address import get_replica_address, split_replica_address
 from gammamesh.model.errors import ProtocolError
 from gammamesh.model.plan import ReplicaPlan
@@ -14,12 +17,11 @@ from gammamesh.radio.port import Priority, Radio
 from gammamesh.region import messages
 from gammamesh.region.scoring import FOLLOWER_PERIOD_S, Scorer
 from gammamesh.region.store import Interval
-from gammamesh.wire.halo_codec import (
-    SECOND_MODULUS,
-    Subscription,
-    decode_halo_data,
-    encode_subscription,
-)
+from gammamesh.wire.decision_codec import decode_sources
+from gammamesh.wire.desk_messages import decode_message
+from gammamesh.wire.halo_messages import HALO_DECODER, Subscription
+from gammamesh.wire.packed import Integers, map_slots
+from gammamesh.wire.reading_codec import decode_block
 
 RENEWAL_INTERVAL_S = 60.0
 SILENCE_TIMEOUT_S = 5.0
@@ -30,7 +32,7 @@ MAX_FUTURE_S = 3
 
 @dataclass(slots=True)
 class _Neighbor:
-    slots: list[int]
+    slots: Integers
     rank: int
     after_index: int = 0
     subscribed_at: float = -math.inf
@@ -45,7 +47,7 @@ class HaloSubscriber:
         self._scorer = scorer
         self._period_s = FOLLOWER_PERIOD_S
         self._neighbors = {
-            region: _Neighbor(plan.layout.list_owned_slots(region), plan.rank)
+            region: _Neighbor(np.array(plan.layout.list_owned_slots(region), np.int64), plan.rank)
             for region in plan.layout.neighbors
         }
 
@@ -60,25 +62,21 @@ class HaloSubscriber:
         neighbor = self._neighbors.get(region)
         if neighbor is None:
             raise ProtocolError(f"region {region} is not a neighbor")
-        halo = decode_halo_data(payload)
+        halo = decode_message(HALO_DECODER, payload)
+        readings = decode_block(halo.block)[0]
+        sources = None if halo.sources is None else decode_sources(halo.sources)
         if rank == neighbor.rank:
             neighbor.heard_at = now
         else:
             self._send(peer, Subscription(0, 0), now)
         # Regions keep their own time. Readings of a region with another time would be misaligned.
-        if (int(site_time) - halo.sent_s + MAX_SKEW_S) % SECOND_MODULUS > 2 * MAX_SKEW_S:
+        if abs(site_time - halo.sent_s) > MAX_SKEW_S:
             return None
-        slots, newest_s = neighbor.slots, site_time + MAX_FUTURE_S
-        self._scorer.add_halo_readings(
-            [
-                (slots[position], time_s, count)
-                for position, time_s, count in halo.readings
-                if position < len(slots) and time_s <= newest_s
-            ]
-        )
-        if halo.sources is not None and halo.log_index >= neighbor.after_index:
-            self._scorer.observe_neighbor(region, halo.sources)
-            neighbor.has_sources = bool(halo.sources)
+        newest_s = int(site_time) + MAX_FUTURE_S
+        self._scorer.add_halo_readings(map_slots(readings, neighbor.slots, newest_s))
+        if sources is not None and halo.log_index >= neighbor.after_index:
+            self._scorer.observe_neighbor(region, sources)
+            neighbor.has_sources = bool(sources)
         neighbor.after_index = max(neighbor.after_index, halo.log_index)
         leader_rank = halo.leader_rank
         if self._period_s == 1 and rank == neighbor.rank and leader_rank not in (None, rank):
@@ -106,5 +104,5 @@ class HaloSubscriber:
         self._send(get_replica_address(region, rank), subscription, now)
 
     def _send(self, peer: int, subscription: Subscription, now: float) -> None:
-        payload = messages.HALO_SUBSCRIBE + encode_subscription(subscription)
+        payload = messages.HALO_SUBSCRIBE + msgspec.msgpack.encode(subscription)
         self._radio.send(peer, payload, Priority.CONTROL, now, reliable=True)

@@ -11,20 +11,28 @@ import sys
 import msgspec
 
 from gammamesh.consensus.node import RaftNode
-from gammamesh.mesh.gateway import MeshGateway
+from gammamesh.mesh.gateway import MeshGateway, Uplink
 from gammamesh.model.config.radio import RadioConfig
 from gammamesh.model.decision import Decision
 from gammamesh.model.plan import ReplicaPlan
-from gammamesh.model.reading import LOG_START, Floor, Reading
+from gammamesh.model.reading import LOG_START, Reading
 from gammamesh.model.status import ReplicaState
 from gammamesh.radio.port import Priority, Radio
 from gammamesh.region import messages
 from gammamesh.region.entries import decode_decision_entry, encode_decision_entry, is_decision_entry
 from gammamesh.region.ledger import Ledger
 from gammamesh.region.pending import PendingReadings
-from gammamesh.region.scoring import Scorer, convert_to_array
+from gammamesh.region.scoring import Scorer
 from gammamesh.region.state import AppliedState
 from gammamesh.wire.forward_codec import SECOND_MODULUS, Forward, decode_forward, encode_forward
+from gammamesh.wire.packed import (
+    NO_KEYS,
+    PackedReadings,
+    join_readings,
+    pack_floors,
+    pack_readings,
+    unpack_floors,
+)
 
 FORWARD_DEADLINE_S = 0.6
 APPEND_DEADLINE_S = 0.97
@@ -63,9 +71,6 @@ class Ingest:
         scorer: Scorer,
     ) -> None:
         self._region = plan.layout.region
-        self._foreign_slots = {
-            slot for slot, spec in enumerate(plan.layout.detectors) if spec.region != self._region
-        }
         self._link_bytes_per_s = config.bytes_per_s
         self._peer_addresses = peer_addresses
         self._radio = radio
@@ -76,6 +81,7 @@ class Ingest:
         self.pending = PendingReadings()
         self.unapplied: dict[int, tuple[int, int]] = {}
         self.first_scored_position = LOG_START
+        self._received: list[Reading] = []
         self._leadership: tuple[int, int | None] = (-1, None)
         self._tail: Ledger | None = None
         self._handled_s = -1
@@ -84,18 +90,19 @@ class Ingest:
         self._forwards: dict[int, tuple[int, float]] = {}
         self._bytes_per_reading = 0.7
 
-    def add(self, readings: list[Reading], floors: list[Floor], site_time: float) -> None:
-        newest_s, ledger = int(site_time) + MAX_FUTURE_S, self._state.ledger
-        if self._foreign_slots:
-            readings = [item for item in readings if item[0] not in self._foreign_slots]
-        self.pending.add_readings(readings, ledger, newest_s)
-        if floors:
-            floors = [floor for floor in floors if floor[0] not in self._foreign_slots]
-            self.pending.add_floors(floors, ledger, newest_s)
+    def receive_uplink(self, uplink: Uplink, site_time: float) -> None:
+        """Mesh frames are many and small, so their readings are checked together, once a second."""
+        self._received += uplink.readings
+        if uplink.floors:
+            self.pending.add_floors(
+                uplink.floors, self._state.ledger, int(site_time) + MAX_FUTURE_S
+            )
 
     def receive_forward(self, rank: int, payload: bytes, site_time: float, now: float) -> None:
         forward = decode_forward(payload)
-        self.add(forward.readings, forward.floors, site_time)
+        newest_s, ledger = int(site_time) + MAX_FUTURE_S, self._state.ledger
+        self.pending.add_readings(forward.readings, ledger, newest_s)
+        self.pending.add_floors(unpack_floors(forward.floors), ledger, newest_s)
         if forward.completed_s is not None:
             self._forwards[rank] = (forward.completed_s, now)
 
@@ -113,14 +120,16 @@ class Ingest:
         deadline_s = APPEND_DEADLINE_S if raft.is_leader else FORWARD_DEADLINE_S
         if now < self._forward_from:
             return self._forward_from
-        if time_s <= self._handled_s:
+        if time_s <= self._handled_s or time_s < 0:
             return ended_at + 1 + deadline_s
         if now < ended_at + deadline_s - 1e-3 and not self._is_second_complete(time_s, now):
             # A loop that stalls across the deadline must not skip the second.
-            if time_s - 1 <= self._handled_s:
+            if time_s - 1 <= self._handled_s or time_s == 0:
                 return ended_at + deadline_s
             time_s, ended_at = time_s - 1, ended_at - 1
         self._handled_s = time_s
+        received, self._received = pack_readings(self._received), []
+        self.pending.add_readings(received, self._state.ledger, int(site_time) + MAX_FUTURE_S)
         if now >= self._requeue_at:
             self._requeue(now)
         if self._tail is not None:
@@ -150,7 +159,7 @@ class Ingest:
             if is_decision_entry(entry.data):
                 self._scorer.follow_decision(decode_decision_entry(entry.data, self._region))
             else:
-                self._scorer.follow_readings(convert_to_array(tail.apply(entry.data)), tail.time_s)
+                self._scorer.follow_readings(tail.apply_packed(entry.data), tail.time_s)
         self._requeue_at, self._handled_s = now, tail.time_s
         self._scorer.take_over(tail.time_s)
 
@@ -172,12 +181,11 @@ class Ingest:
         if backlog_bytes > MAX_FORWARD_BACKLOG_BYTES:
             return
         readings = self.pending.take_fresh(time_s, MAX_FORWARD_COUNT)
-        forward = Forward(time_s, readings, self.pending.take_floors(time_s))
+        forward = Forward(time_s, readings, pack_floors(self.pending.take_floors(time_s)))
         self._send_forward(leader, forward, Priority.FRESH, now)
         if self.pending.has_backfill and backlog_bytes == 0:
-            ledger = self._state.ledger
-            readings = self.pending.take_backfill(time_s, BACKFILL_FORWARD_COUNT, ledger)
-            self._send_forward(leader, Forward(None, readings, []), Priority.BACKFILL, now)
+            readings = self.pending.take_backfill(time_s, BACKFILL_FORWARD_COUNT)
+            self._send_forward(leader, Forward(None, readings, NO_KEYS), Priority.BACKFILL, now)
 
     def _send_forward(self, leader: int, forward: Forward, priority: Priority, now: float) -> None:
         payload = messages.FORWARD + encode_forward(forward)
@@ -196,26 +204,25 @@ class Ingest:
             self._propose_decision(gap, tail, now)
         readings = self._take_readings(tail, time_s, unapplied_bytes, now)
         floors = [floor for floor in self.pending.take_floors(time_s) if tail.is_floor_new(*floor)]
-        data = tail.append(time_s, readings, floors)
-        if len(readings) >= 20:
-            self._bytes_per_reading += (len(data) / len(readings) - self._bytes_per_reading) / 2
+        data = tail.append_packed(time_s, readings, floors)
+        if (reading_count := readings.shape[1]) >= 20:
+            self._bytes_per_reading += (len(data) / reading_count - self._bytes_per_reading) / 2
         self._propose(data, now)
-        for decision in self._scorer.score(convert_to_array(readings), time_s):
+        for decision in self._scorer.score(readings, time_s):
             self._propose_decision(decision, tail, now)
         if self.first_scored_position.term != self._raft.term:
             self.first_scored_position = self._raft.last_position
 
     def _take_readings(
         self, tail: Ledger, time_s: int, unapplied_bytes: int, now: float
-    ) -> list[Reading]:
+    ) -> PackedReadings:
         max_bytes = MAX_ENTRY_FRACTION * self._link_bytes_per_s
-        fresh = self.pending.take_fresh(time_s, int(max_bytes / self._bytes_per_reading))
-        readings = [reading for reading in fresh if tail.is_awaited(reading[0], reading[1])]
+        readings = self.pending.take_fresh(time_s, int(max_bytes / self._bytes_per_reading))
         if self.pending.has_backfill:
             spare_bytes = self._get_backfill_entry_bytes(unapplied_bytes, now)
-            limit = int(spare_bytes / self._bytes_per_reading) - len(readings)
-            readings += self.pending.take_backfill(time_s, limit, tail)
-        return sorted(readings)
+            limit = int(spare_bytes / self._bytes_per_reading) - readings.shape[1]
+            readings = join_readings([readings, self.pending.take_backfill(time_s, limit)])
+        return tail.select_awaited(readings)
 
     def _get_backfill_entry_bytes(self, unapplied_bytes: int, now: float) -> float:
         """Return the entry size up to which backfill delays neither fresh counts nor a catch-up."""

@@ -5,36 +5,41 @@ An entry is coded against the ledger that precedes it. For each slot heard from 
 first in the entry's own second, where nearly all are present, then in the earlier ones. Any other
 reading is in an explicit run. All arithmetic is on integers, so replicas cannot diverge.
 
-Entry layout: a zero bit, the time step, the two selections, the runs, the floors, padding, and the
+Entry layout: a zero bit, the time step, the two selections, the runs, the floors, and the
 counts in slot and time order.
 """
 
 import zlib
 from collections.abc import Sequence
-from itertools import compress
 
 import msgspec
 import numpy as np
 
-from gammamesh.model.reading import NO_READING, Floor, Reading
+from gammamesh.model.reading import Floor, Reading
+from gammamesh.region import ledger_kernels
 from gammamesh.region.entries import is_reading_entry
-from gammamesh.wire.bits import BitReader, BitWriter
-from gammamesh.wire.count_codec import create_count_models
-from gammamesh.wire.reading_codec import (
-    Run,
-    decode_run_counts,
-    encode_run_counts,
-    list_runs,
-    read_floors,
-    read_runs,
-    write_floors,
-    write_runs,
+from gammamesh.wire.bit_stream import (
+    Stream,
+    get_written_bytes,
+    is_fully_read,
+    open_reader,
+    open_writer,
 )
-from gammamesh.wire.selection import read_selection, write_selection
+from gammamesh.wire.count_codec import MODEL_SIZE, UNSEEN, code_counts
+from gammamesh.wire.packed import (
+    NO_KEYS,
+    NO_READINGS,
+    TIME_BITS,
+    TIME_MASK,
+    Integers,
+    PackedReadings,
+    pack_floors,
+    pack_readings,
+    sort_readings,
+    unpack_readings,
+)
 
 Hole = tuple[int, int]
-
-WINDOW_S = 12
 
 
 class _State(msgspec.Struct, array_like=True):
@@ -42,7 +47,7 @@ class _State(msgspec.Struct, array_like=True):
     evidence_time_s: int
     reading_total: int
     heads: list[int]
-    holes: dict[int, list[Hole]]
+    holes: list[Hole]
     count_models: list[list[int]]
 
 
@@ -57,9 +62,10 @@ class Ledger:
         self.time_s = -1
         self.evidence_time_s = -1
         self.reading_total = 0
-        self._heads: list[int] = []
-        self._holes: dict[int, list[Hole]] = {}
-        self._count_models = create_count_models(0)
+        self._heads: Integers = np.empty(0, np.int64)
+        self._holes: Integers = np.empty((0, 2), np.int64)
+        self._count_models: Integers = np.empty((0, MODEL_SIZE), np.int64)
+        self._holes_by_slot: dict[int, list[Hole]] | None = None
 
     @classmethod
     def from_state(cls, state: bytes | None) -> "Ledger":
@@ -68,7 +74,8 @@ class Ledger:
             fields = msgspec.msgpack.decode(zlib.decompress(state), type=_State)
             ledger.time_s, ledger.evidence_time_s = fields.time_s, fields.evidence_time_s
             ledger.reading_total = fields.reading_total
-            ledger._heads, ledger._holes = fields.heads, fields.holes
+            ledger._heads = np.array(fields.heads, np.int64)
+            ledger._holes = np.array(fields.holes, np.int64).reshape(-1, 2)
             ledger._count_models = np.array(fields.count_models, np.int64).T.copy()
         return ledger
 
@@ -77,116 +84,70 @@ class Ledger:
             self.time_s,
             self.evidence_time_s,
             self.reading_total,
-            self._heads,
-            self._holes,
+            self._heads.tolist(),
+            self._holes.tolist(),
             self._count_models.T.tolist(),
         )
         return zlib.compress(msgspec.msgpack.encode(fields))
 
     def get_head(self, slot: int) -> int:
         """Return the newest second that is held or declared lost, or -1."""
-        return self._heads[slot] if slot < len(self._heads) else -1
+        return self._heads.item(slot) if slot < len(self._heads) else -1
 
     def get_holes(self, slot: int) -> Sequence[Hole]:
         """Return the inclusive ranges below the head that are still awaited, oldest first."""
-        return self._holes.get(slot, ())
+        if self._holes_by_slot is None:
+            self._holes_by_slot = {}
+            for first, last in self._holes.tolist():
+                holes = self._holes_by_slot.setdefault(first >> TIME_BITS, [])
+                holes.append((first & TIME_MASK, last & TIME_MASK))
+        return self._holes_by_slot.get(slot, ())
 
-    def is_awaited(self, slot: int, time_s: int) -> bool:
-        if slot >= len(self._heads) or time_s > self._heads[slot]:
-            return True
-        return any(first_s <= time_s <= last_s for first_s, last_s in self.get_holes(slot))
+    def select_awaited(self, readings: PackedReadings, newest_s: int = TIME_MASK) -> PackedReadings:
+        """Return the `readings` through `newest_s` that are neither held nor declared lost."""
+        return ledger_kernels.select_awaited(readings, self._heads, self._holes, newest_s)
 
     def is_floor_new(self, slot: int, floor_s: int) -> bool:
         holes = self.get_holes(slot)
         return (holes[0][0] if holes else self.get_head(slot) + 1) < floor_s
 
-    def append(self, time_s: int, readings: list[Reading], floors: list[Floor]) -> bytes:
-        """Apply and return a new entry. `readings` are sorted, distinct and awaited."""
-        writer = BitWriter()
-        writer.write_bits(0, 1)
-        writer.write_unsigned(time_s - self.time_s, 1)
-        unselected = {(reading[0], reading[1], 1): reading for reading in readings}
-        for candidates in self._list_candidates(time_s):
-            write_selection(writer, [unselected.pop(run, None) is not None for run in candidates])
-        write_runs(writer, list_runs(unselected.values()), time_s)
-        write_floors(writer, floors, time_s)
-        runs = list_runs(readings)
-        self._add_slots(runs, floors)
-        data = writer.to_bytes() + encode_run_counts(readings, self._count_models)
-        self._record(time_s, runs, readings, floors)
-        return data
+    def append_packed(self, time_s: int, readings: PackedReadings, floors: list[Floor]) -> bytes:
+        """Apply and return a new entry. `readings` are distinct, awaited and in any order."""
+        stream = open_writer(readings.shape[1] + len(floors) + len(self._heads))
+        keys, counts = sort_readings(readings)
+        self._code_entry(stream, time_s, keys, counts, pack_floors(floors))
+        return get_written_bytes(stream)
 
-    def apply(self, data: bytes) -> list[Reading]:
-        """Apply any log entry and return its readings, sorted by slot and time."""
+    def apply_packed(self, data: bytes) -> PackedReadings:
+        """Apply any log entry and return its readings, sorted."""
         if not is_reading_entry(data):
-            return []
-        reader = BitReader(data)
-        reader.read_bits(1)
-        time_s = self.time_s + reader.read_unsigned(1)
-        runs: list[Run] = []
-        for candidates in self._list_candidates(time_s):
-            runs += compress(candidates, read_selection(reader, len(candidates)))
-        runs += read_runs(reader, time_s)
-        runs.sort()
-        floors = read_floors(reader, time_s)
-        self._add_slots(runs, floors)
-        readings = decode_run_counts(runs, reader, self._count_models)
-        self._record(time_s, runs, readings, floors)
+            return NO_READINGS
+        stream = open_reader(data)
+        readings = self._code_entry(stream, self.time_s, NO_KEYS, NO_KEYS, NO_KEYS)
+        if not is_fully_read(stream):
+            raise ValueError(f"the entry after second {self.time_s} does not match the ledger")
         return readings
 
-    def _list_candidates(self, time_s: int) -> tuple[list[Run], list[Run]]:
-        """Return the awaited readings of recently heard slots: of `time_s`, and before it."""
-        oldest_s = max(time_s - WINDOW_S, 0)
-        current: list[Run] = []
-        late: list[Run] = []
-        for slot, head in enumerate(self._heads):
-            if oldest_s <= head < time_s:
-                current.append((slot, time_s, 1))
-                if head < time_s - 1:
-                    late += [(slot, second, 1) for second in range(head + 1, time_s)]
-        for slot, holes in sorted(self._holes.items()):
-            for first_s, last_s in reversed(holes):
-                if last_s < oldest_s:
-                    break
-                late += [(slot, second, 1) for second in range(max(first_s, oldest_s), last_s + 1)]
-        return current, late
+    def append(self, time_s: int, readings: list[Reading], floors: list[Floor]) -> bytes:
+        return self.append_packed(time_s, pack_readings(readings), floors)
 
-    def _add_slots(self, runs: list[Run], floors: list[Floor]) -> None:
-        highest_slot = max((item[0] for item in (*runs[-1:], *floors)), default=-1)
-        new_count = highest_slot + 1 - len(self._heads)
-        if new_count > 0:
-            self._heads += [-1] * new_count
-            self._count_models = np.vstack([self._count_models, create_count_models(new_count)])
+    def apply(self, data: bytes) -> list[Reading]:
+        return unpack_readings(self.apply_packed(data))
 
-    def _record(
-        self, time_s: int, runs: list[Run], readings: list[Reading], floors: list[Floor]
-    ) -> None:
-        heads = self._heads
-        for slot, first_s, second_count in runs:
-            head = heads[slot]
-            if first_s <= head:
-                self._close_holes(slot, first_s, first_s + second_count - 1)
-            elif first_s > head + 1:
-                self._holes.setdefault(slot, []).append((head + 1, first_s - 1))
-            if first_s + second_count > head:
-                heads[slot] = first_s + second_count - 1
-        for slot, floor_s in floors:
-            self._close_holes(slot, 0, floor_s - 1)
-            heads[slot] = max(heads[slot], floor_s - 1)
-        count_times_s = [reading[1] for reading in readings if reading[2] != NO_READING]
-        self.reading_total += len(count_times_s)
-        self.evidence_time_s = max(self.evidence_time_s, max(count_times_s, default=-1))
-        self.time_s = time_s
-
-    def _close_holes(self, slot: int, first_s: int, last_s: int) -> None:
-        holes = [
-            part
-            for hole_first_s, hole_last_s in self._holes.pop(slot, ())
-            for part in (
-                (hole_first_s, min(hole_last_s, first_s - 1)),
-                (max(hole_first_s, last_s + 1), hole_last_s),
-            )
-            if part[0] <= part[1]
-        ]
-        if holes:
-            self._holes[slot] = holes
+    def _code_entry(
+        self, stream: Stream, time_s: int, keys: Integers, counts: Integers, floors: Integers
+    ) -> PackedReadings:
+        self.time_s, keys, floors, slot_count = ledger_kernels.code_entry_keys(
+            stream, self._heads, self._holes, self.time_s, time_s, keys, floors
+        )
+        if (new_count := slot_count - len(self._heads)) > 0:
+            self._heads = np.pad(self._heads, (0, new_count), constant_values=-1)
+            padding = ((0, new_count), (0, 0))
+            self._count_models = np.pad(self._count_models, padding, constant_values=UNSEEN)
+        readings = code_counts(stream, keys, counts, self._count_models)
+        self._holes = ledger_kernels.record_keys(self._heads, self._holes, keys, floors)
+        self._holes_by_slot = None
+        total, newest_s = ledger_kernels.summarize_counts(readings)
+        self.reading_total += total
+        self.evidence_time_s = max(self.evidence_time_s, newest_s)
+        return readings

@@ -6,10 +6,10 @@ from collections.abc import Callable
 import msgspec
 
 from gammamesh.mesh.gateway import MeshGateway
-from gammamesh.model.errors import ProtocolError
 from gammamesh.radio.port import Priority, Radio
 from gammamesh.region import messages
 from gammamesh.region.clock import RegionClock
+from gammamesh.wire.desk_messages import decode_message
 
 REPORT_INTERVAL_S = 60.0
 RETRY_INTERVAL_S = 2.0
@@ -26,6 +26,9 @@ class PeerReport(msgspec.Struct, frozen=True, array_like=True):
     bad_clock_slots: tuple[int, ...]
     busiest_link_bytes_per_s: int
     rejected_frame_count: int
+
+
+REPORT_DECODER = msgspec.msgpack.Decoder(PeerReport)
 
 
 class PeerExchange:
@@ -50,10 +53,7 @@ class PeerExchange:
         self.reports: dict[int, PeerReport] = {}
 
     def receive(self, rank: int, payload: bytes, now: float) -> None:
-        try:
-            report = msgspec.msgpack.decode(payload, type=PeerReport)
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            raise ProtocolError(f"invalid peer report: {error}") from error
+        report = decode_message(REPORT_DECODER, payload)
         self.reports[rank] = report
         wall_time = report.wall_time_ms / 1000
         offset_ms = report.region_offset_ms

@@ -5,9 +5,13 @@ durable: a detector keeps each reading until it is acknowledged.
 """
 
 from collections.abc import Iterable
+from itertools import islice
 
-from gammamesh.model.reading import Floor, Reading
+import numpy as np
+
+from gammamesh.model.reading import Floor
 from gammamesh.region.ledger import Ledger
+from gammamesh.wire.packed import TIME_BITS, TIME_MASK, PackedReadings
 
 MAX_HELD_COUNT = 60_000
 MAX_BACKFILL_COUNT = 50_000
@@ -25,65 +29,53 @@ class PendingReadings:
     """
 
     def __init__(self) -> None:
-        self.held_count = 0
-        self._held: dict[int, dict[int, int]] = {}
+        self._counts: dict[int, int] = {}
         self._floors: dict[int, int] = {}
-        self._queued: list[Reading] = []
-        self._queued_backfill: dict[int, list[Reading]] = {}
+        self._queued_keys: list[int] = []
+        self._queued_backfill: dict[int, list[int]] = {}
         self._queued_floor_slots: set[int] = set()
+
+    @property
+    def held_count(self) -> int:
+        return len(self._counts)
 
     @property
     def has_backfill(self) -> bool:
         return bool(self._queued_backfill)
 
-    def add_readings(self, readings: Iterable[Reading], ledger: Ledger, newest_s: int) -> None:
+    def add_readings(self, readings: PackedReadings, ledger: Ledger, newest_s: int) -> None:
         """Hold the new ones among `readings`. Those after `newest_s` have a wrong time."""
-        for reading in readings:
-            slot, time_s, count = reading
-            counts = self._held.get(time_s)
-            if counts is not None and slot in counts:
-                continue
-            if time_s > newest_s or not ledger.is_awaited(slot, time_s):
-                continue
-            if self.held_count >= MAX_BACKFILL_COUNT and (
-                self.held_count >= MAX_HELD_COUNT or time_s < newest_s - FRESH_AGE_S
-            ):
-                continue
-            if counts is None:
-                counts = self._held[time_s] = {}
-            counts[slot] = count
-            self.held_count += 1
-            self._queued.append(reading)
+        keys, counts = ledger.select_awaited(readings, newest_s).tolist()
+        added = dict(zip(keys, counts, strict=True))
+        for key in added.keys() & self._counts.keys():
+            del added[key]
+        if self.held_count + len(added) > MAX_BACKFILL_COUNT:
+            newest_first = sorted(added, key=lambda key: -(key & TIME_MASK))
+            fresh_count = sum(key & TIME_MASK >= newest_s - FRESH_AGE_S for key in added)
+            limit = max(
+                MAX_BACKFILL_COUNT - self.held_count,
+                min(fresh_count, MAX_HELD_COUNT - self.held_count),
+            )
+            added = {key: added[key] for key in islice(newest_first, limit)}
+        self._counts |= added
+        self._queued_keys += added
 
     def add_floors(self, floors: Iterable[Floor], ledger: Ledger, newest_s: int) -> None:
         for slot, floor_s in floors:
-            if self._floors.get(slot, 0) < floor_s <= newest_s and ledger.is_floor_new(
-                slot, floor_s
-            ):
+            is_valid = self._floors.get(slot, 0) < floor_s <= newest_s
+            if is_valid and ledger.is_floor_new(slot, floor_s):
                 self._floors[slot] = floor_s
                 self._queued_floor_slots.add(slot)
 
-    def remove_committed(self, readings: Iterable[Reading]) -> None:
-        held = self._held
-        for slot, time_s, _ in readings:
-            counts = held.get(time_s)
-            if counts is not None and slot in counts:
-                del counts[slot]
-                self.held_count -= 1
-                if not counts:
-                    del held[time_s]
+    def remove_committed(self, readings: PackedReadings) -> None:
+        for key in self._counts.keys() & readings[0].tolist():
+            del self._counts[key]
 
     def requeue(self, ledger: Ledger, tail: Ledger | None = None) -> None:
         """Drop what `ledger` no longer awaits, and queue the rest again unless `tail` has it."""
-        readings = [
-            (slot, time_s, count)
-            for time_s, counts in self._held.items()
-            for slot, count in counts.items()
-        ]
-        self._queued = [reading for reading in readings if ledger.is_awaited(*reading[:2])]
-        self.remove_committed(set(readings).difference(self._queued))
-        if tail is not None:
-            self._queued = [reading for reading in self._queued if tail.is_awaited(*reading[:2])]
+        awaited = ledger.select_awaited(self._pack(self._counts))
+        self._counts = dict(zip(*awaited.tolist(), strict=True))
+        self._queued_keys = (tail or ledger).select_awaited(awaited)[0].tolist()
         self._queued_backfill.clear()
         self._floors = {
             slot: floor_s
@@ -92,45 +84,57 @@ class PendingReadings:
         }
         self._queued_floor_slots = set(self._floors)
 
-    def take_fresh(self, time_s: int, limit: int) -> list[Reading]:
+    def take_fresh(self, time_s: int, limit: int) -> PackedReadings:
         """Take up to `limit` fresh readings through second `time_s`."""
         oldest_s = time_s - FRESH_AGE_S
-        fresh = [reading for reading in self._queued if oldest_s <= reading[1] <= time_s]
-        remaining: list[Reading] = []
-        if len(fresh) < len(self._queued):
-            for reading in self._queued:
-                if reading[1] > time_s:
-                    remaining.append(reading)
-                elif reading[1] < oldest_s:
-                    self._queued_backfill.setdefault(reading[0], []).append(reading)
+        fresh = [key for key in self._queued_keys if oldest_s <= key & TIME_MASK <= time_s]
+        remaining: list[int] = []
+        if len(fresh) < len(self._queued_keys):
+            for key in self._queued_keys:
+                if key & TIME_MASK > time_s:
+                    remaining.append(key)
+                elif key & TIME_MASK < oldest_s:
+                    self._queued_backfill.setdefault(key >> TIME_BITS, []).append(key)
         if len(fresh) > limit:
-            fresh.sort(key=lambda reading: (reading[1], reading[0]))
+            fresh.sort(key=lambda key: (key & TIME_MASK, key))
             remaining += fresh[limit:]
             del fresh[limit:]
-        self._queued = remaining
-        return fresh
+        self._queued_keys = remaining
+        return self._pack(fresh)
 
-    def take_backfill(self, time_s: int, limit: int, ledger: Ledger) -> list[Reading]:
-        """Take up to `limit` older readings that `ledger` awaits, from the slots in turn."""
+    def take_backfill(self, time_s: int, limit: int) -> PackedReadings:
+        """Take up to `limit` older readings, from the slots in turn."""
         urgent_s = time_s - URGENT_BACKFILL_AGE_S
-        taken: list[Reading] = []
+        taken: list[int] = []
         while self._queued_backfill and len(taken) < limit:
             slot = next(iter(self._queued_backfill))
-            readings = self._queued_backfill.pop(slot)
-            readings.sort(key=lambda reading: (reading[1] < urgent_s, reading[1]))
+            keys = [key for key in self._queued_backfill.pop(slot) if key in self._counts]
+            keys.sort(key=lambda key: (key & TIME_MASK < urgent_s, key))
             run_length = min(BACKFILL_RUN_S, limit - len(taken))
-            taken += [item for item in readings[:run_length] if ledger.is_awaited(slot, item[1])]
-            if len(readings) > run_length:
-                self._queued_backfill[slot] = readings[run_length:]
-        return taken
+            taken += keys[:run_length]
+            if len(keys) > run_length:
+                self._queued_backfill[slot] = keys[run_length:]
+        return self._pack(taken)
 
     def take_floors(self, time_s: int) -> list[Floor]:
         """Take the floors that are due. A floor waits for the held readings that it would void."""
+        if not self._queued_floor_slots:
+            return []
+        waiting_slots = {
+            key >> TIME_BITS
+            for key in self._counts
+            if key & TIME_MASK < self._floors.get(key >> TIME_BITS, 0)
+        }
         floors = [
-            (slot, floor_s)
-            for slot in sorted(self._queued_floor_slots)
-            if (floor_s := self._floors[slot]) <= time_s + 1
-            and not any(second < floor_s and slot in held for second, held in self._held.items())
+            (slot, self._floors[slot])
+            for slot in sorted(self._queued_floor_slots - waiting_slots)
+            if self._floors[slot] <= time_s + 1
         ]
         self._queued_floor_slots.difference_update(slot for slot, _ in floors)
         return floors
+
+    def _pack(self, keys: Iterable[int]) -> PackedReadings:
+        """Return the readings of `keys`, without those that have committed since being queued."""
+        counts = self._counts
+        held_keys = [key for key in keys if key in counts]
+        return np.array([held_keys, [counts[key] for key in held_keys]], np.int64)

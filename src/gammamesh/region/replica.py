@@ -28,10 +28,11 @@ from gammamesh.region.ledger import Hole
 from gammamesh.region.peers import PeerExchange
 from gammamesh.region.repair import ArchiveRepair
 from gammamesh.region.reporter import DeskReporter
-from gammamesh.region.scoring import Scorer, convert_to_array
+from gammamesh.region.scoring import Scorer
 from gammamesh.region.state import AppliedState
 from gammamesh.region.store import RegionStore, RegionWrite
-from gammamesh.wire.halo_codec import decode_subscription
+from gammamesh.wire.desk_messages import decode_message
+from gammamesh.wire.halo_messages import SUBSCRIPTION_DECODER
 
 MAINTENANCE_INTERVAL_S = 1.9
 LEADERLESS_TIMEOUT_S = 10.0
@@ -83,7 +84,7 @@ class Replica:
         if is_detector(peer):
             uplink = self._gateway.receive(peer, payload, now, site_time)
             if site_time is not None:
-                self._ingest.add(uplink.readings, uplink.floors, site_time)
+                self._ingest.receive_uplink(uplink, site_time)
         elif is_desk(peer):
             self._reporter.receive(peer, payload, now)
             self._reporter_deadline = self._consensus_deadline = now
@@ -261,7 +262,7 @@ class Replica:
     ) -> None:
         kind, body = payload[:1], payload[1:]
         if kind == messages.HALO_SUBSCRIBE:
-            self._halo_publisher.subscribe(peer, decode_subscription(body), now)
+            self._halo_publisher.subscribe(peer, decode_message(SUBSCRIPTION_DECODER, body), now)
         elif kind != messages.HALO_DATA:
             raise ProtocolError(f"message kind {kind!r} is unknown between regions")
         elif site_time is not None:
@@ -319,15 +320,14 @@ class Replica:
         is_scored = unapplied.pop(entry.log_index, None) is not None
         readings = state.apply_entry(entry)
         if is_reading_entry(entry.data):
-            array = convert_to_array(readings)
             self._ingest.pending.remove_committed(readings)
-            self._halo_publisher.record_entry(entry.log_index, array)
+            self._halo_publisher.record_entry(entry.log_index, readings)
             if not is_scored:
-                self._scorer.follow_readings(array, state.ledger.time_s)
+                self._scorer.follow_readings(readings, state.ledger.time_s)
         elif is_decision_entry(entry.data) and state.last_decision is not None:
             self._reporter.publish(state.last_decision, now)
             batches = state.last_decision.batches
-            self._halo_publisher.record_entry(entry.log_index, convert_to_array([]), batches)
+            self._halo_publisher.record_entry(entry.log_index, readings, batches)
             if not is_scored:
                 self._scorer.follow_decision(state.last_decision)
         state.checkpoint_if_due()

@@ -5,26 +5,19 @@ it holds the same learned background and evidence when it is elected.
 """
 
 from collections import deque
-from itertools import chain
 
 import numpy as np
 
 from gammamesh.decisions.monitor import RegionMonitor
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.decision import Decision, Source
-from gammamesh.model.reading import Reading
 from gammamesh.model.site import RegionLayout
-from gammamesh.wire.count_codec import Integers
+from gammamesh.wire.packed import TIME_BITS, TIME_MASK, PackedReadings, join_readings, map_slots
 
 FOLLOWER_PERIOD_S = 10
 # A follower stays behind by one halo block, so that the halo does not reach it as late data.
 FOLLOWER_LAG_S = FOLLOWER_PERIOD_S + 4
-MAX_BUFFERED_HALO_COUNT = 20_000
-
-
-def convert_to_array(readings: list[Reading]) -> Integers:
-    """Return `readings` as an array of shape [n, 3]."""
-    return np.fromiter(chain.from_iterable(readings), np.int64, 3 * len(readings)).reshape(-1, 3)
+MAX_BUFFERED_HALO_BLOCK_COUNT = 500
 
 
 class Scorer:
@@ -33,32 +26,32 @@ class Scorer:
     def __init__(self, layout: RegionLayout, config: DetectionConfig) -> None:
         self._layout = layout
         self._config = config
-        self._halo_readings: list[Reading] = []
-        self._blocks: list[Integers] = []
+        self._known_slots = np.arange(len(layout.detectors))
+        self._halo_blocks: deque[PackedReadings] = deque(maxlen=MAX_BUFFERED_HALO_BLOCK_COUNT)
+        self._blocks: list[PackedReadings] = []
         self._decisions: deque[Decision] = deque()
         self._time_s = -1
 
     def restore(
-        self, state: bytes | None, decision: Decision | None, readings: list[Reading], time_s: int
+        self, state: bytes | None, decision: Decision | None, readings: PackedReadings, time_s: int
     ) -> None:
         """Replace the engine with one that has `state` and has seen `readings` through `time_s`."""
         self.monitor = RegionMonitor(self._layout, self._config, state)
-        self._blocks = [convert_to_array(readings)]
+        self._blocks = [readings]
         self._decisions.clear()
         self._time_s = -1
         if decision is not None:
             self.monitor.adopt(decision)
-        if readings:
+        if readings.size:
             self.catch_up(time_s)
 
-    def add_halo_readings(self, readings: list[Reading]) -> None:
-        self._halo_readings += readings
-        del self._halo_readings[:-MAX_BUFFERED_HALO_COUNT]
+    def add_halo_readings(self, readings: PackedReadings) -> None:
+        self._halo_blocks.append(readings)
 
     def observe_neighbor(self, region: int, sources: tuple[Source, ...]) -> None:
         self.monitor.observe_neighbor(region, sources)
 
-    def follow_readings(self, readings: Integers, time_s: int) -> None:
+    def follow_readings(self, readings: PackedReadings, time_s: int) -> None:
         """Take the readings of a committed entry that this replica did not score."""
         self._blocks.append(readings)
         if time_s - FOLLOWER_LAG_S >= self._time_s + FOLLOWER_PERIOD_S:
@@ -82,7 +75,7 @@ class Scorer:
         while self._decisions:
             self.monitor.adopt(self._decisions.popleft())
 
-    def score(self, readings: Integers, time_s: int) -> list[Decision]:
+    def score(self, readings: PackedReadings, time_s: int) -> list[Decision]:
         """Score a new entry, as the leader."""
         self._blocks.append(readings)
         self._flush_readings()
@@ -95,9 +88,9 @@ class Scorer:
             self.monitor.follow(time_s)
 
     def _flush_readings(self) -> None:
-        readings = np.concatenate([*self._blocks, convert_to_array(self._halo_readings)])
+        readings = join_readings([*self._blocks, *self._halo_blocks])
         self._blocks.clear()
-        self._halo_readings.clear()
+        self._halo_blocks.clear()
         # During a plan revision, the log may hold slots that this replica's plan lacks.
-        slots, times_s, counts = readings[readings[:, 0] < len(self._layout.detectors)].T.copy()
-        self.monitor.add_readings(slots, times_s, counts)
+        keys, counts = map_slots(readings, self._known_slots, TIME_MASK)
+        self.monitor.add_readings(keys >> TIME_BITS, keys & TIME_MASK, counts)

@@ -22,6 +22,7 @@ from gammamesh.region.store import (
     RegionWrite,
 )
 from gammamesh.wire.decision_codec import decode_decision, encode_decision
+from gammamesh.wire.packed import NO_READINGS, TIME_MASK, PackedReadings, extend_span, pack_readings
 
 SnapshotFields = tuple[bytes, bytes, bytes | None]
 
@@ -61,19 +62,18 @@ class AppliedState:
             self.write = RegionWrite(self._region)
         return self.write
 
-    def apply_entry(self, entry: Entry) -> list[Reading]:
+    def apply_entry(self, entry: Entry) -> PackedReadings:
         """Apply a committed entry and return its readings."""
         self.position = LogPosition(entry.term, entry.log_index)
         if is_decision_entry(entry.data):
             self.last_decision = decode_decision_entry(entry.data, self._region)
             self.get_write().decisions.append(self.last_decision)
-            return []
-        readings = self.ledger.apply(entry.data)
+            return NO_READINGS
+        readings = self.ledger.apply_packed(entry.data)
         segment = self._recent_segments[-1]
         segment.entries.append(entry.data)
-        if readings:
-            times_s = [reading[1] for reading in readings] + list(segment.span_s or ())
-            segment.span_s = (min(times_s), max(times_s))
+        if readings.size:
+            segment.span_s = extend_span(readings, *(segment.span_s or (TIME_MASK, 0)))
         return readings
 
     def checkpoint_if_due(self) -> None:
@@ -95,7 +95,7 @@ class AppliedState:
         """Rebuild the engine from the last checkpoint and the committed readings."""
         state_time_s = self._checkpoint_time_s - FOLLOWER_LAG_S - FOLLOWER_PERIOD_S
         first_s = max(state_time_s - REPLAY_WINDOW_S, 0)
-        readings = self.read_readings(first_s, self.ledger.time_s)
+        readings = pack_readings(self.read_readings(first_s, self.ledger.time_s))
         state = self._checkpoint.engine_state or None
         self._scorer.restore(state, self.last_decision, readings, self.ledger.time_s)
 

@@ -2,32 +2,25 @@
 
 from typing import NamedTuple
 
-from gammamesh.model.reading import Floor, Reading
-from gammamesh.wire.bits import BitReader, BitWriter
-from gammamesh.wire.reading_codec import decode_readings, encode_readings, read_floors, write_floors
+from gammamesh.wire.packed import Integers, PackedReadings
+from gammamesh.wire.reading_codec import decode_block, encode_block
 
-SECOND_MODULUS = 64
+SECOND_MODULUS = 128
 
 
 class Forward(NamedTuple):
     """`completed_s` is the second that this message completes, modulo `SECOND_MODULUS`."""
 
     completed_s: int | None
-    readings: list[Reading]
-    floors: list[Floor]
+    readings: PackedReadings
+    floors: Integers
 
 
 def encode_forward(forward: Forward) -> bytes:
-    writer = BitWriter()
-    writer.write_bits(forward.completed_s is not None, 1)
-    writer.write_bits((forward.completed_s or 0) % SECOND_MODULUS, 6)
-    write_floors(writer, forward.floors, 0)
-    return writer.to_bytes() + encode_readings(forward.readings)
+    marker = SECOND_MODULUS if forward.completed_s is None else forward.completed_s % SECOND_MODULUS
+    return marker.to_bytes() + encode_block(forward.readings, forward.floors)
 
 
 def decode_forward(data: bytes) -> Forward:
-    reader = BitReader(data)
-    is_complete, completed_s = reader.read_bits(1), reader.read_bits(6)
-    floors = read_floors(reader, 0)
-    readings = decode_readings(reader.read_remaining_bytes())
-    return Forward(completed_s if is_complete else None, readings, floors)
+    readings, floors = decode_block(data[1:])
+    return Forward(data[0] if data[0] < SECOND_MODULUS else None, readings, floors)

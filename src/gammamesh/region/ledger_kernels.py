@@ -1,0 +1,164 @@
+"""The ledger's compiled operations on keys.
+
+`heads` holds each slot's newest second, or -1. `holes` has shape [n, 2]: the first and last key of
+each awaited range below a head, ascending.
+"""
+
+import numpy as np
+
+from gammamesh.model.kernel import compile_codec
+from gammamesh.model.reading import NO_READING
+from gammamesh.wire.bit_stream import (
+    ONE,
+    Stream,
+    code_bits,
+    code_keys,
+    code_selection,
+    code_unsigned,
+)
+from gammamesh.wire.packed import TIME_BITS, TIME_MASK, Integers, PackedReadings
+
+WINDOW_S = 12
+
+
+@compile_codec
+def _list_candidates(
+    heads: Integers, holes: Integers, first_s: int, last_s: int, heard_s: int
+) -> Integers:
+    """Return the awaited keys of those seconds, for slots with a head at `heard_s` or later."""
+    candidates = np.zeros(len(heads) * (last_s - first_s + 1), np.int64)
+    size = hole_index = 0
+    for slot in range(len(heads)):
+        if heads[slot] < heard_s:
+            continue
+        for time_s in range(first_s, last_s + 1):
+            key = slot << TIME_BITS | time_s
+            while hole_index < len(holes) and holes[hole_index, 1] < key:
+                hole_index += 1
+            if time_s > heads[slot] or (hole_index < len(holes) and holes[hole_index, 0] <= key):
+                candidates[size] = key
+                size += 1
+    return candidates[:size]
+
+
+@compile_codec
+def _code_candidates(
+    stream: Stream, keys: Integers, candidates: Integers
+) -> tuple[Integers, Integers]:
+    """Code which `candidates` are in `keys`. Return those, and the other keys."""
+    flags, others = np.zeros(len(candidates), np.int64), np.zeros(len(keys), np.int64)
+    index = other_count = 0
+    for key in keys:
+        while index < len(candidates) and candidates[index] < key:
+            index += 1
+        if index < len(candidates) and candidates[index] == key:
+            flags[index] = 1
+        else:
+            others[other_count] = key
+            other_count += 1
+    code_selection(stream, flags)
+    size = 0
+    for index in range(len(candidates)):
+        candidates[size] = candidates[index]
+        size += flags[index]
+    return candidates[:size], others[:other_count]
+
+
+@compile_codec
+def _merge_keys(first: Integers, second: Integers) -> Integers:
+    merged = np.zeros(len(first) + len(second), np.int64)
+    left = 0
+    for index in range(len(merged)):
+        right = index - left
+        if right == len(second) or (left < len(first) and first[left] < second[right]):
+            merged[index] = first[left]
+            left += 1
+        else:
+            merged[index] = second[right]
+    return merged
+
+
+@compile_codec
+def code_entry_keys(
+    stream: Stream,
+    heads: Integers,
+    holes: Integers,
+    previous_s: int,
+    time_s: int,
+    keys: Integers,
+    floors: Integers,
+) -> tuple[int, Integers, Integers, int]:
+    """Code an entry up to its counts. Return its time, keys, floors and the slot count it needs."""
+    code_bits(stream, int(ONE - 1), ONE)
+    time_s = previous_s + code_unsigned(stream, time_s - previous_s, ONE)
+    oldest_s = max(time_s - WINDOW_S, 0)
+    candidates = _list_candidates(heads, holes, time_s, time_s, oldest_s)
+    current, keys = _code_candidates(stream, keys, candidates)
+    candidates = _list_candidates(heads, holes, oldest_s, time_s - 1, oldest_s)
+    late, keys = _code_candidates(stream, keys, candidates)
+    keys = _merge_keys(current, _merge_keys(late, code_keys(stream, keys, time_s)))
+    floors = code_keys(stream, floors, time_s)
+    highest_key = max(keys[-1] if len(keys) else -1, floors[-1] if len(floors) else -1)
+    return time_s, keys, floors, (highest_key >> TIME_BITS) + 1
+
+
+@compile_codec
+def record_keys(heads: Integers, holes: Integers, keys: Integers, floors: Integers) -> Integers:
+    """Advance `heads`, and return the holes that remain after sorted `keys` and `floors`."""
+    remaining = np.zeros((len(holes) + len(keys), 2), np.int64)
+    size = hole_index = key_index = floor_index = 0
+    for slot in range(len(heads)):
+        floor = origin = slot << TIME_BITS
+        while floor_index < len(floors) and floors[floor_index] >> TIME_BITS == slot:
+            floor = floors[floor_index]
+            floor_index += 1
+        is_hole = True
+        # The slot's holes, and then the endless range above its head.
+        while is_hole:
+            is_hole = hole_index < len(holes) and holes[hole_index, 0] >> TIME_BITS == slot
+            first = max(floor, holes[hole_index, 0] if is_hole else origin + heads[slot] + 1)
+            last = holes[hole_index, 1] if is_hole else origin + TIME_MASK
+            while key_index < len(keys) and keys[key_index] <= last:
+                if first < keys[key_index]:
+                    remaining[size, 0], remaining[size, 1] = first, keys[key_index] - 1
+                    size += 1
+                first = max(first, keys[key_index] + 1)
+                key_index += 1
+            if not is_hole:
+                heads[slot] = first - 1 - origin
+            elif first <= last:
+                remaining[size, 0], remaining[size, 1] = first, last
+                size += 1
+            hole_index += is_hole
+    return remaining[:size]
+
+
+@compile_codec
+def summarize_counts(readings: PackedReadings) -> tuple[int, int]:
+    """Return the number of counts other than `NO_READING`, and their newest second or -1."""
+    total, newest_s = 0, -1
+    for index in range(readings.shape[1]):
+        if readings[1, index] != NO_READING:
+            total, newest_s = total + 1, max(newest_s, readings[0, index] & TIME_MASK)
+    return total, newest_s
+
+
+@compile_codec
+def select_awaited(
+    readings: PackedReadings, heads: Integers, holes: Integers, newest_s: int
+) -> PackedReadings:
+    selected = np.empty((2, readings.shape[1]), np.int64)
+    size = 0
+    for index in range(readings.shape[1]):
+        key = readings[0, index]
+        slot, time_s = key >> TIME_BITS, key & TIME_MASK
+        is_awaited = slot >= len(heads) or time_s > heads[slot]
+        low, high = 0, len(holes)
+        while low < high and not is_awaited:
+            middle = (low + high) // 2
+            is_awaited = holes[middle, 0] <= key <= holes[middle, 1]
+            low, high = (middle + 1, high) if holes[middle, 1] < key else (low, middle)
+        if is_awaited and time_s <= newest_s:
+            selected[0, size], selected[1, size] = key, readings[1, index]
+            size += 1
+    return selected[:, :size].copy()
