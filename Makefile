@@ -26,4 +26,5 @@ $(INSTALLED): requirements.lock pyproject.toml
 	$(PYTHON) -m venv .venv
 	$(BIN)/pip install --quiet -r requirements.lock
 	$(BIN)/pip install --quiet --no-deps -e .
+	$(BIN)/python -c "from gammamesh.region.warmup import compile_kernels; compile_kernels()"
 	touch $@
