@@ -41,7 +41,7 @@ def browser():
 def page(browser):
     """A page that fails its test on any script error or violation of the security policy."""
     errors = []
-    page = browser.new_page(viewport={"width": 1440, "height": 900})
+    page = browser.new_page(viewport={"width": 1440, "height": 900}, reduced_motion="reduce")
     page.on("pageerror", lambda error: errors.append(error.stack))
     page.on("console", lambda entry: "Security Policy" in entry.text and errors.append(entry.text))
     yield page

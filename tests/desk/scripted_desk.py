@@ -31,7 +31,13 @@ from gammamesh.site.regions import plan_regions
 CREDENTIALS = create_credentials()
 CRS = "+proj=tmerc +lat_0=51.9 +lon_0=4.1 +datum=WGS84 +units=m"
 HEALTHY = RegionHealth(
-    engine=EngineHealth(calibration_fraction=1.0, background_cps=30.0),
+    engine=EngineHealth(
+        calibration_fraction=1.0,
+        covered_fraction=0.93,
+        slow_fraction=0.07,
+        blind_fraction=0.0,
+        background_cps=30.0,
+    ),
     replica_states=(ReplicaState.LEADER, ReplicaState.FOLLOWER, ReplicaState.FOLLOWER),
     busiest_link_bytes_per_s=104,
 )
@@ -157,7 +163,7 @@ class ScriptedDesk:
             Geography(self.plan.layouts, self.plan.crs),
             self.plan,
             self.config,
-            DeskOptions(credentials=CREDENTIALS, **self.options),
+            DeskOptions(deployment_id="test", credentials=CREDENTIALS, **self.options),
             store,
             SiteClock(site_origin_s=3800.0, unix_origin_s=time.time()),
             lambda mirror: (ScriptedLink(mirror), lambda: None),

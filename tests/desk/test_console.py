@@ -86,6 +86,13 @@ def test_desk_that_returns_with_an_empty_disk_does_not_erase_an_alarm(page, clea
     expect(page.locator("#banner h1")).to_contain_text("Alarm")
 
 
+def test_console_follows_a_desk_that_restarts_for_a_drill(page, clear_desk):
+    open_console(page, clear_desk.url, CREDENTIALS.viewer_token)
+    clear_desk.options["is_drill"] = True
+    clear_desk.restart()
+    expect(page.locator("#top-bar .exercise-mark")).to_be_visible()
+
+
 def test_viewer_signs_in_and_cannot_act(page, clear_desk):
     clear_desk.publish(ALARM)
     page.goto(clear_desk.url)

@@ -58,16 +58,33 @@ def test_open_incidents_stay_listed_beside_an_undecided_status(desk):
 
 
 def test_ordinary_reads_send_no_radio_requests(desk):
-    desk.publish(build_decision(0, 1, build_source("0-1")))
+    desk.publish(build_decision(0, 1, build_source("0-1", first_s=3000, last_s=3030)))
     paths = desk.get_json("/openapi.json")["paths"]
-    radio_paths = ("/api/regions/{region}/readings", "/api/incidents/{incident_id}/counts")
-    for path in paths.keys() - {"/api/events", "/api/cap/{key}", *radio_paths}:
-        if "get" in paths[path]:
+    for path in paths.keys() - {"/api/events", "/api/cap/{key}"}:
+        if "get" in paths[path] and not path.endswith(("/readings", "/counts", "/evidence")):
             desk.http.get(path.format(region=0, incident_id="0-1")).raise_for_status()
     assert desk.link.request_count == 0
     for _ in range(3):
         assert len(desk.get_json("/api/incidents/0-1/counts")) == 4
     assert desk.link.request_count == 1
+
+
+def test_list_never_shows_an_older_status_than_a_single_read_did(desk, monkeypatch):
+    monkeypatch.setattr("gammamesh.desk.statuses.SNAPSHOT_LIFETIME_S", 1e6)
+    desk.publish(build_decision(1, 1))
+    assert desk.get_json("/api/regions")[1]["verdict"] == "clear"
+    desk.link.lost_regions.add(1)
+    assert desk.get_json("/api/regions/1")["verdict"] == "undecided"
+    assert desk.get_json("/api/regions")[1]["verdict"] == "undecided"
+
+
+def test_shared_snapshot_expires_with_its_oldest_confirmation(desk, monkeypatch):
+    monkeypatch.setattr("gammamesh.desk.statuses.SNAPSHOT_LIFETIME_S", 1e6)
+    monkeypatch.setattr("gammamesh.desk.statuses.CONFIRMATION_LIFETIME_S", 1.0)
+    desk.publish(build_decision(1, 1))
+    assert desk.get_json("/api/regions")[1]["confirmed_age_s"] == 1.0
+    desk.link.lost_regions.add(1)
+    assert desk.get_json("/api/regions")[1]["verdict"] == "undecided"
 
 
 def test_long_log_is_complete_after_a_restart(desk):

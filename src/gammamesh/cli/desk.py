@@ -50,6 +50,7 @@ def run_command(
     listener = open_listener(host, port, tls_certificate, tls_key)
     geography = Geography(plan.desk.layouts, plan.desk.crs)
     options = DeskOptions(
+        deployment_id=plan.deployment_id,
         credentials=load_credentials(data_directory),
         peer_urls=tuple(peer or ()),
         peer_tls_context=None if peer_ca is None else load_certificate_authority(peer_ca),

@@ -1,6 +1,5 @@
 """A client of the HTTP API, for the CLI and the launcher."""
 
-import ipaddress
 import json
 import time
 from collections.abc import Callable, Iterator
@@ -10,6 +9,7 @@ from urllib.parse import urlsplit
 import httpx
 
 from gammamesh.model.errors import InputError
+from gammamesh.site.hosts_file import is_loopback
 
 TIMEOUT_S = 30.0
 STREAM_TIMEOUT_S = 10.0
@@ -22,13 +22,6 @@ class DeskError(InputError):
     def __init__(self, message: str, status_code: int | None = None) -> None:
         super().__init__(message)
         self.status_code = status_code
-
-
-def is_loopback(host: str) -> bool:
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"
 
 
 def check_url(url: str, option_name: str) -> None:

@@ -1,13 +1,15 @@
 """The server-sent event stream."""
 
-from collections.abc import AsyncIterator, Iterator, Sequence
+import asyncio
+from collections.abc import AsyncIterator, Iterator
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
 from gammamesh.desk.cursor import Cursor, encode_cursor
 from gammamesh.desk.mirror import Mirror
-from gammamesh.desk.schema import RegionStatusRecord
-from gammamesh.desk.statuses import StatusBoard
+from gammamesh.desk.statuses import StatusBoard, StatusSnapshot
 
 HEARTBEAT_INTERVAL_S = 2.0
 STATUS_INTERVAL_S = 0.5
@@ -21,20 +23,24 @@ async def stream_events(
     The stream has no queue: a slow reader only holds its cursor. A region in which this desk is
     behind `cursor` yields nothing until the desk has caught up.
     """
-    sent_statuses: dict[int, object] = {}
+    sent_codes = np.full(len(cursor), -1)
     yield b"retry: 1000\nid: %s\n\n" % encode_cursor(cursor).encode()
     while True:
         revision = mirror.changed.revision
         events = []
         for receipt in await mirror.read_page_after(cursor):
             cursor[receipt.decision.region] = receipt.decision.sequence
-            events.append(_format_event(b"decision", cursor, mirror.encode_receipt(receipt)))
+            event_id, data = encode_cursor(cursor).encode(), mirror.encode_receipt(receipt)
+            events.append(b"id: %s\nevent: decision\ndata: %s\n\n" % (event_id, data))
         if events:
             yield b"".join(events)
+            await asyncio.sleep(
+                0
+            )  # Pages from memory never suspend, and must not starve the radio.
             continue
         if statuses is not None:
             snapshot = await statuses.read_snapshot()
-            if changes := b"".join(_format_changes(snapshot.statuses, cursor, sent_statuses)):
+            if changes := b"".join(_format_changes(snapshot, cursor, sent_codes)):
                 yield changes
         timeout_s = HEARTBEAT_INTERVAL_S if statuses is None else STATUS_INTERVAL_S
         await mirror.changed.wait_for_change(revision, timeout_s)
@@ -43,15 +49,10 @@ async def stream_events(
 
 
 def _format_changes(
-    statuses: Sequence[RegionStatusRecord], cursor: Cursor, sent_statuses: dict[int, object]
+    snapshot: StatusSnapshot, cursor: Cursor, sent_codes: NDArray[np.int64]
 ) -> Iterator[bytes]:
     """Status events do not move the cursor, so they carry no id."""
-    for status, sequence in zip(statuses, cursor.tolist(), strict=True):
-        state = (status.verdict, status.reason)
-        if status.sequence == sequence and sent_statuses.get(status.region) != state:
-            sent_statuses[status.region] = state
-            yield b"event: status\ndata: %s\n\n" % msgspec.json.encode(status)
-
-
-def _format_event(name: bytes, cursor: Cursor, data: bytes) -> bytes:
-    return b"id: %s\nevent: %s\ndata: %s\n\n" % (encode_cursor(cursor).encode(), name, data)
+    is_due = (snapshot.sequences == cursor) & (snapshot.state_codes != sent_codes)
+    sent_codes[is_due] = snapshot.state_codes[is_due]
+    for region in np.flatnonzero(is_due).tolist():
+        yield b"event: status\ndata: %s\n\n" % msgspec.json.encode(snapshot.statuses[region])

@@ -37,10 +37,16 @@ class NoticePayload(msgspec.Struct, kw_only=True):
 
 class Outbox:
     def __init__(
-        self, store: DeskStore, config: DeskConfig, desk_index: int, is_exercise: bool
+        self,
+        store: DeskStore,
+        config: DeskConfig,
+        deployment_id: str,
+        desk_index: int,
+        is_exercise: bool,
     ) -> None:
         self._store = store
         self._config = config
+        self._deployment_id = deployment_id
         self._desk_index = desk_index
         self._is_exercise = is_exercise
         self.notices: dict[str, Notice] = {}
@@ -83,7 +89,9 @@ class Outbox:
 
     async def _append_notice(self, incident: Incident, event: NoticeEvent, suffix: str) -> None:
         config, created_at = self._config, time.time()
-        key = f"{config.sender}.{incident.incident}.{event}{suffix}"
+        key = f"{self._deployment_id}.{incident.incident}.{event}{suffix}"
+        # A receiver must never drop a real notice as the duplicate of an exercise.
+        key = f"exercise.{key}" if self._is_exercise else key
         if key in self.notices:
             return
         notice = Notice(

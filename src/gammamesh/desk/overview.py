@@ -1,6 +1,7 @@
 """Everything that the console's main screen shows, as one document shared by all consoles."""
 
 import math
+import operator
 import time
 
 import msgspec
@@ -26,6 +27,9 @@ class RegionRow(msgspec.Struct, array_like=True, gc=False):
     slow_fraction: float
     blind_fraction: float
     suspect_m: tuple[float, float] | None
+
+
+get_row_fields = operator.attrgetter(*RegionRow.__struct_fields__)
 
 
 class HealthSummary(msgspec.Struct):
@@ -69,10 +73,7 @@ class OverviewCache:
                 revision=revision,
                 site_time_s=desk.clock.read_site_time(),
                 unix_time=time.time(),
-                regions=[
-                    RegionRow(*(getattr(status, name) for name in RegionRow.__struct_fields__))
-                    for status in snapshot.statuses
-                ],
+                regions=[RegionRow(*get_row_fields(status)) for status in snapshot.statuses],
                 incidents=list(desk.incidents.open_incidents.values()),
                 inspections=desk.inspections.list_items(),
                 known_sources=desk.supervisor.list_valid_known_sources(),

@@ -12,9 +12,9 @@ from pathlib import Path
 import uvicorn
 from starlette.types import ASGIApp
 
-from gammamesh.desk.client import is_loopback
 from gammamesh.model.errors import InputError
 from gammamesh.runtime.logs import log_event
+from gammamesh.site.hosts_file import is_loopback
 
 KEEP_ALIVE_S = 75
 SOCKET_BACKLOG = 2048

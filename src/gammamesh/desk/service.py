@@ -40,6 +40,7 @@ LinkFactory = Callable[[Mirror], tuple[DeskLink, Callable[[], None]]]
 class DeskOptions:
     """`exercise_path` enables the exercise controls. It and `is_drill` mark all as an exercise."""
 
+    deployment_id: str
     credentials: Credentials
     peer_urls: tuple[str, ...] = ()
     peer_tls_context: ssl.SSLContext | None = None
@@ -70,7 +71,9 @@ class Desk:
         self.store = store
         self.clock = clock
         self.log = OperatorLog(store, plan.desk_index)
-        self.outbox = Outbox(store, config.desk, plan.desk_index, options.is_exercise)
+        self.outbox = Outbox(
+            store, config.desk, options.deployment_id, plan.desk_index, options.is_exercise
+        )
         self.incidents = IncidentBoard(
             geography, config.detection.target_strength_cps, self.log.by_subject
         )

@@ -1,36 +1,47 @@
 """Region statuses as readers see them: the link's live view, limited to durable decisions."""
 
 import asyncio
+import functools
+import itertools
 import math
 from collections.abc import Callable
+from dataclasses import dataclass, field
 from typing import Any
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
+from gammamesh.desk.cursor import Cursor
 from gammamesh.desk.link import DeskLink
 from gammamesh.desk.link_status import CONFIRMATION_LIFETIME_S, RegionStatus
 from gammamesh.desk.mirror import Mirror
 from gammamesh.desk.schema import RegionStatusRecord
-from gammamesh.model.decision import Reason, Verdict
+from gammamesh.model.decision import Decision, Reason, Verdict
 from gammamesh.model.plan import DeskPlan
+from gammamesh.model.status import EngineHealth
 from gammamesh.runtime.clock import SiteClock
 
 SNAPSHOT_LIFETIME_S = 0.2
+STATE_CODES = {state: code for code, state in enumerate(itertools.product(Verdict, Reason))}
 
 
+@dataclass(eq=False)
 class StatusSnapshot:
     """All regions' statuses, shared by the readers that ask until `expiry`."""
 
-    def __init__(self, statuses: list[RegionStatusRecord], revision: int, expiry: float) -> None:
-        self.statuses = statuses
-        self.revision = revision
-        self.expiry = expiry
-        self._json: bytes | None = None
+    statuses: list[RegionStatusRecord]
+    sequences: Cursor
+    expiry: float
+    stale_regions: set[int] = field(default_factory=set)
 
-    def encode_json(self) -> bytes:
-        if self._json is None:
-            self._json = msgspec.json.encode(self.statuses)
-        return self._json
+    @functools.cached_property
+    def json(self) -> bytes:
+        return msgspec.json.encode(self.statuses)
+
+    @functools.cached_property
+    def state_codes(self) -> NDArray[np.int64]:
+        return np.array([STATE_CODES[item.verdict, item.reason] for item in self.statuses])
 
 
 class StatusBoard:
@@ -47,11 +58,13 @@ class StatusBoard:
         self._mirror = mirror
         self._clock = clock
         self._wake_link = wake_link
-        self._snapshot = StatusSnapshot([], -1, -math.inf)
+        self._snapshot = StatusSnapshot([], mirror.sequences.copy(), -math.inf)
 
     async def read_status(self, region: int) -> RegionStatusRecord:
         await self._mirror.wait_for_commit()
-        return self._build_record(region, self._link.get_status(region, self._clock.get_now()))
+        # A reader who has seen this status must not get an older one from the snapshot.
+        self._snapshot.stale_regions.add(region)
+        return self._build_record(region, self._clock.get_now())
 
     async def confirm_status(self, region: int) -> RegionStatusRecord:
         """Return a status that a quorum confirmed after this call began, or undecided."""
@@ -61,8 +74,7 @@ class StatusBoard:
         )
         self._wake_link()
         status = await future
-        await self._mirror.wait_for_commit()
-        record = self._build_record(region, self._link.get_status(region, self._clock.get_now()))
+        record = await self.read_status(region)
         if status.verdict is Verdict.UNDECIDED and record.verdict is not Verdict.UNDECIDED:
             return msgspec.structs.replace(record, verdict=status.verdict, reason=status.reason)
         return record
@@ -70,22 +82,22 @@ class StatusBoard:
     async def read_snapshot(self) -> StatusSnapshot:
         """Return a snapshot that no decision has overtaken and in which no verdict has expired."""
         await self._mirror.wait_for_commit()
-        now, revision = self._clock.get_now(), self._mirror.changed.revision
-        if self._snapshot.revision != revision or now >= self._snapshot.expiry:
-            statuses = [
-                self._build_record(region, status)
-                for region, status in enumerate(self.list_link_statuses())
-            ]
-            oldest_age_s = max(
-                (
-                    status.confirmed_age_s or 0.0
-                    for status in statuses
-                    if status.verdict is not Verdict.UNDECIDED
-                ),
-                default=0.0,
-            )
-            lifetime_s = min(SNAPSHOT_LIFETIME_S, CONFIRMATION_LIFETIME_S - oldest_age_s - 0.01)
-            self._snapshot = StatusSnapshot(statuses, revision, now + lifetime_s)
+        now, snapshot = self._clock.get_now(), self._snapshot
+        if now < snapshot.expiry:
+            regions = np.flatnonzero(snapshot.sequences != self._mirror.sequences).tolist()
+            regions += snapshot.stale_regions
+            if not regions:
+                return snapshot
+            statuses, expiry = list(snapshot.statuses), snapshot.expiry
+        else:
+            regions = list(range(len(self._plan.layouts)))
+            statuses, expiry = [], now + SNAPSHOT_LIFETIME_S
+        for region in regions:
+            status = self._build_record(region, now)
+            statuses[region : region + 1] = [status]
+            if status.verdict is not Verdict.UNDECIDED:
+                expiry = min(expiry, now + CONFIRMATION_LIFETIME_S - (status.confirmed_age_s or 0))
+        self._snapshot = StatusSnapshot(statuses, self._mirror.sequences.copy(), expiry)
         return self._snapshot
 
     def list_link_statuses(self) -> list[RegionStatus]:
@@ -93,7 +105,8 @@ class StatusBoard:
         now = self._clock.get_now()
         return [self._link.get_status(region, now) for region in range(len(self._plan.layouts))]
 
-    def _build_record(self, region: int, status: RegionStatus) -> RegionStatusRecord:
+    def _build_record(self, region: int, now: float) -> RegionStatusRecord:
+        status = self._link.get_status(region, now)
         decision = self._mirror.get_latest_decision(region)
         sequence = decision.sequence if decision else 0
         verdict, reason = status.verdict, status.reason
@@ -105,6 +118,12 @@ class StatusBoard:
             evidence_age_s = max(0.0, self._clock.read_site_time() - decision.time_s - 1)
         sources = decision.sources if decision else ()
         leader_rank = status.leader_rank
+        coverage: Decision | EngineHealth = decision or EngineHealth()
+        if status.health is not None and leader_rank is not None:
+            # A clear status never claims more area than its decision spoke for.
+            engine = status.health.engine
+            if verdict is not Verdict.CLEAR or engine.covered_fraction < coverage.covered_fraction:
+                coverage = engine
         return RegionStatusRecord(
             region=region,
             verdict=verdict,
@@ -112,9 +131,9 @@ class StatusBoard:
             sequence=sequence,
             evidence_age_s=_round_age(evidence_age_s),
             confirmed_age_s=_round_age(status.confirmed_age_s),
-            covered_fraction=decision.covered_fraction if decision else 0.0,
-            slow_fraction=decision.slow_fraction if decision else 0.0,
-            blind_fraction=decision.blind_fraction if decision else 1.0,
+            covered_fraction=coverage.covered_fraction,
+            slow_fraction=coverage.slow_fraction,
+            blind_fraction=coverage.blind_fraction,
             open_incidents=sorted({source.merged_into or source.incident for source in sources}),
             leader=None if leader_rank is None else self._plan.node_names[region][leader_rank],
             bounds_m=self._plan.layouts[region].bounds_m,

@@ -1,7 +1,6 @@
 """Incidents, their history and counts, and their exports."""
 
 import itertools
-import math
 import time
 from typing import Annotated, Any
 
@@ -17,7 +16,8 @@ from gammamesh.desk.service import Desk
 PLOT_DETECTOR_COUNT = 4
 PLOT_LEAD_S = 60
 PLOT_DURATION_S = 240
-PLOT_STEP_S = 5
+PLOT_STEP_S = 20
+PLOT_DELAY_S = 4
 FEED_ENTRY_COUNT = 200
 
 router = APIRouter(prefix="/api", tags=["incidents"])
@@ -98,21 +98,19 @@ async def list_incident_history(
 @router.get("/incidents/{incident_id}/counts", **describe_route(list[DetectorReadings]))
 async def fetch_incident_counts(desk: ViewerDesk, incident_id: str) -> Response:
     """Counts around the onset at the nearest detectors. One radio transfer serves all readers."""
-    incident = require_incident(desk, incident_id)
+    require_incident(desk, incident_id)
     sighting = min(desk.incidents.list_sightings(incident_id), key=lambda item: item.opened_at)
     point = sighting.track[0]
-    first_s = max(0, min(sighting.first_s, point.time_s) - PLOT_LEAD_S)
-    first_s = max(first_s, point.time_s - PLOT_DURATION_S + PLOT_LEAD_S)
-    last_s = min(
-        first_s + PLOT_DURATION_S, incident.last_s + PLOT_LEAD_S * (incident.state != "active")
-    )
-    last_s = min(last_s, math.floor(desk.clock.read_site_time() / PLOT_STEP_S) * PLOT_STEP_S)
+    onset_s = max(sighting.first_s, point.time_s - PLOT_DURATION_S + PLOT_LEAD_S)
+    first_s = max(0, min(onset_s, point.time_s) - PLOT_LEAD_S)
+    settled_s = int(desk.clock.read_site_time() - PLOT_DELAY_S) // PLOT_STEP_S * PLOT_STEP_S
+    last_s = max(point.time_s, min(first_s + PLOT_DURATION_S, settled_s))
     nearest = desk.geography.find_nearest_detectors(
         sighting.region, point.x_m, point.y_m, PLOT_DETECTOR_COUNT
     )
     slots = [desk.plan.layouts[sighting.region].detectors.index(item) for item in nearest]
     series = await desk.readings.fetch_readings(
-        sighting.region, slots, first_s, max(first_s, last_s), keep_result=True
+        sighting.region, slots, first_s, last_s, keep_result=True
     )
     if series is None:
         raise HTTPException(503, f"region {sighting.region} did not send the readings")

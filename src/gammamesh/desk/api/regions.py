@@ -56,7 +56,7 @@ async def list_regions(desk: ViewerDesk, cursor: CursorText = None) -> Response:
     """Each region's status now. Pass the X-Cursor header back as `cursor`, to any desk."""
     snapshot = await read_snapshot_after(desk, cursor)
     headers = {"X-Cursor": encode_cursor(desk.mirror.sequences)}
-    return build_json_response(snapshot.encode_json(), headers)
+    return build_json_response(snapshot.json, headers)
 
 
 @router.get("/regions/{region}", **describe_route(RegionStatusRecord))

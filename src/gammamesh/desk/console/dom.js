@@ -3,15 +3,18 @@
 const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
 
 function createFactories(createElement) {
-  const createFactory = (tag) => (first, ...children) => {
-    const element = createElement(tag);
-    const hasAttributes = first?.constructor === Object;
-    for (const [name, value] of Object.entries(hasAttributes ? first : {})) {
-      if (value !== false && value != null) setAttribute(element, name, value === true ? "" : value);
-    }
-    element.append(...flattenChildren(hasAttributes ? children : [first, ...children]));
-    return element;
-  };
+  const createFactory =
+    (tag) =>
+    (first, ...children) => {
+      const element = createElement(tag);
+      const hasAttributes = first?.constructor === Object;
+      for (const [name, value] of Object.entries(hasAttributes ? first : {})) {
+        if (value !== false && value != null)
+          setAttribute(element, name, value === true ? "" : value);
+      }
+      element.append(...flattenChildren(hasAttributes ? children : [first, ...children]));
+      return element;
+    };
   return new Proxy({}, { get: (_, tag) => createFactory(tag) });
 }
 

@@ -9,7 +9,8 @@ export const formatDateTime = (unixTime) => dateTimeFormat.format(unixTime * 100
 export const formatInteger = (value) => Math.round(value).toLocaleString("en");
 export const formatCps = (value) => strengthFormat.format(value);
 export const formatMeters = (value) => `${value < 10 ? +value.toFixed(1) : formatInteger(value)} m`;
-export const formatCount = (count, noun) => `${formatInteger(count)} ${noun}${count === 1 ? "" : "s"}`;
+export const formatCount = (count, noun) =>
+  `${formatInteger(count)} ${noun}${count === 1 ? "" : "s"}`;
 
 /** Rounds down, so that 100% is never shown for less. */
 export const formatPercent = (fraction) => `${Math.floor(fraction * 100 + 1e-6)}%`;

@@ -17,8 +17,18 @@ import { renderQueue } from "./views/queue.js";
 import { renderRegion } from "./views/region.js";
 import { renderTopBar } from "./views/top-bar.js";
 
-const PANELS = { map: renderQueue, incident: renderIncident, region: renderRegion, known: renderKnownSources };
-const PAGES = { health: renderHealth, history: renderHistory, handover: renderHandover, report: renderReport };
+const PANELS = {
+  map: renderQueue,
+  incident: renderIncident,
+  region: renderRegion,
+  known: renderKnownSources,
+};
+const PAGES = {
+  health: renderHealth,
+  history: renderHistory,
+  handover: renderHandover,
+  report: renderReport,
+};
 const getElement = (id) => document.getElementById(id);
 let map = null;
 
@@ -95,7 +105,9 @@ function attachListeners() {
 async function loadSite() {
   while (sessionStorage.getItem("token")) {
     try {
-      const [site, session] = await Promise.all(["api/site", "api/session"].map((path) => requestJson(path)));
+      const [site, session] = await Promise.all(
+        ["api/site", "api/session"].map((path) => requestJson(path)),
+      );
       Object.assign(state, { site, isOperator: session.role === "operator" });
       return true;
     } catch (error) {
@@ -120,6 +132,7 @@ if (await loadSite()) {
   await followOverview();
 }
 const signIn = getElement("sign-in");
-if (sessionStorage.getItem("token")) signIn.querySelector(".error").textContent = "The desk refused the token.";
+if (sessionStorage.getItem("token"))
+  signIn.querySelector(".error").textContent = "The desk refused the token.";
 signIn.addEventListener("cancel", (event) => event.preventDefault());
 signIn.showModal();

@@ -26,7 +26,10 @@ export function setSound(name) {
   playing?.source.stop();
   playing = null;
   if (audibleName === null) return;
-  const source = new AudioBufferSourceNode(context, { buffer: synthesize(PATTERNS[name]), loop: true });
+  const source = new AudioBufferSourceNode(context, {
+    buffer: synthesize(PATTERNS[name]),
+    loop: true,
+  });
   source.connect(context.destination);
   source.start();
   playing = { name, source };

@@ -6,8 +6,15 @@ const CONNECTION_TIMEOUT_MS = 4000;
 const CONFIRMATION_LIFETIME_S = 10;
 const MIN_POLL_INTERVAL_MS = 200;
 const REGION_FIELDS = [
-  "verdict", "reason", "sequence", "evidence_age_s", "confirmed_age_s",
-  "covered_fraction", "slow_fraction", "blind_fraction", "suspect_m",
+  "verdict",
+  "reason",
+  "sequence",
+  "evidence_age_s",
+  "confirmed_age_s",
+  "covered_fraction",
+  "slow_fraction",
+  "blind_fraction",
+  "suspect_m",
 ];
 
 export const state = {
@@ -49,6 +56,7 @@ export async function followOverview() {
     const pause = document.hidden && state.isConnected ? null : sleep(MIN_POLL_INTERVAL_MS);
     const revision = state.isConnected ? state.overview.revision : -1;
     try {
+      if (!state.isConnected && state.overview) await reloadIfSiteChanged();
       const path = `api/overview?revision=${revision}`;
       adoptOverview(await requestJson(path, { timeoutMs: CONNECTION_TIMEOUT_MS }));
     } catch (error) {
@@ -60,6 +68,12 @@ export async function followOverview() {
     }
     await pause;
   }
+}
+
+/** A desk may have restarted with a revised plan, or in or out of a drill. */
+async function reloadIfSiteChanged() {
+  const site = await requestJson("api/site", { timeoutMs: CONNECTION_TIMEOUT_MS });
+  if (JSON.stringify(site) !== JSON.stringify(state.site)) location.reload();
 }
 
 function adoptOverview(overview) {
@@ -91,7 +105,10 @@ export function expireVerdicts() {
   if (ageS * 1000 > CONNECTION_TIMEOUT_MS) state.isConnected = false;
   for (const region of state.regions) {
     if (!state.isConnected) region.verdict = "unknown";
-    else if (region.verdict === "clear" && region.confirmed_age_s + ageS > CONFIRMATION_LIFETIME_S) {
+    else if (
+      region.verdict === "clear" &&
+      region.confirmed_age_s + ageS > CONFIRMATION_LIFETIME_S
+    ) {
       Object.assign(region, { verdict: "undecided", reason: "unreachable" });
     }
   }

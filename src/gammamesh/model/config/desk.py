@@ -13,7 +13,7 @@ HttpUrl = Annotated[str, Meta(pattern=r"^https?://[A-Za-z0-9.\[\]:_-]+(/\S*)?$")
 class DeskConfig(Section, frozen=True):
     """`tile_url` is a Web Mercator template with {z}, {x} and {y}; it needs a site CRS.
 
-    `sender` names this installation in CAP messages and webhook idempotency keys.
+    `sender` names this installation in CAP messages.
     `instruction` is the site's procedure, shown with every alarm.
     """
 

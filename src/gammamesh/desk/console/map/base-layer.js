@@ -15,9 +15,9 @@ const OUTLINE_STYLES = {
 export class BaseLayer {
   #tiles = new Map();
 
-  constructor(site, scheduleDraw) {
+  constructor(site, handleLoad) {
     this.site = site;
-    this.scheduleDraw = scheduleDraw;
+    this.handleLoad = handleLoad;
   }
 
   draw(context, camera) {
@@ -32,12 +32,17 @@ export class BaseLayer {
       .translate(camera.toSiteX(0), camera.toSiteY(0))
       .scale(1 / camera.scale, -1 / camera.scale);
     const worldSizePx = 1 / Math.hypot(screenToMercator.a, screenToMercator.b);
-    const zoom = Math.max(0, Math.min(MAX_TILE_ZOOM, Math.round(Math.log2(worldSizePx / TILE_SIZE_PX))));
+    const zoom = Math.max(
+      0,
+      Math.min(MAX_TILE_ZOOM, Math.round(Math.log2(worldSizePx / TILE_SIZE_PX))),
+    );
     const screenToTile = new DOMMatrix().scale(2 ** zoom).multiply(screenToMercator);
     const corners = [0, camera.width].flatMap((x) =>
       [0, camera.height].map((y) => screenToTile.transformPoint({ x, y })),
     );
-    const [columns, rows] = ["x", "y"].map((axis) => corners.map((corner) => Math.floor(corner[axis])));
+    const [columns, rows] = ["x", "y"].map((axis) =>
+      corners.map((corner) => Math.floor(corner[axis])),
+    );
     context.save();
     context.globalAlpha = 0.3;
     const screenTransform = context.getTransform();
@@ -45,7 +50,9 @@ export class BaseLayer {
       for (let row = Math.min(...rows); row <= Math.max(...rows); row++) {
         const image = this.#loadTile(zoom, column, row);
         if (!image.complete || image.naturalWidth === 0) continue;
-        context.setTransform(screenTransform.multiply(screenToTile.inverse().translate(column, row)));
+        context.setTransform(
+          screenTransform.multiply(screenToTile.inverse().translate(column, row)),
+        );
         context.drawImage(image, 0, 0, 1, 1);
       }
     }
@@ -56,7 +63,7 @@ export class BaseLayer {
     const url = this.site.tile_url.replace("{z}", zoom).replace("{x}", column).replace("{y}", row);
     if (!this.#tiles.has(url)) {
       if (this.#tiles.size >= MAX_TILE_COUNT) this.#tiles.delete(this.#tiles.keys().next().value);
-      this.#tiles.set(url, Object.assign(new Image(), { onload: this.scheduleDraw, src: url }));
+      this.#tiles.set(url, Object.assign(new Image(), { onload: this.handleLoad, src: url }));
     }
     return this.#tiles.get(url);
   }
@@ -75,7 +82,13 @@ function drawOutline(context, camera, { kind, name, is_polygon, paths }) {
   if (is_polygon) context.fill("evenodd");
   context.stroke();
   if (!name || paths.length === 0) return;
-  const [xM, yM] = [0, 1].map((axis) => paths[0].reduce((sum, point) => sum + point[axis], 0) / paths[0].length);
-  Object.assign(context, { fillStyle: "#8494a8", font: "italic 12px sans-serif", textAlign: "center" });
+  const [xM, yM] = [0, 1].map(
+    (axis) => paths[0].reduce((sum, point) => sum + point[axis], 0) / paths[0].length,
+  );
+  Object.assign(context, {
+    fillStyle: "#8494a8",
+    font: "italic 12px sans-serif",
+    textAlign: "center",
+  });
   context.fillText(name, camera.toScreenX(xM), camera.toScreenY(yM));
 }

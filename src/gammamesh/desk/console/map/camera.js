@@ -72,13 +72,23 @@ export function attachGestures(canvas, camera, handleMove, handleClick) {
     }
   });
   canvas.addEventListener("pointercancel", ({ pointerId }) => pointers.delete(pointerId));
-  canvas.addEventListener("wheel", (event) => {
-    event.preventDefault();
-    camera.zoomBy(Math.exp(-event.deltaY * (event.deltaMode ? 0.05 : 0.002)), event.offsetX, event.offsetY);
-    handleMove();
-  }, { passive: false });
+  canvas.addEventListener(
+    "wheel",
+    (event) => {
+      event.preventDefault();
+      camera.zoomBy(
+        Math.exp(-event.deltaY * (event.deltaMode ? 0.05 : 0.002)),
+        event.offsetX,
+        event.offsetY,
+      );
+      handleMove();
+    },
+    { passive: false },
+  );
   canvas.addEventListener("keydown", ({ key }) => {
-    const step = { ArrowLeft: [1, 0], ArrowRight: [-1, 0], ArrowUp: [0, 1], ArrowDown: [0, -1] }[key];
+    const step = { ArrowLeft: [1, 0], ArrowRight: [-1, 0], ArrowUp: [0, 1], ArrowDown: [0, -1] }[
+      key
+    ];
     if (step) camera.panBy(step[0] * KEY_STEP_PX, step[1] * KEY_STEP_PX);
     else camera.zoomBy({ "+": 1.5, "=": 1.5, "-": 1 / 1.5 }[key] ?? 1);
     handleMove();

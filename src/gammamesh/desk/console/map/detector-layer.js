@@ -36,7 +36,11 @@ export class DetectorLayer {
     const { detector_ids: ids, detector_x_m: xsM, detector_y_m: ysM } = this.site;
     const sizePx = Math.round(Math.min(4, Math.max(1, spacingPx / 14)));
     const [originX, originY, scale] = [camera.toScreenX(0), camera.toScreenY(0), camera.scale];
-    Object.assign(context, { fillStyle: sizePx > 1 ? "#8194ab" : "#55667b", font: "11px sans-serif", textAlign: "center" });
+    Object.assign(context, {
+      fillStyle: sizePx > 1 ? "#8194ab" : "#55667b",
+      font: "11px sans-serif",
+      textAlign: "center",
+    });
     const labelBoxes = [];
     for (let index = 0; index < ids.length; index++) {
       // Whole pixels avoid antialiasing, which dominates the cost of so many small shapes.
@@ -52,7 +56,8 @@ export class DetectorLayer {
 /** Draw `text` below (x, y), unless it would overlap one of `boxes`. */
 function drawLabel(context, text, x, y, boxes) {
   const halfWidth = context.measureText(text).width / 2 + 3;
-  const overlaps = (box) => Math.abs(box.y - y) < 13 && Math.abs(box.x - x) < box.halfWidth + halfWidth;
+  const overlaps = (box) =>
+    Math.abs(box.y - y) < 13 && Math.abs(box.x - x) < box.halfWidth + halfWidth;
   if (boxes.some(overlaps)) return;
   boxes.push({ x, y, halfWidth });
   context.fillText(text, x + 2, y + 16);

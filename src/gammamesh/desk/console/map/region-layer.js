@@ -6,6 +6,8 @@ import { ICON_PATHS } from "../views/parts.js";
 const RAIN_COLOR = [70, 150, 255];
 const RAIN_IMAGE_SIZE_PX = 192;
 const MIN_RAIN_FRACTION = 0.04;
+const MIN_SYMBOL_SIZE_PX = 26;
+const isLabelled = (widthPx, heightPx) => widthPx >= 110 && heightPx >= 50;
 
 export class RegionLayer {
   #rainImage = new OffscreenCanvas(RAIN_IMAGE_SIZE_PX, RAIN_IMAGE_SIZE_PX);
@@ -14,11 +16,16 @@ export class RegionLayer {
   constructor(site, context, siteBounds) {
     this.site = site;
     this.siteBounds = siteBounds;
-    const createStyle = (color, fill, icon, lineWidth) => ({ color, fill, icon: new Path2D(ICON_PATHS[icon]), lineWidth });
+    const createStyle = (color, fill, icon, lineWidth) => ({
+      color,
+      fill,
+      icon: new Path2D(ICON_PATHS[icon]),
+      lineWidth,
+    });
     this.styles = {
-      clear: createStyle("#4fb887a0", "#3fb58010", "clear", 0),
+      clear: createStyle("#4aa87e", "#3fb58010", "clear", 0),
       unknown: createStyle("#8793a3", createHatch(context, "#8793a338", true), "offline", 0),
-      undecided: createStyle("#f2b544", createHatch(context, "#f2b54448", false), "undecided", 1.5),
+      undecided: createStyle("#f2b544", createHatch(context, "#f2b54434", false), "undecided", 1.5),
       alarm: createStyle("#ff5d5d", "#ff4d4d1c", "alarm", 3.5),
     };
   }
@@ -29,17 +36,15 @@ export class RegionLayer {
     if (hasRain && siteRectangle) context.drawImage(this.#rainImage, ...siteRectangle);
     for (const [verdict, style] of Object.entries(this.styles)) {
       for (const region of state.regions) {
-        const rectangle = region.verdict === verdict && camera.projectBounds(this.site.region_bounds_m[region.index]);
-        if (rectangle) this.#drawRegion(context, region, rectangle, style, hasRain);
+        const rectangle =
+          region.verdict === verdict &&
+          camera.projectBounds(this.site.region_bounds_m[region.index]);
+        if (rectangle) this.#drawRegion(context, rectangle, style);
       }
     }
-    const selected = state.route.view === "region" && this.site.region_bounds_m[state.route.id];
-    const rectangle = selected && camera.projectBounds(selected);
-    Object.assign(context, { strokeStyle: "#ffffff", lineWidth: 2 });
-    if (rectangle) context.strokeRect(...rectangle);
   }
 
-  #drawRegion(context, region, [left, top, width, height], style, hasRain) {
+  #drawRegion(context, [left, top, width, height], style) {
     const inset = style.lineWidth / 2;
     context.fillStyle = style.fill;
     context.fillRect(left, top, width, height);
@@ -47,21 +52,33 @@ export class RegionLayer {
     context.strokeStyle = style.lineWidth ? style.color : "#2c3846";
     context.strokeRect(left + inset, top + inset, width - 2 * inset, height - 2 * inset);
     const sizePx = Math.min(width, height);
-    if (sizePx < 26) return;
-    const iconPx = sizePx < 130 && !style.lineWidth ? 9 : Math.min(20, sizePx / 2.6);
-    const [x, y] = [Math.max(left, 0) + iconPx / 3, Math.max(top, 0) + iconPx / 3];
-    if (x + iconPx > left + width || y + iconPx > top + height) return;
-    context.save();
-    context.translate(x, y);
-    context.scale(iconPx / 24, iconPx / 24);
-    Object.assign(context, { strokeStyle: style.color, lineWidth: 2.4, lineCap: "round", lineJoin: "round" });
-    context.stroke(style.icon);
-    context.restore();
-    if (sizePx < 130) return;
-    const rainFraction = state.overview.health.rain_fractions[region.index];
-    const rain = hasRain && rainFraction >= MIN_RAIN_FRACTION ? ` · rain +${Math.round(rainFraction * 100)}%` : "";
-    Object.assign(context, { fillStyle: style.color, font: "600 12px sans-serif", textBaseline: "middle" });
-    context.fillText(`Region ${region.index}${rain}`, x + iconPx + 6, y + iconPx / 2 + 1, left + width - x - iconPx - 10);
+    if (sizePx < MIN_SYMBOL_SIZE_PX || isLabelled(width, height)) return;
+    const iconPx = style.lineWidth ? Math.min(20, sizePx / 2.6) : 9;
+    drawSymbol(context, style, left + iconPx / 3, top + iconPx / 3, iconPx);
+  }
+
+  /** Name each region that is large on screen, in the corner of its visible part. */
+  drawLabels(context, camera) {
+    Object.assign(context, { font: "600 12px sans-serif", textBaseline: "middle" });
+    for (const { index, verdict } of state.regions) {
+      const [left, top, width, height] = camera.projectBounds(this.site.region_bounds_m[index]) ?? [
+        0, 0, 0, 0,
+      ];
+      Object.assign(context, { strokeStyle: "#ffffff", lineWidth: 2 });
+      if (state.route.view === "region" && Number(state.route.id) === index)
+        context.strokeRect(left, top, width, height);
+      const [x, y] = [Math.max(left, 0) + 8, Math.max(top, 0) + 8];
+      if (!isLabelled(width, height) || x + 100 > left + width || y + 24 > top + height) continue;
+      const rainFraction = state.isConnected ? state.overview.health.rain_fractions[index] : 0;
+      const text = `Region ${index}${rainFraction >= MIN_RAIN_FRACTION ? ` · rain +${Math.round(rainFraction * 100)}%` : ""}`;
+      const textWidth = Math.min(context.measureText(text).width, left + width - x - 34);
+      context.fillStyle = "#0a0e14d0";
+      context.fillRect(x - 2, y - 2, textWidth + 30, 20);
+      drawSymbol(context, this.styles[verdict], x + 2, y, 16);
+      context.fillStyle = this.styles[verdict].color;
+      context.fillText(text, x + 23, y + 9, textWidth);
+    }
+    context.textBaseline = "alphabetic";
   }
 
   /** Paint each region's rise into a small blurred image. Return whether it rains anywhere. */
@@ -86,8 +103,22 @@ export class RegionLayer {
   }
 }
 
+function drawSymbol(context, style, x, y, sizePx) {
+  context.save();
+  context.translate(x, y);
+  context.scale(sizePx / 24, sizePx / 24);
+  Object.assign(context, {
+    strokeStyle: style.color,
+    lineWidth: 2.4,
+    lineCap: "round",
+    lineJoin: "round",
+  });
+  context.stroke(style.icon);
+  context.restore();
+}
+
 function createHatch(context, color, isCrossed) {
-  const sizePx = 10;
+  const sizePx = 12;
   const tile = new OffscreenCanvas(sizePx, sizePx).getContext("2d");
   tile.strokeStyle = color;
   tile.lineWidth = 1.5;

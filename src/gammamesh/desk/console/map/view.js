@@ -3,6 +3,7 @@
 import { html, updateChildren } from "../dom.js";
 import { state } from "../state.js";
 import { describeIncidentStatus, renderIcon } from "../views/parts.js";
+import { Backdrop } from "./backdrop.js";
 import { BaseLayer } from "./base-layer.js";
 import { attachGestures, Camera } from "./camera.js";
 import { CoverageLayer } from "./coverage-layer.js";
@@ -18,6 +19,7 @@ export class MapView {
   #isDrawScheduled = false;
   #isFitted = true;
   #focusedRoute = null;
+  #contentKey = "";
 
   constructor(container, handleClick) {
     const { site } = state;
@@ -30,12 +32,17 @@ export class MapView {
     );
     const areaM2 = site.region_bounds_m.reduce((sum, [a, b, c, d]) => sum + (c - a) * (d - b), 0);
     this.spacingM = Math.sqrt(areaM2 / site.detector_ids.length);
-    this.layers = [
-      new BaseLayer(site, scheduleDraw),
-      new RegionLayer(site, this.context, this.bounds),
-      new CoverageLayer(site, scheduleDraw),
-      new DetectorLayer(site, this.spacingM),
-    ];
+    const invalidate = () => this.backdrop.invalidate();
+    this.regionLayer = new RegionLayer(site, this.context, this.bounds);
+    this.backdrop = new Backdrop(
+      [
+        new BaseLayer(site, invalidate),
+        new CoverageLayer(site, invalidate),
+        this.regionLayer,
+        new DetectorLayer(site, this.spacingM),
+      ],
+      scheduleDraw,
+    );
     const handleMove = () => {
       this.#isFitted = false;
       scheduleDraw();
@@ -56,9 +63,12 @@ export class MapView {
       const incident = state.incidents.find((candidate) => candidate.incident === route.id);
       const regionBounds = route.view === "region" && state.site.region_bounds_m[route.id];
       if (incident) this.focusOn(incident.x_m, incident.y_m);
-      else if (route.view === "map" || (regionBounds && !this.#camera.projectBounds(regionBounds))) this.fitSite();
+      else if (route.view === "map" || (regionBounds && !this.#camera.projectBounds(regionBounds)))
+        this.fitSite();
       this.#focusedRoute = route;
     }
+    const verdicts = state.regions.map((region) => region.verdict);
+    this.#contentKey = JSON.stringify([verdicts, state.overview.health, [...state.hiddenLayers]]);
     this.#scheduleDraw();
   }
 
@@ -105,12 +115,15 @@ export class MapView {
     if (state.overview === null) return;
     const { context } = this;
     context.setTransform(devicePixelRatio, 0, 0, devicePixelRatio, 0, 0);
-    for (const layer of [...this.layers, { draw: drawOverlays }]) {
-      context.save();
-      layer.draw(context, this.#camera);
-      context.restore();
-    }
-    updateChildren(this.markers, state.incidents.toReversed().map((item) => this.#renderMarker(item)));
+    context.save();
+    this.backdrop.draw(context, this.#camera, this.#contentKey);
+    this.regionLayer.drawLabels(context, this.#camera);
+    drawOverlays(context, this.#camera);
+    context.restore();
+    updateChildren(
+      this.markers,
+      state.incidents.toReversed().map((item) => this.#renderMarker(item)),
+    );
     this.canvas.dataset.drawn = "";
   }
 
@@ -122,7 +135,11 @@ export class MapView {
     const outside = x < 0 || y < 0 || x > camera.width || y > camera.height;
     const [left, top] = outside ? [clamp(x, camera.width), clamp(y, camera.height)] : [x, y];
     const { tone, icon } = describeIncidentStatus(incident);
-    const classes = { pulse: incident.needs_attention, outside, flipped: left > camera.width - 110 };
+    const classes = {
+      pulse: incident.needs_attention,
+      outside,
+      flipped: left > camera.width - 110,
+    };
     return html.a(
       {
         "data-key": incident.incident,

@@ -16,27 +16,60 @@ function renderChart(title, series, onsetS, includeZero) {
   if (points.length === 0) return html.p({ class: "muted" }, "No readings.");
   const [times, values] = [0, 1].map((axis) => points.map((point) => point[axis]));
   const [firstS, lastS] = [Math.min(onsetS, ...times), Math.max(onsetS + 1, ...times)];
-  const [lowest, highest] = [includeZero ? Math.min(0, ...values) : Math.min(...values), Math.max(...values)];
+  const [lowest, highest] = [
+    includeZero ? Math.min(0, ...values) : Math.min(...values),
+    Math.max(...values),
+  ];
   const step = chooseRoundStep(Math.max(1, (highest - lowest) / 2));
-  const [minValue, maxValue] = [Math.floor(lowest / step) * step, (Math.floor(highest / step) + 1) * step];
+  const [minValue, maxValue] = [
+    Math.floor(lowest / step) * step,
+    (Math.floor(highest / step) + 1) * step,
+  ];
   const [right, bottom] = [WIDTH - MARGIN.right, HEIGHT - MARGIN.bottom];
-  const toX = (timeS) => +(MARGIN.left + ((timeS - firstS) / (lastS - firstS)) * (right - MARGIN.left)).toFixed(1);
-  const toY = (value) => +(bottom - ((value - minValue) / (maxValue - minValue)) * (bottom - MARGIN.top)).toFixed(1);
-  const ticks = Array.from({ length: Math.round((maxValue - minValue) / step) + 1 }, (_, index) => minValue + index * step);
+  const toX = (timeS) =>
+    +(MARGIN.left + ((timeS - firstS) / (lastS - firstS)) * (right - MARGIN.left)).toFixed(1);
+  const toY = (value) =>
+    +(bottom - ((value - minValue) / (maxValue - minValue)) * (bottom - MARGIN.top)).toFixed(1);
+  const ticks = Array.from(
+    { length: Math.round((maxValue - minValue) / step) + 1 },
+    (_, index) => minValue + index * step,
+  );
   const tracePoints = (samples) =>
-    samples.map(([timeS, value], index) => (value == null ? "" : `${samples[index - 1]?.[1] == null ? "M" : "L"}${toX(timeS)} ${toY(value)}`)).join("");
+    samples
+      .map(([timeS, value], index) =>
+        value == null
+          ? ""
+          : `${samples[index - 1]?.[1] == null ? "M" : "L"}${toX(timeS)} ${toY(value)}`,
+      )
+      .join("");
   return svg.svg(
     { class: "chart", viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": title },
-    rect({ class: "shade", x: toX(onsetS), y: MARGIN.top, width: right - toX(onsetS), height: bottom - MARGIN.top }),
+    rect({
+      class: "shade",
+      x: toX(onsetS),
+      y: MARGIN.top,
+      width: right - toX(onsetS),
+      height: bottom - MARGIN.top,
+    }),
     ticks.map((value) => [
       line({ x1: MARGIN.left, x2: right, y1: toY(value), y2: toY(value) }),
-      text({ x: MARGIN.left - 6, y: toY(value) + 4, "text-anchor": "end" }, value.toLocaleString("en", { notation: "compact" })),
+      text(
+        { x: MARGIN.left - 6, y: toY(value) + 4, "text-anchor": "end" },
+        value.toLocaleString("en", { notation: "compact" }),
+      ),
     ]),
     text({ x: MARGIN.left, y: HEIGHT - 4 }, formatTime(convertSiteTime(firstS))),
     text({ x: right, y: HEIGHT - 4, "text-anchor": "end" }, formatTime(convertSiteTime(lastS))),
-    series.map((item, index) =>
-      g({ class: `series-${index}` }, path({ d: tracePoints(item.points) }), item.dots && item.points.map(([timeS, value]) => circle({ cx: toX(timeS), cy: toY(value), r: 2.5 }))),
-    ).reverse(),
+    series
+      .map((item, index) =>
+        g(
+          { class: `series-${index}` },
+          path({ d: tracePoints(item.points) }),
+          item.dots &&
+            item.points.map(([timeS, value]) => circle({ cx: toX(timeS), cy: toY(value), r: 2.5 })),
+        ),
+      )
+      .reverse(),
   );
 }
 
@@ -44,26 +77,46 @@ export function renderEvidenceChart(incident, history) {
   const points = history
     .filter(({ source }) => source !== null && source.merged_into === null)
     .map(({ time_s, source }) => [time_s, source.statistic]);
-  const title = "Evidence for a source at each decision (log likelihood ratio)";
-  return html.figure(html.figcaption(title), renderChart(title, [{ points, dots: true }], incident.first_s, true));
+  points.unshift([incident.first_s, 0]);
+  const title = "Evidence at the onset and at each decision (log likelihood ratio)";
+  return html.figure(
+    html.figcaption(title),
+    renderChart(title, [{ points, dots: true }], incident.first_s, true),
+  );
 }
 
 export function renderCountChart(incident, detectors) {
   const smooth = ({ first_s, counts }) =>
-    counts.map((count, index) => {
-      const window = counts.slice(Math.max(0, index + 1 - SMOOTHING_S), index + 1).filter((value) => value >= 0);
+    counts.map((_, index) => {
+      const window = counts
+        .slice(Math.max(0, index + 1 - SMOOTHING_S), index + 1)
+        .filter((value) => value >= 0);
       const isUsable = window.length >= SMOOTHING_S / 2;
-      return [first_s + index, isUsable ? window.reduce((sum, value) => sum + value) / window.length : null];
+      return [
+        first_s + index,
+        isUsable ? window.reduce((sum, value) => sum + value) / window.length : null,
+      ];
     });
   const [, xM, yM] = incident.track[0];
   const title = `Counts per second at the nearest detectors (${SMOOTHING_S} s mean; shaded from the onset)`;
   const onsetS = Math.max(incident.first_s, detectors[0].first_s);
   return html.figure(
     html.figcaption(title),
-    renderChart(title, detectors.map((detector) => ({ points: smooth(detector) })), onsetS, false),
-    html.div({ class: "chart-legend" }, detectors.map(({ detector, x_m, y_m }, index) =>
-      html.span({ class: `series-${index}` }, `${detector} · ${formatMeters(Math.hypot(x_m - xM, y_m - yM))}`),
-    )),
+    renderChart(
+      title,
+      detectors.map((detector) => ({ points: smooth(detector) })),
+      onsetS,
+      false,
+    ),
+    html.div(
+      { class: "chart-legend" },
+      detectors.map(({ detector, x_m, y_m }, index) =>
+        html.span(
+          { class: `series-${index}` },
+          `${detector} · ${formatMeters(Math.hypot(x_m - xM, y_m - yM))}`,
+        ),
+      ),
+    ),
   );
 }
 
@@ -72,21 +125,46 @@ export function renderSketch(incident) {
   const { detector_ids: ids, detector_x_m: xsM, detector_y_m: ysM } = state.site;
   const getDistanceM = (xM, yM) => Math.hypot(xM - incident.x_m, yM - incident.y_m);
   const distancesM = ids.map((_, index) => getDistanceM(xsM[index], ysM[index]));
-  const nearest = [...ids.keys()].sort((first, second) => distancesM[first] - distancesM[second]).slice(0, 8);
-  const extentM = 1.15 * Math.max(incident.radius_m, distancesM[nearest.at(-1)], ...incident.track.map(([, xM, yM]) => getDistanceM(xM, yM)));
+  const nearest = [...ids.keys()]
+    .sort((first, second) => distancesM[first] - distancesM[second])
+    .slice(0, 8);
+  const extentM =
+    1.15 *
+    Math.max(
+      incident.radius_m,
+      distancesM[nearest.at(-1)],
+      ...incident.track.map(([, xM, yM]) => getDistanceM(xM, yM)),
+    );
   const scale = SKETCH_SIZE / 2 / extentM;
-  const project = (xM, yM) => [SKETCH_SIZE / 2 + (xM - incident.x_m) * scale, SKETCH_SIZE / 2 - (yM - incident.y_m) * scale];
+  const project = (xM, yM) => [
+    SKETCH_SIZE / 2 + (xM - incident.x_m) * scale,
+    SKETCH_SIZE / 2 - (yM - incident.y_m) * scale,
+  ];
   const barM = chooseRoundStep(extentM / 1.5);
   return svg.svg(
-    { class: "chart sketch", viewBox: `0 0 ${SKETCH_SIZE} ${SKETCH_SIZE}`, role: "img", "aria-label": "Sketch of the location" },
+    {
+      class: "chart sketch",
+      viewBox: `0 0 ${SKETCH_SIZE} ${SKETCH_SIZE}`,
+      role: "img",
+      "aria-label": "Sketch of the location",
+    },
     nearest.map((index) => {
       const [x, y] = project(xsM[index], ysM[index]);
-      return [circle({ cx: x, cy: y, r: 2 }), extentM < 3 * distancesM[nearest.at(-1)] && text({ x, y: y - 5, "text-anchor": "middle" }, ids[index])];
+      return [
+        circle({ cx: x, cy: y, r: 2 }),
+        extentM < 3 * distancesM[nearest.at(-1)] &&
+          text({ x, y: y - 5, "text-anchor": "middle" }, ids[index]),
+      ];
     }),
     g(
       { class: "series-0" },
       path({ d: `M${incident.track.map(([, xM, yM]) => project(xM, yM)).join("L")}` }),
-      circle({ class: "radius", cx: SKETCH_SIZE / 2, cy: SKETCH_SIZE / 2, r: incident.radius_m * scale }),
+      circle({
+        class: "radius",
+        cx: SKETCH_SIZE / 2,
+        cy: SKETCH_SIZE / 2,
+        r: incident.radius_m * scale,
+      }),
       circle({ cx: SKETCH_SIZE / 2, cy: SKETCH_SIZE / 2, r: 3 }),
     ),
     path({ d: `M10 ${SKETCH_SIZE - 10}h${barM * scale}` }),

@@ -3,7 +3,14 @@
 import { html } from "../dom.js";
 import { formatDateTime, formatStrength } from "../format.js";
 import { resources, state } from "../state.js";
-import { describeIncidentStatus, renderBadge, renderDownloadButton, renderIncidentLink, renderResource, renderTable } from "./parts.js";
+import {
+  describeIncidentStatus,
+  renderBadge,
+  renderDownloadButton,
+  renderIncidentLink,
+  renderResource,
+  renderTable,
+} from "./parts.js";
 
 const { div, h1, p } = html;
 const MAX_ROW_COUNT = 200;
@@ -11,18 +18,28 @@ const MAX_ROW_COUNT = 200;
 export function renderIncidentTable(incidents, emptyText) {
   const renderRow = (incident) => [
     renderIncidentLink(incident.incident),
-    [renderBadge(describeIncidentStatus(incident)), incident.state === "closed" && div({ class: "muted" }, "closed")],
+    [
+      renderBadge(describeIncidentStatus(incident)),
+      incident.state === "closed" && div({ class: "muted" }, "closed"),
+    ],
     formatDateTime(incident.opened_at),
     incident.location_text,
     formatStrength(incident),
     incident.acknowledged_by ?? (incident.needs_attention ? html.strong("Not acknowledged") : ""),
     incident.records.findLast((record) => record.text)?.text ?? "",
   ];
-  return renderTable(["Incident", "State", "Opened", "Location", "Strength", "Acknowledged by", "Last note"], incidents.map(renderRow), emptyText);
+  return renderTable(
+    ["Incident", "State", "Opened", "Location", "Strength", "Acknowledged by", "Last note"],
+    incidents.map(renderRow),
+    emptyText,
+  );
 }
 
 export function renderHistory() {
-  const incidents = resources.get(`api/incidents?all=true&limit=${MAX_ROW_COUNT}`, state.overview.revision);
+  const incidents = resources.get(
+    `api/incidents?all=true&limit=${MAX_ROW_COUNT}`,
+    state.overview.revision,
+  );
   return [
     div(
       { class: "buttons" },
@@ -33,7 +50,8 @@ export function renderHistory() {
     ),
     renderResource(incidents, (items) => [
       renderIncidentTable(items.toReversed(), "No incident so far."),
-      items.length === MAX_ROW_COUNT && p({ class: "muted" }, `These are the newest ${MAX_ROW_COUNT}. The exports have all.`),
+      items.length === MAX_ROW_COUNT &&
+        p({ class: "muted" }, `These are the newest ${MAX_ROW_COUNT}. The exports have all.`),
     ]),
   ];
 }

@@ -6,9 +6,15 @@ import { renderIcon, renderOperatorButton, VERDICTS } from "./parts.js";
 
 const { button, div, i, span } = html;
 const LAYERS = {
-  coverage: [["slow", "Slow"], ["blind", "Blind"]],
+  coverage: [
+    ["slow", "Slow"],
+    ["blind", "Blind"],
+  ],
   rain: [["rain", "Rain"]],
-  detectors: [["detector", "Detector"], ["silent", "Silent"]],
+  detectors: [
+    ["detector", "Detector"],
+    ["silent", "Silent"],
+  ],
 };
 const TOOLS = {
   plant_source: ["Plant source", "Click the map to plant a source."],
@@ -23,7 +29,14 @@ export function renderMapControls() {
       { class: "zoom" },
       button({ "data-action": "zoomMap", "data-factor": 1.6, "aria-label": "Zoom in" }, "+"),
       button({ "data-action": "zoomMap", "data-factor": 1 / 1.6, "aria-label": "Zoom out" }, "−"),
-      button({ "data-action": "fitMap", "aria-label": "Show the whole site", title: "Show the whole site" }, renderIcon("fit")),
+      button(
+        {
+          "data-action": "fitMap",
+          "aria-label": "Show the whole site",
+          title: "Show the whole site",
+        },
+        renderIcon("fit"),
+      ),
     ),
     renderLegend(),
     state.site.has_exercise_controls && renderExerciseTools(),
@@ -35,10 +48,20 @@ function renderLegend() {
   const verdicts = state.isConnected ? ["alarm", "undecided", "clear"] : ["unknown"];
   return div(
     { class: "legend floating" },
-    verdicts.map((verdict) => VERDICTS[verdict]).map(({ tone, icon, label }) => span({ class: tone }, renderIcon(icon), label)),
+    verdicts.map((verdict) => {
+      const { tone, icon, label } = VERDICTS[verdict];
+      const isOnMap = state.regions.some((region) => region.verdict === verdict);
+      return span({ class: isOnMap ? tone : "offline" }, renderIcon(icon), label);
+    }),
     Object.entries(LAYERS).map(([layer, swatches]) =>
       button(
-        { class: "plain", title: "Show or hide", "data-action": "toggleLayer", "data-layer": layer, "aria-pressed": String(!state.hiddenLayers.has(layer)) },
+        {
+          class: "plain",
+          title: "Show or hide",
+          "data-action": "toggleLayer",
+          "data-layer": layer,
+          "aria-pressed": String(!state.hiddenLayers.has(layer)),
+        },
         swatches.map(([name, label]) => [i({ class: `swatch ${name}` }), label]),
       ),
     ),
@@ -49,16 +72,28 @@ function renderExerciseTools() {
   const targetCps = state.site.target_strength_cps;
   const renderStrength = (strengthCps) =>
     button(
-      { "data-action": "selectStrength", "data-strength": strengthCps, "aria-pressed": String(strengthCps === (state.exerciseStrengthCps ?? targetCps)) },
+      {
+        "data-action": "selectStrength",
+        "data-strength": strengthCps,
+        "aria-pressed": String(strengthCps === (state.exerciseStrengthCps ?? targetCps)),
+      },
       `${+strengthCps.toFixed(1)} cps`,
     );
   return div(
     { class: "exercise-tools floating" },
     span({ class: "exercise-mark" }, "Exercise"),
     Object.entries(TOOLS).map(([tool, [label]]) =>
-      renderOperatorButton({ "data-action": "selectTool", "data-tool": tool, "aria-pressed": String(state.tool === tool) }, label),
+      renderOperatorButton(
+        {
+          "data-action": "selectTool",
+          "data-tool": tool,
+          "aria-pressed": String(state.tool === tool),
+        },
+        label,
+      ),
     ),
     state.tool && span(TOOLS[state.tool][1]),
-    state.tool === "plant_source" && STRENGTH_FACTORS.map((factor) => renderStrength(factor * targetCps)),
+    state.tool === "plant_source" &&
+      STRENGTH_FACTORS.map((factor) => renderStrength(factor * targetCps)),
   );
 }

@@ -36,7 +36,8 @@ const DISPOSITION_LABELS = {
 
 export function describeIncidentStatus(incident) {
   const disposition = DISPOSITION_LABELS[incident.disposition];
-  if (isExplained(incident)) return { label: disposition ?? "Known source", tone: "quiet", icon: "quiet" };
+  if (isExplained(incident))
+    return { label: disposition ?? "Known source", tone: "quiet", icon: "quiet" };
   if (incident.state === "active") return { ...VERDICTS.alarm, label: disposition ?? "Alarm" };
   if (disposition) return { label: "Threat, signal lost", tone: "alarm", icon: "lost" };
   return { label: "Signal lost", tone: "warning", icon: "lost" };
@@ -46,10 +47,14 @@ export const describeReason = (reason) => state.site.reason_texts[reason] ?? rea
 export const formatAgo = (unixTime) => `${formatDuration(getUnixTime() - unixTime)} ago`;
 
 export function renderIcon(name) {
-  return svg.svg({ class: "icon", viewBox: "0 0 24 24", "aria-hidden": "true" }, svg.path({ d: ICON_PATHS[name] }));
+  return svg.svg(
+    { class: "icon", viewBox: "0 0 24 24", "aria-hidden": "true" },
+    svg.path({ d: ICON_PATHS[name] }),
+  );
 }
 
-export const renderBadge = ({ label, tone, icon }) => span({ class: `badge ${tone}` }, renderIcon(icon), label);
+export const renderBadge = ({ label, tone, icon }) =>
+  span({ class: `badge ${tone}` }, renderIcon(icon), label);
 export const renderBackLink = () => a({ href: "#/map", class: "back" }, "← Overview");
 export const renderRegionLink = (index) => a({ href: `#/region/${index}` }, `Region ${index}`);
 export const renderIncidentLink = (id) => a({ href: `#/incident/${id}` }, id);
@@ -60,27 +65,44 @@ export function renderSection(title, ...children) {
 
 /** `rows` are [label, value]. Rows that are false or have no value are left out. */
 export function renderFacts(rows) {
-  return dl({ class: "facts" }, rows.filter((row) => row && row[1] != null).map(([label, value]) => [dt(label), dd(value)]));
+  return dl(
+    { class: "facts" },
+    rows.filter((row) => row && row[1] != null).map(([label, value]) => [dt(label), dd(value)]),
+  );
 }
 
 export function renderTable(headings, rows, emptyText = "None.") {
   if (rows.length === 0) return p({ class: "muted" }, emptyText);
-  return table(thead(tr(headings.map((heading) => th(heading)))), tbody(rows.map((cells) => tr(cells.map((cell) => td(cell))))));
+  return table(
+    thead(tr(headings.map((heading) => th(heading)))),
+    tbody(rows.map((cells) => tr(cells.map((cell) => td(cell))))),
+  );
 }
 
 /** A button that writes to the desk. Viewers see it disabled. */
 export function renderOperatorButton(attributes, ...children) {
-  const obstacle = !state.isOperator ? "Needs the operator token" : !state.isConnected && "No connection";
-  return button({ ...attributes, disabled: Boolean(obstacle), title: obstacle || attributes.title }, children);
+  const obstacle = !state.isOperator
+    ? "Needs the operator token"
+    : !state.isConnected && "No connection";
+  return button(
+    { ...attributes, disabled: Boolean(obstacle), title: obstacle || attributes.title },
+    children,
+  );
 }
 
 export function renderAcknowledgeButton(incidents, label = "Acknowledge") {
   const ids = incidents.map((incident) => incident.incident).join(" ");
-  return renderOperatorButton({ class: "primary", "data-key": ids, "data-action": "acknowledge", "data-ids": ids }, label);
+  return renderOperatorButton(
+    { class: "primary", "data-key": ids, "data-action": "acknowledge", "data-ids": ids },
+    label,
+  );
 }
 
 export function renderDownloadButton(label, path, name) {
-  return button({ type: "button", "data-action": "download", "data-path": path, "data-name": name }, label);
+  return button(
+    { type: "button", "data-action": "download", "data-path": path, "data-name": name },
+    label,
+  );
 }
 
 /** Render the `{ value, error }` of the resource cache. */

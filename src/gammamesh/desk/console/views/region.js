@@ -4,7 +4,17 @@ import { html } from "../dom.js";
 import { formatDuration, formatEvidenceAge, formatPercent, formatTime } from "../format.js";
 import { resources, state } from "../state.js";
 import { getHealthVersion, renderIdList, renderLinkLoad, renderNodeState } from "./health.js";
-import { describeReason, renderBackLink, renderBadge, renderFacts, renderOperatorButton, renderResource, renderSection, renderTable, VERDICTS } from "./parts.js";
+import {
+  describeReason,
+  renderBackLink,
+  renderBadge,
+  renderFacts,
+  renderOperatorButton,
+  renderResource,
+  renderSection,
+  renderTable,
+  VERDICTS,
+} from "./parts.js";
 import { renderIncidentCard } from "./queue.js";
 
 const { article, h3, header, p, span } = html;
@@ -17,17 +27,34 @@ export function renderRegion(id) {
   const incidents = state.incidents.filter((incident) => incident.regions.includes(region.index));
   const health = resources.get(`api/regions/${region.index}/health`, getHealthVersion());
   const after = Math.max(0, region.sequence - RECENT_DECISION_COUNT);
-  const decisions = resources.get(`api/regions/${region.index}/decisions?after=${after}`, region.sequence);
+  const decisions = resources.get(
+    `api/regions/${region.index}/decisions?after=${after}`,
+    region.sequence,
+  );
   return [
     renderBackLink(),
     article(
       { class: `card ${verdict.tone}` },
-      header(renderBadge(verdict), span(`Region ${region.index}`), state.isConnected && span({ class: "muted push" }, formatEvidenceAge(region.evidence_age_s))),
+      header(
+        renderBadge(verdict),
+        span(`Region ${region.index}`),
+        state.isConnected &&
+          span({ class: "muted push" }, formatEvidenceAge(region.evidence_age_s)),
+      ),
       h3(state.isConnected ? describeReason(region.reason) : "No connection to the desk"),
-      state.isConnected && renderFacts([
-        ["Confirmed", region.confirmed_age_s == null ? "never" : `by a majority ${formatDuration(region.confirmed_age_s)} ago`],
-        ["Cells", `${formatPercent(region.covered_fraction)} covered, ${Math.round(region.slow_fraction * 100)}% slow, ${Math.ceil(region.blind_fraction * 100)}% blind`],
-      ]),
+      state.isConnected &&
+        renderFacts([
+          [
+            "Confirmed",
+            region.confirmed_age_s == null
+              ? "never"
+              : `by a majority ${formatDuration(region.confirmed_age_s)} ago`,
+          ],
+          [
+            "Cells",
+            `${formatPercent(region.covered_fraction)} covered, ${Math.round(region.slow_fraction * 100)}% slow, ${Math.ceil(region.blind_fraction * 100)}% blind`,
+          ],
+        ]),
     ),
     incidents.length > 0 && renderSection("Incidents", incidents.map(renderIncidentCard)),
     state.isConnected && renderSection("Health", renderResource(health, renderRegionHealth)),
@@ -39,14 +66,22 @@ function renderRegionHealth(health) {
   const renderNode = (node) => [
     node.name,
     renderNodeState(node),
-    state.site.has_exercise_controls && renderOperatorButton({ "data-action": "killNode", "data-name": node.name, title: "Exercise" }, "Kill"),
+    state.site.has_exercise_controls &&
+      renderOperatorButton(
+        { "data-action": "killNode", "data-name": node.name, title: "Exercise" },
+        "Kill",
+      ),
   ];
   return [
     renderTable(["Fusion node", "State", ""], health.nodes.map(renderNode)),
-    !health.is_current && p({ class: "notice warning" }, "No leader answers. These figures are from its last report."),
+    !health.is_current &&
+      p({ class: "notice warning" }, "No leader answers. These figures are from its last report."),
     renderFacts([
       ["Calibration", formatPercent(health.calibration_fraction)],
-      ["Background", `${health.background_cps.toFixed(0)} cps, rain +${Math.max(0, Math.round(health.rain_fraction * 100))}%`],
+      [
+        "Background",
+        `${health.background_cps.toFixed(0)} cps, rain +${Math.max(0, Math.round(health.rain_fraction * 100))}%`,
+      ],
       ["Busiest link", renderLinkLoad(health.busiest_link_bytes_per_s)],
       ["Silent", renderIdList(health.silent_detectors)],
       ["Quarantined", renderIdList(health.quarantined_detectors)],
@@ -56,7 +91,10 @@ function renderRegionHealth(health) {
 }
 
 function renderDecisions(decisions) {
-  const renderDecision = ({ sequence, received_at, verdict, reason }) =>
-    [formatTime(received_at), sequence, [html.strong(VERDICTS[verdict].label), `: ${describeReason(reason)}`]];
+  const renderDecision = ({ sequence, received_at, verdict, reason }) => [
+    formatTime(received_at),
+    sequence,
+    [html.strong(VERDICTS[verdict].label), `: ${describeReason(reason)}`],
+  ];
   return renderTable(["Received", "No.", "Decision"], decisions.toReversed().map(renderDecision));
 }
