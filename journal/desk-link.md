@@ -1,0 +1,43 @@
+# Keeping a status confirmed
+
+## Problem
+
+A status expires 10 s after the desk sent the poll that a quorum confirmed. A confirmation takes about
+2 s: it waits for the next entry and its commit, so that it costs no bytes on the replication link. At
+10% loss in bursts of 1 s, the map must not flicker to undecided.
+
+## Steps
+
+Simulated cluster, 100 detectors, 10% loss, 3,600 s per run (`python benchmarks/desk_link.py`). Each row
+adds to the one before. At 2% loss no version had a lapse.
+
+| Design | Lapses an hour | Time unconfirmed | `confirm=true` timeouts |
+|---|---|---|---|
+| Poll every 2.8 s; retry every 0.6 s from age 5.2 s | 11 | 0.50% | 12 of 352 (6 s limit) |
+| Repeat a lost report at once; poll every 1.2 s after a near lapse | 3 and 5 | 0.06% and 0.26% | 0 of 704 (8 s limit) |
+| Followers confirm through the leader | 2 and 2 | 0.06% and 0.04% | 1 of 702 |
+
+The first guess was that lapses came from stalled commits. Traces showed the log advancing in most of
+them: the cause was a burst of 5 s or more on the one link between desk and leader, which no retry
+policy can pass. Only a second path helps. It also keeps the status confirmed when that link is cut for
+good, where the first design stayed undecided with a majority in reach.
+
+A follower cannot confirm from the log stream alone, since it does not know how stale the stream is. It
+asks the leader for its next index. Reaching that index is not enough either: a deposed leader's next
+index may be far behind, so the applied entry must also be of that leader's term.
+
+Switching to fast polls at age 7.5 s and to all replicas at 5.7 s cost 41 B/s per desk and region at 2%
+loss; 8.3 s and 6.2 s cost 36 B/s, with no lapse in 80 desk-minutes at either loss rate.
+
+## Failover
+
+Starting confirmation rounds only after the new leader's first scored entry had been applied gave a p50 of
+9.3 s and a maximum of 18.7 s from the kill (30 kills). Starting them at the election, and only holding
+the answer until then, leaves the desk 0.2 s behind that entry (14 kills: 8.6 s and 11.5 s at the time).
+
+## Pushes
+
+Followers push decisions too. It triples frames that are rare anyway, and covers a lost frame and a cut
+link without a timeout. The first version gave the desk the decision's `log_index` as its witness. That is
+the entry before the decision, so a recovery from old disks could have dropped a published decision; a
+review against P3 found it, not a test.
