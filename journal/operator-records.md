@@ -1,0 +1,50 @@
+# Incidents and operator records at two desks
+
+## Problem
+
+Two desks must show the same incidents and the same acknowledgements, and each must keep working
+while the other is dead. Two parties have no majority, so consensus between them is not available.
+No alternative below was built; these are arguments, and `tests/desk/test_incidents.py` holds the
+cases.
+
+## Choices
+
+**Records are a grow-only set, pulled over HTTP.** Sending them through the regions' logs would
+spend radio bytes on notes, and would fail exactly when a region has lost its quorum and someone
+needs to acknowledge. Pushing needs a queue per peer; pulling needs only an offset. The offset is
+tied to a random epoch per process start, since a desk restored from a backup reuses offsets.
+
+**Conflicts need no clock.** Last-writer-wins would let a desk with a fast clock overrule "threat"
+with "false". Each disposition names those that its author saw, and of the ones that nobody has
+superseded, the most severe holds.
+
+**Incidents are a function of per-region sightings.** Folding decisions in arrival order gives the
+two desks different results for a merge or a border crossing. A sighting depends on one region's log
+only, and merges are connected components, so a mutual merge (a into b, b into a) has one survivor.
+
+**Notices are reconciled, not emitted.** The due notices are computed from an incident and its stored
+notices, so a crash between the decision's commit and the notice's loses nothing.
+
+## Wrong first versions
+
+* Any disposition closed a lost incident, so "threat" followed by a lost signal removed it from the
+  screen. Caught at design time; `resolved` was added.
+* "Innocent" silenced an incident for good, so a strong source that arrived beside a cleared one and
+  joined its incident would have stayed quiet. Responses now record the strength that the operator
+  saw, and an all-clear lapses at 3 times that. The factor is a guess: it has to be well above the
+  45% error of an early estimate.
+* The number of sources at a known source was counted among open incidents, by time of arrival.
+  Closing one incident then quieted the other, and a restart gave a different answer. It now uses the
+  evidence intervals of all incidents, and the test compares with a rebuilt board.
+* Idempotency keys began with the configured sender. Incident ids repeat between deployments, so a
+  receiver that had seen a demo's `0-3.opened` would have dropped a real one. Keys now carry the
+  deployment id and an exercise mark.
+* A source that crosses a border can leave one log before it enters the next, which would send a
+  false "signal lost". That notice waits 5 s.
+* Setting a corrupt file aside also set aside the operator records, which no region can resend.
+  Intact rows are now salvaged.
+
+## A trade-off that remains
+
+A desk whose disk is full does not show new decisions, because a reader must not see what a restart
+could take back. It shows those regions as undecided and names the fault; the second desk covers it.
