@@ -9,11 +9,11 @@ import typer
 from rich.console import Console
 from rich.progress import Progress
 
-from gammamesh.decisions.monitor import compile_kernels
 from gammamesh.evaluation.simulation.campaign import SeedResult, run_seed
 from gammamesh.evaluation.simulation.measurements import Samples
 from gammamesh.evaluation.simulation.scenarios import SCENARIOS, summarize_trials
 from gammamesh.model.errors import InputError
+from gammamesh.region.warmup import compile_kernels
 
 T = TypeVar("T")
 

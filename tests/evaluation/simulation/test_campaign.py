@@ -1,0 +1,90 @@
+"""Seeded fault runs, their exact replay, and proof that the invariants catch planted bugs."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+
+from gammamesh.consensus.node import RaftNode
+from gammamesh.consensus.peers import Outbox
+from gammamesh.desk import link_status
+from gammamesh.evaluation.simulation.campaign import run_seed
+from gammamesh.evaluation.simulation.cluster import Cluster
+from gammamesh.evaluation.simulation.records import InvariantError
+from gammamesh.evaluation.simulation.site import SiteSpec
+from gammamesh.model.config.radio import RadioConfig
+from gammamesh.model.decision import Verdict
+from gammamesh.region.replica import Replica
+
+
+def start_small_cluster() -> Cluster:
+    cluster = Cluster(SiteSpec(9, 9, node_link_count=1), 0, RadioConfig(loss_fraction=0))
+    cluster.run_for(15)
+    return cluster
+
+
+def run_simulate(*arguments: str, hash_seed: int = 0) -> subprocess.CompletedProcess[str]:
+    return subprocess.run(
+        [sys.executable, "-m", "gammamesh", "simulate", *arguments],
+        env=os.environ | {"PYTHONHASHSEED": str(hash_seed)},
+        capture_output=True,
+        text=True,
+    )
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_cluster_keeps_its_promises_under_random_faults(seed):
+    result = run_seed(seed)
+    assert result.failure is None, "\n".join(result.events)
+
+
+def test_seed_replays_exactly_in_another_process():
+    expected = run_seed(1)
+    replay = run_simulate("--seed", "1", hash_seed=7)
+    assert replay.returncode == 0
+    assert f"frame digest {expected.digest:08x}" in replay.stdout
+    assert expected.events[-1] in replay.stdout
+
+
+def test_unknown_scenario_is_bad_input():
+    result = run_simulate("--scenario", "meteor")
+    assert result.returncode == 2
+    assert "'meteor' is not one of" in result.stderr
+
+
+def test_acknowledging_before_commit_is_caught(monkeypatch):
+    cluster = start_small_cluster()
+    monkeypatch.setattr(Replica, "get_head", lambda _, slot: int(cluster.time_s) - 1)
+    with pytest.raises(InvariantError, match="was acknowledged"):
+        cluster.run_for(30)
+
+
+def test_acknowledging_before_fsync_is_caught(monkeypatch):
+    monkeypatch.setattr(Outbox, "send_when_durable", Outbox.send_now)
+    cluster = start_small_cluster()
+    leader = cluster.find_leader(0)
+    followers = [node for node in cluster.nodes[0] if node is not leader]
+    for node in followers:
+        node.fsync_ticks = 10_000
+    cluster.run_for(10)
+    leader.replace_disk(None)
+    for node in cluster.nodes[0]:
+        node.fsync_ticks = 1
+    monkeypatch.setattr(RaftNode, "observe_witness", lambda *_: None)
+    for node in cluster.nodes[0]:
+        node.start()
+    with pytest.raises(InvariantError, match="was committed in term"):
+        cluster.run_for(30)
+
+
+def test_status_without_a_quorum_is_caught(monkeypatch):
+    cluster = start_small_cluster()
+    desk = cluster.desks[0]
+    assert cluster.run_until(lambda: desk.read_status(0).verdict is Verdict.CLEAR, 300)
+    status = desk.read_status(0)
+    monkeypatch.setattr(link_status.StatusTracker, "get_status", lambda *_: status)
+    for node in cluster.nodes[0][:2]:
+        node.kill()
+    with pytest.raises(InvariantError, match="without a quorum"):
+        cluster.run_for(12)
