@@ -13,7 +13,7 @@ from multiprocessing import Pool
 from random import Random
 from unittest import mock
 
-from gammamesh.consensus import limits
+from gammamesh.consensus import limits, node
 from gammamesh.consensus.node import RaftNode
 from gammamesh.consensus.peers import PeerContacts
 from gammamesh.evaluation.simulation import measurements as measure
@@ -30,9 +30,9 @@ def patch_limits(**values):
     return mock.patch.multiple(limits, **values)
 
 
-def draw_rank_delay_s(node):
+def draw_rank_delay_s(raft):
     """The usual Raft timeout: uniform between one and two base timeouts, drawn for each term."""
-    return Random(f"{node.rank} {node.term} {node.log.last}").uniform(0, limits.ELECTION_TIMEOUT_S)
+    return Random(f"{raft.rank} {raft.term} {raft.log.last}").uniform(0, limits.ELECTION_TIMEOUT_S)
 
 
 FIXED = partial(patch_limits, MAX_LOSS_MARGIN_S=0.0)
@@ -45,6 +45,7 @@ POLICIES = {
     ],
     "fixed 5 s": [partial(FIXED, ELECTION_TIMEOUT_S=5.0, LEADER_LEASE_S=4.5)],
     "fixed 3 s, no pings": [partial(FIXED, PING_AFTER_S=math.inf)],
+    "fixed 3 s, reliable votes": [FIXED, partial(mock.patch.object, node, "ElectionMessage", ())],
     "fixed 3 s, no link contact": [
         FIXED,
         partial(mock.patch.object, PeerContacts, "record_frames", lambda *_: None),

@@ -1,0 +1,105 @@
+# Recovery from old and empty disks
+
+## Problem
+
+Raft assumes that a disk never forgets. Ours may come back empty or as last week's backup, and the
+replica cannot tell. It may then have forgotten a vote, a term that it promised, and entries that it
+acknowledged. The model check shows the result for plain Raft in 9 steps: the leader commits with B,
+B comes back empty, and B elects C, which lacks the entry.
+
+Two liveness demands pull the other way. A region that loses power has three suspect disks and must
+come back by itself. And two intact nodes should resume while the third is dead, although the
+restarted one cannot prove that it is intact.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Trust the disk | Loses committed entries (mutant: 1,702 states). |
+| Recover only from a quorum of peers that are themselves recovered, as Viewstamped Replication does | Safe, but deadlocks at first boot and after a power loss. |
+| Poll `f + 1` peers, adopt their highest term and log position | My first design for five replicas. Unsafe on paper, see below. |
+| Poll all peers (rule 1), or follow a leader that commits without this replica (rule 2), or use the witnesses (rule 3) | Chosen. |
+
+Why `f + 1` answers are not enough for five replicas: the leader L holds R's old acknowledgement of
+entry e. R comes back empty and polls X, Y and Z, none of which has e yet. Then X receives e, and L
+commits it with X and the old R. Now R, Y and Z can elect a leader without e. Polling the owner of
+the highest term closes that case, but a candidate that holds R's old vote opens another. Polling
+everybody closes both, because each peer forgets the old incarnation's votes and acknowledgements
+when it sees the new link session, before it answers. With three replicas the two rules are the same.
+
+## Why the three rules hold
+
+Let at most `f` of `2f + 1` disks be lost (rolled back and not yet caught up).
+
+**Rule 1.** Any quorum that the old incarnation was part of has an intact member, which answers with
+at least that term and log position. After the answers no peer counts the old incarnation any more.
+If another peer restarts during the poll, the poll starts again; otherwise X could answer, then
+receive e from L, and L could be rolled back before it answers too.
+
+The replica does not need to hold those entries before it votes. It votes as if its log ended at the
+highest position reported (the *floor*). That matters on these links: a snapshot takes about a
+minute, and the leader may die meanwhile. The floor can be an uncommitted entry whose only holder
+then dies, so a leaderless replica below its floor polls again.
+
+**Rule 2.** The leader answered, so it has dropped the old acknowledgements, and then committed an
+entry that did not exist before. `f + 1` other replicas hold that entry. A candidate that has the
+old incarnation's vote lacks it, and so can collect at most `f` votes.
+
+**Rule 3** cannot be made fully safe. Take two runs. In one, A is dead and B is intact. In the other,
+A and B committed e while C was cut off, and B was rolled back to before e. B and C hold exactly the
+same state in both, so if they resume in the first run they resume in the second. Only an outsider
+can tell the runs apart, and only if it has heard of e. But an entry matters to the promises only
+once an outsider has heard of it: every acknowledgement and decision carries the commit position.
+
+So the guarantee with one node unreachable and a second restarted is exactly this:
+
+* If the restarted disk is intact, nothing is lost, whatever the witnesses say. Every step is then a
+  legal step of plain Raft. The model check confirms it with witnesses that report nothing.
+* If it is old or empty, every entry survives whose commit had reached any desk, or any detector that
+  is reachable and has not restarted. If no reachable log holds it, the region stays undecided.
+* An entry that was only on those two disks and that no such witness heard of is lost. Its readings
+  are sent again, unless they were acknowledged to a detector that cannot testify. That is the one
+  double fault that loses acknowledged data.
+* An unreachable leader that is alive can still commit with the old incarnation's last
+  acknowledgement. The witnesses must hear of that before their poll ends, about half a minute
+  later. A leader paused for longer at exactly that moment breaks this. Closing the window would
+  need desks that promise to refuse old terms, which makes them acceptors.
+
+Rule 3 must also pass terms that only the silent node knows. Without the jump of 4,096 terms, the
+search finds this in 21 steps: A wins term 3 with B's vote, B comes back empty, B and C commit in
+term 2, and A still leads the higher term without that entry.
+
+## Terms belong to ranks
+
+With a forgotten vote, two leaders could share a term and write different entries with the same
+(term, index), which Raft's log matching cannot detect. Giving term `t` to rank `t % n` removes
+that, removes split votes, and removes `voted_for` from the disk. It costs nothing on the radio,
+since the steady state sends four bits of the term.
+
+## The model check
+
+I chose an explicit-state search of the production `RaftNode` over a Promela model, so that no
+translation can differ from the code. Each node is a memoized automaton, and a global state is
+three numbers, the delayed messages, the fault budget and the committed log. It took three
+reductions to get anywhere in Python (states for three terms and no restart, or for two terms with
+one rollback):
+
+| Model | No restart | One rollback |
+|---|---|---|
+| Every message in flight separately, real pre-votes | 205,723 for only two terms | not finished |
+| A request and its answer in one step, with one slot for a delayed message; pre-votes always succeed | 54,453 | not finished |
+| The leader may resend from any index, so flow control leaves the state | 5,722 | 122,961 |
+| Followers forget their commit index; only the fields of a poll answer that recovery reads | | 46,037 |
+
+Each reduction adds behaviours or merges states that act alike. The price of using the production
+code is the bounds: three replicas, one rollback, at most three terms. Five replicas rest on the
+argument above and on the randomized tests.
+
+## What the simulation taught
+
+* Catching up by snapshot skips the archive. When all three disks are lost in turn, each after the
+  previous replica had caught up but before its archive was repaired, the log's state survives and
+  the raw readings do not (4 of the first 600 seeds). Repair starts at once but takes minutes. The
+  fault generator now spares the last complete archive, and the docs state that limit.
+* A replica called itself caught up right after a snapshot, 46 entries behind, because it took the
+  snapshot's position for the leader's commit index. Only an append tells it now.

@@ -1,0 +1,35 @@
+# The deterministic simulation
+
+## Problem
+
+The promises must hold under combinations of faults that no hand-written test would think of, and a
+failure must be reproducible. 20,000 seeds have to fit in about half an hour of ten cores.
+
+## Choices
+
+**Production code down to SQLite.** A model of the store would be faster, but checkpoints, snapshots
+and archive repair are where a replica's state is most likely to go wrong. An in-memory database
+also gives old and corrupt disks for free: a disk is a serialized image.
+
+**One `StationHost` per process, each with its own monotonic origin.** One shared host would be
+simpler, but it cannot pause a process, and it hides any code that compares two machines' clocks.
+
+**Small regions.** A region of 100 detectors costs about 10 ms per simulated second, and one of 9
+about 3 ms, with the same consensus traffic. One detector link per node keeps relays in the small
+mesh. Load-dependent failures do not show at this size, so the named scenarios run at full size. The
+hotspot overload, for one, was visible only there.
+
+**Rare paths are forced.** At default limits a small region's log never needs a snapshot within
+80 s, so half of the seeds lower the limits, and 15% place their faults around the first checkpoint.
+Each seed enables only 2 to 8 of the 15 kinds of fault, so that any given pair often coincides.
+
+**An all-seeing checker.** The first replica to apply an entry defines the reference log. Everything
+else (other replicas, acknowledgements, desks, archives) is compared with it when it happens, so a
+failure points at its cause instead of at a later symptom.
+
+## Corrections to the test itself
+
+* I first required repaired archives within the 300 s of the recovery. Peers serve only closed
+  segments, which close every 256 s, so 6 of 600 seeds timed out and then repaired correctly. The
+  requirement is "repaired afterwards", so repair has its own 600 s.
+* The generator at first destroyed all three archives in turn. See consensus-recovery.md.
