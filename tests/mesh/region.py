@@ -32,11 +32,14 @@ HARSH = RadioConfig(loss_fraction=0.1, duplicate_fraction=0.05, reorder_fraction
 
 @cache
 def plan_region(column_count=10, row_count=10, spacing_m=39.0, seed=0):
-    """Return the replica plans and the detector plans of a jittered lattice."""
     points = build_lattice(column_count, row_count, spacing_m)
-    site = build_site(points + np.random.default_rng(seed).uniform(-10, 10, points.shape))
+    return plan_points(points + np.random.default_rng(seed).uniform(-10, 10, points.shape), seed)
+
+
+def plan_points(points, seed):
+    """Return the replica plans and the detector plans of one region with detectors at `points`."""
     deployment = plan_deployment(
-        site,
+        build_site(points),
         Config(planner=PlannerConfig(detectors_per_region=250)),
         detector_host_count=1,
         assign_endpoint=lambda name, role: ("127.0.0.1", 1),
