@@ -1,0 +1,1 @@
+"""Injects faults into a cluster of real processes and records its history."""

@@ -1,0 +1,176 @@
+"""One chaos run: generate a site, start `up`, inject the scheduled faults and record a history."""
+
+import multiprocessing
+import threading
+from collections.abc import Callable, Sequence
+from contextlib import closing
+from dataclasses import dataclass
+from pathlib import Path
+from random import Random
+
+import numpy as np
+
+from gammamesh.evaluation.chaos.episodes import EPISODES, Target
+from gammamesh.evaluation.chaos.injector import Injector
+from gammamesh.evaluation.chaos.readers import Recording
+from gammamesh.evaluation.chaos.schedule import CALIBRATION_S, Episode, Schedule, draw_schedule
+from gammamesh.evaluation.history.collection import build_manifest, collect_files
+from gammamesh.evaluation.history.files import EventWriter, write_truth
+from gammamesh.ground_truth.layouts import generate_site
+from gammamesh.ground_truth.scenario import Scenario
+from gammamesh.ground_truth.world import World
+from gammamesh.model.errors import InputError
+from gammamesh.model.plan import ProcessPlan
+from gammamesh.model.reading import NO_READING
+from gammamesh.runtime.launched import LaunchedCluster
+from gammamesh.runtime.resources import choose_node_limit, count_cores
+from gammamesh.site.config_file import read_config
+from gammamesh.site.plan_files import read_process_plan
+from gammamesh.site.planner import pack_replicas
+from gammamesh.site.regions import plan_regions
+from gammamesh.site.site_file import write_site
+
+DRAIN_S = 45
+"""After the last count, for its acknowledgement and for the last decisions to reach the readers."""
+SHUTDOWN_S = 30
+"""Wall seconds for which the count file outlasts the run, so that `up` does not end first."""
+DESK_FAULT_S = 15.0
+MAX_COLLECTOR_COUNT = 8
+
+
+@dataclass(frozen=True, kw_only=True)
+class ChaosOptions:
+    seed: int
+    fault_names: Sequence[str]
+    detector_count: int
+    round_count: int
+    fault_s: int
+    node_count: int | None = None
+    speed: float = 1.0
+    config_path: Path | None = None
+
+
+def run_chaos(directory: Path, options: ChaosOptions, report: Callable[[str], None]) -> Path:
+    """Run in the new or empty `directory`, and return the directory of the history."""
+    config, history_directory = read_config(options.config_path), directory / "history"
+    site = generate_site("grid", options.detector_count, options.seed)
+    layouts, replica_count = plan_regions(site, config.planner), config.planner.replica_count
+    limit = choose_node_limit(len(layouts), replica_count)
+    node_count = options.node_count or limit - limit % replica_count
+    if replica_count < 3 or node_count % replica_count:
+        raise InputError(f"--nodes {node_count} must be a multiple of a replica_count of 3 or more")
+    schedule = draw_schedule(
+        options.seed,
+        options.fault_names,
+        options.round_count,
+        options.fault_s,
+        [layout.bounds_m for layout in layouts],
+        pack_replicas(len(layouts), replica_count, node_count),
+        config.detection.target_strength_cps,
+    )
+    report(
+        f"{len(schedule.episodes)} faults, {len(schedule.sources)} sources, to {schedule.end_s} s"
+    )
+    scenario = Scenario(
+        seed=options.seed,
+        sources=tuple(schedule.sources),
+        detector_count=options.detector_count,
+        calibration_s=CALIBRATION_S,
+        duration_s=schedule.end_s,
+    )
+    write_site(directory / "site.csv", site)
+    counts = World(site, scenario).draw_counts(0, schedule.end_s)
+    silence = ((0, DRAIN_S + round(SHUTDOWN_S * options.speed)), (0, 0))
+    np.save(directory / "counts.npy", np.pad(counts, silence, constant_values=NO_READING))
+    arguments = ["--site", directory / "site.csv", "--counts", directory / "counts.npy"]
+    arguments += ["--calibration-s", CALIBRATION_S, "--nodes", node_count, "--speed", options.speed]
+    arguments += ["--config", options.config_path] if options.config_path else []
+    with LaunchedCluster(directory / "cluster", [*arguments, "--record-history"]) as cluster:
+        plans = [read_process_plan(cluster.directory / "plan", name) for name in cluster.processes]
+        desk_plan = next(plan.desk for plan in plans if plan.desk)
+        manifest = build_manifest(desk_plan, scenario, config.detection.target_strength_cps)
+        urls = [record.url for record in cluster.processes.values() if record.url]
+        token = cluster.description.viewer_token
+        with (
+            closing(EventWriter(history_directory, "chaos")) as writer,
+            Recording(manifest, urls, token, cluster.clock, writer) as recording,
+            closing(Injector(cluster, recording)) as injector,
+        ):
+            write_truth(history_directory, manifest, counts[CALIBRATION_S:])
+            _Director(injector, plans, options, report).run_schedule(schedule)
+    report("Reading the disks")
+    jobs = [(plan, cluster.directory / plan.name, history_directory) for plan in plans]
+    worker_count = min(count_cores(), MAX_COLLECTOR_COUNT, 1 + len(layouts) // 10)
+    with multiprocessing.get_context("spawn").Pool(worker_count) as pool:
+        pool.starmap(collect_files, jobs, chunksize=1)
+    return history_directory
+
+
+class _Director:
+    """Runs each episode in a thread of its own."""
+
+    def __init__(
+        self,
+        injector: Injector,
+        plans: Sequence[ProcessPlan],
+        options: ChaosOptions,
+        report: Callable[[str], None],
+    ) -> None:
+        self._injector = injector
+        self._recording = injector.recording
+        self._plans = plans
+        self._options = options
+        self._report = report
+        self._disk_nodes: dict[frozenset[str], str] = {}
+
+    def run_schedule(self, schedule: Schedule) -> None:
+        clock, threads = self._injector.clock, []
+        for episode in schedule.episodes:
+            clock.sleep_until(episode.start_s)
+            threads.append(threading.Thread(target=self._run_episode, args=[episode], daemon=True))
+            threads[-1].start()
+        for thread in threads:
+            thread.join()
+        clock.sleep_until(schedule.end_s + DRAIN_S)
+        self._injector.check_processes([plan.name for plan in self._plans])
+
+    def _run_episode(self, episode: Episode) -> None:
+        location = "" if episode.region is None else f" in region {episode.region}"
+        self._report(f"{episode.start_s:.1f} s: {episode.name}{location}")
+        random = Random(f"{self._options.seed} {episode}")
+        try:
+            if episode.region is None:
+                self._run_site_fault(episode.name, random)
+                return
+            self._recording.focus_regions.append(episode.region)
+            EPISODES[episode.name](self._build_target(episode.name, episode.region, random))
+            self._recording.focus_regions.remove(episode.region)
+        except Exception as error:
+            self._recording.record_failure(f"{episode} could not be injected: {error!r}")
+
+    def _run_site_fault(self, name: str, random: Random) -> None:
+        injector = self._injector
+        if name == "site-kill":
+            nodes = [plan.name for plan in self._plans if plan.role == "node"]
+            with injector.kill_processes(name, nodes, "quorum"):
+                injector.sleep(self._options.fault_s)
+            return
+        desk = random.choice([plan.name for plan in self._plans if plan.role == "desk"])
+        inject = injector.kill_processes if name == "desk-kill" else injector.pause_processes
+        with inject(name, [desk]):
+            injector.sleep(DESK_FAULT_S)
+
+    def _build_target(self, name: str, region: int, random: Random) -> Target:
+        status = self._recording.statuses.get(region)
+        nodes = sorted(
+            self._recording.manifest.node_names[region],
+            key=lambda node: status is None or node != status.leader,
+        )
+        # Archive repair can outlast a round, and the last complete archive must not be lost.
+        disk_node = self._disk_nodes.setdefault(frozenset(nodes), random.choice(nodes))
+        detectors = [
+            item for plan in self._plans for item in plan.detectors if item.region == region
+        ]
+        return Target(
+            name, self._injector, nodes, disk_node, detectors, self._options.fault_s, random
+        )

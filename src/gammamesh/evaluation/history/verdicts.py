@@ -1,0 +1,156 @@
+"""P4: sources raise alarms, and nothing is clear without evidence. P5: no false alarms."""
+
+import math
+from collections import defaultdict
+
+from gammamesh.evaluation.history.events import CoverageRead, Decision, Fault, Source
+from gammamesh.evaluation.history.files import History
+from gammamesh.evaluation.history.ordering import STATUS_LIFETIME_S
+from gammamesh.evaluation.history.outages import find_interval, has_overlap
+from gammamesh.evaluation.history.report import Report
+from gammamesh.evaluation.history.views import RegionView, list_events
+from gammamesh.ground_truth.scenario import SourceTruth
+from gammamesh.model.address import is_detector
+
+ALARM_DEADLINE_S = 90.0
+ALARM_PROBABILITY = 0.99
+CLEAR_EVIDENCE_S = 180.0
+"""`clear` rests on the readings of this many seconds in covered cells."""
+SILENCE_DEADLINE_S = 30.0
+"""The documents give no deadline for noticing silent detectors; this is three status lifetimes."""
+EVIDENCE_AGE_ERROR_S = 3.0
+"""The desk adds no transport time to a reported age, and readings may be 2 s early."""
+MATCH_DISTANCE_M = 75.0
+STRONG_FACTOR = 2.5
+"""At this multiple of the target strength, a miss in a covered cell is not left to chance."""
+RESTART_ALLOWANCE_S = 30.0
+TRANSPORT_DEADLINE_S = 15.0
+
+Match = tuple[Decision, Source]
+
+
+def check_verdicts(history: History, views: list[RegionView], report: Report) -> None:
+    for view in views:
+        _check_outages(view, report)
+    matches = _match_incidents(history, report)
+    covered: dict[int, list[bool]] = defaultdict(list)
+    for read in list_events(history, CoverageRead):
+        covered[read.source_index].append(read.is_covered)
+    for index, truth in enumerate(history.manifest.sources):
+        is_covered = bool(covered[index]) and all(covered[index])
+        _check_source(history, views, truth, matches[index], is_covered, report)
+
+
+def _check_outages(view: RegionView, report: Report) -> None:
+    for seen in view.statuses:
+        read, status = seen
+        if find_interval(view.outages.silent, read.start_s - SILENCE_DEADLINE_S, read.end_s):
+            report.counts["statuses while half of the detectors were silent"] += 1
+            if status.verdict == "clear":
+                report.add_violation("P4 clear without detectors", str(seen))
+        since_s = read.start_s if read.is_confirmed else read.start_s - STATUS_LIFETIME_S
+        outage = find_interval(view.outages.unconfirmable[read.desk], since_s, read.end_s)
+        if outage is None:
+            continue
+        report.counts["statuses without a reachable majority"] += 1
+        evidence = f"{seen}; the outage began at {outage[0]:.2f} s"
+        if status.verdict != "undecided":
+            report.add_violation(f"P4 {status.verdict} without a majority", evidence)
+        age_s = status.evidence_age_s
+        if status.sequence and (age_s or 0) < read.start_s - outage[0] - EVIDENCE_AGE_ERROR_S:
+            report.add_violation("P4 evidence age understated", f"{evidence}; age {age_s}")
+
+
+def _match_incidents(history: History, report: Report) -> list[list[Match]]:
+    """Return each true source's reports. An incident that never matches one is a false alarm."""
+    truths = history.manifest.sources
+    matches: list[list[Match]] = [[] for _ in truths]
+    unmatched: dict[str, Match] = {}
+    for decision in list_events(history, Decision):
+        for source in decision.sources:
+            errors_m = [
+                math.dist((source.x_m, source.y_m), truth.get_position(source.last_s))
+                if truth.start_s <= decision.time_s
+                else math.inf
+                for truth in truths
+            ]
+            if min(errors_m, default=math.inf) <= MATCH_DISTANCE_M:
+                matches[errors_m.index(min(errors_m))].append((decision, source))
+            else:
+                unmatched.setdefault(source.incident, (decision, source))
+    matched = {source.incident for pairs in matches for _, source in pairs}
+    for incident, (decision, source) in unmatched.items():
+        if incident not in matched:
+            evidence = (
+                f"decision {decision.region}/{decision.sequence} at {decision.time_s} s: "
+                f"{source.strength_cps:.1f} cps at ({source.x_m:.0f}, {source.y_m:.0f})"
+            )
+            report.add_violation("P5 false alarm", evidence)
+    return matches
+
+
+def _has_detector_fault(history: History, region: int, start_s: float, end_s: float) -> bool:
+    owners = history.manifest.detector_regions
+    return any(
+        has_overlap([(fault.requested_s, fault.end_s)], start_s, end_s)
+        and not {"reroute", "restart", "backfill"}.isdisjoint(fault.recoveries)
+        and any(is_detector(address) and owners[address] == region for address in fault.affected)
+        for fault in list_events(history, Fault)
+    )
+
+
+def _check_source(
+    history: History,
+    views: list[RegionView],
+    truth: SourceTruth,
+    matches: list[Match],
+    is_covered: bool,
+    report: Report,
+) -> None:
+    manifest, view = history.manifest, views[history.manifest.find_region(truth.x_m, truth.y_m)]
+    name = (
+        f"{truth.strength_cps:g} cps at ({truth.x_m:.0f}, {truth.y_m:.0f}) "
+        f"in region {view.region} from {truth.start_s} s"
+    )
+    report.counts["sources"] += 1
+    is_strong = truth.strength_cps >= STRONG_FACTOR * manifest.target_strength_cps
+    arrivals = [
+        (views[decision.region].arrivals_s.get(decision.sequence, math.inf), decision.time_s)
+        for decision, _ in matches
+    ]
+    arrival_s, scored_s = min(arrivals, default=(math.inf, 0))
+    deadline_s = truth.start_s + ALARM_DEADLINE_S
+    is_served = not (
+        has_overlap(view.outages.unreachable, truth.start_s - RESTART_ALLOWANCE_S, deadline_s)
+        or _has_detector_fault(history, view.region, truth.start_s, deadline_s)
+    )
+    delay_s = arrival_s - truth.start_s
+    if not is_covered or not is_served:
+        kind = "after an outage" if is_covered else "outside covered cells"
+        report.add_sample(f"time to alarm {kind} (s)", delay_s, name)
+    elif is_strong:
+        report.add_sample("P4 time to alarm, strong source (s)", delay_s, name, ALARM_DEADLINE_S)
+    else:
+        label = "P4 time to alarm, target strength (s)"
+        report.add_sample(label, delay_s, name, ALARM_DEADLINE_S, ALARM_PROBABILITY)
+    if is_served and matches:
+        label, transport_s = "P4 transport of the first alarm (s)", arrival_s - scored_s - 1
+        report.add_sample(label, transport_s, name, TRANSPORT_DEADLINE_S, ALARM_PROBABILITY)
+    if is_covered and is_strong and not matches:
+        report.add_violation("P4 strong source never raises an alarm", name)
+    if is_covered:
+        _check_clear(view, truth, ALARM_DEADLINE_S if is_strong else CLEAR_EVIDENCE_S, name, report)
+    merged = {source.incident for _, source in matches if source.merged_into}
+    if len(incidents := {source.incident for _, source in matches} - merged) > 1:
+        report.add_violation("one source has several incidents", f"{name}: {sorted(incidents)}")
+
+
+def _check_clear(
+    view: RegionView, truth: SourceTruth, allowance_s: float, name: str, report: Report
+) -> None:
+    first_s = truth.start_s + allowance_s + STATUS_LIFETIME_S
+    last_s = math.inf if truth.end_s is None else truth.end_s
+    for seen in view.statuses:
+        if seen.status.verdict == "clear" and first_s < seen.read.start_s < last_s:
+            report.add_violation("P4 clear with a source present", f"{name}; {seen}")
+            return
