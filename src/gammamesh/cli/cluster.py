@@ -18,6 +18,7 @@ import typer
 
 from gammamesh.desk.client import DeskClient, DeskError
 from gammamesh.desk.credentials import CONTACT_FILE_NAME, load_credentials, write_credentials
+from gammamesh.model.decision import Verdict
 from gammamesh.model.errors import InputError
 from gammamesh.model.plan import ProcessPlan
 from gammamesh.runtime import preparation, resources
@@ -135,6 +136,7 @@ class Cluster:
         self.processes = ProcessGroup(self._directory / "logs")
         self._decisions: queue.SimpleQueue[DecisionRecord] = queue.SimpleQueue()
         self._sequences: dict[int, int] = {}
+        self._withheld: dict[int, list[DecisionRecord]] = {}
 
     @contextmanager
     def launch(self) -> Iterator[None]:
@@ -172,7 +174,7 @@ class Cluster:
             while True:
                 records.append(self._decisions.get_nowait())
         self._sequences.update((record["region"], record["sequence"]) for record in records)
-        return [record for record in records if record["received_s"] >= self.start_s]
+        return [released for record in records for released in self._release_decisions(record)]
 
     def drain_decisions(self) -> Iterator[DecisionRecord]:
         """After `end_s`: yield decisions until all readings are scored and reported."""
@@ -196,6 +198,15 @@ class Cluster:
     def restart_process(self, name: str) -> None:
         self.processes.start_process(self.records[name])
         self._write_cluster_file()
+
+    def _release_decisions(self, record: DecisionRecord) -> list[DecisionRecord]:
+        """Omit earlier runs, and the silence after `end_s` unless an alarm follows it."""
+        if record["received_s"] < self.start_s:
+            return []
+        self._withheld.setdefault(record["region"], []).append(record)
+        if record["time_s"] >= self.end_s and record["verdict"] != Verdict.ALARM:
+            return []
+        return self._withheld.pop(record["region"])
 
     def _prepare_plans(self, inputs: SiteInputs) -> tuple[tuple[ProcessPlan, ...], int]:
         """Return the plans and the site time at which this run starts."""
