@@ -40,6 +40,7 @@ from tests.desk.chromium import launch_chromium, open_console
 from tests.desk.scripted_desk import wait_until
 
 READER_COUNT = 100
+CONSOLE_POLL_INTERVAL_S = 0.1
 REPEAT_COUNT = 5
 QUERIES = (
     "/api/regions",
@@ -99,6 +100,7 @@ async def poll_overview(contact: DeskContact, delays_ms: list[float]) -> None:
     revision, seen_at = -1, time.time()
     await asyncio.sleep(random.random())
     while True:
+        next_poll_time = time.monotonic() + CONSOLE_POLL_INTERVAL_S
         reader, writer = await open_request(contact, f"/api/overview?revision={revision}")
         try:
             header = await reader.readuntil(b"\r\n\r\n")
@@ -109,6 +111,7 @@ async def poll_overview(contact: DeskContact, delays_ms: list[float]) -> None:
         if revision >= 0:
             delays_ms += [1000 * (time.time() - value) for value in updates if value > seen_at]
         revision, seen_at = int(re.match(rb'{"revision":(\d+)', body)[1]), max(updates)
+        await asyncio.sleep(next_poll_time - time.monotonic())
 
 
 async def measure_readers(process, contact, read, reader_count, duration_s, background_path=None):
@@ -176,6 +179,8 @@ def measure_desk(command: list[str], contact_path: Path, is_busy, duration_s: in
                 *(time_query(contact, path) for _ in range(REPEAT_COUNT)), strict=True
             )
             result[path] = {"times": times_ms, "size": sizes[0]}
+        if shutil.which("chromium"):
+            result["quiet_console"] = measure_console(contact)
         is_busy.set()
         for name, read, background_path in (
             ("streams", follow_stream, None),
@@ -185,7 +190,7 @@ def measure_desk(command: list[str], contact_path: Path, is_busy, duration_s: in
             arguments = (read, READER_COUNT, duration_s, background_path)
             result[name] = uvloop.run(measure_readers(process, contact, *arguments))
         if shutil.which("chromium"):
-            result["console"] = measure_console(contact)
+            result["busy_console"] = measure_console(contact)
         result["final_memory_mb"] = round(process.memory_info().rss / 1e6)
         result["final_undecided_count"] = client.get("/api/regions").content.count(b"undecided")
     return result

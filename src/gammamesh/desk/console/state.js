@@ -4,7 +4,7 @@ import { requestJson, ResourceCache } from "./api.js";
 
 const CONNECTION_TIMEOUT_MS = 4000;
 const CONFIRMATION_LIFETIME_S = 10;
-const MIN_POLL_INTERVAL_MS = 200;
+const MIN_POLL_INTERVAL_MS = 100;
 const REGION_FIELDS = [
   "verdict",
   "reason",
