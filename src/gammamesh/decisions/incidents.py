@@ -320,5 +320,5 @@ class Incidents:
         ):
             self._tracker.move(track, point, max(time_s - 3, track.segment_s), time_s)
         elif track.fading_s is None:
-            track.estimate = track.estimate._replace(point=point)
+            track.estimate = track.estimate._replace(point=point, mode=None)
             track.fitted_s = track.segment_s

@@ -5,10 +5,10 @@ A detector's rate is
     level + offset * (1 + error)        d level = response * d field + drift
 
 `field` is the weather's relative rise at that position, and `offset` the excess that accepted
-sources add. A Kalman filter per detector estimates (level, response, error). Two alpha-beta
-filters estimate the field, from the mean and from a spatial average of the innovations. Their
-gains follow `activity`, which is 0 in dry weather, so that a field that cannot move does not
-absorb a source.
+sources add. A Kalman filter per detector estimates (level, response, error). Alpha-beta
+filters estimate the field from the innovations. The gain of a quadratic fit follows `activity`,
+which is 0 in dry weather, and that of a local average follows `roughness`, which is 0 except under
+a shower's edge. So the field absorbs as little of a source as the weather allows.
 """
 
 import math
@@ -16,7 +16,7 @@ import math
 import numpy as np
 
 from gammamesh.detection.arrays import Counts, Indexes, Singles, compile_kernel
-from gammamesh.detection.geometry import Geometry
+from gammamesh.detection.field_model import POLYNOMIAL_COUNT
 from gammamesh.detection.history import (
     ACTIVITY,
     BLOCK_COUNT,
@@ -38,6 +38,7 @@ from gammamesh.detection.history import (
     P_RR,
     RAIN,
     RESPONSE,
+    ROUGHNESS,
     ROW_COUNT,
     SLOPE,
     TOTAL,
@@ -53,34 +54,40 @@ MIN_LEVEL_CPS = 0.02
 DRIFT_VARIANCE_PER_S = 0.007**2 / 3600
 """Of a level's random walk, relative to the squared level."""
 
+RAIN_DRIFT_VARIANCE_PER_S = 0.02**2 / 900
+"""Added to it at full activity, for the part of the weather that the field does not resolve."""
+
 RESPONSE_VARIANCE = 0.3**2
 """Of an unlearned rain response, relative to the squared level."""
 
 RESPONSE_MEMORY_S = 60 * 86_400
+RESPONSE_VARIANCE_PER_RISE = 0.05**2 / 0.3
+"""A response differs from shower to shower: by 5% for each 30% that the field moves."""
+
 ERROR_VARIANCE = 0.15**2
 """Of one detector's excess about the source model, relative to the squared offset."""
 
 ERROR_MEMORY_S = 7200
-SMOOTHING_M = 60.0
+POLYNOMIAL_RIDGE = 1 / 0.02**2
 CLIP_SIGMAS = 4.0
 """Innovations are clipped here, so that a faulty detector barely moves the field."""
 
 FULL_ACTIVITY_SLOPE = 0.006
 """The field's change per block at which the gains are highest."""
 
+WET_ACTIVITY = 0.12
+"""The lowest activity while the background is well above its dry level."""
+
+ROUGH_ENERGY = 2.0
 TREND_MEMORY = 0.75
 TREND_INPUT = math.sqrt(1 - TREND_MEMORY**2)
 SCRATCH_ROW_COUNT = 5
-_WEIGHT, _SCORE, _SMOOTH_WEIGHT, _SMOOTH_SCORE, _CORRECTION = range(SCRATCH_ROW_COUNT)
+_WEIGHT, _SCORE, _BROAD, _LOCAL, _CORRECTION = range(SCRATCH_ROW_COUNT)
 
 
-def build_smoother(geometry: Geometry) -> Singles:
-    """Return the Gaussian weights [slots, slots] of the field's spatial average."""
-    length_m = max(SMOOTHING_M, 1.5 * geometry.spacing_m)
-    x, y = (geometry.positions[:, :2] - geometry.positions[0, :2]).T.astype(np.float32) / length_m
-    exponents = -0.5 * (np.subtract.outer(x, x) ** 2 + np.subtract.outer(y, y) ** 2)
-    smoother: Singles = np.exp(np.maximum(exponents, -30), dtype=np.float32)
-    return smoother
+@compile_kernel
+def get_drift_variance(activity: float) -> float:
+    return DRIFT_VARIANCE_PER_S + RAIN_DRIFT_VARIANCE_PER_S * activity
 
 
 @compile_kernel
@@ -95,7 +102,7 @@ def _move_field(block: Singles, changes: Singles) -> None:
 
 
 @compile_kernel
-def _predict(previous: Singles, block: Singles) -> None:
+def _predict(previous: Singles, block: Singles, activity: float) -> None:
     for row in range(FIELD, ROW_COUNT):
         source, destination = previous[row], block[row]
         for slot in range(len(source)):
@@ -103,8 +110,9 @@ def _predict(previous: Singles, block: Singles) -> None:
     _move_field(block, block[SLOPE])
     for slot in range(block.shape[1]):
         squared_cps = block[LEVEL, slot] ** 2
-        block[P_LL, slot] += squared_cps * (DRIFT_VARIANCE_PER_S * BLOCK_S)
+        block[P_LL, slot] += squared_cps * (get_drift_variance(activity) * BLOCK_S)
         block[P_RR, slot] += squared_cps * (RESPONSE_VARIANCE * BLOCK_S / RESPONSE_MEMORY_S)
+        block[P_RR, slot] += squared_cps * RESPONSE_VARIANCE_PER_RISE * abs(block[SLOPE, slot])
         offset = block[OFFSET, slot]
         if offset > 0 or previous[OFFSET, slot] > 0:
             if offset != previous[OFFSET, slot]:
@@ -125,9 +133,9 @@ def _compute_innovation(block: Singles, slot: int, dispersion: float) -> tuple[f
 
 
 @compile_kernel
-def _score_field(block: Singles, dispersion: float, scratch: Singles) -> tuple[float, float]:
-    """Fill in each detector's information and score on the field, and return their sums."""
-    weight_sum = score_sum = 0.0
+def _score_field(block: Singles, dispersion: float, scratch: Singles) -> float:
+    """Fill in each detector's information and score on the field, and return the total information."""
+    weight_sum = 0.0
     for slot in range(block.shape[1]):
         weight = score = 0.0
         if block[EXPOSURE, slot] * block[USABLE, slot] * block[LEVEL, slot] > 0:
@@ -140,59 +148,95 @@ def _score_field(block: Singles, dispersion: float, scratch: Singles) -> tuple[f
             score = response * min(max(innovation, -limit), limit) / variance
         scratch[_WEIGHT, slot], scratch[_SCORE, slot] = weight, score
         weight_sum += weight
-        score_sum += score
-    return weight_sum, score_sum
+    return weight_sum
 
 
 @compile_kernel
-def _smooth_scores(block: Singles, smoother: Singles, common: float, scratch: Singles) -> float:
-    """Average the scores over space, and return the mean square of their running z values."""
+def _fit_polynomial(polynomials: Singles, scratch: Singles) -> float:
+    """Fit the terms to the scores one after another, and return the constant term.
+
+    The scores become the residuals'. The terms after the constant are summed in `_BROAD`.
+    """
+    weights, scores, broad = scratch[_WEIGHT], scratch[_SCORE], scratch[_BROAD]
+    common = 0.0
+    for term in range(POLYNOMIAL_COUNT):
+        values = polynomials[term]
+        score, information = np.float32(0), np.float32(POLYNOMIAL_RIDGE if term else 1e-9)
+        for slot in range(len(weights)):
+            score += values[slot] * scores[slot]
+            information += values[slot] * values[slot] * weights[slot]
+        coefficient = score / information
+        for slot in range(len(weights)):
+            scores[slot] -= coefficient * values[slot] * weights[slot]
+            broad[slot] = broad[slot] + coefficient * values[slot] if term else 0
+        if term == 0:
+            common = coefficient
+    return common
+
+
+@compile_kernel
+def _smooth_scores(block: Singles, smoother: Singles, min_weight: float, scratch: Singles) -> float:
+    """Average the residuals locally, and return the mean square of their running z values."""
     weights, scores = scratch[_WEIGHT], scratch[_SCORE]
     energy = 0.0
     for slot in range(len(weights)):
-        row = smoother[slot]
+        row = smoother[POLYNOMIAL_COUNT + slot]
         weight = score = np.float32(0)
         for other in range(len(weights)):
             weight += row[other] * weights[other]
             score += row[other] * scores[other]
-        residual = score - common * weight
         # The squared Gaussian weights sum to half of the weights, except for the detector's own.
-        z_value = residual / math.sqrt(0.5 * (weight + weights[slot]) + 1e-9)
+        z_value = score / math.sqrt(0.5 * (weight + weights[slot]) + 1e-9)
         block[TREND, slot] = TREND_MEMORY * block[TREND, slot] + TREND_INPUT * z_value
         energy += block[TREND, slot] ** 2
-        scratch[_SMOOTH_WEIGHT, slot], scratch[_SMOOTH_SCORE, slot] = weight, residual
+        scratch[_LOCAL, slot] = score / max(weight, min_weight)
     return energy / len(weights)
+
+
+@compile_kernel
+def _adapt_gains(block: Singles, scalars: Singles, common_z: float, energy: float) -> None:
+    """Raise `activity` and `roughness` at once where the field lags, and lower them slowly."""
+    trend = TREND_MEMORY * scalars[COMMON_TREND] + TREND_INPUT * common_z
+    slope_square_sum = 0.0
+    for slot in range(block.shape[1]):
+        slope_square_sum += block[SLOPE, slot] ** 2
+    activity = math.sqrt(slope_square_sum / block.shape[1]) / FULL_ACTIVITY_SLOPE
+    activity = max(activity, 0.92 * scalars[ACTIVITY], (abs(trend) - 3) / 5, (energy - 5) / 12)
+    activity = min(max(activity, min(scalars[RAIN] - 0.04, WET_ACTIVITY)), 1.0)
+    roughness = max(0.97 * scalars[ROUGHNESS], min((energy - ROUGH_ENERGY) / 6, 2 * activity, 1.0))
+    scalars[ACTIVITY], scalars[ROUGHNESS], scalars[COMMON_TREND] = activity, roughness, trend
 
 
 @compile_kernel
 def _update_field(block: Singles, scalars: Singles, smoother: Singles, scratch: Singles) -> None:
     slot_count = block.shape[1]
-    weight_sum, score_sum = _score_field(block, scalars[DISPERSION], scratch)
-    common = score_sum / (weight_sum + 1e-9)
-    energy = _smooth_scores(block, smoother, common, scratch)
-    trend = TREND_MEMORY * scalars[COMMON_TREND] + TREND_INPUT * common * math.sqrt(weight_sum)
-    slope_square_sum = 0.0
+    weight_sum = _score_field(block, scalars[DISPERSION], scratch)
+    common = _fit_polynomial(smoother, scratch)
+    # The minimum keeps an isolated detector from determining its own field.
+    energy = _smooth_scores(block, smoother, 7 * weight_sum / slot_count + 1e-9, scratch)
+    damping = 0.995
+    if weight_sum > 0:
+        _adapt_gains(block, scalars, common * math.sqrt(weight_sum), energy)
+    else:
+        # The weather may have changed unseen.
+        scalars[ACTIVITY], damping = min(scalars[ACTIVITY] + 0.02, 1.0), 0.8
+    common_gain, broad_gain = 0.02 + 0.6 * scalars[ACTIVITY], 0.003 + 0.5 * scalars[ACTIVITY]
+    local_gain = 0.002 + 0.05 * scalars[ACTIVITY] + 0.5 * scalars[ROUGHNESS]
+    mean_slope = 0.0
     for slot in range(slot_count):
-        slope_square_sum += block[SLOPE, slot] ** 2
-    activity = math.sqrt(slope_square_sum / slot_count) / FULL_ACTIVITY_SLOPE
-    activity = max(activity, 0.92 * scalars[ACTIVITY], (abs(trend) - 3) / 5, (energy - 4) / 12)
-    if weight_sum == 0:
-        activity = scalars[ACTIVITY] + 0.02  # the weather may have changed unseen
-    activity = min(activity, 1.0)
-    scalars[ACTIVITY], scalars[COMMON_TREND] = activity, trend
-    common_gain, local_gain = 0.02 + 0.55 * activity, 0.002 + 0.55 * activity
-    # The floor keeps an isolated detector from determining its own field.
-    min_weight = 7 * weight_sum / slot_count + 1e-9
-    damping = 0.99 if weight_sum > 0 else 0.8
-    correction_sum = 0.0
+        mean_slope += block[SLOPE, slot] / slot_count
+    mean_change = mean_slope
     for slot in range(slot_count):
-        local = scratch[_SMOOTH_SCORE, slot] / max(scratch[_SMOOTH_WEIGHT, slot], min_weight)
-        scratch[_CORRECTION, slot] = common_gain * common + local_gain * local
-        correction_sum += scratch[_CORRECTION, slot] + block[SLOPE, slot]
-        slope_change = 0.45 * (common_gain**2 * common + local_gain**2 * local)
-        block[SLOPE, slot] = damping * block[SLOPE, slot] + slope_change
+        broad, local, slope = scratch[_BROAD, slot], scratch[_LOCAL, slot], block[SLOPE, slot]
+        scratch[_CORRECTION, slot] = common_gain * common + broad_gain * broad + local_gain * local
+        mean_change += scratch[_CORRECTION, slot] / slot_count
+        change = common_gain**2 * common + broad_gain**2 * broad + 0.7 * local_gain**2 * local
+        # Fine structure in the slopes is barely observed, and would ring without the last term.
+        block[SLOPE, slot] = (
+            damping * slope + 0.45 * change - (0.01 + 0.1 * local_gain) * (slope - mean_slope)
+        )
     _move_field(block, scratch[_CORRECTION])
-    scalars[RAIN] = max(scalars[RAIN] * (1 - BLOCK_S / 14_400) + correction_sum / slot_count, 0.0)
+    scalars[RAIN] = max(scalars[RAIN] * (1 - BLOCK_S / 14_400) + mean_change, 0.0)
 
 
 @compile_kernel
@@ -260,7 +304,7 @@ def learn_blocks(
         previous, index = cursors[LEARNED] % BLOCK_COUNT, (cursors[LEARNED] + 1) % BLOCK_COUNT
         for column in range(scalars.shape[1]):
             scalars[index, column] = scalars[previous, column]
-        _predict(blocks[previous], blocks[index])
+        _predict(blocks[previous], blocks[index], scalars[index, ACTIVITY])
         _update_field(blocks[index], scalars[index], smoother, scratch)
         _update_detectors(blocks[index], scalars[index])
         cursors[LEARNED] += 1

@@ -28,7 +28,11 @@ _UNIT_STEP = 1 / 7
 
 
 class Estimate(NamedTuple):
-    """`log_sd` is the standard deviation of log(strength_cps). `statistic` is in nats."""
+    """`log_sd` is the standard deviation of log(strength_cps). `statistic` is in nats.
+
+    `mode` is the likeliest position and strength. It fits the readings better than the means do
+    when the posterior is a ring around one detector.
+    """
 
     point: Point
     radius_m: float
@@ -37,6 +41,7 @@ class Estimate(NamedTuple):
     statistic: float
     attenuation_per_m: float
     saturated: bool = False
+    mode: tuple[Point, float] | None = None
 
 
 @compile_kernel
@@ -223,13 +228,13 @@ class SourceFit:
             statistic=float(statistic),
             attenuation_per_m=self._attenuation_per_m,
             saturated=self._is_saturated,
+            mode=((float(mode[0]), float(mode[1])), float(self._evaluate(mode[None])[1, 0])),
         )
 
 
 def predict_excess(geometry: Geometry, estimate: Estimate) -> Floats:
     """Return the excess cps that `estimate` adds at each slot."""
-    responses = geometry.compute_responses(
-        np.array([estimate.point]), None, estimate.attenuation_per_m
-    )
-    excess: Floats = estimate.strength_cps * responses[0]
+    point, strength_cps = estimate.mode or (estimate.point, estimate.strength_cps)
+    responses = geometry.compute_responses(np.array([point]), None, estimate.attenuation_per_m)
+    excess: Floats = strength_cps * responses[0]
     return excess

@@ -23,8 +23,8 @@ FIELD, SLOPE, TREND, LEVEL, RESPONSE, ERROR, P_LL, P_LR, P_LE, P_RR, P_RE, P_EE 
 ROW_COUNT = 16
 
 # Columns of `History.scalars`: the filter's region-wide state.
-ACTIVITY, COMMON_TREND, DISPERSION, RAIN, LEARNED_S = range(5)
-SCALAR_COUNT = 5
+ACTIVITY, ROUGHNESS, COMMON_TREND, DISPERSION, RAIN, LEARNED_S = range(6)
+SCALAR_COUNT = 6
 
 # Indexes of `History.cursors`, which hold block numbers: the newest in the rings, the newest with
 # a filter state, and the oldest that a window may contain.

@@ -41,14 +41,15 @@ class Surroundings:
         offsets_m = np.zeros((1, 2))
         if not is_fixed:
             offsets_m = np.concatenate([offsets_m, _UNIT_GRID * geometry.spacing_m])
-        self._points = offsets_m + estimate.point
+        point, strength_cps = estimate.mode or (estimate.point, estimate.strength_cps)
+        self._points = offsets_m + point
         self._distances_m = np.hypot(*offsets_m.T)
         self._responses = geometry.compute_responses(
             self._points, slots, estimate.attenuation_per_m
         )
         self._squares = self._responses**2
-        self._strength_cps = estimate.strength_cps
-        self._model = estimate.strength_cps * self._responses[0]
+        self._strength_cps = max(strength_cps, 1e-9)
+        self._model = strength_cps * self._responses[0]
         self._spacing_m = geometry.spacing_m
         self._slack_m = min(estimate.radius_m, geometry.spacing_m) + 0.2 * geometry.spacing_m
 

@@ -7,13 +7,15 @@ Corroboration is the ratio of the source's likelihood to that of a step in one o
 """
 
 import math
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
 
 from gammamesh.detection.arrays import Floats, Indexes, Point
+from gammamesh.detection.field_model import FieldModel
 from gammamesh.detection.geometry import Geometry
-from gammamesh.detection.history import BLOCK_S, OFFSET
+from gammamesh.detection.history import BLOCK_S, LEVEL, OFFSET, RESPONSE
 from gammamesh.detection.scanner import Learner, Measurement, Trigger
 from gammamesh.detection.strength_prior import compute_log_density, get_typical_strength
 from gammamesh.model.config.detection import DetectionConfig
@@ -30,9 +32,11 @@ RADII = np.geomspace(0.04, 5, 18)
 """Of the rings of candidate positions around the highest detector, in detector spacings."""
 
 BEARING_COUNT = 14
-FIELD_AMPLITUDES = np.geomspace(0.004, 1, 9)
-DRY_FIELD_NATS = 9.0
+DRY_FIELD_NATS = 11.0
 """Minus the log prior probability of an untracked field in dry weather."""
+
+TEXTURE = 0.2
+"""Scatter between detectors, relative to a smooth residual."""
 
 SOURCE_SCATTER = 0.25
 DOUBLE_FAULT_NATS = 3.0
@@ -63,7 +67,7 @@ class _Neighborhood(NamedTuple):
     log_priors: Floats
     step_log_priors: Floats
     step_log_responses: Floats
-    correlation: Floats
+    all_responses: Floats
 
 
 def sum_logs(values: Floats, axis: int | None = None) -> Floats:
@@ -84,17 +88,14 @@ def _build_neighborhood(geometry: Geometry, slot: int) -> _Neighborhood:
     points = np.column_stack([offsets_m.real, offsets_m.imag]) + center
     ring_areas_m2 = np.pi * np.diff(radii_m**2 * (RADII[1] / RADII[0]), prepend=0)
     log_priors = np.log(ring_areas_m2 / (BEARING_COUNT * geometry.area_m2)).repeat(BEARING_COUNT)
-    responses = geometry.compute_responses(points, slots)
+    all_responses = geometry.compute_responses(points)
+    responses = all_responses[:, slots]
     # A fault's step has the prior that sources which this detector sees best would give it.
     best_counts = (responses.argmax(axis=1) == 0).reshape(len(RADII), -1).sum(axis=1)
     step_log_priors = log_priors[::BEARING_COUNT] + np.log(best_counts + 0.01)
-    x_m, y_m = geometry.positions[slots, :2].T
-    squares_m2 = np.subtract.outer(x_m, x_m) ** 2 + np.subtract.outer(y_m, y_m) ** 2
-    squares = squares_m2 / max(60.0, 1.5 * geometry.spacing_m) ** 2
-    correlation = 0.3 + 0.5 * np.exp(-squares / 8) + 0.2 * np.exp(-squares / 2.7)
     step_log_responses = np.log(responses[::BEARING_COUNT, 0])
     return _Neighborhood(
-        slots, points, responses, log_priors, step_log_priors, step_log_responses, correlation
+        slots, points, responses, log_priors, step_log_priors, step_log_responses, all_responses
     )
 
 
@@ -102,7 +103,13 @@ class PresentTest:
     def __init__(self, learner: Learner, config: DetectionConfig) -> None:
         self._learner = learner
         self._log_typical = math.log(get_typical_strength(learner.geometry, config))
+        self._field = FieldModel(learner.geometry)
         self._neighborhoods: dict[int, _Neighborhood] = {}
+
+    @cached_property
+    def _nearest_slots(self) -> Indexes:
+        geometry = self._learner.geometry
+        return geometry.compute_nearest_responses(geometry.positions[:, :2].copy(), 9)[0]
 
     def evaluate(self, trigger: Trigger, time_s: int, min_statistic: float) -> Evidence | None:
         """Return the evidence near `trigger`, or None if it is below `min_statistic`."""
@@ -133,8 +140,10 @@ class PresentTest:
             if source_sum < min_statistic - 2:
                 continue
             row = int(rows[np.maximum(source_sums[rows], fault_sums[rows]).argmax()])
-            field_nats = self._get_field_nats(near.slots, int(firsts_s[row]), time_s)
-            ratios, fault = self._score_nuisances(near, local.select(row), field_nats)
+            window = windows.select(row)
+            window.excess[near.slots] = local.excess[row]
+            window.variance[near.slots] = local.variance[row]
+            ratios, fault = self._score_nuisances(near, window, int(firsts_s[row]), time_s)
             source_sum += float(sum_logs(ratios) - sum_logs(sources[row]))
             fault_sum = float(sum_logs(fault_sums[rows])) + fault - faults[row]
             results.append((source_sum, fault_sum, row, int(ratios.argmax())))
@@ -154,16 +163,18 @@ class PresentTest:
 
     def _get_neighborhood(self, slot: int) -> _Neighborhood:
         if slot not in self._neighborhoods:
-            if len(self._neighborhoods) >= 3:
+            if len(self._neighborhoods) >= 2:
                 del self._neighborhoods[next(iter(self._neighborhoods))]
             self._neighborhoods[slot] = _build_neighborhood(self._learner.geometry, slot)
         return self._neighborhoods[slot]
 
-    def _get_field_nats(self, slots: Indexes, first_s: int, last_s: int) -> float:
-        """Return minus the log prior of a smooth residual, which rain and known sources raise."""
+    def _get_disturbance(self, slots: Indexes, first_s: int, last_s: int) -> float:
+        """Return how likely rain or a known source is to leave a smooth residual, from 0 to 1."""
         offsets = self._learner.history.get_block(last_s // BLOCK_S)[OFFSET, slots[:4]]
-        disturbance = max(3 * self._learner.get_activity(first_s, last_s), float(offsets.mean()))
-        return DRY_FIELD_NATS * max(1 - disturbance, 0)
+        disturbance = max(
+            10 * self._learner.get_activity(first_s - BLOCK_S, first_s - 1), float(offsets.mean())
+        )
+        return min(disturbance, 1.0)
 
     def _integrate_strength(self, scores: Floats, informations: Floats) -> Floats:
         """Return the log likelihood ratio averaged over strength, by Laplace's approximation."""
@@ -210,67 +221,49 @@ class PresentTest:
         return bool(is_outlier.any())
 
     def _score_nuisances(
-        self, near: _Neighborhood, window: Measurement, field_nats: float
+        self, near: _Neighborhood, window: Measurement, first_s: int, time_s: int
     ) -> tuple[Floats, float]:
-        """Return the log ratios of sources [points] and of faults, with nuisances averaged."""
-        excess, variance = window.excess, window.variance
-        level = self._estimate_smooth_level(near, window)
-        texture = variance + (0.2 * level) ** 2
-        is_measured = variance < UNMEASURED / 2
-        amplitudes = FIELD_AMPLITUDES * max(np.abs(level).max() / window.background.mean(), 0.3)
-        field_prior = -field_nats - math.log(len(amplitudes))
-        # Each variant: variances, field amplitudes, its log prior, and whether the null has it.
-        variants = [(variance, np.zeros(1), 0.0, True), (texture, amplitudes, field_prior, True)]
-        if is_measured.sum() >= 12:
-            residuals = ((excess - level) / np.sqrt(texture))[is_measured]
-            spread = 1.48 * np.median(np.abs(residuals))
-            if spread > 1.25:
-                variants.append((texture * spread**2, amplitudes, field_prior - 1, True))
-        if (excess**2 > 64 * variance).any():
-            scatter = variance + (SOURCE_SCATTER * np.maximum(excess, 0)) ** 2
-            variants.append((scatter, np.zeros(1), -1.0, False))
-        nulls, sources, faults = [], [], []
-        for variances, variant_amplitudes, log_prior, has_null in variants:
-            null, scores, informations = self._project(near, window, variances, variant_amplitudes)
-            null += log_prior
-            count = len(near.points)
-            ratios = self._integrate_strength(scores[:, :count], informations[:, :count])
-            sources.append(ratios + null[:, None])
-            if has_null:
-                nulls.append(null)
-                steps = self._integrate_steps(near, scores[:, count:], informations[:, count:])
-                faults.append(steps + null)
-        null_sum = sum_logs(np.concatenate(nulls))
-        source_ratios = sum_logs(np.concatenate(sources), 0) + near.log_priors - null_sum
-        return source_ratios, float(sum_logs(np.concatenate(faults)) - null_sum)
+        """Return the log ratios of sources [points] and of faults, with the field marginalized.
 
-    def _estimate_smooth_level(self, near: _Neighborhood, window: Measurement) -> Floats:
-        """Return the median excess of each detector's most correlated measured neighbors."""
-        measured = np.flatnonzero(window.variance < UNMEASURED / 2)
-        if len(measured) < 7:
-            return np.zeros(len(near.slots))
-        nearest = np.argsort(-near.correlation[:, measured], axis=1)[:, :9]
-        level: Floats = np.sort(window.excess[measured][nearest], axis=1)[:, nearest.shape[1] // 2]
-        return level
-
-    def _project(
-        self, near: _Neighborhood, window: Measurement, variances: Floats, amplitudes: Floats
-    ) -> tuple[Floats, Floats, Floats]:
-        """Return the null's log likelihood, and each template's score and information.
-
-        The covariance is diag(`variances`) plus a field of each of the relative `amplitudes`.
-        The templates are the candidate points and then a step in each detector.
+        The filter's field has absorbed part of any source, so its change inside the window is
+        put back into the excess, and is estimated again under each hypothesis.
         """
-        scales = 1 / np.sqrt(variances)
-        whitened = window.excess * scales
-        templates = np.concatenate([near.responses * scales, np.diag(scales)])
-        is_measured = window.variance < UNMEASURED / 2
-        log_determinant = np.log(variances[is_measured]).sum()
-        shrinkage = np.ones((1, len(scales)))
-        if amplitudes.any():
-            loadings = window.background * scales
-            values, vectors = np.linalg.eigh(near.correlation * np.outer(loadings, loadings))
-            whitened, templates = whitened @ vectors, templates @ vectors
-            shrinkage = 1 / (1 + np.outer(amplitudes**2, np.maximum(values, 0)))
-        null = -0.5 * (shrinkage @ whitened**2 + log_determinant - np.log(shrinkage).sum(axis=1))
-        return null, (shrinkage * whitened) @ templates.T, shrinkage @ templates.T**2 + 1e-40
+        history = self._learner.history
+        state = history.get_block(min(first_s // BLOCK_S - 1, history.learned_block))
+        variance, is_measured = window.variance, window.variance < UNMEASURED / 2
+        level = np.median(window.excess[self._nearest_slots], axis=1)
+        limit = 4 * np.sqrt(variance) + np.abs(level)
+        residual = np.clip(window.excess - level, -limit, limit) + level
+        residual[near.slots] = window.excess[near.slots]
+        excess = np.where(is_measured, residual + window.background - state[LEVEL], 0)
+        loadings = np.maximum(state[RESPONSE], 0).astype(np.float64)
+        # A smooth residual that is not rain reaches sheltered detectors too.
+        shelter = 1 - loadings / np.maximum(loadings[near.slots].mean(), 1e-3)
+        texture = variance + (TEXTURE**2 + np.clip(shelter - 0.3, 0, 1) ** 2) * level**2
+        scale = max(np.abs(level).max() / window.background.mean() / 0.2, 1.0)
+        field_prior = -DRY_FIELD_NATS * (1 - self._get_disturbance(near.slots, first_s, time_s))
+        variants = [(variance, None, 0.0), (texture, scale, field_prior)]
+        measured_slots = near.slots[is_measured[near.slots]]
+        if len(measured_slots) >= 12:
+            spread = 1.48 * np.median(np.abs((residual - level) / np.sqrt(texture))[measured_slots])
+            if spread > 1.2:
+                inflated = texture.copy()
+                inflated[near.slots] *= spread**2
+                variants.append((inflated, scale, field_prior - 1))
+        if np.count_nonzero((residual > 4.5 * np.sqrt(variance))[near.slots]) >= 5:
+            variants.append((variance + (SOURCE_SCATTER * np.maximum(excess, 0)) ** 2, None, -1.0))
+        parts = []
+        for variances, variant_scale, log_prior in variants:
+            part = self._field.project(
+                excess, variances, loadings, near.all_responses, near.slots, variant_scale
+            )
+            log_prior -= 0.5 * np.log(variances[is_measured]).sum()
+            parts.append(part._replace(nulls=part.nulls + log_prior))
+        nulls, scores, informations = map(np.concatenate, zip(*parts, strict=True))
+        nulls -= sum_logs(nulls)
+        count = len(near.points)
+        sources = self._integrate_strength(scores[:, :count], informations[:, :count])
+        faults = self._integrate_steps(near, scores[:, count:], informations[:, count:])
+        return sum_logs(sources + nulls[:, None], 0) + near.log_priors, float(
+            sum_logs(faults + nulls)
+        )

@@ -6,6 +6,7 @@ import numpy as np
 
 from gammamesh.detection import background, screen, windows
 from gammamesh.detection.arrays import Counts, Floats, Indexes, Point, Singles
+from gammamesh.detection.field_model import build_polynomials, build_smoother
 from gammamesh.detection.geometry import Geometry
 from gammamesh.detection.history import (
     ACTIVITY,
@@ -65,7 +66,9 @@ class Learner:
         self.geometry = geometry
         self.history = history = History(geometry.slot_count)
         self._rings = history.counts, history.blocks, history.scalars, history.cursors
-        self._smoother = background.build_smoother(geometry)
+        self._smoother = np.vstack(
+            [build_polynomials(geometry), build_smoother(geometry)], dtype=np.float32
+        )
         self._scratch = np.zeros((3, windows.SUM_ROW_COUNT, geometry.slot_count), np.float32)
 
     def restart(self, state: BackgroundState, first_s: int) -> None:

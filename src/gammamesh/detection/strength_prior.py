@@ -6,7 +6,10 @@ from gammamesh.detection.arrays import Floats
 from gammamesh.detection.geometry import Geometry
 from gammamesh.model.config.detection import DetectionConfig
 
-LOG_SCALE = 0.8
+TARGET_SHARE, TARGET_LOG_SD = 0.55, 0.25
+"""The promise is about the target strength, so that much of the prior lies close around it."""
+
+LOG_SCALE = 0.9
 
 
 def get_typical_strength(geometry: Geometry, config: DetectionConfig) -> float:
@@ -16,6 +19,9 @@ def get_typical_strength(geometry: Geometry, config: DetectionConfig) -> float:
 
 
 def compute_log_density(log_ratios: Floats) -> Floats:
-    """Return the log density of log(strength / typical strength), a Cauchy distribution."""
-    densities: Floats = -np.log((np.pi * LOG_SCALE) * (1 + (log_ratios / LOG_SCALE) ** 2))
+    """Return the log density of log(strength / typical strength): a normal plus a Cauchy tail."""
+    squares = log_ratios * log_ratios
+    core = np.exp(np.maximum(squares * (-0.5 / TARGET_LOG_SD**2), -30))
+    tail = ((1 - TARGET_SHARE) * LOG_SCALE / np.pi) / (LOG_SCALE**2 + squares)
+    densities: Floats = np.log(core * (TARGET_SHARE / (TARGET_LOG_SD * np.sqrt(2 * np.pi))) + tail)
     return densities

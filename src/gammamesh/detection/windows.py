@@ -8,12 +8,13 @@ import numpy as np
 
 from gammamesh.detection.arrays import Counts, Indexes, Singles, compile_kernel
 from gammamesh.detection.background import (
-    DRIFT_VARIANCE_PER_S,
     ERROR_MEMORY_S,
     ERROR_VARIANCE,
     MIN_LEVEL_CPS,
+    get_drift_variance,
 )
 from gammamesh.detection.history import (
+    ACTIVITY,
     BLOCK_COUNT,
     BLOCK_S,
     DISPERSION,
@@ -123,9 +124,13 @@ def finish_window(
     If `is_net`, offsets are subtracted, and the variance has a term that makes the Gaussian
     upper tail bound the Poisson one (Bernstein's inequality).
     """
-    index = min(reference_s // BLOCK_S - 1, cursors[LEARNED]) % BLOCK_COUNT
+    reference = min(reference_s // BLOCK_S - 1, cursors[LEARNED])
+    index = reference % BLOCK_COUNT
     state, dispersion = blocks[index], scalars[index, DISPERSION]
-    drift = np.float32(DRIFT_VARIANCE_PER_S * (last_s - reference_s) / 3)
+    activity = 0.0
+    for number in range(reference, cursors[LEARNED] + 1):
+        activity += scalars[number % BLOCK_COUNT, ACTIVITY] / (cursors[LEARNED] + 1 - reference)
+    drift = np.float32(get_drift_variance(activity) * (last_s - reference_s) / 3)
     error_drift = np.float32((last_s - reference_s) / (3 * ERROR_MEMORY_S))
     net, zero, one = np.float32(is_net), np.float32(0), np.float32(1)
     skew = net / np.float32(3)
