@@ -51,7 +51,6 @@ def check_mesh(processes) -> None:
             assert math.dist(positions[plan.address], positions[peer]) <= 150 + 1e-9
             if is_detector(peer):
                 assert detectors[peer].region == plan.region
-                assert detectors[peer].slot == plan.peer_slots[peer]
         parent = detectors.get(plan.parents[0])
         assert plan.depth == (parent.depth + 1 if parent else 1)
         assert parent is None or parent.height > plan.height

@@ -117,12 +117,13 @@ class RegionMonitor:
         """Take the open incidents of the adjacent `region`, in place of its earlier ones."""
         self._incidents.observe_neighbor(region, sources)
 
-    def export_state(self) -> bytes:
+    def export_state(self, age_s: int = REPLAY_WINDOW_S) -> bytes:
+        """Return the state of `age_s` ago. Its user should have the readings since then."""
         if self.time_s is None:
             return encode_state(self._initial_state)
         self._exclusions.write()
         self._scanner.learn(self.time_s)
-        state = self._scanner.get_state(self.time_s + 1 - REPLAY_WINDOW_S)
+        state = self._scanner.get_state(self.time_s + 1 - age_s)
         return encode_state(state._replace(quarantine=self._quarantine.export_directions()))
 
     def get_coverage(self) -> Coverage:

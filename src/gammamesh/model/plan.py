@@ -17,7 +17,7 @@ class DetectorPlan(Struct, frozen=True, kw_only=True):
     """`parents` ranks every link as an uplink. The first is the edge of the planned tree.
 
     `depth` is the planned hop count to a replica, and `height` that of the deepest descendant
-    to this detector. `peer_slots` maps each linked detector's address to its slot.
+    to this detector.
     """
 
     address: int
@@ -26,7 +26,6 @@ class DetectorPlan(Struct, frozen=True, kw_only=True):
     slot: int
     link_keys: LinkKeys
     parents: tuple[int, ...]
-    peer_slots: dict[int, int]
     depth: int
     height: int
 

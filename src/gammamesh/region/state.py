@@ -26,6 +26,9 @@ from gammamesh.wire.packed import NO_READINGS, TIME_MASK, PackedReadings, extend
 
 SnapshotFields = tuple[bytes, bytes, bytes | None]
 
+SNAPSHOT_ENGINE_AGE_S = 16
+"""A snapshot's receiver lacks the earlier readings, so it gets a recent engine state."""
+
 
 @dataclass(slots=True)
 class _RecentSegment:
@@ -79,10 +82,11 @@ class AppliedState:
     def checkpoint_if_due(self) -> None:
         """Call after the scorer has taken the entry at `position`."""
         if self.position.log_index % SEGMENT_ENTRY_COUNT == 0:
-            self._write_checkpoint(Checkpoint(self.position, *self._export_fields()))
+            self._write_checkpoint(Checkpoint(self.position, *self._export_fields(REPLAY_WINDOW_S)))
 
     def make_snapshot(self) -> Snapshot:
-        return Snapshot(self.position, zlib.compress(msgspec.msgpack.encode(self._export_fields())))
+        fields = self._export_fields(SNAPSHOT_ENGINE_AGE_S)
+        return Snapshot(self.position, zlib.compress(msgspec.msgpack.encode(fields)))
 
     def install_snapshot(self, snapshot: Snapshot) -> None:
         fields = msgspec.msgpack.decode(zlib.decompress(snapshot.data), type=SnapshotFields)
@@ -118,9 +122,9 @@ class AppliedState:
         self._recent_segments = [_RecentSegment(checkpoint.ledger_state)]
         self.restore_engine()
 
-    def _export_fields(self) -> SnapshotFields:
+    def _export_fields(self, engine_age_s: int) -> SnapshotFields:
         decision = None if self.last_decision is None else encode_decision(self.last_decision)
-        return self.ledger.export_state(), self._scorer.monitor.export_state(), decision
+        return self.ledger.export_state(), self._scorer.monitor.export_state(engine_age_s), decision
 
     def _write_checkpoint(self, checkpoint: Checkpoint) -> None:
         self._checkpoint, self._checkpoint_time_s = checkpoint, self.ledger.time_s

@@ -9,10 +9,7 @@ import mmap
 import sys
 from pathlib import Path
 
-import numpy as np
-
-from gammamesh.decisions.monitor import compile_kernels
-from gammamesh.wire.count_codec import create_count_models, encode_counts
+from gammamesh.region.warmup import compile_kernels
 
 BLAS_MODULE_NAME = "scipy.linalg.cython_blas"
 
@@ -24,7 +21,6 @@ def load_kernels() -> None:
     is_blas_hidden = sys.modules.setdefault(BLAS_MODULE_NAME, None) is None  # type: ignore[arg-type]
     try:
         compile_kernels()
-        encode_counts(np.zeros(1, np.int64), np.zeros(1, np.int64), create_count_models(1))
     finally:
         if is_blas_hidden:
             del sys.modules[BLAS_MODULE_NAME]

@@ -158,7 +158,6 @@ def _build_detector_plans(
             slot=slots[spec.index],
             link_keys=links[spec.index],
             parents=tuple([addresses[parent] for parent in parents[detector]]),
-            peer_slots={peer: slots[peer] for peer in links[spec.index] if peer in slots},
             depth=depths[detector],
             height=heights[detector],
         )
