@@ -63,7 +63,7 @@ class HaloSubscriber:
         if neighbor is None:
             raise ProtocolError(f"region {region} is not a neighbor")
         halo = decode_message(HALO_DECODER, payload)
-        readings = decode_block(halo.block)[0]
+        readings = decode_block(halo.block)
         sources = None if halo.sources is None else decode_sources(halo.sources)
         if rank == neighbor.rank:
             neighbor.heard_at = now

@@ -20,19 +20,17 @@ from gammamesh.model.status import ReplicaState
 from gammamesh.radio.port import Priority, Radio
 from gammamesh.region import messages
 from gammamesh.region.entries import decode_decision_entry, encode_decision_entry, is_decision_entry
+from gammamesh.region.forwarding import Forward, ForwardDecoder, ForwardEncoder
 from gammamesh.region.ledger import Ledger
 from gammamesh.region.pending import PendingReadings
 from gammamesh.region.scoring import Scorer
 from gammamesh.region.state import AppliedState
-from gammamesh.wire.forward_codec import SECOND_MODULUS, Forward, decode_forward, encode_forward
 from gammamesh.wire.packed import (
-    NO_KEYS,
     PackedReadings,
     join_readings,
-    pack_floors,
     pack_readings,
-    unpack_floors,
 )
+from gammamesh.wire.reading_codec import decode_block, encode_block
 
 FORWARD_DEADLINE_S = 0.6
 APPEND_DEADLINE_S = 0.97
@@ -40,15 +38,16 @@ FOLLOWER_TIMEOUT_S = 2.5
 REQUEUE_INTERVAL_S = 45.0
 MAX_FUTURE_S = 3
 MIN_GAP_S = 10
+MIN_SAMPLE_READING_COUNT = 10
 
 # A new leader's no-op needs an acknowledgement, which must not wait behind a long forward.
 FIRST_FORWARD_DELAY_S = 0.15
-MAX_FORWARD_COUNT = 400
-MAX_FORWARD_BACKLOG_BYTES = 400
-BACKFILL_FORWARD_COUNT = 90
-# Entry sizes, as fractions of a second of the link. Backfill is added only to small entries.
+MAX_FORWARD_BACKLOG_BYTES = 200
+# Message sizes, as fractions of a second of the link. Backfill is added only to small ones.
+MAX_FORWARD_FRACTION = 0.7
+BACKFILL_FORWARD_FRACTION = 0.45
 MAX_ENTRY_FRACTION = 0.85
-MAX_UNAPPLIED_FRACTION = 2.0
+MAX_UNAPPLIED_FRACTION = 4.0
 BACKFILL_ENTRY_FRACTION = 0.7
 CATCH_UP_ENTRY_FRACTION = 0.42
 
@@ -86,6 +85,9 @@ class Ingest:
         self._tail: Ledger | None = None
         self._handled_s = -1
         self._requeue_at = math.inf
+        self._is_requeue_urgent = False
+        self._encoder = ForwardEncoder()
+        self._decoders = {rank: ForwardDecoder() for rank in peer_addresses}
         self._forward_from = -math.inf
         self._forwards: dict[int, tuple[int, float]] = {}
         self._bytes_per_reading = 0.7
@@ -98,18 +100,23 @@ class Ingest:
                 uplink.floors, self._state.ledger, int(site_time) + MAX_FUTURE_S
             )
 
-    def receive_forward(self, rank: int, payload: bytes, site_time: float, now: float) -> None:
-        forward = decode_forward(payload)
-        newest_s, ledger = int(site_time) + MAX_FUTURE_S, self._state.ledger
-        self.pending.add_readings(forward.readings, ledger, newest_s)
-        self.pending.add_floors(unpack_floors(forward.floors), ledger, newest_s)
-        if forward.completed_s is not None:
-            self._forwards[rank] = (forward.completed_s, now)
+    def receive_forward(
+        self, rank: int, payload: bytes, site_time: float | None, now: float
+    ) -> None:
+        forward = self._decoders[rank].decode(payload)
+        self._forwards[rank] = (forward.time_s, now)
+        if site_time is not None:
+            newest_s, ledger = int(site_time) + MAX_FUTURE_S, self._state.ledger
+            self.pending.add_readings(forward.readings, ledger, newest_s)
+            self.pending.add_floors(forward.floors, ledger, newest_s)
 
-    def handle_session(self, rank: int, now: float) -> None:
+    def receive_backfill(self, payload: bytes, site_time: float | None) -> None:
+        if site_time is not None:
+            self.pending.add_readings(decode_block(payload), self._state.ledger, int(site_time))
+
+    def handle_session(self, rank: int) -> None:
         """A new session with the leader means that forwarded readings may have been lost."""
-        if rank == self._raft.leader_rank:
-            self._requeue_at = now
+        self._is_requeue_urgent |= rank == self._raft.leader_rank
 
     def poll(self, site_time: float, now: float) -> float:
         """Forward or append the last second if it is due. Return the next deadline."""
@@ -128,10 +135,12 @@ class Ingest:
                 return ended_at + deadline_s
             time_s, ended_at = time_s - 1, ended_at - 1
         self._handled_s = time_s
+        if self._is_requeue_urgent or (
+            now >= self._requeue_at and not self.pending.has_queued_readings
+        ):
+            self._requeue(now)
         received, self._received = pack_readings(self._received), []
         self.pending.add_readings(received, self._state.ledger, int(site_time) + MAX_FUTURE_S)
-        if now >= self._requeue_at:
-            self._requeue(now)
         if self._tail is not None:
             self._append(self._tail, time_s, now)
         elif not raft.is_leader and raft.leader_rank is not None:
@@ -142,7 +151,7 @@ class Ingest:
         raft = self._raft
         if self._leadership != (raft.term, raft.leader_rank):
             self._leadership = (raft.term, raft.leader_rank)
-            self._tail, self._requeue_at = None, now
+            self._tail, self._is_requeue_urgent = None, True
             self._handled_s -= 1
             self._forward_from = -math.inf if raft.is_leader else now + FIRST_FORWARD_DELAY_S
         if raft.is_leader and self._tail is None and not self.unapplied:
@@ -160,17 +169,18 @@ class Ingest:
                 self._scorer.follow_decision(decode_decision_entry(entry.data, self._region))
             else:
                 self._scorer.follow_readings(tail.apply_packed(entry.data), tail.time_s)
-        self._requeue_at, self._handled_s = now, tail.time_s
+        self._is_requeue_urgent, self._handled_s = True, tail.time_s
         self._scorer.take_over(tail.time_s)
 
     def _requeue(self, now: float) -> None:
         """Take every held reading again, in case the leader did not keep it."""
         self.pending.requeue(self._state.ledger, self._tail)
-        self._requeue_at = now + REQUEUE_INTERVAL_S
+        self._requeue_at, self._is_requeue_urgent = now + REQUEUE_INTERVAL_S, False
+        self._encoder = ForwardEncoder()
 
     def _is_second_complete(self, time_s: int, now: float) -> bool:
         if self._raft.is_leader and any(
-            completed_s != time_s % SECOND_MODULUS and now - received_at < FOLLOWER_TIMEOUT_S
+            completed_s < time_s and now - received_at < FOLLOWER_TIMEOUT_S
             for completed_s, received_at in self._forwards.values()
         ):
             return False
@@ -180,16 +190,23 @@ class Ingest:
         backlog_bytes = self._radio.get_backlog_bytes(leader, Priority.BACKFILL)
         if backlog_bytes > MAX_FORWARD_BACKLOG_BYTES:
             return
-        readings = self.pending.take_fresh(time_s, MAX_FORWARD_COUNT)
-        forward = Forward(time_s, readings, pack_floors(self.pending.take_floors(time_s)))
-        self._send_forward(leader, forward, Priority.FRESH, now)
-        if self.pending.has_backfill and backlog_bytes == 0:
-            readings = self.pending.take_backfill(time_s, BACKFILL_FORWARD_COUNT)
-            self._send_forward(leader, Forward(None, readings, NO_KEYS), Priority.BACKFILL, now)
+        readings = self.pending.take_fresh(time_s, self._get_reading_limit(MAX_FORWARD_FRACTION))
+        data = self._encoder.encode(Forward(time_s, readings, self.pending.take_floors(time_s)))
+        self._record_size(data, readings)
+        self._radio.send(leader, messages.FORWARD + data, Priority.FRESH, now, reliable=True)
+        limit = self._get_reading_limit(BACKFILL_FORWARD_FRACTION) - readings.shape[1]
+        if self.pending.has_backfill and backlog_bytes == 0 and limit > 0:
+            data = encode_block(self.pending.take_backfill(time_s, limit))
+            self._radio.send(
+                leader, messages.BACKFILL + data, Priority.BACKFILL, now, reliable=True
+            )
 
-    def _send_forward(self, leader: int, forward: Forward, priority: Priority, now: float) -> None:
-        payload = messages.FORWARD + encode_forward(forward)
-        self._radio.send(leader, payload, priority, now, reliable=True)
+    def _get_reading_limit(self, link_fraction: float) -> int:
+        return int(link_fraction * self._link_bytes_per_s / self._bytes_per_reading)
+
+    def _record_size(self, data: bytes, readings: PackedReadings) -> None:
+        if (reading_count := readings.shape[1]) >= MIN_SAMPLE_READING_COUNT:
+            self._bytes_per_reading += (len(data) / reading_count - self._bytes_per_reading) / 2
 
     def _append(self, tail: Ledger, time_s: int, now: float) -> None:
         """Append the entry of `time_s`, and its decisions directly behind it."""
@@ -205,8 +222,7 @@ class Ingest:
         readings = self._take_readings(tail, time_s, unapplied_bytes, now)
         floors = [floor for floor in self.pending.take_floors(time_s) if tail.is_floor_new(*floor)]
         data = tail.append_packed(time_s, readings, floors)
-        if (reading_count := readings.shape[1]) >= 20:
-            self._bytes_per_reading += (len(data) / reading_count - self._bytes_per_reading) / 2
+        self._record_size(data, readings)
         self._propose(data, now)
         for decision in self._scorer.score(readings, time_s):
             self._propose_decision(decision, tail, now)
@@ -216,15 +232,14 @@ class Ingest:
     def _take_readings(
         self, tail: Ledger, time_s: int, unapplied_bytes: int, now: float
     ) -> PackedReadings:
-        max_bytes = MAX_ENTRY_FRACTION * self._link_bytes_per_s
-        readings = self.pending.take_fresh(time_s, int(max_bytes / self._bytes_per_reading))
+        readings = self.pending.take_fresh(time_s, self._get_reading_limit(MAX_ENTRY_FRACTION))
         if self.pending.has_backfill:
-            spare_bytes = self._get_backfill_entry_bytes(unapplied_bytes, now)
-            limit = int(spare_bytes / self._bytes_per_reading) - readings.shape[1]
+            fraction = self._get_backfill_fraction(unapplied_bytes, now)
+            limit = self._get_reading_limit(fraction) - readings.shape[1]
             readings = join_readings([readings, self.pending.take_backfill(time_s, limit)])
         return tail.select_awaited(readings)
 
-    def _get_backfill_entry_bytes(self, unapplied_bytes: int, now: float) -> float:
+    def _get_backfill_fraction(self, unapplied_bytes: int, now: float) -> float:
         """Return the entry size up to which backfill delays neither fresh counts nor a catch-up."""
         if unapplied_bytes > self._link_bytes_per_s:
             return 0
@@ -239,7 +254,7 @@ class Ingest:
             ),
             default=0,
         )
-        return fraction * self._link_bytes_per_s - backlog_bytes
+        return fraction - backlog_bytes / self._link_bytes_per_s
 
     def _propose_decision(self, decision: Decision, tail: Ledger, now: float) -> None:
         decision = msgspec.structs.replace(

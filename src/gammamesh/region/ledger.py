@@ -15,10 +15,12 @@ from collections.abc import Sequence
 import msgspec
 import numpy as np
 
+from gammamesh.model.errors import ProtocolError
 from gammamesh.model.reading import Floor, Reading
 from gammamesh.region import ledger_kernels
 from gammamesh.region.entries import is_reading_entry
 from gammamesh.wire.bit_stream import (
+    IS_INVALID,
     Stream,
     get_written_bytes,
     is_fully_read,
@@ -36,6 +38,7 @@ from gammamesh.wire.packed import (
     pack_floors,
     pack_readings,
     sort_readings,
+    unpack_floors,
     unpack_readings,
 )
 
@@ -66,6 +69,7 @@ class Ledger:
         self._holes: Integers = np.empty((0, 2), np.int64)
         self._count_models: Integers = np.empty((0, MODEL_SIZE), np.int64)
         self._holes_by_slot: dict[int, list[Hole]] | None = None
+        self._last_floors = NO_KEYS
 
     @classmethod
     def from_state(cls, state: bytes | None) -> "Ledger":
@@ -107,6 +111,10 @@ class Ledger:
         """Return the `readings` through `newest_s` that are neither held nor declared lost."""
         return ledger_kernels.select_awaited(readings, self._heads, self._holes, newest_s)
 
+    def list_last_floors(self) -> list[Floor]:
+        """Return the floors of the last reading entry."""
+        return unpack_floors(self._last_floors)
+
     def is_floor_new(self, slot: int, floor_s: int) -> bool:
         holes = self.get_holes(slot)
         return (holes[0][0] if holes else self.get_head(slot) + 1) < floor_s
@@ -125,7 +133,7 @@ class Ledger:
         stream = open_reader(data)
         readings = self._code_entry(stream, self.time_s, NO_KEYS, NO_KEYS, NO_KEYS)
         if not is_fully_read(stream):
-            raise ValueError(f"the entry after second {self.time_s} does not match the ledger")
+            raise ProtocolError(f"the entry of second {self.time_s} does not match the ledger")
         return readings
 
     def append(self, time_s: int, readings: list[Reading], floors: list[Floor]) -> bytes:
@@ -140,13 +148,15 @@ class Ledger:
         self.time_s, keys, floors, slot_count = ledger_kernels.code_entry_keys(
             stream, self._heads, self._holes, self.time_s, time_s, keys, floors
         )
+        if stream[IS_INVALID]:
+            raise ProtocolError(f"the entry of second {self.time_s} has an invalid slot or time")
         if (new_count := slot_count - len(self._heads)) > 0:
             self._heads = np.pad(self._heads, (0, new_count), constant_values=-1)
             padding = ((0, new_count), (0, 0))
             self._count_models = np.pad(self._count_models, padding, constant_values=UNSEEN)
         readings = code_counts(stream, keys, counts, self._count_models)
         self._holes = ledger_kernels.record_keys(self._heads, self._holes, keys, floors)
-        self._holes_by_slot = None
+        self._holes_by_slot, self._last_floors = None, floors
         total, newest_s = ledger_kernels.summarize_counts(readings)
         self.reading_total += total
         self.evidence_time_s = max(self.evidence_time_s, newest_s)

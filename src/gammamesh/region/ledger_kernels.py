@@ -9,6 +9,7 @@ import numpy as np
 from gammamesh.model.kernel import compile_codec
 from gammamesh.model.reading import NO_READING
 from gammamesh.wire.bit_stream import (
+    IS_INVALID,
     ONE,
     Stream,
     code_bits,
@@ -91,12 +92,16 @@ def code_entry_keys(
     """Code an entry up to its counts. Return its time, keys, floors and the slot count it needs."""
     code_bits(stream, int(ONE - 1), ONE)
     time_s = previous_s + code_unsigned(stream, time_s - previous_s, ONE)
+    if time_s >= TIME_MASK:
+        stream[IS_INVALID], time_s = 1, 0
     oldest_s = max(time_s - WINDOW_S, 0)
     candidates = _list_candidates(heads, holes, time_s, time_s, oldest_s)
     current, keys = _code_candidates(stream, keys, candidates)
     candidates = _list_candidates(heads, holes, oldest_s, time_s - 1, oldest_s)
     late, keys = _code_candidates(stream, keys, candidates)
     keys = _merge_keys(current, _merge_keys(late, code_keys(stream, keys, time_s)))
+    for index in range(1, len(keys)):
+        stream[IS_INVALID] |= keys[index] == keys[index - 1]
     floors = code_keys(stream, floors, time_s)
     highest_key = max(keys[-1] if len(keys) else -1, floors[-1] if len(floors) else -1)
     return time_s, keys, floors, (highest_key >> TIME_BITS) + 1

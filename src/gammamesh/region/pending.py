@@ -43,6 +43,10 @@ class PendingReadings:
     def has_backfill(self) -> bool:
         return bool(self._queued_backfill)
 
+    @property
+    def has_queued_readings(self) -> bool:
+        return bool(self._queued_keys or self._queued_backfill)
+
     def add_readings(self, readings: PackedReadings, ledger: Ledger, newest_s: int) -> None:
         """Hold the new ones among `readings`. Those after `newest_s` have a wrong time."""
         keys, counts = ledger.select_awaited(readings, newest_s).tolist()

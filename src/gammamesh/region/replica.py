@@ -102,7 +102,7 @@ class Replica:
         elif peer in self._peer_ranks:
             self.raft.handle_session(self._peer_ranks[peer], now)
             self._peers.request_report(self._peer_ranks[peer])
-            self._ingest.handle_session(self._peer_ranks[peer], now)
+            self._ingest.handle_session(self._peer_ranks[peer])
             self._consensus_deadline = self._maintenance_at = now
         else:
             self._halo_publisher.handle_session(peer)
@@ -243,8 +243,9 @@ class Replica:
             self.raft.receive(rank, body, now)
             self._consensus_deadline = self._reporter_deadline = now
         elif kind == messages.FORWARD:
-            if site_time is not None:
-                self._ingest.receive_forward(rank, body, site_time, now)
+            self._ingest.receive_forward(rank, body, site_time, now)
+        elif kind == messages.BACKFILL:
+            self._ingest.receive_backfill(body, site_time)
         elif kind == messages.CLOCK:
             self._peers.receive(rank, body, now)
             self._maintenance_at = now

@@ -11,7 +11,7 @@ from gammamesh.wire.reading_codec import decode_block, encode_block
 def compile_kernels() -> None:
     """Call before serving: compiling a kernel at its first use would stall the event loop."""
     monitor.compile_kernels()
-    readings = decode_block(encode_block(pack_readings([(0, 0, 30)])))[0]
+    readings = decode_block(encode_block(pack_readings([(0, 0, 30)])))
     ledger = Ledger()
     ledger.apply_packed(Ledger().append_packed(0, ledger.select_awaited(readings), []))
     extend_span(map_slots(readings, np.arange(1), 0), 0, 0)

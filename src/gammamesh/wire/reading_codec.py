@@ -1,6 +1,6 @@
-"""Self-contained blocks of readings, for forwarding, halo exchange and archive queries.
+"""Self-contained blocks of readings, for backfill, halo exchange and archive queries.
 
-A block holds a time origin, the readings' keys, the floors' keys and the counts.
+A block holds a time origin, the keys and the counts.
 """
 
 from collections.abc import Iterable
@@ -22,7 +22,6 @@ from gammamesh.wire.bit_stream import (
 )
 from gammamesh.wire.count_codec import MODEL_SIZE, UNSEEN, code_counts
 from gammamesh.wire.packed import (
-    NO_KEYS,
     TIME_BITS,
     TIME_MASK,
     Integers,
@@ -35,17 +34,17 @@ from gammamesh.wire.packed import (
 ORIGIN_ORDER = 16
 
 
-def encode_block(readings: PackedReadings, floors: Integers = NO_KEYS) -> bytes:
-    """`readings` are distinct and in any order. `floors` are sorted keys."""
-    return get_written_bytes(_write_block(sort_readings(readings), floors))
+def encode_block(readings: PackedReadings) -> bytes:
+    """`readings` are distinct and in any order."""
+    return get_written_bytes(_write_block(sort_readings(readings)))
 
 
-def decode_block(data: bytes) -> tuple[PackedReadings, Integers]:
-    """Return the sorted readings and the floors."""
-    readings, floors, is_valid = _read_block(data)
+def decode_block(data: bytes) -> PackedReadings:
+    """Return the readings, sorted."""
+    readings, is_valid = _read_block(data)
     if not is_valid:
         raise ProtocolError(f"{len(data)} bytes are not a block of readings")
-    return readings, floors
+    return readings
 
 
 def encode_readings(readings: Iterable[Reading]) -> bytes:
@@ -53,30 +52,26 @@ def encode_readings(readings: Iterable[Reading]) -> bytes:
 
 
 def decode_readings(data: bytes) -> list[Reading]:
-    return unpack_readings(decode_block(data)[0])
+    return unpack_readings(decode_block(data))
 
 
 @compile_codec
-def _code_block(
-    stream: Stream, keys: Integers, counts: Integers, floors: Integers
-) -> tuple[PackedReadings, Integers]:
+def _code_block(stream: Stream, keys: Integers, counts: Integers) -> PackedReadings:
     origin_s = code_unsigned(stream, keys[0] & TIME_MASK if len(keys) else 0, ONE * ORIGIN_ORDER)
     keys = code_keys(stream, keys, origin_s)
-    floors = code_keys(stream, floors, origin_s)
     models = np.zeros(((keys[-1] >> TIME_BITS) + 1 if len(keys) else 0, MODEL_SIZE), np.int64)
     models[:] = UNSEEN
-    return code_counts(stream, keys, counts, models), floors
+    return code_counts(stream, keys, counts, models)
 
 
 @compile_codec
-def _write_block(readings: PackedReadings, floors: Integers) -> Stream:
-    stream = open_writer(readings.shape[1] + len(floors))
-    _code_block(stream, readings[0], readings[1], floors)
+def _write_block(readings: PackedReadings) -> Stream:
+    stream = open_writer(readings.shape[1])
+    _code_block(stream, readings[0], readings[1])
     return stream
 
 
 @compile_codec
-def _read_block(data: bytes) -> tuple[PackedReadings, Integers, bool]:
+def _read_block(data: bytes) -> tuple[PackedReadings, bool]:
     stream, empty = open_reader(data), np.zeros(0, np.int64)
-    readings, floors = _code_block(stream, empty, empty, empty)
-    return readings, floors, is_fully_read(stream)
+    return _code_block(stream, empty, empty), is_fully_read(stream)
