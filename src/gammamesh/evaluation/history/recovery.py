@@ -25,6 +25,8 @@ CATCH_UP_DEADLINE_S = 300.0
 FRESH_AGE_S = 10.0
 HEALTH_LAG_S = 10.0
 """The desk's copy of a region's health may be this old."""
+GAUGE_LAG_S = 40.0
+"""The same for its counters."""
 MAX_PENDING_COUNT = 60_000
 PERCENTILE = 0.99
 LOST_DETECTOR_FRACTION = 0.25
@@ -195,7 +197,7 @@ def _check_rejection(case: Case) -> None:
     counts = [
         health.rejected_frame_count
         for time_s, health in case.iterate_healths(case.fault.start_s - HEALTH_LAG_S)
-        if time_s < case.fault.end_s + HEALTH_LAG_S
+        if time_s < case.fault.end_s + GAUGE_LAG_S
     ]
     if len(set(counts)) < 2:
         case.report.add_violation("rejected frames are not counted", str(case), is_deadline=True)

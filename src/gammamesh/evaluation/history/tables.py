@@ -12,7 +12,8 @@ NEVER = np.iinfo(np.int32).max
 
 def pack_keys(detectors: ArrayLike, times_s: ArrayLike) -> Integers:
     """Return one integer per reading, which sorts by detector and then by second."""
-    return np.add(np.asarray(detectors, np.int64) << TIME_BITS, times_s, dtype=np.int64)
+    keys: Integers = np.asarray(detectors, np.int64) << TIME_BITS | np.asarray(times_s, np.int64)
+    return keys
 
 
 def unpack_keys(keys: Integers) -> tuple[Integers, Integers]:

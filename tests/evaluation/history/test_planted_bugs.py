@@ -1,0 +1,154 @@
+"""Each fault script passes on the real code, and fails once a bug is patched into that code."""
+
+import pytest
+
+from gammamesh.consensus.node import RaftNode
+from gammamesh.consensus.recovery import Recovery
+from gammamesh.desk.link_status import StatusTracker
+from gammamesh.evaluation.history.checker import check_history
+from gammamesh.radio.host import TICKS_PER_S
+from gammamesh.region.ledger import Ledger
+from gammamesh.region.replica import Replica
+from gammamesh.region.reporter import DeskReporter
+from tests.evaluation.history.simulated import SimulatedRun
+
+CLEAR_TIMEOUT_S = 600
+
+
+def wait_until_clear(run):
+    for _ in range(CLEAR_TIMEOUT_S):
+        run.run_for(1)
+        if all(desk.read_status(0).verdict == "clear" for desk in run.cluster.desks):
+            return
+    raise AssertionError(f"the region is not clear after {CLEAR_TIMEOUT_S} s")
+
+
+def lose_power_with_slow_disks(run):
+    run.run_for(15)
+    for node in run.nodes:
+        node.fsync_ticks = 6 * TICKS_PER_S
+    run.run_for(23)
+    with run.kill_nodes(*run.nodes):
+        run.run_for(5)
+        for node in run.nodes:
+            node.fsync_ticks = 1
+    run.run_for(60)
+
+
+def acknowledge_before_fsync(monkeypatch):
+    take_write, confirm_write = Replica.take_write, Replica.confirm_write
+
+    def take_and_confirm_write(replica):
+        if (write := take_write(replica)) is not None:
+            confirm_write(replica, replica._served_at)
+        return write
+
+    monkeypatch.setattr(Replica, "take_write", take_and_confirm_write)
+    monkeypatch.setattr(Replica, "confirm_write", lambda replica, now: None)
+
+
+def cut_one_desk_as_a_source_appears(run):
+    wait_until_clear(run)
+    run.add_source(100)
+    with run.isolate(run.cluster.desks[0].address):
+        run.run_for(20)
+    run.run_for(20)
+
+
+def confirm_from_the_cache(monkeypatch):
+    monkeypatch.setattr(
+        StatusTracker, "add_waiter", lambda tracker, now, answer: answer(tracker.get_status(now))
+    )
+
+
+def cut_detectors(run):
+    run.run_for(15)
+    with run.isolate(*run.cluster.list_detector_addresses(0)[:5]):
+        run.run_for(40)
+    run.run_for(60)
+
+
+def acknowledge_across_holes(monkeypatch):
+    monkeypatch.setattr(Replica, "get_holes", lambda replica, slot: ())
+
+
+def cut_leader(run):
+    run.run_for(15)
+    with run.isolate(run.cluster.find_leader(0).address):
+        run.run_for(20)
+    run.add_source(20)
+    run.run_for(60)
+
+
+def accept_resent_readings(monkeypatch):
+    monkeypatch.setattr(Ledger, "select_awaited", lambda ledger, readings, *_: readings)
+
+
+def form_stale_majority(run):
+    run.run_for(15)
+    leader = run.cluster.find_leader(0)
+    lagging, old = (node for node in run.nodes if node is not leader)
+    image = old.database.export_image()
+    with run.isolate(lagging.address):
+        run.run_for(30)
+    with run.kill_nodes(leader):
+        with run.kill_nodes(old):
+            old.replace_disk(image)
+        run.run_for(40)
+    run.run_for(90)
+
+
+def vote_without_recovery(monkeypatch):
+    def trust_the_disk(recovery, *_):
+        recovery.is_voter, recovery.is_polling = True, False
+        return 0
+
+    monkeypatch.setattr(Recovery, "evaluate_poll", trust_the_disk)
+    monkeypatch.setattr(RaftNode, "observe_witness", lambda *_: None)
+
+
+def kill_followers(run):
+    wait_until_clear(run)
+    leader = run.cluster.find_leader(0)
+    with run.kill_nodes(*(node for node in run.nodes if node is not leader)):
+        run.run_for(25)
+    run.run_for(40)
+
+
+def confirm_without_a_quorum(monkeypatch):
+    def answer_at_once(reporter, peer, poll, now):
+        reporter._send_report(peer, poll.poll_id, now)
+
+    monkeypatch.setattr(DeskReporter, "_receive_poll", answer_at_once)
+
+
+CASES = [
+    (lose_power_with_slow_disks, acknowledge_before_fsync, "P1 acknowledged reading lost"),
+    (cut_one_desk_as_a_source_appears, confirm_from_the_cache, "P2 stale read"),
+    (cut_detectors, acknowledge_across_holes, "P1 acknowledged reading lost"),
+    (cut_leader, accept_resent_readings, "P1 reading logged twice"),
+    (form_stale_majority, vote_without_recovery, "P1 acknowledged reading lost"),
+    (kill_followers, confirm_without_a_quorum, "P4 clear without a majority"),
+]
+
+
+def check_script(run_script):
+    run = SimulatedRun()
+    run_script(run)
+    return check_history(run.finish())
+
+
+@pytest.mark.parametrize("run_script", [case[0] for case in CASES])
+def test_real_code_keeps_the_promises(run_script):
+    report = check_script(run_script)
+    assert report.violations == [], report.format_text()
+    assert report.counts["acknowledged readings"] > 1000
+
+
+@pytest.mark.parametrize(("run_script", "plant_bug", "expected_rule"), CASES)
+def test_planted_bug_is_caught(monkeypatch, run_script, plant_bug, expected_rule):
+    plant_bug(monkeypatch)
+    report = check_script(run_script)
+    assert expected_rule in {violation.rule for violation in report.violations}, (
+        report.format_text()
+    )
