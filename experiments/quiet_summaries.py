@@ -261,9 +261,8 @@ def list_city_layouts(deployment):
 CASES = {
     "quiet": (100, 320, 0),
     "shower": (100, 320, 0),
-    "source 3.5": (100, 180, 3.5),
-    "source 2": (100, 300, 2),
     "hotspot": (400, 64, 100_000),
+    "source": (100, 180, 3.5),
 }
 """Name to (detector count, seconds after the event starts, source strength)."""
 
@@ -321,7 +320,7 @@ def main(trial_count, first_seed, worker_count):
     compile_kernels()
     with Pool(worker_count) as pool:
         for case, (_, _, strength_cps) in CASES.items():
-            count = trial_count if case.startswith("source") else max(trial_count // 10, 1)
+            count = trial_count if case == "source" else max(trial_count // 20, 1)
             tasks = [(case, seed) for seed in range(first_seed, first_seed + count)]
             results = pool.starmap(run_case, tasks, chunksize=1)
             print(f"\n{case}, {count} trials")

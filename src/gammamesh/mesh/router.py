@@ -15,17 +15,15 @@ from gammamesh.wire.mesh_control import NO_EPOCH, NO_ROUTE, TICKS_PER_S, Ack
 
 MAX_ACK_PERIOD_S = 2.95
 DIRECT_TIMEOUT_S = MAX_ACK_PERIOD_S + 0.35
-RELAYED_TIMEOUT_S = MAX_ACK_PERIOD_S + 1.75
+RELAYED_TIMEOUT_S = MAX_ACK_PERIOD_S + 1.45
 """A relay sends acknowledgements only between its rounds, which adds jitter."""
 BUSY_TIMEOUT_S = MAX_ACK_PERIOD_S + RELAYED_TIMEOUT_S
 EPOCH_TIMEOUT_S = 20.0
 STARTUP_PREFERENCE_S = 6.0
-SEARCH_DELAY_S = 0.9
+SEARCH_DELAY_S = 0.5
 """Time for a silent parent to answer a probe."""
 LOCAL_REPAIR_S = 1.2
 """Time for a search to succeed before the children are told to search too."""
-SELECTIVE_SEARCH_S = 3.0
-"""For this long after a route expires, a busy route is taken only from a planned parent."""
 FAST_SEARCH_S = 10.0
 FAST_INTERVAL_S = 0.5
 SLOW_INTERVAL_S = 2.0
@@ -140,11 +138,11 @@ class Router:
         return ack.epoch < self.epoch and age_s + AGE_MARGIN_S < now - self.renewed_at
 
     def _is_better_parent(self, peer: int, ack: Ack, now: float) -> bool:
-        rank = self._ranks[peer]
         if not self.has_route(now):
-            return not ack.is_busy or rank <= 1 or now > self._expires_at + SELECTIVE_SEARCH_S
+            return True
         if ack.is_serving != self.is_serving:
             return ack.is_serving
+        rank = self._ranks[peer]
         if ack.is_busy and rank > 0:
             return False
         hop_count = ack.hop_count + 1
