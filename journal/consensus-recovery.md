@@ -101,5 +101,9 @@ argument above and on the randomized tests.
   previous replica had caught up but before its archive was repaired, the log's state survives and
   the raw readings do not (4 of the first 600 seeds). Repair starts at once but takes minutes. The
   fault generator now spares the last complete archive, and the docs state that limit.
+* The commit index was not stored at first, as in Raft. A restarted replica then did not know that
+  the entries in its log were committed, a snapshot replaced them before they were archived, and one
+  more lost disk removed the last copy of a reading (1 of 1,200 seeds). Each write now carries the
+  commit index, at no extra fsync.
 * A replica called itself caught up right after a snapshot, 46 entries behind, because it took the
   snapshot's position for the leader's commit index. Only an append tells it now.

@@ -22,12 +22,13 @@ class Disk:
     stored: StoredState = field(default_factory=create_empty_state)
 
     def apply(self, write: Write) -> None:
-        term, position, entries = self.stored
+        term, position, entries, _ = self.stored
         if write.snapshot is not None:
             position, entries = write.snapshot.position, []
         if write.entries:
             entries = entries[: write.entries[0].log_index - position.log_index - 1] + write.entries
-        self.stored = StoredState(term if write.term is None else write.term, position, entries)
+        term = term if write.term is None else write.term
+        self.stored = StoredState(term, position, entries, write.commit_index)
 
 
 class Group:

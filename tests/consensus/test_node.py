@@ -145,6 +145,15 @@ def test_power_loss_of_all_replicas_recovers_unattended():
     assert group.run_until_commit(5)
 
 
+def test_restarted_replica_applies_its_stored_commits_before_it_hears_a_leader():
+    group, _, (follower, _) = start_group()
+    applied = group.applied[follower]
+    group.isolate(follower)
+    group.start(follower)
+    assert group.applied[follower] == applied > LOG_START
+    assert not group.nodes[follower].is_caught_up
+
+
 def test_restart_beside_a_dead_replica_resumes_only_through_the_witnesses():
     group, leader, (follower, _) = start_group()
     group.kill(leader)

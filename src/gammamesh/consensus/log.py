@@ -22,7 +22,8 @@ class RaftLog:
         self._end_offsets = [0]
         for entry in stored.entries:
             self._push_entry(entry)
-        self.commit_index = self.applied_index = self.base.log_index
+        self.applied_index = self.base.log_index
+        self.commit_index = max(stored.commit_index, self.applied_index)
         self.durable_index = self.last.log_index
         self.confirmed_write_count = 0
         self._unconfirmed_indexes: list[int] = []
@@ -104,6 +105,7 @@ class RaftLog:
             self.term if self.term != self._written_term else None,
             self._unwritten_snapshot,
             self._entries[self._written_index - self.base.log_index :],
+            self.commit_index,
         )
         self._written_term, self._written_index = self.term, self.last.log_index
         self._unwritten_snapshot = None

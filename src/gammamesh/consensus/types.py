@@ -30,18 +30,21 @@ class StoredState(NamedTuple):
     term: int
     snapshot_position: LogPosition
     entries: list[Entry]
+    commit_index: int = 0
 
 
 class Write(NamedTuple):
     """One atomic durable write.
 
     `snapshot` replaces the whole log. `entries` then replace everything from
-    `entries[0].log_index` on. `term` is None if unchanged.
+    `entries[0].log_index` on. `term` is None if unchanged. `commit_index` is stored so that a
+    restarted replica applies, and so archives, its entries before a snapshot can replace them.
     """
 
     term: int | None
     snapshot: Snapshot | None
     entries: list[Entry]
+    commit_index: int = 0
 
 
 class Outgoing(NamedTuple):

@@ -32,8 +32,8 @@ CREATE TABLE regions (region INTEGER PRIMARY KEY, checksum, data);
 )
 MAX_JOURNAL_ROWS_PER_REGION = 2 * SEGMENT_ENTRY_COUNT
 
-JournalRecord = tuple[int, int | None, list[Entry]]
-"""(region, term, entries), as in a Raft write."""
+JournalRecord = tuple[int, int | None, list[Entry], int]
+"""(region, term, entries, commit_index), as in a Raft write."""
 
 
 class NodeDatabase:
@@ -117,17 +117,18 @@ class NodeDatabase:
                     f"region {write.region}: a keyframe or snapshot lacks a checkpoint"
                 )
             if write.raft:
-                records.append((write.region, write.raft.term, write.raft.entries))
+                term, _, entries, commit_index = write.raft
+                records.append((write.region, term, entries, commit_index))
         if records:
             self._apply_records(self._next_journal_id, records)
             self._replace_row("journal", self._next_journal_id, records)
             self._next_journal_id += 1
 
     def _apply_records(self, journal_id: int, records: list[JournalRecord]) -> None:
-        for region, term, entries in records:
+        for region, term, entries, commit_index in records:
             log = self.get_store(region).log
             if journal_id >= log.next_journal_id:
-                log.append(term, entries)
+                log.append(term, entries, commit_index)
                 self._first_journal_ids.setdefault(region, journal_id)
 
     def _write_archive(self, write: RegionWrite) -> None:

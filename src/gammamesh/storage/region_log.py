@@ -14,12 +14,14 @@ class RegionLog(Struct, array_like=True):
     term: int = 0
     checkpoint: Checkpoint | None = None
     entries: list[Entry] = []
+    commit_index: int = 0
 
     def get_position(self) -> LogPosition:
         return self.checkpoint.position if self.checkpoint else LOG_START
 
-    def append(self, term: int | None, entries: list[Entry]) -> None:
+    def append(self, term: int | None, entries: list[Entry], commit_index: int) -> None:
         """Set `term` unless it is None, and replace the log from `entries[0]` on."""
+        self.commit_index = commit_index
         if term is not None:
             self.term = term
         if entries:
@@ -33,16 +35,16 @@ class RegionLog(Struct, array_like=True):
 
     def apply_checkpoint(self, write: RegionWrite, checkpoint: Checkpoint) -> list[Segment]:
         """Apply all of `write.raft` and `checkpoint`. Return the segments that leave the log."""
-        term, snapshot, entries = write.raft or (None, None, [])
+        term, snapshot, entries, commit_index = write.raft or (None, None, [], self.commit_index)
         index = checkpoint.position.log_index
         if snapshot:
             if snapshot.position != checkpoint.position:
                 raise ValueError(f"checkpoint {index} is not at snapshot {snapshot.position}")
             segments = self._cut_segments([k for k in write.keyframes if k.log_index != index])
             self.checkpoint, self.entries = checkpoint, []
-            self.append(term, entries)
+            self.append(term, entries, commit_index)
             return segments
-        self.append(term, entries)
+        self.append(term, entries, commit_index)
         entry_count = index - self.get_position().log_index
         if entry_count and not (write.keyframes and write.keyframes[-1].log_index == index):
             raise ValueError(f"checkpoint {index} is not at the write's last keyframe")

@@ -37,7 +37,8 @@ class SqliteRegionStore:
 
     def load(self) -> tuple[StoredState, Checkpoint | None]:
         log = self.log
-        return StoredState(log.term, log.get_position(), list(log.entries)), log.checkpoint
+        stored = StoredState(log.term, log.get_position(), list(log.entries), log.commit_index)
+        return stored, log.checkpoint
 
     def observe_commit(self, write: RegionWrite) -> None:
         """Update the gaps after `write` is synced. Runs in the writer's thread."""
