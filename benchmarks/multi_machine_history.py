@@ -47,7 +47,7 @@ application = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
 
 
 class MachineFault(msgspec.Struct, forbid_unknown_fields=True):
-    """`unix_times_s` holds the `Fault` times. The lists hold host names; `sides` are partitioned."""
+    """`unix_times_s` holds the times of a `Fault`. The lists hold host names."""
 
     name: str
     unix_times_s: tuple[float, float, float]
@@ -62,13 +62,18 @@ def read_json(path: Path, document_type: type):
 
 
 @application.command("start")
-def start_machine(directory: Path, start_unix_s: StartOption, secrets: SecretsOption) -> None:
+def start_machine(
+    directory: Path,
+    start_unix_s: StartOption,
+    secrets: SecretsOption,
+    listen_host: Annotated[str, typer.Option(help="For a desk's HTTPS.")] = "127.0.0.1",
+) -> None:
     records = read_json(directory / "processes.json", list[ProcessRecord])
     for record in records:
         if record.role == "desk":
             Path(record.data_directory).mkdir(exist_ok=True)
             shutil.copy(secrets / CREDENTIALS_FILE_NAME, record.data_directory)
-            record.command += ["--host", "0.0.0.0", "--tls-key", str(secrets / "key.pem")]
+            record.command += ["--host", listen_host, "--tls-key", str(secrets / "key.pem")]
             record.command += ["--tls-certificate", str(secrets / "certificate.pem")]
     control = ControlDirectory(directory / "control")
     control.path.mkdir(exist_ok=True)
