@@ -9,6 +9,7 @@ from gammamesh.decisions.incidents import Incidents
 from gammamesh.decisions.quarantine import HIGH, LOW, Quarantine
 from gammamesh.decisions.tracker import Tracker
 from gammamesh.detection.arrays import Flags, Point
+from gammamesh.detection.baseline import Baseline
 from gammamesh.detection.exclusions import OPEN_END_S, Exclusions
 from gammamesh.detection.history import BLOCK_S, OFFSET
 from gammamesh.detection.present_test import Evidence, PresentTest
@@ -60,6 +61,7 @@ class Investigator:
         quarantine: Quarantine,
         tracker: Tracker,
         incidents: Incidents,
+        baseline: Baseline,
     ) -> None:
         self._scanner = scanner
         self._geometry = scanner.geometry
@@ -69,6 +71,8 @@ class Investigator:
         self._quarantine = quarantine
         self._tracker = tracker
         self._incidents = incidents
+        self._baseline = baseline
+        self._target_cps = config.target_strength_cps
         self._watches: dict[int, _Watch] = {}
         self._suppressions: list[_Suppression] = []
         self._disturbance: tuple[int, int] | None = None
@@ -143,11 +147,13 @@ class Investigator:
             or evidence.statistic < watch_level
             or self._is_explained(evidence, time_s)
         ):
+            if previous is not None and previous.evidence.corroboration > 0:
+                self._baseline.add_doubt(previous.evidence.point)
             self._dismiss(trigger, time_s)
             return
         previous = self._watches.pop(evidence.slot, previous)
         is_significant = evidence.statistic >= thresholds.alarm
-        if is_significant and evidence.corroboration >= thresholds.corroboration:
+        if is_significant and self._is_corroborated(evidence, time_s):
             if not self._open_track(evidence, time_s, hold_s):
                 self._dismiss(trigger, time_s)
         elif is_significant and self._is_fault(evidence, time_s):
@@ -164,6 +170,13 @@ class Investigator:
                 is_suspect=evidence.statistic >= thresholds.suspicion
                 or (previous is not None and previous.is_suspect),
             )
+
+    def _is_corroborated(self, evidence: Evidence, time_s: int) -> bool:
+        activity = self._scanner.get_activity(evidence.first_s, evidence.first_s)
+        needed = self._thresholds.get_corroboration(
+            time_s + 1 - evidence.first_s, evidence.slot_excess_cps / self._target_cps, activity
+        )
+        return evidence.corroboration >= needed
 
     def _open_track(self, evidence: Evidence, time_s: int, hold_s: int) -> bool:
         track = self._tracker.locate(evidence.point, evidence.first_s, time_s)
@@ -231,6 +244,7 @@ class Investigator:
         self._disturbance = start_s, time_s
         if time_s - start_s >= DISTURBANCE_HOLD_S and not self._watches:
             self._scanner.absorb_step(time_s)
+            self._baseline.forget()
             self._suppressions.clear()
             self._disturbance = None
         return True

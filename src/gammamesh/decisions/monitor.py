@@ -11,10 +11,11 @@ from gammamesh.decisions.verdict import Condition
 from gammamesh.detection import assessment
 from gammamesh.detection.arrays import Counts, Indexes
 from gammamesh.detection.assessment import Assessment, Assessor
+from gammamesh.detection.baseline import Baseline
 from gammamesh.detection.coverage import CellTable, Coverage
 from gammamesh.detection.exclusions import Exclusions
 from gammamesh.detection.geometry import Geometry
-from gammamesh.detection.history import BLOCK_S, FLOOR, LEARNED_S, LEVEL, RAIN
+from gammamesh.detection.history import BLOCK_S, LEARNED_S, LEVEL, RAIN
 from gammamesh.detection.hot_spots import find_hot_spots
 from gammamesh.detection.intake import Intake
 from gammamesh.detection.scanner import Scanner, ScanResult, calibrate_background
@@ -68,10 +69,12 @@ class RegionMonitor:
         self._quarantine = quarantine = Quarantine(scanner, exclusions)
         self._tracker = tracker = Tracker(scanner, config, exclusions, quarantine)
         self._incidents = incidents = Incidents(layout, geometry, tracker)
+        cells = CellTable(geometry, config, thresholds)
+        self._baseline = Baseline(scanner, cells)
         self._investigator = Investigator(
-            scanner, config, thresholds, exclusions, quarantine, tracker, incidents
+            scanner, config, thresholds, exclusions, quarantine, tracker, incidents, self._baseline
         )
-        self._assessor = Assessor(scanner, CellTable(geometry, config, thresholds))
+        self._assessor = Assessor(scanner, cells)
         self._publisher = Publisher(layout, incidents)
         self._initial_state = build_empty_state(geometry.slot_count)
         if state is not None:
@@ -146,9 +149,7 @@ class RegionMonitor:
             blind_fraction=self._assessment.blind_fraction,
             background_cps=float(own_levels_cps.mean()) if len(own_levels_cps) else 0.0,
             rain_fraction=float(scalars[RAIN]),
-            silent_slots=tuple(
-                np.flatnonzero(own & ~self._assessor.find_live_slots(time_s)).tolist()
-            ),
+            silent_slots=tuple(np.flatnonzero(self._assessor.find_silent_slots(time_s)).tolist()),
             quarantined_slots=tuple(
                 slot for slot in self._quarantine.list_reported_slots(time_s) if own[slot]
             ),
@@ -213,6 +214,7 @@ class RegionMonitor:
             is_continued = state.scalars[LEARNED_S] > 0 and state.time_s <= first_s
             start_s = max(state.time_s, first_s - MAX_BACKFILL_S) if is_continued else first_s
             self._scanner.restart(state, start_s)
+            self._baseline.forget()
             self._exclusions.invalidate(start_s)
             self._exclusions.write()
             for slot in np.flatnonzero(state.quarantine).tolist():
@@ -255,7 +257,7 @@ class RegionMonitor:
             self._assessment_due_s = min(self._assessment_due_s, time_s + BLOCK_S)
             if history.get_scalars(history.learned_block)[LEARNED_S] >= CALIBRATION_S:
                 self._is_calibrating, self._hot_spots = False, None
-                history.cursors[FLOOR] = history.learned_block + 1
+                history.raise_floor(history.learned_block + 1)
         elif self._stuck_due_s <= time_s:
             self._stuck_due_s = time_s + assessment.MAX_PERIOD_S
             self._quarantine.add_stuck_slots(time_s)
@@ -266,6 +268,8 @@ class RegionMonitor:
         publisher, investigator = self._publisher, self._investigator
         publication = self._incidents.review(time_s)
         is_ending = publisher.is_alarm and not publication.tracks
+        if is_ending:
+            self._assessor.forget_evidence()
         if self._assessment_due_s <= time_s or is_ending:
             self._assess(time_s)
         if publication.tracks:
@@ -299,7 +303,11 @@ class RegionMonitor:
         if not self._is_calibrating:
             self._exclusions.write()
             self._scanner.learn(time_s)
-            self._assessment = result = self._assessor.assess(time_s)
+            result = self._assessor.assess(time_s)
+            self._baseline.review(time_s, self._assessor.classes, result.is_excluded)
+            self._assessment = (
+                result._replace(is_excluded=False) if self._baseline.is_doubted else result
+            )
             is_waiting = not (
                 result.is_excluded or result.is_coverage_lost or self._publisher.is_alarm
             )

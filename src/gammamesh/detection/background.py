@@ -54,15 +54,15 @@ MIN_LEVEL_CPS = 0.02
 DRIFT_VARIANCE_PER_S = 0.007**2 / 3600
 """Of a level's random walk, relative to the squared level."""
 
-RAIN_DRIFT_VARIANCE_PER_S = 0.02**2 / 900
+RAIN_DRIFT_VARIANCE_PER_S = 0.015**2 / 900
 """Added to it at full activity, for the part of the weather that the field does not resolve."""
 
-RESPONSE_VARIANCE = 0.3**2
+RESPONSE_VARIANCE = 0.24**2
 """Of an unlearned rain response, relative to the squared level."""
 
 RESPONSE_MEMORY_S = 60 * 86_400
-RESPONSE_VARIANCE_PER_RISE = 0.05**2 / 0.3
-"""A response differs from shower to shower: by 5% for each 30% that the field moves."""
+RESPONSE_VARIANCE_PER_RISE = 0.035**2 / 0.3
+"""A response differs from shower to shower: by 3.5% for each 30% that the field moves."""
 
 ERROR_VARIANCE = 0.15**2
 """Of one detector's excess about the source model, relative to the squared offset."""
@@ -91,7 +91,7 @@ def get_drift_variance(activity: float) -> float:
 
 
 @compile_kernel
-def _move_field(block: Singles, changes: Singles) -> None:
+def move_field(block: Singles, changes: Singles) -> None:
     for slot in range(len(changes)):
         change = changes[slot]
         block[FIELD, slot] += change
@@ -107,7 +107,7 @@ def _predict(previous: Singles, block: Singles, activity: float) -> None:
         source, destination = previous[row], block[row]
         for slot in range(len(source)):
             destination[slot] = source[slot]
-    _move_field(block, block[SLOPE])
+    move_field(block, block[SLOPE])
     for slot in range(block.shape[1]):
         squared_cps = block[LEVEL, slot] ** 2
         block[P_LL, slot] += squared_cps * (get_drift_variance(activity) * BLOCK_S)
@@ -235,7 +235,7 @@ def _update_field(block: Singles, scalars: Singles, smoother: Singles, scratch: 
         block[SLOPE, slot] = (
             damping * slope + 0.45 * change - (0.01 + 0.1 * local_gain) * (slope - mean_slope)
         )
-    _move_field(block, scratch[_CORRECTION])
+    move_field(block, scratch[_CORRECTION])
     scalars[RAIN] = max(scalars[RAIN] * (1 - BLOCK_S / 14_400) + mean_change, 0.0)
 
 

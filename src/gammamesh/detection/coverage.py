@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from gammamesh.detection.arrays import Flags, Floats, Indexes, Singles, compile_kernel
 from gammamesh.detection.background import DRIFT_VARIANCE_PER_S
 from gammamesh.detection.geometry import Geometry, build_grid
+from gammamesh.detection.scanner import Measurement
 from gammamesh.detection.thresholds import Thresholds, compute_thresholds
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.site import RegionLayout
@@ -48,6 +49,11 @@ class Coverage(NamedTuple):
 
 
 @compile_kernel
+def get_rain_efficiency(activity: float) -> float:
+    return 1 - (1 - RAIN_EFFICIENCY) * min(3 * activity, 1.0)
+
+
+@compile_kernel
 def _fill_weakest(
     slots: Indexes, squares: Singles, weights: Singles, total: float, rest: float, out: Singles
 ) -> None:
@@ -66,27 +72,31 @@ def _fill_weakest(
 
 
 @compile_kernel
-def _count_unexcluded(
-    slots: Indexes, responses: Singles, classes: Classes, terms: Singles, covered_window_count: int
+def _renew_evidence(
+    slots: Indexes,
+    responses: Singles,
+    classes: Classes,
+    excesses: Floats,
+    weights: Floats,
+    strength_cps: float,
+    firsts_s: Indexes,
+    oldest_s: Indexes,
+    evidence_s: Indexes,
 ) -> int:
-    """Count the cells in which no window's log likelihood ratio is below the lower threshold.
-
-    `terms` is [windows, slots, 2]: the score and half the information, for the target strength.
-    """
-    count = 0
+    expired_count = 0
     for cell in range(len(slots)):
-        if classes[cell] == 0:
-            continue
-        count += 1
-        for window in range(covered_window_count if classes[cell] == 2 else len(terms)):
-            ratio = np.float32(0)
-            for tap in range(slots.shape[1]):
-                slot, response = slots[cell, tap], responses[cell, tap]
-                ratio += response * (terms[window, slot, 0] - response * terms[window, slot, 1])
-            if ratio < -MISS_NATS:
-                count -= 1
+        limit_s = oldest_s[classes[cell]]
+        for window in range(len(firsts_s)):
+            if evidence_s[cell] >= limit_s or firsts_s[window] < limit_s:
                 break
-    return count
+            ratio = 0.0
+            for tap in range(slots.shape[1]):
+                slot, model = slots[cell, tap], strength_cps * responses[cell, tap]
+                ratio += model * (excesses[window, slot] - 0.5 * model) * weights[window, slot]
+            if ratio < -MISS_NATS:
+                evidence_s[cell] = firsts_s[window]
+        expired_count += evidence_s[cell] < limit_s
+    return expired_count
 
 
 class CellTable:
@@ -94,7 +104,8 @@ class CellTable:
 
     def __init__(self, geometry: Geometry, config: DetectionConfig, thresholds: Thresholds) -> None:
         self.x_m, self.y_m = geometry.build_axes(geometry.cell_m)
-        points = build_grid(self.x_m, self.y_m)
+        self.points = points = build_grid(self.x_m, self.y_m)
+        self.count = len(points)
         slots, self._responses = geometry.compute_nearest_responses(points, TAP_COUNT)
         self._slots = slots.astype(np.uint16)
         self._squares = self._responses**2
@@ -134,32 +145,40 @@ class CellTable:
         weakest_cps = np.sqrt(self.compute_weakest_squares(covered_variances), dtype=np.float64)
         return Coverage(self.x_m, self.y_m, classes, weakest_cps.reshape(shape))
 
-    def count_unexcluded(
+    def renew_evidence(
         self,
         classes: Classes,
-        excesses: Floats,
-        variances: Floats,
-        covered_window_count: int,
-        efficiency: float,
+        windows: Measurement,
+        firsts_s: Indexes,
+        activity: float,
+        oldest_s: Indexes,
+        evidence_s: Indexes,
     ) -> int:
-        """Return how many covered and slow cells may still hold a target source.
+        """Run the SPRT of the target strength against none, and return how many cells stay open.
 
-        Covered cells may use only the first `covered_window_count` windows. `efficiency` is the
-        fraction of a source's excess that the field leaves in `excesses` [windows, slots].
+        A cell is open while its `evidence_s` is before `oldest_s[its class]`. The first of
+        `windows` that crosses the lower threshold sets `evidence_s` to its entry in `firsts_s`.
         """
-        strength_cps = efficiency * self._target_cps
-        terms = np.empty((*excesses.shape, 2), np.float32)
-        terms[..., 0] = strength_cps * excesses / variances
-        terms[..., 1] = 0.5 * strength_cps**2 / variances
-        return _count_unexcluded(self._slots, self._responses, classes, terms, covered_window_count)
+        # In rain, the field takes part of a source's excess out of the windows.
+        strength_cps = self._target_cps * get_rain_efficiency(activity) ** 0.5
+        return _renew_evidence(
+            self._slots,
+            self._responses,
+            classes,
+            windows.excess,
+            1 / windows.variance,
+            strength_cps,
+            firsts_s,
+            oldest_s,
+            evidence_s,
+        )
 
 
-def predict_variance(
-    duration_s: int, count_variance: Floats, level_cps: Floats, level_variance: Floats
-) -> Floats:
-    """Return the variance of the mean excess of the next `duration_s` seconds."""
+def predict_dry_variance(duration_s: int, level_cps: Floats) -> Floats:
+    """Return the variance of a window's mean excess, with the filter in its steady state."""
+    level_variance = np.sqrt(DRIFT_VARIANCE_PER_S * level_cps**3)
     drift_variance = DRIFT_VARIANCE_PER_S * duration_s / 3 * level_cps**2
-    return count_variance / duration_s + level_variance + drift_variance
+    return level_cps / duration_s + level_variance + drift_variance
 
 
 def compute_coverage(
@@ -172,14 +191,10 @@ def compute_coverage(
     """Return the coverage of the `live` slots (default: all) once the background is learned."""
     geometry = Geometry(layout, config)
     level_cps = np.full(geometry.slot_count, np.maximum(background_cps, 0.1) * (1 + rain_fraction))
-    level_variance = np.sqrt(DRIFT_VARIANCE_PER_S * level_cps**3)  # the filter's steady state
-    efficiency = 1 - (1 - RAIN_EFFICIENCY) * min(rain_fraction / 0.3, 1)
+    efficiency = get_rain_efficiency(float(rain_fraction))
     is_usable = geometry.active if live is None else geometry.active & live
     covered_variances, slow_variances = (
-        np.where(
-            is_usable, predict_variance(duration_s, level_cps, level_cps, level_variance), 1e30
-        )
-        / efficiency
+        np.where(is_usable, predict_dry_variance(duration_s, level_cps) / efficiency, 1e30)
         for duration_s in (COVERED_S, SLOW_S)
     )
     table = CellTable(geometry, config, compute_thresholds(layout, config))

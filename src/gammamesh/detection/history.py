@@ -149,6 +149,10 @@ class History:
         block = max(time_s, self.floor_s) // BLOCK_S
         self.cursors[LEARNED] = min(self.learned_block, block - 1)
 
+    def raise_floor(self, block: int) -> None:
+        """Keep windows and rewinds from reaching before `block`."""
+        self.cursors[FLOOR] = block
+
     def store_readings(
         self, slots: Indexes, times_s: Indexes, counts: Indexes, horizon_s: int
     ) -> tuple[int, int, int]:

@@ -35,6 +35,12 @@ BEARING_COUNT = 14
 DRY_FIELD_NATS = 11.0
 """Minus the log prior probability of an untracked field in dry weather."""
 
+DISTANT_SOURCE_NATS = 9.0
+"""The same for a step in the field, which only a strong source far away can cause."""
+
+RAIN_RISE_S = 100
+"""Windows shorter than this hold a proportionally smaller change of the field."""
+
 TEXTURE = 0.2
 """Scatter between detectors, relative to a smooth residual."""
 
@@ -234,15 +240,20 @@ class PresentTest:
         level = np.median(window.excess[self._nearest_slots], axis=1)
         limit = 4 * np.sqrt(variance) + np.abs(level)
         residual = np.clip(window.excess - level, -limit, limit) + level
-        residual[near.slots] = window.excess[near.slots]
+        # Vehicles and unlearned shelter only ever lower a detector.
+        residual[near.slots] = np.maximum(window.excess, level - 0.75 * limit)[near.slots]
         excess = np.where(is_measured, residual + window.background - state[LEVEL], 0)
         loadings = np.maximum(state[RESPONSE], 0).astype(np.float64)
         # A smooth residual that is not rain reaches sheltered detectors too.
         shelter = 1 - loadings / np.maximum(loadings[near.slots].mean(), 1e-3)
         texture = variance + (TEXTURE**2 + np.clip(shelter - 0.3, 0, 1) ** 2) * level**2
-        scale = max(np.abs(level).max() / window.background.mean() / 0.2, 1.0)
+        scale = min(max((time_s - first_s + 30) / RAIN_RISE_S, 0.4), 1.0)
         field_prior = -DRY_FIELD_NATS * (1 - self._get_disturbance(near.slots, first_s, time_s))
-        variants = [(variance, None, 0.0), (texture, scale, field_prior)]
+        variants = [(variance, None, 0.0), (variance, scale, field_prior)]
+        step = np.abs(level).max() / window.background.mean()
+        if np.count_nonzero(level**2 > 9 * variance) >= 5:
+            scale, field_prior = max(step / 0.2, 1.0), min(field_prior, -DISTANT_SOURCE_NATS)
+            variants.append((texture, scale, field_prior))
         measured_slots = near.slots[is_measured[near.slots]]
         if len(measured_slots) >= 12:
             spread = 1.48 * np.median(np.abs((residual - level) / np.sqrt(texture))[measured_slots])

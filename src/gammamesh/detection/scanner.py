@@ -12,7 +12,6 @@ from gammamesh.detection.history import (
     ACTIVITY,
     BLOCK_S,
     DISPERSION,
-    FLOOR,
     LEVEL,
     P_LL,
     P_LR,
@@ -65,7 +64,7 @@ class Learner:
     def __init__(self, geometry: Geometry) -> None:
         self.geometry = geometry
         self.history = history = History(geometry.slot_count)
-        self._rings = history.counts, history.blocks, history.scalars, history.cursors
+        self.rings = history.counts, history.blocks, history.scalars, history.cursors
         self._smoother = np.vstack(
             [build_polynomials(geometry), build_smoother(geometry)], dtype=np.float32
         )
@@ -76,7 +75,7 @@ class Learner:
         self.history.restart(first_s, aged.rows, aged.scalars)
 
     def learn(self, time_s: int) -> None:
-        background.learn_blocks(*self._rings, self._smoother, self._scratch[0], time_s)
+        background.learn_blocks(*self.rings, self._smoother, self._scratch[0], time_s)
 
     def get_state(self, time_s: int) -> BackgroundState:
         """Return the newest retained state before `time_s`, or else the oldest."""
@@ -112,7 +111,7 @@ class Learner:
         out = np.empty(shape, np.float32)
         reference_s = last_s if reference_s is None else max(reference_s, self.history.floor_s)
         windows.measure_windows(
-            *self._rings, firsts_s, last_s, reference_s, is_net, self._scratch[0], out
+            *self.rings, firsts_s, last_s, reference_s, is_net, self._scratch[0], out
         )
         return Measurement(*out.transpose(1, 0, 2).astype(np.float64, order="C"))
 
@@ -140,7 +139,7 @@ class Learner:
         rows[LEVEL] = np.where(is_measured, np.maximum(rows[LEVEL] + step.excess, 0.1), rows[LEVEL])
         rows[P_LL] += np.where(is_measured, 0.01 * step.excess**2 + 4 * step.variance, 0)
         rows[[SLOPE, P_LR]] = 0
-        history.cursors[FLOOR] = block + 1
+        history.raise_floor(block + 1)
 
 
 class Scanner(Learner):
@@ -160,7 +159,7 @@ class Scanner(Learner):
     def scan(self, first_s: int, last_s: int, stride_s: int = 1) -> ScanResult:
         """Screen every `stride_s` seconds from `first_s`, until a trigger, a drop or `last_s`."""
         time_s, z_value = screen.scan_seconds(
-            *self._rings,
+            *self.rings,
             self._smoother,
             self.table,
             self.triggers,

@@ -11,7 +11,6 @@ from gammamesh.detection.background import DRIFT_VARIANCE_PER_S, ERROR_VARIANCE
 from gammamesh.detection.history import (
     ACTIVITY,
     DISPERSION,
-    FIELD,
     LEVEL,
     P_EE,
     P_LL,
@@ -98,7 +97,7 @@ def decode_state(data: bytes, slot_count: int) -> BackgroundState:
     state = build_empty_state(slot_count, time_s)
     response, level_sd, response_sd, correlation, slope = slots["ratios"].T.astype(np.float32)
     level, rows = slots["level"], state.rows[:, : len(slots)]
-    rows[LEVEL], rows[RESPONSE], rows[SLOPE], rows[FIELD] = level, response * level, slope, 0
+    rows[LEVEL], rows[RESPONSE], rows[SLOPE] = level, response * level, slope
     rows[P_LL], rows[P_RR] = (level_sd * level) ** 2, (response_sd * level) ** 2
     rows[P_LR] = correlation * level_sd * response_sd * level**2
     state.scalars[:], state.quarantine[: len(slots)] = scalars, slots["quarantine"]

@@ -1,0 +1,125 @@
+"""Remembers the background from before the region last lost the evidence that it was clear.
+
+A faint source that arrives with a first shower looks like a high rain response, and the filter may
+learn it. It stays when the rain's activity decays, so it shows against the earlier background.
+"""
+
+import numpy as np
+
+from gammamesh.detection import screen
+from gammamesh.detection.arrays import Flags, Point, Singles
+from gammamesh.detection.background import DRIFT_VARIANCE_PER_S, move_field
+from gammamesh.detection.coverage import CellTable, Classes
+from gammamesh.detection.history import (
+    ACTIVITY,
+    BLOCK_S,
+    FIELD,
+    LEVEL,
+    OFFSET,
+    P_LE,
+    P_LL,
+    P_LR,
+    P_RE,
+    P_RR,
+    RESPONSE,
+)
+from gammamesh.detection.scanner import Measurement, Scanner
+from gammamesh.detection.state import BackgroundState
+
+ANCHOR_AGE_S = 900
+MAX_HOLD_S = 5 * 3600
+WINDOW_S = 300
+PERIOD_S = 128
+HOLD_ACTIVITY = 0.25
+RESTORE_SIGMAS = 7.5
+RESTORED_SLOT_COUNT = 16
+_RESTORED_ROWS = np.array([LEVEL, RESPONSE, P_LL, P_LR, P_RR])[:, None]
+
+
+class Baseline:
+    """`is_doubted`: evidence of a source was seen, and the earlier background cannot exclude it."""
+
+    def __init__(self, scanner: Scanner, cells: CellTable) -> None:
+        self._scanner = scanner
+        self._cells = cells
+        self._anchor: BackgroundState | None = None
+        self._is_held = False
+        self._doubted_cells: Flags = np.zeros(cells.count, np.bool_)
+        self._restored_slots: Flags = np.zeros(scanner.geometry.slot_count, np.bool_)
+        self._due_s = 0
+        self.is_doubted = False
+
+    def forget(self) -> None:
+        self._anchor, self._is_held, self.is_doubted, self._due_s = None, False, False, 0
+        self._doubted_cells[:] = self._restored_slots[:] = False
+
+    def add_doubt(self, point: Point) -> None:
+        """Note that evidence of a source at `point` has faded without being refuted."""
+        if self._is_held:
+            radius_m = 0.6 * self._scanner.geometry.spacing_m
+            self._doubted_cells |= np.hypot(*(self._cells.points - point).T) < radius_m
+            self.is_doubted, self._due_s = True, 0
+
+    def review(self, time_s: int, classes: Classes, is_excluded: bool) -> None:
+        """Call after each assessment. `is_excluded` is the absent test's result."""
+        scanner, history = self._scanner, self._scanner.history
+        activity = float(history.get_scalars(history.learned_block)[ACTIVITY])
+        is_unsure = not is_excluded or activity > HOLD_ACTIVITY
+        if self._anchor is None or (not self._is_held and (is_unsure or time_s >= self._due_s)):
+            self._anchor = scanner.get_state(time_s - ANCHOR_AGE_S)
+            self._due_s = time_s + ANCHOR_AGE_S
+        if is_unsure and not self._is_held:
+            self._is_held, self._due_s = True, time_s + PERIOD_S
+        if not self._is_held or time_s < self._due_s:
+            return
+        self._due_s = time_s + PERIOD_S
+        first_s = max(time_s + 1 - WINDOW_S, history.floor_s) // BLOCK_S * BLOCK_S
+        window, predicted = self._measure(self._anchor, first_s, time_s)
+        evidence_s, oldest_s = np.zeros(len(classes), np.int64), np.array([0, 1, 1])
+        self._cells.renew_evidence(
+            classes, window, np.ones(1, np.int64), activity, oldest_s, evidence_s
+        )
+        is_open = (evidence_s == 0) & (classes > 0)
+        self._doubted_cells &= is_open
+        self.is_doubted = bool(self._doubted_cells.any())
+        if (not is_unsure and not is_open.any()) or time_s > self._anchor.time_s + MAX_HOLD_S:
+            self.forget()
+        elif first_s > self._anchor.time_s + ANCHOR_AGE_S:
+            self._restore_peak(window, predicted, first_s)
+
+    def _measure(
+        self, anchor: BackgroundState, first_s: int, time_s: int
+    ) -> tuple[Measurement, Singles]:
+        """Return the window against `anchor`, and the anchor's rows carried forward to it."""
+        scanner = self._scanner
+        window = scanner.measure(np.array([first_s]), time_s, is_net=True)
+        state, predicted = scanner.get_state(first_s), anchor.rows.copy()
+        if state.time_s > anchor.time_s:
+            move_field(predicted, state.rows[FIELD] - predicted[FIELD])
+            elapsed_s = state.time_s - anchor.time_s
+            predicted[P_LL] += DRIFT_VARIANCE_PER_S * elapsed_s * predicted[LEVEL] ** 2
+            window.excess[:] += state.rows[LEVEL] - predicted[LEVEL]
+            window.variance[:] += np.where(anchor.rows[LEVEL] > 0, predicted[P_LL], 1e30)
+            window.variance[:] += (0.3 * state.rows[OFFSET]) ** 2
+        return window, predicted
+
+    def _restore_peak(self, window: Measurement, predicted: Singles, first_s: int) -> None:
+        """Unlearn the levels around a significant peak, which the present test then sees."""
+        scanner = self._scanner
+        measurement = np.array([window.excess[0], window.variance[0]], np.float32)
+        measurement[0, self._restored_slots] = 0
+        triggers = np.full_like(scanner.triggers, RESTORE_SIGMAS)
+        cell = screen.find_peak(scanner.table, triggers, measurement, measurement.copy())[0]
+        if cell < 0:
+            return
+        distances_m = scanner.geometry.compute_distances_m(tuple(scanner.table.points[cell]))
+        slots = np.argsort(distances_m)[:RESTORED_SLOT_COUNT]
+        slots = slots[predicted[LEVEL, slots] > 0]
+        self._restored_slots[slots] = True
+        scanner.history.rewind(first_s)
+        block = scanner.history.learned_block
+        rows = scanner.history.get_block(block)
+        rows[_RESTORED_ROWS, slots] = predicted[_RESTORED_ROWS, slots]
+        rows[P_LE, slots] = rows[P_RE, slots] = 0
+        scanner.history.raise_floor(block + 1)
+        scanner.history.get_scalars(block)[ACTIVITY] += 0.1
