@@ -35,7 +35,10 @@ from gammamesh.wire.reading_codec import decode_block, encode_block
 FORWARD_DEADLINE_S = 0.6
 APPEND_DEADLINE_S = 0.97
 FOLLOWER_TIMEOUT_S = 2.5
-REQUEUE_INTERVAL_S = 45.0
+REQUEUE_INTERVAL_S = 30.0
+OVERDUE_AGE_S = 20
+# A new forward stream bounds the holes that its ledgers collect.
+STREAM_DURATION_S = 300.0
 MAX_FUTURE_S = 3
 MIN_GAP_S = 10
 MIN_SAMPLE_READING_COUNT = 10
@@ -70,6 +73,7 @@ class Ingest:
         scorer: Scorer,
     ) -> None:
         self._region = plan.layout.region
+        self._detector_count = len(plan.layout.list_owned_slots(self._region))
         self._link_bytes_per_s = config.bytes_per_s
         self._peer_addresses = peer_addresses
         self._radio = radio
@@ -84,7 +88,7 @@ class Ingest:
         self._leadership: tuple[int, int | None] = (-1, None)
         self._tail: Ledger | None = None
         self._handled_s = -1
-        self._requeue_at = math.inf
+        self._requeue_at = self._stream_ends_at = math.inf
         self._is_requeue_urgent = False
         self._encoder = ForwardEncoder()
         self._decoders = {rank: ForwardDecoder() for rank in peer_addresses}
@@ -135,10 +139,7 @@ class Ingest:
                 return ended_at + deadline_s
             time_s, ended_at = time_s - 1, ended_at - 1
         self._handled_s = time_s
-        if self._is_requeue_urgent or (
-            now >= self._requeue_at and not self.pending.has_queued_readings
-        ):
-            self._requeue(now)
+        self._requeue(time_s, now)
         received, self._received = pack_readings(self._received), []
         self.pending.add_readings(received, self._state.ledger, int(site_time) + MAX_FUTURE_S)
         if self._tail is not None:
@@ -172,11 +173,18 @@ class Ingest:
         self._is_requeue_urgent, self._handled_s = True, tail.time_s
         self._scorer.take_over(tail.time_s)
 
-    def _requeue(self, now: float) -> None:
-        """Take every held reading again, in case the leader did not keep it."""
-        self.pending.requeue(self._state.ledger, self._tail)
-        self._requeue_at, self._is_requeue_urgent = now + REQUEUE_INTERVAL_S, False
-        self._encoder = ForwardEncoder()
+    def _requeue(self, time_s: int, now: float) -> None:
+        """Queue held readings again: all after a disruption, else now and then the overdue ones."""
+        if self._is_requeue_urgent:
+            self.pending.requeue(self._state.ledger, self._tail)
+            self._is_requeue_urgent, self._stream_ends_at = False, now
+        elif now >= self._requeue_at and not self.pending.has_queued_readings:
+            self.pending.requeue(self._state.ledger, self._tail, time_s - OVERDUE_AGE_S)
+        else:
+            return
+        self._requeue_at = now + REQUEUE_INTERVAL_S
+        if now >= self._stream_ends_at:
+            self._encoder, self._stream_ends_at = ForwardEncoder(), now + STREAM_DURATION_S
 
     def _is_second_complete(self, time_s: int, now: float) -> bool:
         if self._raft.is_leader and any(
@@ -190,7 +198,7 @@ class Ingest:
         backlog_bytes = self._radio.get_backlog_bytes(leader, Priority.BACKFILL)
         if backlog_bytes > MAX_FORWARD_BACKLOG_BYTES:
             return
-        readings = self.pending.take_fresh(time_s, self._get_reading_limit(MAX_FORWARD_FRACTION))
+        readings = self._take_fresh(time_s, MAX_FORWARD_FRACTION)
         data = self._encoder.encode(Forward(time_s, readings, self.pending.take_floors(time_s)))
         self._record_size(data, readings)
         self._radio.send(leader, messages.FORWARD + data, Priority.FRESH, now, reliable=True)
@@ -200,6 +208,11 @@ class Ingest:
             self._radio.send(
                 leader, messages.BACKFILL + data, Priority.BACKFILL, now, reliable=True
             )
+
+    def _take_fresh(self, time_s: int, link_fraction: float) -> PackedReadings:
+        """Never take less than a second: part of one shows a strong source at a wrong position."""
+        limit = max(self._get_reading_limit(link_fraction), self._detector_count)
+        return self.pending.take_fresh(time_s, limit)
 
     def _get_reading_limit(self, link_fraction: float) -> int:
         return int(link_fraction * self._link_bytes_per_s / self._bytes_per_reading)
@@ -232,7 +245,7 @@ class Ingest:
     def _take_readings(
         self, tail: Ledger, time_s: int, unapplied_bytes: int, now: float
     ) -> PackedReadings:
-        readings = self.pending.take_fresh(time_s, self._get_reading_limit(MAX_ENTRY_FRACTION))
+        readings = self._take_fresh(time_s, MAX_ENTRY_FRACTION)
         if self.pending.has_backfill:
             fraction = self._get_backfill_fraction(unapplied_bytes, now)
             limit = self._get_reading_limit(fraction) - readings.shape[1]

@@ -1,11 +1,11 @@
 """Which readings a region's log holds, and the codec of its reading entries.
 
 An entry is coded against the ledger that precedes it. For each slot heard from in the last
-`WINDOW_S`, the ledger knows which of those seconds it awaits, so the entry only selects among them:
-first in the entry's own second, where nearly all are present, then in the earlier ones. Any other
+`WINDOW_S`, the ledger knows which of those seconds it awaits, so the entry only selects among them,
+second by second, because most seconds have nearly all of their readings or none. Any other
 reading is in an explicit run. All arithmetic is on integers, so replicas cannot diverge.
 
-Entry layout: a zero bit, the time step, the two selections, the runs, the floors, and the
+Entry layout: a zero bit, the time step, the selections, the runs, the floors, and the
 counts in slot and time order.
 """
 

@@ -19,26 +19,22 @@ from gammamesh.wire.bit_stream import (
 )
 from gammamesh.wire.packed import TIME_BITS, TIME_MASK, Integers, PackedReadings
 
-WINDOW_S = 12
+WINDOW_S = 16
 
 
 @compile_codec
-def _list_candidates(
-    heads: Integers, holes: Integers, first_s: int, last_s: int, heard_s: int
-) -> Integers:
-    """Return the awaited keys of those seconds, for slots with a head at `heard_s` or later."""
-    candidates = np.zeros(len(heads) * (last_s - first_s + 1), np.int64)
+def _list_candidates(heads: Integers, holes: Integers, time_s: int, heard_s: int) -> Integers:
+    """Return the awaited keys of `time_s`, for slots with a head at `heard_s` or later."""
+    candidates = np.zeros(len(heads), np.int64)
     size = hole_index = 0
     for slot in range(len(heads)):
-        if heads[slot] < heard_s:
-            continue
-        for time_s in range(first_s, last_s + 1):
-            key = slot << TIME_BITS | time_s
-            while hole_index < len(holes) and holes[hole_index, 1] < key:
-                hole_index += 1
-            if time_s > heads[slot] or (hole_index < len(holes) and holes[hole_index, 0] <= key):
-                candidates[size] = key
-                size += 1
+        key = slot << TIME_BITS | time_s
+        while hole_index < len(holes) and holes[hole_index, 1] < key:
+            hole_index += 1
+        is_in_hole = hole_index < len(holes) and holes[hole_index, 0] <= key
+        if heads[slot] >= heard_s and (time_s > heads[slot] or is_in_hole):
+            candidates[size] = key
+            size += 1
     return candidates[:size]
 
 
@@ -95,11 +91,13 @@ def code_entry_keys(
     if time_s >= TIME_MASK:
         stream[IS_INVALID], time_s = 1, 0
     oldest_s = max(time_s - WINDOW_S, 0)
-    candidates = _list_candidates(heads, holes, time_s, time_s, oldest_s)
-    current, keys = _code_candidates(stream, keys, candidates)
-    candidates = _list_candidates(heads, holes, oldest_s, time_s - 1, oldest_s)
-    late, keys = _code_candidates(stream, keys, candidates)
-    keys = _merge_keys(current, _merge_keys(late, code_keys(stream, keys, time_s)))
+    selected = np.zeros(0, np.int64)
+    for second in range(time_s, oldest_s - 1, -1):
+        candidates = _list_candidates(heads, holes, second, oldest_s)
+        if len(candidates):
+            chosen, keys = _code_candidates(stream, keys, candidates)
+            selected = _merge_keys(selected, chosen)
+    keys = _merge_keys(selected, code_keys(stream, keys, time_s))
     for index in range(1, len(keys)):
         stream[IS_INVALID] |= keys[index] == keys[index - 1]
     floors = code_keys(stream, floors, time_s)

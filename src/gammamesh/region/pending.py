@@ -75,11 +75,13 @@ class PendingReadings:
         for key in self._counts.keys() & readings[0].tolist():
             del self._counts[key]
 
-    def requeue(self, ledger: Ledger, tail: Ledger | None = None) -> None:
-        """Drop what `ledger` no longer awaits, and queue the rest again unless `tail` has it."""
+    def requeue(
+        self, ledger: Ledger, tail: Ledger | None = None, newest_s: int = TIME_MASK
+    ) -> None:
+        """Drop what `ledger` no longer awaits. Queue the rest through `newest_s` that `tail` lacks."""
         awaited = ledger.select_awaited(self._pack(self._counts))
         self._counts = dict(zip(*awaited.tolist(), strict=True))
-        self._queued_keys = (tail or ledger).select_awaited(awaited)[0].tolist()
+        self._queued_keys = (tail or ledger).select_awaited(awaited, newest_s)[0].tolist()
         self._queued_backfill.clear()
         self._floors = {
             slot: floor_s

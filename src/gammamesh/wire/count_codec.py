@@ -4,7 +4,8 @@ Each slot has a running mean and a running mean of its zigzag residuals, in fixe
 replica computes the same code lengths. A count is coded as its residual from the mean, with the
 Rice parameter floor(log2(mean residual)). A residual too large for that, or `NO_READING`, is an
 escape: `ESCAPE_ZERO_COUNT` zero bits, a bit that marks `NO_READING`, and else the count itself.
-After `NO_READING`, one leading bit says whether the slot is still without a reading.
+After `NO_READING`, one leading bit says whether the slot is still without a reading. After a
+count's escape, one leading bit stands for another escape, since a strong source causes many.
 """
 
 import math
@@ -42,6 +43,7 @@ def code_counts(
     """
     packed = np.zeros((2, len(keys)), np.int64)
     mean, residual = INITIAL_MEAN_CPS << FRACTION_BITS, INITIAL_RESIDUAL << FRACTION_BITS
+    follows_escape = False
     for index in range(len(keys)):
         slot, count = keys[index] >> TIME_BITS, counts[index] if len(counts) else 0
         packed[0, index], packed[1, index] = keys[index], NO_READING
@@ -55,7 +57,12 @@ def code_counts(
         rice_bits = get_bit_length(residual >> FRACTION_BITS + 1)
         code = 2 * (count - expected) if count >= expected else 2 * (expected - count) - 1
         limit = int(ONE * ESCAPE_ZERO_COUNT)
-        quotient = code_unary(stream, limit if is_missing else code >> rice_bits, limit)
+        quotient = limit if is_missing else min(code >> rice_bits, limit)
+        if follows_escape and code_bits(stream, int(quotient == limit), ONE):
+            quotient = limit
+        else:
+            quotient = code_unary(stream, quotient, limit)
+        follows_escape = False
         if quotient < limit:
             code = quotient << rice_bits | code_bits(stream, code, rice_bits)
             count = expected - (code + 1 >> 1) if code & 1 else expected + (code >> 1)
@@ -69,7 +76,7 @@ def code_counts(
         else:
             width = code_bits(stream, get_bit_length(count), ONE * WIDTH_BITS)
             count = code_bits(stream, count, width)
-            mean = count << FRACTION_BITS
+            mean, follows_escape = count << FRACTION_BITS, True
             # Poisson noise sets the least residual; repeated escapes double it.
             poisson_residual = int(math.sqrt(count)) * 26 + 16
             residual = max(poisson_residual, min(2 * residual, mean >> 1))

@@ -45,7 +45,8 @@ def unpack_floors(keys: Integers) -> list[Floor]:
 
 
 def sort_readings(packed: PackedReadings) -> PackedReadings:
-    return packed.take(packed[0].argsort(), axis=1)
+    ordered: PackedReadings = packed.take(packed[0].argsort(), axis=1)
+    return ordered
 
 
 def join_readings(blocks: Sequence[PackedReadings]) -> PackedReadings:
