@@ -57,3 +57,18 @@ the leader's death to the first committed readings took p50 7.8 s, worst 13.0 s 
 pauses). Three changes, measured together, gave 4.8 s and 8.1 s: the leader appends behind its
 uncommitted entries at once, an entry fits one frame, and the first forward waits 0.15 s. In a trace of
 the first version, the forward cost 0.9 s and the long entry 1.9 s.
+
+## A hotspot at 10% loss with one node dead
+
+Strength 100,000 in the simulation, three seeds. The counts alone need about 110 B/s, and a link
+delivers about 150 B/s of payload at this loss. The first version committed 65 to 88 of 100 readings a
+second, so its queues grew without end.
+
+| Change | Effect |
+|---|---|
+| Forward through a per-stream ledger, not in self-contained blocks. Neighboring slots differ so much that each count was a 35-bit escape. | Follower's link without a source: 93.7 to 77.6 B/s at 2% loss; mean commit delay 1.88 to 1.74 s. The hot region still fell behind, at 11 bits a reading. |
+| Select readings second by second. With a backlog, one list in slot order alternated between taken and waiting seconds, at about 5 bits a reading. | About 9.5 bits a reading; the queues drain. No cost at 2% loss (65.5 and 65.7 B an entry). |
+| One bit for an escape that follows an escape; forward again only readings older than 20 s; never cut a message below one second of readings | Measured together, 6 seeds: readings commit in 3.1 s at p50 and 13.2 s at p95, and at most 2,143 are pending. |
+
+The last change also matters for correctness: an entry with half of a second's slots showed the source
+at a wrong position.

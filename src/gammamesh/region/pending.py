@@ -78,7 +78,7 @@ class PendingReadings:
     def requeue(
         self, ledger: Ledger, tail: Ledger | None = None, newest_s: int = TIME_MASK
     ) -> None:
-        """Drop what `ledger` no longer awaits. Queue the rest through `newest_s` that `tail` lacks."""
+        """Drop what `ledger` does not await. Queue the rest through `newest_s`, if `tail` does."""
         awaited = ledger.select_awaited(self._pack(self._counts))
         self._counts = dict(zip(*awaited.tolist(), strict=True))
         self._queued_keys = (tail or ledger).select_awaited(awaited, newest_s)[0].tolist()
