@@ -1,6 +1,5 @@
 """What a replica writes to its disk and reads back. `gammamesh.storage` implements it."""
 
-from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
@@ -8,33 +7,10 @@ import msgspec
 
 from gammamesh.consensus.types import StoredState, Write
 from gammamesh.model.decision import Decision
+from gammamesh.model.intervals import Interval
 from gammamesh.model.reading import LogPosition
 
 SEGMENT_ENTRY_COUNT = 256
-
-Interval = tuple[int, int]
-"""(first, last), inclusive."""
-
-
-def count_members(intervals: Iterable[Interval]) -> int:
-    return sum(last - first + 1 for first, last in intervals)
-
-
-def subtract_intervals(
-    intervals: Iterable[Interval], removed: Iterable[Interval]
-) -> list[Interval]:
-    """Return the parts of `intervals` that none of `removed` covers, in the same order."""
-    ordered, parts = sorted(removed), []
-    for first, last in intervals:
-        for removed_first, removed_last in ordered:
-            if removed_first > last:
-                break
-            if removed_first > first:
-                parts.append((first, removed_first - 1))
-            first = max(first, removed_last + 1)
-        if first <= last:
-            parts.append((first, last))
-    return parts
 
 
 class Checkpoint(NamedTuple):
