@@ -6,7 +6,7 @@ from typing import NamedTuple
 import msgspec
 
 from gammamesh.decisions.track import Track, convert_to_estimate, convert_to_source
-from gammamesh.decisions.tracker import Tracker
+from gammamesh.decisions.tracker import MAX_SEGMENT_S, Tracker
 from gammamesh.detection.arrays import Point
 from gammamesh.detection.exclusions import OPEN_END_S
 from gammamesh.detection.fit import predict_excess
@@ -78,8 +78,12 @@ class Incidents:
     def open(self, track: Track, time_s: int) -> None:
         """Add a newly found source, as the continuation of a known one if it can be that."""
         for other in self._tracker.tracks:
-            if other.fading_s is not None and self._is_reachable(other, track):
-                self._tracker.move(other, track.estimate.point, track.first_s, time_s)
+            is_behind = other.motion is not None and other.last_s < time_s - 3
+            if (other.fading_s is not None or is_behind) and self._is_reachable(other, track):
+                first_s = (
+                    max(track.first_s, time_s - MAX_SEGMENT_S) if other.motion else track.first_s
+                )
+                self._tracker.move(other, track.estimate.point, first_s, time_s)
                 if other.fading_s is None:
                     return
         for other in reversed(self._tracker.lost_tracks):
@@ -269,7 +273,7 @@ class Incidents:
             return elapsed_s < STATIONARY_REJOIN_S
         is_similar = 1 / 3 < track.estimate.strength_cps / previous.estimate.strength_cps < 3
         reach_m = slack_m + MAX_SPEED_M_S * (track.last_s - previous.last_s)
-        is_recent = -8 <= elapsed_s < MOVING_REJOIN_S
+        is_recent = (previous.motion is not None or elapsed_s >= -8) and elapsed_s < MOVING_REJOIN_S
         return is_similar and is_recent and distance_m < min(reach_m, 8 * self._geometry.spacing_m)
 
     def _find_track(self, source: Source) -> Track | None:

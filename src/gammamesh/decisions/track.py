@@ -8,6 +8,7 @@ from gammamesh.detection.arrays import Floats
 from gammamesh.detection.exclusions import Exclusion
 from gammamesh.detection.fit import Estimate
 from gammamesh.detection.motion import Surroundings
+from gammamesh.detection.motion_filter import MotionFilter
 from gammamesh.model.decision import Source
 
 NORMAL_95 = 1.96
@@ -42,6 +43,7 @@ class Track:
     min_fit_length_s: int = 0
     citation: CitedReadings | None = None
     surroundings: Surroundings | None = None
+    motion: MotionFilter | None = None
     offset: Exclusion | None = None
     mask: Exclusion | None = None
 

@@ -12,6 +12,7 @@ from gammamesh.detection.exclusions import Exclusion, Exclusions
 from gammamesh.detection.fit import Estimate, SourceFit, predict_excess
 from gammamesh.detection.history import BLOCK_S, LEVEL
 from gammamesh.detection.motion import Surroundings
+from gammamesh.detection.motion_filter import MotionFilter
 from gammamesh.detection.present_test import NEIGHBOR_COUNT, UNMEASURED
 from gammamesh.detection.scanner import Learner, Measurement
 from gammamesh.model.config.detection import DetectionConfig
@@ -27,6 +28,12 @@ VISIBLE_NATS, REACQUIRE_NATS, ABSENT_NATS = 6.0, 10.0, 9.0
 MIN_FADING_S, MAX_FADING_S = 24, 120
 MASK_SIGMAS = 0.08
 """Around a moving source, detectors are masked where it adds this much to one second's noise."""
+
+PRESENT_NATS, RETURNED_NATS = 1.0, 8.0
+"""A moving source fades at the first level of its filter's presence, and returns at the second."""
+
+SEGMENT_NATS, MAX_SEGMENT_S = 40.0, 20
+"""A moving source is located from the fewest seconds that hold this evidence."""
 
 NEAR = 1.5
 """A neighbor's source is located here too when it is within this many spacings of the bounds."""
@@ -96,9 +103,10 @@ class Tracker:
             self._write_offset(track)
 
     def update(self, track: Track, time_s: int) -> None:
+        self._advance_motion(track, time_s)
         if track.fading_s is not None:
             self._search(track, time_s)
-        elif not self._follow_change(track, time_s):
+        elif not (self._follow_motion if track.motion else self._follow_change)(track, time_s):
             age_s, fitted_age_s = time_s - track.segment_s, track.fitted_s - track.segment_s
             if (
                 age_s >= min(1.3 * fitted_age_s, fitted_age_s + 2 * MAX_PERIOD_S)
@@ -111,7 +119,7 @@ class Tracker:
                 and track.fading_s is None
             ):
                 self._exclusions.end(track.mask, track.segment_s + 2 * BLOCK_S)
-                track.mask = track.moved_s = None
+                track.mask = track.moved_s = track.motion = None
         track.updated_s = time_s
         period_s = min(max((time_s - max(track.segment_s, track.opened_s)) // 3, 1), MAX_PERIOD_S)
         if track.fading_s is not None or track.moved_s is not None:
@@ -122,18 +130,72 @@ class Tracker:
 
     def move(self, track: Track, point: Point, first_s: int, time_s: int) -> None:
         """Start a new segment at `first_s` near `point`, or fade if nothing is visible there."""
+        self._start_motion(track, first_s)
+        if not self._start_segment(track, point, first_s, time_s):
+            self._start_fading(track, first_s, time_s)
+            return
+        self._advance_motion(track, time_s)
+        if track.motion is not None and (
+            track.motion.presence_nats < RETURNED_NATS
+            or math.dist(track.motion.get_point(), point) > 1.5 * self._geometry.spacing_m
+        ):
+            track.motion = MotionFilter(self._geometry, track.estimate, first_s - 1)
+
+    def _start_segment(self, track: Track, point: Point, first_s: int, time_s: int) -> bool:
+        """Locate the source near `point` in the seconds from `first_s`, if it is visible there."""
         previous, previous_segment_s = track.estimate, track.segment_s
         track.segment_s = first_s
         if not self._fit(track, point, time_s):
             track.segment_s = previous_segment_s
-            self._start_fading(track, first_s, time_s)
-            return
+            return False
         track.fading_s, track.moved_s = None, time_s
         self._exclusions.end(track.offset, first_s)
         track.offset = None
         self._write_offset(track)
         mask = self._build_mask(previous, 1) | self._build_mask(track.estimate, 1)
         self._replace_mask(track, mask, 2 * first_s - time_s - 2, time_s)
+        return True
+
+    def _start_motion(self, track: Track, change_s: int) -> None:
+        """Start a filter from the present estimate, shortly before the change at `change_s`."""
+        if track.motion is None and not self.is_fixed(track):
+            first_s = max(track.segment_s, change_s - MAX_SEGMENT_S, self._learner.history.floor_s)
+            track.motion = MotionFilter(self._geometry, track.estimate, first_s - 1)
+
+    def _advance_motion(self, track: Track, time_s: int) -> None:
+        if self.is_fixed(track) or (track.motion and time_s - track.motion.time_s > MAX_FADING_S):
+            track.motion = None
+        elif track.moved_s is not None:
+            self._start_motion(track, time_s)
+        while track.motion is not None and (second := track.motion.time_s + 1) <= time_s:
+            track.motion.update(self._measure(track, np.array([second]), second).select(0))
+
+    def _follow_motion(self, track: Track, time_s: int) -> bool:
+        """Move the estimate to the filter's position. Return False if it is there already."""
+        motion, spacing_m = track.motion, self._geometry.spacing_m
+        assert motion is not None
+        if motion.presence_nats <= PRESENT_NATS:
+            if not self._follow_change(track, time_s):
+                self._start_fading(track, max(time_s - 3, track.segment_s), time_s)
+            return True
+        shift_m = math.dist(motion.get_point(), track.estimate.point)
+        if track.fading_s is None and shift_m < max(0.15 * spacing_m, motion.get_spread_m()):
+            return False
+        length_s = min(
+            SEGMENT_NATS / max(motion.nats_per_s, 0.1),
+            spacing_m / max(motion.get_speed_m_s(), 0.1),
+            MAX_SEGMENT_S,
+        )
+        first_s = time_s + 1 - math.ceil(length_s)
+        point = motion.get_point((time_s - first_s) / 2)
+        is_present = motion.presence_nats >= RETURNED_NATS
+        if is_present and self._start_segment(track, point, first_s, time_s):
+            motion.include(track.estimate, (time_s - first_s) / 2)
+        else:
+            track.moved_s = time_s
+            mask = self._build_mask(track.estimate._replace(point=point), 1)
+            self._replace_mask(track, mask | self._build_mask(track.estimate, 0), time_s, time_s)
+        return True
 
     def is_fixed(self, track: Track) -> bool:
         """Return whether the position is a neighbor's, too far away to improve on."""
@@ -163,6 +225,7 @@ class Tracker:
 
     def _start_fading(self, track: Track, first_s: int, time_s: int) -> None:
         if track.fading_s is None:
+            self._start_motion(track, first_s)
             track.fading_s = track.segment_s = first_s
             track.last_s = max(min(track.last_s, first_s), track.first_s)
             margin_s = max(time_s - first_s, time_s - track.updated_s) + 2
@@ -174,6 +237,9 @@ class Tracker:
 
     def _search(self, track: Track, time_s: int) -> None:
         assert track.fading_s is not None
+        is_moving_on = track.motion is not None and track.motion.presence_nats >= RETURNED_NATS
+        if is_moving_on and self._follow_motion(track, time_s) and track.fading_s is None:
+            return
         fading_for_s = time_s + 1 - track.fading_s
         firsts_s = self._learner.list_onsets(
             np.append(RECENT_LENGTHS_S, 400), time_s, track.fading_s
@@ -187,6 +253,8 @@ class Tracker:
             if track.fading_s is None:
                 return
         if fading_for_s < MIN_FADING_S or time_s < track.hold_s:
+            return
+        if is_moving_on and fading_for_s <= MAX_FADING_S:
             return
         absences = [
             surroundings.compute_absence(windows.select(row), 0.7) for row in range(len(firsts_s))
@@ -237,6 +305,11 @@ class Tracker:
                 estimate = reported  # too faint here for this region's own fit to be better
         if estimate.statistic < VISIBLE_NATS and estimate is not reported:
             return False
+        if track.motion is not None and estimate is not reported:
+            # A few seconds of readings can fit a distant, much stronger source as well.
+            limit_m = geometry.spacing_m + 2 * track.motion.get_spread_m()
+            if math.dist(estimate.point, anchor) > limit_m:
+                return False
         track.estimate, track.last_s, track.surroundings = estimate, time_s, None
         track.excess_cps = predict_excess(geometry, estimate)
         counts = self._learner.history.get_counts(first_s, time_s)[:, slots]

@@ -16,6 +16,7 @@ from gammamesh.evaluation.detection.history import History
 from gammamesh.evaluation.detection.placement import draw_seed
 from gammamesh.evaluation.detection.replay import Calibration
 from gammamesh.evaluation.detection.report import Check, Report, Table
+from gammamesh.evaluation.detection.statistics import measure_share_within
 from gammamesh.evaluation.detection.suite import Options, Suite, Task
 from gammamesh.evaluation.detection.suites import false_alarms
 from gammamesh.evaluation.detection.suites.false_alarms import Watch
@@ -46,7 +47,7 @@ class IrssTruth(Struct):
 class IrssResult(Struct, kw_only=True):
     """Errors are those of the standing report in each second that the source is in the field.
 
-    Indoors they start at the alarm. Outdoors, a second without a report is None.
+    A second without a report is None, those before the alarm included.
     """
 
     is_moving: bool
@@ -78,7 +79,7 @@ def _run_irss(task: Task, run: str) -> list[IrssResult]:
         path = [(t, x, y) for t, x, y in source.track if west <= x <= east and south <= y <= north]
         start_s = int(path[0][0])
     else:
-        path = [(t, source.x_m, source.y_m) for t in range(alarm_s or start_s, len(counts))]
+        path = [(t, source.x_m, source.y_m) for t in range(start_s, len(counts))]
     errors_m = [
         min(
             (math.hypot(s.x_m - x, s.y_m - y) for s in history.list_open_sources(int(t))),
@@ -102,18 +103,21 @@ def _summarize_irss(cases: dict[str, list[IrssResult]], options: Options) -> Rep
     rows, checks = [], []
     for run, (result, *_) in cases.items():
         errors_m = [math.inf if error_m is None else error_m for error_m in result.errors_m]
-        median_m, last_m = float(np.median(errors_m)), errors_m[-1]
+        tracked_m = errors_m[max((result.delay_s or 0) - 1, 0) :] or [math.inf]
+        median_m, last_m = float(np.median(tracked_m)), tracked_m[-1]
+        limit_m = _MAX_TRACK_ERROR_M if result.is_moving else 1.0
+        share = measure_share_within(errors_m, limit_m).value
         rows.append(
             {
                 "Run": run,
                 "Alarms before the source": result.early_alarm_count,
                 "Alarm after it enters the field (s)": result.delay_s,
                 "Incidents": result.incident_count,
-                "Error, median / max (m)": f"{median_m:.2f} / {max(errors_m):.2f}",
+                "Median error from then on (m)": f"{median_m:.2f}",
+                "Time in the field with a report": f"{share:.0%} within {limit_m:g} m",
             }
         )
         is_single = result.incident_count == 1 and result.early_alarm_count == 0
-        limit_m = _MAX_TRACK_ERROR_M if result.is_moving else 1.0
         error_m = median_m if result.is_moving else max(median_m, last_m)
         target = f"{run}: one incident within {limit_m:g} m"
         measured = f"{result.incident_count} at {error_m:.2f} m"
