@@ -32,6 +32,10 @@ RADII = np.geomspace(0.04, 5, 18)
 """Of the rings of candidate positions around the highest detector, in detector spacings."""
 
 BEARING_COUNT = 14
+REMOTE_NATS_PER_M, MAX_REMOTE_NATS = 0.12, 14.0
+"""Lowers the prior of positions beyond the bounds or far from every detector. A source there lifts
+one side of the detectors smoothly, as the edge of a shower does."""
+
 DRY_FIELD_NATS = 11.0
 """Minus the log prior probability of an untracked field in dry weather."""
 
@@ -96,12 +100,24 @@ def _build_neighborhood(geometry: Geometry, slot: int) -> _Neighborhood:
     log_priors = np.log(ring_areas_m2 / (BEARING_COUNT * geometry.area_m2)).repeat(BEARING_COUNT)
     all_responses = geometry.compute_responses(points)
     responses = all_responses[:, slots]
+    remote_m = np.hypot(*(points[:, None] - geometry.positions[slots[:16], :2]).T).min(axis=0) - 45
+    outside_m = np.maximum(geometry.bounds_m[:2] - points, points - geometry.bounds_m[2:]).max(
+        axis=1
+    )
+    excess_m = np.maximum(remote_m, outside_m - 15)
+    penalties = np.clip(REMOTE_NATS_PER_M * excess_m, 0, MAX_REMOTE_NATS)
     # A fault's step has the prior that sources which this detector sees best would give it.
     best_counts = (responses.argmax(axis=1) == 0).reshape(len(RADII), -1).sum(axis=1)
     step_log_priors = log_priors[::BEARING_COUNT] + np.log(best_counts + 0.01)
     step_log_responses = np.log(responses[::BEARING_COUNT, 0])
     return _Neighborhood(
-        slots, points, responses, log_priors, step_log_priors, step_log_responses, all_responses
+        slots,
+        points,
+        responses,
+        log_priors - penalties,
+        step_log_priors,
+        step_log_responses,
+        all_responses,
     )
 
 

@@ -26,7 +26,7 @@ WINDOW_LENGTHS_S = np.array([1, 3, 7, 14, 24, 36, 54, 80, 120, 180, 270, 400, 60
 WINDOW_PERIODS_S = np.array([1, 1, 1, 1, 2, 2, 4, 4, 4, 8, 16, 16, 32, 32])
 TAP_COUNT = 12
 SEED_COUNT = 4
-SEED_SIGMAS = 1.5
+SEED_SIGMAS = 2.0
 DROP_SIGMAS = 6.5
 """A detector this far below its background needs attention."""
 
