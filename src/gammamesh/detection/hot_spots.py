@@ -6,7 +6,7 @@ from gammamesh.detection.arrays import Floats
 from gammamesh.detection.geometry import Geometry
 
 RING_COUNT = 16
-MIN_SIGMAS = 4.0
+MIN_SIGMAS = 5.0
 MIN_RATIO = 1.25
 
 

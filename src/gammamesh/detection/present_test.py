@@ -36,7 +36,7 @@ REMOTE_NATS_PER_M, MAX_REMOTE_NATS = 0.12, 14.0
 """Lowers the prior of positions beyond the bounds or far from every detector. A source there lifts
 one side of the detectors smoothly, as the edge of a shower does."""
 
-DRY_FIELD_NATS = 11.0
+DRY_FIELD_NATS = 10.0
 """Minus the log prior probability of an untracked field in dry weather."""
 
 DISTANT_SOURCE_NATS = 9.0
@@ -104,7 +104,7 @@ def _build_neighborhood(geometry: Geometry, slot: int) -> _Neighborhood:
     outside_m = np.maximum(geometry.bounds_m[:2] - points, points - geometry.bounds_m[2:]).max(
         axis=1
     )
-    excess_m = np.maximum(remote_m, outside_m - 15)
+    excess_m = np.maximum(remote_m, outside_m - 5)
     penalties = np.clip(REMOTE_NATS_PER_M * excess_m, 0, MAX_REMOTE_NATS)
     # A fault's step has the prior that sources which this detector sees best would give it.
     best_counts = (responses.argmax(axis=1) == 0).reshape(len(RADII), -1).sum(axis=1)

@@ -37,6 +37,9 @@ from gammamesh.detection.history import (
 )
 
 UNMEASURED_VARIANCE = np.float32(1e30)
+RESPONSE_FLOOR = 0.08
+"""A learned response is uncertain by this fraction more: it holds some of past showers' shapes."""
+
 MIN_LEVEL = np.float32(MIN_LEVEL_CPS)
 
 # Rows of a measurement. EXCESS and its VARIANCE are in cps and cps^2.
@@ -142,6 +145,7 @@ def finish_window(
         background = max(level + state[RESPONSE, slot] * rise, MIN_LEVEL)
         variance = state[P_LL, slot] + drift * level * level
         variance += rise * (state[P_LR, slot] + state[P_LR, slot] + rise * state[P_RR, slot])
+        variance += np.float32(RESPONSE_FLOOR**2) * (state[RESPONSE, slot] * rise) ** 2
         # The learned error applies to the offset that it was learned on. Any change is new.
         offset = net * sums[_OFFSET_SUM, slot] * share
         known = min(offset, state[OFFSET, slot])
