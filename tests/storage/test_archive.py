@@ -2,8 +2,9 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from gammamesh.model.config.storage import StorageConfig
+from gammamesh.model.intervals import subtract_intervals
 from gammamesh.region.archive import read_archived_readings
-from gammamesh.region.store import ArchiveGaps, RegionWrite, subtract_intervals
+from gammamesh.region.store import ArchiveGaps, RegionWrite
 from gammamesh.storage.database import NodeDatabase
 from tests.storage.history import History
 

@@ -12,11 +12,11 @@ import numpy as np
 
 from gammamesh.model.address import get_replica_address, split_replica_address
 from gammamesh.model.errors import ProtocolError
+from gammamesh.model.intervals import Interval
 from gammamesh.model.plan import ReplicaPlan
 from gammamesh.radio.port import Priority, Radio
 from gammamesh.region import messages
 from gammamesh.region.scoring import FOLLOWER_PERIOD_S, Scorer
-from gammamesh.region.store import Interval
 from gammamesh.wire.decision_codec import decode_sources
 from gammamesh.wire.desk_messages import decode_message
 from gammamesh.wire.halo_messages import HALO_DECODER, Subscription

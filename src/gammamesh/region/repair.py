@@ -11,17 +11,16 @@ from typing import NamedTuple
 from gammamesh.model.address import get_replica_address
 from gammamesh.model.config import Config
 from gammamesh.model.errors import ProtocolError
+from gammamesh.model.intervals import Interval, subtract_intervals
 from gammamesh.model.plan import ReplicaPlan
 from gammamesh.radio.port import MAX_MESSAGE_BYTES, Priority, Radio
 from gammamesh.region.messages import REPAIR
 from gammamesh.region.store import (
     ArchiveGaps,
-    Interval,
     RegionStore,
     RegionWrite,
     Segment,
     create_expired_segment,
-    subtract_intervals,
 )
 from gammamesh.wire.decision_codec import decode_decision, encode_decision
 from gammamesh.wire.desk_messages import decode_message, encode_message

@@ -10,13 +10,14 @@ from msgspec.structs import replace
 from gammamesh.model.address import get_replica_address, is_desk
 from gammamesh.model.decision import Decision, Reason, Verdict
 from gammamesh.model.errors import ProtocolError
+from gammamesh.model.intervals import count_members
 from gammamesh.model.plan import ReplicaPlan
 from gammamesh.model.reading import LogPosition, Reading
 from gammamesh.model.status import RegionHealth
 from gammamesh.radio.port import MAX_MESSAGE_BYTES, Priority, Radio
 from gammamesh.region.archive import read_encoded_decisions
 from gammamesh.region.follower_reads import FollowerReads
-from gammamesh.region.store import RegionStore, count_members
+from gammamesh.region.store import RegionStore
 from gammamesh.wire.decision_codec import REASONS, VERDICTS, encode_decision
 from gammamesh.wire.desk_messages import (
     DESK_DECODER,

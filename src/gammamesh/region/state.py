@@ -8,6 +8,7 @@ import msgspec
 from gammamesh.consensus.types import Entry, Snapshot
 from gammamesh.decisions.monitor import REPLAY_WINDOW_S
 from gammamesh.model.decision import Decision
+from gammamesh.model.intervals import Interval
 from gammamesh.model.reading import LOG_START, LogPosition, Reading
 from gammamesh.region.archive import decode_entries, read_archived_readings, sort_distinct
 from gammamesh.region.entries import decode_decision_entry, is_decision_entry
@@ -16,7 +17,6 @@ from gammamesh.region.scoring import FOLLOWER_LAG_S, FOLLOWER_PERIOD_S, Scorer
 from gammamesh.region.store import (
     SEGMENT_ENTRY_COUNT,
     Checkpoint,
-    Interval,
     Keyframe,
     RegionStore,
     RegionWrite,

@@ -3,7 +3,8 @@
 import sqlite3
 
 from gammamesh.model.decision import Decision
-from gammamesh.region.store import Interval, Segment, create_expired_segment
+from gammamesh.model.intervals import Interval
+from gammamesh.region.store import Segment, create_expired_segment
 from gammamesh.storage.sqlite_file import compute_checksum
 from gammamesh.wire.decision_codec import encode_decision
 

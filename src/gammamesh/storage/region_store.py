@@ -6,14 +6,8 @@ from typing import Any
 
 from gammamesh.consensus.types import StoredState
 from gammamesh.model.decision import Decision
-from gammamesh.region.store import (
-    ArchiveGaps,
-    Checkpoint,
-    Interval,
-    RegionWrite,
-    Segment,
-    subtract_intervals,
-)
+from gammamesh.model.intervals import Interval, subtract_intervals
+from gammamesh.region.store import ArchiveGaps, Checkpoint, RegionWrite, Segment
 from gammamesh.storage.archive_writer import CONTEXT_S, IS_CITED
 from gammamesh.storage.errors import CorruptStorageError, StorageError
 from gammamesh.storage.region_log import RegionLog
