@@ -7,13 +7,13 @@ from random import Random
 
 import numpy as np
 
-from gammamesh.mesh.backfill import subtract_interval
 from gammamesh.mesh.detector import DetectorStation
 from gammamesh.mesh.gateway import MeshGateway
 from gammamesh.model.address import get_replica_address, is_detector
 from gammamesh.model.config import Config
 from gammamesh.model.config.planner import PlannerConfig
 from gammamesh.model.config.radio import RadioConfig
+from gammamesh.model.intervals import subtract_intervals
 from gammamesh.model.reading import NO_READING, LogPosition
 from gammamesh.radio.host import StationHost
 from gammamesh.radio.port import Radio
@@ -81,7 +81,7 @@ class LedgerModel:
         if first_s > head_s + 1:
             self._holes[slot].append((head_s + 1, first_s - 1))
         elif self._holes[slot]:
-            self._holes[slot] = subtract_interval(self._holes[slot], first_s, last_s)
+            self._holes[slot] = subtract_intervals(self._holes[slot], [(first_s, last_s)])
         self._heads[slot] = max(head_s, last_s)
 
 

@@ -9,6 +9,7 @@ from gammamesh.mesh.child import ChildLink
 from gammamesh.mesh.clock import RegionClock
 from gammamesh.mesh.recorder import Recorder
 from gammamesh.model.errors import ProtocolError
+from gammamesh.model.intervals import subtract_intervals
 from gammamesh.model.reading import NO_READING
 from gammamesh.radio.port import Radio
 from gammamesh.wire import mesh_uplink as uplink
@@ -77,10 +78,8 @@ def test_nacks_name_exactly_the_lost_messages(is_lost_flags):
 
 @given(st.sets(st.integers(0, 300), min_size=1))
 def test_requests_cover_the_oldest_missing_seconds_within_their_limits(seconds):
-    intervals = [(0, 300)]
-    for time_s in set(range(301)) - seconds:
-        intervals = backfill.subtract_interval(intervals, time_s, time_s)
-    runs = backfill.select_runs(intervals)
+    present = [(time_s, time_s) for time_s in set(range(301)) - seconds]
+    runs = backfill.select_runs(subtract_intervals([(0, 300)], present))
     requested = [time_s for first_s, last_s in runs for time_s in range(first_s, last_s + 1)]
     assert len(runs) <= MAX_REQUEST_COUNT
     assert len(set(requested)) == len(requested) <= backfill.MAX_RUN_S

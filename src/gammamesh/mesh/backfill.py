@@ -10,7 +10,8 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from gammamesh.mesh.router import MAX_ACK_PERIOD_S
-from gammamesh.wire.mesh_control import MAX_REQUEST_COUNT, Interval
+from gammamesh.model.intervals import Interval, count_members, subtract_intervals
+from gammamesh.wire.mesh_control import MAX_REQUEST_COUNT
 
 READINGS_PER_S = 100.0
 MAX_PENDING_COUNT = 500
@@ -28,16 +29,6 @@ MIN_TIMEOUT_S = 5.0
 MAX_TIMEOUT_S = 20.0
 COMMIT_TIMEOUT_S = 45.0
 """Received readings are requested again if the log still lacks them after this long."""
-
-
-def subtract_interval(intervals: Sequence[Interval], first_s: int, last_s: int) -> list[Interval]:
-    parts = []
-    for start_s, end_s in intervals:
-        if start_s < first_s:
-            parts.append((start_s, min(end_s, first_s - 1)))
-        if end_s > last_s:
-            parts.append((max(start_s, last_s + 1), end_s))
-    return parts
 
 
 def select_runs(intervals: Sequence[Interval]) -> list[Interval]:
@@ -63,7 +54,7 @@ class _SlotState:
     timeout_at: float = -math.inf
     unanswered_since: float = math.inf
     round_trip_s: float = 0.0
-    received: list[tuple[int, int, float]] = field(default_factory=list)
+    received: list[tuple[Interval, float]] = field(default_factory=list)
 
 
 class BackfillScheduler:
@@ -88,8 +79,8 @@ class BackfillScheduler:
             # A long sample may only mean that the first request was lost.
             state.round_trip_s = min(now - state.unanswered_since, state.round_trip_s + 4)
         state.timeout_at, state.unanswered_since = -math.inf, math.inf
-        state.received = [item for item in state.received if item[2] > now]
-        state.received.append((first_s, last_s, now + COMMIT_TIMEOUT_S))
+        state.received = [item for item in state.received if item[1] > now]
+        state.received.append(((first_s, last_s), now + COMMIT_TIMEOUT_S))
 
     def plan_requests(
         self, missing: dict[int, list[Interval]], time_s: int, now: float
@@ -102,10 +93,9 @@ class BackfillScheduler:
             if now < state.timeout_at:
                 window -= state.requested_count
                 continue
-            for first_s, last_s, expires_at in state.received:
-                if now < expires_at:
-                    intervals = subtract_interval(intervals, first_s, last_s)
-            recent_intervals = subtract_interval(intervals, 0, time_s - RECENT_S)
+            received = [interval for interval, expires_at in state.received if now < expires_at]
+            intervals = subtract_intervals(intervals, received)
+            recent_intervals = subtract_intervals(intervals, [(-1, time_s - RECENT_S)])
             if runs := select_runs(recent_intervals or intervals):
                 candidates.append((not recent_intervals, runs, slot))
         requests = {}
@@ -132,6 +122,6 @@ class BackfillScheduler:
         state.unanswered_since = min(state.unanswered_since, now)
         timeout_s = max(MIN_TIMEOUT_S, state.round_trip_s + 1, (now - state.unanswered_since) / 3)
         state.timeout_at = now + min(timeout_s, MAX_TIMEOUT_S)
-        state.requested_count = sum(last_s + 1 - first_s for first_s, last_s in runs)
+        state.requested_count = count_members(runs)
         self._credit -= state.requested_count
         return state.requested_count

@@ -5,19 +5,20 @@ from collections.abc import Sequence
 from itertools import repeat
 from typing import NamedTuple, Protocol
 
-from gammamesh.mesh.backfill import BackfillScheduler, subtract_interval
+from gammamesh.mesh.backfill import BackfillScheduler
 from gammamesh.mesh.child import MAX_MISSED_ROUNDS, ChildLink
 from gammamesh.mesh.router import MAX_ACK_PERIOD_S
 from gammamesh.model.address import is_detector
 from gammamesh.model.errors import ProtocolError
+from gammamesh.model.intervals import Interval, subtract_intervals
 from gammamesh.model.plan import ReplicaPlan
 from gammamesh.model.reading import LOG_START, Floor, LogPosition, Reading
 from gammamesh.radio.port import Priority, Radio
 from gammamesh.wire.mesh_control import (
     EPOCH_MASK,
+    MAX_TIME_S,
     TICKS_PER_S,
     Ack,
-    Interval,
     SlotAck,
     decode_solicit,
     encode_ack,
@@ -258,7 +259,7 @@ class MeshGateway:
             head_s, holes = self._ledger.get_head(slot), self._ledger.get_holes(slot)
             slot_acks.append(SlotAck(slot, head_s, (holes[0][0], holes[-1][1]) if holes else None))
             if holes:
-                missing[slot] = subtract_interval(holes, time_s - HOP_RECOVERY_S, head_s)
+                missing[slot] = subtract_intervals(holes, [(time_s - HOP_RECOVERY_S, MAX_TIME_S)])
         requests = self._backfill.plan_requests(missing, time_s, now) if missing else {}
         turn_count = math.ceil(len(slots) / MAX_ROUTINE_ACK_COUNT)
         if turn_count <= 1 and not requests:

@@ -5,6 +5,7 @@ from functools import partial
 from typing import NamedTuple
 
 from gammamesh.model.errors import ProtocolError
+from gammamesh.model.intervals import Interval
 from gammamesh.model.reading import LogPosition
 from gammamesh.wire.bits import BitReader, BitWriter, decode_zigzag, encode_zigzag
 from gammamesh.wire.frame import MAX_FRAME_PAYLOAD_BYTES
@@ -34,9 +35,6 @@ NO_ROUTE = 15
 NACK_WINDOW = 15
 MAX_REQUEST_COUNT = 4
 MAX_REQUEST_S = 256
-
-Interval = tuple[int, int]
-"""Inclusive (first_s, last_s)."""
 
 
 class SlotAck(NamedTuple):
