@@ -22,6 +22,7 @@ from gammamesh.desk.service import Desk, DeskOptions
 from gammamesh.desk.store import open_store
 from gammamesh.ground_truth.layouts import generate_site
 from gammamesh.model.config import Config
+from gammamesh.model.config.desk import DeskConfig
 from gammamesh.model.decision import BatchReference, Decision, Reason, Source, Verdict
 from gammamesh.model.plan import DeskPlan
 from gammamesh.model.status import EngineHealth, RegionHealth, ReplicaState
@@ -145,7 +146,7 @@ class ScriptedDesk:
     def __init__(self, directory: Path, plan=None, config=None, tls_paths=(), **options) -> None:
         self.directory = directory
         self.plan = plan or build_plan()
-        self.config = config or Config()
+        self.config = config or Config(desk=DeskConfig(escalation_s=1e6))
         self.options = options
         self.tls_paths = tls_paths
         self.listener = open_listener("127.0.0.1", 0, *tls_paths)

@@ -8,6 +8,7 @@ import threading
 import httpx
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from gammamesh.desk.client import DeskClient, parse_events
 from gammamesh.desk.mirror import PAGE_SIZE
@@ -16,7 +17,7 @@ from gammamesh.desk.store import FILE_NAME, DeskStore
 from gammamesh.model.errors import InputError
 from gammamesh.model.reading import LogPosition
 from gammamesh.storage.errors import DiskFullError
-from tests.desk.scripted_desk import CREDENTIALS, build_decision, build_source, wait_until
+from tests.desk.scripted_desk import CREDENTIALS, HEALTHY, build_decision, build_source, wait_until
 
 
 def read_events(desk, count, last_event_id=None, **parameters):
@@ -85,6 +86,14 @@ def test_shared_snapshot_expires_with_its_oldest_confirmation(desk, monkeypatch)
     assert desk.get_json("/api/regions")[1]["confirmed_age_s"] == 1.0
     desk.link.lost_regions.add(1)
     assert desk.get_json("/api/regions")[1]["verdict"] == "undecided"
+
+
+def test_map_never_shows_more_coverage_than_the_region_reports(desk):
+    engine = replace(HEALTHY.engine, covered_fraction=0.2, blind_fraction=0.1)
+    desk.link.health[0] = replace(HEALTHY, engine=engine)
+    cells = "".join(desk.get_json("/api/regions/0/coverage")["rows"])
+    shares = [cells.count(cell_class) / len(cells) for cell_class in "012"]
+    assert shares == pytest.approx([0.1, 0.7, 0.2], abs=0.002)
 
 
 def test_long_log_is_complete_after_a_restart(desk):

@@ -75,7 +75,7 @@ def _add_info(info: ElementTree.Element, incident: Incident, config: DeskConfig)
     elif incident.known_source is not None:
         response_type, urgency, severity = "Monitor", "Expected", "Minor"
     remarks = [
-        f"{record.operator} ({record.disposition}): {record.text}"
+        f"Recorded as {record.disposition} by {record.operator}. {record.text}".rstrip()
         for record in incident.records
         if record.disposition is not None
     ]

@@ -1,6 +1,7 @@
 """Cell classes for the map, computed at the desk from each region's health report."""
 
 import asyncio
+import math
 import zlib
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -30,6 +31,8 @@ class Conditions(NamedTuple):
     background_cps: float
     rain_fraction: float
     excluded_slots: tuple[int, ...]
+    covered_fraction: float
+    blind_fraction: float
 
     @classmethod
     def from_health(cls, health: EngineHealth) -> "Conditions":
@@ -37,6 +40,8 @@ class Conditions(NamedTuple):
             float(f"{health.background_cps:.2g}"),
             max(0.0, round(health.rain_fraction, 1)),
             health.silent_slots + health.quarantined_slots,
+            math.floor(health.covered_fraction * 50) / 50,
+            math.floor(health.blind_fraction * 200) / 200,
         )
 
     def get_version(self) -> int:
@@ -58,17 +63,24 @@ class CoverageCache:
         return await asyncio.shield(self._grids[region][1])
 
     def _compute_grid(self, layout: RegionLayout, conditions: Conditions) -> CoverageGrid:
-        from gammamesh.detection.coverage import compute_coverage
+        from gammamesh.detection.coverage import CellClass, compute_coverage
 
         live = np.array([not detector.retired for detector in layout.detectors], dtype=np.bool_)
         live[list(conditions.excluded_slots)] = False
         coverage = compute_coverage(
             layout, self._config, conditions.background_cps, live, conditions.rain_fraction
         )
+        # The region knows more than its report says, such as each background and its halo's state.
+        # Demote the least sensitive cells until the map claims no more than the region does.
+        classes = coverage.classes.flatten()
+        order = np.lexsort((-coverage.weakest_strength_cps.ravel(), classes))
+        uncovered = order[: round((1 - conditions.covered_fraction) * len(order))]
+        classes[uncovered] = np.minimum(classes[uncovered], CellClass.SLOW)
+        classes[order[: round(conditions.blind_fraction * len(order))]] = CellClass.BLIND
         return CoverageGrid(
             region=layout.region,
             version=conditions.get_version(),
             x_m=np.round(coverage.x_m, 2).tolist(),
             y_m=np.round(coverage.y_m, 2).tolist(),
-            rows=["".join(map(str, row)) for row in coverage.classes.tolist()],
+            rows=["".join(map(str, row)) for row in np.split(classes, len(coverage.y_m))],
         )

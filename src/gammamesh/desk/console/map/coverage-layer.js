@@ -5,7 +5,7 @@ import { state } from "../state.js";
 
 const MIN_REGION_SIZE_PX = 30;
 const CELL_COLOR = [150, 130, 215];
-const CELL_OPACITIES = [100, 26, 0]; // Blind, slow, covered.
+const CELL_OPACITIES = [100, 20, 0]; // Blind, slow, covered.
 
 export class CoverageLayer {
   #grids = new Map();

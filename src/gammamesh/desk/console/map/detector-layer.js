@@ -34,10 +34,10 @@ export class DetectorLayer {
 
   #drawDots(context, camera, spacingPx) {
     const { detector_ids: ids, detector_x_m: xsM, detector_y_m: ysM } = this.site;
-    const sizePx = Math.round(Math.min(4, Math.max(1, spacingPx / 14)));
+    const sizePx = Math.round(Math.min(4, Math.max(1, 0.5 + spacingPx / 14)));
     const [originX, originY, scale] = [camera.toScreenX(0), camera.toScreenY(0), camera.scale];
     Object.assign(context, {
-      fillStyle: sizePx > 1 ? "#8194ab" : "#55667b",
+      fillStyle: spacingPx > 30 ? "#8194ab" : "#5d6f86",
       font: "11px sans-serif",
       textAlign: "center",
     });

@@ -1,6 +1,6 @@
 // Regions and rain. Each verdict has its own texture and symbol, so color is never needed.
 
-import { state } from "../state.js";
+import { isExplained, state } from "../state.js";
 import { ICON_PATHS } from "../views/parts.js";
 
 const RAIN_COLOR = [70, 150, 255];
@@ -8,6 +8,18 @@ const RAIN_IMAGE_SIZE_PX = 192;
 const MIN_RAIN_FRACTION = 0.04;
 const MIN_SYMBOL_SIZE_PX = 26;
 const isLabelled = (widthPx, heightPx) => widthPx >= 110 && heightPx >= 50;
+
+/** Return each region's verdict, or "explained" for an alarm that needs no response. */
+export function listRegionStyles() {
+  const names = state.regions.map((region) => region.verdict);
+  const listRegions = (incidents) => incidents.flatMap((incident) => incident.regions);
+  const active = state.incidents.filter((incident) => incident.state === "active");
+  const loudRegions = new Set(listRegions(active.filter((incident) => !isExplained(incident))));
+  for (const region of listRegions(active)) {
+    if (names[region] === "alarm" && !loudRegions.has(region)) names[region] = "explained";
+  }
+  return names;
+}
 
 export class RegionLayer {
   #rainImage = new OffscreenCanvas(RAIN_IMAGE_SIZE_PX, RAIN_IMAGE_SIZE_PX);
@@ -26,6 +38,7 @@ export class RegionLayer {
       clear: createStyle("#4aa87e", "#3fb58010", "clear", 0),
       unknown: createStyle("#8793a3", createHatch(context, "#8793a338", true), "offline", 0),
       undecided: createStyle("#f2b544", createHatch(context, "#f2b54434", false), "undecided", 1.5),
+      explained: createStyle("#7cc4ff", "#7cc4ff12", "alarm", 2.5),
       alarm: createStyle("#ff5d5d", "#ff4d4d1c", "alarm", 3.5),
     };
   }
@@ -34,10 +47,11 @@ export class RegionLayer {
     const hasRain = state.isConnected && !state.hiddenLayers.has("rain") && this.#updateRainImage();
     const siteRectangle = camera.projectBounds(this.siteBounds);
     if (hasRain && siteRectangle) context.drawImage(this.#rainImage, ...siteRectangle);
-    for (const [verdict, style] of Object.entries(this.styles)) {
+    const styleNames = listRegionStyles();
+    for (const [name, style] of Object.entries(this.styles)) {
       for (const region of state.regions) {
         const rectangle =
-          region.verdict === verdict &&
+          styleNames[region.index] === name &&
           camera.projectBounds(this.site.region_bounds_m[region.index]);
         if (rectangle) this.#drawRegion(context, rectangle, style);
       }
@@ -49,7 +63,7 @@ export class RegionLayer {
     context.fillStyle = style.fill;
     context.fillRect(left, top, width, height);
     context.lineWidth = style.lineWidth || 1;
-    context.strokeStyle = style.lineWidth ? style.color : "#2c3846";
+    context.strokeStyle = style.lineWidth ? style.color : "#9db4d030";
     context.strokeRect(left + inset, top + inset, width - 2 * inset, height - 2 * inset);
     const sizePx = Math.min(width, height);
     if (sizePx < MIN_SYMBOL_SIZE_PX || isLabelled(width, height)) return;
@@ -60,7 +74,7 @@ export class RegionLayer {
   /** Name each region that is large on screen, in the corner of its visible part. */
   drawLabels(context, camera) {
     Object.assign(context, { font: "600 12px sans-serif", textBaseline: "middle" });
-    for (const { index, verdict } of state.regions) {
+    for (const [index, name] of listRegionStyles().entries()) {
       const [left, top, width, height] = camera.projectBounds(this.site.region_bounds_m[index]) ?? [
         0, 0, 0, 0,
       ];
@@ -74,8 +88,8 @@ export class RegionLayer {
       const textWidth = Math.min(context.measureText(text).width, left + width - x - 34);
       context.fillStyle = "#0a0e14d0";
       context.fillRect(x - 2, y - 2, textWidth + 30, 20);
-      drawSymbol(context, this.styles[verdict], x + 2, y, 16);
-      context.fillStyle = this.styles[verdict].color;
+      drawSymbol(context, this.styles[name], x + 2, y, 16);
+      context.fillStyle = this.styles[name].color;
       context.fillText(text, x + 23, y + 9, textWidth);
     }
     context.textBaseline = "alphabetic";
@@ -92,7 +106,7 @@ export class RegionLayer {
     sharp.scale(RAIN_IMAGE_SIZE_PX / (maxX - minX), RAIN_IMAGE_SIZE_PX / (maxY - minY));
     this.site.region_bounds_m.forEach(([left, bottom, right, top], index) => {
       if (fractions[index] < MIN_RAIN_FRACTION) return;
-      sharp.fillStyle = `rgb(${RAIN_COLOR.join(" ")} / ${Math.min(0.5, 0.08 + fractions[index])})`;
+      sharp.fillStyle = `rgb(${RAIN_COLOR.join(" ")} / ${Math.min(0.35, 0.04 + 0.7 * fractions[index])})`;
       sharp.fillRect(left - minX, maxY - top, right - left, top - bottom);
     });
     const blurred = this.#rainImage.getContext("2d");

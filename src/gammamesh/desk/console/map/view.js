@@ -9,9 +9,10 @@ import { attachGestures, Camera } from "./camera.js";
 import { CoverageLayer } from "./coverage-layer.js";
 import { DetectorLayer } from "./detector-layer.js";
 import { drawOverlays } from "./overlay-layer.js";
-import { RegionLayer } from "./region-layer.js";
+import { listRegionStyles, RegionLayer } from "./region-layer.js";
 
 const FIT_MARGIN_PX = 64;
+const LABEL_WIDTH_PX = 110;
 const FOCUS_SPACING_COUNT = 9;
 
 export class MapView {
@@ -34,12 +35,13 @@ export class MapView {
     this.spacingM = Math.sqrt(areaM2 / site.detector_ids.length);
     const invalidate = () => this.backdrop.invalidate();
     this.regionLayer = new RegionLayer(site, this.context, this.bounds);
+    this.detectorLayer = new DetectorLayer(site, this.spacingM);
     this.backdrop = new Backdrop(
       [
         new BaseLayer(site, invalidate),
         new CoverageLayer(site, invalidate),
         this.regionLayer,
-        new DetectorLayer(site, this.spacingM),
+        this.detectorLayer,
       ],
       scheduleDraw,
     );
@@ -67,8 +69,11 @@ export class MapView {
         this.fitSite();
       this.#focusedRoute = route;
     }
-    const verdicts = state.regions.map((region) => region.verdict);
-    this.#contentKey = JSON.stringify([verdicts, state.overview.health, [...state.hiddenLayers]]);
+    this.#contentKey = JSON.stringify([
+      listRegionStyles(),
+      state.overview.health,
+      [...state.hiddenLayers],
+    ]);
     this.#scheduleDraw();
   }
 
@@ -134,11 +139,14 @@ export class MapView {
     const [x, y] = [camera.toScreenX(incident.x_m), camera.toScreenY(incident.y_m)];
     const outside = x < 0 || y < 0 || x > camera.width || y > camera.height;
     const [left, top] = outside ? [clamp(x, camera.width), clamp(y, camera.height)] : [x, y];
+    // The label goes to the side on which it does not hide the detector that the incident names.
+    const detectorIndex = this.detectorLayer.indexes.get(incident.nearest_detector);
+    const isDetectorEast = state.site.detector_x_m[detectorIndex] > incident.x_m;
     const { tone, icon } = describeIncidentStatus(incident);
     const classes = {
       pulse: incident.needs_attention,
       outside,
-      flipped: left > camera.width - 110,
+      flipped: left > camera.width - LABEL_WIDTH_PX || (isDetectorEast && left > LABEL_WIDTH_PX),
     };
     return html.a(
       {

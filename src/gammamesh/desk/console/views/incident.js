@@ -230,12 +230,14 @@ function renderBatches({ region, sequence }, isExpanded) {
   const path = `api/regions/${region}/decisions?after=${sequence - 1}&limit=1`;
   return renderResource(resources.get(path), ([{ batches, log_index }]) => {
     const readingCount = batches.reduce((sum, batch) => sum + batch.last_s - batch.first_s + 1, 0);
-    const detectorsByInterval = new Map();
-    for (const { detector, first_s, last_s } of batches) {
-      const interval = `${first_s} to ${last_s}`;
-      detectorsByInterval.set(interval, [...(detectorsByInterval.get(interval) ?? []), detector]);
-    }
-    const detectorCount = new Set(batches.map((batch) => batch.detector)).size;
+    const batchesByDetector = Map.groupBy(batches, (batch) => batch.detector);
+    const detectorCount = batchesByDetector.size;
+    const detectorsByInterval = Map.groupBy(batchesByDetector.keys(), (detector) =>
+      batchesByDetector
+        .get(detector)
+        .map((batch) => `${batch.first_s} to ${batch.last_s}`)
+        .join(", "),
+    );
     return details(
       { open: isExpanded },
       summary(
@@ -244,8 +246,11 @@ function renderBatches({ region, sequence }, isExpanded) {
       div(
         { class: "scroll" },
         renderTable(
-          ["Site seconds", "Detectors"],
-          [...detectorsByInterval].map(([interval, ids]) => [interval, ids.join(", ")]),
+          ["Detectors", "Site seconds"],
+          [...detectorsByInterval].map(([interval, ids]) => [
+            div({ class: "wrap" }, ids.join(", ")),
+            interval,
+          ]),
         ),
       ),
     );
