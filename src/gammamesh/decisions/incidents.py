@@ -1,6 +1,7 @@
 """Gives each source one incident: identity, ownership between regions, merges and updates."""
 
 import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -100,7 +101,7 @@ class Incidents:
         for track in tracks:
             track.published = track.merged_into = None
         for source in decision.sources:
-            found = self._find_track(source)
+            found = self._find_track(source, [track for track in tracks if track.published])
             if source.merged_into is not None:
                 if found is not None:
                     found.incident = source.merged_into
@@ -119,21 +120,33 @@ class Incidents:
         previous = {track: track.reported for track in self._tracker.tracks}
         for track in previous:
             track.reported = None
-        for source in (source for sources in self._reports.values() for source in sources):
-            found = self._find_track(source)
-            if source.merged_into is not None:
-                if found is not None and found.incident == source.incident:
-                    self._rename(found, source.merged_into)
-            elif found is None:
-                self._add_foreign_track(source, time_s)
-            else:
-                if found.incident is None or _get_rank(source.incident) < _get_rank(found.incident):
-                    self._rename(found, source.incident)
-                elif found.published is None and previous.get(found) is None:
-                    found.incident = source.incident
-                found.reported = source
-                if source != previous.get(found) and self._tracker.is_fixed(found):
-                    self._follow_report(found, source, time_s)
+        for sources in self._reports.values():
+            # Several neighbors may report one source, but one neighbor's sources are distinct.
+            matched: list[Track] = []
+            for source in sources:
+                found = self._find_track(source, matched)
+                if source.merged_into is not None:
+                    if found is not None and found.incident == source.incident:
+                        self._rename(found, source.merged_into)
+                    continue
+                if found is None:
+                    found = self._add_foreign_track(source, time_s)
+                else:
+                    self._match_report(found, source, previous.get(found), time_s)
+                matched += [found] if found else []
+
+    def _match_report(
+        self, track: Track, source: Source, previous: Source | None, time_s: int
+    ) -> None:
+        if track.reported and _get_rank(track.reported.incident) < _get_rank(source.incident):
+            return
+        if track.incident is None or _get_rank(source.incident) < _get_rank(track.incident):
+            self._rename(track, source.incident)
+        elif track.published is None and previous is None:
+            track.incident = source.incident
+        track.reported = source
+        if source != previous and self._tracker.is_fixed(track):
+            self._follow_report(track, source, time_s)
 
     def merge_tracks(self) -> None:
         """Merge tracks that have converged on one source."""
@@ -276,7 +289,7 @@ class Incidents:
         is_recent = (previous.motion is not None or elapsed_s >= -8) and elapsed_s < MOVING_REJOIN_S
         return is_similar and is_recent and distance_m < min(reach_m, 8 * self._geometry.spacing_m)
 
-    def _find_track(self, source: Source) -> Track | None:
+    def _find_track(self, source: Source, excluded: Sequence[Track]) -> Track | None:
         tracks = self._tracker.tracks
         for track in tracks:
             if track.incident == source.incident:
@@ -293,21 +306,21 @@ class Incidents:
             if track.moved_s is not None:
                 limit_m += spacing_m
             ratio = math.dist(track.estimate.point, point) / limit_m
-            if ratio < best_ratio and track.reported is None:
+            if ratio < best_ratio and track not in excluded:
                 best, best_ratio = track, ratio
         return best
 
-    def _add_foreign_track(self, source: Source, time_s: int) -> None:
+    def _add_foreign_track(self, source: Source, time_s: int) -> Track | None:
         estimate = convert_to_estimate(source, self._geometry.attenuation_per_m)
         unattenuated = estimate._replace(attenuation_per_m=0.0)
         if predict_excess(self._geometry, unattenuated).max() < MIN_VISIBLE_CPS:
-            return
+            return None
         is_lost = any(
             lost.incident == source.incident and source.last_s <= lost.updated_s
             for lost in self._tracker.lost_tracks
         )
         if is_lost:
-            return
+            return None
         for track in list(self._tracker.tracks):
             if track.incident is None and not self._is_owned(track, time_s):
                 self._tracker.discard(track)
@@ -316,6 +329,7 @@ class Incidents:
         track = self._tracker.create_track(estimate, min(first_s, time_s), time_s)
         track.incident, track.reported, track.due_s = source.incident, source, time_s
         self._tracker.add(track)
+        return track
 
     def _follow_report(self, track: Track, source: Source, time_s: int) -> None:
         point = source.x_m, source.y_m

@@ -63,6 +63,8 @@ class Replay:
             state = self.network.monitors[layout.region].export_state()
             monitor = RegionMonitor(layout, self.config, state)
             monitor.adopt(standing[layout.region])
+            for neighbor in standing.keys() & layout.neighbors:
+                monitor.observe_neighbor(neighbor, standing[neighbor].sources)
             monitor.add_counts(first_s, counts[:, [spec.index for spec in layout.detectors]])
             monitor.follow(self.end_s - 1)
             self.network.monitors[layout.region] = monitor
