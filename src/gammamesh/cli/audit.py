@@ -16,13 +16,13 @@ from gammamesh.cli.desk_access import (
     connect_desk,
     format_source,
 )
-from gammamesh.desk.audit import AuditReport, verify_readings
+from gammamesh.desk.audit import AuditReport, compare_sources, verify_readings
 from gammamesh.desk.audit_evidence import Evidence
 from gammamesh.desk.audit_files import NodeFiles
 from gammamesh.model.errors import InputError
-from gammamesh.site.plan_files import read_process_plan
+from gammamesh.site.plan_files import read_calibration, read_process_plan
 
-AUDIT_LEAD_S = 300
+AUDIT_LEAD_S = 600
 DESK_NAME = "desk-0"
 FETCH_TIMEOUT_S = 3600.0
 
@@ -36,7 +36,8 @@ NodesOption = Annotated[
     ),
 ]
 PlanOption = Annotated[
-    Path | None, typer.Option("--plan", help="The plan directory. Default: NODES/plan.")
+    Path | None,
+    typer.Option("--plan", help="The plan directory. Default: `plan` within --nodes or --data."),
 ]
 
 
@@ -56,11 +57,13 @@ def run_command(
     """Recompute an alarm from its archived readings. The exit status is 1 on a mismatch."""
     lead_s = AUDIT_LEAD_S if recompute else 0
     if node_directories:
-        plan = read_process_plan(plan_directory or node_directories[0] / "plan", DESK_NAME)
+        plan_directory = plan_directory or node_directories[0] / "plan"
+        plan = read_process_plan(plan_directory, DESK_NAME)
         with closing(NodeFiles(plan, node_directories)) as files:
             evidence = files.read_evidence(region, sequence, lead_s)
         file_mismatches = files.mismatches
     else:
+        plan_directory = plan_directory or (data_directory and data_directory / "plan")
         client = connect_desk(data_directory, url, token)
         print("Fetching the readings over the radio, which may take minutes.", file=sys.stderr)
         path = f"/api/regions/{region}/decisions/{sequence}/evidence"
@@ -71,6 +74,9 @@ def run_command(
             f"decision {sequence} of region {region} is {evidence.decision.verdict}, not an alarm"
         )
     report = verify_readings(evidence)
+    if recompute:
+        calibration = read_calibration(plan_directory, region) if plan_directory else None
+        compare_sources(report, evidence, calibration)
     report.mismatches += file_mismatches
     print(msgspec.json.encode(report).decode() if as_json else format_report(report))
     if report.mismatches:
@@ -85,7 +91,9 @@ def format_report(report: AuditReport) -> str:
     for comparison in report.sources:
         lines.append(f"incident {comparison.logged.incident}")
         for label, source in (("logged", comparison.logged), ("recomputed", comparison.recomputed)):
-            if source is not None:
+            if source is None:
+                lines.append("    not recomputed: no background from before it; try --plan DIR")
+            else:
                 text = format_source(msgspec.to_builtins(source))
                 lines.append(f"    {label:<10}  {text}, statistic {source.statistic:.1f}")
     lines += [f"MISMATCH: {mismatch}" for mismatch in report.mismatches] or ["No mismatch."]

@@ -8,15 +8,18 @@ import math
 
 from msgspec import Struct
 
+from gammamesh.decisions.audit import recompute_sources
 from gammamesh.desk.audit_evidence import Evidence
 from gammamesh.model.checksum import compute_evidence_checksum
 from gammamesh.model.decision import Source
 from gammamesh.model.reading import NO_READING
 
-STATISTIC_TOLERANCE_FRACTION = 0.5
+STATISTIC_FACTOR = 3
 
 
 class SourceComparison(Struct):
+    """`recomputed` is None if too few readings from before the source are archived."""
+
     logged: Source
     recomputed: Source | None
 
@@ -68,20 +71,28 @@ def verify_readings(evidence: Evidence) -> AuditReport:
     )
 
 
-def list_source_mismatches(logged: Source, recomputed: Source | None) -> list[str]:
-    if recomputed is None:
-        return [f"incident {logged.incident}: the readings show no such source"]
+def compare_sources(report: AuditReport, evidence: Evidence, calibration: bytes | None) -> None:
+    """Add each source's recomputation, and its mismatches, to `report`."""
+    decision = evidence.decision
+    fits = recompute_sources(
+        evidence.layout, evidence.config, decision, evidence.readings, calibration
+    )
+    for logged, recomputed in zip(decision.sources, fits, strict=True):
+        report.sources.append(SourceComparison(logged, recomputed))
+        if recomputed is not None:
+            report.mismatches += list_source_mismatches(logged, recomputed)
+
+
+def list_source_mismatches(logged: Source, recomputed: Source) -> list[str]:
     mismatches = []
     distance_m = math.dist((logged.x_m, logged.y_m), (recomputed.x_m, recomputed.y_m))
     if distance_m > logged.radius_m:
         mismatches.append(f"the location differs by {distance_m:.1f} m, more than its radius")
-    if (
-        recomputed.strength_high_cps < logged.strength_low_cps
-        or recomputed.strength_low_cps > logged.strength_high_cps
+    if recomputed.strength_high_cps < logged.strength_low_cps or (
+        recomputed.strength_low_cps > logged.strength_high_cps and not logged.saturated
     ):
         mismatches.append("the strength intervals do not overlap")
-    if not math.isclose(
-        logged.statistic, recomputed.statistic, rel_tol=STATISTIC_TOLERANCE_FRACTION
-    ):
-        mismatches.append(f"the statistic differs by more than {STATISTIC_TOLERANCE_FRACTION:.0%}")
+    low, high = sorted((logged.statistic, recomputed.statistic))
+    if high > STATISTIC_FACTOR * low:
+        mismatches.append(f"the statistic differs by more than a factor of {STATISTIC_FACTOR}")
     return [f"incident {logged.incident}: {mismatch}" for mismatch in mismatches]

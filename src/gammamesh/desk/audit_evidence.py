@@ -25,16 +25,14 @@ class ReadingRange(NamedTuple):
     last_s: int
 
 
-def list_evidence_ranges(
-    decision: Decision, layout: RegionLayout, lead_s: int
-) -> list[ReadingRange]:
-    """Return ranges that cover the batches, and all slots in the `lead_s` seconds before them."""
+def list_evidence_ranges(decision: Decision, lead_s: int) -> list[ReadingRange]:
+    """Return the cited slots' ranges: the batches, and `lead_s` before the first source."""
     if not decision.batches:
         return []
+    slots = sorted({batch.slot for batch in decision.batches})
     first_s = min(batch.first_s for batch in decision.batches)
-    last_s = max(batch.last_s for batch in decision.batches)
-    ranges = [ReadingRange(sorted({batch.slot for batch in decision.batches}), first_s, last_s)]
-    if lead_s and first_s:
-        all_slots = list(range(len(layout.detectors)))
-        ranges.append(ReadingRange(all_slots, max(first_s - lead_s, 0), first_s - 1))
+    ranges = [ReadingRange(slots, first_s, max(batch.last_s for batch in decision.batches))]
+    onset_s = min([first_s, *(source.first_s for source in decision.sources)])
+    if lead_s and onset_s > 0:
+        ranges.append(ReadingRange(slots, max(onset_s - lead_s, 0), onset_s - 1))
     return ranges

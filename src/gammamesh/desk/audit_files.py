@@ -56,7 +56,7 @@ class NodeFiles:
             self.mismatches.append(f"the nodes hold different versions of decision {sequence}")
         layout = self._desk.layouts[region]
         evidence = Evidence(max(copies, key=copies.count), layout, self._plan.config.detection, [])
-        for reading_range in list_evidence_ranges(evidence.decision, layout, lead_s):
+        for reading_range in list_evidence_ranges(evidence.decision, lead_s):
             evidence.readings += self._read_range(region, reading_range)
         for directory, database in self._databases.items():
             if database is not None and database.file.failure:

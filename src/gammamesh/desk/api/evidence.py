@@ -24,7 +24,7 @@ async def fetch_evidence(
     await check_sequence(desk, region, sequence)
     (receipt,) = await desk.mirror.read_receipts([(region, sequence, sequence)])
     evidence = Evidence(receipt.decision, desk.plan.layouts[region], desk.config.detection, [])
-    for slots, first_s, last_s in list_evidence_ranges(evidence.decision, evidence.layout, lead_s):
+    for slots, first_s, last_s in list_evidence_ranges(evidence.decision, lead_s):
         series = await desk.readings.fetch_readings(
             region, slots, first_s, last_s, keep_result=False
         )
