@@ -127,7 +127,7 @@ CASES = [
     (cut_one_desk_as_a_source_appears, confirm_from_the_cache, "P2 stale read"),
     (cut_detectors, acknowledge_across_holes, "P1 acknowledged reading lost"),
     (cut_leader, accept_resent_readings, "P1 reading logged twice"),
-    (form_stale_majority, vote_without_recovery, "P1 acknowledged reading lost"),
+    (form_stale_majority, vote_without_recovery, "P1 acknowledged reading not counted"),
     (kill_followers, confirm_without_a_quorum, "P4 clear without a majority"),
 ]
 

@@ -22,6 +22,8 @@ REROUTE_DEADLINE_S = 15.0
 ACK_PATH_S = 10.0
 """From a reading's arrival to its acknowledgement at the detector."""
 CATCH_UP_DEADLINE_S = 300.0
+REPAIR_ALLOWANCE_S = 600.0
+"""An archive repair may take this long, plus the duration of the history that it may lack."""
 FRESH_AGE_S = 10.0
 HEALTH_LAG_S = 10.0
 """The desk's copy of a region's health may be this old."""
@@ -125,7 +127,7 @@ def _check_failover(case: Case) -> None:
 
 
 def _check_catch_up(case: Case) -> None:
-    end_s = case.fault.end_s
+    end_s, first_s = case.fault.end_s, case.view.healths[0][0].start_s
     for rank in (split_replica_address(address)[1] for address in case.addresses):
 
         def is_serving(health: Health, rank: int = rank) -> bool:
@@ -138,7 +140,12 @@ def _check_catch_up(case: Case) -> None:
         case.add_sample("caught up", serving_s - end_s, CATCH_UP_DEADLINE_S)
         shown_s = case.find_health(end_s, lambda health: not is_repaired(health))
         if shown_s < serving_s + 2 * HEALTH_LAG_S:
-            case.add_sample("archive repaired", case.find_health(shown_s, is_repaired) - end_s)
+            limit_s = REPAIR_ALLOWANCE_S + end_s - first_s
+            repaired_s = case.find_health(shown_s, is_repaired)
+            if repaired_s < math.inf or case.view.healths[-1][0].start_s > end_s + limit_s:
+                case.add_sample("archive repaired", repaired_s - end_s, limit_s)
+            else:
+                case.report.counts["archive repairs shown, and unfinished at the end"] += 1
 
 
 def _check_quorum(case: Case) -> None:
@@ -186,7 +193,7 @@ def _check_clock(case: Case) -> None:
     reported_s = case.find_health(
         fault.requested_s, lambda health: addresses.issubset(health.bad_clock_addresses)
     )
-    case.add_sample("all reported", reported_s - fault.start_s, fault.end_s - fault.start_s)
+    case.add_sample("all reported", reported_s - fault.start_s, GAUGE_LAG_S)
     stamps = case.select_stamps(fault.start_s, fault.end_s)
     if len(stamps.keys):
         delays_s = stamps.compute_ack_times() - stamps.compute_stamp_times()

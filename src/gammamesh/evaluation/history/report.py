@@ -22,6 +22,7 @@ class Violation(NamedTuple):
 
 class Sample(NamedTuple):
     value: float
+    limit: float
     subject: str
 
 
@@ -32,7 +33,7 @@ class Report:
         self.violations: list[Violation] = []
         self.counts: Counter[str] = Counter()
         self.samples: dict[str, list[Sample]] = defaultdict(list)
-        self._limits: dict[str, tuple[float, float]] = {}
+        self._probabilities: dict[str, float] = {}
 
     def add_violation(self, rule: str, evidence: str, *, is_deadline: bool = False) -> None:
         self.violations.append(Violation(rule, evidence, is_deadline))
@@ -46,17 +47,19 @@ class Report:
         probability: float = 1.0,
     ) -> None:
         """Record a value that must be at most `limit` with that `probability`."""
-        self.samples[name].append(Sample(value, subject))
-        self._limits[name] = limit, probability
+        self.samples[name].append(Sample(value, limit, subject))
+        self._probabilities[name] = probability
 
     def check_limits(self) -> None:
         """Report each measurement that exceeds its limit more often than chance explains."""
-        for name, (limit, probability) in self._limits.items():
-            excesses = sorted(sample for sample in self.samples[name] if sample.value > limit)
+        for name, probability in self._probabilities.items():
+            excesses = sorted(
+                sample for sample in self.samples[name] if sample.value > sample.limit
+            )
             chance = binom.sf(len(excesses) - 1, len(self.samples[name]), 1 - probability)
             if excesses and chance < SIGNIFICANCE:
-                for value, subject in reversed(excesses):
-                    evidence = f"{value:.1f} exceeds {limit:g}: {subject}"
+                for value, limit, subject in reversed(excesses):
+                    evidence = f"{value:.1f} exceeds {limit:.0f}: {subject}"
                     self.add_violation(name, evidence, is_deadline=True)
 
     def list_wrong_answers(self) -> list[Violation]:
@@ -64,11 +67,12 @@ class Report:
 
     def format_text(self) -> str:
         lines = [f"{count:>12,}  {name}" for name, count in self.counts.items()]
-        lines += ["", f"{'':58} count    p50    p99    max  limit   over"]
+        lines += ["", f"{'':58} count     p50     p99     max  limit  over"]
         for name, samples in sorted(self.samples.items()):
-            values, limit = [sample.value for sample in samples], self._limits[name][0]
-            figures = "".join(f"{compute_quantile(values, level):7.1f}" for level in (0.5, 0.99, 1))
-            excess = f"{limit:7g}{sum(value > limit for value in values):7}" * (limit < math.inf)
+            values, limit = [sample.value for sample in samples], max(s.limit for s in samples)
+            figures = "".join(f"{compute_quantile(values, level):8.1f}" for level in (0.5, 0.99, 1))
+            excess_count = sum(sample.value > sample.limit for sample in samples)
+            excess = f"{limit:7.0f}{excess_count:6}" if limit < math.inf else ""
             lines.append(f"{name:58}{len(values):6}{figures}{excess}")
         for rule, count in Counter(violation.rule for violation in self.violations).items():
             examples = [violation for violation in self.violations if violation.rule == rule]

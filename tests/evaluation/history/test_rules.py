@@ -1,0 +1,205 @@
+"""Each rule fires on a correct history after one edit, and histories survive their files."""
+
+import copy
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from gammamesh.evaluation.history import events, files
+from gammamesh.evaluation.history.checker import check_history
+from gammamesh.evaluation.history.report import Report
+from gammamesh.evaluation.history.tables import NEVER
+from gammamesh.evaluation.history.views import list_events
+from gammamesh.model.errors import InputError
+from tests.evaluation.history.simulated import SimulatedRun
+
+
+@pytest.fixture(scope="module")
+def correct_history():
+    run = SimulatedRun()
+    run.run_for(20)
+    run.add_source(20)
+    run.run_for(30)
+    with run.kill_nodes(*run.nodes[:2]):
+        run.run_for(25)
+    run.run_for(60)
+    return run.finish()
+
+
+def get_first_alarm(history):
+    return next(item for item in list_events(history, events.Decision) if item.sources)
+
+
+def get_last_status(history):
+    return list_events(history, events.StatusRead)[-1].statuses[0]
+
+
+def get_outage_status(history):
+    end_s = list_events(history, events.Fault)[0].end_s
+    reads = list_events(history, events.StatusRead)
+    return [read for read in reads if read.end_s < end_s][-1].statuses[0]
+
+
+def describe_last_read(history):
+    end_s = history.manifest.end_s + 40
+    return {"reader": "added", "desk": 0, "start_s": end_s, "end_s": end_s}
+
+
+def change_logged_count(history):
+    history.logs[0][1].counts[10] += 1
+
+
+def keep_one_disk(history):
+    del history.logs[0][1], history.logs[0][2]
+
+
+def withhold_acknowledgement(history):
+    history.stamps.ack_delays_cs[100] = NEVER
+
+
+def shift_truth(history):
+    history.true_counts[:] = np.roll(history.true_counts, 30, axis=0)
+
+
+def undercount(history):
+    get_first_alarm(history).reading_total //= 2
+
+
+def overcount(history):
+    get_first_alarm(history).reading_total *= 2
+
+
+def cite_the_future(history):
+    get_first_alarm(history).batches[0].last_s += 20
+
+
+def drop_batches(history):
+    get_first_alarm(history).batches.clear()
+
+
+def rewrite_decision(history):
+    history.events.append(copy.deepcopy(get_first_alarm(history)))
+    history.events[-1].digest = "other"
+
+
+def skip_decision(history):
+    history.events.remove(list_events(history, events.DecisionRead)[0])
+
+
+def return_older_status(history):
+    get_last_status(history).sequence -= 1
+
+
+def reverse_verdict(history):
+    get_last_status(history).verdict = "clear"
+
+
+def hide_incident(history):
+    get_outage_status(history).open_incidents.clear()
+
+
+def forget_incident(history):
+    history.events.append(events.IncidentRead({}, **describe_last_read(history)))
+
+
+def understate_age(history):
+    get_outage_status(history).evidence_age_s = 2.0
+
+
+def answer_in_outage(history):
+    get_outage_status(history).verdict = "alarm"
+
+
+def move_truth(history):
+    source = history.manifest.sources[0]
+    history.manifest.sources[0] = type(source)(
+        x_m=source.x_m, y_m=source.y_m, strength_cps=20, start_s=history.manifest.end_s
+    )
+
+
+def split_incident(history):
+    list_events(history, events.Decision)[-1].sources[0].incident = "0-999"
+
+
+def omit_archived_reading(history):
+    first_s = history.manifest.start_s + 10
+    history.events.append(events.ArchiveRead(first_s, {0: [-1] * 5}, **describe_last_read(history)))
+
+
+def invent_archived_reading(history):
+    first_s = history.manifest.start_s + 10
+    history.events.append(events.ArchiveRead(first_s, {0: [999]}, **describe_last_read(history)))
+
+
+def test_correct_history_passes_after_a_round_trip_through_files(correct_history, tmp_path):
+    history = correct_history
+    files.write_truth(tmp_path, history.manifest, history.true_counts)
+    files.write_stamps(tmp_path, "host", history.stamps)
+    for rank, log in history.logs[0].items():
+        files.write_log(tmp_path, 0, rank, log)
+    writer = files.EventWriter(tmp_path, "test")
+    for event in history.events:
+        writer.write_event(event)
+    writer.close()
+    report = check_history(files.read_history(tmp_path))
+    assert report.violations == []
+    assert report.format_text() == check_history(history).format_text()
+    assert report.counts["statuses without a reachable majority"] > 20
+
+    content = bytearray((tmp_path / "log-0-1.npz").read_bytes())
+    content[len(content) // 3] ^= 1
+    (tmp_path / "log-0-1.npz").write_bytes(content)
+    with pytest.raises(InputError, match=r"log-0-1\.npz"):
+        files.read_history(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("edit_history", "expected_rule"),
+    [
+        (change_logged_count, "P1 logged count that no detector stamped"),
+        (change_logged_count, "P1 replicas disagree"),
+        (keep_one_disk, "P1 acknowledged reading on a minority"),
+        (withhold_acknowledgement, "P1 reading never acknowledged"),
+        (shift_truth, "P1 count stored under a wrong second"),
+        (undercount, "P1 acknowledged reading not counted"),
+        (undercount, "P1 reading_total differs from the log"),
+        (overcount, "P1 more readings counted than measured"),
+        (omit_archived_reading, "P1 archive read omits acknowledged readings"),
+        (invent_archived_reading, "P1 archive read returns a wrong count"),
+        (cite_the_future, "P2 alarm cites readings that the log lacks"),
+        (drop_batches, "P2 sources or batches do not match the verdict"),
+        (skip_decision, "P2 reader sees decisions out of order"),
+        (return_older_status, "P2 reader sees decisions out of order"),
+        (return_older_status, "P2 desk goes back to an older decision"),
+        (rewrite_decision, "P3 one sequence has two contents"),
+        (reverse_verdict, "P3 verdict without a decision"),
+        (hide_incident, "P3 status hides a standing alarm"),
+        (forget_incident, "P3 incident vanishes without a disposition"),
+        (reverse_verdict, "P4 clear with a source present"),
+        (understate_age, "P4 evidence age understated"),
+        (answer_in_outage, "P4 alarm without a majority"),
+        (move_truth, "P4 strong source never raises an alarm"),
+        (move_truth, "P5 false alarm"),
+        (split_incident, "one source has several incidents"),
+    ],
+)
+def test_edit_breaks_a_rule(correct_history, edit_history, expected_rule):
+    history = copy.deepcopy(correct_history)
+    edit_history(history)
+    assert expected_rule in {violation.rule for violation in check_history(history).violations}
+
+
+def test_empty_history_does_not_pass(correct_history):
+    report = check_history(replace(correct_history, events=[]))
+    assert "history is incomplete" in {violation.rule for violation in report.violations}
+
+
+@pytest.mark.parametrize(("late_count", "expected_count"), [(2, 0), (7, 7)])
+def test_percentile_fails_only_beyond_chance(late_count, expected_count):
+    report = Report()
+    for index in range(100):
+        report.add_sample("delay", 20 if index < late_count else 5, "", limit=10, probability=0.99)
+    report.check_limits()
+    assert len(report.violations) == expected_count
+    assert report.list_wrong_answers() == []
