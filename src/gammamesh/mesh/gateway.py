@@ -12,7 +12,7 @@ from gammamesh.model.address import is_detector
 from gammamesh.model.errors import ProtocolError
 from gammamesh.model.intervals import Interval, subtract_intervals
 from gammamesh.model.plan import ReplicaPlan
-from gammamesh.model.reading import LOG_START, Floor, LogPosition, Reading
+from gammamesh.model.reading import LOG_START, MAX_FUTURE_S, Floor, LogPosition, Reading
 from gammamesh.radio.port import Priority, Radio
 from gammamesh.wire.mesh_control import (
     EPOCH_MASK,
@@ -44,7 +44,6 @@ PERIOD_STEP_S = 0.04
 """Each link has its own period, so that each is regularly the one with the newest epoch."""
 MIN_ACK_INTERVAL_S = 0.4
 MAX_ROUTINE_ACK_COUNT = 16
-MAX_FUTURE_S = 3
 MAX_BLOCK_AGE_S = 600
 HOP_RECOVERY_S = 4
 """Newer holes are left to the hops' own recovery."""

@@ -7,6 +7,9 @@ NO_READING = -1
 
 MAX_COUNT = 2**31 - 1
 
+MAX_FUTURE_S = 3
+"""A reading further ahead of its receiver's time has a wrong clock, and is dropped."""
+
 Reading = tuple[int, int, int]
 """(slot, time_s, count). The count covers site time [time_s, time_s + 1)."""
 

@@ -14,6 +14,7 @@ from gammamesh.model.address import get_replica_address, split_replica_address
 from gammamesh.model.errors import ProtocolError
 from gammamesh.model.intervals import Interval
 from gammamesh.model.plan import ReplicaPlan
+from gammamesh.model.reading import MAX_FUTURE_S
 from gammamesh.radio.port import Priority, Radio
 from gammamesh.region import messages
 from gammamesh.region.scoring import FOLLOWER_PERIOD_S, Scorer
@@ -27,7 +28,6 @@ RENEWAL_INTERVAL_S = 60.0
 SILENCE_TIMEOUT_S = 5.0
 INCIDENT_TIMEOUT_S = 25.0
 MAX_SKEW_S = 30
-MAX_FUTURE_S = 3
 
 
 @dataclass(slots=True)

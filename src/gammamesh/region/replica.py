@@ -19,13 +19,17 @@ from gammamesh.model.reading import LogPosition, Reading
 from gammamesh.model.status import RegionHealth, ReplicaState
 from gammamesh.radio.port import Priority, Radio
 from gammamesh.region import messages
+from gammamesh.region.appender import Appender
+from gammamesh.region.budget import ReadingBudget
 from gammamesh.region.clock import RegionClock
 from gammamesh.region.entries import is_decision_entry, is_reading_entry
+from gammamesh.region.forwarder import Forwarder
 from gammamesh.region.halo_publisher import HaloPublisher
 from gammamesh.region.halo_subscriber import HaloSubscriber
 from gammamesh.region.ingest import Ingest
 from gammamesh.region.ledger import Hole
 from gammamesh.region.peers import PeerExchange
+from gammamesh.region.pending import PendingReadings
 from gammamesh.region.repair import ArchiveRepair
 from gammamesh.region.reporter import DeskReporter
 from gammamesh.region.scoring import Scorer
@@ -63,8 +67,18 @@ class Replica:
         self._gateway = MeshGateway(plan, radio, self, now)
         self._clock = RegionClock(plan.rank, plan.replica_count, read_clock, now)
         self._peers = PeerExchange(plan.rank, peers, radio, self._gateway, self._clock, read_clock)
+        self._pending = PendingReadings()
+        detector_count = len(plan.layout.list_owned_slots(region))
+        budget = ReadingBudget(self._pending, config.radio.bytes_per_s, detector_count)
+        self._appender = Appender(region, peers, radio, self.raft, self.state, self._scorer, budget)
         self._ingest = Ingest(
-            plan, config.radio, peers, radio, self.raft, self._gateway, self.state, self._scorer
+            peers,
+            self.raft,
+            self._gateway,
+            self.state,
+            self._pending,
+            Forwarder(radio, budget),
+            self._appender,
         )
         self._halo_publisher = HaloPublisher(plan, radio)
         self._halo_subscriber = HaloSubscriber(plan, radio, self._scorer)
@@ -125,7 +139,7 @@ class Replica:
         if now >= self._repair_deadline:
             self._repair_deadline = self._repair.poll(now, self.is_caught_up, self.leader_rank)
         is_serving = now - self._served_at < LEADERLESS_TIMEOUT_S
-        held_count = self._ingest.pending.held_count
+        held_count = self._pending.held_count
         return min(
             deadline,
             self._gateway.poll(now, site_time, self.state.position, is_serving, held_count),
@@ -141,7 +155,7 @@ class Replica:
         if raft_write is not None:
             if raft_write.snapshot is not None:
                 self.state.install_snapshot(raft_write.snapshot)
-                self._ingest.unapplied.clear()
+                self._appender.discard_unapplied()
                 self._halo_subscriber.restart()
             self.state.get_write().raft = raft_write
         if self._repair.has_write:
@@ -173,7 +187,7 @@ class Replica:
     @property
     def is_leader(self) -> bool:
         """True once this leader's first scored entry, and any decision on it, has been applied."""
-        first = self._ingest.first_scored_position
+        first = self._appender.first_scored_position
         return self.raft.is_leader and first.term == self.raft.term and self.state.position >= first
 
     @property
@@ -230,7 +244,7 @@ class Replica:
                 (report.busiest_link_bytes_per_s for report in reports.values()), default=0
             ),
             rejected_frame_count=sum(report.rejected_frame_count for report in reports.values()),
-            pending_reading_count=self._ingest.pending.held_count,
+            pending_reading_count=self._pending.held_count,
         )
 
     # Messages
@@ -312,16 +326,15 @@ class Replica:
                 self._halo_publisher.publish(decision, raft.leader_rank, site_time, now)
 
     def _apply_entry(self, entry: Entry, now: float) -> None:
-        state, unapplied = self.state, self._ingest.unapplied
-        if unapplied and entry.term != next(iter(unapplied.values()))[0]:
-            # Another leader replaced entries that this engine has scored.
-            unapplied.clear()
+        state = self.state
+        if self._appender.is_overwritten_by(entry):
+            self._appender.discard_unapplied()
             state.restore_engine()
             self._halo_subscriber.restart()
-        is_scored = unapplied.pop(entry.log_index, None) is not None
+        is_scored = self._appender.mark_applied(entry)
         readings = state.apply_entry(entry)
         if is_reading_entry(entry.data):
-            self._ingest.pending.remove_committed(readings)
+            self._pending.remove_committed(readings)
             self._halo_publisher.record_entry(entry.log_index, readings)
             if not is_scored:
                 self._scorer.follow_readings(readings, state.ledger.time_s)

@@ -1,0 +1,135 @@
+"""The leader's half of ingest: appends each second's entry, scores it, and appends decisions."""
+
+import sys
+from typing import NamedTuple
+
+import msgspec
+
+from gammamesh.consensus.node import RaftNode
+from gammamesh.consensus.types import Entry
+from gammamesh.model.decision import Decision
+from gammamesh.model.reading import LOG_START
+from gammamesh.model.status import ReplicaState
+from gammamesh.radio.port import Priority, Radio
+from gammamesh.region.budget import ReadingBudget
+from gammamesh.region.entries import decode_decision_entry, encode_decision_entry, is_decision_entry
+from gammamesh.region.ledger import Ledger
+from gammamesh.region.scoring import Scorer
+from gammamesh.region.state import AppliedState
+from gammamesh.wire.packed import PackedReadings, join_readings
+
+MIN_GAP_S = 10
+FRESH_LINK_FRACTION = 0.85
+BACKFILL_LINK_FRACTION = 0.7
+CATCH_UP_LINK_FRACTION = 0.42
+MAX_UNAPPLIED_LINK_FRACTION = 4.0
+
+
+class _ScoredEntry(NamedTuple):
+    term: int
+    byte_count: int
+
+
+class Appender:
+    """`tail` is the ledger at the end of the log. It exists only while this replica leads.
+
+    `first_scored_position` ends the first second that this replica scored in its last term.
+    """
+
+    def __init__(
+        self,
+        region: int,
+        peer_addresses: dict[int, int],
+        radio: Radio,
+        raft: RaftNode,
+        state: AppliedState,
+        scorer: Scorer,
+        budget: ReadingBudget,
+    ) -> None:
+        self.tail: Ledger | None = None
+        self.first_scored_position = LOG_START
+        self._region = region
+        self._peer_addresses = peer_addresses
+        self._radio = radio
+        self._raft = raft
+        self._state = state
+        self._scorer = scorer
+        self._budget = budget
+        self._unapplied: dict[int, _ScoredEntry] = {}
+
+    def take_over(self) -> Ledger | None:
+        """Bring `tail` and the engine to the end of the log, or return None if that must wait."""
+        log = self._raft.log
+        is_applying = (
+            log.has_unapplied_snapshot or log.applied_index != self._state.position.log_index
+        )
+        if is_applying or self._unapplied:
+            return None
+        tail = self.tail = Ledger.from_state(self._state.ledger.export_state())
+        for entry in log.read_entries(log.applied_index + 1, sys.maxsize):
+            self._unapplied[entry.log_index] = _ScoredEntry(entry.term, len(entry.data))
+            if is_decision_entry(entry.data):
+                self._scorer.follow_decision(decode_decision_entry(entry.data, self._region))
+            else:
+                self._scorer.follow_readings(tail.apply_packed(entry.data), tail.time_s)
+        self._scorer.take_over(tail.time_s)
+        return tail
+
+    def append(self, tail: Ledger, time_s: int, now: float) -> None:
+        budget = self._budget
+        unapplied_bytes = sum(entry.byte_count for entry in self._unapplied.values())
+        unapplied_fraction = unapplied_bytes / budget.link_bytes_per_s
+        if unapplied_fraction > MAX_UNAPPLIED_LINK_FRACTION or time_s < tail.time_s:
+            return
+        if tail.time_s >= 0 and time_s - tail.time_s > MIN_GAP_S:
+            gap = self._scorer.monitor.declare_gap(tail.time_s + 1, time_s - 1)
+            self._propose_decision(gap, tail, now)
+        readings = budget.take_fresh(time_s, FRESH_LINK_FRACTION)
+        if budget.pending.has_backfill and unapplied_fraction <= 1:
+            readings = join_readings([readings, self._take_backfill(time_s, readings, now)])
+        readings = tail.select_awaited(readings)
+        floors = [item for item in budget.pending.take_floors(time_s) if tail.is_floor_new(*item)]
+        data = tail.append_packed(time_s, readings, floors)
+        budget.record_size(data, readings)
+        self._propose(data, now)
+        for decision in self._scorer.score(readings, time_s):
+            self._propose_decision(decision, tail, now)
+        if self.first_scored_position.term != self._raft.term:
+            self.first_scored_position = self._raft.last_position
+
+    def is_overwritten_by(self, entry: Entry) -> bool:
+        """Return whether the committed `entry` replaces entries that the engine has scored."""
+        return bool(self._unapplied) and entry.term != next(iter(self._unapplied.values())).term
+
+    def mark_applied(self, entry: Entry) -> bool:
+        """Return whether the engine has already scored the committed `entry`."""
+        return self._unapplied.pop(entry.log_index, None) is not None
+
+    def discard_unapplied(self) -> None:
+        """Call when the engine is rebuilt from the applied state."""
+        self._unapplied.clear()
+
+    def _take_backfill(self, time_s: int, fresh: PackedReadings, now: float) -> PackedReadings:
+        """Take as much as delays neither fresh counts nor a follower's catch-up."""
+        states = self._raft.get_replica_states(now)
+        is_catching_up = ReplicaState.CATCHING_UP in states
+        backlog_bytes = max(
+            (
+                self._radio.get_backlog_bytes(address, Priority.CONTROL)
+                for rank, address in self._peer_addresses.items()
+                if states[rank] == ReplicaState.FOLLOWER
+            ),
+            default=0,
+        )
+        fraction = CATCH_UP_LINK_FRACTION if is_catching_up else BACKFILL_LINK_FRACTION
+        fraction -= backlog_bytes / self._budget.link_bytes_per_s
+        return self._budget.take_backfill(time_s, fraction, fresh)
+
+    def _propose_decision(self, decision: Decision, tail: Ledger, now: float) -> None:
+        decision = msgspec.structs.replace(
+            decision, log_index=self._raft.last_position.log_index, reading_total=tail.reading_total
+        )
+        self._propose(encode_decision_entry(decision), now)
+
+    def _propose(self, data: bytes, now: float) -> None:
+        self._unapplied[self._raft.propose(data, now)] = _ScoredEntry(self._raft.term, len(data))

@@ -1,0 +1,38 @@
+"""Turns a share of a link's second into a number of pending readings."""
+
+from gammamesh.region.pending import PendingReadings
+from gammamesh.wire.packed import NO_READINGS, PackedReadings
+
+INITIAL_BYTES_PER_READING = 0.7
+MIN_SAMPLE_READING_COUNT = 10
+
+
+class ReadingBudget:
+    """A `link_fraction` is a message's size as a fraction of `link_bytes_per_s`."""
+
+    def __init__(
+        self, pending: PendingReadings, link_bytes_per_s: float, detector_count: int
+    ) -> None:
+        self.pending = pending
+        self.link_bytes_per_s = link_bytes_per_s
+        self._detector_count = detector_count
+        self._bytes_per_reading = INITIAL_BYTES_PER_READING
+
+    def take_fresh(self, time_s: int, link_fraction: float) -> PackedReadings:
+        """Never take less than a second: part of one shows a strong source at a wrong position."""
+        limit = max(self._get_limit(link_fraction), self._detector_count)
+        return self.pending.take_fresh(time_s, limit)
+
+    def take_backfill(
+        self, time_s: int, link_fraction: float, fresh: PackedReadings
+    ) -> PackedReadings:
+        """Take what fits beside `fresh`."""
+        limit = self._get_limit(link_fraction) - fresh.shape[1]
+        return self.pending.take_backfill(time_s, limit) if limit > 0 else NO_READINGS
+
+    def record_size(self, data: bytes, readings: PackedReadings) -> None:
+        if (reading_count := readings.shape[1]) >= MIN_SAMPLE_READING_COUNT:
+            self._bytes_per_reading += (len(data) / reading_count - self._bytes_per_reading) / 2
+
+    def _get_limit(self, link_fraction: float) -> int:
+        return int(link_fraction * self.link_bytes_per_s / self._bytes_per_reading)
