@@ -192,7 +192,9 @@ class Investigator:
     def _is_explained(self, evidence: Evidence, time_s: int) -> bool:
         """Return whether the excess is what a known source that misfits its model would leave."""
         known_cps = float(self._scanner.history.get_block(time_s // BLOCK_S)[OFFSET, evidence.slot])
-        is_minor = evidence.slot_excess_cps < DOMINANCE * known_cps
+        surrounding_cps = max(evidence.surrounding_cps, 0) if known_cps > 1 else 0
+        peak_cps = evidence.slot_excess_cps - surrounding_cps
+        is_minor = peak_cps < DOMINANCE * (known_cps + surrounding_cps)
         return is_minor or self._incidents.is_satellite(evidence.point)
 
     def _is_fault(self, evidence: Evidence, time_s: int) -> bool:

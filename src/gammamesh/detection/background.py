@@ -69,6 +69,7 @@ ERROR_VARIANCE = 0.15**2
 
 ERROR_MEMORY_S = 7200
 POLYNOMIAL_RIDGE = 1 / 0.02**2
+MAX_FIELD_OFFSET = 0.4
 CLIP_SIGMAS = 4.0
 """Innovations are clipped here, so that a faulty detector barely moves the field."""
 
@@ -138,7 +139,9 @@ def _score_field(block: Singles, dispersion: float, scratch: Singles) -> float:
     weight_sum = 0.0
     for slot in range(block.shape[1]):
         weight = score = 0.0
-        if block[EXPOSURE, slot] * block[USABLE, slot] * block[LEVEL, slot] > 0:
+        # Beside a strong source, an error in its model would pass for weather.
+        is_clean = block[OFFSET, slot] < MAX_FIELD_OFFSET * block[LEVEL, slot]
+        if block[EXPOSURE, slot] * block[USABLE, slot] > 0 and is_clean:
             innovation, variance = _compute_innovation(block, slot, dispersion)
             # An offset's error persists, so it must not be averaged down over blocks.
             variance += 4 * ERROR_VARIANCE * block[OFFSET, slot] ** 2

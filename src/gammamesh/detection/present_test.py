@@ -49,6 +49,7 @@ TEXTURE = 0.2
 """Scatter between detectors, relative to a smooth residual."""
 
 SOURCE_SCATTER = 0.25
+MAX_GAIN_NATS = 7.0
 DOUBLE_FAULT_NATS = 3.0
 UNMEASURED = 1e30
 
@@ -56,16 +57,28 @@ UNMEASURED = 1e30
 class Evidence(NamedTuple):
     """The test's result. `slot` is the highest detector, and `first_s` the likeliest onset.
 
-    `statistic` and `corroboration` are in nats. `slot_sigmas` is the z value of `slot` alone.
+    `statistic` and `corroboration` are in nats. `slot_sigmas` is the z value of `slot` alone,
+    and `surrounding_cps` the median excess around it.
     """
 
     point: Point
     slot: int
     slot_excess_cps: float
     slot_sigmas: float
+    surrounding_cps: float
     first_s: int
     statistic: float
     corroboration: float
+
+
+class _BandResult(NamedTuple):
+    """Log ratios summed over one band's onsets: with nuisances, and `plain` without."""
+
+    source: float
+    fault: float
+    plain: float
+    row: int
+    point: int
 
 
 class _Neighborhood(NamedTuple):
@@ -166,18 +179,30 @@ class PresentTest:
             window.excess[near.slots] = local.excess[row]
             window.variance[near.slots] = local.variance[row]
             ratios, fault = self._score_nuisances(near, window, int(firsts_s[row]), time_s)
-            source_sum += float(sum_logs(ratios) - sum_logs(sources[row]))
+            gain = float(sum_logs(ratios) - sum_logs(sources[row]))
             fault_sum = float(sum_logs(fault_sums[rows])) + fault - faults[row]
-            results.append((source_sum, fault_sum, row, int(ratios.argmax())))
+            # A large gain comes from a field that the ladder fits badly, not from the source.
+            surplus = max(gain - MAX_GAIN_NATS, 0)
+            result = _BandResult(
+                source_sum + gain - surplus,
+                fault_sum - surplus,
+                source_sum,
+                row,
+                int(ratios.argmax()),
+            )
+            results.append(result)
         if not results:
             return None
         statistic, fault_statistic = sum_logs(np.array([result[:2] for result in results]), 0)
-        *_, row, point = max(results, key=lambda result: max(result[:2]))
+        # Scatter caps a strong source's ratio in every window, so the plain one dates its onset.
+        cutoff = min(max(result.source for result in results), 40) - 1
+        *_, row, point = max(results, key=lambda result: (result.source >= cutoff, result.plain))
         return Evidence(
             point=tuple(near.points[point].tolist()),
             slot=slot,
             slot_excess_cps=float(local.excess[row, 0]),
             slot_sigmas=float(local.excess[row, 0] / math.sqrt(local.variance[row, 0])),
+            surrounding_cps=float(np.median(local.excess[row, :20])),
             first_s=int(firsts_s[row]),
             statistic=float(statistic),
             corroboration=float(statistic - fault_statistic),

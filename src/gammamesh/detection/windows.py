@@ -37,8 +37,9 @@ from gammamesh.detection.history import (
 )
 
 UNMEASURED_VARIANCE = np.float32(1e30)
-RESPONSE_FLOOR = 0.08
-"""A learned response is uncertain by this fraction more: it holds some of past showers' shapes."""
+RESPONSE_FLOOR, DEVIATION_DOUBT = np.float32(0.06), np.float32(0.3)
+"""A learned response holds some of the shape of past showers. It is uncertain by these fractions
+of itself and of its deviation from the typical response."""
 
 MIN_LEVEL = np.float32(MIN_LEVEL_CPS)
 
@@ -145,7 +146,9 @@ def finish_window(
         background = max(level + state[RESPONSE, slot] * rise, MIN_LEVEL)
         variance = state[P_LL, slot] + drift * level * level
         variance += rise * (state[P_LR, slot] + state[P_LR, slot] + rise * state[P_RR, slot])
-        variance += np.float32(RESPONSE_FLOOR**2) * (state[RESPONSE, slot] * rise) ** 2
+        response = state[RESPONSE, slot]
+        doubt = (RESPONSE_FLOOR * response) ** 2 + (DEVIATION_DOUBT * (response - level)) ** 2
+        variance += doubt * rise * rise
         # The learned error applies to the offset that it was learned on. Any change is new.
         offset = net * sums[_OFFSET_SUM, slot] * share
         known = min(offset, state[OFFSET, slot])
