@@ -349,6 +349,24 @@ def test_readings_come_from_the_leader_if_need_be_and_otherwise_fail(cluster):
     assert cluster.fetch_readings([7], 5, 9) is None
 
 
+@pytest.mark.parametrize("fault", [None, "no quorum", "archive gap"])
+def test_a_reading_is_reported_absent_only_by_a_current_and_complete_replica(cluster, fault):
+    history = cluster.history
+    if fault == "archive gap":
+        history.databases.clear()
+    history.append_seconds(32, slots=[0, 1])
+    for database in cluster.databases if fault == "archive gap" else ():
+        history.install_snapshot(database)
+    history.append_seconds(32, slots=[0, 1])
+    cluster.has_quorum = fault != "no quorum"
+    assert cluster.fetch_readings([0, 1], 40, 50) == history.list_readings(40, 50)
+    assert cluster.fetch_readings([0, 1, 2], 1, 50) == (
+        None if fault else history.list_readings(1, 50)
+    )
+    if fault == "archive gap":
+        assert cluster.fetch_readings([0, 1, 2], 50, 60) == history.list_readings(50, 60)
+
+
 VALUES = st.recursive(
     st.none() | st.booleans() | st.integers(-1, 40) | st.binary(max_size=24), st.lists, max_leaves=6
 )

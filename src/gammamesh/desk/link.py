@@ -11,6 +11,7 @@ from gammamesh.desk.link_status import RegionStatus, RepairBacklog, StatusTracke
 from gammamesh.model.address import get_replica_address, split_replica_address
 from gammamesh.model.decision import Decision
 from gammamesh.model.errors import ProtocolError
+from gammamesh.model.intervals import Interval
 from gammamesh.model.plan import DeskPlan
 from gammamesh.model.reading import LOG_START, LogPosition
 from gammamesh.model.site import RegionLayout
@@ -57,7 +58,7 @@ class RegionLink:
         witness: LogPosition,
     ) -> None:
         self.tracker = tracker
-        self.readings = ReadingFetcher(replica_count)
+        self._readings = ReadingFetcher(replica_count)
         self._layout = layout
         self._addresses = [get_replica_address(layout.region, r) for r in range(replica_count)]
         self._radio = radio
@@ -65,9 +66,18 @@ class RegionLink:
         self._witness = witness
         self._decisions = DecisionFetcher(tracker.sequence, replica_count)
 
+    def request_readings(
+        self, query: ReadingQuery, slots: dict[int, int], span_s: Interval, now: float
+    ) -> None:
+        def add_pages(status: RegionStatus) -> None:
+            position = None if status.leader_rank is None else self._witness
+            self._readings.add_query(query, slots, span_s, position)
+
+        self.tracker.add_waiter(now, add_pages)
+
     def handle_session(self, rank: int) -> None:
         self._decisions.handle_session(rank)
-        self.readings.handle_session(rank)
+        self._readings.handle_session(rank)
 
     def receive(self, rank: int, payload: bytes, now: float) -> None:
         message = decode_message(REPLICA_DECODER, payload)
@@ -90,7 +100,7 @@ class RegionLink:
                 self._observe_position(LogPosition(*message.position))
                 self._deliver_decisions(decisions, now)
             case ReadingReply():
-                self.readings.receive_reply(rank, message)
+                self._readings.receive_reply(rank, message)
             case HealthUpdate():
                 health = decode_health(message.data)
                 engine = health.engine
@@ -112,7 +122,7 @@ class RegionLink:
             for address in self._addresses if poll[1] is None else [self._addresses[poll[1]]]:
                 if not self._radio.get_backlog_bytes(address, Priority.CONTROL):
                     self._radio.send(address, payload, Priority.CONTROL, now)
-        if tracker.sequence == tracker.newest_sequence and not self.readings.is_busy:
+        if tracker.sequence == tracker.newest_sequence and not self._readings.is_busy:
             return tracker.get_deadline()
         self._send_requests(now)
         return min(tracker.get_deadline(), now + FETCH_CHECK_INTERVAL_S)
@@ -122,7 +132,7 @@ class RegionLink:
         leader_rank = self.tracker.get_status(now).leader_rank
         for rank, request in [
             *self._decisions.take_requests(self.tracker.newest_sequence, heard_times, now),
-            *self.readings.take_requests(leader_rank, heard_times, now),
+            *self._readings.take_requests(leader_rank, heard_times, now),
         ]:
             payload = encode_message(request)
             self._radio.send(self._addresses[rank], payload, Priority.FRESH, now, reliable=True)
@@ -204,13 +214,16 @@ class DeskLink:
         now: float,
         callback: ReadingCallback,
     ) -> None:
-        """Call back once with the sorted readings, or with None if they cannot be fetched.
+        """Call back once with the sorted readings, or with None if some may be missing.
 
         `slots` may include the region's halo: those readings come from the regions that own them.
         """
         query = ReadingQuery(callback, page_count=1)
         for owner, owner_slots in map_owner_slots(self._layouts, region, slots).items():
-            self._regions[owner].readings.add_query(query, owner_slots, max(first_s, 0), last_s)
+            query.page_count += 1
+            self._regions[owner].request_readings(
+                query, owner_slots, (max(first_s, 0), last_s), now
+            )
             self._due_regions.add(owner)
         query.complete_page()
 

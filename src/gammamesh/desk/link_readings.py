@@ -5,7 +5,8 @@ import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
-from gammamesh.model.reading import Reading
+from gammamesh.model.intervals import Interval
+from gammamesh.model.reading import LogPosition, Reading
 from gammamesh.wire.desk_messages import (
     MAX_PAGE_DURATION_S,
     MAX_PAGE_READING_COUNT,
@@ -52,12 +53,17 @@ class Page:
     slots: dict[int, int]
     first_s: int
     second_count: int
+    position: LogPosition | None
     tried_ranks: set[int] = field(default_factory=set)
-    has_reply: bool = False
+    readings: set[Reading] = field(default_factory=set)
 
 
 class ReadingFetcher:
-    """The pages of one region. A page goes to further replicas until one's reply is complete."""
+    """The pages of one region. A page goes to further replicas until it is complete.
+
+    A reading counts as absent only on the word of a replica whose archive has no gap there, and
+    that has applied a position confirmed after the query began. Otherwise the query fails.
+    """
 
     def __init__(self, replica_count: int) -> None:
         self._pages: list[Page] = []
@@ -70,28 +76,37 @@ class ReadingFetcher:
         return bool(self._pages or self._requests)
 
     def add_query(
-        self, query: ReadingQuery, slots: dict[int, int], first_s: int, last_s: int
+        self,
+        query: ReadingQuery,
+        slots: dict[int, int],
+        span_s: Interval,
+        position: LogPosition | None,
     ) -> None:
+        """Replace one pending page of `query` with the pages of this region."""
+        first_s, last_s = span_s
         step_s = min(MAX_PAGE_READING_COUNT // len(slots), MAX_PAGE_DURATION_S)
         starts_s = range(first_s, last_s + 1, step_s)
         if len(self._pages) + len(starts_s) > MAX_QUEUED_PAGE_COUNT:
             query.fail()
             return
         query.page_count += len(starts_s)
-        self._pages += [Page(query, slots, s, min(step_s, last_s + 1 - s)) for s in starts_s]
+        self._pages += [
+            Page(query, slots, s, min(step_s, last_s + 1 - s), position) for s in starts_s
+        ]
+        query.complete_page()
 
     def receive_reply(self, rank: int, reply: ReadingReply) -> None:
         if rank not in self._requests or self._requests[rank][0] != reply.request_id:
             return
         readings = decode_readings(reply.data)
         page = self._requests.pop(rank)[1]
-        page.has_reply = True
-        page.query.readings.update(
+        page.readings.update(
             (page.slots[slot], time_s, count)
             for slot, time_s, count in readings
             if slot in page.slots
         )
-        if reply.is_complete:
+        if reply.is_complete or len(page.readings) == len(page.slots) * page.second_count:
+            page.query.readings |= page.readings
             page.query.complete_page()
         else:
             self._retry_page(page, rank)
@@ -126,13 +141,16 @@ class ReadingFetcher:
                 request_id = next(self._request_ids)
                 self._requests[idle[0]] = request_id, page, now
                 slots = tuple(page.slots)
-                yield idle[0], ReadingRequest(request_id, page.first_s, page.second_count, slots)
+                yield (
+                    idle[0],
+                    ReadingRequest(
+                        page.position, request_id, page.first_s, page.second_count, slots
+                    ),
+                )
 
     def _retry_page(self, page: Page, rank: int) -> None:
         page.tried_ranks.add(rank)
         if len(page.tried_ranks) < len(self._failure_times):
             self._pages.insert(0, page)
-        elif page.has_reply:
-            page.query.complete_page()
         else:
             page.query.fail()

@@ -33,6 +33,15 @@ def sort_distinct(readings: list[Reading]) -> list[Reading]:
     return [reading for reading, _ in groupby(sorted(nearly_sorted))]
 
 
+def is_archived_since(store: RegionStore, first_s: int) -> bool:
+    """Return whether every gap in the archive is known to end before second `first_s`."""
+    gaps = store.get_gaps().log_indexes
+    if not gaps:
+        return True
+    following = store.find_segment((gaps[-1][1] + 1,) * 2)
+    return following is not None and following.last_s < first_s
+
+
 def read_encoded_decisions(
     store: RegionStore, after_sequence: int, count: int, max_bytes: int
 ) -> tuple[bytes, ...]:

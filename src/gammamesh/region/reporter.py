@@ -15,7 +15,7 @@ from gammamesh.model.plan import ReplicaPlan
 from gammamesh.model.reading import LogPosition, Reading
 from gammamesh.model.status import RegionHealth
 from gammamesh.radio.port import MAX_MESSAGE_BYTES, Priority, Radio
-from gammamesh.region.archive import read_encoded_decisions
+from gammamesh.region.archive import is_archived_since, read_encoded_decisions
 from gammamesh.region.follower_reads import FollowerReads
 from gammamesh.region.store import RegionStore
 from gammamesh.wire.decision_codec import REASONS, VERDICTS, encode_decision
@@ -45,6 +45,7 @@ GAUGE_INTERVAL_S = 30.0
 """Health is sent when a state changes, and this often if only its measurements drift."""
 
 STALLED_ROUND_S = 3.0
+PAGE_WAIT_S = 2.0
 MAX_PENDING_POLL_COUNT = 16
 MAX_PUSH_BACKLOG_BYTES = 1500
 MAX_REPLY_BYTES = 600
@@ -119,6 +120,7 @@ class DeskReporter:
         self._view = view
         self._sessions = {peer: DeskSession() for peer in plan.link_keys if is_desk(peer)}
         self._unpolled_desks = set(self._sessions)
+        self._page_requests: dict[int, tuple[ReadingRequest, float]] = {}
         self._is_elected = False
         self._next_round: float = math.inf
         self._witness_deadline = self._update_deadline = -math.inf
@@ -130,6 +132,7 @@ class DeskReporter:
 
     def handle_session(self, peer: int, now: float) -> None:
         self._sessions[peer] = DeskSession(is_open=True)
+        self._page_requests.pop(peer, None)
         self._update_deadline = now
 
     def receive(self, peer: int, payload: bytes, now: float) -> None:
@@ -148,7 +151,9 @@ class DeskReporter:
                 reply = DecisionReply(after_sequence, self._view.applied_position, decisions)
                 self._send_reliably(peer, reply, Priority.FRESH, now)
             case ReadingRequest():
-                self._send_reliably(peer, self._read_page(message), Priority.REPAIR, now)
+                if len(message.slots) * message.second_count > MAX_PAGE_READING_COUNT:
+                    raise ProtocolError(f"the request exceeds {MAX_PAGE_READING_COUNT} readings")
+                self._page_requests[peer] = message, now + PAGE_WAIT_S
 
     def publish(self, decision: Decision, now: float) -> None:
         """Push a decision as it is applied.
@@ -168,6 +173,8 @@ class DeskReporter:
         if self._view.confirmed_round >= self._next_round and self._view.is_leader:
             self._answer_polls(now)
         self.follower_reads.poll(self._view.applied_position, now)
+        if self._page_requests:
+            self._answer_page_requests(now)
         if now >= self._update_deadline:
             self._update_deadline = now + UPDATE_INTERVAL_S
             self._send_updates(now)
@@ -286,16 +293,19 @@ class DeskReporter:
             ):
                 session.sent_health, session.health_sent_at = health, now
 
-    def _read_page(self, request: ReadingRequest) -> ReadingReply:
-        if len(request.slots) * request.second_count > MAX_PAGE_READING_COUNT:
-            raise ProtocolError(f"the request exceeds {MAX_PAGE_READING_COUNT} readings")
-        slots, last_s = set(request.slots), request.first_s + request.second_count - 1
-        readings = self._view.read_readings(request.first_s, last_s)
-        readings = [reading for reading in readings if reading[0] in slots]
-        is_complete = len(readings) == len(slots) * request.second_count or (
-            self._view.is_caught_up and not self._store.get_gaps().log_indexes
-        )
-        return ReadingReply(request.request_id, is_complete, encode_readings(readings))
+    def _answer_page_requests(self, now: float) -> None:
+        """A follower applies a confirmed position about a second after the leader, so it waits."""
+        for peer, (request, deadline) in list(self._page_requests.items()):
+            position = request.position
+            is_current = position is not None and self._view.applied_position >= position
+            if is_current or position is None or now >= deadline:
+                del self._page_requests[peer]
+                slots, last_s = set(request.slots), request.first_s + request.second_count - 1
+                readings = self._view.read_readings(request.first_s, last_s)
+                data = encode_readings([reading for reading in readings if reading[0] in slots])
+                is_complete = is_current and is_archived_since(self._store, request.first_s)
+                reply = ReadingReply(request.request_id, is_complete, data)
+                self._send_reliably(peer, reply, Priority.REPAIR, now)
 
     def _send_reliably(self, peer: int, message: Message, priority: Priority, now: float) -> bool:
         payload = encode_message(message)

@@ -56,6 +56,9 @@ class DecisionRequest(Message, tag=2, frozen=True):
 
 
 class ReadingRequest(Message, tag=3, frozen=True):
+    """`position` was confirmed after the query began. It is None if no quorum confirmed one."""
+
+    position: Position | None
     request_id: Unsigned
     first_s: Unsigned
     second_count: Annotated[int, Meta(ge=1, le=MAX_PAGE_DURATION_S)]
@@ -96,7 +99,7 @@ class DecisionReply(Message, tag=6, frozen=True):
 
 
 class ReadingReply(Message, tag=7, frozen=True):
-    """`is_complete` is False if another replica may hold readings that this one lacks."""
+    """`is_complete`: the replica holds every such reading through the request's `position`."""
 
     request_id: Unsigned
     is_complete: bool
