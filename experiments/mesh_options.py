@@ -107,7 +107,7 @@ OPTIONS = {
     "end-to-end": (disable_nacks, STEADY),
     "repeat-1": (partial(repeat_rounds, 1), STEADY),
     "repeat-3": (partial(repeat_rounds, 3), STEADY),
-    "hop-acks": (use_hop_acks, STEADY),
+    "hop-acks": (use_hop_acks, [*STEADY, "relays/grid/10%"]),
     "no-waiting": (disable_waiting, STEADY[:1]),
     "no-resend": (disable_resend_after_reroute, ["replica/grid/2%"]),
     "no-busy": (disable_busy_routes, ["relays/grid/10%"]),

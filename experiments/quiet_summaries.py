@@ -8,7 +8,7 @@ multinomial split, which has the exact Poisson law and keeps all that the sum sa
 The set-up favors summaries: no frame is lost, a command crosses regions at once, and
 acknowledgements come only once a period, which would be too rare to re-route within 15 s.
 
-    python -m experiments.quiet_summaries TRIAL_COUNT FIRST_SEED WORKER_COUNT
+    OPENBLAS_NUM_THREADS=1 python -m experiments.quiet_summaries TRIAL_COUNT FIRST_SEED WORKER_COUNT
 """
 
 import math

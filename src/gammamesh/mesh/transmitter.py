@@ -131,7 +131,6 @@ class Transmitter:
             return []
         body_size = min(max(gap_size - 1, first_size), MAX_BODY_BYTES)
         body = self.urgent.take_records(body_size)
-        if not self._downlink.due_peers:
-            body += self.backfill.take_records(body_size - len(body))
+        body += self.backfill.take_records(body_size - len(body))
         self._has_sent_records = True
         return [(parent, self.history.add_message(RECORDS, body))]
