@@ -7,7 +7,7 @@ const RAIN_COLOR = [70, 150, 255];
 const RAIN_IMAGE_SIZE_PX = 192;
 const MIN_RAIN_FRACTION = 0.04;
 const MIN_SYMBOL_SIZE_PX = 26;
-const isLabelled = (widthPx, heightPx) => widthPx >= 110 && heightPx >= 50;
+const LABEL_WIDTH_PX = 100;
 
 /** Return each region's verdict, or "explained" for an alarm that needs no response. */
 export function listRegionStyles() {
@@ -28,6 +28,8 @@ export class RegionLayer {
   constructor(site, context, siteBounds) {
     this.site = site;
     this.siteBounds = siteBounds;
+    const widthsM = site.region_bounds_m.map(([minX, , maxX]) => maxX - minX);
+    this.medianWidthM = widthsM.sort((first, second) => first - second)[widthsM.length >> 1];
     const createStyle = (color, fill, icon, lineWidth) => ({
       color,
       fill,
@@ -53,12 +55,18 @@ export class RegionLayer {
         const rectangle =
           styleNames[region.index] === name &&
           camera.projectBounds(this.site.region_bounds_m[region.index]);
-        if (rectangle) this.#drawRegion(context, rectangle, style);
+        if (rectangle) this.#drawRegion(context, camera, rectangle, style);
       }
     }
   }
 
-  #drawRegion(context, [left, top, width, height], style) {
+  /** Labels appear at one zoom level for all regions but the unusually narrow ones. */
+  #hasLabel(camera, widthPx, heightPx) {
+    const isRoomy = Math.min(this.medianWidthM * camera.scale, 1.15 * widthPx) >= LABEL_WIDTH_PX;
+    return isRoomy && heightPx >= LABEL_WIDTH_PX / 2;
+  }
+
+  #drawRegion(context, camera, [left, top, width, height], style) {
     const inset = style.lineWidth / 2;
     context.fillStyle = style.fill;
     context.fillRect(left, top, width, height);
@@ -66,7 +74,7 @@ export class RegionLayer {
     context.strokeStyle = style.lineWidth ? style.color : "#9db4d030";
     context.strokeRect(left + inset, top + inset, width - 2 * inset, height - 2 * inset);
     const sizePx = Math.min(width, height);
-    if (sizePx < MIN_SYMBOL_SIZE_PX || isLabelled(width, height)) return;
+    if (sizePx < MIN_SYMBOL_SIZE_PX || this.#hasLabel(camera, width, height)) return;
     const iconPx = style.lineWidth ? Math.min(20, sizePx / 2.6) : 9;
     drawSymbol(context, style, left + iconPx / 3, top + iconPx / 3, iconPx);
   }
@@ -82,7 +90,12 @@ export class RegionLayer {
       if (state.route.view === "region" && Number(state.route.id) === index)
         context.strokeRect(left, top, width, height);
       const [x, y] = [Math.max(left, 0) + 8, Math.max(top, 0) + 8];
-      if (!isLabelled(width, height) || x + 100 > left + width || y + 24 > top + height) continue;
+      if (
+        !this.#hasLabel(camera, width, height) ||
+        x + 0.75 * LABEL_WIDTH_PX > left + width ||
+        y + 24 > top + height
+      )
+        continue;
       const rainFraction = state.isConnected ? state.overview.health.rain_fractions[index] : 0;
       const text = `Region ${index}${rainFraction >= MIN_RAIN_FRACTION ? ` · rain +${Math.round(rainFraction * 100)}%` : ""}`;
       const textWidth = Math.min(context.measureText(text).width, left + width - x - 34);
