@@ -19,7 +19,8 @@ class Track:
     """The source has been stationary since `segment_s`, and was last seen at `last_s`.
 
     `published` is its record in the region's last decision, and `reported` that in a neighbor's.
-    `fading_s` is the second since which its signal has been missing.
+    `fading_s` is the second since which its signal has been missing. `is_doubtful` means that
+    the last fit may be the edge of a stronger source whose own readings have not arrived.
     """
 
     estimate: Estimate
@@ -35,6 +36,7 @@ class Track:
     published_s: int = 0
     reported: Source | None = None
     was_published: bool = False
+    is_doubtful: bool = False
     moved_s: int | None = None
     fading_s: int | None = None
     hold_s: int = 0

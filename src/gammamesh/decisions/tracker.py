@@ -7,7 +7,7 @@ import numpy as np
 from gammamesh.decisions.evidence import CitedReadings
 from gammamesh.decisions.quarantine import Quarantine
 from gammamesh.decisions.track import Track, convert_to_estimate
-from gammamesh.detection.arrays import Flags, Indexes, Point
+from gammamesh.detection.arrays import Flags, Floats, Indexes, Point
 from gammamesh.detection.exclusions import Exclusion, Exclusions
 from gammamesh.detection.fit import Estimate, SourceFit, predict_excess
 from gammamesh.detection.history import BLOCK_S, LEVEL
@@ -35,8 +35,16 @@ PRESENT_NATS, RETURNED_NATS = 1.0, 8.0
 SEGMENT_NATS, MAX_SEGMENT_S = 40.0, 20
 """A moving source is located from the fewest seconds that hold this evidence."""
 
+LIFTED_SIGMAS = 2.5
 NEAR = 1.5
 """A neighbor's source is located here too when it is within this many spacings of the bounds."""
+
+
+def _is_lifted(window: Measurement, model_cps: Floats, slots: Indexes) -> bool:
+    """Return whether a quarter of the measured `slots` are far above the model."""
+    slots = slots[window.reading_count[slots] > 0]
+    sigmas = (window.excess - 1.5 * model_cps)[slots] / np.sqrt(window.variance[slots])
+    return bool(np.count_nonzero(sigmas > LIFTED_SIGMAS) > max(len(slots) / 4, 2))
 
 
 class Tracker:
@@ -312,9 +320,24 @@ class Tracker:
                 return False
         track.estimate, track.last_s, track.surroundings = estimate, time_s, None
         track.excess_cps = predict_excess(geometry, estimate)
+        if not track.was_published:
+            # A long window dilutes a step in its last seconds, so those are checked too.
+            newest = self._measure(track, np.array([max(time_s - 1, first_s)]), time_s).select(0)
+            track.is_doubtful = (
+                _is_lifted(window, track.excess_cps, slots)
+                or _is_lifted(newest, track.excess_cps, slots)
+                or self._is_in_silent_halo(estimate.point, window)
+            )
         counts = self._learner.history.get_counts(first_s, time_s)[:, slots]
         track.citation = CitedReadings(slots, first_s, counts)
         return True
+
+    def _is_in_silent_halo(self, point: Point, window: Measurement) -> bool:
+        geometry = self._geometry
+        is_near = geometry.compute_distances_m(point) < 2 * geometry.spacing_m
+        reading_counts = window.reading_count[is_near & geometry.active & ~geometry.own]
+        is_silent = len(reading_counts) > 0 and not reading_counts.any()
+        return is_silent and geometry.get_distance_outside_m(point) > 0
 
     def _measure(self, track: Track, firsts_s: Indexes, time_s: int) -> Measurement:
         """Measure the excess that neither the background nor another track explains."""
