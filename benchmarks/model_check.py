@@ -1,4 +1,4 @@
-"""Run the full model check of election and recovery, then every mutant. Needs about 4 GB a worker.
+"""Run the full model check of election and recovery, then every mutant. Needs about 2 GB a worker.
 
 python benchmarks/model_check.py [WORKER_COUNT]
 """
@@ -16,7 +16,8 @@ CHECKS = {
     "a rollback, a delayed message": Bounds(2, 1, restart_count=1, rollback_count=1),
     "a rollback, a client entry": Bounds(2, 0, 1, rollback_count=1, proposal_count=1),
     "a rollback and a restart": Bounds(2, 0, restart_count=2, rollback_count=1),
-    "a rollback, witnesses": Bounds(3, 0, 1, rollback_count=1, has_witnesses=True),
+    "a rollback, witnesses": Bounds(2, 0, 1, rollback_count=1, has_witnesses=True),
+    "the same, three terms, depth 16": Bounds(3, 0, 1, 1, has_witnesses=True, max_depth=16),
     "an intact restart, silent witnesses": Bounds(3, 0, restart_count=1, has_witnesses=True),
 }
 

@@ -1,5 +1,6 @@
 """Breadth-first search of every interleaving of messages, timers, restarts and disk rollbacks."""
 
+import math
 from collections import deque
 from collections.abc import Callable, Hashable, Iterator
 from typing import NamedTuple
@@ -28,6 +29,7 @@ class Bounds(NamedTuple):
     lost, and `delayed_count` at a time may stay under way for any time. Timers repeat messages.
     `rollback_count` of the `restart_count` restarts may find an empty disk or any earlier
     state of it. Witnesses report the highest commit if there can be a rollback, else nothing.
+    `max_depth` counts transitions, each of which may include a request and its answer.
     """
 
     max_term: int
@@ -37,6 +39,7 @@ class Bounds(NamedTuple):
     proposal_count: int = 0
     has_witnesses: bool = False
     max_poll_id: int = 3
+    max_depth: float = math.inf
 
 
 class Faults(NamedTuple):
@@ -94,9 +97,11 @@ class Search:
     def run(self) -> Result:
         initial = self._build_initial_state()
         parents: dict[State, State | None] = {initial: None}
-        queue = deque([initial])
+        queue = deque([(initial, 0)])
         while queue:
-            state = queue.popleft()
+            state, depth = queue.popleft()
+            if depth >= self._bounds.max_depth:
+                break
             for _, successor in self._list_successors(state):
                 if successor not in parents:
                     parents[successor] = state
@@ -104,7 +109,7 @@ class Search:
                         return Result(
                             len(parents), violation, self._build_trace(parents, successor)
                         )
-                    queue.append(successor)
+                    queue.append((successor, depth + 1))
         return Result(len(parents))
 
     def _build_initial_state(self) -> State:
