@@ -7,6 +7,7 @@ from hypothesis import strategies as st
 from gammamesh.mesh import backfill
 from gammamesh.mesh.child import ChildLink
 from gammamesh.mesh.clock import RegionClock
+from gammamesh.mesh.queues import SendHistory
 from gammamesh.mesh.recorder import Recorder
 from gammamesh.model.errors import ProtocolError
 from gammamesh.model.intervals import subtract_intervals
@@ -74,6 +75,20 @@ def test_nacks_name_exactly_the_lost_messages(is_lost_flags):
             named.add(number - (number - sequence) % 32)
             assert not link.record_sequence(sequence, number)
     assert named == lost
+
+
+@pytest.mark.parametrize("lost_count", range(1, 32))
+def test_resends_never_pass_for_new_messages_and_cause_further_nacks(lost_count):
+    history, link, resends, resend_count = SendHistory(), ChildLink(0.0), [], 0
+    for number in range(120):
+        now = number / 4
+        message = history.add_message(uplink.ROUND, b"")
+        if not 0 < number <= lost_count:
+            for received in [message, *resends]:
+                link.record_sequence(received[0], now)
+            resends = history.list_messages(decode_nack(link.take_nack(now)))
+            resend_count += len(resends)
+    assert resend_count <= lost_count
 
 
 @given(st.sets(st.integers(0, 300), min_size=1))

@@ -8,6 +8,8 @@ from gammamesh.wire.mesh_uplink import SEQUENCE_MASK, Late, encode_late_records
 MAX_QUEUE_BYTES = 1500
 """About 10 s of spare link time."""
 MAX_LATE_COUNT = 600
+RESEND_WINDOW = 11
+"""A resend that arrives 16 behind would pass for a new message, open a gap and cause more NACKs."""
 
 
 class RecordQueue:
@@ -67,7 +69,12 @@ class SendHistory:
         return message
 
     def list_messages(self, sequences: Iterable[int]) -> list[bytes]:
-        return [message for sequence in sequences if (message := self._messages[sequence])]
+        return [
+            message
+            for sequence in sequences
+            if self._sequence - sequence & SEQUENCE_MASK < RESEND_WINDOW
+            and (message := self._messages[sequence])
+        ]
 
     def clear_messages(self) -> None:
         self._messages = [b""] * (SEQUENCE_MASK + 1)

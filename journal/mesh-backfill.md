@@ -1,0 +1,42 @@
+# Backfill: the replica pulls
+
+## Problem
+
+After a 10-minute outage a region's detectors hold 60,000 readings. Its 24 mesh links could deliver
+thousands a second, but its replication link commits only about 100 beyond the fresh ones. Backfill
+must neither fill the replicas' memory nor delay fresh counts.
+
+## Decisions
+
+**Pull, not push.** A detector cannot know how many others are backfilling, nor whether a missing
+reading is lost or only awaits its commit. The replica knows both. Its acknowledgement names the
+seconds to resend, so a detector needs no retry timer and no rate. The limits are a credit of 100
+readings a second, none while 500 readings are uncommitted, and 200 unanswered per link. Because
+requests are exact, the selective acknowledgement can be one span from the first hole to the last.
+
+**Send only in the gap between rounds.** Priorities do not help once a long frame is on the air.
+
+`python -m experiments.mesh_options 8 7000 3 default no-gaps`: 100 detectors cut off for 600 s, 2%
+loss, 8 trials, and a log model that takes 100 extra readings a second (so the floor is 600 s, less
+what the replicas hold).
+
+| | All arrived after (s) | Fresh delay meanwhile, p95 / p99 (s) | Most readings held by a replica | Received per reading |
+|---|---|---|---|---|
+| Gap scheduling | 592 to 606 | 0.46 / 3.06 | 1,480 | 1.03 |
+| Priorities only | 591 to 602 | 0.80 / 3.06 | 1,476 | 1.03 |
+| No backfill running | | 0.54 / 3.00 | | |
+
+## What failed
+
+- Sharing credit evenly among all slots gave runs of 4 readings with 12 B of overhead. Runs are now
+  up to 48 s, and bridge short gaps.
+- A relay overwrote a held acknowledgement, and its request, with the next one. That lost most first
+  requests after a re-route.
+- Credit went to whichever link was acknowledged next, so small trees ran minutes ahead of large ones,
+  and the engine would have seen a past source at some detectors only. Old seconds now go to the link
+  that is furthest behind.
+- Sorting retries last starved them: one second arrived between 779 and 1,213 s across detectors,
+  and between 781 and 921 s without that rule.
+- A doubling timeout treated lost requests as congestion. It now grows by a third of the wait.
+- Backfill could not share a frame while an acknowledgement was due, and a crowded relay always has
+  one. With half the relays dead at 10% loss, 192 of 84,480 readings took over 30 s; now 34 do.
