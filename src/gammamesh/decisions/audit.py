@@ -38,13 +38,20 @@ class Background(NamedTuple):
     variance: Floats
 
 
+class Recomputation(NamedTuple):
+    """With `has_weather`, the statistic is a lower bound: rain responses are not known here."""
+
+    source: Source
+    has_weather: bool
+
+
 def recompute_sources(
     layout: RegionLayout,
     config: DetectionConfig,
     decision: Decision,
     readings: Sequence[Reading],
     calibration: bytes | None,
-) -> list[Source | None]:
+) -> list[Recomputation | None]:
     """Return a fit for each of `decision.sources`, or None where backgrounds or readings lack.
 
     `readings` hold the batches, and the cited slots' counts from before the first source appeared.
@@ -106,7 +113,7 @@ def fit_source(
     others: Sequence[Source],
     rows: Indexes,
     background: Background,
-) -> Source | None:
+) -> Recomputation | None:
     """Fit `rows` near the logged position, less what `others` add according to the log."""
     point = source.x_m, source.y_m
     means_cps, reading_counts = compute_means(rows, geometry.slot_count)
@@ -141,7 +148,8 @@ def fit_source(
     estimate = SourceFit(
         geometry, config, slots, window, point, geometry.attenuation_per_m
     ).locate()
-    return convert_to_source(estimate, source.incident, source.first_s, source.last_s)
+    fitted = convert_to_source(estimate, source.incident, source.first_s, source.last_s)
+    return Recomputation(fitted, bool(weather_cps.any()))
 
 
 def fit_weather(

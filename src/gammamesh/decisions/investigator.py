@@ -7,11 +7,12 @@ import numpy as np
 
 from gammamesh.decisions.incidents import Incidents
 from gammamesh.decisions.quarantine import HIGH, LOW, Quarantine
-from gammamesh.decisions.tracker import Tracker
+from gammamesh.decisions.track import Track
+from gammamesh.decisions.tracker import MASK_SIGMAS, Tracker
 from gammamesh.detection.arrays import Flags, Point
 from gammamesh.detection.baseline import Baseline
-from gammamesh.detection.exclusions import OPEN_END_S, Exclusions
-from gammamesh.detection.history import BLOCK_S, OFFSET
+from gammamesh.detection.exclusions import OPEN_END_S, Exclusion, Exclusions
+from gammamesh.detection.history import BLOCK_S, LEVEL, OFFSET
 from gammamesh.detection.present_test import Evidence, PresentTest
 from gammamesh.detection.scanner import Drop, Scanner, ScanResult, Trigger
 from gammamesh.detection.thresholds import RESCAN_PENALTY_NATS, Thresholds
@@ -32,6 +33,8 @@ DISTURBANCE_HOLD_S = 16
 """How long a region-wide step may wait for a neighbor's report before it becomes background."""
 
 PAST_HOLD_S = 20
+BACKFILL_NEIGHBOR_COUNT, BACKFILL_FRACTION, BACKFILL_WAIT_S = 8, 0.6, 120
+"""A past source waits this long for that share of its nearest live detectors' readings."""
 
 
 @dataclass(slots=True)
@@ -76,11 +79,14 @@ class Investigator:
         self._watches: dict[int, _Watch] = {}
         self._suppressions: list[_Suppression] = []
         self._disturbance: tuple[int, int] | None = None
+        self._deferred_span_s = (OPEN_END_S, 0)
+        self._deferred_due_s = OPEN_END_S
+        self._rescanned_s = -OPEN_END_S
 
     def get_due_s(self) -> int:
         seconds = [watch.due_s for watch in self._watches.values()]
         seconds += [suppression.end_s for suppression in self._suppressions]
-        return min(seconds, default=OPEN_END_S)
+        return min([*seconds, self._deferred_due_s])
 
     def get_suspect(self) -> Point | None:
         suspects = [watch.evidence for watch in self._watches.values() if watch.is_suspect]
@@ -92,6 +98,10 @@ class Investigator:
     def investigate(self, result: ScanResult, hold_s: int) -> None:
         """Retest the watched positions, and test new triggers. New tracks stay `hold_s` or more."""
         time_s = result.time_s
+        if self._deferred_due_s <= time_s:
+            first_s, last_s = self._deferred_span_s
+            self.rescan(max(first_s, self._scanner.history.floor_s), last_s, time_s)
+            self._deferred_span_s, self._deferred_due_s = (OPEN_END_S, 0), OPEN_END_S
         self._suppressions = [item for item in self._suppressions if item.end_s > time_s]
         for slot, watch in list(self._watches.items()):
             if watch.due_s <= time_s:
@@ -111,6 +121,12 @@ class Investigator:
 
     def rescan(self, first_s: int, last_s: int, time_s: int) -> None:
         """Search the past seconds `first_s` to `last_s`, whose readings have arrived late."""
+        self._rescanned_s = time_s
+        self._scanner.reset_triggers()  # Watches and suppressions concern the present.
+        self._search_past(first_s, last_s, time_s)
+        self._write_triggers()
+
+    def _search_past(self, first_s: int, last_s: int, time_s: int) -> None:
         self._exclusions.write()
         threshold = self._thresholds.alarm + RESCAN_PENALTY_NATS
         while first_s <= last_s:
@@ -123,8 +139,57 @@ class Investigator:
                 and evidence.corroboration >= self._thresholds.corroboration + RESCAN_PENALTY_NATS
                 and not self._is_explained(evidence, past_s)
             ):
+                if time_s < self._deferred_due_s and self._awaits_backfill(
+                    evidence, past_s, time_s
+                ):
+                    oldest_s, newest_s = self._deferred_span_s
+                    self._deferred_span_s = min(oldest_s, past_s), max(newest_s, last_s)
+                    self._deferred_due_s = min(self._deferred_due_s, time_s + BACKFILL_WAIT_S)
+                    return
                 self._open_past_track(evidence, past_s, time_s)
                 self._exclusions.write()
+
+    def catch_up_track(self, track: Track, time_s: int) -> None:
+        """Follow `track` from its last update through `time_s`.
+
+        Its detectors are masked meanwhile. Its end is uncertain while readings are missing, and an
+        offset that outlasts the source lowers their levels, which then imitate that source.
+        """
+        history = self._scanner.history
+        past_s = max(track.updated_s, history.floor_s)
+        noise_cps = np.sqrt(np.maximum(history.get_block(history.learned_block)[LEVEL], 1.0))
+        flags = track.excess_cps > MASK_SIGMAS * noise_cps
+        mask = self._exclusions.add(Exclusion(track.first_s - BLOCK_S, mask=flags, last_s=time_s))
+        while track in self._tracker.tracks and past_s < time_s:
+            past_s = min(max(track.due_s, past_s + (4 if track.fading_s is None else 64)), time_s)
+            self._tracker.update(track, past_s)
+        if track.fading_s is not None:
+            self._exclusions.end(mask, track.fading_s + 2 * BLOCK_S)
+
+    def _is_past(self, evidence: Evidence, time_s: int) -> bool:
+        """Return whether a long window's excess has ended during a backfill: `rescan` takes it."""
+        age_s = time_s - evidence.first_s
+        if time_s - self._rescanned_s > BACKFILL_WAIT_S or age_s < 12 * BLOCK_S:
+            return False
+        geometry = self._geometry
+        points = np.array([evidence.point])
+        responses = geometry.compute_responses(points, None, geometry.attenuation_per_m)[0]
+        strengths_cps = []
+        for first_s in (evidence.first_s, time_s - age_s // 3):
+            window = self._scanner.measure_window(first_s, time_s, is_net=True)
+            weights = responses / window.variance
+            strengths_cps.append(weights @ window.excess / (weights @ responses))
+        return bool(strengths_cps[1] < strengths_cps[0] / 2)
+
+    def _awaits_backfill(self, evidence: Evidence, past_s: int, time_s: int) -> bool:
+        """Return whether nearby detectors that report now have not yet sent that interval."""
+        history = self._scanner.history
+        is_live = (history.get_counts(time_s - BLOCK_S, time_s) >= 0).any(axis=0)
+        slots = np.argsort(self._geometry.compute_distances_m(evidence.point))
+        slots = slots[:BACKFILL_NEIGHBOR_COUNT]
+        slots = slots[(is_live & self._geometry.own)[slots]]
+        fractions = (history.get_counts(evidence.first_s, past_s)[:, slots] >= 0).mean(axis=0)
+        return bool((fractions < BACKFILL_FRACTION).any())
 
     def _open_past_track(self, evidence: Evidence, past_s: int, time_s: int) -> None:
         track = self._tracker.locate(evidence.point, evidence.first_s, past_s)
@@ -132,9 +197,8 @@ class Investigator:
             return
         track.hold_s = time_s + PAST_HOLD_S
         self._incidents.open(track, past_s)
-        while track in self._tracker.tracks and past_s < time_s:
-            past_s = min(max(track.due_s, past_s + (4 if track.fading_s is None else 64)), time_s)
-            self._tracker.update(track, past_s)
+        if track in self._tracker.tracks:
+            self.catch_up_track(track, time_s)
 
     def _examine(self, trigger: Trigger, time_s: int, hold_s: int, slot: int | None = None) -> None:
         thresholds = self._thresholds
@@ -152,7 +216,9 @@ class Investigator:
             self._dismiss(trigger, time_s)
             return
         previous = self._watches.pop(evidence.slot, previous)
-        is_significant = evidence.statistic >= thresholds.alarm
+        is_significant = evidence.statistic >= thresholds.alarm and not self._is_past(
+            evidence, time_s
+        )
         if is_significant and self._is_corroborated(evidence, time_s):
             if not self._open_track(evidence, time_s, hold_s):
                 self._dismiss(trigger, time_s)
@@ -256,7 +322,8 @@ class Investigator:
         table = self._scanner.table
         radius_m = 1.3 * self._geometry.spacing_m
         cells: Flags = np.hypot(*(table.points - point).T) < radius_m
-        return cells | (table.slots[:, : 12 if slot_sigmas > 12 else 3] == slot).any(axis=1)
+        cells |= (table.slots[:, : 12 if slot_sigmas > 12 else 3] == slot).any(axis=1)
+        return cells
 
     def _write_triggers(self) -> None:
         self._scanner.reset_triggers()

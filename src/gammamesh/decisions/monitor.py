@@ -110,6 +110,10 @@ class RegionMonitor:
         """Continue from the log's newest `decision`: its sequence and its incidents."""
         self._publisher.last = decision
         self._incidents.adopt(decision)
+        for track in list(self._tracker.tracks):
+            if self.time_s is not None and track.due_s < self.time_s - 2 * BLOCK_S:
+                self._intake.store(self.time_s)
+                self._investigator.catch_up_track(track, self._get_current_s())
 
     def declare_gap(self, first_s: int, last_s: int) -> Decision:
         """Return the decision that records an interval without a quorum. An alarm stays one."""

@@ -8,7 +8,7 @@ import math
 
 from msgspec import Struct
 
-from gammamesh.decisions.audit import recompute_sources
+from gammamesh.decisions.audit import Recomputation, recompute_sources
 from gammamesh.desk.audit_evidence import Evidence
 from gammamesh.model.checksum import compute_evidence_checksum
 from gammamesh.model.decision import Source
@@ -77,14 +77,14 @@ def compare_sources(report: AuditReport, evidence: Evidence, calibration: bytes 
     fits = recompute_sources(
         evidence.layout, evidence.config, decision, evidence.readings, calibration
     )
-    for logged, recomputed in zip(decision.sources, fits, strict=True):
-        report.sources.append(SourceComparison(logged, recomputed))
-        if recomputed is not None:
-            report.mismatches += list_source_mismatches(logged, recomputed)
+    for logged, fit in zip(decision.sources, fits, strict=True):
+        report.sources.append(SourceComparison(logged, fit.source if fit else None))
+        if fit is not None:
+            report.mismatches += list_source_mismatches(logged, fit)
 
 
-def list_source_mismatches(logged: Source, recomputed: Source) -> list[str]:
-    mismatches = []
+def list_source_mismatches(logged: Source, fit: Recomputation) -> list[str]:
+    recomputed, mismatches = fit.source, []
     distance_m = math.dist((logged.x_m, logged.y_m), (recomputed.x_m, recomputed.y_m))
     if distance_m > logged.radius_m:
         mismatches.append(f"the location differs by {distance_m:.1f} m, more than its radius")
@@ -93,6 +93,6 @@ def list_source_mismatches(logged: Source, recomputed: Source) -> list[str]:
     ):
         mismatches.append("the strength intervals do not overlap")
     low, high = sorted((logged.statistic, recomputed.statistic))
-    if high > STATISTIC_FACTOR * low:
+    if high > STATISTIC_FACTOR * low and not (fit.has_weather and high == logged.statistic):
         mismatches.append(f"the statistic differs by more than a factor of {STATISTIC_FACTOR}")
     return [f"incident {logged.incident}: {mismatch}" for mismatch in mismatches]
