@@ -65,6 +65,7 @@ class Exercise:
         self._click_offset = 0
         self._restart_times_s: dict[str, float] = {}
         self._incidents: dict[str, dict[str, Any]] = {}
+        self._merged_incidents: set[str] = set()
         self._verdicts: dict[int, str] = {}
         click_path.write_bytes(b"")
         write_json(scenario_path, scenario)
@@ -95,18 +96,20 @@ class Exercise:
     def report_decision(self, record: DecisionRecord) -> None:
         self._verdicts[record["region"]] = record["verdict"]
         for source in record["sources"]:
-            if source["incident"] not in self._incidents:
+            incident, survivor = source["incident"], source.get("merged_into")
+            if incident not in self._incidents and not survivor:
                 typer.echo(f"ALARM {self._describe_source(source, record['received_s'])}")
-            self._incidents[source["incident"]] = source
+            self._incidents[incident] = source
+            if survivor and incident not in self._merged_incidents:
+                self._merged_incidents.add(incident)
+                typer.echo(f"Incident {incident} is the same source as {survivor}; merged.")
 
     def report_summary(self) -> None:
         verdicts = list(self._verdicts.values())
         counts = [f"{verdicts.count(verdict)} {verdict}" for verdict in sorted(set(verdicts))]
         typer.echo(f"Regions at the end: {', '.join(counts) or 'no decision yet'}.")
         for incident, source in self._incidents.items():
-            if source.get("merged_into"):
-                typer.echo(f"Incident {incident} was merged into {source['merged_into']}.")
-            else:
+            if incident not in self._merged_incidents:
                 typer.echo(f"Final estimate of {self._describe_source(source, None)}")
 
     def _describe_source(self, source: dict[str, Any], received_s: float | None) -> str:
