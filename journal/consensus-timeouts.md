@@ -54,7 +54,7 @@ state all of these are predictable, so the short form sends 4 bits of the term, 
 usually 1 for the commit index: 3 B, and 3 B for the acknowledgement. The low bits are ambiguous only
 for a message that is overtaken by 2,048 entries within one link session, which the radio rules out.
 
-ReadIndex first had a round counter in both messages, 6 bits each, with its own wrap-around
+My first sketch of ReadIndex had a round counter in both messages, 6 bits each, with its own wrap-around
 argument. Using the index of the next entry as the round removed the field: that entry's commit
 proves leadership after the request.
 
