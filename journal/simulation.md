@@ -32,4 +32,6 @@ failure points at its cause instead of at a later symptom.
 * I first required repaired archives within the 300 s of the recovery. Peers serve only closed
   segments, which close every 256 s, so 6 of 600 seeds timed out and then repaired correctly. The
   requirement is "repaired afterwards", so repair has its own 600 s.
-* The generator at first destroyed all three archives in turn. See consensus-recovery.md.
+* The generator at first destroyed all three archives in turn. See consensus-recovery.md. My first
+  rule against that took a lagging replica without gaps for a complete one (1 of 800 seeds): two
+  disks lost within 6 s held the only copies of six entries.

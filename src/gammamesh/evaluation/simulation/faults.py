@@ -114,11 +114,7 @@ class FaultInjector:
             if not (other.replica and other.replica.is_caught_up)
         ]
         lost_count = sum(other.region == node.region for other in set(self._lost_disks) | {node})
-        has_other_archive = any(
-            not (other is node or other in self._lost_disks or any(other.get_archive_gaps()))
-            for other in self._cluster.nodes[node.region]
-        )
-        if lost_count > node.plan.replica_count // 2 or not has_other_archive:
+        if lost_count > node.plan.replica_count // 2 or not self._has_other_archive(node):
             return None
         self._lost_disks.append(node)
         images = {
@@ -204,6 +200,18 @@ class FaultInjector:
     def forge_frames(self) -> Fault:
         inject_forged_frames(self._cluster, self._random, FORGED_FRAME_COUNT)
         return Fault(f"inject {FORGED_FRAME_COUNT} forged frames")
+
+    def _has_other_archive(self, node: NodeProcess) -> bool:
+        """Return whether another disk holds all entries that any replica skipped by a snapshot."""
+        others = [other for other in self._cluster.nodes[node.region] if other is not node]
+        gaps = [gap for other in others for gap in other.get_archive_gaps().log_indexes]
+        skipped_index = max((last_index for _, last_index in gaps), default=0)
+        return any(
+            other not in self._lost_disks
+            and not any(other.get_archive_gaps())
+            and other.database.get_store(node.region).load()[0].commit_index >= skipped_index
+            for other in others
+        )
 
     def _choose_region_nodes(self) -> list[NodeProcess]:
         return self._random.choice(self._cluster.nodes)
