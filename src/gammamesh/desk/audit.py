@@ -86,8 +86,8 @@ def compare_sources(report: AuditReport, evidence: Evidence, calibration: bytes 
 def list_source_mismatches(logged: Source, fit: Recomputation) -> list[str]:
     recomputed, mismatches = fit.source, []
     distance_m = math.dist((logged.x_m, logged.y_m), (recomputed.x_m, recomputed.y_m))
-    if distance_m > logged.radius_m:
-        mismatches.append(f"the location differs by {distance_m:.1f} m, more than its radius")
+    if distance_m > math.hypot(logged.radius_m, recomputed.radius_m):
+        mismatches.append(f"the location differs by {distance_m:.1f} m, more than the radii allow")
     if recomputed.strength_high_cps < logged.strength_low_cps or (
         recomputed.strength_low_cps > logged.strength_high_cps and not logged.saturated
     ):
