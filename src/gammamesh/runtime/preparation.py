@@ -106,7 +106,13 @@ def calibrate_cluster(
     # The first region loads every kernel, which the forked workers then share.
     calibrate(0)
     worker_count = min(resources.count_cores(), math.ceil(len(layouts) / REGIONS_PER_WORKER))
-    with multiprocessing.get_context("fork").Pool(worker_count, _start_worker, [calibrate]) as pool:
+    # A worker would lose a SIGTERM that came before it reset its handlers, and never be joined.
+    previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT, signal.SIGTERM])
+    try:
+        pool = multiprocessing.get_context("fork").Pool(worker_count, _start_worker, [calibrate])
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)
+    with pool:
         pool.map(_run_worker_job, range(1, len(layouts)))
 
 
@@ -149,6 +155,7 @@ def _start_worker(job: Callable[[int], None]) -> None:
     _worker_job = job
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
 
 
 def _run_worker_job(index: int) -> None:
