@@ -33,5 +33,5 @@ def build_batches(citations: Sequence[CitedReadings]) -> tuple[tuple[BatchRefere
     slots, times_s, values = readings[:, indexes]
     starts = np.flatnonzero(np.diff(keys, prepend=-2) != 1)
     ends = np.append(starts[1:], len(keys)) - 1
-    columns = slots[starts].tolist(), times_s[starts].tolist(), times_s[ends].tolist()
-    return tuple(map(BatchReference, *columns)), compute_evidence_checksum(slots, times_s, values)
+    fields = slots[starts].tolist(), times_s[starts].tolist(), times_s[ends].tolist()
+    return tuple(map(BatchReference, *fields)), compute_evidence_checksum(slots, times_s, values)

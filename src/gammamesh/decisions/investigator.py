@@ -12,6 +12,7 @@ from gammamesh.decisions.tracker import MASK_SIGMAS, Tracker
 from gammamesh.detection.arrays import Flags, Point
 from gammamesh.detection.baseline import Baseline
 from gammamesh.detection.exclusions import OPEN_END_S, Exclusion, Exclusions
+from gammamesh.detection.fit import predict_excess
 from gammamesh.detection.history import BLOCK_S, LEVEL, OFFSET
 from gammamesh.detection.present_test import Evidence, PresentTest
 from gammamesh.detection.scanner import Drop, Scanner, ScanResult, Trigger
@@ -27,6 +28,9 @@ RETRIGGER_SIGMAS = 0.35
 MAX_TRIGGERS_PER_SECOND = 4
 DOMINANCE = 0.7
 """A new source must add this fraction of the known sources' excess at its highest detector."""
+
+FAR_FIELD_RATIO = 5
+"""Above this multiple of the target strength, an error in the attenuation can make a ghost."""
 
 DISTURBANCE_SIGMAS, DISTURBANCE_FRACTION = 4.5, 0.12
 DISTURBANCE_HOLD_S = 16
@@ -216,9 +220,8 @@ class Investigator:
             self._dismiss(trigger, time_s)
             return
         previous = self._watches.pop(evidence.slot, previous)
-        is_significant = evidence.statistic >= thresholds.alarm and not self._is_past(
-            evidence, time_s
-        )
+        threshold = thresholds.get_alarm(self._scanner.get_activity(time_s, time_s))
+        is_significant = evidence.statistic >= threshold and not self._is_past(evidence, time_s)
         if is_significant and self._is_corroborated(evidence, time_s):
             if not self._open_track(evidence, time_s, hold_s):
                 self._dismiss(trigger, time_s)
@@ -232,7 +235,8 @@ class Investigator:
             self._watches[evidence.slot] = _Watch(
                 evidence,
                 cells if previous is None else cells | previous.cells,
-                due_s=time_s + (1 if age_s < 120 else age_s // 40),
+                due_s=time_s
+                + max(1, age_s // 60, min(int(-evidence.corroboration), age_s // 8, 8)),
                 is_suspect=evidence.statistic >= thresholds.suspicion
                 or (previous is not None and previous.is_suspect),
             )
@@ -258,10 +262,21 @@ class Investigator:
     def _is_explained(self, evidence: Evidence, time_s: int) -> bool:
         """Return whether the excess is what a known source that misfits its model would leave."""
         known_cps = float(self._scanner.history.get_block(time_s // BLOCK_S)[OFFSET, evidence.slot])
+        known_cps = max(known_cps, self._bound_far_field(evidence.slot))
         surrounding_cps = max(evidence.surrounding_cps, 0) if known_cps > 1 else 0
         peak_cps = evidence.slot_excess_cps - surrounding_cps
         is_minor = peak_cps < DOMINANCE * (known_cps + surrounding_cps)
         return is_minor or self._incidents.is_satellite(evidence.point)
+
+    def _bound_far_field(self, slot: int) -> float:
+        """Return what very strong sources would add at `slot` if the air attenuated nothing."""
+        bound_cps = sum(
+            float(
+                predict_excess(self._geometry, track.estimate._replace(attenuation_per_m=0.0))[slot]
+            )
+            for track in self._tracker.tracks
+        )
+        return bound_cps if bound_cps > FAR_FIELD_RATIO * self._target_cps else 0.0
 
     def _is_fault(self, evidence: Evidence, time_s: int) -> bool:
         """Return whether the neighbors refute the suspect, or it has ended uncorroborated."""

@@ -8,9 +8,10 @@ from gammamesh.decisions.publisher import Publisher
 from gammamesh.decisions.quarantine import Quarantine
 from gammamesh.decisions.tracker import Tracker
 from gammamesh.decisions.verdict import Condition
-from gammamesh.detection import assessment
+from gammamesh.detection import assessment, baseline
 from gammamesh.detection.arrays import Counts, Indexes
 from gammamesh.detection.assessment import Assessment, Assessor
+from gammamesh.detection.background import SETTLE_S
 from gammamesh.detection.baseline import Baseline
 from gammamesh.detection.coverage import CellTable, Coverage
 from gammamesh.detection.exclusions import Exclusions
@@ -265,6 +266,8 @@ class RegionMonitor:
         elif self._stuck_due_s <= time_s:
             self._stuck_due_s = time_s + assessment.MAX_PERIOD_S
             self._quarantine.add_stuck_slots(time_s)
+        if time_s % BLOCK_S == SETTLE_S and self._assessor.is_stale(time_s):
+            self._assessment_due_s = time_s
         if self._quarantine.due_s <= time_s:
             self._quarantine.review(time_s)
 
@@ -332,3 +335,4 @@ def compile_kernels() -> None:
     monitor.add_counts(100, counts[100:])
     monitor.add_readings(*np.array([[0], [100], [30]]))
     monitor.advance(len(counts) - 1)
+    baseline.compile_kernels(Scanner(Geometry(layout, config), 5.0, is_dense=False))

@@ -56,10 +56,12 @@ class Publisher:
         if suspect is not None and reason is Reason.SUSPECT:
             suspect_m = round(suspect[0], 2), round(suspect[1], 2)
         decision = self._build(verdict, reason, condition.assessment, time_s, suspect_m)
-        if self.last is not None and not self.is_alarm:
-            # A new leader rescoring seconds that the log already speaks for has nothing to add.
-            if time_s < self.last.time_s or not self._is_material(self.last, decision):
-                return None
+        if (
+            self.last is not None
+            and not self.is_alarm
+            and not self._is_material(self.last, decision, time_s)
+        ):
+            return None
         self._incidents.publish([], decision.sequence, time_s)
         self.last = decision
         return decision
@@ -78,7 +80,9 @@ class Publisher:
         self.last = msgspec.structs.replace(decision, gap_s=(first_s, last_s))
         return self.last
 
-    def _is_material(self, last: Decision, decision: Decision) -> bool:
+    def _is_material(self, last: Decision, decision: Decision, time_s: int) -> bool:
+        if time_s < last.time_s:
+            return False  # a new leader is rescoring seconds that the log already speaks for
         if decision.reason is not last.reason:
             is_waiting = decision.reason is Reason.GATHERING_EVIDENCE
             return not (is_waiting and last.reason is Reason.SIGNAL_LOST)

@@ -35,8 +35,9 @@ def intersect_circles(positions: Floats, excesses: Floats) -> Floats:
     root = np.sqrt(np.maximum(linear**2 - 4 * quadratic * constant, 0))
     with np.errstate(divide="ignore", invalid="ignore"):
         amplitudes = np.stack([2 * constant / (root - linear), (root - linear) / (2 * quadratic)])
-        points: Floats = positions[:, 0, :2] + u + amplitudes[..., None] * v
-    return points[np.isfinite(amplitudes) & (amplitudes > 0)]
+        points = positions[:, 0, :2] + u + amplitudes[..., None] * v
+    roots: Floats = points[np.isfinite(amplitudes) & (amplitudes > 0)]
+    return roots
 
 
 def list_candidates(positions: Floats, excesses: Floats) -> Floats:

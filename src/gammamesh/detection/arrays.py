@@ -8,6 +8,9 @@ from gammamesh.model.kernel import Function, compile_cached
 Floats = NDArray[np.float64]
 Singles = NDArray[np.float32]
 Indexes = NDArray[np.int64]
+Unsigned = NDArray[np.unsignedinteger]
+"""Indexes that kernels use without a check for negative values."""
+
 Counts = NDArray[np.int32]
 Flags = NDArray[np.bool_]
 Point = tuple[float, float]

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from gammamesh.detection.arrays import Counts, Flags, Floats, Indexes, Singles, compile_kernel
-from gammamesh.detection.background import get_drift_variance
+from gammamesh.detection.background import SETTLE_S, get_drift_variance
 from gammamesh.detection.coverage import (
     COVERED_S,
     SLOW_S,
@@ -110,22 +110,32 @@ class Assessor:
         self._cells = cells
         self._classified_variances = np.zeros(learner.geometry.slot_count)
         self._coverage = Assessment()
+        self._live_count = 0
         self._dry_plan: tuple[int, Flags] | None = None
         self._evidence_s = np.full(cells.count, -SLOW_VALIDITY_S, np.int64)
         self.classes: Classes = np.zeros(cells.count, np.uint8)
 
     def find_silent_slots(self, time_s: int) -> Flags:
-        is_silent: Flags = self._survey(time_s)[_STATUS] == SILENT
-        return is_silent & self._learner.geometry.own
+        is_silent: Flags = self._learner.geometry.own & (self._survey(time_s)[_STATUS] == SILENT)
+        return is_silent
 
     def build_coverage(self, time_s: int) -> Coverage:
         return self._cells.build_coverage(*self._survey(time_s)[:_DELIVERY])
+
+    def is_stale(self, time_s: int) -> bool:
+        """Return whether many detectors have fallen silent since the last assessment."""
+        history = self._learner.history
+        if time_s < history.floor_s + 2 * BLOCK_S:
+            return False
+        exposures = history.get_block((time_s - SETTLE_S) // BLOCK_S - 1)[EXPOSURE]
+        return bool(np.count_nonzero(exposures) < 0.85 * self._live_count)
 
     def forget_evidence(self) -> None:
         self._evidence_s[:] = -SLOW_VALIDITY_S
 
     def assess(self, time_s: int) -> Assessment:
         survey = self._survey(time_s)
+        self._live_count = int(np.count_nonzero(survey[_STATUS]))
         ratios = self._classified_variances / survey[_COVERED_VARIANCE]
         changed_count = np.count_nonzero(
             (ratios > RECLASSIFY_RATIO) | (ratios < 1 / RECLASSIFY_RATIO)

@@ -135,7 +135,7 @@ def _compute_innovation(block: Singles, slot: int, dispersion: float) -> tuple[f
 
 @compile_kernel
 def _score_field(block: Singles, dispersion: float, scratch: Singles) -> float:
-    """Fill in each detector's information and score on the field, and return the total information."""
+    """Fill in each detector's information and score on the field. Return the former's sum."""
     weight_sum = 0.0
     for slot in range(block.shape[1]):
         weight = score = 0.0
@@ -173,7 +173,7 @@ def _fit_polynomial(polynomials: Singles, scratch: Singles) -> float:
             scores[slot] -= coefficient * values[slot] * weights[slot]
             broad[slot] = broad[slot] + coefficient * values[slot] if term else 0
         if term == 0:
-            common = coefficient
+            common = float(coefficient)
     return common
 
 
@@ -192,7 +192,7 @@ def _smooth_scores(block: Singles, smoother: Singles, min_weight: float, scratch
         z_value = score / math.sqrt(0.5 * (weight + weights[slot]) + 1e-9)
         block[TREND, slot] = TREND_MEMORY * block[TREND, slot] + TREND_INPUT * z_value
         energy += block[TREND, slot] ** 2
-        scratch[_LOCAL, slot] = score / max(weight, min_weight)
+        scratch[_LOCAL, slot] = score / max(float(weight), min_weight)
     return energy / len(weights)
 
 

@@ -22,6 +22,7 @@ from gammamesh.detection.history import (
     P_RE,
     P_RR,
     RESPONSE,
+    ROW_COUNT,
 )
 from gammamesh.detection.scanner import Measurement, Scanner
 from gammamesh.detection.state import BackgroundState
@@ -32,8 +33,15 @@ WINDOW_S = 300
 PERIOD_S = 128
 HOLD_ACTIVITY = 0.25
 RESTORE_SIGMAS = 7.5
-RESTORED_SLOT_COUNT = 16
+RESTORED_SLOT_COUNT, RING_COUNT = 16, 40
 _RESTORED_ROWS = np.array([LEVEL, RESPONSE, P_LL, P_LR, P_RR])[:, None]
+
+
+def compile_kernels(scanner: Scanner) -> None:
+    """Compile the kernels that only a held background calls."""
+    rows = np.ones((ROW_COUNT, scanner.geometry.slot_count), np.float32)
+    move_field(rows, rows[0].copy())
+    screen.find_peak(scanner.table, scanner.triggers, rows, rows.copy())
 
 
 class Baseline:
@@ -107,6 +115,12 @@ class Baseline:
         """Unlearn the levels around a significant peak, which the present test then sees."""
         scanner = self._scanner
         measurement = np.array([window.excess[0], window.variance[0]], np.float32)
+        # A step that the surroundings share is a distant source or drift, and stays learned.
+        geometry = scanner.geometry
+        rings = geometry.compute_nearest_responses(geometry.positions[:, :2].copy(), RING_COUNT)[0]
+        surroundings = np.median(measurement[0, rings], axis=1)
+        measurement[0] -= surroundings
+        measurement[1] += (0.5 * surroundings) ** 2
         measurement[0, self._restored_slots] = 0
         triggers = np.full_like(scanner.triggers, RESTORE_SIGMAS)
         cell = screen.find_peak(scanner.table, triggers, measurement, measurement.copy())[0]
@@ -120,6 +134,7 @@ class Baseline:
         block = scanner.history.learned_block
         rows = scanner.history.get_block(block)
         rows[_RESTORED_ROWS, slots] = predicted[_RESTORED_ROWS, slots]
+        rows[LEVEL, slots] = np.maximum(rows[LEVEL, slots] + surroundings[slots], 0.1)
         rows[P_LE, slots] = rows[P_RE, slots] = 0
         scanner.history.raise_floor(block + 1)
         scanner.history.get_scalars(block)[ACTIVITY] += 0.1

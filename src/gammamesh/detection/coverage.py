@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from gammamesh.detection.arrays import Flags, Floats, Indexes, Singles, compile_kernel
+from gammamesh.detection.arrays import Flags, Floats, Indexes, Singles, Unsigned, compile_kernel
 from gammamesh.detection.background import DRIFT_VARIANCE_PER_S
 from gammamesh.detection.geometry import Geometry, build_grid
 from gammamesh.detection.scanner import Measurement
@@ -55,7 +55,7 @@ def get_rain_efficiency(activity: float) -> float:
 
 @compile_kernel
 def _fill_weakest(
-    slots: Indexes, squares: Singles, weights: Singles, total: float, rest: float, out: Singles
+    slots: Unsigned, squares: Singles, weights: Singles, total: float, rest: float, out: Singles
 ) -> None:
     """Fill in each cell's squared weakest strength: the larger of what each of two tests needs.
 
@@ -68,12 +68,12 @@ def _fill_weakest(
             term = squares[cell, tap] * weights[slots[cell, tap]]
             information += term
             largest = max(largest, term)
-        out[cell] = max(total / information, rest / max(information - largest, 1e-20))
+        out[cell] = max(total / float(information), rest / max(float(information - largest), 1e-20))
 
 
 @compile_kernel
 def _renew_evidence(
-    slots: Indexes,
+    slots: Unsigned,
     responses: Singles,
     classes: Classes,
     excesses: Floats,

@@ -77,7 +77,7 @@ class FieldModel:
     def _basis(self) -> tuple[Floats, Floats]:
         """The functions [functions, slots], and their variances [rungs, functions]."""
         values, vectors = np.linalg.eigh(build_smoother(self._geometry).astype(np.float64))
-        mode_count = min(np.count_nonzero(values > 0.003 * values[-1]), MAX_MODE_COUNT)
+        mode_count = min(int(np.count_nonzero(values > 0.003 * values[-1])), MAX_MODE_COUNT)
         values, modes = values[-mode_count:], vectors[:, -mode_count:].T
         variances = []
         for polynomial_sds, mode_sd, smoothness, _ in _LADDER:

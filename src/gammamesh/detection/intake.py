@@ -28,7 +28,7 @@ class Intake:
         slot_count = self._history.counts.shape[1]
         if counts.ndim != 2 or counts.shape[1] != slot_count:
             raise ValueError(f"counts has shape {counts.shape}, not [seconds, {slot_count}]")
-        self._rows.append((first_s, np.require(counts, np.int32, "CW")))
+        self._rows.append((first_s, np.require(counts, np.int32, ["C", "W"])))
 
     def find_oldest_s(self, floor_s: int) -> int:
         """Return the oldest second from `floor_s` on that is waiting, or NEVER_S."""

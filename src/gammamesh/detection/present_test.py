@@ -32,7 +32,7 @@ RADII = np.geomspace(0.04, 5, 18)
 """Of the rings of candidate positions around the highest detector, in detector spacings."""
 
 BEARING_COUNT = 14
-REMOTE_NATS_PER_M, MAX_REMOTE_NATS = 0.12, 14.0
+REMOTE_NATS_PER_M, MAX_REMOTE_NATS = 0.18, 14.0
 """Lowers the prior of positions beyond the bounds or far from every detector. A source there lifts
 one side of the detectors smoothly, as the edge of a shower does."""
 
@@ -49,6 +49,7 @@ TEXTURE = 0.2
 """Scatter between detectors, relative to a smooth residual."""
 
 SOURCE_SCATTER = 0.25
+PENDING_NATS = (-6.0, 2.0)
 MAX_GAIN_NATS = 7.0
 DOUBLE_FAULT_NATS = 3.0
 UNMEASURED = 1e30
@@ -168,17 +169,25 @@ class PresentTest:
         source_sums = sum_logs(sources, 1) + onset_log_priors
         fault_sums = faults + onset_log_priors
         bands = np.searchsorted(BAND_EDGES_S, lengths_s)
+        # Nuisances matter little to one high detector whose neighbors have not yet spoken.
+        is_pending = (
+            PENDING_NATS[0] < sum_logs(source_sums) - sum_logs(fault_sums) < PENDING_NATS[1]
+            and sigmas[slot] > 7
+            and learner.get_activity(trigger.first_s, time_s) < 0.03
+        )
         results = []
         for band in range(bands[-1] + 1):
             rows = np.flatnonzero(bands == band)
             source_sum = float(sum_logs(source_sums[rows]))
-            if source_sum < min_statistic - 2:
+            if source_sum < max(min_statistic - 2, 0.25 * source_sums.max()):
                 continue
             row = int(rows[np.maximum(source_sums[rows], fault_sums[rows]).argmax()])
             window = windows.select(row)
             window.excess[near.slots] = local.excess[row]
             window.variance[near.slots] = local.variance[row]
-            ratios, fault = self._score_nuisances(near, window, int(firsts_s[row]), time_s)
+            ratios, fault = sources[row], faults[row]
+            if not is_pending:
+                ratios, fault = self._score_nuisances(near, window, int(firsts_s[row]), time_s)
             gain = float(sum_logs(ratios) - sum_logs(sources[row]))
             fault_sum = float(sum_logs(fault_sums[rows])) + fault - faults[row]
             # A large gain comes from a field that the ladder fits badly, not from the source.
@@ -289,8 +298,12 @@ class PresentTest:
         shelter = 1 - loadings / np.maximum(loadings[near.slots].mean(), 1e-3)
         texture = variance + (TEXTURE**2 + np.clip(shelter - 0.3, 0, 1) ** 2) * level**2
         scale = min(max((time_s - first_s + 30) / RAIN_RISE_S, 0.4), 1.0)
-        field_prior = -DRY_FIELD_NATS * (1 - self._get_disturbance(near.slots, first_s, time_s))
-        variants = [(variance, None, 0.0), (variance, scale, field_prior)]
+        disturbance = self._get_disturbance(near.slots, first_s, time_s)
+        field_prior = -DRY_FIELD_NATS * (1 - disturbance)
+        variants = [
+            (variance, None, -0.6 * DRY_FIELD_NATS * disturbance),
+            (variance, scale, field_prior),
+        ]
         step = np.abs(level).max() / window.background.mean()
         if np.count_nonzero(level**2 > 9 * variance) >= 5:
             scale, field_prior = max(step / 0.2, 1.0), min(field_prior, -DISTANT_SOURCE_NATS)

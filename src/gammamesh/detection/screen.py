@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from gammamesh.detection.arrays import Counts, Floats, Indexes, Singles, compile_kernel
+from gammamesh.detection.arrays import Counts, Floats, Indexes, Singles, Unsigned, compile_kernel
 from gammamesh.detection.background import learn_blocks
 from gammamesh.detection.geometry import Geometry, build_grid
 from gammamesh.detection.history import BLOCK_S, FLOOR
@@ -41,10 +41,10 @@ class ScreenTable(NamedTuple):
     """`cells[starts[slot] : starts[slot + 1]]` are the cells to test when `slot` is high."""
 
     points: Floats
-    slots: Indexes
+    slots: Unsigned
     responses: Singles
     starts: Indexes
-    cells: Indexes
+    cells: Unsigned
     periods_s: Indexes
     seed_sigmas: float
 
@@ -101,7 +101,7 @@ def find_peak(
                 information += response * response * weights[other]
             square = score * abs(score)
             if square > triggers[cell] ** 2 * information and square > best_square * information:
-                best_cell, best_square = cell, square / information
+                best_cell, best_square = cell, float(square / information)
     return best_cell, math.sqrt(best_square), drop_slot
 
 

@@ -13,8 +13,9 @@ WEEKS_PER_YEAR = 52.18
 NOISE_SHARE, FAULT_SHARE = 0.4, 0.5
 """Of the budget. The rest is for weather and for rescans of late readings."""
 
-OVERSHOOT_NATS = 0.0
-"""How much rarer than the bound alarms on noise are (`gammamesh evaluate lowered`)."""
+OVERSHOOT_NATS = 1.0
+"""How much rarer than the bound alarms on noise are (`gammamesh evaluate lowered`).
+It applies only in dry weather."""
 
 MIN_CORROBORATION_NATS = 4.4
 SUSPICIONS_PER_HOUR = 0.7
@@ -31,6 +32,9 @@ class Thresholds(NamedTuple):
     corroboration: float
     suspicion: float
     trigger_sigmas: float
+
+    def get_alarm(self, activity: float) -> float:
+        return self.alarm + OVERSHOOT_NATS * min(20 * activity, 1.0)
 
     def get_corroboration(self, age_s: int, excess_ratio: float, activity: float) -> float:
         """Return the corroboration that a suspect needs `age_s` after its onset.
@@ -63,5 +67,5 @@ def compute_thresholds(layout: RegionLayout, config: DetectionConfig) -> Thresho
         alarm=alarm,
         corroboration=max(math.log(fault_ratio), MIN_CORROBORATION_NATS),
         suspicion=suspicion,
-        trigger_sigmas=min(max(0.7 * math.sqrt(2 * max(alarm, 0) + 6), 3.5), 4.9),
+        trigger_sigmas=min(max(0.7 * math.sqrt(2 * max(alarm, 0) + 6), 4.0), 4.9),
     )

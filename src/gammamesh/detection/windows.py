@@ -149,12 +149,13 @@ def finish_window(
         response = state[RESPONSE, slot]
         doubt = (RESPONSE_FLOOR * response) ** 2 + (DEVIATION_DOUBT * (response - level)) ** 2
         variance += doubt * rise * rise
-        # The learned error applies to the offset that it was learned on. Any change is new.
+        # The learned error applies to the offset that it was learned on. Any other is new.
         offset = net * sums[_OFFSET_SUM, slot] * share
-        known = min(offset, state[OFFSET, slot])
+        is_same = abs(offset - state[OFFSET, slot]) < np.float32(0.02) * offset
+        known = offset if is_same else zero
         expected = background + offset + known * state[ERROR, slot]
         variance += known * (state[P_LE, slot] + state[P_LE, slot] + known * state[P_EE, slot])
-        change = offset - net * state[OFFSET, slot]
+        change = offset - known
         variance += np.float32(ERROR_VARIANCE) * (change * change + error_drift * known * known)
         excess = sums[_COUNT_SUM, slot] * share - expected
         variance = max(variance, zero)  # rounding, when the offset dwarfs the level
