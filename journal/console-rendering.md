@@ -30,6 +30,10 @@ a verdict changes or the view leaves it, so a long drag has one slow frame every
 benchmark's short strokes do not show those. WebGL was not tried: control-room thin clients often have
 no usable GPU.
 
+With 50 unacknowledged incidents and 10 updates a second, a frame took 63, 61 and 41 ms of CPU.
+Letting only the three most urgent markers pulse gave 31, 30 and 29 ms. Also postponing the side
+panel's updates during a pan gave 28, 27 and 28 ms, too little for a stale panel, so it was dropped.
+
 ## What the screenshots showed
 
 * Dotted slow cells could not be told from detectors. They are now a flat tint.

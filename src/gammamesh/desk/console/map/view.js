@@ -12,6 +12,7 @@ import { drawOverlays } from "./overlay-layer.js";
 import { listRegionStyles, RegionLayer } from "./region-layer.js";
 
 const FIT_MARGIN_PX = 64;
+const MAX_PULSE_COUNT = 3;
 const LABEL_WIDTH_PX = 110;
 const FOCUS_SPACING_COUNT = 9;
 
@@ -144,7 +145,7 @@ export class MapView {
     const isDetectorEast = state.site.detector_x_m[detectorIndex] > incident.x_m;
     const { tone, icon } = describeIncidentStatus(incident);
     const classes = {
-      pulse: incident.needs_attention,
+      pulse: incident.needs_attention && state.incidents.indexOf(incident) < MAX_PULSE_COUNT,
       outside,
       flipped: left > camera.width - LABEL_WIDTH_PX || (isDetectorEast && left > LABEL_WIDTH_PX),
     };
