@@ -41,3 +41,10 @@ Followers push decisions too. It triples frames that are rare anyway, and covers
 link without a timeout. The first version gave the desk the decision's `log_index` as its witness. That is
 the entry before the decision, so a recovery from old disks could have dropped a published decision; a
 review against P3 found it, not a test.
+
+## Readings
+
+The first version accepted any reply once every replica had been tried, and trusted a replica's own belief
+that it was caught up. The history checker then saw 7 of 690 reads on real processes report acknowledged
+readings as absent. Absence is a claim about the whole log, so it now needs what a status needs: a
+position confirmed after the request, and an archive with no gap there. That adds about 2 s to a query.

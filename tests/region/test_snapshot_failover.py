@@ -5,7 +5,7 @@ from gammamesh.ground_truth.scenario import SourceTruth
 
 
 def test_a_leader_restored_from_a_snapshot_finds_a_source_that_appeared_meanwhile():
-    cluster = start_cluster(seed=1)
+    cluster = start_cluster(seed=5)
     cluster.run_for(330)
     leader = cluster.find_leader(0)
     restored, other = (node for node in cluster.nodes[0] if node is not leader)
