@@ -5,8 +5,8 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import msgspec
-import numpy as np
 
+from gammamesh.decisions.ghosts import DOUBT_S, find_origin
 from gammamesh.decisions.track import Track, convert_to_estimate, convert_to_source
 from gammamesh.decisions.tracker import MAX_SEGMENT_S, Tracker
 from gammamesh.detection.arrays import Point
@@ -23,17 +23,10 @@ BORDER_MARGIN = 0.1
 GRACE_S = 6
 """One farther out is left to the region that contains it for this long."""
 
-DOUBT_S = 20
-"""A doubtful source waits this long for the readings or the report that would explain it."""
-
-GHOST_RATIO, DISTANT_GHOST_RATIO = 1.5, 0.25
-"""A track is a ghost if another adds this many times its excess at its highest detector. The
-second applies if that detector is too distant to show a peak."""
-
 HALO_REACH, OPEN_REACH, ISOLATED_REACH = 1.25, 4.0, 12.0
 """In spacings: how far out a source is alarmed in a neighbor's area, and where there is none."""
 
-MIN_VISIBLE_CPS, MIN_ORIGIN_CPS = 0.3, 5.0
+MIN_VISIBLE_CPS = 0.3
 MOVING_REJOIN_S, STATIONARY_REJOIN_S = 45, 300
 MIN_UPDATE_INTERVAL_S = 4
 LATE_S = 30
@@ -169,7 +162,7 @@ class Incidents:
                     self._merge(track, survivor)
                     return
         for track in sorted(tracks, key=lambda track: track.estimate.strength_cps):
-            origin = self._find_origin(track)
+            origin = find_origin(self._geometry, track, self._tracker.tracks)
             if origin is not None and (origin.incident is not None or track.published is None):
                 self._merge(track, origin)
 
@@ -180,35 +173,6 @@ class Incidents:
             survivor.published = survivor.published or track.published
             self._tracker.discard(track)
         survivor.fitted_s = survivor.segment_s
-
-    def _find_origin(self, track: Track) -> Track | None:
-        """Return a source, no newer than `track`, whose excess `track` is only a part of.
-
-        Such ghosts arise while the readings around a strong source are late.
-        """
-        slots = (
-            np.flatnonzero(self._geometry.active)
-            if track.citation is None
-            else track.citation.slots
-        )
-        slot = slots[track.excess_cps[slots].argmax()]
-        distance_m = self._geometry.compute_distances_m(track.estimate.point)[slot]
-        is_distant = distance_m > self._geometry.spacing_m and track.published is not None
-        ratio = DISTANT_GHOST_RATIO if is_distant or track.fading_s is not None else GHOST_RATIO
-        for other in self._tracker.tracks:
-            is_better = other.estimate.strength_cps > track.estimate.strength_cps or (
-                other.estimate.radius_m < 0.5 * track.estimate.radius_m
-            )
-            if (
-                is_better
-                and other.merged_into is None
-                and other.fading_s is None
-                and other.first_s <= min(track.opened_s, track.first_s + 120) + DOUBT_S
-                and other.excess_cps[slot] > max(ratio * track.excess_cps[slot], MIN_ORIGIN_CPS)
-                and (track.reported is None or track.citation is not None or other.published)
-            ):
-                return other
-        return None
 
     def review(self, time_s: int) -> Publication:
         tracks = [track for track in self._tracker.tracks if self._is_owned(track, time_s)]
@@ -379,7 +343,7 @@ class Incidents:
         first_s = source.first_s if source.last_s - source.first_s < 90 else source.last_s - 16
         track = self._tracker.create_track(estimate, min(first_s, time_s), time_s)
         track.incident, track.reported, track.due_s = source.incident, source, time_s
-        if self._find_origin(track) is not None:
+        if find_origin(self._geometry, track, self._tracker.tracks) is not None:
             return None
         self._tracker.add(track)
         return track

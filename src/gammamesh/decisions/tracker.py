@@ -4,10 +4,11 @@ import math
 
 import numpy as np
 
+from gammamesh.decisions import ghosts
 from gammamesh.decisions.evidence import CitedReadings
 from gammamesh.decisions.quarantine import Quarantine
 from gammamesh.decisions.track import Track, convert_to_estimate
-from gammamesh.detection.arrays import Flags, Floats, Indexes, Point
+from gammamesh.detection.arrays import Flags, Indexes, Point
 from gammamesh.detection.exclusions import Exclusion, Exclusions
 from gammamesh.detection.fit import Estimate, SourceFit, predict_excess
 from gammamesh.detection.history import BLOCK_S, LEVEL
@@ -35,16 +36,9 @@ PRESENT_NATS, RETURNED_NATS = 1.0, 8.0
 SEGMENT_NATS, MAX_SEGMENT_S = 40.0, 20
 """A moving source is located from the fewest seconds that hold this evidence."""
 
-LIFTED_SIGMAS = 2.5
+RELOCATION_S = 4
 NEAR = 1.5
 """A neighbor's source is located here too when it is within this many spacings of the bounds."""
-
-
-def _is_lifted(window: Measurement, model_cps: Floats, slots: Indexes) -> bool:
-    """Return whether a quarter of the measured `slots` are far above the model."""
-    slots = slots[window.reading_count[slots] > 0]
-    sigmas = (window.excess - 1.5 * model_cps)[slots] / np.sqrt(window.variance[slots])
-    return bool(np.count_nonzero(sigmas > LIFTED_SIGMAS) > max(len(slots) / 4, 2))
 
 
 class Tracker:
@@ -111,6 +105,8 @@ class Tracker:
             self._write_offset(track)
 
     def update(self, track: Track, time_s: int) -> None:
+        if track.is_doubtful and track.reported is None:
+            self._relocate(track, time_s)
         self._advance_motion(track, time_s)
         if track.fading_s is not None:
             self._search(track, time_s)
@@ -148,6 +144,15 @@ class Tracker:
             or math.dist(track.motion.get_point(), point) > 1.5 * self._geometry.spacing_m
         ):
             track.motion = MotionFilter(self._geometry, track.estimate, first_s - 1)
+
+    def _relocate(self, track: Track, time_s: int) -> None:
+        """Move a doubtful track to a source that explains the newest readings better."""
+        first_s = max(time_s - RELOCATION_S + 1, track.first_s)
+        window = self._measure(track, np.array([first_s]), time_s, is_doubt_ignored=True).select(0)
+        point = ghosts.locate_dominant_source(self._geometry, self._config, window)
+        if point is not None and math.dist(point, track.estimate.point) > self._geometry.spacing_m:
+            track.motion = None
+            self._start_segment(track, point, first_s, time_s)
 
     def _start_segment(self, track: Track, point: Point, first_s: int, time_s: int) -> bool:
         """Locate the source near `point` in the seconds from `first_s`, if it is visible there."""
@@ -320,26 +325,21 @@ class Tracker:
                 return False
         track.estimate, track.last_s, track.surroundings = estimate, time_s, None
         track.excess_cps = predict_excess(geometry, estimate)
-        if not track.was_published:
+        if track.is_doubtful or not track.was_published:
             # A long window dilutes a step in its last seconds, so those are checked too.
             newest = self._measure(track, np.array([max(time_s - 1, first_s)]), time_s).select(0)
             track.is_doubtful = (
-                _is_lifted(window, track.excess_cps, slots)
-                or _is_lifted(newest, track.excess_cps, slots)
-                or self._is_in_silent_halo(estimate.point, window)
+                ghosts.is_lifted(window, track.excess_cps, slots)
+                or ghosts.is_lifted(newest, track.excess_cps, slots)
+                or ghosts.is_in_silent_halo(geometry, estimate.point, window)
             )
         counts = self._learner.history.get_counts(first_s, time_s)[:, slots]
         track.citation = CitedReadings(slots, first_s, counts)
         return True
 
-    def _is_in_silent_halo(self, point: Point, window: Measurement) -> bool:
-        geometry = self._geometry
-        is_near = geometry.compute_distances_m(point) < 2 * geometry.spacing_m
-        reading_counts = window.reading_count[is_near & geometry.active & ~geometry.own]
-        is_silent = len(reading_counts) > 0 and not reading_counts.any()
-        return is_silent and geometry.get_distance_outside_m(point) > 0
-
-    def _measure(self, track: Track, firsts_s: Indexes, time_s: int) -> Measurement:
+    def _measure(
+        self, track: Track, firsts_s: Indexes, time_s: int, *, is_doubt_ignored: bool = False
+    ) -> Measurement:
         """Measure the excess that neither the background nor another track explains."""
         self._exclusions.write()
         windows = self._learner.measure(
@@ -347,7 +347,7 @@ class Tracker:
         )
         lengths_s = time_s + 1 - firsts_s
         for other in self.tracks:
-            if other is not track:
+            if other is not track and not (is_doubt_ignored and other.is_doubtful):
                 last_s = time_s if other.fading_s is None else other.fading_s - 1
                 shares = np.clip(
                     (last_s + 1 - np.maximum(firsts_s, other.first_s)) / lengths_s, 0, 1

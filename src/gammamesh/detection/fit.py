@@ -19,7 +19,10 @@ from gammamesh.model.config.detection import DetectionConfig
 
 SCATTERS = (0.12, 0.25, 0.5)
 ATTENUATIONS_PER_M = (0.0, 1 / 400, 1 / 250, 1 / 170, 1 / 108, 1 / 70)
-POSITION_FLOOR = 0.05
+RADIUS_FACTOR = 1.08
+"""Alarms select favorable noise and sources are anisotropic, so the posterior is too narrow."""
+
+POSITION_FLOOR = 0.08
 """Added to the radius in quadrature for survey errors and shielding, in detector spacings."""
 
 STRENGTH_FLOOR = 0.07
@@ -222,7 +225,9 @@ class SourceFit:
         statistic = 0.5 * max(weights @ window.excess, 0) ** 2 / (weights @ responses)
         return Estimate(
             point=(float(center[0]), float(center[1])),
-            radius_m=math.hypot(radius_m, POSITION_FLOOR * self._geometry.spacing_m),
+            radius_m=math.hypot(
+                RADIUS_FACTOR * radius_m, POSITION_FLOOR * self._geometry.spacing_m
+            ),
             strength_cps=float(strength_cps),
             log_sd=math.sqrt(log_variance + STRENGTH_FLOOR**2),
             statistic=float(statistic),
