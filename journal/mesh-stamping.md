@@ -40,9 +40,14 @@ The first rule took `floor(end + 0.25) - 1` as the stamp, to allow for a late ca
 -180.3 s then labelled every reading one second early. The caller now says how long ago the second
 ended, and the stamp is the nearest second, kept while the error stays within 0.75 s.
 
+The guard first used the clock's current estimate. In 1 of 1,000 random runs (seed 1157), a beacon
+that was delayed by 1.8 s matched a clock that was 1.5 s slow, shortened the guard, and a second was
+stamped twice. The guard now waits for two beacons and uses the least delayed. That makes the failure
+need two such delays, not none: a beacon carries no bound on its own delay.
+
 ## Evidence
 
 The test region asserts at every acknowledgement that the log holds that very count, and that no
 second is stamped twice. `test_random_faults_end_with_every_buffer_acknowledged` mixes restarts with
-clock changes, partitions and replica failures. It passed seeds 0 to 399 during development and seeds
-1000 to 1599 afterwards.
+clock changes, partitions and replica failures. After the last fix it passed seed 1157 and the
+fresh seeds 2000 to 2599.

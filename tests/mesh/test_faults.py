@@ -236,7 +236,7 @@ def inject_random_fault(region):
             region.isolate(random.sample(sorted(region.detector_plans), random.choice([0, 3, 12])))
 
 
-@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("seed", [*range(6), 1157])
 def test_random_faults_end_with_every_buffer_acknowledged(seed):
     region = Region(plan_region(5, 5, 100.0), HARSH if seed % 2 else DEFAULT, seed)
     for _ in range(60):

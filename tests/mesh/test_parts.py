@@ -22,7 +22,7 @@ def start_recorder(count_times, *, head_s=-1):
     """Return a recorder that has counted `index` at each of `count_times`. `now` is site time."""
     wall = [0.0]
     recorder = Recorder(lambda: wall[0], None, True, 0.0)
-    recorder.clock.observe_beacon(0.0, 0.0)
+    recorder.observe_beacon(0.0, 0.0)
     recorder.apply_ack(SlotAck(0, head_s), 0.0)
     for index, wall[0] in enumerate(count_times):
         recorder.record_count(index, wall[0], wall[0])
@@ -50,6 +50,17 @@ def test_selective_ack_keeps_the_awaited_span():
 def test_seconds_that_the_log_already_holds_are_not_stamped():
     recorder = start_recorder(range(101, 106), head_s=102)
     assert recorder.read_counts(102, 104) == [NO_READING, 3, 4]
+
+
+@pytest.mark.parametrize("offsets_s", [(-1.8, 0.0), (0.0, -1.8)])
+def test_delayed_beacon_that_matches_a_slow_clock_does_not_shorten_the_guard(offsets_s):
+    recorder = Recorder(lambda: 95.5, None, False, 90.0)
+    for offset_s in offsets_s:
+        assert not recorder.is_stamping
+        recorder.observe_beacon(offset_s, 97.0)
+        recorder.apply_ack(SlotAck(0, 85), 97.0)
+    assert recorder.is_stamping
+    assert recorder.get_floor() == 93
 
 
 def test_delayed_beacons_do_not_move_the_clock():

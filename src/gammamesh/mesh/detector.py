@@ -196,7 +196,7 @@ class DetectorStation:
         if is_renewal:
             delay_s = (size + FRAME_OVERHEAD_BYTES) / self.radio.bytes_per_s + PROPAGATION_DELAY_S
             downlink.beacon_offset_s = ack.beacon / TICKS_PER_S + delay_s - now
-            self.recorder.clock.observe_beacon(downlink.beacon_offset_s, now)
+            self.recorder.observe_beacon(downlink.beacon_offset_s, now)
             if peer != old_parent:
                 self._transmitter.history.clear_messages()
                 if not was_healthy:

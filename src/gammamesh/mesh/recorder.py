@@ -18,6 +18,7 @@ BUFFER_CAPACITY = 7200
 """Readings: two hours, in 86 kB."""
 MAX_JITTER_S = 0.75
 """A count that ends this close to the expected time takes the next stamp, despite jitter."""
+GUARD_BEACON_COUNT = 2
 RESTART_GUARD_S = MAX_CLOCK_ERROR_S + MAX_JITTER_S
 """Bounds how far an earlier incarnation's stamps can lie beyond this one's start."""
 
@@ -48,6 +49,8 @@ class Recorder:
         self.counts = array("i")
         self._observer = observer
         self._guarded_until = None if is_first_start else now + RESTART_GUARD_S
+        self._beacon_count = 0
+        self._max_offset_s = -math.inf
         self._held_end_times = array("d")
         self._held_counts = array("i")
 
@@ -65,6 +68,13 @@ class Recorder:
         self._held_end_times.append(ended_at)
         self._held_counts.append(count)
         return False
+
+    def observe_beacon(self, offset_s: float, now: float) -> None:
+        """Take in a beacon that gives the region's time as `now + offset_s`."""
+        self.clock.observe_beacon(offset_s, now)
+        if not self.is_stamping:
+            self._beacon_count += 1
+            self._max_offset_s = max(self._max_offset_s, offset_s)
 
     def get_floor(self) -> int:
         """Return the oldest second that this detector may still send."""
@@ -97,10 +107,13 @@ class Recorder:
     def _start_stamping(self, head_s: int, now: float) -> None:
         if self.clock.offset_s is None:
             return
-        self.is_stamping = True
         self.last_s = max(head_s, -1)
         if self._guarded_until is not None:
-            self.last_s = max(self.last_s, math.floor(self._guarded_until + self.clock.offset_s))
+            # A delayed beacon would shorten the guard, so it takes the least delayed of several.
+            if self._beacon_count < GUARD_BEACON_COUNT:
+                return
+            self.last_s = max(self.last_s, math.floor(self._guarded_until + self._max_offset_s))
+        self.is_stamping = True
         offset_s = self.clock.read_time(now) - now
         for ended_at, count in zip(self._held_end_times, self._held_counts, strict=True):
             self._stamp_count(count, ended_at + offset_s)
