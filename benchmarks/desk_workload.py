@@ -107,7 +107,7 @@ async def write_history(plan: ProcessPlan, directory: Path, day_count: int) -> l
         await mirror.wait_for_commit(timeout_s=600)
     log = OperatorLog(store, 0)
     for incident in incidents:
-        await log.append("disposition", incident, "Ada", None, disposition="innocent")
+        await log.append("disposition", incident, "Operator 1", None, disposition="innocent")
     writer.cancel()
     store.close()
     return sequences

@@ -211,5 +211,5 @@ class ScriptedDesk:
     def get_json(self, path: str, **parameters):
         return self.http.get(path, params=parameters or None).raise_for_status().json()
 
-    def post_action(self, path: str, operator="Ada", **fields):
+    def post_action(self, path: str, operator="Operator 1", **fields):
         return self.http.post(path, json={"operator": operator, **fields}).raise_for_status().json()

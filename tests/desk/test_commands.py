@@ -101,7 +101,7 @@ def test_records_cross_tls_only_to_a_desk_that_trusts_the_certificate(create_des
     trusting = create_desk(peer_urls=(secure.url,), peer_tls_context=context).start()
     distrusting = create_desk(peer_urls=(secure.url,)).start()
     with httpx.Client(headers=secure.http.headers, verify=context, trust_env=False) as client:
-        record = client.post(f"{secure.url}/api/handover", json={"operator": "Ada"}).json()
+        record = client.post(f"{secure.url}/api/handover", json={"operator": "Operator 1"}).json()
     assert wait_until(lambda: trusting.get_json("/api/records")["records"]) == [record]
     assert "CERTIFICATE" in wait_until(lambda: distrusting.get_json("/api/health")["problems"])[0]
 

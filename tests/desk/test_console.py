@@ -63,7 +63,7 @@ def test_known_source_is_shown_but_quiet_until_it_grows(page, clear_desk):
     page.get_by_role("link", name="Register as known").click()
     page.get_by_label("Name", exact=True).fill("Radiography")
     page.get_by_role("button", name="Register").click()
-    enter_operator_name(page, "Ada")
+    enter_operator_name(page, "Operator 1")
     expect(page.locator("#banner h1")).to_have_text("Only explained sources")
     expect(page.locator(".marker")).to_have_count(1)
     assert page.evaluate("playingCount") == 0

@@ -192,7 +192,7 @@ def test_full_disk_is_reported_and_loses_nothing(desk, monkeypatch):
         patch.setattr(DeskStore, "_commit", fail_commit)
         desk.deliver(build_decision(1, 1, build_source("1-1")))
         assert "disk is full" in wait_until(lambda: desk.get_json("/api/health")["problems"])[0]
-        response = desk.http.post("/api/incidents/0-1/acknowledge", json={"operator": "Ada"})
+        response = desk.http.post("/api/incidents/0-1/acknowledge", json={"operator": "Operator 1"})
         assert response.status_code == 503
         assert desk.get_json("/api/incidents/0-1")["needs_attention"]
     wait_until(lambda: len(desk.get_json("/api/incidents")) == 2)

@@ -17,7 +17,7 @@ from tests.desk.scripted_desk import build_decision, build_plan, build_source
 LIMITS = KnownSourceLimits(
     name="Clinic", x_m=100, y_m=120, radius_m=40, max_strength_cps=10, expires_at=2000
 )
-CLINIC = KnownSource(id="k", limits=LIMITS, operator="Ada", created_at=0, valid_until=2000)
+CLINIC = KnownSource(id="k", limits=LIMITS, operator="Operator 1", created_at=0, valid_until=2000)
 
 
 class Scenario:
@@ -52,7 +52,7 @@ class Scenario:
             id=f"{incident_id}.{len(self.records[incident_id])}",
             kind="disposition" if disposition else "acknowledgement",
             subject=incident_id,
-            operator="Ada",
+            operator="Operator 1",
             created_at=self.unix_time,
             desk=0,
             disposition=disposition,
@@ -152,7 +152,7 @@ def test_mutual_merge_has_one_survivor_with_both_incidents_records():
     scenario.decide(0, build_source("a", merged_into="b"))
     scenario.decide(1, build_source("b", merged_into="a"))
     assert list(scenario.board.open_incidents) == ["a"]
-    assert scenario["a"].acknowledged_by == "Ada"
+    assert scenario["a"].acknowledged_by == "Operator 1"
 
 
 def test_long_track_is_bounded_and_keeps_its_corner():

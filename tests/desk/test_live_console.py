@@ -48,8 +48,8 @@ def test_alarm_acknowledgement_reconnection_and_lost_majority(page, cluster):
     expect(page.locator("summary")).to_contain_text("readings of")
 
     page.locator("#banner").get_by_role("button", name="Acknowledge").click()
-    enter_operator_name(page, "Ada")
-    expect(card).to_contain_text("Acknowledged by Ada")
+    enter_operator_name(page, "Operator 1")
+    expect(card).to_contain_text("Acknowledged by Operator 1")
     assert page.evaluate("playingCount") == 0
     other_desk = DeskClient(cluster.processes["desk-1"].url, token)
     wait_until(
@@ -66,7 +66,7 @@ def test_alarm_acknowledgement_reconnection_and_lost_majority(page, cluster):
     cluster.kill_process("desk-0")
     cluster.restart_process("desk-0")
     expect(headline).to_contain_text("Alarm: ")
-    expect(card).to_contain_text("Acknowledged by Ada")
+    expect(card).to_contain_text("Acknowledged by Operator 1")
     expect(page.locator(".counters .clear")).to_be_visible()
 
     for name in ("node-0", "node-1"):

@@ -30,11 +30,15 @@ def test_actions_are_durable_and_leave_decisions_unchanged(desk):
     desk.post_action(f"{INCIDENT}/acknowledge")
     desk.post_action(f"{INCIDENT}/notes", text="Team sent")
     assert desk.get_json("/api/handover")["incidents"][0]["state"] == "signal_lost"
-    desk.post_action(f"{INCIDENT}/disposition", "Bo", disposition="innocent")
+    desk.post_action(f"{INCIDENT}/disposition", "Operator 2", disposition="innocent")
     desk.restart()
     incident = desk.get_json(INCIDENT)
-    assert (incident["state"], incident["acknowledged_by"]) == ("closed", "Ada")
-    assert [record["operator"] for record in incident["records"]] == ["Ada", "Ada", "Bo"]
+    assert (incident["state"], incident["acknowledged_by"]) == ("closed", "Operator 1")
+    assert [record["operator"] for record in incident["records"]] == [
+        "Operator 1",
+        "Operator 1",
+        "Operator 2",
+    ]
     assert desk.get_json("/api/incidents") == []
     assert desk.get_json("/api/regions/0/decisions") == decisions
     history = desk.get_json(f"{INCIDENT}/history")
@@ -45,7 +49,7 @@ def test_idempotency_key_stores_one_record(desk):
     desk.publish(ALARM)
 
     def post_note(text):
-        body, headers = {"operator": "Ada", "text": text}, {"Idempotency-Key": "request-1"}
+        body, headers = {"operator": "Operator 1", "text": text}, {"Idempotency-Key": "request-1"}
         return desk.http.post(f"{INCIDENT}/notes", json=body, headers=headers).status_code
 
     assert [post_note("a"), post_note("a"), post_note("b")] == [200, 200, 409]
@@ -58,12 +62,12 @@ def test_idempotency_key_stores_one_record(desk):
         b"{}",
         b"\xff",
         b'{"operator": " ", "text": "a"}',
-        b'{"operator": "Ada\\n", "text": "a"}',
-        b'{"operator": "Ada", "text": "\\u0000"}',
-        b'{"operator": "Ada", "text": "\\ud800"}',
-        b'{"operator": "Ada", "text": ""}',
-        b'{"operator": "Ada", "txt": "a"}',
-        json.dumps({"operator": "Ada", "text": "a" * 4001}).encode(),
+        b'{"operator": "Operator 1\\n", "text": "a"}',
+        b'{"operator": "Operator 1", "text": "\\u0000"}',
+        b'{"operator": "Operator 1", "text": "\\ud800"}',
+        b'{"operator": "Operator 1", "text": ""}',
+        b'{"operator": "Operator 1", "txt": "a"}',
+        json.dumps({"operator": "Operator 1", "text": "a" * 4001}).encode(),
     ],
 )
 def test_invalid_note_is_refused(desk, body):
@@ -78,8 +82,8 @@ def test_records_reach_the_other_desk_before_or_after_the_decision(desk_pair):
     first.post_action(f"{INCIDENT}/acknowledge")
     wait_until(lambda: list_texts(second))
     second.publish(ALARM)
-    assert second.get_json(INCIDENT)["acknowledged_by"] == "Ada"
-    second.post_action(f"{INCIDENT}/disposition", "Bo", disposition="threat")
+    assert second.get_json(INCIDENT)["acknowledged_by"] == "Operator 1"
+    second.post_action(f"{INCIDENT}/disposition", "Operator 2", disposition="threat")
     wait_until(lambda: first.get_json(INCIDENT)["disposition"] == "threat")
 
 
@@ -99,7 +103,7 @@ def test_desk_with_an_empty_disk_regains_all_records(desk_pair):
 def test_registration_quiets_an_alarm_until_it_is_revoked(desk):
     desk.publish(ALARM)
     limits = {"name": "Clinic", "x_m": 100, "y_m": 100, "radius_m": 50, "max_strength_cps": 9}
-    expired = {"operator": "Ada", "limits": limits | {"expires_at": 1}}
+    expired = {"operator": "Operator 1", "limits": limits | {"expires_at": 1}}
     assert desk.http.post("/api/known-sources", json=expired).status_code == 422
     record = desk.post_action(
         "/api/known-sources", limits=limits | {"expires_at": time.time() + 1e4}
