@@ -11,6 +11,7 @@ from gammamesh.decisions.track import Track
 from gammamesh.decisions.tracker import MASK_SIGMAS, Tracker
 from gammamesh.detection.arrays import Flags, Point
 from gammamesh.detection.baseline import Baseline
+from gammamesh.detection.coverage import MISS_NATS
 from gammamesh.detection.exclusions import OPEN_END_S, Exclusion, Exclusions
 from gammamesh.detection.fit import predict_excess
 from gammamesh.detection.history import BLOCK_S, LEVEL, OFFSET
@@ -281,13 +282,23 @@ class Investigator:
     def _is_fault(self, evidence: Evidence, time_s: int) -> bool:
         """Return whether the neighbors refute the suspect, or it has ended uncorroborated."""
         age_s = time_s + 1 - evidence.first_s
-        if evidence.corroboration < -REFUTATION_NATS or age_s >= MAX_SUSPECT_S:
+        if age_s >= MAX_SUSPECT_S:
+            return True
+        if evidence.corroboration < -REFUTATION_NATS and self._is_excluded(evidence, time_s):
             return True
         if age_s < 48:
             return False
         recent = self._scanner.measure_window(time_s - 23, time_s, is_net=True)
         shortfall = evidence.slot_excess_cps / 2 - recent.excess[evidence.slot]
         return bool(shortfall > 2.5 * math.sqrt(recent.variance[evidence.slot]))
+
+    def _is_excluded(self, evidence: Evidence, time_s: int) -> bool:
+        """Return whether the other detectors alone exclude a target source at the suspect."""
+        window = self._scanner.measure_window(evidence.first_s, time_s, is_net=True)
+        point = np.array([self._geometry.get_point(evidence.slot)])
+        model = 0.85 * self._target_cps * self._geometry.compute_responses(point)[0]
+        model[evidence.slot] = 0
+        return bool(model @ ((window.excess - 0.5 * model) / window.variance) < -MISS_NATS)
 
     def _examine_drop(self, drop: Drop, time_s: int) -> None:
         window = self._scanner.measure_window(drop.first_s, time_s, is_net=True)

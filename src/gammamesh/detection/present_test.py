@@ -31,6 +31,9 @@ LONG_WINDOW_PENALTY_NATS = 1.5
 RADII = np.geomspace(0.04, 5, 18)
 """Of the rings of candidate positions around the highest detector, in detector spacings."""
 
+RAISED_GAINS = (4.0, 2.6, 1.7)
+"""In the innermost rings the highest detector sees this much more: the source is above ground."""
+
 BEARING_COUNT = 14
 REMOTE_NATS_PER_M, MAX_REMOTE_NATS = 0.18, 14.0
 """Lowers the prior of positions beyond the bounds or far from every detector. A source there lifts
@@ -113,6 +116,9 @@ def _build_neighborhood(geometry: Geometry, slot: int) -> _Neighborhood:
     ring_areas_m2 = np.pi * np.diff(radii_m**2 * (RADII[1] / RADII[0]), prepend=0)
     log_priors = np.log(ring_areas_m2 / (BEARING_COUNT * geometry.area_m2)).repeat(BEARING_COUNT)
     all_responses = geometry.compute_responses(points)
+    all_responses[: len(RAISED_GAINS) * BEARING_COUNT, slot] *= np.repeat(
+        RAISED_GAINS, BEARING_COUNT
+    )
     responses = all_responses[:, slots]
     remote_m = np.hypot(*(points[:, None] - geometry.positions[slots[:16], :2]).T).min(axis=0) - 45
     outside_m = np.maximum(geometry.bounds_m[:2] - points, points - geometry.bounds_m[2:]).max(
