@@ -298,7 +298,8 @@ class Investigator:
         point = np.array([self._geometry.get_point(evidence.slot)])
         model = 0.85 * self._target_cps * self._geometry.compute_responses(point)[0]
         model[evidence.slot] = 0
-        return bool(model @ ((window.excess - 0.5 * model) / window.variance) < -MISS_NATS)
+        excess = np.minimum(window.excess, model + 2.5 * np.sqrt(window.variance))  # other faults
+        return bool(model @ ((excess - 0.5 * model) / window.variance) < -MISS_NATS)
 
     def _examine_drop(self, drop: Drop, time_s: int) -> None:
         window = self._scanner.measure_window(drop.first_s, time_s, is_net=True)

@@ -53,6 +53,7 @@ class Baseline:
         self._anchor: BackgroundState | None = None
         self._is_held = False
         self._doubted_cells: Flags = np.zeros(cells.count, np.bool_)
+        self._anchor_classes: Classes = np.zeros(cells.count, np.uint8)
         self._restored_slots: Flags = np.zeros(scanner.geometry.slot_count, np.bool_)
         self._due_s = 0
         self.is_doubted = False
@@ -76,6 +77,8 @@ class Baseline:
         if self._anchor is None or (not self._is_held and (is_unsure or time_s >= self._due_s)):
             self._anchor = scanner.get_state(time_s - ANCHOR_AGE_S)
             self._due_s = time_s + ANCHOR_AGE_S
+        if not self._is_held:
+            self._anchor_classes = classes
         if is_unsure and not self._is_held:
             self._is_held, self._due_s = True, time_s + PERIOD_S
         if not self._is_held or time_s < self._due_s:
@@ -83,6 +86,7 @@ class Baseline:
         self._due_s = time_s + PERIOD_S
         first_s = max(time_s + 1 - WINDOW_S, history.floor_s) // BLOCK_S * BLOCK_S
         window, predicted = self._measure(self._anchor, first_s, time_s)
+        classes = np.maximum(classes, self._anchor_classes)
         evidence_s, oldest_s = np.zeros(len(classes), np.int64), np.array([0, 1, 1])
         self._cells.renew_evidence(
             classes, window, np.ones(1, np.int64), activity, oldest_s, evidence_s

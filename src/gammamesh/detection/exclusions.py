@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 from gammamesh.detection.arrays import Flags, Floats
 from gammamesh.detection.history import BLOCK_S, OFFSET, USABLE, History
+from gammamesh.model.reading import MAX_COUNT
 
 OPEN_END_S = 2**62
 
@@ -65,7 +66,7 @@ class Exclusions:
                 min(max(item.first_s, first_s), head_s), item.last_s
             )
             if item.offset is not None:
-                history.blocks[indexes, OFFSET] += item.offset
+                history.blocks[indexes, OFFSET] += item.offset.clip(max=MAX_COUNT)
             if item.mask is not None:
                 history.blocks[indexes, USABLE] *= ~item.mask
         history.rewind(first_s)

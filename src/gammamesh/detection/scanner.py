@@ -135,7 +135,8 @@ class Learner:
         block = history.learned_block
         step = self.measure_window((block + 1) * BLOCK_S, time_s, is_net=True)
         rows = history.get_block(block)
-        is_measured = step.reading_count > 0
+        # A detector that has stopped counting is faulty, whatever the others do.
+        is_measured = (step.reading_count > 0) & (step.excess > -0.99 * step.background)
         rows[LEVEL] = np.where(is_measured, np.maximum(rows[LEVEL] + step.excess, 0.1), rows[LEVEL])
         rows[P_LL] += np.where(is_measured, 0.01 * step.excess**2 + 4 * step.variance, 0)
         rows[[SLOPE, P_LR]] = 0
