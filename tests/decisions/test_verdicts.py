@@ -95,8 +95,19 @@ def test_a_first_shower_raises_no_alarm(seed, edge_m):
 def test_a_source_that_arrives_as_the_rain_rises_is_found():
     site = SyntheticSite(900)
     site.add_shower(START_S + 200)
+    site.add_source(POINT, 10, ONSET_S)
+    _, decisions = site.replay()
+    assert len(list_incidents(decisions)) == 1
+    assert decisions[-1].verdict is Verdict.ALARM
+
+
+def test_a_source_that_passes_for_a_first_rain_response_is_found_as_the_rain_decays():
+    site = SyntheticSite(9000)
+    site.add_shower(START_S + 200)
     site.add_source(POINT, 6, ONSET_S)
     _, decisions = site.replay()
+    assert find_first_alarm(decisions).time_s > ONSET_S + 900
+    assert Verdict.CLEAR not in {d.verdict for d in decisions if d.time_s > ONSET_S}
     assert len(list_incidents(decisions)) == 1
     assert decisions[-1].verdict is Verdict.ALARM
 

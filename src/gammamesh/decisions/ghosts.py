@@ -53,7 +53,9 @@ def locate_dominant_source(
         x_m, y_m = geometry.positions[highest[:count], :2].mean(axis=0).tolist()
         slots = highest[np.argsort(geometry.compute_distances_m((x_m, y_m))[highest])]
         attenuation_per_m = geometry.attenuation_per_m
-        fit = SourceFit(geometry, config, slots, window.select(slots), (x_m, y_m), attenuation_per_m)
+        fit = SourceFit(
+            geometry, config, slots, window.select(slots), (x_m, y_m), attenuation_per_m
+        )
         estimate = fit.locate()
         is_located = estimate.radius_m < 2 * geometry.spacing_m
         if is_located and not is_lifted(window, predict_excess(geometry, estimate), highest):

@@ -6,7 +6,7 @@ import numpy as np
 
 from gammamesh.detection.arrays import Flags
 from gammamesh.detection.exclusions import OPEN_END_S, Exclusion, Exclusions
-from gammamesh.detection.history import BLOCK_S, LEVEL, OFFSET
+from gammamesh.detection.history import BLOCK_S, LEVEL, OFFSET, RESPONSE
 from gammamesh.detection.scanner import Learner
 
 HIGH, LOW = 1, -1
@@ -105,5 +105,7 @@ class Quarantine:
         if is_stuck.any():
             rows = history.get_block(history.learned_block)
             # A strong source may pin a healthy detector at its highest count.
-            is_stuck &= ((rows[LEVEL] > 2) | (counts[0] > 0)) & (rows[OFFSET] < 10 * rows[LEVEL])
+            is_stuck &= ((rows[[LEVEL, RESPONSE]].max(axis=0) > 2) | (counts[0] > 0)) & (
+                rows[OFFSET] < 10 * rows[LEVEL]
+            )
         return is_stuck

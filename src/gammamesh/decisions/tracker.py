@@ -20,6 +20,7 @@ from gammamesh.model.config.detection import DetectionConfig
 
 FIT_LENGTH_S = 160
 RECENT_LENGTHS_S = np.array([1, 2, 4, 8, 16, 32, 64])
+REFIT_NATS = 60.0
 MAX_PERIOD_S = 32
 SETTLE_S = 24
 """A source that has not moved for this long is stationary again."""
@@ -97,6 +98,8 @@ class Tracker:
 
     def refit(self, track: Track, time_s: int) -> None:
         """Fit a stationary track again, or start to fade it if it is no longer visible."""
+        if self._lacks_readings(track, time_s):
+            return
         if not self._fit(track, track.estimate.point, time_s):
             first_s = self._get_fit_start(track, time_s)
             if self._measure(track, np.array([first_s]), time_s).reading_count.any():
@@ -280,6 +283,14 @@ class Tracker:
             track.updated_s = time_s
             self.tracks.remove(track)
             self.lost_tracks = [*self.lost_tracks[-15:], track]
+
+    def _lacks_readings(self, track: Track, time_s: int) -> bool:
+        """Return whether a restart or a gap has left too little to improve on the estimate."""
+        first_s = self._get_fit_start(track, time_s)
+        window = self._measure(track, np.array([first_s]), time_s).select(0)
+        expected_count = 0.6 * min(time_s + 1 - track.segment_s, FIT_LENGTH_S)
+        expected_nats = 0.5 * track.excess_cps @ (track.excess_cps / window.variance)
+        return bool(window.reading_count.max() < expected_count and expected_nats < REFIT_NATS)
 
     def _get_fit_start(self, track: Track, time_s: int) -> int:
         length_s = min(max(FIT_LENGTH_S, track.min_fit_length_s), 890)

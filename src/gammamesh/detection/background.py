@@ -73,6 +73,9 @@ MAX_FIELD_OFFSET = 0.4
 CLIP_SIGMAS = 4.0
 """Innovations are clipped here, so that a faulty detector barely moves the field."""
 
+MAX_SLOPE = 0.05
+"""No weather changes the background by more in one block."""
+
 FULL_ACTIVITY_SLOPE = 0.006
 """The field's change per block at which the gains are highest."""
 
@@ -231,13 +234,15 @@ def _update_field(block: Singles, scalars: Singles, smoother: Singles, scratch: 
     mean_change = mean_slope
     for slot in range(slot_count):
         broad, local, slope = scratch[_BROAD, slot], scratch[_LOCAL, slot], block[SLOPE, slot]
-        scratch[_CORRECTION, slot] = common_gain * common + broad_gain * broad + local_gain * local
+        correction = common_gain * common + broad_gain * broad + local_gain * local
+        scratch[_CORRECTION, slot] = min(max(correction, -2 * MAX_SLOPE), 2 * MAX_SLOPE)
         mean_change += scratch[_CORRECTION, slot] / slot_count
         change = common_gain**2 * common + broad_gain**2 * broad + 0.7 * local_gain**2 * local
         # Fine structure in the slopes is barely observed, and would ring without the last term.
         block[SLOPE, slot] = (
             damping * slope + 0.45 * change - (0.01 + 0.1 * local_gain) * (slope - mean_slope)
         )
+        block[SLOPE, slot] = min(max(block[SLOPE, slot], -MAX_SLOPE), MAX_SLOPE)
     move_field(block, scratch[_CORRECTION])
     scalars[RAIN] = max(scalars[RAIN] * (1 - BLOCK_S / 14_400) + mean_change, 0.0)
 
@@ -250,6 +255,18 @@ def _start_detector(block: Singles, slot: int) -> None:
     block[P_LL, slot] = 2 * (rate_cps + 1) / exposure + ERROR_VARIANCE * block[OFFSET, slot] ** 2
     block[P_RR, slot] = RESPONSE_VARIANCE * block[LEVEL, slot] ** 2
     block[P_LR, slot] = block[P_LE, slot] = block[P_RE, slot] = 0
+
+
+@compile_kernel
+def _repair_covariance(block: Singles, slot: int) -> None:
+    """Undo rounding that makes the covariance indefinite, as extreme counts can cause."""
+    floor = 1e-9 * block[LEVEL, slot] ** 2
+    block[P_LL, slot], block[P_RR, slot] = (
+        max(block[P_LL, slot], floor),
+        max(block[P_RR, slot], floor),
+    )
+    limit = math.sqrt(float(block[P_LL, slot]) * float(block[P_RR, slot]))
+    block[P_LR, slot] = min(max(block[P_LR, slot], -limit), limit)
 
 
 @compile_kernel
@@ -284,6 +301,7 @@ def _update_detectors(block: Singles, scalars: Singles) -> None:
         block[P_RR, slot] -= response_gate * (2 - response_gate) * response * response * weight
         block[P_RE, slot] -= response * error * weight
         block[P_EE, slot] = max(block[P_EE, slot] - error * error * weight, 1e-6)
+        _repair_covariance(block, slot)
     if sample_count > 0:
         scalars[LEARNED_S] = min(scalars[LEARNED_S] + BLOCK_S, 86_400)
         memory_count = min(sample_count * scalars[LEARNED_S] / BLOCK_S + 400, 20_000)

@@ -161,12 +161,14 @@ class CellTable:
         """
         # In rain, the field takes part of a source's excess out of the windows.
         strength_cps = self._target_cps * get_rain_efficiency(activity) ** 0.5
+        # A detector far below its background is obstructed or faulty, and excludes nothing.
+        is_plausible = windows.excess * np.abs(windows.excess) > -25 * windows.variance
         return _renew_evidence(
             self._slots,
             self._responses,
             classes,
             windows.excess,
-            1 / windows.variance,
+            is_plausible / windows.variance,
             strength_cps,
             firsts_s,
             oldest_s,
