@@ -7,7 +7,13 @@ from typing import Annotated
 
 import typer
 
-from gammamesh.cli.cluster import ConfigOption, NodesOption, SpeedOption, report_progress
+from gammamesh.cli.cluster import (
+    ConfigOption,
+    NodesOption,
+    SpeedOption,
+    report_progress,
+    stop_on_signals,
+)
 from gammamesh.evaluation.chaos.run import ChaosOptions, run_chaos
 from gammamesh.evaluation.chaos.schedule import FAULT_NAMES
 from gammamesh.evaluation.history.checker import check_history
@@ -27,6 +33,9 @@ def run_command(
     ] = None,
     rounds: Annotated[int, typer.Option(min=1, max=100, help="Faults per region.")] = 3,
     fault_s: Annotated[int, typer.Option(min=20, max=7200, help="Duration of each fault.")] = 35,
+    drain_timeout_s: Annotated[
+        int, typer.Option(min=45, max=7200, help="For backfill and archive repair at the end.")
+    ] = 900,
     node_count: NodesOption = None,
     speed: SpeedOption = 1.0,
     config_path: ConfigOption = None,
@@ -47,12 +56,14 @@ def run_command(
             detector_count=detectors,
             round_count=rounds,
             fault_s=fault_s,
+            drain_timeout_s=drain_timeout_s,
             node_count=node_count,
             speed=speed,
             config_path=config_path,
         )
         report_progress(f"Seed {options.seed}")
-        run_chaos(directory.resolve(), options, report_progress)
+        with stop_on_signals():
+            run_chaos(directory.resolve(), options, report_progress)
     report = check_history(read_history(directory / "history"))
     print(report.format_text())
     if report.violations:

@@ -118,6 +118,16 @@ def move_truth(history):
     )
 
 
+def move_incident(history):
+    list_events(history, events.Decision)[-1].sources[0].x_m += 200
+
+
+def lose_coverage(history):
+    earlier, later = (read.statuses[0] for read in list_events(history, events.StatusRead)[-2:])
+    earlier.verdict, earlier.covered_fraction = "clear", 0.9
+    later.verdict, later.covered_fraction = "clear", 0.1
+
+
 def split_incident(history):
     list_events(history, events.Decision)[-1].sources[0].incident = "0-999"
 
@@ -169,6 +179,8 @@ def test_correct_history_passes_after_a_round_trip_through_files(correct_history
         (invent_archived_reading, "P1 archive read returns a wrong count"),
         (cite_the_future, "P2 alarm cites readings that the log lacks"),
         (drop_batches, "P2 sources or batches do not match the verdict"),
+        (move_incident, "P2 wrong location"),
+        (lose_coverage, "P4 clear after losing coverage"),
         (skip_decision, "P2 reader sees decisions out of order"),
         (return_older_status, "P2 reader sees decisions out of order"),
         (return_older_status, "P2 desk goes back to an older decision"),

@@ -40,7 +40,9 @@ class Injector:
         self._lock = threading.Lock()
 
     def close(self) -> None:
+        """End the recording and every process that was restarted. No other will be."""
         with self._lock:
+            self.recording.is_stopped.set()
             self._restarted.stop_processes()
 
     def sleep(self, duration_s: float) -> None:

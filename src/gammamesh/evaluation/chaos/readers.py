@@ -53,6 +53,7 @@ class Recording:
         self.clock = clock
         self.writer = writer
         self.statuses: dict[int, events.Status] = {}
+        self.has_archive_gaps = False
         self.focus_regions: list[int] = []
         self.rows = {detector_id: row for row, detector_id in enumerate(manifest.detector_ids)}
         self.is_stopped = threading.Event()
@@ -75,7 +76,7 @@ class Recording:
             jobs += [
                 (Reader.read_statuses, 0.5, end_s, desk),
                 (Reader.read_stream, 0.5, np.inf, desk),
-                (Reader.read_health, 2.0, end_s, desk),
+                (Reader.read_health, 2.0, np.inf, desk),
                 (Reader.read_incidents, 2.0, end_s, desk),
             ]
         for index, (read, interval_s, last_s, fixed_desk) in enumerate(jobs):
@@ -189,6 +190,7 @@ class Reader:
     def read_health(self) -> None:
         regions = list(map(self._convert_health, self._request("/api/health").json()["regions"]))
         self._recording.writer.write_event(events.HealthRead(regions, **self._describe_read()))
+        self._recording.has_archive_gaps = any(any(item.missing_archive_counts) for item in regions)
 
     def read_archive(self) -> None:
         region, manifest = self._choose_region(), self._manifest

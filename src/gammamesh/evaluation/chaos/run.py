@@ -1,9 +1,11 @@
 """One chaos run: generate a site, start `up`, inject the scheduled faults and record a history."""
 
 import multiprocessing
+import os
+import re
 import threading
 from collections.abc import Callable, Sequence
-from contextlib import closing
+from contextlib import ExitStack, closing
 from dataclasses import dataclass
 from pathlib import Path
 from random import Random
@@ -31,7 +33,8 @@ from gammamesh.site.regions import plan_regions
 from gammamesh.site.site_file import write_site
 
 DRAIN_S = 45
-"""After the last count, for its acknowledgement and for the last decisions to reach the readers."""
+"""The run ends after this long without an acknowledged count, once no archive is under repair."""
+COUNT_ACKNOWLEDGEMENT = re.compile(rb"ack,\d+,\d+,\d")
 SHUTDOWN_S = 30
 """Wall seconds for which the count file outlasts the run, so that `up` does not end first."""
 DESK_FAULT_S = 15.0
@@ -45,6 +48,7 @@ class ChaosOptions:
     detector_count: int
     round_count: int
     fault_s: int
+    drain_timeout_s: int
     node_count: int | None = None
     speed: float = 1.0
     config_path: Path | None = None
@@ -80,7 +84,7 @@ def run_chaos(directory: Path, options: ChaosOptions, report: Callable[[str], No
     )
     write_site(directory / "site.csv", site)
     counts = World(site, scenario).draw_counts(0, schedule.end_s)
-    silence = ((0, DRAIN_S + round(SHUTDOWN_S * options.speed)), (0, 0))
+    silence = ((0, options.drain_timeout_s + round(SHUTDOWN_S * options.speed)), (0, 0))
     np.save(directory / "counts.npy", np.pad(counts, silence, constant_values=NO_READING))
     arguments = ["--site", directory / "site.csv", "--counts", directory / "counts.npy"]
     arguments += ["--calibration-s", CALIBRATION_S, "--nodes", node_count, "--speed", options.speed]
@@ -131,8 +135,26 @@ class _Director:
             threads[-1].start()
         for thread in threads:
             thread.join()
-        clock.sleep_until(schedule.end_s + DRAIN_S)
+        clock.sleep_until(schedule.end_s)
+        self._report("Waiting for backfill and archive repair")
+        self._wait_until_drained(schedule.end_s + self._options.drain_timeout_s)
         self._injector.check_processes([plan.name for plan in self._plans])
+
+    def _wait_until_drained(self, deadline_s: float) -> None:
+        """Detectors now report no readings, so any acknowledged count is backfill."""
+        clock, hosts = self._injector.clock, [plan.name for plan in self._plans if plan.detectors]
+        with ExitStack() as stack:
+            paths = (self._injector.get_data_directory(name) / "history.csv" for name in hosts)
+            files = [stack.enter_context(path.open("rb")) for path in paths]
+            for file in files:
+                file.seek(0, os.SEEK_END)
+            active_s = clock.read_site_time()
+            while (now_s := clock.read_site_time()) < deadline_s:
+                if sum(bool(COUNT_ACKNOWLEDGEMENT.search(file.read())) for file in files):
+                    active_s = now_s
+                if now_s > active_s + DRAIN_S and not self._recording.has_archive_gaps:
+                    return
+                self._injector.sleep(1.0)
 
     def _run_episode(self, episode: Episode) -> None:
         location = "" if episode.region is None else f" in region {episode.region}"

@@ -71,7 +71,9 @@ def read_replica_log(store: RegionStore, layout: RegionLayout) -> ReplicaLog:
     slots, times_s, counts, log_indexes = np.vstack([np.empty((0, 4), int), *entries.values()]).T
     keys = pack_keys(np.array([spec.index for spec in layout.detectors])[slots], times_s)
     order = np.argsort(keys, kind="stable")
-    entry_indexes = np.array(sorted(entries), np.int64)
+    stored = store.load()[0]
+    commit_index = max(stored.commit_index, stored.snapshot_position.log_index)
+    entry_indexes = np.array(sorted(index for index in entries if index <= commit_index), np.int64)
     return ReplicaLog(keys[order], counts[order], log_indexes[order], entry_indexes)
 
 

@@ -62,6 +62,7 @@ class Source(Struct):
     strength_cps: float
     first_s: int
     last_s: int
+    radius_m: float = 0.0
     merged_into: str | None = None
 
 

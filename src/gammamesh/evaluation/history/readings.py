@@ -104,11 +104,9 @@ def _check_copies(view: RegionView, replica_count: int, report: Report) -> None:
 
 
 def _check_agreement(view: RegionView, report: Report) -> None:
-    """Replicas hold the same readings at each log index that a published decision covers."""
-    last_index = max((decision.log_index for decision in view.decisions.values()), default=0)
+    """Replicas hold the same readings at each committed log index."""
     for (rank, log), (other_rank, other) in combinations(view.logs.items(), 2):
         shared = np.intersect1d(log.entry_indexes, other.entry_indexes)
-        shared = shared[shared <= last_index]
         first, second = (
             np.array([item.keys, item.counts, item.log_indexes])[
                 :, np.isin(item.log_indexes, shared)

@@ -81,7 +81,8 @@ class Stamps(NamedTuple):
 class ReplicaLog(NamedTuple):
     """The readings on one replica's disk after the run, sorted by key.
 
-    `entry_indexes` lists the log entries that the disk holds, with or without readings.
+    `entry_indexes` lists the entries, with or without readings, that the disk holds and marks as
+    committed. A later leader may replace the others.
     """
 
     keys: Integers

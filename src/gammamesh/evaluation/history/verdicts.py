@@ -20,6 +20,8 @@ SILENCE_DEADLINE_S = 30.0
 """The documents give no deadline for noticing silent detectors; this is three status lifetimes."""
 EVIDENCE_AGE_ERROR_S = 3.0
 """The desk adds no transport time to a reported age, and readings may be 2 s early."""
+KEPT_COVERAGE_FRACTION = 0.5
+"""The promise is 0.8 of the planned area, which readers cannot see; they see the largest so far."""
 MATCH_DISTANCE_M = 75.0
 STRONG_FACTOR = 2.5
 """At this multiple of the target strength, a miss in a covered cell is not left to chance."""
@@ -32,6 +34,7 @@ Match = tuple[Decision, Source]
 def check_verdicts(history: History, views: list[RegionView], report: Report) -> None:
     for view in views:
         _check_outages(view, report)
+        _check_coverage(view, report)
     matches = _match_incidents(history, report)
     covered: dict[int, list[bool]] = defaultdict(list)
     for read in list_events(history, CoverageRead):
@@ -61,11 +64,25 @@ def _check_outages(view: RegionView, report: Report) -> None:
             report.add_violation("P4 evidence age understated", f"{evidence}; age {age_s}")
 
 
+def _check_coverage(view: RegionView, report: Report) -> None:
+    """Histories have no rain, so a fall of the covered area is a loss, and must end `clear`."""
+    earlier_fraction = 0.0
+    for seen in view.statuses:
+        if seen.status.verdict == "clear":
+            if seen.status.covered_fraction < KEPT_COVERAGE_FRACTION * earlier_fraction:
+                evidence = (
+                    f"{seen}; {seen.status.covered_fraction} after {earlier_fraction} covered"
+                )
+                report.add_violation("P4 clear after losing coverage", evidence)
+                return
+            earlier_fraction = max(earlier_fraction, seen.status.covered_fraction)
+
+
 def _match_incidents(history: History, report: Report) -> list[list[Match]]:
     """Return each true source's reports. An incident that never matches one is a false alarm."""
     truths = history.manifest.sources
     matches: list[list[Match]] = [[] for _ in truths]
-    unmatched: dict[str, Match] = {}
+    unmatched: list[tuple[Decision, Source, float]] = []
     for decision in list_events(history, Decision):
         for source in decision.sources:
             errors_m = [
@@ -77,15 +94,19 @@ def _match_incidents(history: History, report: Report) -> list[list[Match]]:
             if min(errors_m, default=math.inf) <= MATCH_DISTANCE_M:
                 matches[errors_m.index(min(errors_m))].append((decision, source))
             else:
-                unmatched.setdefault(source.incident, (decision, source))
+                unmatched.append((decision, source, min(errors_m, default=math.inf)))
     matched = {source.incident for pairs in matches for _, source in pairs}
-    for incident, (decision, source) in unmatched.items():
-        if incident not in matched:
-            evidence = (
-                f"decision {decision.region}/{decision.sequence} at {decision.time_s} s: "
-                f"{source.strength_cps:.1f} cps at ({source.x_m:.0f}, {source.y_m:.0f})"
-            )
-            report.add_violation("P5 false alarm", evidence)
+    reported: set[str] = set()
+    for decision, source, error_m in unmatched:
+        evidence = (
+            f"decision {decision.region}/{decision.sequence} at {decision.time_s} s puts "
+            f"{source.incident}, {source.strength_cps:.1f} cps, at ({source.x_m:.0f}, "
+            f"{source.y_m:.0f}), {error_m:.0f} m from a source"
+        )
+        is_false = source.incident not in matched
+        if source.incident not in reported and (is_false or error_m > 2 * source.radius_m):
+            reported.add(source.incident)
+            report.add_violation("P5 false alarm" if is_false else "P2 wrong location", evidence)
     return matches
 
 
@@ -133,7 +154,7 @@ def _check_source(
     else:
         label = "P4 time to alarm, target strength (s)"
         report.add_sample(label, delay_s, name, ALARM_DEADLINE_S, ALARM_PROBABILITY)
-    if is_served and matches:
+    if is_served and matches and not has_overlap(view.outages.unreachable, scored_s, arrival_s):
         label, transport_s = "P4 transport of the first alarm (s)", arrival_s - scored_s - 1
         report.add_sample(label, transport_s, name, TRANSPORT_DEADLINE_S, ALARM_PROBABILITY)
     if is_covered and is_strong and not matches:
