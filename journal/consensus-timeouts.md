@@ -39,6 +39,9 @@ first committed entry of readings. The rates rest on 0 to 19 elections, so they 
 * **Link-level contact** does not show in this table, whose entries are tiny. It is for long entries:
   a 2,500 B entry deposed the leader in `test_long_entry_causes_no_election` until the test's radio
   acknowledged fragments, as the real one does.
+* **A leader that sends but cannot hear** keeps its followers from campaigning until it resigns. With
+  one limit of 7 s, 5 of 12 such cuts on real processes took over 10 s. It now resigns after 4.5 s
+  when both peers fall silent together, and keeps the 7 s when it depends on a single link.
 * Randomized timeouts do better here than the 14 s that the design modelled, because terms that
   belong to ranks cannot split votes.
 

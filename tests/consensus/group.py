@@ -199,6 +199,6 @@ class Group:
         self._heard_times[link] = self.now
         if payload is not None:
             receiver.receive(sender.rank, payload, self.now)
-        elif link[::-1] not in self.cut_links:  # The radio acknowledges each fragment.
+        if link[::-1] not in self.cut_links:  # The radio acknowledges each frame.
             self._heard_times[link[::-1]] = self.now
         self.poll(receiver.rank)

@@ -96,6 +96,20 @@ def test_isolated_leader_confirms_nothing_and_resigns():
     assert not node.is_leader
 
 
+def test_leader_that_hears_no_peer_is_replaced_before_the_peer_timeout_ends():
+    group, leader, followers = start_group()
+    group.cut_links = {(follower, leader) for follower in followers}
+    assert group.run_until_commit(limits.PEER_TIMEOUT_S)
+
+
+def test_leader_with_one_peer_left_survives_a_long_burst():
+    group, leader, (dead, follower) = start_group()
+    group.kill(dead)
+    group.run_for(10)
+    group.cut_links = {(follower, leader)}
+    assert not group.run_until(lambda: not group.nodes[leader].is_leader, 6)
+
+
 def test_confirmation_completes_without_proposals():
     group, leader, _ = start_group()
     group.entry_bytes = None

@@ -90,15 +90,13 @@ class Leadership:
         if now >= self._confirmation_deadline:
             self.propose(b"")
         deadline = min(self._confirmation_deadline, now + limits.HEARTBEAT_INTERVAL_S)
-        live_count = 1
         for peer, stream in self.streams.items():
             if stream.is_voter:
                 self._voter_times[peer] = self._contacts.times[peer]
-            live_count += now - self._voter_times[peer] < limits.PEER_TIMEOUT_S
             is_due = stream.has_unsent_data or now >= stream.heartbeat_deadline
             poll_time = now + limits.BACKLOG_POLL_INTERVAL_S
             deadline = min(deadline, poll_time if is_due else stream.heartbeat_deadline)
-        if live_count < self._quorum_size or now - self._disk_time > limits.WRITE_TIMEOUT_S:
+        if not self._has_quorum(now) or now - self._disk_time > limits.WRITE_TIMEOUT_S:
             return None
         return deadline
 
@@ -119,6 +117,13 @@ class Leadership:
                 if get_backlog_bytes(peer) <= self._size_limits.backlog_bytes:
                     messages.append((peer, stream.build_message()))
         return messages
+
+    def _has_quorum(self, now: float) -> bool:
+        live_count, recent_count = 1, 1
+        for voter_time in self._voter_times.values():
+            live_count += now - voter_time < limits.PEER_TIMEOUT_S
+            recent_count += now - voter_time < limits.JOINT_PEER_TIMEOUT_S
+        return recent_count >= self._quorum_size or live_count == self._quorum_size
 
     def _advance_commit(self) -> None:
         log = self._log

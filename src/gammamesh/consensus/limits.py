@@ -34,6 +34,9 @@ SLOW_RETRY_INTERVAL_S = 1.0
 PEER_TIMEOUT_S = 7.0
 """A leader stops streaming to a peer that is silent for this long, and without a quorum resigns."""
 
+JOINT_PEER_TIMEOUT_S = 4.5
+"""It resigns this soon if spare peers fell silent too: long bursts on two links rarely coincide."""
+
 LINK_CREDIT_S = 25.0
 """Link-level frames count as contact for this long after a peer's last consensus message."""
 
