@@ -1,6 +1,7 @@
-"""Recognizes tracks that are only the edge of a stronger source.
+"""Recognizes tracks that are only the edge of a stronger source, or of a shower.
 
-They arise while the readings around that source are late, which overload makes likely.
+The first arise while the readings around that source are late, which overload makes likely. The
+second arise where a shower grazes a corner of a region's detectors.
 """
 
 import numpy as np
@@ -23,6 +24,29 @@ second applies if it has faded, or if that detector is too distant to show a pea
 MIN_ORIGIN_CPS = 5.0
 MAX_ONSET_LEAD_S = 120
 LIFTED_SIGMAS = 2.5
+
+SUDDEN_S = 25
+"""No shower builds up the evidence of an alarm within this time."""
+
+EDGE_MARGIN_NATS = 5.0
+_EDGE_NORMALS = np.exp(2j * np.pi * np.arange(24) / 24)
+_EDGE_STARTS_M = np.arange(-90.0, 31.0, 15.0)
+_EDGE_WIDTHS_M = np.array([60.0, 150.0])
+
+
+def is_like_rain_edge(geometry: Geometry, track: Track, window: Measurement) -> bool:
+    """Return whether a ramp beyond a straight line fits `window` nearly as well as `track`."""
+    slots = np.argsort(geometry.compute_distances_m(track.estimate.point))[:NEIGHBOR_COUNT]
+    offsets_m = geometry.positions[slots, :2] - track.estimate.point
+    depths_m = np.outer(_EDGE_NORMALS.conj(), offsets_m @ [1, 1j]).real
+    ramps = (depths_m - _EDGE_STARTS_M[:, None, None]) / _EDGE_WIDTHS_M[:, None, None, None]
+    edges = np.clip(ramps, 0, 1).reshape(-1, len(slots)) * window.background[slots]
+    templates = np.vstack([track.excess_cps[slots], edges])
+    excess = window.excess[slots]
+    weights = 1 / (window.variance[slots] + (0.1 * np.maximum(excess, 0)) ** 2)
+    scores = np.maximum(templates @ (weights * excess), 0)
+    ratios = 0.5 * scores**2 / (templates**2 @ weights + 1e-30)
+    return bool(ratios[0] < ratios[1:].max() + EDGE_MARGIN_NATS)
 
 
 def is_lifted(window: Measurement, model_cps: Floats, slots: Indexes) -> bool:

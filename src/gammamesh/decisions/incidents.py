@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from gammamesh.decisions.ghosts import DOUBT_S, find_origin
+from gammamesh.decisions.ghosts import DOUBT_S, SUDDEN_S, find_origin
 from gammamesh.decisions.track import Track, convert_to_estimate, convert_to_source
 from gammamesh.decisions.tracker import MAX_SEGMENT_S, Tracker
 from gammamesh.detection.arrays import Point
@@ -25,6 +25,10 @@ GRACE_S = 6
 
 HALO_REACH, OPEN_REACH, ISOLATED_REACH = 1.25, 4.0, 12.0
 """In spacings: how far out a source is alarmed in a neighbor's area, and where there is none."""
+
+GRADUAL_REACH = 0.2
+"""A shower that grazes the outermost detectors looks like a source beyond them. So evidence that
+took longer than SUDDEN_S counts only within this many spacings of the bounds."""
 
 MIN_VISIBLE_CPS = 0.3
 MOVING_REJOIN_S, STATIONARY_REJOIN_S = 45, 300
@@ -73,7 +77,13 @@ class Incidents:
     def is_in_range(self, track: Track) -> bool:
         """Return whether the detectors are close enough to `track` to place it."""
         nearest_m = self._geometry.compute_distances_m(track.estimate.point).min()
-        is_inside = self._geometry.get_distance_outside_m(track.estimate.point) <= 0
+        outside_m = self._geometry.get_distance_outside_m(track.estimate.point)
+        if (
+            track.opened_s - track.first_s > SUDDEN_S
+            and outside_m > GRADUAL_REACH * self._geometry.spacing_m
+        ):
+            return False
+        is_inside = outside_m <= 0
         limit_m = self._open_reach * self._geometry.spacing_m
         return bool(nearest_m <= limit_m or (is_inside and track.estimate.radius_m < nearest_m))
 

@@ -63,7 +63,13 @@ class Tracker:
         estimate = Estimate(point, 0.0, 1.0, 1.0, 0.0, self._geometry.attenuation_per_m)
         track = self.create_track(estimate, first_s, time_s)
         track.min_fit_length_s = 3 * (time_s + 1 - first_s) // 2
-        return track if self._fit(track, point, time_s) else None
+        if not self._fit(track, point, time_s):
+            return None
+        if time_s - first_s > ghosts.SUDDEN_S:
+            window = self._measure(track, np.array([self._get_fit_start(track, time_s)]), time_s)
+            if ghosts.is_like_rain_edge(self._geometry, track, window.select(0)):
+                return None
+        return track
 
     def create_track(self, estimate: Estimate, first_s: int, time_s: int) -> Track:
         return Track(

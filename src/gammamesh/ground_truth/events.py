@@ -55,14 +55,20 @@ def draw_source(
 
 
 def draw_shower(
-    generator: np.random.Generator, position_m: tuple[float, float], arrival_s: float
+    generator: np.random.Generator,
+    position_m: tuple[float, float],
+    arrival_s: float,
+    across: float | None = None,
 ) -> Shower:
-    """Return a shower that reaches `position_m`, uniformly placed across it, at `arrival_s`."""
+    """Return a shower that reaches `position_m` at `arrival_s`.
+
+    `across` is that position's offset from the track's axis, from -1 to 1. Default: uniform.
+    """
     heading_rad = generator.uniform(0, 2 * math.pi)
     width_m = _draw_log_uniform(generator, 1500, 10_000)
     speed_m_s = generator.uniform(5, 20)
     is_cell = generator.random() < 0.5
-    across = generator.uniform(-1, 1)
+    across = generator.uniform(-1, 1) if across is None else across
     return Shower(
         x_m=position_m[0] + across * width_m / 2 * math.sin(heading_rad),
         y_m=position_m[1] - across * width_m / 2 * math.cos(heading_rad),

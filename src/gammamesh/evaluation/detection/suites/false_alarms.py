@@ -7,7 +7,7 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gammamesh.evaluation.detection.city import WEEK_S, City, get_center, get_city
+from gammamesh.evaluation.detection.city import WEEK_S, City, expand_bounds, get_center, get_city
 from gammamesh.evaluation.detection.placement import Conditions, draw_calibration, draw_seed
 from gammamesh.evaluation.detection.replay import Calibration, Replay
 from gammamesh.evaluation.detection.report import Check, Curve, Plot, Report, Table
@@ -241,9 +241,13 @@ def _summarize_lowered(cases: dict[str, list[Watch]], options: Options) -> Repor
 
 
 class Episode(Struct, frozen=True):
-    """An hour of one region. An obstruction stands for `obstruction_s`, then leaves."""
+    """An hour of one region. An obstruction stands for `obstruction_s`, then leaves.
+
+    A grazing shower's side edge passes within 250 m of the region, and may only touch its halo.
+    """
 
     shower_count: int = 0
+    is_grazing: bool = False
     obstruction_s: int = 0
     fault_kind: FaultKind | None = None
     conditions: Conditions = Conditions()
@@ -261,7 +265,11 @@ def draw_episode(
     scenario = replace(scenario, noise_seed=draw_seed(generator))
     for index in range(episode.shower_count):
         position_m = city.draw_position(generator, region.bounds_m)
-        shower = events.draw_shower(generator, position_m, start_s + 200 * (index + 1))
+        across = generator.choice([-1.0, 1.0]) if episode.is_grazing else None
+        if episode.is_grazing:
+            x_m, y_m = generator.uniform(*np.reshape(expand_bounds(region.bounds_m, 250), (2, 2)))
+            position_m = float(x_m), float(y_m)
+        shower = events.draw_shower(generator, position_m, start_s + 200 * (index + 1), across)
         scenario = replace(scenario, showers=(*scenario.showers, shower))
     if episode.obstruction_s:
         x_m, y_m = city.draw_position(generator, region.bounds_m)
@@ -339,6 +347,7 @@ SHOWERS = define_episode_suite(
     "False alarms in a region's first hour of a shower.",
     {
         "first shower": Episode(shower_count=1),
+        "grazing": Episode(shower_count=1, is_grazing=True),
         "learned": Episode(shower_count=1, conditions=Conditions(is_learned=True)),
     },
 )
