@@ -42,6 +42,11 @@ link without a timeout. The first version gave the desk the decision's `log_inde
 the entry before the decision, so a recovery from old disks could have dropped a published decision; a
 review against P3 found it, not a test.
 
+An alarm with its batches takes 60 to 350 B, and it was serialized twice in a row: to the followers, then
+to the desk. The leader now sends it to the desks while it replicates, and a 7-byte digest on commit. In
+40 simulated runs with three sources in one region at 2% loss, the time from the deciding second to the
+desk fell from 2.99 / 4.44 / 5.21 s (p50 / p95 / p99, 182 alarms) to 2.40 / 3.44 / 4.08 s (187).
+
 ## Readings
 
 The first version accepted any reply once every replica had been tried, and trusted a replica's own belief

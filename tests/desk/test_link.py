@@ -381,3 +381,19 @@ def test_random_messages_never_make_a_region_clear(payload):
     with contextlib.suppress(ProtocolError):
         cluster.replicas[0].receive(DESK, payload, 0.01)
     assert cluster.get_status().verdict is Verdict.UNDECIDED
+
+
+def test_a_previewed_decision_is_delivered_only_after_its_commit(cluster):
+    cluster.cut_links(1, 2)
+    leader, network = cluster.replicas[0], cluster.network
+    decision = cluster.history.append_decision(cited_s=(1, 2))
+    cluster.history.decisions.pop()  # not committed, so no status names it
+    for preview in (replace(decision, time_s=decision.time_s + 1), decision):
+        leader.reporter.preview(preview, network.now)
+    network.host.wake(leader, network.now)
+    cluster.run_for(3)
+    assert decision.sequence not in [item.sequence for item in cluster.decisions]
+    leader.reporter.publish(decision, network.now)
+    network.host.wake(leader, network.now)
+    cluster.run_for(0.5)
+    assert cluster.decisions[-1] == decision

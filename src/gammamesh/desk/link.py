@@ -20,6 +20,7 @@ from gammamesh.region.archive import map_owner_slots
 from gammamesh.wire.decision_codec import decode_decision
 from gammamesh.wire.desk_messages import (
     REPLICA_DECODER,
+    DecisionPreview,
     DecisionPush,
     DecisionReply,
     HealthUpdate,
@@ -89,8 +90,10 @@ class RegionLink:
                 if message.needs_witness:
                     answer = encode_message(Witness(self._witness))
                     self._radio.send(self._addresses[rank], answer, Priority.CONTROL, now)
+            case DecisionPreview():
+                self._decisions.add_preview(rank, message.data)
             case DecisionPush():
-                decisions = self._decode_decisions([message.data])
+                decisions = self._decode_decisions([self._decisions.resolve_push(rank, message)])
                 log_index = decisions[0].log_index + message.index_offset
                 self._observe_position(LogPosition(message.term, log_index))
                 self._deliver_decisions(decisions, now)

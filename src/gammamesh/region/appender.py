@@ -1,6 +1,7 @@
 """The leader's half of ingest: appends each second's entry, scores it, and appends decisions."""
 
 import sys
+from collections.abc import Callable
 from typing import NamedTuple
 
 import msgspec
@@ -23,6 +24,7 @@ FRESH_LINK_FRACTION = 0.85
 BACKFILL_LINK_FRACTION = 0.7
 CATCH_UP_LINK_FRACTION = 0.42
 MAX_UNAPPLIED_LINK_FRACTION = 4.0
+BACKFILL_UNAPPLIED_LINK_FRACTION = 2.0
 
 
 class _ScoredEntry(NamedTuple):
@@ -45,6 +47,7 @@ class Appender:
         state: AppliedState,
         scorer: Scorer,
         budget: ReadingBudget,
+        preview_decision: Callable[[Decision, float], None],
     ) -> None:
         self.tail: Ledger | None = None
         self.first_scored_position = LOG_START
@@ -55,6 +58,7 @@ class Appender:
         self._state = state
         self._scorer = scorer
         self._budget = budget
+        self._preview_decision = preview_decision
         self._unapplied: dict[int, _ScoredEntry] = {}
 
     def take_over(self) -> Ledger | None:
@@ -85,7 +89,7 @@ class Appender:
             gap = self._scorer.monitor.declare_gap(tail.time_s + 1, time_s - 1)
             self._propose_decision(gap, tail, now)
         readings = budget.take_fresh(time_s, FRESH_LINK_FRACTION)
-        if budget.pending.has_backfill and unapplied_fraction <= 1:
+        if budget.pending.has_backfill and unapplied_fraction <= BACKFILL_UNAPPLIED_LINK_FRACTION:
             readings = join_readings([readings, self._take_backfill(time_s, readings, now)])
         readings = tail.select_awaited(readings)
         floors = [item for item in budget.pending.take_floors(time_s) if tail.is_floor_new(*item)]
@@ -130,6 +134,7 @@ class Appender:
             decision, log_index=self._raft.last_position.log_index, reading_total=tail.reading_total
         )
         self._propose(encode_decision_entry(decision), now)
+        self._preview_decision(decision, now)
 
     def _propose(self, data: bytes, now: float) -> None:
         self._unapplied[self._raft.propose(data, now)] = _ScoredEntry(self._raft.term, len(data))

@@ -1,10 +1,12 @@
 """Turns a share of a link's second into a number of pending readings."""
 
 from gammamesh.region.pending import PendingReadings
-from gammamesh.wire.packed import NO_READINGS, PackedReadings
+from gammamesh.wire.packed import PackedReadings
 
 INITIAL_BYTES_PER_READING = 0.7
 MIN_SAMPLE_READING_COUNT = 10
+MIN_BACKFILL_COUNT = 10
+"""Beside a strong source, fresh counts exceed the backfill's share for as long as it stays."""
 
 
 class ReadingBudget:
@@ -28,7 +30,7 @@ class ReadingBudget:
     ) -> PackedReadings:
         """Take what fits beside `fresh`."""
         limit = self._get_limit(link_fraction) - fresh.shape[1]
-        return self.pending.take_backfill(time_s, limit) if limit > 0 else NO_READINGS
+        return self.pending.take_backfill(time_s, max(limit, MIN_BACKFILL_COUNT))
 
     def record_size(self, data: bytes, readings: PackedReadings) -> None:
         if (reading_count := readings.shape[1]) >= MIN_SAMPLE_READING_COUNT:

@@ -67,10 +67,20 @@ class Replica:
         self._gateway = MeshGateway(plan, radio, self, now)
         self._clock = RegionClock(plan.rank, plan.replica_count, read_clock, now)
         self._peers = PeerExchange(plan.rank, peers, radio, self._gateway, self._clock, read_clock)
+        self._reporter = DeskReporter(plan, radio, store, self)
         self._pending = PendingReadings()
         detector_count = len(plan.layout.list_owned_slots(region))
         budget = ReadingBudget(self._pending, config.radio.bytes_per_s, detector_count)
-        self._appender = Appender(region, peers, radio, self.raft, self.state, self._scorer, budget)
+        self._appender = Appender(
+            region,
+            peers,
+            radio,
+            self.raft,
+            self.state,
+            self._scorer,
+            budget,
+            self._reporter.preview,
+        )
         self._ingest = Ingest(
             peers,
             self.raft,
@@ -82,7 +92,6 @@ class Replica:
         )
         self._halo_publisher = HaloPublisher(plan, radio)
         self._halo_subscriber = HaloSubscriber(plan, radio, self._scorer)
-        self._reporter = DeskReporter(plan, radio, store, self)
         self._repair = ArchiveRepair(plan, config, radio, store)
         self._unconfirmed: deque[RegionWrite] = deque()
         self._served_at = now

@@ -22,6 +22,8 @@ from gammamesh.wire.decision_codec import REASONS, VERDICTS, encode_decision
 from gammamesh.wire.desk_messages import (
     DESK_DECODER,
     MAX_PAGE_READING_COUNT,
+    MAX_PREVIEW_COUNT,
+    DecisionPreview,
     DecisionPush,
     DecisionReply,
     DecisionRequest,
@@ -33,6 +35,7 @@ from gammamesh.wire.desk_messages import (
     RepairUpdate,
     Report,
     Witness,
+    compute_preview_digest,
     decode_message,
     encode_health,
     encode_message,
@@ -83,6 +86,7 @@ class DeskSession:
     last_poll_id: int = 0
     confirmed_poll_id: int = 0
     pending_polls: deque[tuple[int, int, float]] = field(default_factory=deque)
+    preview_digests: deque[int] = field(default_factory=lambda: deque(maxlen=MAX_PREVIEW_COUNT))
     sent_health: RegionHealth | None = None
     health_sent_at: float = -math.inf
     sent_repair: RepairUpdate | None = None
@@ -155,6 +159,13 @@ class DeskReporter:
                     raise ProtocolError(f"the request exceeds {MAX_PAGE_READING_COUNT} readings")
                 self._page_requests[peer] = message, now + PAGE_WAIT_S
 
+    def preview(self, decision: Decision, now: float) -> None:
+        """Send a decision while it replicates, so that only its digest has to follow the commit."""
+        preview = DecisionPreview(encode_decision(decision))
+        for peer, session in self._sessions.items():
+            if session.is_open and self._send_decision(peer, preview, now):
+                session.preview_digests.append(compute_preview_digest(preview.data))
+
     def publish(self, decision: Decision, now: float) -> None:
         """Push a decision as it is applied.
 
@@ -162,10 +173,12 @@ class DeskReporter:
         """
         if self._view.is_leader or self._view.is_caught_up:
             term, log_index = self._view.applied_position
-            push = DecisionPush(term, log_index - decision.log_index, encode_decision(decision))
-            for peer in self._sessions:
-                if self._radio.get_backlog_bytes(peer, Priority.CONTROL) < MAX_PUSH_BACKLOG_BYTES:
-                    self._send_reliably(peer, push, Priority.CONTROL, now)
+            data = encode_decision(decision)
+            digest = compute_preview_digest(data)
+            for peer, session in self._sessions.items():
+                content = digest if digest in session.preview_digests else data
+                push = DecisionPush(term, log_index - decision.log_index, content)
+                self._send_decision(peer, push, now)
 
     def poll(self, now: float) -> float:
         """Call after the replica has applied its committed entries."""
@@ -306,6 +319,10 @@ class DeskReporter:
                 is_complete = is_current and is_archived_since(self._store, request.first_s)
                 reply = ReadingReply(request.request_id, is_complete, data)
                 self._send_reliably(peer, reply, Priority.REPAIR, now)
+
+    def _send_decision(self, peer: int, message: Message, now: float) -> bool:
+        has_room = self._radio.get_backlog_bytes(peer, Priority.CONTROL) < MAX_PUSH_BACKLOG_BYTES
+        return has_room and self._send_reliably(peer, message, Priority.CONTROL, now)
 
     def _send_reliably(self, peer: int, message: Message, priority: Priority, now: float) -> bool:
         payload = encode_message(message)

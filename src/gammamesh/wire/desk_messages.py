@@ -1,5 +1,6 @@
 """Messages between a desk and a replica, as tagged MessagePack arrays."""
 
+from hashlib import blake2s
 from typing import Annotated, TypeVar
 
 import msgspec
@@ -19,6 +20,7 @@ from gammamesh.wire.numbers import (
 )
 
 MAX_FETCH_COUNT = 24
+MAX_PREVIEW_COUNT = 4
 MAX_PAGE_READING_COUNT = 3000
 MAX_PAGE_DURATION_S = 1024
 REPLICA_STATES = tuple(ReplicaState)
@@ -83,11 +85,14 @@ class Report(Message, tag=4, frozen=True):
 
 
 class DecisionPush(Message, tag=5, frozen=True):
-    """A decision that has just been committed in `term`, `index_offset` after its `log_index`."""
+    """A decision that has just been committed in `term`, `index_offset` after its `log_index`.
+
+    `data` is the encoded decision, or its digest if a `DecisionPreview` has carried it.
+    """
 
     term: Unsigned
     index_offset: Unsigned
-    data: bytes
+    data: bytes | Unsigned
 
 
 class DecisionReply(Message, tag=6, frozen=True):
@@ -128,9 +133,27 @@ class ReadIndexReply(Message, tag=11, frozen=True):
     position: Position
 
 
+class DecisionPreview(Message, tag=12, frozen=True):
+    """A decision that the leader has appended. It means nothing until a push names its digest."""
+
+    data: bytes
+
+
+def compute_preview_digest(data: bytes) -> int:
+    return int.from_bytes(blake2s(data, digest_size=7).digest())
+
+
 ReadIndexMessage = ReadIndexRequest | ReadIndexReply
 DeskMessage = Poll | Witness | DecisionRequest | ReadingRequest
-ReplicaMessage = Report | DecisionPush | DecisionReply | ReadingReply | HealthUpdate | RepairUpdate
+ReplicaMessage = (
+    Report
+    | DecisionPreview
+    | DecisionPush
+    | DecisionReply
+    | ReadingReply
+    | HealthUpdate
+    | RepairUpdate
+)
 
 encode_message = msgspec.msgpack.Encoder().encode
 DESK_DECODER: "msgspec.msgpack.Decoder[DeskMessage]" = msgspec.msgpack.Decoder(DeskMessage)
