@@ -28,6 +28,7 @@ from gammamesh.detection.history import (
     LEVEL,
     P_LL,
     P_RR,
+    RAIN,
     SLOPE,
     USABLE,
 )
@@ -45,6 +46,7 @@ REFERENCE_AGE_S = 300
 """The absent test's background is at least this old, so it holds nothing of a recent source."""
 
 MAX_LOST_FRACTION = 0.2
+MIN_RAIN_FRACTION, MIN_KEPT_FRACTION = 0.02, 0.3
 RECLASSIFY_RATIO = 1.06
 """Cells are classified again when a detector's variance has changed by this factor."""
 
@@ -111,6 +113,8 @@ class Assessor:
         self._classified_variances = np.zeros(learner.geometry.slot_count)
         self._coverage = Assessment()
         self._live_count = 0
+        self._assessed_s = 0
+        self._own_weights = learner.geometry.own.astype(np.float32)
         self._dry_plan: tuple[int, Flags] | None = None
         self._evidence_s = np.full(cells.count, -SLOW_VALIDITY_S, np.int64)
         self.classes: Classes = np.zeros(cells.count, np.uint8)
@@ -134,6 +138,9 @@ class Assessor:
         self._evidence_s[:] = -SLOW_VALIDITY_S
 
     def assess(self, time_s: int) -> Assessment:
+        if time_s - self._assessed_s > 2 * MAX_PERIOD_S:
+            self.forget_evidence()
+        self._assessed_s = time_s
         survey = self._survey(time_s)
         self._live_count = int(np.count_nonzero(survey[_STATUS]))
         ratios = self._classified_variances / survey[_COVERED_VARIANCE]
@@ -161,7 +168,13 @@ class Assessor:
         """Classify the cells, and compare them with the plan: all own detectors and no halo."""
         self.classes = classes = self._cells.classify(*survey[:_DELIVERY])
         blind, slow, covered = (np.bincount(classes, minlength=3) / len(classes)).tolist()
-        is_lost = blind == 1 or not classes[self._get_dry_plan(time_s)].all()
+        dry_classes = classes[self._get_dry_plan(time_s)]
+        is_lost = blind == 1 or not dry_classes.all()
+        history = self._learner.history
+        if history.get_scalars(history.learned_block)[RAIN] < MIN_RAIN_FRACTION:
+            # Without rain, only an uncertain background slows this many cells.
+            kept_count = np.count_nonzero(dry_classes == CellClass.COVERED)
+            is_lost |= bool(kept_count < MIN_KEPT_FRACTION * len(dry_classes))
         own, variances = self._learner.geometry.own, survey[_COVERED_VARIANCE]
         is_used = survey[_STATUS] == USED
         is_degraded = own & ~(is_used & (survey[_DELIVERY] > 0.6))
@@ -185,6 +198,19 @@ class Assessor:
             self._dry_plan = time_s, self._cells.find_detectable(np.where(own, variances, 1e30))
         return self._dry_plan[1]
 
+    def _find_return_s(self, first_s: int, time_s: int) -> int | None:
+        """Return when the own detectors came back from their last outage since `first_s`, if any.
+
+        Readings from before it say nothing about a source that arrived meanwhile.
+        """
+        history = self._learner.history
+        last_block = time_s // BLOCK_S - 2
+        indexes = history.list_ring_indexes(first_s, last_block * BLOCK_S)
+        totals = history.blocks[indexes, EXPOSURE] @ self._own_weights
+        is_out = totals < 0.5 * max(totals.max(initial=0), 1)
+        ends = np.flatnonzero(is_out[1:] & is_out[:-1])
+        return (last_block - len(totals) + int(ends[-1]) + 3) * BLOCK_S if len(ends) else None
+
     def _test_absence(self, time_s: int) -> bool:
         """Renew the evidence of the cells in which it would expire before the next assessment."""
         learner = self._learner
@@ -192,7 +218,10 @@ class Assessor:
         oldest_s = np.array([-(2**62), next_s - SLOW_VALIDITY_S, next_s - COVERED_VALIDITY_S])
         activity = learner.get_activity(max(time_s - 144, learner.history.floor_s), time_s)
         for lengths_s in WINDOW_LENGTHS_S:
-            firsts_s = learner.list_onsets(lengths_s, time_s)
+            return_s = self._find_return_s(time_s - int(lengths_s[-1]), time_s)
+            if return_s is not None:
+                self._evidence_s[self._evidence_s < return_s] = -SLOW_VALIDITY_S
+            firsts_s = learner.list_onsets(lengths_s, time_s, return_s or 0)
             windows = learner.measure(
                 firsts_s, time_s, is_net=True, reference_s=time_s - REFERENCE_AGE_S
             )

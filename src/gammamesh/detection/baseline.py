@@ -26,13 +26,14 @@ from gammamesh.detection.history import (
 )
 from gammamesh.detection.scanner import Measurement, Scanner
 from gammamesh.detection.state import BackgroundState
+from gammamesh.detection.windows import RESPONSE_FLOOR
 
 ANCHOR_AGE_S = 900
 MAX_HOLD_S = 5 * 3600
 WINDOW_S = 300
 PERIOD_S = 128
 HOLD_ACTIVITY = 0.25
-RESTORE_SIGMAS = 7.5
+DOUBT_SIGMAS, RESTORE_SIGMAS = 4.8, 7.5
 RESTORED_SLOT_COUNT, RING_COUNT = 16, 40
 _RESTORED_ROWS = np.array([LEVEL, RESPONSE, P_LL, P_LR, P_RR])[:, None]
 
@@ -65,8 +66,7 @@ class Baseline:
     def add_doubt(self, point: Point) -> None:
         """Note that evidence of a source at `point` has faded without being refuted."""
         if self._is_held:
-            radius_m = 0.6 * self._scanner.geometry.spacing_m
-            self._doubted_cells |= np.hypot(*(self._cells.points - point).T) < radius_m
+            self._doubt_cells(point)
             self.is_doubted, self._due_s = True, 0
 
     def review(self, time_s: int, classes: Classes, is_excluded: bool) -> None:
@@ -92,12 +92,16 @@ class Baseline:
             classes, window, np.ones(1, np.int64), activity, oldest_s, evidence_s
         )
         is_open = (evidence_s == 0) & (classes > 0)
-        self._doubted_cells &= is_open
-        self.is_doubted = bool(self._doubted_cells.any())
         if (not is_unsure and not is_open.any()) or time_s > self._anchor.time_s + MAX_HOLD_S:
             self.forget()
         elif first_s > self._anchor.time_s + ANCHOR_AGE_S:
             self._restore_peak(window, predicted, first_s)
+        self._doubted_cells &= is_open
+        self.is_doubted = bool(self._doubted_cells.any())
+
+    def _doubt_cells(self, point: Point) -> None:
+        radius_m = 0.6 * self._scanner.geometry.spacing_m
+        self._doubted_cells |= np.hypot(*(self._cells.points - point).T) < radius_m
 
     def _measure(
         self, anchor: BackgroundState, first_s: int, time_s: int
@@ -107,7 +111,9 @@ class Baseline:
         window = scanner.measure(np.array([first_s]), time_s, is_net=True)
         state, predicted = scanner.get_state(first_s), anchor.rows.copy()
         if state.time_s > anchor.time_s:
-            move_field(predicted, state.rows[FIELD] - predicted[FIELD])
+            rise = state.rows[FIELD] - predicted[FIELD]
+            move_field(predicted, rise)
+            predicted[P_LL] += (RESPONSE_FLOOR * predicted[RESPONSE] * rise) ** 2
             elapsed_s = state.time_s - anchor.time_s
             predicted[P_LL] += DRIFT_VARIANCE_PER_S * elapsed_s * predicted[LEVEL] ** 2
             window.excess[:] += state.rows[LEVEL] - predicted[LEVEL]
@@ -116,7 +122,7 @@ class Baseline:
         return window, predicted
 
     def _restore_peak(self, window: Measurement, predicted: Singles, first_s: int) -> None:
-        """Unlearn the levels around a significant peak, which the present test then sees."""
+        """Doubt a peak. Unlearn the levels around a high one, which the present test then sees."""
         scanner = self._scanner
         measurement = np.array([window.excess[0], window.variance[0]], np.float32)
         # A step that the surroundings share is a distant source or drift, and stays learned.
@@ -126,11 +132,15 @@ class Baseline:
         measurement[0] -= surroundings
         measurement[1] += (0.5 * surroundings) ** 2
         measurement[0, self._restored_slots] = 0
-        triggers = np.full_like(scanner.triggers, RESTORE_SIGMAS)
-        cell = screen.find_peak(scanner.table, triggers, measurement, measurement.copy())[0]
+        triggers = np.full_like(scanner.triggers, DOUBT_SIGMAS)
+        cell, sigmas, _ = screen.find_peak(scanner.table, triggers, measurement, measurement.copy())
         if cell < 0:
             return
-        distances_m = scanner.geometry.compute_distances_m(tuple(scanner.table.points[cell]))
+        point = tuple(scanner.table.points[cell])
+        self._doubt_cells(point)
+        if sigmas < RESTORE_SIGMAS:
+            return
+        distances_m = scanner.geometry.compute_distances_m(point)
         slots = np.argsort(distances_m)[:RESTORED_SLOT_COUNT]
         slots = slots[predicted[LEVEL, slots] > 0]
         self._restored_slots[slots] = True
