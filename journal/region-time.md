@@ -18,6 +18,12 @@ With only two clocks that disagree, the replica waits 20 s for the third and the
 a step forward later leaves a gap, while a step back would stall stamping. A clock within 2 s of the
 agreed time is used as it is, because a peer's time arrives late by the link's delay.
 
+The first version believed one report from each peer. After a power loss of every machine in a
+20,000-detector run, one replica of 600 ran 3 s behind for 50 s, and its 29 detectors stamped 511 counts
+with the wrong second. The likely cause was two reports that waited in a queue during start-up. A delay can
+only make a peer look slow, so a replica now overrules its own clock downward only after three reports
+from each peer, and takes the least delayed.
+
 ## Limit
 
 Two fast clocks of three move the region's time forward, and it stays ahead after they are corrected,

@@ -2,7 +2,7 @@ import itertools
 
 import pytest
 
-from gammamesh.region.clock import DISAGREEMENT_TIMEOUT_S, RegionClock
+from gammamesh.region.clock import DISAGREEMENT_TIMEOUT_S, MIN_REPORT_COUNT, RegionClock
 
 TRUE_OFFSET = 5000.0
 
@@ -15,7 +15,7 @@ def create_clock(error_s=0.0):
 @pytest.mark.parametrize("errors_s", [*itertools.permutations([0, 0, 300]), (-300, 0, 0)])
 def test_one_wrong_clock_is_outvoted(errors_s):
     clock, _ = create_clock(errors_s[0])
-    for rank in (1, 2):
+    for rank in (1, 2) * MIN_REPORT_COUNT:
         clock.observe_peer(rank, TRUE_OFFSET + errors_s[rank], None, 0.0)
         clock.update(-1, 0.0)
         assert clock.get_time(0.0) in (None, TRUE_OFFSET)
@@ -50,3 +50,13 @@ def test_region_time_starts_after_the_log():
     clock.observe_peer(1, TRUE_OFFSET, None, 0.0)
     clock.update(9000, 0.0)
     assert clock.get_time(0.0) == 9001
+
+
+def test_delayed_reports_do_not_overrule_a_right_clock():
+    clock, _ = create_clock()
+    for delay_s in (3.0, 0.2):
+        for rank in (1, 2):
+            clock.observe_peer(rank, TRUE_OFFSET - delay_s, TRUE_OFFSET - delay_s, 0.0)
+        clock.update(-1, 0.0)
+        assert clock.offset in (None, TRUE_OFFSET)
+    assert clock.offset == TRUE_OFFSET

@@ -7,11 +7,14 @@ Only the labels of readings depend on it; safety does not.
 """
 
 import math
+from collections import Counter
 from collections.abc import Callable
 from statistics import median_low
 
 TOLERANCE_S = 2.0
 DISAGREEMENT_TIMEOUT_S = 20.0
+MIN_REPORT_COUNT = 3
+"""A delayed report makes a peer look slow, so one report does not overrule the own clock."""
 
 
 class RegionClock:
@@ -25,6 +28,7 @@ class RegionClock:
         self._read_clock = read_clock
         self._started_at = now
         self._wall_offsets: dict[int, float] = {}
+        self._report_counts: Counter[int] = Counter()
         self._peer_offset = -math.inf
         self.offset: float | None = None
 
@@ -34,7 +38,11 @@ class RegionClock:
     def observe_peer(
         self, rank: int, wall_time: float, region_time: float | None, now: float
     ) -> None:
-        self._wall_offsets[rank] = wall_time - now
+        self._report_counts[rank] += 1
+        offset = wall_time - now
+        if self.offset is None:
+            offset = max(offset, self._wall_offsets.get(rank, offset))
+        self._wall_offsets[rank] = offset
         if region_time is not None:
             self._peer_offset = max(self._peer_offset, region_time - now)
 
@@ -47,12 +55,18 @@ class RegionClock:
         candidate = max(candidate, logged_s + 1 - now)
         if self.offset is not None:
             candidate = max(candidate, self.offset)
+        elif candidate < own_offset - TOLERANCE_S and not self._has_enough_reports(now):
+            return
         # The wall clock is the more precise one: a peer's time arrives late by the link's delay.
         self.offset = own_offset if abs(candidate - own_offset) <= TOLERANCE_S else candidate
         self._peer_offset = -math.inf
 
     def is_wall_clock_wrong(self) -> bool:
         return self.offset is not None and self.offset != self._wall_offsets[self._rank]
+
+    def _has_enough_reports(self, now: float) -> bool:
+        fewest_count = min(self._report_counts.values(), default=0)
+        return fewest_count >= MIN_REPORT_COUNT or now - self._started_at >= DISAGREEMENT_TIMEOUT_S
 
     def _get_median_offset(self, now: float) -> float:
         """Return -inf until a majority agrees, all have reported, or a majority has timed out."""
