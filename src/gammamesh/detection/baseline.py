@@ -9,7 +9,7 @@ import numpy as np
 from gammamesh.detection import screen
 from gammamesh.detection.arrays import Flags, Point, Singles
 from gammamesh.detection.background import DRIFT_VARIANCE_PER_S, move_field
-from gammamesh.detection.coverage import CellTable, Classes
+from gammamesh.detection.coverage import MISS_NATS, CellTable, Classes
 from gammamesh.detection.history import (
     ACTIVITY,
     BLOCK_S,
@@ -34,7 +34,10 @@ WINDOW_S = 300
 PERIOD_S = 128
 HOLD_ACTIVITY = 0.25
 DOUBT_SIGMAS, RESTORE_SIGMAS = 4.8, 7.5
-RESTORED_SLOT_COUNT, RING_COUNT = 16, 40
+DISPEL_NATS = 2.5
+"""Evidence against a source that ends a doubt. The ordinary absent test applies as well."""
+
+RESTORED_SLOT_COUNT, INNER_RING_COUNT, RING_COUNT = 16, 15, 40
 _RESTORED_ROWS = np.array([LEVEL, RESPONSE, P_LL, P_LR, P_RR])[:, None]
 
 
@@ -87,17 +90,24 @@ class Baseline:
         first_s = max(time_s + 1 - WINDOW_S, history.floor_s) // BLOCK_S * BLOCK_S
         window, predicted = self._measure(self._anchor, first_s, time_s)
         classes = np.maximum(classes, self._anchor_classes)
-        evidence_s, oldest_s = np.zeros(len(classes), np.int64), np.array([0, 1, 1])
-        self._cells.renew_evidence(
-            classes, window, np.ones(1, np.int64), activity, oldest_s, evidence_s
-        )
-        is_open = (evidence_s == 0) & (classes > 0)
+        is_open = self._find_open_cells(classes, window, activity)
         if (not is_unsure and not is_open.any()) or time_s > self._anchor.time_s + MAX_HOLD_S:
             self.forget()
         elif first_s > self._anchor.time_s + ANCHOR_AGE_S:
             self._restore_peak(window, predicted, first_s)
-        self._doubted_cells &= is_open
+        if self._doubted_cells.any():
+            window = window._replace(variance=window.variance * (DISPEL_NATS / MISS_NATS))
+            self._doubted_cells &= self._find_open_cells(classes, window, activity)
         self.is_doubted = bool(self._doubted_cells.any())
+
+    def _find_open_cells(self, classes: Classes, window: Measurement, activity: float) -> Flags:
+        """Return the covered and slow cells in which `window` does not exclude a target source."""
+        evidence_s, oldest_s = np.zeros(len(classes), np.int64), np.array([0, 1, 1])
+        self._cells.renew_evidence(
+            classes, window, np.ones(1, np.int64), activity, oldest_s, evidence_s
+        )
+        is_open: Flags = (evidence_s == 0) & (classes > 0)
+        return is_open
 
     def _doubt_cells(self, point: Point) -> None:
         radius_m = 0.6 * self._scanner.geometry.spacing_m
@@ -125,12 +135,15 @@ class Baseline:
         """Doubt a peak. Unlearn the levels around a high one, which the present test then sees."""
         scanner = self._scanner
         measurement = np.array([window.excess[0], window.variance[0]], np.float32)
-        # A step that the surroundings share is a distant source or drift, and stays learned.
+        # A step that the surroundings share is a distant source or weather, and stays learned.
         geometry = scanner.geometry
         rings = geometry.compute_nearest_responses(geometry.positions[:, :2].copy(), RING_COUNT)[0]
         surroundings = np.median(measurement[0, rings], axis=1)
-        measurement[0] -= surroundings
-        measurement[1] += (0.5 * surroundings) ** 2
+        shared = np.maximum(
+            surroundings, np.median(measurement[0, rings[:, :INNER_RING_COUNT]], axis=1)
+        )
+        measurement[0] -= shared
+        measurement[1] += (0.5 * shared) ** 2
         measurement[0, self._restored_slots] = 0
         triggers = np.full_like(scanner.triggers, DOUBT_SIGMAS)
         cell, sigmas, _ = screen.find_peak(scanner.table, triggers, measurement, measurement.copy())
