@@ -138,6 +138,7 @@ class _Director:
         clock.sleep_until(schedule.end_s)
         self._report("Waiting for backfill and archive repair")
         self._wait_until_drained(schedule.end_s + self._options.drain_timeout_s)
+        self._report(f"Waited {clock.read_site_time() - schedule.end_s:.0f} s, without new counts")
         self._injector.check_processes([plan.name for plan in self._plans])
 
     def _wait_until_drained(self, deadline_s: float) -> None:
