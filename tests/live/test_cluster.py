@@ -133,6 +133,13 @@ def test_killed_launcher_leaves_no_process_and_its_directory_resumes(tmp_path, u
     assert resumed["sequence"] >= alarm["sequence"]
 
 
+def test_one_process_can_host_all_replicas_of_a_region(tmp_path, up_arguments):
+    with LaunchedCluster(tmp_path, [*up_arguments, "--nodes", 1]) as cluster:
+        assert [record.role for record in cluster.processes.values()].count("node") == 1
+        wait_for_status(cluster, lambda status: status["verdict"] == "alarm")
+    assert len(list((tmp_path / "node-0").rglob("node.sqlite"))) == 3
+
+
 def test_demo_locates_its_source_and_stops_at_ctrl_c():
     options = ["--detectors", "200", "--seed", "1", "--speed", str(SPEED), "--port", "0"]
     command = [*GAMMAMESH_COMMAND, "demo", *options, "--duration-s", "300"]

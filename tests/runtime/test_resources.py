@@ -1,3 +1,5 @@
+import socket
+
 import pytest
 
 from gammamesh.runtime import resources
@@ -13,3 +15,10 @@ def test_default_node_count_fits_the_machine(
     monkeypatch.setattr(resources, "count_cores", lambda: core_count)
     monkeypatch.setattr(resources, "measure_available_memory", lambda: memory_gib << 30)
     assert min(resources.choose_node_limit(region_count, 3), 3 * region_count) == expected
+
+
+def test_allocators_never_share_a_port_even_before_it_is_bound(monkeypatch):
+    monkeypatch.setattr(resources.random, "randrange", lambda _: 0)
+    allocators = [resources.PortAllocator(), resources.PortAllocator()]
+    ports = [allocator.allocate_port(socket.SOCK_DGRAM) for allocator in allocators * 100]
+    assert len(set(ports)) == 200

@@ -34,6 +34,7 @@ from gammamesh.runtime.processes import (
 
 DEFAULT_PORT = 8600
 POLL_INTERVAL_S = 0.1
+DESK_RETRY_INTERVAL_S = 1.0
 DRAIN_TIMEOUT_S = 30.0
 HALO_DELAY_S = 3.0
 CONFIRMATION_THREAD_COUNT = 64
@@ -274,8 +275,16 @@ class Cluster:
         write_json(self._directory / "cluster.json", document)
 
     def _follow_desk(self) -> None:
-        for record in DeskClient(self.desk_url, self._credentials.viewer_token).follow_decisions():
-            self._decisions.put(record)
+        """Queue each decision once, also if the desk returns with an older disk and refuses."""
+        client = DeskClient(self.desk_url, self._credentials.viewer_token)
+        sequences: dict[int, int] = {}
+        while True:
+            with suppress(DeskError):
+                for record in client.follow_decisions():
+                    if record["sequence"] > sequences.get(record["region"], 0):
+                        sequences[record["region"]] = record["sequence"]
+                        self._decisions.put(record)
+            time.sleep(DESK_RETRY_INTERVAL_S)
 
     def _confirm_sequences(self) -> list[int]:
         """Return each region's newest sequence as its quorum confirms it, or 0 without a desk."""

@@ -1,9 +1,12 @@
 """The fusion node process: replicas, one database, and group commit off the event loop."""
 
 import asyncio
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+
+import msgspec
 
 from gammamesh.model.address import get_replica_address
 from gammamesh.model.plan import ProcessPlan, ReplicaPlan
@@ -114,7 +117,24 @@ def run_node(
             runner.clock.get_now(),
         )
 
-    run_process(plan.name, runner.run(), _serve(plan, data_directory, runner, create_replica))
+    servers = [
+        _serve(msgspec.structs.replace(plan, replicas=group), directory, runner, create_replica)
+        for directory, group in _group_replicas(plan, data_directory).items()
+    ]
+    run_process(plan.name, runner.run(), *servers)
+
+
+def _group_replicas(plan: ProcessPlan, data_directory: Path) -> dict[Path, tuple[ReplicaPlan, ...]]:
+    """Return the replicas by database directory. A database holds one replica of a region."""
+    groups: dict[Path, tuple[ReplicaPlan, ...]] = defaultdict(tuple)
+    copy_counts: Counter[int] = Counter()
+    for replica in plan.replicas:
+        copy_index = copy_counts[replica.layout.region]
+        copy_counts[replica.layout.region] += 1
+        groups[data_directory / f"copy-{copy_index}" if copy_index else data_directory] += (
+            replica,
+        )
+    return groups
 
 
 async def _serve(

@@ -140,12 +140,18 @@ def read_earlier_plans(
     replica_total = sum(len(plan.replicas) for plan in plans)
     if node_count is not None and min(node_count, replica_total) != planned_count:
         raise InputError(f"{directory.parent}: holds a cluster with --nodes {planned_count}")
+    for plan in plans:
+        if not resources.is_port_free(plan.udp_port, socket.SOCK_DGRAM):
+            raise InputError(
+                f"{directory.parent}: UDP port {plan.udp_port} of {plan.name} is in use; "
+                "is that process still running?"
+            )
     return plans, manifest.end_s
 
 
 def find_resume_time(data_directories: list[Path], clock: SiteClock) -> int:
     """Return a site time after every reading that the run under `clock` stored."""
-    files = [path for directory in data_directories for path in directory.glob("*")]
+    files = [path for directory in data_directories for path in directory.rglob("*")]
     written_at = max([clock.unix_origin_s, *(path.stat().st_mtime for path in files)])
     return math.ceil(clock.convert_unix_time(written_at)) + RESUME_MARGIN_S
 

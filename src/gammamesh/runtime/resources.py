@@ -13,8 +13,9 @@ import psutil
 from gammamesh.model.errors import InputError
 
 LOOPBACK = "127.0.0.1"
-PORT_RANGE = range(10_000, 32_768)
+PORT_RANGE = range(10_240, 32_768)
 """Below Linux's ephemeral ports, so that no client takes the port of a process that restarts."""
+PORT_BLOCK_SIZE = 64
 
 NODE_MEMORY_BYTES = 100 << 20
 MEMORY_FRACTION = 0.6
@@ -64,14 +65,30 @@ def is_port_free(port: int, kind: socket.SocketKind) -> bool:
 
 
 class PortAllocator:
-    """Finds free loopback ports, each once."""
+    """Finds free loopback ports, in blocks that no other launcher uses while this process lives.
+
+    A free port is not enough: it may belong to a cluster that is starting, or to a killed node.
+    """
 
     def __init__(self) -> None:
-        start = random.randrange(len(PORT_RANGE))
-        self._candidates: Iterator[int] = iter([*PORT_RANGE[start:], *PORT_RANGE[:start]])
+        self._candidates = _reserve_ports()
 
     def allocate_port(self, kind: socket.SocketKind) -> int:
         for port in self._candidates:
             if is_port_free(port, kind):
                 return port
         raise InputError(f"no free port from {PORT_RANGE.start} to {PORT_RANGE.stop - 1}")
+
+
+def _reserve_ports() -> Iterator[int]:
+    first_ports = PORT_RANGE[::PORT_BLOCK_SIZE]
+    start = random.randrange(len(first_ports))
+    for first_port in [*first_ports[start:], *first_ports[:start]]:
+        with socket.socket(socket.AF_UNIX) as reservation:
+            try:
+                reservation.bind(f"\0gammamesh-ports-{first_port}")
+            except OSError:
+                continue
+            # The open descriptor holds the abstract name until this process ends.
+            reservation.detach()
+        yield from range(first_port, first_port + PORT_BLOCK_SIZE)
