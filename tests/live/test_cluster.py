@@ -5,6 +5,7 @@ import json
 import math
 import re
 import resource
+import shutil
 import signal
 import subprocess
 import time
@@ -133,10 +134,17 @@ def test_killed_launcher_leaves_no_process_and_its_directory_resumes(tmp_path, u
     assert resumed["sequence"] >= alarm["sequence"]
 
 
-def test_one_process_can_host_all_replicas_of_a_region(tmp_path, up_arguments):
+def test_single_node_process_alarms_and_an_emptied_desk_catches_up(tmp_path, up_arguments):
     with LaunchedCluster(tmp_path, [*up_arguments, "--nodes", 1]) as cluster:
         assert [record.role for record in cluster.processes.values()].count("node") == 1
         wait_for_status(cluster, lambda status: status["verdict"] == "alarm")
+        cluster.kill_process("desk-0")
+        shutil.rmtree(tmp_path / "desk-0")
+        cluster.restart_process("desk-0")
+        wait_until((tmp_path / "desk-0" / "desk.json").exists)
+        wait_for_status(cluster, lambda status: status["verdict"] == "alarm")
+    sequences = [decision["sequence"] for decision in cluster.decisions]
+    assert sequences == list(range(1, len(sequences) + 1))
     assert len(list((tmp_path / "node-0").rglob("node.sqlite"))) == 3
 
 

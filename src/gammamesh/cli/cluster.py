@@ -17,7 +17,7 @@ from typing import Annotated, Any
 import typer
 
 from gammamesh.desk.client import DeskClient, DeskError
-from gammamesh.desk.credentials import CONTACT_FILE_NAME, load_credentials, write_credentials
+from gammamesh.desk.credentials import CONTACT_FILE_NAME, load_credentials
 from gammamesh.model.decision import Verdict
 from gammamesh.model.errors import InputError
 from gammamesh.model.plan import ProcessPlan
@@ -129,7 +129,7 @@ class Cluster:
         desk_plans = {plan.name: plan.desk for plan in self._plans if plan.desk}
         self.layouts = next(iter(desk_plans.values())).layouts
         self._desk_names = list(desk_plans)
-        self._credentials = load_credentials(self._directory / self._desk_names[0])
+        self._credentials = load_credentials(self._directory)
         self.records = {plan.name: self._build_record(plan) for plan in self._plans}
         self.desk_url = _format_url(self._desk_ports[0])
         self.console_url = f"{self.desk_url}/#token={self._credentials.operator_token}"
@@ -145,7 +145,6 @@ class Cluster:
         (self._directory / "cluster.json").unlink(missing_ok=True)
         self._control.reset()
         for name in self._desk_names:
-            write_credentials(self._directory / name, self._credentials)
             (self._directory / name / CONTACT_FILE_NAME).unlink(missing_ok=True)
         try:
             report_progress(f"Starting {len(self.records)} processes in {self._directory}")
@@ -247,7 +246,7 @@ class Cluster:
             port = self._desk_ports[plan.desk.desk_index]
             peer_port = self._desk_ports[1 - plan.desk.desk_index]
             record.command += ["--port", str(port), "--peer", _format_url(peer_port)]
-            record.command += self._options.desk_arguments
+            record.command += ["--credentials", str(self._directory), *self._options.desk_arguments]
             record.url = _format_url(port)
         return record
 

@@ -38,6 +38,10 @@ def run_command(
     exercise: Annotated[
         Path | None, typer.Option(help="`demo` only: the file that exercise controls append to.")
     ] = None,
+    credential_directory: Annotated[
+        Path | None,
+        typer.Option("--credentials", help="The directory of credentials.json. Default: --data."),
+    ] = None,
     control_directory: ControlOption = None,
 ) -> None:
     """Run one desk: the decision mirror, HTTP API and console."""
@@ -51,7 +55,7 @@ def run_command(
     geography = Geography(plan.desk.layouts, plan.desk.crs)
     options = DeskOptions(
         deployment_id=plan.deployment_id,
-        credentials=load_credentials(data_directory),
+        credentials=load_credentials(credential_directory or data_directory),
         peer_urls=tuple(peer or ()),
         peer_tls_context=None if peer_ca is None else load_certificate_authority(peer_ca),
         exercise_path=exercise,
