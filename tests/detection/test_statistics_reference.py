@@ -48,7 +48,7 @@ def test_marginalizing_the_field_equals_the_multivariate_normal():
     for index, signal in enumerate([template, np.eye(100)[7]]):
         expected = normal.logpdf(excess - signal) - normal.logpdf(excess)
         assert result.scores[0, index] - result.informations[0, index] / 2 == pytest.approx(
-            expected
+            expected, rel=1e-4
         )
 
 

@@ -233,11 +233,11 @@ class Investigator:
         else:
             cells = self._find_cells(trigger.point, evidence.slot, evidence.slot_sigmas)
             age_s = time_s - evidence.first_s
+            shortfall = max(-evidence.corroboration, (threshold - evidence.statistic) / 3)
             self._watches[evidence.slot] = _Watch(
                 evidence,
                 cells if previous is None else cells | previous.cells,
-                due_s=time_s
-                + max(1, age_s // 60, min(int(-evidence.corroboration), age_s // 8, 8)),
+                due_s=time_s + max(1, age_s // 60, min(int(shortfall), age_s // 8, 8)),
                 is_suspect=evidence.statistic >= thresholds.suspicion
                 or (previous is not None and previous.is_suspect),
             )

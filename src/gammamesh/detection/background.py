@@ -99,7 +99,8 @@ def move_field(block: Singles, changes: Singles) -> None:
     for slot in range(len(changes)):
         change = changes[slot]
         block[FIELD, slot] += change
-        block[LEVEL, slot] += block[RESPONSE, slot] * change
+        level = block[LEVEL, slot]
+        block[LEVEL, slot] = max(level + block[RESPONSE, slot] * change, min(level, MIN_LEVEL_CPS))
         block[P_LL, slot] += change * (block[P_LR, slot] * 2 + change * block[P_RR, slot])
         block[P_LR, slot] += change * block[P_RR, slot]
         block[P_LE, slot] += change * block[P_RE, slot]

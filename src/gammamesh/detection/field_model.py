@@ -16,7 +16,7 @@ from gammamesh.detection.geometry import Geometry
 POLYNOMIAL_COUNT = 6
 POLYNOMIAL_UNIT_M = 200.0
 SMOOTHING_M = 60.0
-MAX_MODE_COUNT = 36
+MAX_MODE_COUNT = 34
 
 DRY_SD = 0.0015
 """Of the region's common level in dry weather, relative to the background."""
@@ -112,16 +112,19 @@ class FieldModel:
         sds = np.sqrt(priors)
         precisions = sds[:, :, None] * (weighted @ basis.T) * sds[:, None, :] + np.eye(len(basis))
         factors = np.linalg.cholesky(precisions)
-        columns = [weighted @ excess[:, None], weighted @ templates.T, weighted[:, step_slots]]
-        solved = (np.linalg.inv(factors) * sds[:, None, :]) @ np.hstack(columns)
-        data, overlaps = solved[:, :, 0], solved[:, :, 1:]
+        whiteners = np.linalg.inv(factors) * sds[:, None, :]
+        data = whiteners @ (weighted @ excess)
+        columns = np.hstack([weighted @ templates.T, weighted[:, step_slots]], dtype=np.float32)
+        # The largest product of the test, and single precision suffices for it.
+        overlaps = whiteners.reshape(-1, len(basis)).astype(np.float32) @ columns
+        overlaps = overlaps.reshape(len(priors), len(basis), -1)
         scores = np.concatenate([templates @ (weights * excess), (weights * excess)[step_slots]])
         informations = np.concatenate([templates**2 @ weights, weights[step_slots]])
         nulls = log_priors - 0.5 * (weights @ excess**2 - (data * data).sum(axis=1))
         return Projection(
             nulls - np.log(np.einsum("rii->ri", factors)).sum(axis=1),
-            scores - (data[:, None, :] @ overlaps)[:, 0],
+            scores - (data[:, None, :].astype(np.float32) @ overlaps)[:, 0],
             np.maximum(
-                informations - np.einsum("rft,rft->rt", overlaps, overlaps), 1e-9 * informations
+                informations - np.einsum("rft,rft->rt", overlaps, overlaps), 1e-5 * informations
             ),
         )

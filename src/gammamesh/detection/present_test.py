@@ -225,7 +225,7 @@ class PresentTest:
 
     def _get_neighborhood(self, slot: int) -> _Neighborhood:
         if slot not in self._neighborhoods:
-            if len(self._neighborhoods) >= 2:
+            if len(self._neighborhoods) >= 4:
                 del self._neighborhoods[next(iter(self._neighborhoods))]
             self._neighborhoods[slot] = _build_neighborhood(self._learner.geometry, slot)
         return self._neighborhoods[slot]
@@ -323,10 +323,11 @@ class PresentTest:
                 variants.append((inflated, scale, field_prior - 1))
         if np.count_nonzero((residual > 4.5 * np.sqrt(variance))[near.slots]) >= 5:
             variants.append((variance + (SOURCE_SCATTER * np.maximum(excess, 0)) ** 2, None, -1.0))
+        step_slots = near.slots[np.argsort(-(residual / np.sqrt(variance))[near.slots])[:6]]
         parts = []
         for variances, variant_scale, log_prior in variants:
             part = self._field.project(
-                excess, variances, loadings, near.all_responses, near.slots, variant_scale
+                excess, variances, loadings, near.all_responses, step_slots, variant_scale
             )
             log_prior -= 0.5 * np.log(variances[is_measured]).sum()
             parts.append(part._replace(nulls=part.nulls + log_prior))
