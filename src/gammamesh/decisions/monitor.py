@@ -325,10 +325,10 @@ class RegionMonitor:
 def compile_kernels() -> None:
     """Fill Numba's disk cache, by scoring a source on a small synthetic region."""
     detectors = tuple(
-        DetectorSpec(slot, str(slot), 40.0 * (slot % 4), 40.0 * (slot // 4), 4.0, 0)
+        DetectorSpec(slot, str(slot), 20.0 * (slot % 4), 20.0 * (slot // 4), 4.0, 0)
         for slot in range(16)
     )
-    layout, config = RegionLayout(0, (0, 0, 120, 120), detectors, (), 40.0, 1.0), DetectionConfig()
+    layout, config = RegionLayout(0, (0, 0, 60, 60), detectors, (), 20.0, 1.0), DetectionConfig()
     counts = np.random.default_rng(0).poisson(30, (140, len(detectors))).astype(np.int32)
     counts[130:, [5, 6, 9, 10]] += 100
     monitor = RegionMonitor(layout, config, calibrate_region(layout, config, counts[:100]))
