@@ -24,7 +24,8 @@ block 6.6 us, and searching a window for a peak 2.8 us. About 7 windows are sear
 of the kernel's 29 us. It visits only cells next to a detector above a seed level. Raising that level from 1.5 to 2 sigmas
 cuts the visited cells to a third. The absent test keeps each cell's evidence and renews only what is about to expire.
 
-With everything, `replay` of 20,000 quiet detectors for 2,400 s (600 s of calibration) took 16.5 CPU-s, start-up included. A
+With everything, `replay` of 20,000 quiet detectors for 2,400 s (600 s of calibration) took 12.4 to 14.1 CPU-s, start-up
+included. Single precision in the present test's largest product gave no gain that the noise of that machine let me see. A
 live leader takes 65 us a second and a follower 21.
 
 Threads were chosen over processes for `replay`: the kernels release the interpreter lock, and no worker pays for imports.

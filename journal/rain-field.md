@@ -15,7 +15,7 @@ during the rise, in a first shower / with learned responses (300 to 500 trials; 
 | 3. The filter's change inside the window is put back, and a ladder of fields is marginalized over all detectors. The filter gets a quadratic stage, and its local stage opens only under an edge. | 0 of 240 | 48% / 65% |
 | 4. Response prior 24% (was 30%), less rain drift, fields scaled to the window's length, corroboration by age. | 0 of 200 | 59% / 77% |
 | 5. A lower prior for positions outside the bounds. | 2 of 800 | not measured |
-| 6. Learned responses are doubted by 6% and by 30% of their deviation; more rungs. | 0 of 2,400 | see docs/performance.md |
+| 6. Learned responses are doubted by 6% and by 30% of their deviation; more rungs. | 0 of 2,400 | 57% / 72% |
 
 Steps 2 to 4 each changed several things, which were not measured apart.
 
@@ -51,3 +51,12 @@ cell to exclude the target against the background from before the shower would b
 that error is 2 cps, so no region could be clear for over an hour. `baseline.py` keeps that background and withholds `clear`
 only where the present test or a 4.8 sigma peak has raised a doubt. At 7.5 sigmas it unlearns the levels, and the
 ordinary test finds the source.
+
+Unlearning made its own false alarm, once in 80 region-days: a shower's edge at a corner of the site was unlearned as a patch
+of 16 detectors, which then had the shape of a source. The peak must now also stand above its 15 nearest detectors. After
+that, 160 region-days had no alarm, 99.6% of dry time and 94% of rain time clear, and 1.9 suspicions an hour citywide.
+
+A shower that wets only a corner of the halo does not raise the filter's gains, and the ladder pays about 30 nats for its
+36 modes, so the present test can reach 50 nats there. Only the geometric rule in `ghosts.py` keeps that from an alarm. A
+ramp from each direction as a null template would explain it for a few nats, but at a corner of the site it is also the
+shape of a source outside, so it was not built.

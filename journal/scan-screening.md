@@ -48,3 +48,8 @@ neighbouring windows and in the next second. Quiet windows are nearly all of the
 coarse table is a third of the size, which matters when 600 replicas share one cache. If
 `gammamesh evaluate screening`, which compares whole incidents with the dense scan, ever shows late
 alarms, fine cells with the bound are the cheapest repair.
+
+## The seed at 2 sigmas
+
+The engine now seeds at 2 sigmas and triggers at 4.8. On the same windows the default takes 1.3 to 2.0 us when quiet (grid)
+against 3.1 to 3.3 for the bound on the same cells, and both miss 2 of 614. On `harbor` it misses 2 of 513 and the bound 1.
