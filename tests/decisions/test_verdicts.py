@@ -139,6 +139,15 @@ def test_a_repaired_detector_leaves_quarantine_and_a_stuck_one_enters():
     assert site.replay(counts)[0].get_health().quarantined_slots == (17,)
 
 
+def test_detectors_that_are_dead_from_the_start_give_no_coverage():
+    site = SyntheticSite(900)
+    counts = site.draw_counts()
+    counts[:, 30:60] = 0
+    monitor, decisions = site.replay(counts)
+    assert Verdict.CLEAR not in [decision.verdict for decision in decisions]
+    assert monitor.get_health().quarantined_slots == tuple(range(30, 60))
+
+
 def test_a_vehicle_that_leaves_after_an_hour_is_not_a_source():
     site = SyntheticSite(4500)
     site.rates[ONSET_S : ONSET_S + 3600, [44, 45, 54]] *= 0.7

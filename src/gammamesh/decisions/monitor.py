@@ -263,7 +263,7 @@ class RegionMonitor:
             if history.get_scalars(history.learned_block)[LEARNED_S] >= CALIBRATION_S:
                 self._is_calibrating, self._hot_spots = False, None
                 history.raise_floor(history.learned_block + 1)
-        elif self._stuck_due_s <= time_s:
+        if not self._is_calibrating and self._stuck_due_s <= time_s:
             self._stuck_due_s = time_s + assessment.MAX_PERIOD_S
             self._quarantine.add_stuck_slots(time_s)
         if time_s % BLOCK_S == SETTLE_S and self._assessor.is_stale(time_s):

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from gammamesh.detection.arrays import Flags
+from gammamesh.detection.arrays import Flags, Singles
 from gammamesh.detection.exclusions import OPEN_END_S, Exclusion, Exclusions
 from gammamesh.detection.history import BLOCK_S, LEVEL, OFFSET, RESPONSE
 from gammamesh.detection.scanner import Learner
@@ -20,6 +20,13 @@ REPORT_LOW_AFTER_S = 300
 """A low detector is usually behind a vehicle, so it becomes an inspection item only after this."""
 
 STUCK_S = 20
+MIN_LIVE_CPS = 0.1
+"""A lower background means a dead detector, whose zeros would exclude every source near it."""
+
+
+def _find_dead_slots(levels_cps: Singles) -> Flags:
+    """A level of 0 has not been learned yet."""
+    return (levels_cps > 0) & (levels_cps < MIN_LIVE_CPS)
 
 
 @dataclass(slots=True)
@@ -98,14 +105,15 @@ class Quarantine:
 
     def _find_stuck(self, time_s: int) -> Flags:
         history = self._learner.history
+        rows = history.get_block(history.learned_block)
         if time_s - STUCK_S < history.floor_s:
-            return np.zeros_like(self.mask)
+            return _find_dead_slots(rows[LEVEL])
         counts = history.get_counts(time_s + 1 - STUCK_S, time_s)
         is_stuck: Flags = (counts == counts[0]).all(axis=0) & (counts[0] >= 0)
         if is_stuck.any():
-            rows = history.get_block(history.learned_block)
-            # A strong source may pin a healthy detector at its highest count.
-            is_stuck &= ((rows[[LEVEL, RESPONSE]].max(axis=0) > 2) | (counts[0] > 0)) & (
-                rows[OFFSET] < 10 * rows[LEVEL]
+            is_zero_implausible = (rows[[LEVEL, RESPONSE]].max(axis=0) > 2) | _find_dead_slots(
+                rows[LEVEL]
             )
+            # A strong source may pin a healthy detector at its highest count.
+            is_stuck &= (is_zero_implausible | (counts[0] > 0)) & (rows[OFFSET] < 10 * rows[LEVEL])
         return is_stuck
