@@ -36,7 +36,7 @@ Steps 2 to 4 each changed several things, which were not measured apart.
 
 ## The bound
 
-Corroboration comes from wings of 0.3 to 2 cps over a dozen detectors: sum 20 cps, sum of squares 12. Marginalizing a
+On paper, corroboration comes from wings of 0.3 to 2 cps over a dozen detectors: sum 20 cps, sum of squares 12. Marginalizing a
 quadratic over 185 detectors takes about 45% of that information, and the rain raises the variance by 30%. In a first
 shower the response's error is 24% of the rise inside the window and does not average down, so the statistic of a source
 with 7 cps at its nearest detector peaks near 18 nats and then falls. The targets of 85% and 95% are missed.
@@ -56,7 +56,7 @@ Unlearning made its own false alarm, once in 80 region-days: a shower's edge at 
 of 16 detectors, which then had the shape of a source. The peak must now also stand above its 15 nearest detectors. After
 that, 160 region-days had no alarm, 99.6% of dry time and 94% of rain time clear, and 1.9 suspicions an hour citywide.
 
-A shower that wets only a corner of the halo does not raise the filter's gains, and the ladder pays about 30 nats for its
-36 modes, so the present test can reach 50 nats there. Only the geometric rule in `ghosts.py` keeps that from an alarm. A
+A shower that wets only a corner of the halo does not raise the filter's gains, and the ladder pays for all of its 36 modes
+(my estimate is 30 nats), so the present test can reach 50 nats there. Only the geometric rule in `ghosts.py` keeps that from an alarm. A
 ramp from each direction as a null template would explain it for a few nats, but at a corner of the site it is also the
 shape of a source outside, so it was not built.
