@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from gammamesh.evaluation.detection.city import City
 from gammamesh.evaluation.detection.history import History
 from gammamesh.evaluation.detection.replay import Calibration, Replay
-from gammamesh.ground_truth.scenario import Scenario, SourceTruth
+from gammamesh.ground_truth.scenario import Scenario, Shower, SourceTruth
 from gammamesh.model.config import Config
 from gammamesh.model.decision import Reason, Verdict
 from gammamesh.model.reading import NO_READING
@@ -75,3 +75,28 @@ def test_a_hotspot_whose_nearest_readings_are_missing_at_first_leaves_no_ghost()
     history = History(replay.network.process_counts(START_S, counts))
     (source,) = history.list_open_sources(START_S + 90)
     assert math.dist((source.x_m, source.y_m), (250, 250)) < 25
+
+
+def test_a_second_hotspot_is_not_taken_for_a_change_of_a_neighbors() -> None:
+    second = build_source(93, 250, 2000, start_s=START_S + 23)
+    replay = start_replay(build_source(26, 610, 2000), second)
+    replay.advance(START_S + 40)
+    assert replay.history.measure_delay(second) <= 5
+
+
+def test_a_shower_that_grazes_a_corner_of_the_site_is_no_source() -> None:
+    for offset_m in range(20, 101, 20):
+        shower = Shower(
+            x_m=-1000 + offset_m,
+            y_m=-1000 + offset_m,
+            start_s=START_S,
+            kind="front",
+            heading_rad=-math.pi / 4,
+            width_m=2000 * math.sqrt(2),
+            edge_m=150,
+            peak_fraction=0.5,
+        )
+        scenario = replace(CALIBRATION.scenario, showers=(shower,))
+        replay = Replay(CALIBRATION, [CITY.find_region((0, 0))], scenario)
+        replay.advance(START_S + 600)
+        assert replay.history.list_incidents() == []

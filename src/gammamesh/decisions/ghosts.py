@@ -25,28 +25,46 @@ MIN_ORIGIN_CPS = 5.0
 MAX_ONSET_LEAD_S = 120
 LIFTED_SIGMAS = 2.5
 
-SUDDEN_S = 25
-"""No shower builds up the evidence of an alarm within this time."""
+MAX_RAIN_RISE = 1.0
+"""The highest rise of a shower, as a fraction of the background."""
 
-EDGE_MARGIN_NATS = 5.0
-_EDGE_NORMALS = np.exp(2j * np.pi * np.arange(24) / 24)
-_EDGE_STARTS_M = np.arange(-90.0, 31.0, 15.0)
-_EDGE_WIDTHS_M = np.array([60.0, 150.0])
+ONSET_WINDOW_S, ABRUPT_SIGMAS = 30, 3.0
+RESPONSE_SPREAD = 0.2
+EDGE_MARGIN_NATS, EDGE_MARGIN_FRACTION = 5.0, 0.25
+_EDGE_NORMALS = np.exp(2j * np.pi * np.arange(36) / 36)
+_EDGE_STARTS_M = np.arange(-200.0, 0.0, 10.0)
+_EDGE_WIDTH_M = 130.0
 
 
 def is_like_rain_edge(geometry: Geometry, track: Track, window: Measurement) -> bool:
     """Return whether a ramp beyond a straight line fits `window` nearly as well as `track`."""
     slots = np.argsort(geometry.compute_distances_m(track.estimate.point))[:NEIGHBOR_COUNT]
-    offsets_m = geometry.positions[slots, :2] - track.estimate.point
+    highest = slots[track.excess_cps[slots].argmax()]
+    offsets_m = geometry.positions[slots, :2] - geometry.positions[highest, :2]
     depths_m = np.outer(_EDGE_NORMALS.conj(), offsets_m @ [1, 1j]).real
-    ramps = (depths_m - _EDGE_STARTS_M[:, None, None]) / _EDGE_WIDTHS_M[:, None, None, None]
-    edges = np.clip(ramps, 0, 1).reshape(-1, len(slots)) * window.background[slots]
+    ramps = np.clip((depths_m - _EDGE_STARTS_M[:, None, None]) / _EDGE_WIDTH_M, 0, 1)
+    edges = (ramps**2 * (3 - 2 * ramps)).reshape(-1, len(slots)) * window.background[slots]
     templates = np.vstack([track.excess_cps[slots], edges])
     excess = window.excess[slots]
-    weights = 1 / (window.variance[slots] + (0.1 * np.maximum(excess, 0)) ** 2)
+    weights = 1 / (window.variance[slots] + (RESPONSE_SPREAD * np.maximum(excess, 0)) ** 2)
     scores = np.maximum(templates @ (weights * excess), 0)
-    ratios = 0.5 * scores**2 / (templates**2 @ weights + 1e-30)
-    return bool(ratios[0] < ratios[1:].max() + EDGE_MARGIN_NATS)
+    informations = templates**2 @ weights + 1e-30
+    amplitudes = scores / informations
+    amplitudes[1:] = np.minimum(amplitudes[1:], MAX_RAIN_RISE)
+    ratios = amplitudes * (scores - 0.5 * amplitudes * informations)
+    edge_ratio = ratios[1:].max()
+    return bool(ratios[0] < edge_ratio + max(EDGE_MARGIN_NATS, EDGE_MARGIN_FRACTION * edge_ratio))
+
+
+def is_abrupt(track: Track, before: Measurement, after: Measurement, whole: Measurement) -> bool:
+    """Return whether the step at the onset is too large a part of `whole` to be a shower's."""
+    template = (track.excess_cps + 1e-9) / (track.excess_cps.max() + 1e-9)
+    weights = template / (before.variance + after.variance)
+    information = weights @ template
+    step_cps, whole_cps = (
+        weights @ excess / information for excess in (after.excess - before.excess, whole.excess)
+    )
+    return bool((step_cps - 0.45 * whole_cps) * np.sqrt(information) > ABRUPT_SIGMAS)
 
 
 def is_lifted(window: Measurement, model_cps: Floats, slots: Indexes) -> bool:

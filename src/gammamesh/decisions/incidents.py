@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from gammamesh.decisions.ghosts import DOUBT_S, SUDDEN_S, find_origin
+from gammamesh.decisions.ghosts import DOUBT_S, find_origin
 from gammamesh.decisions.track import Track, convert_to_estimate, convert_to_source
 from gammamesh.decisions.tracker import MAX_SEGMENT_S, Tracker
 from gammamesh.detection.arrays import Point
@@ -26,7 +26,7 @@ GRACE_S = 6
 HALO_REACH, OPEN_REACH, ISOLATED_REACH = 1.25, 4.0, 12.0
 """In spacings: how far out a source is alarmed in a neighbor's area, and where there is none."""
 
-GRADUAL_REACH = 0.2
+SUDDEN_S, GRADUAL_REACH = 25, 0.2
 """A shower that grazes the outermost detectors looks like a source beyond them. So evidence that
 took longer than SUDDEN_S counts only within this many spacings of the bounds."""
 
@@ -122,7 +122,8 @@ class Incidents:
                 found = self._tracker.create_track(estimate, source.first_s, source.last_s)
                 self._tracker.add(found)
             found.incident, found.first_s = source.incident, min(found.first_s, source.first_s)
-            found.published, found.published_s, found.was_published = source, decision.time_s, True
+            found.published = found.last_published = source
+            found.published_s = decision.time_s
         self._published_count = sum(track.published is not None for track in tracks)
 
     def apply_reports(self, time_s: int) -> None:
@@ -221,7 +222,8 @@ class Incidents:
             if track.citation is not None:
                 last_s = max(last_s, track.citation.first_s + len(track.citation.counts) - 1)
             source = convert_to_source(track.estimate, track.incident, track.first_s, last_s)
-            track.published, track.published_s, track.was_published = source, time_s, True
+            track.published = track.last_published = source
+            track.published_s = time_s
             if track.merged_into is not None:
                 source = msgspec.structs.replace(source, merged_into=track.merged_into)
                 self._finish_merge(track)
@@ -307,6 +309,12 @@ class Incidents:
         distance_m = math.dist(previous.estimate.point, track.estimate.point)
         elapsed_s = track.first_s - previous.last_s
         slack_m = SEPARATION * self._geometry.spacing_m
+        source = previous.last_published
+        # Readings that arrive in parts can show one past source twice, each time imprecisely.
+        if source is not None and abs(track.first_s - source.first_s) < LATE_S:
+            distance_m = min(
+                distance_m, math.dist((source.x_m, source.y_m), track.estimate.point) / 1.5
+            )
         if distance_m < slack_m:
             return elapsed_s < STATIONARY_REJOIN_S
         is_similar = 1 / 3 < track.estimate.strength_cps / previous.estimate.strength_cps < 3

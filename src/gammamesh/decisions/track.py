@@ -35,7 +35,7 @@ class Track:
     published: Source | None = None
     published_s: int = 0
     reported: Source | None = None
-    was_published: bool = False
+    last_published: Source | None = None
     is_doubtful: bool = False
     moved_s: int | None = None
     fading_s: int | None = None
@@ -48,6 +48,10 @@ class Track:
     motion: MotionFilter | None = None
     offset: Exclusion | None = None
     mask: Exclusion | None = None
+
+    @property
+    def was_published(self) -> bool:
+        return self.last_published is not None
 
 
 def convert_to_source(estimate: Estimate, incident: str, first_s: int, last_s: int) -> Source:

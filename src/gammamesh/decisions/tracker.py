@@ -65,11 +65,17 @@ class Tracker:
         track.min_fit_length_s = 3 * (time_s + 1 - first_s) // 2
         if not self._fit(track, point, time_s):
             return None
-        if time_s - first_s > ghosts.SUDDEN_S:
-            window = self._measure(track, np.array([self._get_fit_start(track, time_s)]), time_s)
-            if ghosts.is_like_rain_edge(self._geometry, track, window.select(0)):
-                return None
-        return track
+        return None if self._may_be_rain(track, time_s) else track
+
+    def _may_be_rain(self, track: Track, time_s: int) -> bool:
+        first_s, length_s = self._get_fit_start(track, time_s), ghosts.ONSET_WINDOW_S
+        whole = self._measure(track, np.array([first_s]), time_s).select(0)
+        if not ghosts.is_like_rain_edge(self._geometry, track, whole):
+            return False
+        before = self._learner.measure_window(first_s - length_s, first_s - 1, is_net=True)
+        last_s = min(first_s + length_s - 1, time_s)
+        after = self._learner.measure_window(first_s, last_s, is_net=True)
+        return not ghosts.is_abrupt(track, before, after, whole)
 
     def create_track(self, estimate: Estimate, first_s: int, time_s: int) -> Track:
         return Track(
@@ -236,6 +242,9 @@ class Tracker:
         change = surroundings.find_change(windows.select((slice(None), slots)), elapsed_s)
         if change is None:
             return False
+        rise_cps = windows.excess[change.window] - windows.excess[-1]
+        if self.is_fixed(track) and rise_cps @ track.excess_cps > 0:
+            return False  # a second source, unless the owner reports that this one has changed
         if track.moved_s is None:
             # One detector's change is more often a vehicle or a fault.
             if change.statistic < CHANGE_NATS or change.robust_statistic < ROBUST_CHANGE_NATS:
