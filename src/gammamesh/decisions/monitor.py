@@ -278,7 +278,9 @@ class RegionMonitor:
         if is_ending:
             self._assessor.forget_evidence()
         if self._assessment_due_s <= time_s or is_ending:
-            self._assess(time_s)
+            self._assess(time_s, is_alarm=bool(publication.tracks))
+        if is_ending:
+            self._assessment_due_s = time_s + BLOCK_S
         if publication.tracks:
             if publication.reason is None and publisher.is_alarm:
                 return []
@@ -305,7 +307,7 @@ class RegionMonitor:
         decision = publisher.publish_condition(condition, suspect, time_s)
         return [] if decision is None else [decision]
 
-    def _assess(self, time_s: int) -> None:
+    def _assess(self, time_s: int, *, is_alarm: bool) -> None:
         period_s = BLOCK_S
         if not self._is_calibrating:
             self._exclusions.write()
@@ -315,9 +317,7 @@ class RegionMonitor:
             self._assessment = (
                 result._replace(is_excluded=False) if self._baseline.is_doubted else result
             )
-            is_waiting = not (
-                result.is_excluded or result.is_coverage_lost or self._publisher.is_alarm
-            )
+            is_waiting = not (result.is_excluded or result.is_coverage_lost or is_alarm)
             period_s = BLOCK_S if is_waiting else assessment.MAX_PERIOD_S
         self._assessment_due_s = time_s + period_s
 

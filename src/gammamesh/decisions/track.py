@@ -40,6 +40,7 @@ class Track:
     moved_s: int | None = None
     fading_s: int | None = None
     hold_s: int = 0
+    settled_cps: float = 0.0
     updated_s: int = 0
     fitted_s: int = 0
     min_fit_length_s: int = 0

@@ -20,7 +20,7 @@ from gammamesh.model.config.detection import DetectionConfig
 
 FIT_LENGTH_S = 160
 RECENT_LENGTHS_S = np.array([1, 2, 4, 8, 16, 32, 64])
-REFIT_NATS = 60.0
+REFIT_NATS = SETTLED_NATS = 60.0
 MAX_PERIOD_S = 32
 SETTLE_S = 24
 """A source that has not moved for this long is stationary again."""
@@ -287,8 +287,11 @@ class Tracker:
             return
         if is_moving_on and fading_for_s <= MAX_FADING_S:
             return
+        # A sliding fit weakens as it passes the removal, and a weak source is slow to exclude.
+        fraction = max(0.7, 0.8 * track.settled_cps / track.estimate.strength_cps)
         absences = [
-            surroundings.compute_absence(windows.select(row), 0.7) for row in range(len(firsts_s))
+            surroundings.compute_absence(windows.select(row), fraction)
+            for row in range(len(firsts_s))
         ][-2:]
         is_overdue = fading_for_s > MAX_FADING_S
         if (is_overdue and track.published is None) or any(
@@ -350,6 +353,11 @@ class Tracker:
             if math.dist(estimate.point, anchor) > limit_m:
                 return False
         track.estimate, track.last_s, track.surroundings = estimate, time_s, None
+        if estimate.statistic >= SETTLED_NATS:
+            lower_cps = estimate.strength_cps * math.exp(-estimate.log_sd)
+            track.settled_cps = min(
+                max(track.settled_cps, lower_cps), self._config.target_strength_cps
+            )
         track.excess_cps = predict_excess(geometry, estimate)
         if track.is_doubtful or not track.was_published:
             # A long window dilutes a step in its last seconds, so those are checked too.
