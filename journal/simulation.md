@@ -35,3 +35,17 @@ failure points at its cause instead of at a later symptom.
 * The generator at first destroyed all three archives in turn. See consensus-recovery.md. My first
   rule against that took a lagging replica without gaps for a complete one (1 of 800 seeds): two
   disks lost within 6 s held the only copies of six entries.
+
+## What the scenarios showed
+
+* **Hotspot.** At strength 100,000, 10% loss and a dead leader, the first run committed only 65 to 88
+  of 100 readings a second, so queues grew without end, and neighbours opened up to 16 incidents.
+  After that was fixed, one seed in six still starved its backfill for as long as the hotspot lasted.
+* **A failover can delay an alarm by far more than it delays the readings.** Against a twin run
+  without the fault, the median alarm is 1 s later, but the worst of 300 is 54 s later. In the two
+  such seeds that I traced, the nearest detectors' readings were committed within 10 s, and the
+  region then stayed `suspect` for 30 to 50 s. The likely cause is that the twin's corroboration
+  crosses its threshold for only a second or two, and that slightly later readings miss this peak.
+  A control with no fault, only other radio timing, shows the same effect (p99 6 s, worst 25 s), and
+  some alarms come 20 s earlier with the fault. Rescoring each past second when its late readings
+  arrive should remove it; I have not tried that.
