@@ -40,3 +40,10 @@ a border source gets one incident and the result does not depend on the thread c
   can do, and the covariance is repaired after each update.
 * An adopted incident was refitted on the first 8 s after a restart, jumped 65 m, and its source opened a second incident.
   A refit now waits until it has enough readings.
+
+## Open: a faint source can leak into the background over a day
+
+In 1 of 16 trials (`gammamesh evaluate long-lived --case 3.5 --trials 16 --seed 12`) the estimate decayed from 3.5 to 1.1
+and the incident closed after 18 hours, with the levels holding the rest. I did not find the cause. My guess is that a level's
+variance grows under a source, and that each restart refits the offset against the level and resets the offset's error, so
+that their sum is known but their split does a random walk. Storing the offsets in the state would test that.
