@@ -161,3 +161,13 @@ def test_corrupt_messages_from_authentic_peers_never_crash_a_station(seed, monke
     assert all(station.radio.rejected_frame_count for station in region.replicas.values())
     with pytest.raises(ProtocolError):
         region.detectors[0].receive(1, b"", region.now)
+
+
+def test_delayed_first_beacons_do_not_overrule_a_right_clock():
+    now = 0.0
+    clock = RegionClock(lambda: 1000.0 + now)
+    for now in (0.0, 3.0, 6.0):
+        clock.observe_beacon(996.5, now)
+    assert clock.offset_s is None
+    clock.observe_beacon(999.8, now)
+    assert clock.read_time(now) == 1000.0 + now

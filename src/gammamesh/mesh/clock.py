@@ -9,6 +9,7 @@ BEACON_TOLERANCE_S = 1.0
 STEP_TOLERANCE_S = 0.5
 MAX_SLEW_S = 0.02
 """Per beacon. Delay only makes a beacon look early, so the estimate falls slowly."""
+MAX_BEACON_DELAY_S = 15.0
 FORWARD_CONFIRMATION_S = 2.0
 BACKWARD_CONFIRMATION_S = 20.0
 """Longer, since a backlog somewhere on the route looks like a backward step."""
@@ -40,7 +41,11 @@ class RegionClock:
             if step_s is None or abs(offset_s - step_s) > STEP_TOLERANCE_S:
                 self._step_offset_s, self._step_seen_at = offset_s, now
                 return
-            is_backward = current_s is not None and offset_s < current_s
+            if current_s is None:
+                # A queue can explain a beacon that is a little behind the wall clock, but no more.
+                is_backward = 0 < self._read_clock() - now - offset_s < MAX_BEACON_DELAY_S
+            else:
+                is_backward = offset_s < current_s
             required_s = BACKWARD_CONFIRMATION_S if is_backward else FORWARD_CONFIRMATION_S
             if now - self._step_seen_at < required_s:
                 return

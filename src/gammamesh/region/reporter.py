@@ -172,6 +172,7 @@ class DeskReporter:
         Followers push too: their links are idle and lose frames independently of the leader's.
         """
         if self._view.is_leader or self._view.is_caught_up:
+            self._update_deadline = now  # the desks' copy of the coverage is now out of date
             term, log_index = self._view.applied_position
             data = encode_decision(decision)
             digest = compute_preview_digest(data)
