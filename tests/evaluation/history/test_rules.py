@@ -202,6 +202,14 @@ def test_edit_breaks_a_rule(correct_history, edit_history, expected_rule):
     assert expected_rule in {violation.rule for violation in check_history(history).violations}
 
 
+def test_files_keep_a_missing_acknowledgement_beside_a_negative_delay(correct_history, tmp_path):
+    stamps = copy.deepcopy(correct_history.stamps)
+    stamps.ack_delays_cs[:3] = -500, NEVER, 300
+    files.write_truth(tmp_path, correct_history.manifest, correct_history.true_counts)
+    files.write_stamps(tmp_path, "host", stamps)
+    assert np.array_equal(files.read_history(tmp_path).stamps, stamps)
+
+
 def test_empty_history_does_not_pass(correct_history):
     report = check_history(replace(correct_history, events=[]))
     assert "history is incomplete" in {violation.rule for violation in report.violations}

@@ -108,12 +108,14 @@ def _write_table(path: Path, table: Stamps | ReplicaLog) -> None:
 def _read_arrays(path: Path) -> list[Integers]:
     try:
         with np.load(path) as file:
-            return [
-                file[name].astype(np.int64) if name == "counts" else file[name].cumsum()
-                for name in file.files
-            ]
+            columns = {name: file[name] for name in file.files}
     except (OSError, ValueError, zipfile.BadZipFile) as error:
         raise InputError(f"{path}: {error}") from None
+    # A difference may have wrapped around in 32 bits, so its sum must too.
+    return [
+        (column if name == "counts" else column.cumsum(dtype=column.dtype)).astype(np.int64)
+        for name, column in columns.items()
+    ]
 
 
 def _read_events(path: Path) -> list[AnyEvent]:
