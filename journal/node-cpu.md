@@ -7,9 +7,9 @@ version needed 35 ms with one process per replica and 9.5 ms packed, before any 
 
 ## Roofline
 
-A region's three replicas send or receive about 115 frames a second (a capture of the city: 24 mesh
-uplinks, 9 acknowledgements, 12 for Raft and forwards, 23 for halos, 2 for desks, most of them
-counted at both ends). On this machine a MAC takes 1.2 us and a loopback datagram about 5 us, so
+A region's three replicas send or receive about 70 frames a second (24 mesh uplinks and, from a
+capture of the city, 9 acknowledgements, 13 for Raft and forwards, 22 for halos and 2 for desks).
+On this machine a MAC takes 1.2 us and a loopback datagram about 5 us, so
 cryptography and system calls need under 0.5 ms. Three fsyncs a second are shared among all the
 replicas of a process. System time is indeed only 0.3 ms of the total.
 

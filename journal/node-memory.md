@@ -29,8 +29,12 @@ The forking interpreter is separate from the launcher, which holds every key of 
 `multiprocessing`'s fork server was not used: it keeps two descriptors per child in the parent, more
 than the usual limit of 1,024 for 600 nodes. A restarted or deployed node starts on its own.
 
+A simulated day showed the leader at 140 MB against the followers' 110 MB. The warm-up had stopped
+reaching one kernel, so leaders loaded it on the event loop and mapped LLVM again. With the warm-up
+fixed, the largest of 600 nodes had 117 MB.
+
 ## What is left
 
-Numba and its type registries are about 50 MB of every node, and the resident size stays near
-110 MB. Getting below that needs the kernels compiled ahead of time, and so a C toolchain at install
+Numba and its type registries are about 50 MB of every node, and the resident size stays at
+110 to 120 MB. Getting below that needs the kernels compiled ahead of time, and so a C toolchain at install
 time or binary wheels.
