@@ -72,3 +72,9 @@ second, so its queues grew without end.
 
 The last change also matters for correctness: an entry with half of a second's slots showed the source
 at a wrong position.
+
+A fixed wait was not enough when the surviving follower was itself seven entries behind. It needed two
+messages to reach the no-op, and its acknowledgement queued behind two forwards and into a loss burst:
+10.4 s in the seeded test. The first forward now waits for the no-op, for 2 s at most, and that test
+is within its 8 s. The case is rare: 100 other seeds gave the same p50 of 4.6 s and maximum of 8.4 s
+before and after.

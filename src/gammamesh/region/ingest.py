@@ -25,7 +25,11 @@ FOLLOWER_TIMEOUT_S = 2.5
 REQUEUE_INTERVAL_S = 30.0
 OVERDUE_AGE_S = 20
 FIRST_FORWARD_DELAY_S = 0.15
-"""A new leader's no-op needs an acknowledgement, which must not wait behind a long forward."""
+NO_OP_TIMEOUT_S = 2.0
+"""A follower's first forward waits until it has acknowledged the new leader's no-op, or this long.
+
+Nothing commits before that acknowledgement, so it must not queue behind a long forward.
+"""
 
 
 class Ingest:
@@ -114,7 +118,9 @@ class Ingest:
             self._leadership = (raft.term, raft.leader_rank)
             self._appender.tail, self._is_requeue_urgent = None, True
             self._handled_s -= 1
-            self._forward_from = -math.inf if raft.is_leader else now + FIRST_FORWARD_DELAY_S
+            self._forward_from = -math.inf if raft.is_leader else now + NO_OP_TIMEOUT_S
+        if now < self._forward_from and raft.last_position.term == raft.term:
+            self._forward_from = min(self._forward_from, now + FIRST_FORWARD_DELAY_S)
         if raft.is_leader and self._appender.tail is None and (tail := self._appender.take_over()):
             self._is_requeue_urgent, self._handled_s = True, tail.time_s
 
