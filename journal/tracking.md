@@ -85,3 +85,8 @@ alone gives 91.5%, and a factor of 1.08 with it gives 94.2% (95.8% a minute late
 Over 24 hours with ten restarts the incident stays open, but its strength drifts (0.3 to 1.5 times
 the truth at strength 3.5). The filter divides each slow change between the background and the
 source. Pinning the strength would keep a decaying source in alarm for ever, so it was not done.
+
+Thirty fresh weeks still gave 12 false alarms, against a target of 5. Seven came with rain and were
+not examined one by one. Three came from detectors with weak, frequent bursts. Such a detector also
+takes its region in and out of `suspect` thousands of times in a week. A quarantine after a few
+suspicions of one detector would probably cure both; it was not tried.
