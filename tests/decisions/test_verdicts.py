@@ -112,6 +112,25 @@ def test_a_source_that_passes_for_a_first_rain_response_is_found_as_the_rain_dec
     assert decisions[-1].verdict is Verdict.ALARM
 
 
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_a_target_source_that_is_absorbed_as_the_rain_rises_prevents_clear(seed):
+    site = SyntheticSite(2400, seed)
+    site.add_shower(START_S + 200)
+    site.add_source((195, 234), 3.5, START_S + 280)
+    _, decisions = site.replay()
+    deadline_s = START_S + 280 + 90
+    assert get_standing_decision(decisions, deadline_s).verdict is not Verdict.CLEAR
+    assert Verdict.CLEAR not in {d.verdict for d in decisions if d.time_s > deadline_s}
+
+
+def test_a_source_free_region_is_clear_again_as_a_first_shower_decays():
+    site = SyntheticSite(4500)
+    site.add_shower(START_S + 200)
+    monitor, decisions = site.replay()
+    assert monitor.get_health().rain_fraction > 0.01
+    assert decisions[-1].verdict is Verdict.CLEAR
+
+
 @pytest.mark.parametrize("excess_cps", [10, 100, 5000])
 def test_a_hot_detector_is_a_suspect_and_then_an_inspection_item(excess_cps):
     site = SyntheticSite(900)

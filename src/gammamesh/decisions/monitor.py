@@ -315,7 +315,7 @@ class RegionMonitor:
             result = self._assessor.assess(time_s)
             self._baseline.review(time_s, self._assessor.classes, result.is_excluded)
             self._assessment = (
-                result._replace(is_excluded=False) if self._baseline.is_doubted else result
+                result._replace(is_excluded=False) if self._baseline.is_clear_withheld else result
             )
             is_waiting = not (result.is_excluded or result.is_coverage_lost or is_alarm)
             period_s = BLOCK_S if is_waiting else assessment.MAX_PERIOD_S

@@ -7,15 +7,20 @@ learn it. It stays when the rain's activity decays, so it shows against the earl
 import numpy as np
 
 from gammamesh.detection import screen
+from gammamesh.detection.anchor import (
+    ANCHOR_AGE_S,
+    HOLD_ACTIVITY,
+    MAX_HOLD_S,
+    PERIOD_S,
+    find_window_start_s,
+    measure_against_anchor,
+)
 from gammamesh.detection.arrays import Flags, Point, Singles
-from gammamesh.detection.background import DRIFT_VARIANCE_PER_S, move_field
+from gammamesh.detection.background import move_field
 from gammamesh.detection.coverage import MISS_NATS, CellTable, Classes
 from gammamesh.detection.history import (
     ACTIVITY,
-    BLOCK_S,
-    FIELD,
     LEVEL,
-    OFFSET,
     P_LE,
     P_LL,
     P_LR,
@@ -24,15 +29,10 @@ from gammamesh.detection.history import (
     RESPONSE,
     ROW_COUNT,
 )
+from gammamesh.detection.rain_check import RainCheck
 from gammamesh.detection.scanner import Measurement, Scanner
 from gammamesh.detection.state import BackgroundState
-from gammamesh.detection.windows import RESPONSE_FLOOR
 
-ANCHOR_AGE_S = 900
-MAX_HOLD_S = 5 * 3600
-WINDOW_S = 300
-PERIOD_S = 128
-HOLD_ACTIVITY = 0.25
 DOUBT_SIGMAS, RESTORE_SIGMAS = 4.8, 7.5
 DISPEL_NATS = 2.5
 """Evidence against a source that ends a doubt. The ordinary absent test applies as well."""
@@ -60,9 +60,18 @@ class Baseline:
         self._anchor_classes: Classes = np.zeros(cells.count, np.uint8)
         self._restored_slots: Flags = np.zeros(scanner.geometry.slot_count, np.bool_)
         self._due_s = 0
+        self._rain_check = RainCheck(scanner, cells)
         self.is_doubted = False
 
+    @property
+    def is_clear_withheld(self) -> bool:
+        return self.is_doubted or self._rain_check.is_pending
+
     def forget(self) -> None:
+        self._release()
+        self._rain_check.forget()
+
+    def _release(self) -> None:
         self._anchor, self._is_held, self.is_doubted, self._due_s = None, False, False, 0
         self._doubted_cells[:] = self._restored_slots[:] = False
 
@@ -84,15 +93,16 @@ class Baseline:
             self._anchor_classes = classes
         if is_unsure and not self._is_held:
             self._is_held, self._due_s = True, time_s + PERIOD_S
+        classes = np.maximum(classes, self._anchor_classes)
+        self._rain_check.review(time_s, classes)
         if not self._is_held or time_s < self._due_s:
             return
         self._due_s = time_s + PERIOD_S
-        first_s = max(time_s + 1 - WINDOW_S, history.floor_s) // BLOCK_S * BLOCK_S
-        window, predicted = self._measure(self._anchor, first_s, time_s)
-        classes = np.maximum(classes, self._anchor_classes)
+        first_s = find_window_start_s(scanner, time_s)
+        window, predicted = measure_against_anchor(scanner, self._anchor, first_s, time_s)
         is_open = self._find_open_cells(classes, window, activity)
         if (not is_unsure and not is_open.any()) or time_s > self._anchor.time_s + MAX_HOLD_S:
-            self.forget()
+            self._release()
         elif first_s > self._anchor.time_s + ANCHOR_AGE_S:
             self._restore_peak(window, predicted, first_s)
         if self._doubted_cells.any():
@@ -112,24 +122,6 @@ class Baseline:
     def _doubt_cells(self, point: Point) -> None:
         radius_m = 0.6 * self._scanner.geometry.spacing_m
         self._doubted_cells |= np.hypot(*(self._cells.points - point).T) < radius_m
-
-    def _measure(
-        self, anchor: BackgroundState, first_s: int, time_s: int
-    ) -> tuple[Measurement, Singles]:
-        """Return the window against `anchor`, and the anchor's rows carried forward to it."""
-        scanner = self._scanner
-        window = scanner.measure(np.array([first_s]), time_s, is_net=True)
-        state, predicted = scanner.get_state(first_s), anchor.rows.copy()
-        if state.time_s > anchor.time_s:
-            rise = state.rows[FIELD] - predicted[FIELD]
-            move_field(predicted, rise)
-            predicted[P_LL] += (RESPONSE_FLOOR * predicted[RESPONSE] * rise) ** 2
-            elapsed_s = state.time_s - anchor.time_s
-            predicted[P_LL] += DRIFT_VARIANCE_PER_S * elapsed_s * predicted[LEVEL] ** 2
-            window.excess[:] += state.rows[LEVEL] - predicted[LEVEL]
-            window.variance[:] += np.where(anchor.rows[LEVEL] > 0, predicted[P_LL], 1e30)
-            window.variance[:] += (0.3 * state.rows[OFFSET]) ** 2
-        return window, predicted
 
     def _restore_peak(self, window: Measurement, predicted: Singles, first_s: int) -> None:
         """Doubt a peak. Unlearn the levels around a high one, which the present test then sees."""

@@ -99,6 +99,12 @@ def _renew_evidence(
     return expired_count
 
 
+def _compute_weights(windows: Measurement) -> Floats:
+    """A detector far below its background is obstructed or faulty, and excludes nothing."""
+    is_plausible = windows.excess * np.abs(windows.excess) > -25 * windows.variance
+    return is_plausible / windows.variance
+
+
 class CellTable:
     """A region's cells, each with its nearest detectors."""
 
@@ -159,21 +165,34 @@ class CellTable:
         A cell is open while its `evidence_s` is before `oldest_s[its class]`. The first of
         `windows` that crosses the lower threshold sets `evidence_s` to its entry in `firsts_s`.
         """
-        # In rain, the field takes part of a source's excess out of the windows.
-        strength_cps = self._target_cps * get_rain_efficiency(activity) ** 0.5
-        # A detector far below its background is obstructed or faulty, and excludes nothing.
-        is_plausible = windows.excess * np.abs(windows.excess) > -25 * windows.variance
         return _renew_evidence(
             self._slots,
             self._responses,
             classes,
             windows.excess,
-            is_plausible / windows.variance,
-            strength_cps,
+            _compute_weights(windows),
+            self._get_tested_strength_cps(activity),
             firsts_s,
             oldest_s,
             evidence_s,
         )
+
+    def compute_ratios(self, window: Measurement, activity: float, *, is_contrast: bool) -> Floats:
+        """Return each cell's log likelihood ratio of the target strength against none.
+
+        If `is_contrast`, an excess that all of the cell's detectors share is no evidence.
+        """
+        weights = _compute_weights(window)[self._slots]
+        models = self._get_tested_strength_cps(activity) * self._responses
+        if is_contrast:
+            totals = (models * weights).sum(axis=1) / (weights.sum(axis=1) + 1e-30)
+            models = models - totals[:, None]
+        ratios: Floats = (models * (window.excess[self._slots] - models / 2) * weights).sum(axis=1)
+        return ratios
+
+    def _get_tested_strength_cps(self, activity: float) -> float:
+        """In rain, the field takes part of a source's excess out of the windows."""
+        return self._target_cps * math.sqrt(get_rain_efficiency(activity))
 
 
 def predict_dry_variance(duration_s: int, level_cps: Floats) -> Floats:
