@@ -68,6 +68,21 @@ No run lost, doubled or reordered an acknowledged reading or a decision. The fau
 | `clear` kept its covered fraction 36 s after 30% of the detectors died. | 3 of 24 |
 | After a power loss, one replica's time ran 3 s behind, and 29 detectors followed it. | 1 of 200 regions |
 
+After those were addressed, and with two more rules, later runs found these. docs/reliability.md lists
+the ones that remain.
+
+| Finding | Seen |
+|---|---|
+| A `clear` status showed 0% covered, from a health report older than its decision. | 9 of 25 regions |
+| `clear` decisions after an outage had under half of the earlier covered area. | 39 of 510 |
+| Restarted detectors with correct clocks took delayed beacons, and stamped 3 to 4 s early. | 8 of 400 |
+| Neighbors of a leaderless hotspot region raised ghost alarms. | 3 of 5 hotspots |
+| A 28 s source inside a detector outage never alarmed, when a second fault hit the backfill. | 2 sources |
+
+Two 20,000-detector runs shared the machine with other work, at a load of 150 to 240 on 32 cores. They
+lost nothing and served nothing stale, but their delays are worthless, and starved detectors misdated
+some readings by 3 to 6 s. Timing figures therefore come from idle machines only.
+
 ## Corrections to the checker itself
 
 * "Replicas disagree" compared all entries through the last published decision. The node that the NaN
@@ -77,4 +92,6 @@ No run lost, doubled or reordered an acknowledged reading or a decision. The fau
   waits up to 256 s for a segment to close, so readings were reported as unacknowledged or short of
   copies while they were on their way. The rules are unchanged; the run now waits until both finish.
 * An alarm's transport delay was sampled although the majority died between scoring and commit.
+* One run reported 227 decisions with uncounted readings. The fault was in my files: a 32-bit difference between
+  "never" and a negative delay wrapped around, and I summed it in 64 bits.
 * The moved incident showed only as a second incident, so I added the rule on locations.
