@@ -42,3 +42,11 @@ That costs 7 alarms in 300 hot detectors that fail during a first shower, which 
   candidates are now raised, and quarantine also needs the neighbours to exclude the target strength.
 * The Shiryaev-Roberts bound is loose here: at 13 nats below the threshold 1,310 alarms a week were measured against a
   bound of 17,700. Only 1 nat is taken back, and only in dry weather, because the tail in rain is heavier.
+
+## A detector that bursts every few seconds
+
+Its bursts were too weak for quarantine, but each one raised a suspicion, so its region logged two
+decisions a burst: 11,602 suspicions in the worst week examined (`gammamesh evaluate weeks --trials 6000
+--seed 280555 --shard 3185/6000`). `suspect` now stands between suspicions after three in 15 minutes,
+which leaves 388. The price is that this region was clear for 39% of its dry time instead of 95%. The
+cause remains: such a detector should be quarantined, and that needs a test of its dispersion.

@@ -1,12 +1,16 @@
 """What a region decides about sources, weather and faulty detectors."""
 
 import math
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from gammamesh.decisions.monitor import CALIBRATION_S, RegionMonitor
+from gammamesh.decisions.publisher import Publisher
+from gammamesh.decisions.verdict import Condition
+from gammamesh.detection.assessment import Assessment
 from gammamesh.model.checksum import compute_evidence_checksum
 from gammamesh.model.decision import Reason, Verdict
 from gammamesh.model.reading import MAX_COUNT, NO_READING
@@ -165,6 +169,18 @@ def test_detectors_that_are_dead_from_the_start_give_no_coverage():
     monitor, decisions = site.replay(counts)
     assert Verdict.CLEAR not in [decision.verdict for decision in decisions]
     assert monitor.get_health().quarantined_slots == tuple(range(30, 60))
+
+
+def test_repeated_suspicions_are_logged_as_one():
+    publisher = Publisher(build_layout(), SimpleNamespace(publish=lambda *_: ()))
+    excluded = Condition(Assessment(1.0, 0.0, 0.0, is_excluded=True), *[False] * 6)
+    reasons = []
+    for time_s in range(0, 3000, 10):
+        has_suspect = time_s < 2000 and time_s % 40 == 0
+        condition = excluded._replace(has_suspect=has_suspect)
+        if decision := publisher.publish_condition(condition, POINT, time_s):
+            reasons.append(decision.reason)
+    assert reasons == [Reason.SUSPECT, Reason.SOURCE_EXCLUDED] * 3
 
 
 def test_a_vehicle_that_leaves_after_an_hour_is_not_a_source():

@@ -1,6 +1,7 @@
 """Turns changes of a region's incidents and verdict into its sequence of decisions."""
 
 import math
+from collections import deque
 
 import msgspec
 
@@ -17,6 +18,12 @@ COVERAGE_CHANGE = 0.15
 
 COVERAGE_INTERVAL_S = 60
 
+FLAP_COUNT, FLAP_WINDOW_S = 3, 900
+"""After this many separate suspicions within the window, `suspect` stands between them.
+
+A bursting detector would otherwise log two decisions for each burst.
+"""
+
 
 class Publisher:
     """`last` is the region's newest decision."""
@@ -24,6 +31,8 @@ class Publisher:
     def __init__(self, layout: RegionLayout, incidents: Incidents) -> None:
         self._layout = layout
         self._incidents = incidents
+        self._suspicion_times_s: deque[int] = deque(maxlen=FLAP_COUNT)
+        self._has_suspect = False
         self.last: Decision | None = None
 
     @property
@@ -52,6 +61,8 @@ class Publisher:
     ) -> Decision | None:
         """Return the decision of a region without an incident, if it differs from the last."""
         verdict, reason = choose_verdict(condition)
+        if self._track_flapping(reason, time_s):
+            return None
         suspect_m = None
         if suspect is not None and reason is Reason.SUSPECT:
             suspect_m = round(suspect[0], 2), round(suspect[1], 2)
@@ -79,6 +90,20 @@ class Publisher:
             )
         self.last = msgspec.structs.replace(decision, gap_s=(first_s, last_s))
         return self.last
+
+    def _track_flapping(self, reason: Reason, time_s: int) -> bool:
+        """Return whether a standing `suspect` is kept in place of `reason`."""
+        times_s = self._suspicion_times_s
+        if reason is Reason.SUSPECT and not self._has_suspect:
+            times_s.append(time_s)
+        self._has_suspect = reason is Reason.SUSPECT
+        return (
+            reason in (Reason.SOURCE_EXCLUDED, Reason.GATHERING_EVIDENCE)
+            and self.last is not None
+            and self.last.reason is Reason.SUSPECT
+            and len(times_s) == FLAP_COUNT
+            and time_s - times_s[0] < FLAP_WINDOW_S
+        )
 
     def _is_material(self, last: Decision, decision: Decision, time_s: int) -> bool:
         if time_s < last.time_s:
