@@ -35,3 +35,9 @@ not reach a process that starts later.
   Linux schedules sessions as groups, so 616 processes got the share of one batch job. Evidence ages
   rose to 29 s and most regions turned `undecided`. Within a minute of the load ending, 192 of 200
   were clear again, and the five sources still had one incident each.
+
+## A paused process outlived a killed launcher
+
+Linux resumes a stopped process group when it is orphaned, and that was relied on. On a loaded machine
+the launcher died before a node had finished stopping, and the node stayed stopped. Each process now
+asks for SIGCONT at its parent's death, which also cancels a stop that is still pending.

@@ -9,6 +9,7 @@
 A deployment has no control directory.
 """
 
+import ctypes
 import fcntl
 import os
 import signal
@@ -24,6 +25,7 @@ from gammamesh.runtime.clock import SiteClock
 
 CLOCK_POLL_INTERVAL_S = 0.1
 LOCK_TIMEOUT_S = 1.0
+PR_SET_PDEATHSIG = 1
 ORPHAN_GRACE_S = 5.0
 
 
@@ -139,6 +141,9 @@ class ControlDirectory:
             return
         lock_file = self._lock_path.open("rb")
         if not _try_lock(lock_file, fcntl.LOCK_SH):
+            # A paused process must run to see that the launcher has ended. The kernel resumes an
+            # orphan by itself only if it had finished stopping by then.
+            ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGCONT))
             threading.Thread(target=_exit_after_launcher, args=(lock_file,), daemon=True).start()
             return
         lock_file.close()
