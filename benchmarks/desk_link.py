@@ -11,14 +11,14 @@ from types import SimpleNamespace
 import numpy as np
 import typer
 
-from gammamesh.desk.link import DeskLink
+from gammamesh.desk.link.station import DeskLink
 from gammamesh.evaluation.simulation.cluster import Cluster
 from gammamesh.evaluation.simulation.site import SiteSpec
 from gammamesh.model.address import split_replica_address
 from gammamesh.model.config.radio import RadioConfig
 from gammamesh.model.plan import DeskPlan
 from gammamesh.model.site import RegionLayout
-from gammamesh.wire.desk_messages import DESK_DECODER, Report, encode_message
+from gammamesh.protocol.codec.desk_messages import DESK_DECODER, Report, encode_message
 
 SAMPLE_INTERVAL_S = 0.25
 

@@ -30,12 +30,12 @@ sys.path.insert(0, str(Path(__file__).parents[1]))
 from benchmarks.desk_workload import run_regions, write_history
 from benchmarks.workload import summarize_values
 from gammamesh.desk.credentials import CONTACT_FILE_NAME, DeskContact, read_json
-from gammamesh.ground_truth.layouts import generate_site
 from gammamesh.model.config import Config
-from gammamesh.runtime.processes import GAMMAMESH_COMMAND
+from gammamesh.planning.deployment.plan_files import get_plan_path, write_record
+from gammamesh.planning.deployment.planner import plan_deployment
 from gammamesh.runtime.resources import LOOPBACK, PortAllocator
-from gammamesh.site.plan_files import get_plan_path, write_record
-from gammamesh.site.planner import plan_deployment
+from gammamesh.simulator.ground_truth.layouts import generate_site
+from gammamesh.simulator.processes import GAMMAMESH_COMMAND
 from tests.desk.chromium import launch_chromium, open_console
 from tests.desk.scripted_desk import wait_until
 

@@ -12,9 +12,9 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from gammamesh.desk.geography import Geography
-from gammamesh.desk.mirror import Mirror
-from gammamesh.desk.operator_log import OperatorLog
-from gammamesh.desk.store import open_store
+from gammamesh.desk.incidents.operator_log import OperatorLog
+from gammamesh.desk.mirror.decision_mirror import Mirror
+from gammamesh.desk.mirror.store import open_store
 from gammamesh.model.address import get_replica_address
 from gammamesh.model.decision import BatchReference, Decision, Reason, Source, Verdict
 from gammamesh.model.plan import ProcessPlan, ReplicaPlan

@@ -11,8 +11,8 @@ import numpy as np
 
 from gammamesh.model.address import get_replica_address
 from gammamesh.model.config.radio import RadioConfig
-from gammamesh.radio.port import Priority
-from tests.radio.network import Network
+from gammamesh.protocol.link.port import Priority
+from tests.protocol.link.network import Network
 
 
 def measure_cpu(*, reliable: bool, pair_count: int = 1000, duration_s: int = 50) -> float:

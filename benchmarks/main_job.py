@@ -32,9 +32,9 @@ from benchmarks.measurement import (
 )
 from benchmarks.workload import WARM_UP_S, build_scenario, score_decisions, summarize_ages
 from gammamesh.desk.client import DeskClient
-from gammamesh.ground_truth.scenario import Scenario
-from gammamesh.runtime.launched import LaunchedCluster
-from gammamesh.runtime.processes import GAMMAMESH_COMMAND
+from gammamesh.simulator.ground_truth.scenario import Scenario
+from gammamesh.simulator.launched import LaunchedCluster
+from gammamesh.simulator.processes import GAMMAMESH_COMMAND
 
 ROLES = ("node", "detectors", "desk")
 END_MARGIN_S = 5

@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy as np
 import psutil
 
-from gammamesh.runtime.processes import ProcessRecord
+from gammamesh.simulator.processes import ProcessRecord
 
 MEGABYTE = 1e6
 

@@ -17,12 +17,12 @@ from unittest import mock
 import numpy as np
 
 from gammamesh.evaluation.simulation.scenarios import summarize_trials
-from gammamesh.ground_truth.layouts import generate_site
-from gammamesh.mesh.detector import DetectorStation
-from gammamesh.mesh.gateway import MeshGateway
 from gammamesh.model.config import Config
-from gammamesh.site.regions import plan_regions
-from tests.mesh.region import DEFAULT, HARSH, Region, plan_points, plan_region
+from gammamesh.planning.topology.regions import plan_regions
+from gammamesh.protocol.mesh.detector import DetectorStation
+from gammamesh.protocol.mesh.gateway import MeshGateway
+from gammamesh.simulator.ground_truth.layouts import generate_site
+from tests.protocol.mesh.region import DEFAULT, HARSH, Region, plan_points, plan_region
 
 WARM_UP_S = 40
 SETTLE_S = 240

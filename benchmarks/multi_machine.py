@@ -29,17 +29,17 @@ from benchmarks.measurement import list_log_exceptions, measure_cpu, measure_mem
 from benchmarks.workload import WARM_UP_S, build_scenario, score_decisions, summarize_ages
 from gammamesh.desk.client import DeskClient
 from gammamesh.desk.credentials import CONTACT_FILE_NAME
-from gammamesh.ground_truth.layouts import generate_site
-from gammamesh.ground_truth.scenario import Scenario
-from gammamesh.ground_truth.world import World
+from gammamesh.planning.deployment.plan_files import get_plan_path, write_record
+from gammamesh.planning.deployment.planner import plan_deployment
+from gammamesh.planning.files.config_file import read_config
+from gammamesh.planning.files.site_file import read_site, write_site
 from gammamesh.runtime.clock import SiteClock
 from gammamesh.runtime.control import ControlDirectory, write_json
 from gammamesh.runtime.preparation import SiteInputs, calibrate_cluster
-from gammamesh.runtime.processes import ProcessGroup, ProcessRecord, build_process_record
-from gammamesh.site.config_file import read_config
-from gammamesh.site.plan_files import get_plan_path, write_record
-from gammamesh.site.planner import plan_deployment
-from gammamesh.site.site_file import read_site, write_site
+from gammamesh.simulator.ground_truth.layouts import generate_site
+from gammamesh.simulator.ground_truth.scenario import Scenario
+from gammamesh.simulator.ground_truth.world import World
+from gammamesh.simulator.processes import ProcessGroup, ProcessRecord, build_process_record
 
 DRAIN_S = 15
 

@@ -29,14 +29,14 @@ from gammamesh.evaluation.chaos.run import DRAIN_S
 from gammamesh.evaluation.history.collection import build_manifest, collect_files
 from gammamesh.evaluation.history.events import Fault, Recovery
 from gammamesh.evaluation.history.files import EventWriter, write_truth
-from gammamesh.ground_truth.scenario import Scenario
-from gammamesh.ground_truth.world import World
 from gammamesh.model.address import get_desk_address, get_replica_address
+from gammamesh.planning.deployment.plan_files import read_process_plan
+from gammamesh.planning.files.site_file import read_site
 from gammamesh.runtime.clock import SiteClock
 from gammamesh.runtime.control import ControlDirectory, LinkCut, write_json
-from gammamesh.runtime.processes import ProcessGroup, ProcessRecord
-from gammamesh.site.plan_files import read_process_plan
-from gammamesh.site.site_file import read_site
+from gammamesh.simulator.ground_truth.scenario import Scenario
+from gammamesh.simulator.ground_truth.world import World
+from gammamesh.simulator.processes import ProcessGroup, ProcessRecord
 
 CLOCK_ERROR_S = 0.2
 

@@ -10,12 +10,12 @@ from collections import Counter, defaultdict
 import numpy as np
 from scipy.spatial.distance import cdist
 
-from gammamesh.ground_truth.layouts import generate_site
 from gammamesh.model.config import Config
-from gammamesh.site.geometry import get_points
-from gammamesh.site.network import list_active_specs
-from gammamesh.site.planner import plan_network
-from gammamesh.site.routes import list_fragile_detectors, measure_depths, measure_tree
+from gammamesh.planning.deployment.planner import plan_network
+from gammamesh.planning.topology.geometry import get_points
+from gammamesh.planning.topology.network import list_active_specs
+from gammamesh.planning.topology.routes import list_fragile_detectors, measure_depths, measure_tree
+from gammamesh.simulator.ground_truth.layouts import generate_site
 
 FAILED_SHARE = 0.3
 FAILURE_TRIAL_COUNT = 5

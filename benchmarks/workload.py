@@ -8,9 +8,9 @@ import msgspec
 import numpy as np
 from scipy.stats import binomtest
 
-from gammamesh.ground_truth.events import draw_position, draw_source, get_site_bounds
-from gammamesh.ground_truth.layouts import generate_layout
-from gammamesh.ground_truth.scenario import Scenario, Shower, SourceTruth
+from gammamesh.simulator.ground_truth.events import draw_position, draw_source, get_site_bounds
+from gammamesh.simulator.ground_truth.layouts import generate_layout
+from gammamesh.simulator.ground_truth.scenario import Scenario, Shower, SourceTruth
 
 WARM_UP_S = 30
 DETECTION_TIME_S = 150

@@ -14,14 +14,14 @@ from typing import NamedTuple
 import numba
 import numpy as np
 
-from gammamesh.detection import screen
-from gammamesh.detection.geometry import Geometry
-from gammamesh.detection.thresholds import compute_thresholds
-from gammamesh.ground_truth.layouts import generate_site
-from gammamesh.ground_truth.scenario import Scenario
-from gammamesh.ground_truth.world import World
+from gammamesh.engine import screen
+from gammamesh.engine.geometry import Geometry
+from gammamesh.engine.thresholds import compute_thresholds
 from gammamesh.model.config import Config
-from gammamesh.site.regions import plan_regions
+from gammamesh.planning.topology.regions import plan_regions
+from gammamesh.simulator.ground_truth.layouts import generate_site
+from gammamesh.simulator.ground_truth.scenario import Scenario
+from gammamesh.simulator.ground_truth.world import World
 
 WINDOW_COUNT = 6000
 DECISIVE_SIGMAS = (5.5, 7.0)

@@ -8,11 +8,11 @@ from unittest.mock import patch
 
 import numpy as np
 
-from gammamesh.detection.coverage import CellClass
-from gammamesh.ground_truth.layouts import generate_layout
+from gammamesh.engine.coverage import CellClass
 from gammamesh.model.config import Config
-from gammamesh.site import coverage_survey
-from gammamesh.site.regions import plan_regions
+from gammamesh.planning.topology import coverage_survey
+from gammamesh.planning.topology.regions import plan_regions
+from gammamesh.simulator.ground_truth.layouts import generate_layout
 
 ADDED_COUNT = 20
 

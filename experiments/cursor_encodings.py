@@ -6,7 +6,7 @@ import zlib
 
 import numpy as np
 
-from gammamesh.desk.cursor import encode_cursor
+from gammamesh.desk.mirror.cursor import encode_cursor
 
 ENCODERS = {
     "decimal list": lambda cursor: ",".join(map(str, cursor.tolist())),

@@ -11,14 +11,14 @@ from multiprocessing import Pool
 from unittest import mock
 
 from benchmarks.mesh import SCENARIOS, print_summary
-from gammamesh.mesh import downlink
-from gammamesh.mesh.child import ChildLink
-from gammamesh.mesh.detector import DetectorStation
-from gammamesh.mesh.gateway import MeshGateway, Uplink
-from gammamesh.mesh.merger import RoundMerger
-from gammamesh.mesh.transmitter import Transmitter
-from gammamesh.radio.port import Radio
-from gammamesh.wire.mesh_uplink import KIND_MASK, RECORDS, ROUND, SEQUENCE_MASK
+from gammamesh.protocol.codec.mesh_uplink import KIND_MASK, RECORDS, ROUND, SEQUENCE_MASK
+from gammamesh.protocol.link.port import Radio
+from gammamesh.protocol.mesh import downlink
+from gammamesh.protocol.mesh.child import ChildLink
+from gammamesh.protocol.mesh.detector import DetectorStation
+from gammamesh.protocol.mesh.gateway import MeshGateway, Uplink
+from gammamesh.protocol.mesh.merger import RoundMerger
+from gammamesh.protocol.mesh.transmitter import Transmitter
 
 REPEAT = 0xE0
 """An unused message kind: a round that is sent again without having been asked for."""

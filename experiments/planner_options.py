@@ -10,7 +10,8 @@ from unittest.mock import patch
 import numpy as np
 
 from benchmarks.planner import measure_layout
-from gammamesh.site import regions, tiling, topology
+from gammamesh.planning.topology import region_topology as topology
+from gammamesh.planning.topology import regions, tiling
 
 
 def estimate_undivided_perimeter(width_m: float, height_m: float, tile_count: int) -> float:

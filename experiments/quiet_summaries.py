@@ -21,23 +21,23 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from gammamesh.decisions.monitor import RegionMonitor, compile_kernels
-from gammamesh.decisions.offline import calibrate_regions
+from gammamesh.engine.monitor import RegionMonitor, compile_kernels
+from gammamesh.engine.offline import calibrate_regions
 from gammamesh.evaluation.detection.statistics import format_quantiles, measure_share_within
-from gammamesh.ground_truth.events import draw_shower, draw_source, get_site_bounds
-from gammamesh.ground_truth.layouts import generate_site
-from gammamesh.ground_truth.scenario import Scenario
-from gammamesh.ground_truth.world import World
 from gammamesh.model.address import get_replica_address
 from gammamesh.model.config import Config
 from gammamesh.model.config.radio import RadioConfig
 from gammamesh.model.reading import LogPosition
-from gammamesh.radio.host import StationHost
-from gammamesh.radio.port import Priority, Radio
-from gammamesh.site.planner import plan_deployment
-from gammamesh.wire import mesh_uplink as uplink
-from gammamesh.wire.frame import ADDRESSES
-from gammamesh.wire.mesh_control import Ack, SlotAck, encode_ack
+from gammamesh.planning.deployment.planner import plan_deployment
+from gammamesh.protocol.codec import mesh_uplink as uplink
+from gammamesh.protocol.codec.frame import ADDRESSES
+from gammamesh.protocol.codec.mesh_control import Ack, SlotAck, encode_ack
+from gammamesh.protocol.link.host import StationHost
+from gammamesh.protocol.link.port import Priority, Radio
+from gammamesh.simulator.ground_truth.events import draw_shower, draw_source, get_site_bounds
+from gammamesh.simulator.ground_truth.layouts import generate_site
+from gammamesh.simulator.ground_truth.scenario import Scenario
+from gammamesh.simulator.ground_truth.world import World
 
 CALIBRATION_S = 1792
 WARM_UP_S = 96

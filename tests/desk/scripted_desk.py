@@ -15,19 +15,19 @@ import uvloop
 from gammamesh.desk.api.application import build_application
 from gammamesh.desk.credentials import create_credentials
 from gammamesh.desk.geography import Geography
-from gammamesh.desk.link_status import RegionStatus
-from gammamesh.desk.mirror import Mirror
+from gammamesh.desk.link.status import RegionStatus
+from gammamesh.desk.mirror.decision_mirror import Mirror
+from gammamesh.desk.mirror.store import open_store
 from gammamesh.desk.server import open_listener, serve_http
 from gammamesh.desk.service import Desk, DeskOptions
-from gammamesh.desk.store import open_store
-from gammamesh.ground_truth.layouts import generate_site
 from gammamesh.model.config import Config
 from gammamesh.model.config.desk import DeskConfig
 from gammamesh.model.decision import BatchReference, Decision, Reason, Source, Verdict
 from gammamesh.model.plan import DeskPlan
 from gammamesh.model.status import EngineHealth, RegionHealth, ReplicaState
+from gammamesh.planning.topology.regions import plan_regions
 from gammamesh.runtime.clock import SiteClock
-from gammamesh.site.regions import plan_regions
+from gammamesh.simulator.ground_truth.layouts import generate_site
 
 CREDENTIALS = create_credentials()
 CRS = "+proj=tmerc +lat_0=51.9 +lon_0=4.1 +datum=WGS84 +units=m"

@@ -11,17 +11,17 @@ from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from gammamesh.cli.main import build_application
-from gammamesh.decisions.offline import OfflineNetwork, calibrate_regions
-from gammamesh.ground_truth.layouts import generate_site
-from gammamesh.ground_truth.scenario import Scenario, SourceTruth
-from gammamesh.ground_truth.world import World
+from gammamesh.engine.offline import OfflineNetwork, calibrate_regions
 from gammamesh.model.config import Config
 from gammamesh.model.config.planner import PlannerConfig
 from gammamesh.model.errors import InputError
 from gammamesh.model.reading import NO_READING
+from gammamesh.planning.deployment.plan_files import write_calibration, write_deployment
+from gammamesh.planning.deployment.planner import plan_deployment
 from gammamesh.region.store import RegionWrite
-from gammamesh.site.plan_files import write_calibration, write_deployment
-from gammamesh.site.planner import plan_deployment
+from gammamesh.simulator.ground_truth.layouts import generate_site
+from gammamesh.simulator.ground_truth.scenario import Scenario, SourceTruth
+from gammamesh.simulator.ground_truth.world import World
 from gammamesh.storage.database import FILE_NAME, NodeDatabase
 from tests.desk.scripted_desk import CREDENTIALS
 from tests.storage.history import History

@@ -7,7 +7,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from gammamesh.desk.cursor import decode_cursor, encode_cursor
+from gammamesh.desk.mirror.cursor import decode_cursor, encode_cursor
 
 
 @given(st.lists(st.integers(0, 2**32 - 1), min_size=1, max_size=40), st.integers(0, 3))

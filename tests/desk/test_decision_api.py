@@ -11,9 +11,9 @@ import pytest
 from msgspec.structs import replace
 
 from gammamesh.desk.client import DeskClient, parse_events
-from gammamesh.desk.mirror import PAGE_SIZE
+from gammamesh.desk.mirror.decision_mirror import PAGE_SIZE
+from gammamesh.desk.mirror.store import FILE_NAME, DeskStore
 from gammamesh.desk.schema import DecisionRecord
-from gammamesh.desk.store import FILE_NAME, DeskStore
 from gammamesh.model.errors import InputError
 from gammamesh.model.reading import LogPosition
 from gammamesh.storage.errors import DiskFullError
@@ -71,7 +71,7 @@ def test_ordinary_reads_send_no_radio_requests(desk):
 
 
 def test_list_never_shows_an_older_status_than_a_single_read_did(desk, monkeypatch):
-    monkeypatch.setattr("gammamesh.desk.statuses.SNAPSHOT_LIFETIME_S", 1e6)
+    monkeypatch.setattr("gammamesh.desk.mirror.statuses.SNAPSHOT_LIFETIME_S", 1e6)
     desk.publish(build_decision(1, 1))
     assert desk.get_json("/api/regions")[1]["verdict"] == "clear"
     desk.link.lost_regions.add(1)
@@ -80,8 +80,8 @@ def test_list_never_shows_an_older_status_than_a_single_read_did(desk, monkeypat
 
 
 def test_shared_snapshot_expires_with_its_oldest_confirmation(desk, monkeypatch):
-    monkeypatch.setattr("gammamesh.desk.statuses.SNAPSHOT_LIFETIME_S", 1e6)
-    monkeypatch.setattr("gammamesh.desk.statuses.CONFIRMATION_LIFETIME_S", 1.0)
+    monkeypatch.setattr("gammamesh.desk.mirror.statuses.SNAPSHOT_LIFETIME_S", 1e6)
+    monkeypatch.setattr("gammamesh.desk.mirror.statuses.CONFIRMATION_LIFETIME_S", 1.0)
     desk.publish(build_decision(1, 1))
     assert desk.get_json("/api/regions")[1]["confirmed_age_s"] == 1.0
     desk.link.lost_regions.add(1)

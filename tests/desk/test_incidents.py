@@ -8,10 +8,10 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from gammamesh.desk.geography import Geography
-from gammamesh.desk.incidents import IncidentBoard
-from gammamesh.desk.records import KnownSourceLimits, Record
+from gammamesh.desk.incidents.board import IncidentBoard
+from gammamesh.desk.incidents.records import KnownSourceLimits, Record
+from gammamesh.desk.incidents.sightings import MAX_TRACK_POINT_COUNT, Receipt, update_sightings
 from gammamesh.desk.schema import KnownSource
-from gammamesh.desk.sightings import MAX_TRACK_POINT_COUNT, Receipt, update_sightings
 from tests.desk.scripted_desk import build_decision, build_plan, build_source
 
 LIMITS = KnownSourceLimits(

@@ -8,8 +8,8 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from gammamesh.desk.link import DeskLink
-from gammamesh.desk.link_status import RepairBacklog
+from gammamesh.desk.link.station import DeskLink
+from gammamesh.desk.link.status import RepairBacklog
 from gammamesh.model.address import get_desk_address, get_replica_address
 from gammamesh.model.config.radio import RadioConfig
 from gammamesh.model.config.storage import StorageConfig
@@ -19,12 +19,12 @@ from gammamesh.model.plan import DeskPlan
 from gammamesh.model.reading import LogPosition
 from gammamesh.model.site import DetectorSpec, RegionLayout
 from gammamesh.model.status import EngineHealth, RegionHealth, ReplicaState
-from gammamesh.radio.port import Radio
+from gammamesh.protocol.codec.desk_messages import Poll, ReadIndexReply, Report, encode_message
+from gammamesh.protocol.link.port import Radio
 from gammamesh.region.archive import read_archived_readings
 from gammamesh.region.reporter import DeskReporter
 from gammamesh.storage.database import NodeDatabase
-from gammamesh.wire.desk_messages import Poll, ReadIndexReply, Report, encode_message
-from tests.radio.network import Network
+from tests.protocol.link.network import Network
 from tests.storage.history import History, create_decision
 
 DESK = get_desk_address(0)

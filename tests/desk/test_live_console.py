@@ -8,9 +8,9 @@ import pytest
 from playwright.sync_api import expect
 
 from gammamesh.desk.client import DeskClient
-from gammamesh.ground_truth.scenario import Scenario, SourceTruth
-from gammamesh.runtime.launched import LaunchedCluster
-from gammamesh.runtime.processes import GAMMAMESH_COMMAND
+from gammamesh.simulator.ground_truth.scenario import Scenario, SourceTruth
+from gammamesh.simulator.launched import LaunchedCluster
+from gammamesh.simulator.processes import GAMMAMESH_COMMAND
 from tests.desk.chromium import count_green_pixels, enter_operator_name, open_console
 from tests.desk.scripted_desk import wait_until
 

@@ -16,9 +16,9 @@ import psutil
 import pytest
 
 from gammamesh.desk.client import DeskClient
-from gammamesh.ground_truth.scenario import Scenario, SourceTruth
-from gammamesh.runtime.launched import LaunchedCluster
-from gammamesh.runtime.processes import GAMMAMESH_COMMAND
+from gammamesh.simulator.ground_truth.scenario import Scenario, SourceTruth
+from gammamesh.simulator.launched import LaunchedCluster
+from gammamesh.simulator.processes import GAMMAMESH_COMMAND
 
 pytestmark = pytest.mark.live
 

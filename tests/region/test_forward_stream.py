@@ -6,8 +6,8 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from gammamesh.model.errors import ProtocolError
+from gammamesh.protocol.codec.packed import pack_readings, unpack_readings
 from gammamesh.region.forward_stream import Forward, ForwardDecoder, ForwardEncoder
-from gammamesh.wire.packed import pack_readings, unpack_readings
 
 slots, ages_s = st.integers(0, 8), st.integers(0, 15)
 seconds = st.tuples(

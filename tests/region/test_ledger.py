@@ -4,8 +4,8 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from gammamesh.model.reading import NO_READING
+from gammamesh.protocol.codec.packed import pack_readings
 from gammamesh.region.ledger import Ledger
-from gammamesh.wire.packed import pack_readings
 
 slots = st.integers(0, 5)
 steps = st.tuples(

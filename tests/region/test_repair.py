@@ -10,13 +10,13 @@ from gammamesh.model.config import Config
 from gammamesh.model.config.radio import RadioConfig
 from gammamesh.model.config.storage import StorageConfig
 from gammamesh.model.errors import ProtocolError
-from gammamesh.radio.port import Radio
+from gammamesh.protocol.link.port import Radio
 from gammamesh.region.archive import read_archived_readings
 from gammamesh.region.messages import REPAIR
 from gammamesh.region.repair import ArchiveRepair
 from gammamesh.region.store import ArchiveGaps, RegionWrite
 from gammamesh.storage.database import NodeDatabase
-from tests.radio.network import Network
+from tests.protocol.link.network import Network
 from tests.storage.history import History
 
 ADDRESSES = [get_replica_address(0, rank) for rank in range(3)]

@@ -1,7 +1,7 @@
 """A replica that has just installed a snapshot holds none of the readings before it."""
 
 from gammamesh.evaluation.simulation.measurements import list_alarms, start_cluster
-from gammamesh.ground_truth.scenario import SourceTruth
+from gammamesh.simulator.ground_truth.scenario import SourceTruth
 
 
 def test_a_leader_restored_from_a_snapshot_finds_a_source_that_appeared_meanwhile():

@@ -5,12 +5,12 @@ import time
 import numpy as np
 import pytest
 
-from gammamesh.ground_truth.layouts import generate_site
 from gammamesh.model.config import Config
+from gammamesh.planning.deployment.plan_files import read_calibration
+from gammamesh.planning.topology.regions import plan_regions
 from gammamesh.runtime import preparation
 from gammamesh.runtime.clock import SiteClock
-from gammamesh.site.plan_files import read_calibration
-from gammamesh.site.regions import plan_regions
+from gammamesh.simulator.ground_truth.layouts import generate_site
 
 
 @pytest.mark.parametrize("detector_count", [30, 300])

@@ -5,9 +5,9 @@ from random import Random
 from gammamesh.consensus.types import Entry, Snapshot, Write
 from gammamesh.model.decision import BatchReference, Decision, Reason, Verdict
 from gammamesh.model.reading import LogPosition
+from gammamesh.protocol.codec.decision_codec import encode_decision
 from gammamesh.region.ledger import Ledger
 from gammamesh.region.store import Checkpoint, Keyframe, RegionWrite
-from gammamesh.wire.decision_codec import encode_decision
 
 
 def create_decision(sequence, verdict=Verdict.CLEAR, region=0, **fields):

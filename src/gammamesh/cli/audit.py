@@ -16,11 +16,11 @@ from gammamesh.cli.desk_access import (
     connect_desk,
     format_source,
 )
-from gammamesh.desk.audit import AuditReport, compare_sources, verify_readings
-from gammamesh.desk.audit_evidence import Evidence
-from gammamesh.desk.audit_files import NodeFiles
+from gammamesh.desk.audit.evidence import Evidence
+from gammamesh.desk.audit.files import NodeFiles
+from gammamesh.desk.audit.verification import AuditReport, compare_sources, verify_readings
 from gammamesh.model.errors import InputError
-from gammamesh.site.plan_files import read_calibration, read_process_plan
+from gammamesh.planning.deployment.plan_files import read_calibration, read_process_plan
 
 AUDIT_LEAD_S = 600
 DESK_NAME = "desk-0"

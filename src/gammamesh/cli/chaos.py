@@ -7,18 +7,18 @@ from typing import Annotated
 
 import typer
 
-from gammamesh.cli.cluster import (
+from gammamesh.evaluation.chaos.run import ChaosOptions, run_chaos
+from gammamesh.evaluation.chaos.schedule import FAULT_NAMES
+from gammamesh.evaluation.history.checker import check_history
+from gammamesh.evaluation.history.files import read_history
+from gammamesh.model.errors import InputError
+from gammamesh.simulator.cluster import (
     ConfigOption,
     NodesOption,
     SpeedOption,
     report_progress,
     stop_on_signals,
 )
-from gammamesh.evaluation.chaos.run import ChaosOptions, run_chaos
-from gammamesh.evaluation.chaos.schedule import FAULT_NAMES
-from gammamesh.evaluation.history.checker import check_history
-from gammamesh.evaluation.history.files import read_history
-from gammamesh.model.errors import InputError
 
 
 def run_command(

@@ -16,13 +16,13 @@ from gammamesh.desk.geography import Geography
 from gammamesh.desk.site_map import Outline, read_outlines
 from gammamesh.model.errors import InputError
 from gammamesh.model.site import Site
-from gammamesh.site.config_file import read_config
-from gammamesh.site.count_file import read_counts
-from gammamesh.site.coverage_picture import draw_coverage
-from gammamesh.site.coverage_survey import CoverageSurvey
-from gammamesh.site.geometry import Points
-from gammamesh.site.regions import list_unreachable_ids, plan_regions
-from gammamesh.site.site_file import read_site
+from gammamesh.planning.files.config_file import read_config
+from gammamesh.planning.files.count_file import read_counts
+from gammamesh.planning.files.site_file import read_site
+from gammamesh.planning.topology.coverage_picture import draw_coverage
+from gammamesh.planning.topology.coverage_survey import CoverageSurvey
+from gammamesh.planning.topology.geometry import Points
+from gammamesh.planning.topology.regions import list_unreachable_ids, plan_regions
 
 PICTURE_SUFFIXES = (".png", ".svg", ".pdf")
 MAX_BACKGROUND_S = 600

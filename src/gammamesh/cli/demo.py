@@ -8,7 +8,12 @@ from typing import Annotated, Literal
 
 import typer
 
-from gammamesh.cli.cluster import (
+from gammamesh.model.errors import InputError
+from gammamesh.planning.files.config_file import read_config
+from gammamesh.planning.files.site_file import write_site
+from gammamesh.runtime.control import write_json
+from gammamesh.runtime.preparation import SiteInputs
+from gammamesh.simulator.cluster import (
     Cluster,
     ConfigOption,
     DurationOption,
@@ -21,15 +26,10 @@ from gammamesh.cli.cluster import (
     report_progress,
     stop_on_signals,
 )
-from gammamesh.cli.exercise import SOURCE_DELAY_S, Exercise, choose_positions
-from gammamesh.ground_truth.layouts import generate_layout
-from gammamesh.ground_truth.scenario import Scenario
-from gammamesh.ground_truth.world import World
-from gammamesh.model.errors import InputError
-from gammamesh.runtime.control import write_json
-from gammamesh.runtime.preparation import SiteInputs
-from gammamesh.site.config_file import read_config
-from gammamesh.site.site_file import write_site
+from gammamesh.simulator.exercise import SOURCE_DELAY_S, Exercise, choose_positions
+from gammamesh.simulator.ground_truth.layouts import generate_layout
+from gammamesh.simulator.ground_truth.scenario import Scenario
+from gammamesh.simulator.ground_truth.world import World
 
 DETECTORS_PER_SOURCE = 4000
 

@@ -12,9 +12,9 @@ from gammamesh.model.errors import InputError
 from gammamesh.model.plan import ProcessPlan
 from gammamesh.model.reading import NO_READING
 from gammamesh.model.site import Site
-from gammamesh.runtime.detectors import CountSource, run_detectors
-from gammamesh.site.count_file import read_counts
-from gammamesh.site.site_file import read_site
+from gammamesh.planning.files.count_file import read_counts
+from gammamesh.planning.files.site_file import read_site
+from gammamesh.simulator.detectors import CountSource, run_detectors
 
 HISTORY_FILE_NAME = "history.csv"
 
@@ -84,8 +84,8 @@ def _create_file_source(path: Path, site: Site, rows: list[int]) -> CountSource:
 def _create_scenario_source(path: Path | None, site: Site, rows: list[int]) -> CountSource:
     # The ground truth loads Numba, which a host that plays a count file does not need.
     from gammamesh.cli.generate import read_scenario
-    from gammamesh.ground_truth.scenario import Scenario
-    from gammamesh.ground_truth.world import World
+    from gammamesh.simulator.ground_truth.scenario import Scenario
+    from gammamesh.simulator.ground_truth.world import World
 
     worlds: dict[int, World] = {}
 

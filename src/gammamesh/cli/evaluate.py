@@ -17,9 +17,9 @@ from gammamesh.evaluation.detection.report import format_markdown, save_plot
 from gammamesh.evaluation.detection.runner import ResultLine
 from gammamesh.evaluation.detection.suite import Options, Task
 from gammamesh.evaluation.detection.suites import SUITES
-from gammamesh.ground_truth.scenario import LayoutName
 from gammamesh.model.errors import InputError
-from gammamesh.site.config_file import read_config
+from gammamesh.planning.files.config_file import read_config
+from gammamesh.simulator.ground_truth.scenario import LayoutName
 
 _SUITE_HELP = "\n\n".join(f"{name}: {suite.description}" for name, suite in SUITES.items())
 

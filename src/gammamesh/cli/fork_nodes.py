@@ -14,7 +14,7 @@ import msgspec
 
 from gammamesh.cli.main import main
 from gammamesh.runtime.kernels import load_kernels
-from gammamesh.runtime.processes import ForkRequest
+from gammamesh.simulator.processes import ForkRequest
 
 
 def run_child(request: ForkRequest) -> None:

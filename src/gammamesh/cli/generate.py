@@ -9,12 +9,12 @@ import typer
 from rich.console import Console
 from rich.progress import track
 
-from gammamesh.ground_truth.layouts import Layout, generate_layout
-from gammamesh.ground_truth.presets import PRESETS, apply_preset
-from gammamesh.ground_truth.scenario import Scenario
-from gammamesh.ground_truth.world import World
 from gammamesh.model.errors import InputError
-from gammamesh.site.site_file import write_site
+from gammamesh.planning.files.site_file import write_site
+from gammamesh.simulator.ground_truth.layouts import Layout, generate_layout
+from gammamesh.simulator.ground_truth.presets import PRESETS, apply_preset
+from gammamesh.simulator.ground_truth.scenario import Scenario
+from gammamesh.simulator.ground_truth.world import World
 
 _BLOCK_READING_COUNT = 4_000_000
 _MAX_READING_COUNT = 2**33

@@ -7,7 +7,7 @@ import typer
 
 from gammamesh.model.errors import InputError
 from gammamesh.model.plan import ProcessPlan, Role
-from gammamesh.site.plan_files import read_process_plan
+from gammamesh.planning.deployment.plan_files import read_process_plan
 
 PlanOption = Annotated[Path, typer.Option("--plan", help="The directory that `plan` wrote.")]
 NameOption = Annotated[str, typer.Option(help="This process's name in the plan.")]

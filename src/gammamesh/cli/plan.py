@@ -15,19 +15,24 @@ from msgspec import structs
 from gammamesh.model.errors import InputError
 from gammamesh.model.reading import NO_READING
 from gammamesh.model.site import Site
+from gammamesh.planning.deployment.master import (
+    MasterPlan,
+    check_unplanned,
+    read_master,
+    write_plan_directory,
+)
+from gammamesh.planning.deployment.placement import list_local_hosts, place_stations, replace_keys
+from gammamesh.planning.deployment.planner import pause_garbage_collection, plan_network
+from gammamesh.planning.deployment.survey import write_hosts_template
+from gammamesh.planning.files.config_file import read_config
+from gammamesh.planning.files.count_file import read_counts
+from gammamesh.planning.files.hosts_file import read_hosts
+from gammamesh.planning.files.site_file import read_site
+from gammamesh.planning.topology.network import SECRET_BYTES, Network, list_active_specs
+from gammamesh.planning.topology.revision import Changes, revise_network
+from gammamesh.planning.topology.routes import list_fragile_detectors, measure_tree
 from gammamesh.runtime.preparation import SiteInputs, calibrate_cluster
 from gammamesh.runtime.resources import count_cores
-from gammamesh.site.config_file import read_config
-from gammamesh.site.count_file import read_counts
-from gammamesh.site.hosts_file import read_hosts
-from gammamesh.site.master import MasterPlan, check_unplanned, read_master, write_plan_directory
-from gammamesh.site.network import SECRET_BYTES, Network, list_active_specs
-from gammamesh.site.placement import list_local_hosts, place_stations, replace_keys
-from gammamesh.site.planner import pause_garbage_collection, plan_network
-from gammamesh.site.revision import Changes, revise_network
-from gammamesh.site.routes import list_fragile_detectors, measure_tree
-from gammamesh.site.site_file import read_site
-from gammamesh.site.survey import write_hosts_template
 
 MAX_UNFORCED_SHARE = 0.1
 """Retiring or moving more of the detectors suggests the wrong site file."""

@@ -9,13 +9,13 @@ import msgspec
 import numpy as np
 import typer
 
-from gammamesh.decisions.offline import CHUNK_S, OfflineNetwork, calibrate_regions
+from gammamesh.engine.offline import CHUNK_S, OfflineNetwork, calibrate_regions
 from gammamesh.model.errors import InputError
 from gammamesh.model.record import build_decision_record
-from gammamesh.site.config_file import read_config
-from gammamesh.site.count_file import read_counts
-from gammamesh.site.regions import list_unreachable_ids, plan_regions
-from gammamesh.site.site_file import read_site
+from gammamesh.planning.files.config_file import read_config
+from gammamesh.planning.files.count_file import read_counts
+from gammamesh.planning.files.site_file import read_site
+from gammamesh.planning.topology.regions import list_unreachable_ids, plan_regions
 
 
 def run_command(

@@ -8,7 +8,12 @@ from typing import Annotated
 import msgspec
 import typer
 
-from gammamesh.cli.cluster import (
+from gammamesh.model.errors import InputError
+from gammamesh.planning.files.config_file import read_config
+from gammamesh.planning.files.count_file import read_counts
+from gammamesh.planning.files.site_file import read_site
+from gammamesh.runtime.preparation import SiteInputs
+from gammamesh.simulator.cluster import (
     Cluster,
     ConfigOption,
     DecisionRecord,
@@ -22,11 +27,6 @@ from gammamesh.cli.cluster import (
     report_progress,
     stop_on_signals,
 )
-from gammamesh.model.errors import InputError
-from gammamesh.runtime.preparation import SiteInputs
-from gammamesh.site.config_file import read_config
-from gammamesh.site.count_file import read_counts
-from gammamesh.site.site_file import read_site
 
 
 def run_command(

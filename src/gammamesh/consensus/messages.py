@@ -13,7 +13,7 @@ from msgspec.structs import astuple, fields
 
 from gammamesh.model.errors import ProtocolError
 from gammamesh.model.reading import LogPosition
-from gammamesh.wire.bits import BitReader, BitWriter
+from gammamesh.protocol.codec.bits import BitReader, BitWriter
 
 TERM_TAG_BITS = 4
 INDEX_TAG_BITS = 12

@@ -9,7 +9,7 @@ from urllib.parse import urlsplit
 import httpx
 
 from gammamesh.model.errors import InputError
-from gammamesh.site.hosts_file import is_loopback
+from gammamesh.planning.files.hosts_file import is_loopback
 
 TIMEOUT_S = 30.0
 STREAM_TIMEOUT_S = 10.0

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 
-from gammamesh.desk.link_status import RegionStatus
+from gammamesh.desk.link.status import RegionStatus
 from gammamesh.desk.schema import DeskHealth, NodeHealth, RegionHealthRecord
 from gammamesh.desk.service import Desk
 from gammamesh.model.plan import DeskPlan

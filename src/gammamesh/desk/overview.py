@@ -6,11 +6,11 @@ import time
 
 import msgspec
 
-from gammamesh.desk.coverage_cache import Conditions
 from gammamesh.desk.health import build_region_health
+from gammamesh.desk.mirror.coverage_cache import Conditions
+from gammamesh.desk.mirror.statuses import StatusSnapshot
 from gammamesh.desk.schema import Incident, InspectionItem, KnownSource
 from gammamesh.desk.service import Desk
-from gammamesh.desk.statuses import StatusSnapshot
 from gammamesh.model.decision import Reason, Verdict
 from gammamesh.model.status import EngineHealth, ReplicaState
 

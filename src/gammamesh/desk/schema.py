@@ -4,8 +4,8 @@ from typing import Literal
 
 from msgspec import Struct
 
-from gammamesh.desk.records import Disposition, KnownSourceLimits, Record
-from gammamesh.desk.sightings import TrackPoint
+from gammamesh.desk.incidents.records import Disposition, KnownSourceLimits, Record
+from gammamesh.desk.incidents.sightings import TrackPoint
 from gammamesh.model.decision import Reason, Source, Verdict
 from gammamesh.model.site import Bounds
 

@@ -13,8 +13,8 @@ import uvicorn
 from starlette.types import ASGIApp
 
 from gammamesh.model.errors import InputError
+from gammamesh.planning.files.hosts_file import is_loopback
 from gammamesh.runtime.logs import log_event
-from gammamesh.site.hosts_file import is_loopback
 
 KEEP_ALIVE_S = 75
 SOCKET_BACKLOG = 2048

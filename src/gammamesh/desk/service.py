@@ -7,22 +7,22 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from gammamesh.desk.coverage_cache import CoverageCache
 from gammamesh.desk.credentials import Credentials
 from gammamesh.desk.geography import Geography
-from gammamesh.desk.incidents import IncidentBoard
-from gammamesh.desk.inspections import InspectionBoard
-from gammamesh.desk.link import DeskLink
-from gammamesh.desk.mirror import Mirror
-from gammamesh.desk.notices import Outbox
-from gammamesh.desk.operator_log import OperatorLog
-from gammamesh.desk.peers import PeerFollower
-from gammamesh.desk.readings import ReadingCache
+from gammamesh.desk.incidents.board import IncidentBoard
+from gammamesh.desk.incidents.inspections import InspectionBoard
+from gammamesh.desk.incidents.operator_log import OperatorLog
+from gammamesh.desk.incidents.peers import PeerFollower
+from gammamesh.desk.incidents.supervisor import IncidentSupervisor
+from gammamesh.desk.link.station import DeskLink
+from gammamesh.desk.mirror.coverage_cache import CoverageCache
+from gammamesh.desk.mirror.decision_mirror import Mirror
+from gammamesh.desk.mirror.readings import ReadingCache
+from gammamesh.desk.mirror.statuses import StatusBoard
+from gammamesh.desk.mirror.store import DeskStore
+from gammamesh.desk.outputs.notices import Outbox
+from gammamesh.desk.outputs.webhook import WebhookSender
 from gammamesh.desk.site_map import Outline
-from gammamesh.desk.statuses import StatusBoard
-from gammamesh.desk.store import DeskStore
-from gammamesh.desk.supervisor import IncidentSupervisor
-from gammamesh.desk.webhook import WebhookSender
 from gammamesh.model.config import Config
 from gammamesh.model.plan import DeskPlan
 from gammamesh.model.status import RegionHealth

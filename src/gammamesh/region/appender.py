@@ -11,13 +11,13 @@ from gammamesh.consensus.types import Entry
 from gammamesh.model.decision import Decision
 from gammamesh.model.reading import LOG_START
 from gammamesh.model.status import ReplicaState
-from gammamesh.radio.port import Priority, Radio
+from gammamesh.protocol.codec.packed import PackedReadings, join_readings
+from gammamesh.protocol.link.port import Priority, Radio
 from gammamesh.region.budget import ReadingBudget
 from gammamesh.region.entries import decode_decision_entry, encode_decision_entry, is_decision_entry
 from gammamesh.region.ledger import Ledger
 from gammamesh.region.scoring import Scorer
 from gammamesh.region.state import AppliedState
-from gammamesh.wire.packed import PackedReadings, join_readings
 
 MIN_GAP_S = 10
 FRESH_LINK_FRACTION = 0.85

@@ -6,9 +6,9 @@ from operator import itemgetter
 
 from gammamesh.model.reading import Reading
 from gammamesh.model.site import RegionLayout
+from gammamesh.protocol.codec.decision_codec import encode_decision
 from gammamesh.region.ledger import Ledger
 from gammamesh.region.store import RegionStore, decode_segment
-from gammamesh.wire.decision_codec import encode_decision
 
 
 def decode_entries(

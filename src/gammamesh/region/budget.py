@@ -1,7 +1,7 @@
 """Turns a share of a link's second into a number of pending readings."""
 
+from gammamesh.protocol.codec.packed import PackedReadings
 from gammamesh.region.pending import PendingReadings
-from gammamesh.wire.packed import PackedReadings
 
 INITIAL_BYTES_PER_READING = 0.7
 MIN_SAMPLE_READING_COUNT = 10

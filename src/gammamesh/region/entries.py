@@ -1,7 +1,7 @@
 """The kinds of log entry. The first bit tells them apart; a leader's no-op is empty."""
 
 from gammamesh.model.decision import Decision
-from gammamesh.wire.decision_codec import decode_decision, encode_decision
+from gammamesh.protocol.codec.decision_codec import decode_decision, encode_decision
 
 DECISION_PREFIX = b"\x80"
 

@@ -11,15 +11,15 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from gammamesh.model.reading import LogPosition
-from gammamesh.radio.port import Priority, Radio
-from gammamesh.region.messages import READ_INDEX
-from gammamesh.wire.desk_messages import (
+from gammamesh.protocol.codec.desk_messages import (
     READ_INDEX_DECODER,
     ReadIndexReply,
     ReadIndexRequest,
     decode_message,
     encode_message,
 )
+from gammamesh.protocol.link.port import Priority, Radio
+from gammamesh.region.messages import READ_INDEX
 
 MIN_REQUEST_INTERVAL_S = 1.1
 MAX_PENDING_COUNT = 8

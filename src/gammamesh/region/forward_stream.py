@@ -9,9 +9,9 @@ from typing import NamedTuple
 
 from gammamesh.model.errors import ProtocolError
 from gammamesh.model.reading import Floor
+from gammamesh.protocol.codec.packed import PackedReadings
 from gammamesh.region.entries import is_reading_entry
 from gammamesh.region.ledger import Ledger
-from gammamesh.wire.packed import PackedReadings
 
 FIRST_SEQUENCE = 0
 LAST_SEQUENCE = 255

@@ -2,11 +2,11 @@
 
 import math
 
-from gammamesh.radio.port import Priority, Radio
+from gammamesh.protocol.codec.reading_codec import encode_block
+from gammamesh.protocol.link.port import Priority, Radio
 from gammamesh.region import messages
 from gammamesh.region.budget import ReadingBudget
 from gammamesh.region.forward_stream import Forward, ForwardEncoder
-from gammamesh.wire.reading_codec import encode_block
 
 FRESH_LINK_FRACTION = 0.7
 BACKFILL_LINK_FRACTION = 0.45

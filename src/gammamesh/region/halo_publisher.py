@@ -10,12 +10,18 @@ import numpy as np
 from gammamesh.model.address import split_replica_address
 from gammamesh.model.decision import BatchReference, Decision
 from gammamesh.model.plan import ReplicaPlan
-from gammamesh.radio.port import Priority, Radio
+from gammamesh.protocol.codec.decision_codec import encode_sources
+from gammamesh.protocol.codec.halo_messages import HaloData, Subscription
+from gammamesh.protocol.codec.packed import (
+    TIME_MASK,
+    Integers,
+    PackedReadings,
+    join_readings,
+    map_slots,
+)
+from gammamesh.protocol.codec.reading_codec import encode_block
+from gammamesh.protocol.link.port import Priority, Radio
 from gammamesh.region import messages
-from gammamesh.wire.decision_codec import encode_sources
-from gammamesh.wire.halo_messages import HaloData, Subscription
-from gammamesh.wire.packed import TIME_MASK, Integers, PackedReadings, join_readings, map_slots
-from gammamesh.wire.reading_codec import encode_block
 
 HISTORY_ENTRY_COUNT = 64
 MAX_BACKLOG_BYTES = 300

@@ -15,14 +15,14 @@ from gammamesh.model.errors import ProtocolError
 from gammamesh.model.intervals import Interval
 from gammamesh.model.plan import ReplicaPlan
 from gammamesh.model.reading import MAX_FUTURE_S
-from gammamesh.radio.port import Priority, Radio
+from gammamesh.protocol.codec.decision_codec import decode_sources
+from gammamesh.protocol.codec.desk_messages import decode_message
+from gammamesh.protocol.codec.halo_messages import HALO_DECODER, Subscription
+from gammamesh.protocol.codec.packed import Integers, map_slots
+from gammamesh.protocol.codec.reading_codec import decode_block
+from gammamesh.protocol.link.port import Priority, Radio
 from gammamesh.region import messages
 from gammamesh.region.scoring import FOLLOWER_PERIOD_S, Scorer
-from gammamesh.wire.decision_codec import decode_sources
-from gammamesh.wire.desk_messages import decode_message
-from gammamesh.wire.halo_messages import HALO_DECODER, Subscription
-from gammamesh.wire.packed import Integers, map_slots
-from gammamesh.wire.reading_codec import decode_block
 
 RENEWAL_INTERVAL_S = 60.0
 SILENCE_TIMEOUT_S = 5.0

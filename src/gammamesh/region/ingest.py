@@ -9,15 +9,15 @@ import math
 from collections import defaultdict
 
 from gammamesh.consensus.node import RaftNode
-from gammamesh.mesh.gateway import MeshGateway, Uplink
 from gammamesh.model.reading import MAX_FUTURE_S, Reading
+from gammamesh.protocol.codec.packed import pack_readings
+from gammamesh.protocol.codec.reading_codec import decode_block
+from gammamesh.protocol.mesh.gateway import MeshGateway, Uplink
 from gammamesh.region.appender import Appender
 from gammamesh.region.forward_stream import ForwardDecoder
 from gammamesh.region.forwarder import Forwarder
 from gammamesh.region.pending import PendingReadings
 from gammamesh.region.state import AppliedState
-from gammamesh.wire.packed import pack_readings
-from gammamesh.wire.reading_codec import decode_block
 
 FORWARD_DEADLINE_S = 0.6
 APPEND_DEADLINE_S = 0.97

@@ -17,9 +17,7 @@ import numpy as np
 
 from gammamesh.model.errors import ProtocolError
 from gammamesh.model.reading import Floor, Reading
-from gammamesh.region import ledger_kernels
-from gammamesh.region.entries import is_reading_entry
-from gammamesh.wire.bit_stream import (
+from gammamesh.protocol.codec.bit_stream import (
     IS_INVALID,
     Stream,
     get_written_bytes,
@@ -27,8 +25,8 @@ from gammamesh.wire.bit_stream import (
     open_reader,
     open_writer,
 )
-from gammamesh.wire.count_codec import MODEL_SIZE, UNSEEN, code_counts
-from gammamesh.wire.packed import (
+from gammamesh.protocol.codec.count_codec import MODEL_SIZE, UNSEEN, code_counts
+from gammamesh.protocol.codec.packed import (
     NO_KEYS,
     NO_READINGS,
     TIME_BITS,
@@ -41,6 +39,8 @@ from gammamesh.wire.packed import (
     unpack_floors,
     unpack_readings,
 )
+from gammamesh.region import ledger_kernels
+from gammamesh.region.entries import is_reading_entry
 
 Hole = tuple[int, int]
 

@@ -8,7 +8,7 @@ import numpy as np
 
 from gammamesh.model.kernel import compile_codec
 from gammamesh.model.reading import NO_READING
-from gammamesh.wire.bit_stream import (
+from gammamesh.protocol.codec.bit_stream import (
     IS_INVALID,
     ONE,
     Stream,
@@ -17,7 +17,7 @@ from gammamesh.wire.bit_stream import (
     code_selection,
     code_unsigned,
 )
-from gammamesh.wire.packed import TIME_BITS, TIME_MASK, Integers, PackedReadings
+from gammamesh.protocol.codec.packed import TIME_BITS, TIME_MASK, Integers, PackedReadings
 
 WINDOW_S = 16
 

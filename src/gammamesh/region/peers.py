@@ -5,11 +5,11 @@ from collections.abc import Callable
 
 import msgspec
 
-from gammamesh.mesh.gateway import MeshGateway
-from gammamesh.radio.port import Priority, Radio
+from gammamesh.protocol.codec.desk_messages import decode_message
+from gammamesh.protocol.link.port import Priority, Radio
+from gammamesh.protocol.mesh.gateway import MeshGateway
 from gammamesh.region import messages
 from gammamesh.region.clock import RegionClock
-from gammamesh.wire.desk_messages import decode_message
 
 REPORT_INTERVAL_S = 60.0
 RETRY_INTERVAL_S = 2.0

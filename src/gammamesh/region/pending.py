@@ -10,8 +10,8 @@ from itertools import islice
 import numpy as np
 
 from gammamesh.model.reading import Floor
+from gammamesh.protocol.codec.packed import TIME_BITS, TIME_MASK, PackedReadings
 from gammamesh.region.ledger import Ledger
-from gammamesh.wire.packed import TIME_BITS, TIME_MASK, PackedReadings
 
 MAX_HELD_COUNT = 60_000
 MAX_BACKFILL_COUNT = 50_000

@@ -13,7 +13,17 @@ from gammamesh.model.config import Config
 from gammamesh.model.errors import ProtocolError
 from gammamesh.model.intervals import Interval, subtract_intervals
 from gammamesh.model.plan import ReplicaPlan
-from gammamesh.radio.port import MAX_MESSAGE_BYTES, Priority, Radio
+from gammamesh.protocol.codec.decision_codec import decode_decision, encode_decision
+from gammamesh.protocol.codec.desk_messages import decode_message, encode_message
+from gammamesh.protocol.codec.repair_messages import (
+    MAX_CHUNK_BYTES,
+    REPAIR_DECODER,
+    RepairKind,
+    RepairReply,
+    RepairRequest,
+    SegmentHeader,
+)
+from gammamesh.protocol.link.port import MAX_MESSAGE_BYTES, Priority, Radio
 from gammamesh.region.messages import REPAIR
 from gammamesh.region.store import (
     ArchiveGaps,
@@ -21,16 +31,6 @@ from gammamesh.region.store import (
     RegionWrite,
     Segment,
     create_expired_segment,
-)
-from gammamesh.wire.decision_codec import decode_decision, encode_decision
-from gammamesh.wire.desk_messages import decode_message, encode_message
-from gammamesh.wire.repair_messages import (
-    MAX_CHUNK_BYTES,
-    REPAIR_DECODER,
-    RepairKind,
-    RepairReply,
-    RepairRequest,
-    SegmentHeader,
 )
 
 CHUNK_DURATION_S = 8.0

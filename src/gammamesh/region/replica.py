@@ -9,7 +9,6 @@ from collections.abc import Callable, Sequence
 
 from gammamesh.consensus.node import RaftNode
 from gammamesh.consensus.types import Entry
-from gammamesh.mesh.gateway import MeshGateway
 from gammamesh.model.address import get_replica_address, is_desk, is_detector
 from gammamesh.model.config import Config
 from gammamesh.model.decision import Decision
@@ -17,7 +16,10 @@ from gammamesh.model.errors import ProtocolError
 from gammamesh.model.plan import ReplicaPlan
 from gammamesh.model.reading import LogPosition, Reading
 from gammamesh.model.status import RegionHealth, ReplicaState
-from gammamesh.radio.port import Priority, Radio
+from gammamesh.protocol.codec.desk_messages import decode_message
+from gammamesh.protocol.codec.halo_messages import SUBSCRIPTION_DECODER
+from gammamesh.protocol.link.port import Priority, Radio
+from gammamesh.protocol.mesh.gateway import MeshGateway
 from gammamesh.region import messages
 from gammamesh.region.appender import Appender
 from gammamesh.region.budget import ReadingBudget
@@ -35,8 +37,6 @@ from gammamesh.region.reporter import DeskReporter
 from gammamesh.region.scoring import Scorer
 from gammamesh.region.state import AppliedState
 from gammamesh.region.store import RegionStore, RegionWrite
-from gammamesh.wire.desk_messages import decode_message
-from gammamesh.wire.halo_messages import SUBSCRIPTION_DECODER
 
 MAINTENANCE_INTERVAL_S = 1.9
 LEADERLESS_TIMEOUT_S = 10.0

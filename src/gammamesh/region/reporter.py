@@ -14,12 +14,8 @@ from gammamesh.model.intervals import count_members
 from gammamesh.model.plan import ReplicaPlan
 from gammamesh.model.reading import LogPosition, Reading
 from gammamesh.model.status import RegionHealth
-from gammamesh.radio.port import MAX_MESSAGE_BYTES, Priority, Radio
-from gammamesh.region.archive import is_archived_since, read_encoded_decisions
-from gammamesh.region.follower_reads import FollowerReads
-from gammamesh.region.store import RegionStore
-from gammamesh.wire.decision_codec import REASONS, VERDICTS, encode_decision
-from gammamesh.wire.desk_messages import (
+from gammamesh.protocol.codec.decision_codec import REASONS, VERDICTS, encode_decision
+from gammamesh.protocol.codec.desk_messages import (
     DESK_DECODER,
     MAX_PAGE_READING_COUNT,
     MAX_PREVIEW_COUNT,
@@ -40,7 +36,11 @@ from gammamesh.wire.desk_messages import (
     encode_health,
     encode_message,
 )
-from gammamesh.wire.reading_codec import encode_readings
+from gammamesh.protocol.codec.reading_codec import encode_readings
+from gammamesh.protocol.link.port import MAX_MESSAGE_BYTES, Priority, Radio
+from gammamesh.region.archive import is_archived_since, read_encoded_decisions
+from gammamesh.region.follower_reads import FollowerReads
+from gammamesh.region.store import RegionStore
 
 WITNESS_RETRY_S = 1.0
 UPDATE_INTERVAL_S = 4.0

@@ -8,11 +8,17 @@ from collections import deque
 
 import numpy as np
 
-from gammamesh.decisions.monitor import RegionMonitor
+from gammamesh.engine.monitor import RegionMonitor
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.decision import Decision, Source
 from gammamesh.model.site import RegionLayout
-from gammamesh.wire.packed import TIME_BITS, TIME_MASK, PackedReadings, join_readings, map_slots
+from gammamesh.protocol.codec.packed import (
+    TIME_BITS,
+    TIME_MASK,
+    PackedReadings,
+    join_readings,
+    map_slots,
+)
 
 FOLLOWER_PERIOD_S = 10
 # A follower stays behind by one halo block, so that the halo does not reach it as late data.

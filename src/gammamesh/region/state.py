@@ -6,10 +6,18 @@ from dataclasses import dataclass, field
 import msgspec
 
 from gammamesh.consensus.types import Entry, Snapshot
-from gammamesh.decisions.monitor import REPLAY_WINDOW_S
+from gammamesh.engine.monitor import REPLAY_WINDOW_S
 from gammamesh.model.decision import Decision
 from gammamesh.model.intervals import Interval
 from gammamesh.model.reading import LOG_START, LogPosition, Reading
+from gammamesh.protocol.codec.decision_codec import decode_decision, encode_decision
+from gammamesh.protocol.codec.packed import (
+    NO_READINGS,
+    TIME_MASK,
+    PackedReadings,
+    extend_span,
+    pack_readings,
+)
 from gammamesh.region.archive import decode_entries, read_archived_readings, sort_distinct
 from gammamesh.region.entries import decode_decision_entry, is_decision_entry
 from gammamesh.region.ledger import Ledger
@@ -21,8 +29,6 @@ from gammamesh.region.store import (
     RegionStore,
     RegionWrite,
 )
-from gammamesh.wire.decision_codec import decode_decision, encode_decision
-from gammamesh.wire.packed import NO_READINGS, TIME_MASK, PackedReadings, extend_span, pack_readings
 
 SnapshotFields = tuple[bytes, bytes, bytes | None]
 

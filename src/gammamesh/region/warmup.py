@@ -2,10 +2,10 @@
 
 import numpy as np
 
-from gammamesh.decisions import monitor
+from gammamesh.engine import monitor
+from gammamesh.protocol.codec.packed import extend_span, map_slots, pack_readings
+from gammamesh.protocol.codec.reading_codec import decode_block, encode_block
 from gammamesh.region.ledger import Ledger
-from gammamesh.wire.packed import extend_span, map_slots, pack_readings
-from gammamesh.wire.reading_codec import decode_block, encode_block
 
 
 def compile_kernels() -> None:

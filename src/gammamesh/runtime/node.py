@@ -10,13 +10,13 @@ import msgspec
 
 from gammamesh.model.address import get_replica_address
 from gammamesh.model.plan import ProcessPlan, ReplicaPlan
+from gammamesh.planning.deployment.plan_files import read_calibration
 from gammamesh.region.replica import Replica
 from gammamesh.region.store import RegionWrite
 from gammamesh.runtime.control import join_cluster
 from gammamesh.runtime.kernels import load_kernels, release_compiler_pages
 from gammamesh.runtime.logs import log_event
 from gammamesh.runtime.udp import UdpRunner, run_process
-from gammamesh.site.plan_files import read_calibration
 from gammamesh.storage.database import NodeDatabase
 from gammamesh.storage.errors import StorageError
 

@@ -14,22 +14,22 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from gammamesh.decisions.monitor import calibrate_region
+from gammamesh.engine.monitor import calibrate_region
 from gammamesh.model.config import Config
 from gammamesh.model.errors import InputError
 from gammamesh.model.plan import ProcessPlan
 from gammamesh.model.site import RegionLayout, Site
-from gammamesh.runtime import resources
-from gammamesh.runtime.clock import SiteClock
-from gammamesh.runtime.kernels import load_kernels
-from gammamesh.site.plan_files import (
+from gammamesh.planning.deployment.plan_files import (
     read_process_plan,
     read_record,
     write_calibration,
     write_deployment,
     write_record,
 )
-from gammamesh.site.planner import plan_deployment
+from gammamesh.planning.deployment.planner import plan_deployment
+from gammamesh.runtime import resources
+from gammamesh.runtime.clock import SiteClock
+from gammamesh.runtime.kernels import load_kernels
 
 MANIFEST_FILE_NAME = "launch.manifest"
 RESUME_MARGIN_S = 5

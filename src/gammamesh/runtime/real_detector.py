@@ -7,9 +7,9 @@ import threading
 from collections.abc import Iterator
 from pathlib import Path
 
-from gammamesh.mesh.detector import DetectorStation
 from gammamesh.model.errors import InputError
 from gammamesh.model.plan import ProcessPlan
+from gammamesh.protocol.mesh.detector import DetectorStation
 from gammamesh.runtime.control import join_cluster
 from gammamesh.runtime.logs import log_event
 from gammamesh.runtime.udp import UdpRunner, run_process

@@ -17,8 +17,8 @@ import uvloop
 
 from gammamesh.model.errors import InputError
 from gammamesh.model.plan import LinkKeys, ProcessPlan
-from gammamesh.radio.host import TICKS_PER_S, StationHost
-from gammamesh.radio.port import Radio, Station
+from gammamesh.protocol.link.host import TICKS_PER_S, StationHost
+from gammamesh.protocol.link.port import Radio, Station
 from gammamesh.runtime.clock import SiteClock
 from gammamesh.runtime.control import ControlDirectory, Faults
 from gammamesh.runtime.datagram import pack_datagrams, unpack_datagram

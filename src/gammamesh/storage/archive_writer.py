@@ -4,9 +4,9 @@ import sqlite3
 
 from gammamesh.model.decision import Decision
 from gammamesh.model.intervals import Interval
+from gammamesh.protocol.codec.decision_codec import encode_decision
 from gammamesh.region.store import Segment, create_expired_segment
 from gammamesh.storage.sqlite_file import compute_checksum
-from gammamesh.wire.decision_codec import encode_decision
 
 CONTEXT_S = 900
 """Readings this long before a cited interval are kept too: audits learn backgrounds from them."""

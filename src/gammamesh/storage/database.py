@@ -12,6 +12,7 @@ import msgspec
 
 from gammamesh.consensus.types import Entry
 from gammamesh.model.config.storage import StorageConfig
+from gammamesh.protocol.codec.decision_codec import decode_decision
 from gammamesh.region.store import SEGMENT_ENTRY_COUNT, RegionWrite
 from gammamesh.storage import archive_writer
 from gammamesh.storage.archive_writer import ArchiveWriter
@@ -19,7 +20,6 @@ from gammamesh.storage.errors import CorruptStorageError
 from gammamesh.storage.region_log import RegionLog
 from gammamesh.storage.region_store import SqliteRegionStore
 from gammamesh.storage.sqlite_file import FileFormat, SqliteFile, compute_checksum
-from gammamesh.wire.decision_codec import decode_decision
 
 FILE_NAME = "node.sqlite"
 FILE_FORMAT = FileFormat(

@@ -7,12 +7,12 @@ from typing import Any
 from gammamesh.consensus.types import StoredState
 from gammamesh.model.decision import Decision
 from gammamesh.model.intervals import Interval, subtract_intervals
+from gammamesh.protocol.codec.decision_codec import decode_decision
 from gammamesh.region.store import ArchiveGaps, Checkpoint, RegionWrite, Segment
 from gammamesh.storage.archive_writer import CONTEXT_S, IS_CITED
 from gammamesh.storage.errors import CorruptStorageError, StorageError
 from gammamesh.storage.region_log import RegionLog
 from gammamesh.storage.sqlite_file import SqliteFile, compute_checksum
-from gammamesh.wire.decision_codec import decode_decision
 
 
 class SqliteRegionStore:

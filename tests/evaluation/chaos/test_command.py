@@ -6,7 +6,7 @@ import pytest
 
 from gammamesh.evaluation.history.checker import check_history
 from gammamesh.evaluation.history.files import read_history
-from gammamesh.runtime.processes import GAMMAMESH_COMMAND
+from gammamesh.simulator.processes import GAMMAMESH_COMMAND
 
 
 def run_chaos(*arguments):

@@ -1,6 +1,6 @@
 from gammamesh.evaluation.detection.history import History
-from gammamesh.ground_truth.scenario import SourceTruth
 from gammamesh.model.decision import Decision, Reason, Source, Verdict
+from gammamesh.simulator.ground_truth.scenario import SourceTruth
 
 
 def build_source(incident: str, x_m: float, merged_into: str | None = None) -> Source:

@@ -7,9 +7,9 @@ from gammamesh.evaluation.detection.methods.geometry import compute_responses
 from gammamesh.evaluation.detection.methods.oracle import Oracle
 from gammamesh.evaluation.detection.methods.practical import PracticalMethods
 from gammamesh.evaluation.detection.methods.rao_chin import solve_apollonius
-from gammamesh.ground_truth.layouts import generate_site
-from gammamesh.ground_truth.scenario import Fault, Scenario, Shower, SourceTruth
-from gammamesh.ground_truth.world import World
+from gammamesh.simulator.ground_truth.layouts import generate_site
+from gammamesh.simulator.ground_truth.scenario import Fault, Scenario, Shower, SourceTruth
+from gammamesh.simulator.ground_truth.world import World
 
 SITE = generate_site("grid", 100, 1)
 POINTS_M = np.column_stack([SITE.x_m, SITE.y_m, SITE.height_m])

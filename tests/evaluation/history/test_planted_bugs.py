@@ -4,9 +4,9 @@ import pytest
 
 from gammamesh.consensus.node import RaftNode
 from gammamesh.consensus.recovery import Recovery
-from gammamesh.desk.link_status import StatusTracker
+from gammamesh.desk.link.status import StatusTracker
 from gammamesh.evaluation.history.checker import check_history
-from gammamesh.radio.host import TICKS_PER_S
+from gammamesh.protocol.link.host import TICKS_PER_S
 from gammamesh.region.ledger import Ledger
 from gammamesh.region.replica import Replica
 from gammamesh.region.reporter import DeskReporter

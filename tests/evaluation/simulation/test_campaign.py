@@ -8,7 +8,7 @@ import pytest
 
 from gammamesh.consensus.node import RaftNode
 from gammamesh.consensus.peers import Outbox
-from gammamesh.desk import link_status
+from gammamesh.desk.link import status as link_status
 from gammamesh.evaluation.simulation.campaign import run_seed
 from gammamesh.evaluation.simulation.cluster import Cluster
 from gammamesh.evaluation.simulation.records import InvariantError

@@ -19,9 +19,9 @@ from gammamesh.desk.api.support import (
     read_body,
 )
 from gammamesh.desk.health import build_desk_health, build_region_health
-from gammamesh.desk.metrics import Snapshot
+from gammamesh.desk.incidents.records import Coordinate
+from gammamesh.desk.outputs.metrics import Snapshot
 from gammamesh.desk.overview import Overview
-from gammamesh.desk.records import Coordinate
 from gammamesh.desk.schema import DeskHealth, RegionHealthRecord
 from gammamesh.desk.service import Desk
 from gammamesh.desk.site_map import SiteMap, fit_mercator_transform

@@ -6,7 +6,7 @@ from fastapi import APIRouter, HTTPException, Path, Query, Response
 
 from gammamesh.desk.api.regions import RETRY_HEADERS, check_sequence
 from gammamesh.desk.api.support import ViewerDesk, build_json_response, describe_route
-from gammamesh.desk.audit_evidence import Evidence, list_evidence_ranges
+from gammamesh.desk.audit.evidence import Evidence, list_evidence_ranges
 from gammamesh.model.reading import NO_READING
 from gammamesh.storage.archive_writer import CONTEXT_S
 

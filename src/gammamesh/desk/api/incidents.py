@@ -8,8 +8,8 @@ import msgspec
 from fastapi import APIRouter, HTTPException, Query, Response
 
 from gammamesh.desk.api.support import ViewerDesk, build_json_response, describe_route
-from gammamesh.desk.cap import CAP_MEDIA_TYPE, build_atom_feed
-from gammamesh.desk.exports import build_csv, build_geojson
+from gammamesh.desk.outputs.cap import CAP_MEDIA_TYPE, build_atom_feed
+from gammamesh.desk.outputs.exports import build_csv, build_geojson
 from gammamesh.desk.schema import DetectorReadings, HistoryEntry, Incident
 from gammamesh.desk.service import Desk
 

@@ -15,7 +15,14 @@ from gammamesh.desk.api.support import (
     describe_route,
     read_body,
 )
-from gammamesh.desk.records import Disposition, KnownSourceLimits, Name, Record, RecordKind, Text
+from gammamesh.desk.incidents.records import (
+    Disposition,
+    KnownSourceLimits,
+    Name,
+    Record,
+    RecordKind,
+    Text,
+)
 from gammamesh.desk.schema import Handover, InspectionItem, KnownSource, RecordPage
 from gammamesh.desk.service import Desk
 from gammamesh.model.decision import Verdict

@@ -8,13 +8,13 @@ from fastapi import APIRouter, Header, HTTPException, Query, Response
 from fastapi.responses import StreamingResponse
 
 from gammamesh.desk.api.support import ViewerDesk, build_json_response, check_region, describe_route
-from gammamesh.desk.coverage_cache import Conditions, CoverageGrid
-from gammamesh.desk.cursor import Cursor, decode_cursor, encode_cursor
-from gammamesh.desk.events import stream_events
-from gammamesh.desk.mirror import PAGE_SIZE, Mirror
+from gammamesh.desk.mirror.coverage_cache import Conditions, CoverageGrid
+from gammamesh.desk.mirror.cursor import Cursor, decode_cursor, encode_cursor
+from gammamesh.desk.mirror.decision_mirror import PAGE_SIZE, Mirror
+from gammamesh.desk.mirror.events import stream_events
+from gammamesh.desk.mirror.statuses import StatusSnapshot
 from gammamesh.desk.schema import DecisionRecord, DetectorReadings, RegionStatusRecord
 from gammamesh.desk.service import Desk
-from gammamesh.desk.statuses import StatusSnapshot
 
 MAX_READING_COUNT = 200_000
 RETRY_HEADERS = {"Retry-After": "1"}

@@ -17,9 +17,9 @@ from gammamesh.evaluation.chaos.readers import Recording
 from gammamesh.evaluation.history.events import Fault, Recovery
 from gammamesh.model.address import get_desk_address, get_replica_address
 from gammamesh.runtime.control import ControlDirectory, Faults, LinkCut
-from gammamesh.runtime.launched import LaunchedCluster
-from gammamesh.runtime.processes import ProcessGroup
 from gammamesh.runtime.resources import LOOPBACK
+from gammamesh.simulator.launched import LaunchedCluster
+from gammamesh.simulator.processes import ProcessGroup
 
 CONTROL_DELAY_S = 1.0
 """Wall seconds for every process to read a change of the faults file."""

@@ -18,19 +18,19 @@ from gammamesh.evaluation.chaos.readers import Recording
 from gammamesh.evaluation.chaos.schedule import CALIBRATION_S, Episode, Schedule, draw_schedule
 from gammamesh.evaluation.history.collection import build_manifest, collect_files
 from gammamesh.evaluation.history.files import EventWriter, write_truth
-from gammamesh.ground_truth.layouts import generate_site
-from gammamesh.ground_truth.scenario import Scenario
-from gammamesh.ground_truth.world import World
 from gammamesh.model.errors import InputError
 from gammamesh.model.plan import ProcessPlan
 from gammamesh.model.reading import NO_READING
-from gammamesh.runtime.launched import LaunchedCluster
+from gammamesh.planning.deployment.plan_files import read_process_plan
+from gammamesh.planning.deployment.planner import pack_replicas
+from gammamesh.planning.files.config_file import read_config
+from gammamesh.planning.files.site_file import write_site
+from gammamesh.planning.topology.regions import plan_regions
 from gammamesh.runtime.resources import choose_node_limit, count_cores
-from gammamesh.site.config_file import read_config
-from gammamesh.site.plan_files import read_process_plan
-from gammamesh.site.planner import pack_replicas
-from gammamesh.site.regions import plan_regions
-from gammamesh.site.site_file import write_site
+from gammamesh.simulator.ground_truth.layouts import generate_site
+from gammamesh.simulator.ground_truth.scenario import Scenario
+from gammamesh.simulator.ground_truth.world import World
+from gammamesh.simulator.launched import LaunchedCluster
 
 DRAIN_S = 45
 """The run ends after this long without an acknowledged count, once no archive is under repair."""

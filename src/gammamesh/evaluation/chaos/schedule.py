@@ -10,8 +10,8 @@ from random import Random
 from typing import NamedTuple
 
 from gammamesh.evaluation.chaos.episodes import EPISODES
-from gammamesh.ground_truth.scenario import SourceTruth
 from gammamesh.model.site import Bounds
+from gammamesh.simulator.ground_truth.scenario import SourceTruth
 
 DESK_FAULTS = ("desk-kill", "desk-pause")
 FAULT_NAMES = (*EPISODES, *DESK_FAULTS, "site-kill")

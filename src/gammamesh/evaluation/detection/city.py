@@ -8,13 +8,13 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from gammamesh.evaluation.detection.suite import Options
-from gammamesh.ground_truth import events
-from gammamesh.ground_truth.layouts import MEAN_SPACING_M, generate_layout
-from gammamesh.ground_truth.scenario import LayoutName, Scenario
-from gammamesh.ground_truth.world import World
 from gammamesh.model.config.planner import PlannerConfig
 from gammamesh.model.site import Bounds, RegionLayout
-from gammamesh.site.regions import plan_regions
+from gammamesh.planning.topology.regions import plan_regions
+from gammamesh.simulator.ground_truth import events
+from gammamesh.simulator.ground_truth.layouts import MEAN_SPACING_M, generate_layout
+from gammamesh.simulator.ground_truth.scenario import LayoutName, Scenario
+from gammamesh.simulator.ground_truth.world import World
 
 Position = tuple[float, float]
 

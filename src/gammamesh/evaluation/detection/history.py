@@ -6,8 +6,8 @@ from collections.abc import Iterable, Iterator
 import numpy as np
 from numpy.typing import NDArray
 
-from gammamesh.ground_truth.scenario import SourceTruth
 from gammamesh.model.decision import Decision, Reason, Source, Verdict
+from gammamesh.simulator.ground_truth.scenario import SourceTruth
 
 MATCH_DISTANCE_M = 100.0
 """An incident farther than this from a source does not count as its detection."""

@@ -18,10 +18,10 @@ from gammamesh.evaluation.detection.city import (
 )
 from gammamesh.evaluation.detection.replay import Calibration
 from gammamesh.evaluation.detection.suite import Task
-from gammamesh.ground_truth import events
-from gammamesh.ground_truth.detectors import DAY_S, Detectors
-from gammamesh.ground_truth.scenario import Fault, Realism, Scenario, Shower, SourceTruth
-from gammamesh.ground_truth.sources import compute_excess
+from gammamesh.simulator.ground_truth import events
+from gammamesh.simulator.ground_truth.detectors import DAY_S, Detectors
+from gammamesh.simulator.ground_truth.scenario import Fault, Realism, Scenario, Shower, SourceTruth
+from gammamesh.simulator.ground_truth.sources import compute_excess
 
 LEARNING_SHOWER_COUNT = 2
 _LEARNING_INTERVAL_S = 7200

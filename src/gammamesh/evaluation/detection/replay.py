@@ -1,12 +1,12 @@
 """Runs the production engine on a scenario."""
 
-from gammamesh.decisions.monitor import REPLAY_WINDOW_S, RegionMonitor
-from gammamesh.decisions.offline import OfflineNetwork, calibrate_regions
+from gammamesh.engine.monitor import REPLAY_WINDOW_S, RegionMonitor
+from gammamesh.engine.offline import OfflineNetwork, calibrate_regions
 from gammamesh.evaluation.detection.city import City
 from gammamesh.evaluation.detection.history import History
-from gammamesh.ground_truth.scenario import Scenario
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.site import RegionLayout
+from gammamesh.simulator.ground_truth.scenario import Scenario
 
 _BLOCK_S = 3600
 

@@ -8,8 +8,8 @@ import numpy as np
 from msgspec import Struct
 
 from gammamesh.evaluation.detection.report import Report
-from gammamesh.ground_truth.scenario import LayoutName
 from gammamesh.model.config import Config
+from gammamesh.simulator.ground_truth.scenario import LayoutName
 
 CaseT = TypeVar("CaseT")
 RowT = TypeVar("RowT")

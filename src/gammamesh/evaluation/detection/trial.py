@@ -3,7 +3,7 @@
 import numpy as np
 from msgspec import Struct
 
-from gammamesh.detection.coverage import CellClass
+from gammamesh.engine.coverage import CellClass
 from gammamesh.evaluation.detection.city import surround_position
 from gammamesh.evaluation.detection.history import MATCH_DISTANCE_M, History, measure_error
 from gammamesh.evaluation.detection.methods.oracle import LocalOracle
@@ -14,9 +14,9 @@ from gammamesh.evaluation.detection.placement import (
 )
 from gammamesh.evaluation.detection.replay import Calibration, Replay
 from gammamesh.evaluation.detection.suite import Task
-from gammamesh.ground_truth.scenario import Scenario, SourceTruth
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.decision import Source, Verdict
+from gammamesh.simulator.ground_truth.scenario import Scenario, SourceTruth
 
 DEADLINE_S = 90
 COVERED_DEADLINE_S = 80

@@ -14,11 +14,11 @@ import numpy as np
 from gammamesh.evaluation.history.events import Batch, Decision, Manifest, Receipt, Source, Status
 from gammamesh.evaluation.history.files import write_log, write_stamps
 from gammamesh.evaluation.history.tables import ReplicaLog, Stamps, pack_keys
-from gammamesh.ground_truth.scenario import Scenario
 from gammamesh.model.plan import DeskPlan, ProcessPlan
 from gammamesh.model.site import RegionLayout
 from gammamesh.region.ledger import Ledger
 from gammamesh.region.store import RegionStore, decode_segment
+from gammamesh.simulator.ground_truth.scenario import Scenario
 from gammamesh.storage.database import NodeDatabase
 from gammamesh.storage.errors import StorageError
 

@@ -4,9 +4,9 @@ from typing import Literal
 
 from msgspec import Struct
 
-from gammamesh.ground_truth.scenario import SourceTruth
 from gammamesh.model.site import Bounds
 from gammamesh.runtime.control import LinkCut
+from gammamesh.simulator.ground_truth.scenario import SourceTruth
 
 FORMAT_VERSION = 1
 

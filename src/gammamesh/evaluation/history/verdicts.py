@@ -9,8 +9,8 @@ from gammamesh.evaluation.history.ordering import STATUS_LIFETIME_S
 from gammamesh.evaluation.history.outages import find_interval, has_overlap
 from gammamesh.evaluation.history.report import Report
 from gammamesh.evaluation.history.views import RegionView, list_events
-from gammamesh.ground_truth.scenario import SourceTruth
 from gammamesh.model.address import is_detector
+from gammamesh.simulator.ground_truth.scenario import SourceTruth
 
 ALARM_DEADLINE_S = 90.0
 ALARM_PROBABILITY = 0.99

@@ -15,12 +15,12 @@ from gammamesh.evaluation.simulation.invariants import InvariantChecker
 from gammamesh.evaluation.simulation.node_process import NodeProcess
 from gammamesh.evaluation.simulation.process import Environment, Process
 from gammamesh.evaluation.simulation.site import SiteSpec, prepare_site
-from gammamesh.ground_truth.scenario import Scenario
-from gammamesh.ground_truth.world import World
 from gammamesh.model.address import is_detector
 from gammamesh.model.config.radio import RadioConfig
-from gammamesh.radio.host import TICKS_PER_S
-from gammamesh.wire.frame import ADDRESSES
+from gammamesh.protocol.codec.frame import ADDRESSES
+from gammamesh.protocol.link.host import TICKS_PER_S
+from gammamesh.simulator.ground_truth.scenario import Scenario
+from gammamesh.simulator.ground_truth.world import World
 
 CAPTURED_FRAME_COUNT = 2000
 

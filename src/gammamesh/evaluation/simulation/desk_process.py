@@ -1,14 +1,14 @@
 """A simulated desk: the production desk link, with a mirror that survives restarts."""
 
-from gammamesh.desk.link import DeskLink
-from gammamesh.desk.link_status import RegionStatus
+from gammamesh.desk.link.station import DeskLink
+from gammamesh.desk.link.status import RegionStatus
 from gammamesh.evaluation.simulation.invariants import InvariantChecker
 from gammamesh.evaluation.simulation.process import Environment, Process
 from gammamesh.model.address import get_desk_address
 from gammamesh.model.decision import Decision
 from gammamesh.model.plan import DeskPlan
 from gammamesh.model.reading import LogPosition
-from gammamesh.radio.host import StationHost
+from gammamesh.protocol.link.host import StationHost
 
 
 class DeskProcess(Process):

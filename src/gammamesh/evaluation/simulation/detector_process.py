@@ -5,9 +5,9 @@ from collections.abc import Sequence
 from gammamesh.evaluation.simulation.invariants import InvariantChecker
 from gammamesh.evaluation.simulation.process import Environment, Process
 from gammamesh.evaluation.simulation.records import DetectorRecord
-from gammamesh.mesh.detector import DetectorStation
 from gammamesh.model.plan import DetectorPlan
-from gammamesh.radio.host import StationHost
+from gammamesh.protocol.link.host import StationHost
+from gammamesh.protocol.mesh.detector import DetectorStation
 
 
 class DetectorProcess(Process):

@@ -7,7 +7,7 @@ from typing import NamedTuple
 from gammamesh.evaluation.simulation.cluster import Cluster
 from gammamesh.evaluation.simulation.node_process import NodeProcess
 from gammamesh.evaluation.simulation.process import Process
-from gammamesh.wire.frame import ADDRESSES, MAX_FRAME_BYTES
+from gammamesh.protocol.codec.frame import ADDRESSES, MAX_FRAME_BYTES
 
 MAX_CLOCK_ERROR_S = 600
 FORGED_FRAME_COUNT = 40

@@ -5,14 +5,14 @@ from weakref import WeakKeyDictionary
 
 from gammamesh.consensus.limits import WITNESS_TERM_JUMP
 from gammamesh.consensus.types import Entry
-from gammamesh.desk.link_status import RegionStatus
+from gammamesh.desk.link.status import RegionStatus
 from gammamesh.evaluation.simulation.process import Environment
 from gammamesh.evaluation.simulation.records import DetectorRecord, InvariantError, RegionRecord
 from gammamesh.model.decision import Decision, Verdict
 from gammamesh.model.plan import DetectorPlan
 from gammamesh.model.site import RegionLayout
+from gammamesh.protocol.codec.frame import MAX_FRAME_BYTES
 from gammamesh.region.replica import Replica
-from gammamesh.wire.frame import MAX_FRAME_BYTES
 
 STATUS_LIFETIME_S = 10.0
 MAX_BURST_BYTES = 2 * MAX_FRAME_BYTES

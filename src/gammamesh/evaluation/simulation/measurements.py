@@ -8,10 +8,10 @@ from gammamesh.evaluation.simulation.cluster import Cluster
 from gammamesh.evaluation.simulation.node_process import NodeProcess
 from gammamesh.evaluation.simulation.records import InvariantError
 from gammamesh.evaluation.simulation.site import SiteSpec
-from gammamesh.ground_truth.scenario import SourceTruth
 from gammamesh.model.config.radio import RadioConfig
 from gammamesh.model.decision import Decision, Verdict
 from gammamesh.region.entries import is_reading_entry
+from gammamesh.simulator.ground_truth.scenario import SourceTruth
 
 Samples = dict[str, list[float]]
 """The values that one trial measured, by name. Names end in their unit."""

@@ -5,7 +5,7 @@ from gammamesh.evaluation.simulation.invariants import InvariantChecker
 from gammamesh.evaluation.simulation.process import Environment, Process
 from gammamesh.model.address import get_replica_address
 from gammamesh.model.plan import ReplicaPlan
-from gammamesh.radio.host import StationHost
+from gammamesh.protocol.link.host import StationHost
 from gammamesh.region.replica import Replica
 from gammamesh.region.store import ArchiveGaps, RegionWrite
 from gammamesh.storage.database import NodeDatabase

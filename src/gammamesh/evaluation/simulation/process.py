@@ -8,8 +8,8 @@ from random import Random
 from gammamesh.evaluation.simulation.site import START_S
 from gammamesh.model.config import Config
 from gammamesh.model.plan import LinkKeys
-from gammamesh.radio.host import TICKS_PER_S, StationHost
-from gammamesh.radio.port import Radio
+from gammamesh.protocol.link.host import TICKS_PER_S, StationHost
+from gammamesh.protocol.link.port import Radio
 
 MAX_INBOX_FRAME_COUNT = 300
 """A paused process's socket buffer drops frames beyond this."""

@@ -6,9 +6,9 @@ from typing import NamedTuple
 from gammamesh.consensus.types import Entry
 from gammamesh.model.decision import Decision
 from gammamesh.model.reading import NO_READING
+from gammamesh.protocol.codec.decision_codec import decode_decision
 from gammamesh.region.entries import DECISION_PREFIX, is_decision_entry
 from gammamesh.region.ledger import Ledger
-from gammamesh.wire.decision_codec import decode_decision
 
 ReadingKey = tuple[int, int]
 """(slot, time_s)."""

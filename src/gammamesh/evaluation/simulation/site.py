@@ -4,14 +4,14 @@ from functools import cache
 from random import Random
 from typing import NamedTuple
 
-from gammamesh.decisions.monitor import calibrate_region
-from gammamesh.ground_truth.layouts import generate_site
-from gammamesh.ground_truth.scenario import LayoutName, Scenario
-from gammamesh.ground_truth.world import World
+from gammamesh.engine.monitor import calibrate_region
 from gammamesh.model.config import Config
 from gammamesh.model.config.planner import PlannerConfig
 from gammamesh.model.site import Site
-from gammamesh.site.planner import Deployment, plan_deployment
+from gammamesh.planning.deployment.planner import Deployment, plan_deployment
+from gammamesh.simulator.ground_truth.layouts import generate_site
+from gammamesh.simulator.ground_truth.scenario import LayoutName, Scenario
+from gammamesh.simulator.ground_truth.world import World
 
 START_S = 3600
 """The site time at which every run starts. The seconds before it calibrate the regions."""

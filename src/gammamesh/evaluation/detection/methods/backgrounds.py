@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 from scipy.ndimage import maximum_filter1d, uniform_filter1d
 from scipy.spatial import KDTree
 
-from gammamesh.ground_truth.detectors import Floats
+from gammamesh.simulator.ground_truth.detectors import Floats
 
 _EXCLUDED_NEIGHBOR_COUNT = 6
 _SCALE_NEIGHBOR_COUNT = 40

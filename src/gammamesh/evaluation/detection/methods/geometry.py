@@ -2,9 +2,9 @@
 
 import numpy as np
 
-from gammamesh.ground_truth.detectors import Floats
-from gammamesh.ground_truth.sources import compute_falloff
 from gammamesh.model.site import Bounds
+from gammamesh.simulator.ground_truth.detectors import Floats
+from gammamesh.simulator.ground_truth.sources import compute_falloff
 
 CELL_SIZE_M = 10.0
 

@@ -8,7 +8,7 @@ import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
-from gammamesh.ground_truth.detectors import Floats
+from gammamesh.simulator.ground_truth.detectors import Floats
 
 Indexes = NDArray[np.int64]
 

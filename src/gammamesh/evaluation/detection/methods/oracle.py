@@ -19,11 +19,11 @@ from gammamesh.evaluation.detection.methods.geometry import (
     compute_responses,
     list_cells,
 )
-from gammamesh.ground_truth.detectors import Floats
-from gammamesh.ground_truth.sampling import Rates
-from gammamesh.ground_truth.scenario import Scenario
-from gammamesh.ground_truth.world import World
 from gammamesh.model.config.detection import DetectionConfig
+from gammamesh.simulator.ground_truth.detectors import Floats
+from gammamesh.simulator.ground_truth.sampling import Rates
+from gammamesh.simulator.ground_truth.scenario import Scenario
+from gammamesh.simulator.ground_truth.world import World
 
 CORROBORATION_NATS = 4.4
 """The log likelihood ratio that the best cell must keep without any one detector.

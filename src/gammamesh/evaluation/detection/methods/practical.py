@@ -12,8 +12,8 @@ from gammamesh.evaluation.detection.methods import kernels
 from gammamesh.evaluation.detection.methods.geometry import compute_responses, list_cells
 from gammamesh.evaluation.detection.methods.kernels import Indexes
 from gammamesh.evaluation.detection.methods.rao_chin import trace_rao_chin
-from gammamesh.ground_truth.detectors import Floats
 from gammamesh.model.site import Bounds
+from gammamesh.simulator.ground_truth.detectors import Floats
 
 METHOD_NAMES = ("Rao and Chin", "Per-detector CUSUM", "Group k-sigma", "CUSUM scan")
 

@@ -15,8 +15,8 @@ from gammamesh.evaluation.detection.methods.kernels import (
     create_trace,
     record_score,
 )
-from gammamesh.ground_truth.detectors import Floats
-from gammamesh.ground_truth.sources import REFERENCE_DISTANCE_M
+from gammamesh.simulator.ground_truth.detectors import Floats
+from gammamesh.simulator.ground_truth.sources import REFERENCE_DISTANCE_M
 
 _ESTIMATE_INTERVAL_S = 4
 _ESTIMATE_WINDOW_S = 16

@@ -4,15 +4,15 @@ import itertools
 
 import numpy as np
 
-from gammamesh.decisions.offline import trace_background
+from gammamesh.engine.offline import trace_background
 from gammamesh.evaluation.detection.city import expand_bounds
 from gammamesh.evaluation.detection.methods.backgrounds import MOVING_AVERAGES, WARM_UP_S
 from gammamesh.evaluation.detection.methods.practical import METHOD_NAMES, PracticalMethods
 from gammamesh.evaluation.detection.replay import Calibration
-from gammamesh.ground_truth.detectors import Floats
-from gammamesh.ground_truth.scenario import Scenario
-from gammamesh.ground_truth.world import World
 from gammamesh.model.site import Bounds, RegionLayout
+from gammamesh.simulator.ground_truth.detectors import Floats
+from gammamesh.simulator.ground_truth.scenario import Scenario
+from gammamesh.simulator.ground_truth.world import World
 
 ENGINE_BACKGROUND = "engine's background"
 VARIANTS = tuple(itertools.product([*MOVING_AVERAGES, ENGINE_BACKGROUND], METHOD_NAMES))

@@ -29,9 +29,9 @@ from gammamesh.evaluation.detection.statistics import (
 from gammamesh.evaluation.detection.suite import Options, Suite, Task
 from gammamesh.evaluation.detection.suites.false_alarms import Episode, draw_episode
 from gammamesh.evaluation.detection.trial import DEADLINE_S, score_trial
-from gammamesh.ground_truth.detectors import DAY_S, Floats
-from gammamesh.ground_truth.events import FAULTS_PER_DETECTOR_YEAR
 from gammamesh.model.errors import InputError
+from gammamesh.simulator.ground_truth.detectors import DAY_S, Floats
+from gammamesh.simulator.ground_truth.events import FAULTS_PER_DETECTOR_YEAR
 
 _CONDITIONS = Conditions(weather="week", is_learned=True, lead_s=WARM_UP_S)
 _EPISODE_S = 1200

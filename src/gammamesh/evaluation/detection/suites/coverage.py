@@ -3,7 +3,7 @@
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gammamesh.detection.coverage import CellClass
+from gammamesh.engine.coverage import CellClass
 from gammamesh.evaluation.detection.methods.oracle import LocalOracle
 from gammamesh.evaluation.detection.placement import Conditions, draw_trials
 from gammamesh.evaluation.detection.report import Check, Report, Table
@@ -11,7 +11,7 @@ from gammamesh.evaluation.detection.statistics import measure_share
 from gammamesh.evaluation.detection.suite import Options, Suite, Task
 from gammamesh.evaluation.detection.suites import delay
 from gammamesh.evaluation.detection.trial import COVERED_DEADLINE_S, get_cell_class, start_replay
-from gammamesh.ground_truth import events
+from gammamesh.simulator.ground_truth import events
 
 _REPEAT_COUNT = 300
 

@@ -13,13 +13,13 @@ from gammamesh.evaluation.detection.replay import Calibration, Replay
 from gammamesh.evaluation.detection.report import Check, Curve, Plot, Report, Table
 from gammamesh.evaluation.detection.statistics import format_rate, measure_share
 from gammamesh.evaluation.detection.suite import Options, Suite, Task
-from gammamesh.ground_truth import events
-from gammamesh.ground_truth.detectors import DAY_S
-from gammamesh.ground_truth.scenario import Fault, FaultKind, Obstruction, Scenario
-from gammamesh.ground_truth.world import World
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.decision import Verdict
 from gammamesh.model.site import RegionLayout
+from gammamesh.simulator.ground_truth import events
+from gammamesh.simulator.ground_truth.detectors import DAY_S
+from gammamesh.simulator.ground_truth.scenario import Fault, FaultKind, Obstruction, Scenario
+from gammamesh.simulator.ground_truth.world import World
 
 RAIN_FRACTION = 0.02
 """A region is in rain while the background at any of its detectors is raised by this much."""

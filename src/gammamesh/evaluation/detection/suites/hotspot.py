@@ -24,7 +24,7 @@ from gammamesh.evaluation.detection.statistics import (
 )
 from gammamesh.evaluation.detection.suite import Options, Suite, Task
 from gammamesh.evaluation.detection.trial import DEADLINE_S, find_later_source
-from gammamesh.ground_truth import events
+from gammamesh.simulator.ground_truth import events
 
 _MATCH_DISTANCE_M = 45.0
 

@@ -22,9 +22,9 @@ from gammamesh.evaluation.detection.trial import (
     find_later_source,
     start_replay,
 )
-from gammamesh.ground_truth import events
-from gammamesh.ground_truth.detectors import DAY_S
 from gammamesh.model.decision import Reason, Verdict
+from gammamesh.simulator.ground_truth import events
+from gammamesh.simulator.ground_truth.detectors import DAY_S
 
 _PRESENCE_S = 300
 _SHOWER_INTERVAL_S = 8 * 3600

@@ -15,7 +15,7 @@ from gammamesh.evaluation.detection.report import Check, Report, Table
 from gammamesh.evaluation.detection.statistics import format_quantiles, measure_share
 from gammamesh.evaluation.detection.suite import Options, Suite, Task
 from gammamesh.evaluation.detection.trial import DEADLINE_S
-from gammamesh.ground_truth import events
+from gammamesh.simulator.ground_truth import events
 
 SPEEDS_M_S = (1, 2, 4, 8)
 STRENGTHS_CPS = (3.5, 5, 7, 10, 20)

@@ -13,9 +13,9 @@ from gammamesh.evaluation.detection.placement import draw_seed
 from gammamesh.evaluation.detection.report import Report, Table
 from gammamesh.evaluation.detection.statistics import format_rate, measure_share
 from gammamesh.evaluation.detection.suite import Options, Suite, Task
-from gammamesh.ground_truth import events
-from gammamesh.ground_truth.scenario import Scenario
-from gammamesh.ground_truth.world import World
+from gammamesh.simulator.ground_truth import events
+from gammamesh.simulator.ground_truth.scenario import Scenario
+from gammamesh.simulator.ground_truth.world import World
 
 _EPISODE_S = 900
 _THRESHOLDS_NATS = (14, 16, 18, 20)

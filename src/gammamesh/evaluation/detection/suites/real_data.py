@@ -10,7 +10,7 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gammamesh.decisions.offline import OfflineNetwork, calibrate_regions
+from gammamesh.engine.offline import OfflineNetwork, calibrate_regions
 from gammamesh.evaluation.detection.city import get_city
 from gammamesh.evaluation.detection.history import History
 from gammamesh.evaluation.detection.placement import draw_seed
@@ -20,10 +20,10 @@ from gammamesh.evaluation.detection.statistics import measure_share_within
 from gammamesh.evaluation.detection.suite import Options, Suite, Task
 from gammamesh.evaluation.detection.suites import false_alarms
 from gammamesh.evaluation.detection.suites.false_alarms import Watch
-from gammamesh.ground_truth.scenario import RainSeries, Scenario
-from gammamesh.site.count_file import read_counts
-from gammamesh.site.regions import plan_regions
-from gammamesh.site.site_file import read_site
+from gammamesh.planning.files.count_file import read_counts
+from gammamesh.planning.files.site_file import read_site
+from gammamesh.planning.topology.regions import plan_regions
+from gammamesh.simulator.ground_truth.scenario import RainSeries, Scenario
 
 OUTDOOR_CALIBRATION_S = 30
 """The outdoor runs have no source-free part. For this long the source is over 60 m away."""

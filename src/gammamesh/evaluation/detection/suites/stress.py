@@ -3,7 +3,7 @@
 from gammamesh.evaluation.detection.placement import Conditions
 from gammamesh.evaluation.detection.suites.delay import define_trial_suite
 from gammamesh.evaluation.detection.suites.false_alarms import Episode, define_episode_suite
-from gammamesh.ground_truth.scenario import Realism
+from gammamesh.simulator.ground_truth.scenario import Realism
 
 _CONDITIONS = {
     "background 5 cps": Conditions(realism=Realism(background_cps=5)),

@@ -1,1 +1,0 @@
-"""Verdict transitions and incident tracking. No I/O."""

@@ -1,0 +1,1 @@
+"""Recomputation of an alarm from archived readings."""

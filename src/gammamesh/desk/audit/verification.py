@@ -1,0 +1,98 @@
+"""Checks an alarm against its archived readings.
+
+The check of the readings is exact. The recomputation is not: it learns the backgrounds anew from
+the minutes before the alarm, where the live engine had learned them over hours.
+"""
+
+import math
+
+from msgspec import Struct
+
+from gammamesh.desk.audit.evidence import Evidence
+from gammamesh.engine.audit import Recomputation, recompute_sources
+from gammamesh.model.checksum import compute_evidence_checksum
+from gammamesh.model.decision import Source
+from gammamesh.model.reading import NO_READING
+
+STATISTIC_FACTOR = 3
+
+
+class SourceComparison(Struct):
+    """`recomputed` is None if too few readings from before the source are archived."""
+
+    logged: Source
+    recomputed: Source | None
+
+
+class AuditReport(Struct, kw_only=True):
+    """The alarm is confirmed if `mismatches` is empty."""
+
+    region: int
+    sequence: int
+    cited_reading_count: int
+    missing_reading_count: int
+    sources: list[SourceComparison]
+    mismatches: list[str]
+
+
+def verify_readings(evidence: Evidence) -> AuditReport:
+    """Report cited readings that are missing or that differ from those the engine used."""
+    decision = evidence.decision
+    counts = {(slot, time_s): count for slot, time_s, count in evidence.readings}
+    cited = [
+        (batch.slot, time_s, counts.get((batch.slot, time_s), NO_READING))
+        for batch in decision.batches
+        for time_s in range(batch.first_s, batch.last_s + 1)
+    ]
+    missing = [reading for reading in cited if reading[2] == NO_READING]
+    mismatches = []
+    if missing:
+        slot, time_s, _ = missing[0]
+        mismatches.append(
+            f"{len(missing)} cited readings are missing, the first of detector "
+            f"{evidence.layout.detectors[slot].id} at {time_s} s"
+        )
+    elif not cited:
+        mismatches.append("the alarm cites no readings")
+    elif (
+        checksum := compute_evidence_checksum(*zip(*cited, strict=True))
+    ) != decision.evidence_checksum:
+        mismatches.append(
+            f"the cited counts have changed: their checksum is {checksum}, "
+            f"and the alarm's is {decision.evidence_checksum}"
+        )
+    return AuditReport(
+        region=decision.region,
+        sequence=decision.sequence,
+        cited_reading_count=len(cited),
+        missing_reading_count=len(missing),
+        sources=[],
+        mismatches=mismatches,
+    )
+
+
+def compare_sources(report: AuditReport, evidence: Evidence, calibration: bytes | None) -> None:
+    """Add each source's recomputation, and its mismatches, to `report`."""
+    decision = evidence.decision
+    fits = recompute_sources(
+        evidence.layout, evidence.config, decision, evidence.readings, calibration
+    )
+    for logged, fit in zip(decision.sources, fits, strict=True):
+        report.sources.append(SourceComparison(logged, fit.source if fit else None))
+        if fit is not None:
+            report.mismatches += list_source_mismatches(logged, fit)
+
+
+def list_source_mismatches(logged: Source, fit: Recomputation) -> list[str]:
+    recomputed, mismatches = fit.source, []
+    distance_m = math.dist((logged.x_m, logged.y_m), (recomputed.x_m, recomputed.y_m))
+    if distance_m > math.hypot(logged.radius_m, recomputed.radius_m):
+        mismatches.append(f"the location differs by {distance_m:.1f} m, more than the radii allow")
+    if recomputed.strength_high_cps < logged.strength_low_cps or (
+        recomputed.strength_low_cps > logged.strength_high_cps and not logged.saturated
+    ):
+        mismatches.append("the strength intervals do not overlap")
+    low, high = sorted((logged.statistic, recomputed.statistic))
+    if high > STATISTIC_FACTOR * low and not (fit.has_weather and high == logged.statistic):
+        mismatches.append(f"the statistic differs by more than a factor of {STATISTIC_FACTOR}")
+    return [f"incident {logged.incident}: {mismatch}" for mismatch in mismatches]

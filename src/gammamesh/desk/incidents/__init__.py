@@ -1,0 +1,1 @@
+"""Incidents, and the operators' records about them."""

@@ -1,0 +1,99 @@
+"""Puts a region's decisions in sequence, and fetches the missing ones from all its replicas."""
+
+import math
+from collections import defaultdict, deque
+from collections.abc import Iterator
+
+from gammamesh.model.decision import Decision
+from gammamesh.model.errors import ProtocolError
+from gammamesh.protocol.codec.desk_messages import (
+    MAX_FETCH_COUNT,
+    MAX_PREVIEW_COUNT,
+    DecisionPush,
+    DecisionReply,
+    DecisionRequest,
+    compute_preview_digest,
+)
+
+MAX_BUFFER_COUNT = 8 * MAX_FETCH_COUNT
+REPLY_TIMEOUT_S = 6.0
+"""Counted from the request or the replica's last frame, whichever is later."""
+
+EMPTY_REPLY_BACKOFF_S = 1.0
+TIMEOUT_BACKOFF_S = 10.0
+
+
+class DecisionFetcher:
+    """Each replica has at most one request outstanding, for a range of its own."""
+
+    def __init__(self, sequence: int, replica_count: int) -> None:
+        self.sequence = sequence
+        self._buffer: dict[int, Decision] = {}
+        self._requests: dict[int, tuple[DecisionRequest, float]] = {}
+        self._available_times = [-math.inf] * replica_count
+        self._previews: dict[int, deque[bytes]] = defaultdict(
+            lambda: deque(maxlen=MAX_PREVIEW_COUNT)
+        )
+
+    def add_preview(self, rank: int, data: bytes) -> None:
+        self._previews[rank].append(data)
+
+    def resolve_push(self, rank: int, push: DecisionPush) -> bytes:
+        """Return the encoded decision that `push` carries or names."""
+        if isinstance(push.data, bytes):
+            return push.data
+        for data in self._previews[rank]:
+            if compute_preview_digest(data) == push.data:
+                return data
+        raise ProtocolError(f"rank {rank} sent no preview with digest {push.data:x}")
+
+    def add_decision(self, decision: Decision) -> None:
+        if 0 < decision.sequence - self.sequence <= MAX_BUFFER_COUNT:
+            self._buffer[decision.sequence] = decision
+
+    def take_decisions(self) -> Iterator[Decision]:
+        while decision := self._buffer.pop(self.sequence + 1, None):
+            self.sequence += 1
+            yield decision
+
+    def receive_reply(self, rank: int, reply: DecisionReply, now: float) -> None:
+        if (
+            rank in self._requests
+            and self._requests[rank][0].after_sequence == reply.after_sequence
+        ):
+            del self._requests[rank]
+        self._available_times[rank] = now if reply.decisions else now + EMPTY_REPLY_BACKOFF_S
+
+    def handle_session(self, rank: int) -> None:
+        self._requests.pop(rank, None)
+        self._available_times[rank] = -math.inf
+
+    def take_requests(
+        self, newest_sequence: int, heard_times: list[float], now: float
+    ) -> Iterator[tuple[int, DecisionRequest]]:
+        """Yield (rank, request) for idle replicas, the most recently heard first."""
+        for rank, (_, sent_at) in list(self._requests.items()):
+            is_silent = now - max(sent_at, heard_times[rank]) > REPLY_TIMEOUT_S
+            if is_silent or now - sent_at > 5 * REPLY_TIMEOUT_S:
+                del self._requests[rank]
+                self._available_times[rank] = now + TIMEOUT_BACKOFF_S
+        for rank in sorted(range(len(heard_times)), key=heard_times.__getitem__, reverse=True):
+            is_idle = rank not in self._requests and now >= self._available_times[rank]
+            if is_idle and (request := self._find_unrequested_range(newest_sequence)):
+                self._requests[rank] = request, now
+                yield rank, request
+
+    def _find_unrequested_range(self, newest_sequence: int) -> DecisionRequest | None:
+        missing = set(
+            range(self.sequence + 1, min(newest_sequence, self.sequence + MAX_BUFFER_COUNT) + 1)
+        )
+        missing -= self._buffer.keys()
+        for request, _ in self._requests.values():
+            first = request.after_sequence + 1
+            missing.difference_update(range(first, first + request.count))
+        if not missing:
+            return None
+        first, count = min(missing), 1
+        while count < MAX_FETCH_COUNT and first + count in missing:
+            count += 1
+        return DecisionRequest(first - 1, count)

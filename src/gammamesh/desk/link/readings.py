@@ -1,0 +1,156 @@
+"""Fetches archived readings page by page, over the followers' idle links where possible."""
+
+import itertools
+import math
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+
+from gammamesh.model.intervals import Interval
+from gammamesh.model.reading import LogPosition, Reading
+from gammamesh.protocol.codec.desk_messages import (
+    MAX_PAGE_DURATION_S,
+    MAX_PAGE_READING_COUNT,
+    ReadingReply,
+    ReadingRequest,
+)
+from gammamesh.protocol.codec.reading_codec import decode_readings
+
+MAX_QUEUED_PAGE_COUNT = 256
+"""Per region: about half an hour of radio time."""
+
+SILENCE_TIMEOUT_S = 8.0
+PAGE_TIMEOUT_S = 90.0
+BACKOFF_S = 30.0
+
+ReadingCallback = Callable[[list[Reading] | None], None]
+
+
+@dataclass(eq=False, slots=True)
+class ReadingQuery:
+    """One caller's request, which may span the pages of several regions."""
+
+    callback: ReadingCallback
+    page_count: int = 0
+    readings: set[Reading] = field(default_factory=set)
+    has_failed: bool = False
+
+    def fail(self) -> None:
+        if not self.has_failed:
+            self.has_failed = True
+            self.callback(None)
+
+    def complete_page(self) -> None:
+        self.page_count -= 1
+        if not self.page_count and not self.has_failed:
+            self.callback(sorted(self.readings))
+
+
+@dataclass(eq=False, slots=True)
+class Page:
+    """`slots` maps the owning region's slots to the caller's."""
+
+    query: ReadingQuery
+    slots: dict[int, int]
+    first_s: int
+    second_count: int
+    position: LogPosition | None
+    tried_ranks: set[int] = field(default_factory=set)
+    readings: set[Reading] = field(default_factory=set)
+
+
+class ReadingFetcher:
+    """The pages of one region. A page goes to further replicas until it is complete.
+
+    A reading counts as absent only on the word of a replica whose archive has no gap there, and
+    that has applied a position confirmed after the query began. Otherwise the query fails.
+    """
+
+    def __init__(self, replica_count: int) -> None:
+        self._pages: list[Page] = []
+        self._requests: dict[int, tuple[int, Page, float]] = {}
+        self._request_ids = itertools.count()
+        self._failure_times = [-math.inf] * replica_count
+
+    @property
+    def is_busy(self) -> bool:
+        return bool(self._pages or self._requests)
+
+    def add_query(
+        self,
+        query: ReadingQuery,
+        slots: dict[int, int],
+        span_s: Interval,
+        position: LogPosition | None,
+    ) -> None:
+        """Replace one pending page of `query` with the pages of this region."""
+        first_s, last_s = span_s
+        step_s = min(MAX_PAGE_READING_COUNT // len(slots), MAX_PAGE_DURATION_S)
+        starts_s = range(first_s, last_s + 1, step_s)
+        if len(self._pages) + len(starts_s) > MAX_QUEUED_PAGE_COUNT:
+            query.fail()
+            return
+        query.page_count += len(starts_s)
+        self._pages += [
+            Page(query, slots, s, min(step_s, last_s + 1 - s), position) for s in starts_s
+        ]
+        query.complete_page()
+
+    def receive_reply(self, rank: int, reply: ReadingReply) -> None:
+        if rank not in self._requests or self._requests[rank][0] != reply.request_id:
+            return
+        readings = decode_readings(reply.data)
+        page = self._requests.pop(rank)[1]
+        page.readings.update(
+            (page.slots[slot], time_s, count)
+            for slot, time_s, count in readings
+            if slot in page.slots
+        )
+        if reply.is_complete or len(page.readings) == len(page.slots) * page.second_count:
+            page.query.readings |= page.readings
+            page.query.complete_page()
+        else:
+            self._retry_page(page, rank)
+
+    def handle_session(self, rank: int) -> None:
+        self._failure_times[rank] = -math.inf
+        if rank in self._requests:
+            self._pages.append(self._requests.pop(rank)[1])
+
+    def take_requests(
+        self, leader_rank: int | None, heard_times: list[float], now: float
+    ) -> Iterator[tuple[int, ReadingRequest]]:
+        for rank, (_, page, sent_at) in list(self._requests.items()):
+            is_silent = now - max(sent_at, heard_times[rank]) > SILENCE_TIMEOUT_S
+            if is_silent or now - sent_at > PAGE_TIMEOUT_S:
+                del self._requests[rank]
+                self._failure_times[rank] = now
+                self._retry_page(page, rank)
+        # Short queries, such as plots, overtake long ones.
+        self._pages = [page for page in self._pages if not page.query.has_failed]
+        self._pages.sort(key=lambda page: page.query.page_count)
+        # A full frame on the leader's link would delay an alarm by more than a second.
+        costs = [
+            (now - failed_at < BACKOFF_S, rank == leader_rank)
+            for rank, failed_at in enumerate(self._failure_times)
+        ]
+        for page in list(self._pages):
+            ranks = [rank for rank in range(len(costs)) if rank not in page.tried_ranks]
+            cost = min(costs[rank] for rank in ranks)
+            if idle := [r for r in ranks if costs[r] == cost and r not in self._requests]:
+                self._pages.remove(page)
+                request_id = next(self._request_ids)
+                self._requests[idle[0]] = request_id, page, now
+                slots = tuple(page.slots)
+                yield (
+                    idle[0],
+                    ReadingRequest(
+                        page.position, request_id, page.first_s, page.second_count, slots
+                    ),
+                )
+
+    def _retry_page(self, page: Page, rank: int) -> None:
+        page.tried_ranks.add(rank)
+        if len(page.tried_ranks) < len(self._failure_times):
+            self._pages.insert(0, page)
+        else:
+            page.query.fail()

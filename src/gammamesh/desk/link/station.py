@@ -1,0 +1,256 @@
+"""The desk's radio station: decisions, confirmed statuses and readings from every region."""
+
+import heapq
+import math
+from collections.abc import Callable, Iterable
+from typing import Protocol
+
+from gammamesh.desk.link.decisions import DecisionFetcher
+from gammamesh.desk.link.readings import ReadingCallback, ReadingFetcher, ReadingQuery
+from gammamesh.desk.link.status import RegionStatus, RepairBacklog, StatusTracker
+from gammamesh.model.address import get_replica_address, split_replica_address
+from gammamesh.model.decision import Decision
+from gammamesh.model.errors import ProtocolError
+from gammamesh.model.intervals import Interval
+from gammamesh.model.plan import DeskPlan
+from gammamesh.model.reading import LOG_START, LogPosition
+from gammamesh.model.site import RegionLayout
+from gammamesh.protocol.codec.decision_codec import decode_decision
+from gammamesh.protocol.codec.desk_messages import (
+    REPLICA_DECODER,
+    DecisionPreview,
+    DecisionPush,
+    DecisionReply,
+    HealthUpdate,
+    Poll,
+    ReadingReply,
+    RepairUpdate,
+    Report,
+    Witness,
+    decode_health,
+    decode_message,
+    encode_message,
+)
+from gammamesh.protocol.link.port import Priority, Radio
+from gammamesh.region.archive import map_owner_slots
+
+START_SPREAD_S = 2.8
+FETCH_CHECK_INTERVAL_S = 0.5
+
+
+class DecisionListener(Protocol):
+    def handle_decision(self, decision: Decision, now: float) -> None:
+        """Take the region's next decision: sequences ascend by one."""
+
+    def handle_witness(self, region: int, position: LogPosition) -> None:
+        """Store the highest committed position seen, for the next start."""
+
+
+class RegionLink:
+    """The links to one region's replicas."""
+
+    def __init__(
+        self,
+        layout: RegionLayout,
+        replica_count: int,
+        radio: Radio,
+        listener: DecisionListener,
+        tracker: StatusTracker,
+        witness: LogPosition,
+    ) -> None:
+        self.tracker = tracker
+        self._readings = ReadingFetcher(replica_count)
+        self._layout = layout
+        self._addresses = [get_replica_address(layout.region, r) for r in range(replica_count)]
+        self._radio = radio
+        self._listener = listener
+        self._witness = witness
+        self._decisions = DecisionFetcher(tracker.sequence, replica_count)
+
+    def request_readings(
+        self, query: ReadingQuery, slots: dict[int, int], span_s: Interval, now: float
+    ) -> None:
+        def add_pages(status: RegionStatus) -> None:
+            position = None if status.leader_rank is None else self._witness
+            self._readings.add_query(query, slots, span_s, position)
+
+        self.tracker.add_waiter(now, add_pages)
+
+    def handle_session(self, rank: int) -> None:
+        self._decisions.handle_session(rank)
+        self._readings.handle_session(rank)
+
+    def receive(self, rank: int, payload: bytes, now: float) -> None:
+        message = decode_message(REPLICA_DECODER, payload)
+        match message:
+            case Report():
+                self._check_ranks([message.leader_rank or 0])
+                self.tracker.receive_report(rank, message, now)
+                self._observe_position(LogPosition(*message.position))
+                if message.needs_witness:
+                    answer = encode_message(Witness(self._witness))
+                    self._radio.send(self._addresses[rank], answer, Priority.CONTROL, now)
+            case DecisionPreview():
+                self._decisions.add_preview(rank, message.data)
+            case DecisionPush():
+                decisions = self._decode_decisions([self._decisions.resolve_push(rank, message)])
+                log_index = decisions[0].log_index + message.index_offset
+                self._observe_position(LogPosition(message.term, log_index))
+                self._deliver_decisions(decisions, now)
+            case DecisionReply():
+                decisions = self._decode_decisions(message.decisions)
+                self._decisions.receive_reply(rank, message, now)
+                self._observe_position(LogPosition(*message.position))
+                self._deliver_decisions(decisions, now)
+            case ReadingReply():
+                self._readings.receive_reply(rank, message)
+            case HealthUpdate():
+                health = decode_health(message.data)
+                engine = health.engine
+                self._check_slots(engine.silent_slots + engine.quarantined_slots)
+                self._check_slots(engine.hot_spot_slots + health.bad_clock_slots)
+                self._check_ranks([len(health.replica_states) - 1, *health.bad_clock_ranks])
+                self.tracker.health = health
+            case RepairUpdate(decision_count, entry_count):
+                backlogs = [item for item in self.tracker.repair_backlogs if item.rank != rank]
+                if decision_count or entry_count:
+                    backlogs.append(RepairBacklog(rank, decision_count, entry_count))
+                self.tracker.repair_backlogs = tuple(sorted(backlogs))
+
+    def poll(self, now: float) -> float:
+        tracker = self.tracker
+        tracker.resolve_waiters(now)
+        if poll := tracker.take_poll(now):
+            payload = encode_message(Poll(poll[0], tracker.confirmed_poll_id, self._witness))
+            for address in self._addresses if poll[1] is None else [self._addresses[poll[1]]]:
+                if not self._radio.get_backlog_bytes(address, Priority.CONTROL):
+                    self._radio.send(address, payload, Priority.CONTROL, now)
+        if tracker.sequence == tracker.newest_sequence and not self._readings.is_busy:
+            return tracker.get_deadline()
+        self._send_requests(now)
+        return min(tracker.get_deadline(), now + FETCH_CHECK_INTERVAL_S)
+
+    def _send_requests(self, now: float) -> None:
+        heard_times = [self._radio.get_last_heard(address) for address in self._addresses]
+        leader_rank = self.tracker.get_status(now).leader_rank
+        for rank, request in [
+            *self._decisions.take_requests(self.tracker.newest_sequence, heard_times, now),
+            *self._readings.take_requests(leader_rank, heard_times, now),
+        ]:
+            payload = encode_message(request)
+            self._radio.send(self._addresses[rank], payload, Priority.FRESH, now, reliable=True)
+
+    def _observe_position(self, position: LogPosition) -> None:
+        if position > self._witness:
+            self._witness = position
+            self._listener.handle_witness(self._layout.region, position)
+
+    def _check_ranks(self, ranks: Iterable[int]) -> None:
+        if max(ranks) >= len(self._addresses):
+            raise ProtocolError(f"region {self._layout.region} names a rank that the plan lacks")
+
+    def _check_slots(self, slots: Iterable[int]) -> None:
+        if max(slots, default=-1) >= len(self._layout.detectors):
+            raise ProtocolError(f"region {self._layout.region} names a slot that the plan lacks")
+
+    def _decode_decisions(self, encoded: Iterable[bytes]) -> list[Decision]:
+        decisions = [decode_decision(data, self._layout.region) for data in encoded]
+        self._check_slots(batch.slot for decision in decisions for batch in decision.batches)
+        return decisions
+
+    def _deliver_decisions(self, decisions: list[Decision], now: float) -> None:
+        for decision in decisions:
+            self.tracker.observe_decision(decision, now)
+            self._decisions.add_decision(decision)
+        for decision in self._decisions.take_decisions():
+            self.tracker.sequence = decision.sequence
+            self._listener.handle_decision(decision, now)
+
+
+class DeskLink:
+    """A `Station`. After a `request_*` call, wake it on its host. Callbacks may run at once."""
+
+    def __init__(
+        self,
+        plan: DeskPlan,
+        radio: Radio,
+        sequences: dict[int, int],
+        witnesses: dict[int, LogPosition],
+        listener: DecisionListener,
+        now: float,
+    ) -> None:
+        self.radio = radio
+        self._layouts = plan.layouts
+        spread_s = START_SPREAD_S / len(plan.layouts)
+        self._regions = [
+            RegionLink(
+                layout,
+                len(plan.node_names[region]),
+                radio,
+                listener,
+                StatusTracker(sequences.get(region, 0), now + region * spread_s),
+                witnesses.get(region, LOG_START),
+            )
+            for region, layout in enumerate(plan.layouts)
+        ]
+        self._deadlines = [math.inf] * len(self._regions)
+        self._timers: list[tuple[float, int]] = []
+        self._due_regions = set(range(len(self._regions)))
+
+    def get_status(self, region: int, now: float) -> RegionStatus:
+        """Return the status, which is undecided unless a quorum confirmed it in the last 10 s."""
+        return self._regions[region].tracker.get_status(now)
+
+    def request_confirmation(
+        self, region: int, now: float, callback: Callable[[RegionStatus], None]
+    ) -> None:
+        """Call back once, with a status that a quorum confirmed after this call, or undecided."""
+        self._regions[region].tracker.add_waiter(now, callback)
+        self._due_regions.add(region)
+
+    def request_readings(
+        self,
+        region: int,
+        slots: Iterable[int],
+        first_s: int,
+        last_s: int,
+        now: float,
+        callback: ReadingCallback,
+    ) -> None:
+        """Call back once with the sorted readings, or with None if some may be missing.
+
+        `slots` may include the region's halo: those readings come from the regions that own them.
+        """
+        query = ReadingQuery(callback, page_count=1)
+        for owner, owner_slots in map_owner_slots(self._layouts, region, slots).items():
+            query.page_count += 1
+            self._regions[owner].request_readings(
+                query, owner_slots, (max(first_s, 0), last_s), now
+            )
+            self._due_regions.add(owner)
+        query.complete_page()
+
+    def receive(self, peer: int, payload: bytes, now: float) -> None:
+        region, rank = split_replica_address(peer)
+        self._regions[region].receive(rank, payload, now)
+        self._due_regions.add(region)
+
+    def handle_session(self, peer: int, now: float) -> None:
+        region, rank = split_replica_address(peer)
+        self._regions[region].handle_session(rank)
+        self._due_regions.add(region)
+
+    def poll(self, now: float) -> float:
+        timers, deadlines = self._timers, self._deadlines
+        while timers and timers[0][0] <= now:
+            deadline, region = heapq.heappop(timers)
+            if deadline == deadlines[region]:
+                deadlines[region] = math.inf
+                self._due_regions.add(region)
+        while self._due_regions:
+            region = self._due_regions.pop()
+            deadline = self._regions[region].poll(now)
+            if deadline < deadlines[region]:
+                deadlines[region] = deadline
+                heapq.heappush(timers, (deadline, region))
+        return timers[0][0]

@@ -1,0 +1,187 @@
+"""A region's status at the desk, and the polls that keep it confirmed."""
+
+import math
+from collections.abc import Callable
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from gammamesh.model.decision import Decision, Reason, Verdict
+from gammamesh.model.status import RegionHealth
+from gammamesh.protocol.codec.decision_codec import REASONS, VERDICTS, get_member
+from gammamesh.protocol.codec.desk_messages import Report
+
+CONFIRMATION_LIFETIME_S = 10.0
+"""A confirmation expires this long after the desk sent the poll that it answers."""
+
+POLL_INTERVAL_S = 2.8
+RETRY_AFTER_S = 5.2
+"""From this age of the confirmation on, a poll or its answer is overdue."""
+
+RETRY_INTERVAL_S = 0.6
+LOSSY_AGE_S = 8.3
+LOSSY_DURATION_S = 120.0
+LOSSY_INTERVAL_S = 1.2
+"""The poll interval for LOSSY_DURATION_S after a confirmation has reached LOSSY_AGE_S."""
+
+BROADCAST_AFTER_S = 6.2
+"""From this age of the confirmation on, polls go to every replica: followers confirm too."""
+
+OUTAGE_INTERVAL_S = 2.0
+MIN_POLL_INTERVAL_S = 0.5
+WAITER_TIMEOUT_S = 8.0
+REACHABLE_TIMEOUT_S = 7.0
+MAX_CLEAR_EVIDENCE_AGE_S = 20.0
+"""A logged `clear` does not stand for a region whose newest reading is older than this."""
+
+
+class RepairBacklog(NamedTuple):
+    """What one replica's archive lacks. The log has about one entry a second."""
+
+    rank: int
+    missing_decision_count: int
+    missing_entry_count: int
+
+
+class RegionStatus(Struct, frozen=True, kw_only=True, gc=False):
+    """`sequence` is that of the desk's newest decision. Ages are None until they are first known.
+
+    `health` is the last that a leader sent, however old. `repair_backlogs` lists only replicas
+    whose archives are incomplete.
+    """
+
+    verdict: Verdict
+    reason: Reason
+    sequence: int
+    evidence_age_s: float | None
+    confirmed_age_s: float | None
+    leader_rank: int | None
+    health: RegionHealth | None
+    repair_backlogs: tuple[RepairBacklog, ...]
+
+
+class Waiter(NamedTuple):
+    first_poll_id: int
+    deadline: float
+    callback: Callable[[RegionStatus], None]
+
+
+class StatusTracker:
+    """`sequence` is the desk's newest decision and `newest_sequence` the region's, as reported."""
+
+    def __init__(self, sequence: int, first_poll_time: float) -> None:
+        self.sequence = self.newest_sequence = sequence
+        self.health: RegionHealth | None = None
+        self.repair_backlogs: tuple[RepairBacklog, ...] = ()
+        self._verdict, self._reason = Verdict.UNDECIDED, Reason.CATCHING_UP
+        self._verdict_sequence = -1
+        self._leader_rank: int | None = None
+        self._confirmed_leader_rank: int | None = None
+        self._is_leader_reachable = False
+        self._poll_id = self.confirmed_poll_id = 0
+        self._poll_times: dict[int, float] = {}
+        self._polled_at = self._confirmed_at = self._heard_at = self._evidence_at = -math.inf
+        self._lossy_until = -math.inf
+        self._has_fresh_evidence = False
+        self._first_poll_time = first_poll_time
+        self._is_poll_urgent = False
+        self._waiters: list[Waiter] = []
+
+    def get_status(self, now: float, is_confirmed: bool = True) -> RegionStatus:
+        confirmed_age_s = now - self._confirmed_at
+        is_confirmed = is_confirmed and confirmed_age_s < CONFIRMATION_LIFETIME_S
+        verdict, reason = Verdict.UNDECIDED, self._reason
+        if not is_confirmed:
+            is_reachable = now - self._heard_at < REACHABLE_TIMEOUT_S
+            reason = Reason.NO_QUORUM if is_reachable else Reason.UNREACHABLE
+        elif not self.sequence == self.newest_sequence == self._verdict_sequence:
+            reason = Reason.CATCHING_UP
+        elif self._verdict is Verdict.CLEAR and not self._has_fresh_evidence:
+            reason = Reason.EVIDENCE_GAP
+        else:
+            verdict = self._verdict
+        return RegionStatus(
+            verdict=verdict,
+            reason=reason,
+            sequence=self.sequence,
+            evidence_age_s=now - self._evidence_at if self._evidence_at > -math.inf else None,
+            confirmed_age_s=confirmed_age_s if self.confirmed_poll_id else None,
+            leader_rank=self._confirmed_leader_rank if is_confirmed else None,
+            health=self.health,
+            repair_backlogs=self.repair_backlogs,
+        )
+
+    def observe_decision(self, decision: Decision, now: float) -> None:
+        """Note a committed decision, which the desk may not be able to deliver yet."""
+        self._heard_at = now
+        self.newest_sequence = max(self.newest_sequence, decision.sequence)
+        # It was committed after the confirmed state, so that confirmation covers it.
+        if self.confirmed_poll_id and decision.sequence > self._verdict_sequence:
+            self._verdict, self._reason = decision.verdict, decision.reason
+            self._verdict_sequence = decision.sequence
+
+    def receive_report(self, rank: int, report: Report, now: float) -> None:
+        verdict, reason = get_member(VERDICTS, report.verdict), get_member(REASONS, report.reason)
+        self._heard_at = now
+        self.newest_sequence = max(self.newest_sequence, report.sequence)
+        age_s = math.inf if report.evidence_age_ds is None else report.evidence_age_ds / 10
+        polled_at = self._poll_times.get(report.confirmed_poll_id)
+        if polled_at is None or report.confirmed_poll_id <= self.confirmed_poll_id:
+            if self._evidence_at == -math.inf:
+                self._evidence_at = now - age_s
+            if report.leader_rank == rank != self._leader_rank:
+                self._leader_rank, self._is_poll_urgent = rank, True
+            return
+        if (
+            report.leader_rank == self._confirmed_leader_rank
+            and now - self._confirmed_at >= LOSSY_AGE_S
+        ):
+            self._lossy_until = now + LOSSY_DURATION_S
+        self.confirmed_poll_id, self._confirmed_at = report.confirmed_poll_id, polled_at
+        self._leader_rank = self._confirmed_leader_rank = report.leader_rank
+        self._is_leader_reachable = rank == report.leader_rank
+        self._has_fresh_evidence = age_s <= MAX_CLEAR_EVIDENCE_AGE_S
+        if age_s < math.inf:
+            self._evidence_at = now - age_s
+        if report.sequence >= self._verdict_sequence:
+            self._verdict, self._reason, self._verdict_sequence = verdict, reason, report.sequence
+
+    def add_waiter(self, now: float, callback: Callable[[RegionStatus], None]) -> None:
+        self._waiters.append(Waiter(self._poll_id + 1, now + WAITER_TIMEOUT_S, callback))
+        self._is_poll_urgent = True
+
+    def resolve_waiters(self, now: float) -> None:
+        while self._waiters:
+            is_confirmed = self._waiters[0].first_poll_id <= self.confirmed_poll_id
+            is_ready = is_confirmed and self.sequence == self.newest_sequence
+            if not is_ready and now < self._waiters[0].deadline:
+                return
+            self._waiters.pop(0).callback(self.get_status(now, is_confirmed))
+
+    def take_poll(self, now: float) -> tuple[int, int | None] | None:
+        """Return (poll_id, rank or None for all replicas) if a poll is due."""
+        if now < self._get_poll_time():
+            return None
+        self._poll_id += 1
+        self._polled_at, self._is_poll_urgent = now, False
+        self._poll_times[self._poll_id] = now
+        self._poll_times.pop(self._poll_id - int(CONFIRMATION_LIFETIME_S / MIN_POLL_INTERVAL_S), 0)
+        is_broadcast = (
+            now - self._confirmed_at >= BROADCAST_AFTER_S or not self._is_leader_reachable
+        )
+        return self._poll_id, None if is_broadcast else self._leader_rank
+
+    def get_deadline(self) -> float:
+        return min(self._get_poll_time(), self._waiters[0].deadline if self._waiters else math.inf)
+
+    def _get_poll_time(self) -> float:
+        polled_at = self._polled_at
+        if self._is_poll_urgent:
+            return polled_at + MIN_POLL_INTERVAL_S
+        if not self._poll_id:
+            return self._first_poll_time
+        if polled_at - self._confirmed_at >= CONFIRMATION_LIFETIME_S:
+            return polled_at + OUTAGE_INTERVAL_S
+        retry_time = max(self._confirmed_at + RETRY_AFTER_S, polled_at + RETRY_INTERVAL_S)
+        is_quick = self._waiters or polled_at < self._lossy_until
+        return min(retry_time, polled_at + (LOSSY_INTERVAL_S if is_quick else POLL_INTERVAL_S))

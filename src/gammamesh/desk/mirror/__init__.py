@@ -1,0 +1,1 @@
+"""The desk's durable copy of the decision logs, and its readers."""

@@ -1,0 +1,58 @@
+"""The server-sent event stream."""
+
+import asyncio
+from collections.abc import AsyncIterator, Iterator
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from gammamesh.desk.mirror.cursor import Cursor, encode_cursor
+from gammamesh.desk.mirror.decision_mirror import Mirror
+from gammamesh.desk.mirror.statuses import StatusBoard, StatusSnapshot
+
+HEARTBEAT_INTERVAL_S = 2.0
+STATUS_INTERVAL_S = 0.5
+
+
+async def stream_events(
+    mirror: Mirror, cursor: Cursor, statuses: StatusBoard | None
+) -> AsyncIterator[bytes]:
+    """Yield every decision after `cursor`, and status changes if `statuses` is given.
+
+    The stream has no queue: a slow reader only holds its cursor. A region in which this desk is
+    behind `cursor` yields nothing until the desk has caught up.
+    """
+    sent_codes = np.full(len(cursor), -1)
+    yield b"retry: 1000\nid: %s\n\n" % encode_cursor(cursor).encode()
+    while True:
+        revision = mirror.changed.revision
+        events = []
+        for receipt in await mirror.read_page_after(cursor):
+            cursor[receipt.decision.region] = receipt.decision.sequence
+            event_id, data = encode_cursor(cursor).encode(), mirror.encode_receipt(receipt)
+            events.append(b"id: %s\nevent: decision\ndata: %s\n\n" % (event_id, data))
+        if events:
+            yield b"".join(events)
+            await asyncio.sleep(
+                0
+            )  # Pages from memory never suspend, and must not starve the radio.
+            continue
+        if statuses is not None:
+            snapshot = await statuses.read_snapshot()
+            if changes := b"".join(_format_changes(snapshot, cursor, sent_codes)):
+                yield changes
+        timeout_s = HEARTBEAT_INTERVAL_S if statuses is None else STATUS_INTERVAL_S
+        await mirror.changed.wait_for_change(revision, timeout_s)
+        if mirror.changed.revision == revision:
+            yield b": heartbeat\n\n"
+
+
+def _format_changes(
+    snapshot: StatusSnapshot, cursor: Cursor, sent_codes: NDArray[np.int64]
+) -> Iterator[bytes]:
+    """Status events do not move the cursor, so they carry no id."""
+    is_due = (snapshot.sequences == cursor) & (snapshot.state_codes != sent_codes)
+    sent_codes[is_due] = snapshot.state_codes[is_due]
+    for region in np.flatnonzero(is_due).tolist():
+        yield b"event: status\ndata: %s\n\n" % msgspec.json.encode(snapshot.statuses[region])

@@ -1,0 +1,65 @@
+"""Raw counts fetched from a region's archive. These are the only bulk reads that use the radio."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+
+from gammamesh.desk.link.station import DeskLink
+from gammamesh.desk.mirror.statuses import resolve_future
+from gammamesh.desk.schema import DetectorReadings
+from gammamesh.model.reading import NO_READING, Reading
+from gammamesh.model.site import RegionLayout
+from gammamesh.runtime.clock import SiteClock
+
+MAX_SHARED_RESULT_COUNT = 64
+
+Query = tuple[int, tuple[int, ...], int, int]
+
+
+class ReadingCache:
+    """Equal concurrent queries share one transfer, and complete results are kept."""
+
+    def __init__(
+        self,
+        layouts: Sequence[RegionLayout],
+        link: DeskLink,
+        clock: SiteClock,
+        wake_link: Callable[[], None],
+    ) -> None:
+        self._layouts = layouts
+        self._link = link
+        self._clock = clock
+        self._wake_link = wake_link
+        self._results: dict[Query, asyncio.Future[list[Reading] | None]] = {}
+
+    async def fetch_readings(
+        self, region: int, slots: Sequence[int], first_s: int, last_s: int, keep_result: bool
+    ) -> list[DetectorReadings] | None:
+        """Return None if the region does not answer. A kept result omits later backfill."""
+        query = (region, tuple(sorted(set(slots))), first_s, last_s)
+        future = self._results.get(query)
+        if future is None or (future.done() and not (keep_result and future.result())):
+            future = self._start_transfer(query)
+        readings = await asyncio.shield(future)
+        if readings is None:
+            return None
+        counts = {slot: [NO_READING] * (last_s - first_s + 1) for slot in slots}
+        for slot, time_s, count in readings:
+            if slot in counts and first_s <= time_s <= last_s:
+                counts[slot][time_s - first_s] = count
+        detectors = self._layouts[region].detectors
+        return [
+            DetectorReadings(
+                detectors[slot].id, detectors[slot].x_m, detectors[slot].y_m, first_s, series
+            )
+            for slot, series in counts.items()
+        ]
+
+    def _start_transfer(self, query: Query) -> "asyncio.Future[list[Reading] | None]":
+        if len(self._results) >= MAX_SHARED_RESULT_COUNT:
+            del self._results[next(iter(self._results))]
+        future = self._results[query] = asyncio.get_running_loop().create_future()
+        self._link.request_readings(
+            *query, self._clock.get_now(), lambda readings: resolve_future(future, readings)
+        )
+        self._wake_link()
+        return future

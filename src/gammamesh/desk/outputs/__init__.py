@@ -1,0 +1,1 @@
+"""What the desk sends to other systems."""

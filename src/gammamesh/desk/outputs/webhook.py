@@ -1,0 +1,85 @@
+"""At-least-once delivery of the outbox, signed as the Standard Webhooks specification describes."""
+
+import asyncio
+import base64
+import hmac
+import time
+
+import httpx
+
+from gammamesh.desk.mirror.store import DeskStore
+from gammamesh.desk.outputs.notices import Outbox
+from gammamesh.runtime.logs import log_event
+from gammamesh.storage.errors import StorageError
+
+REQUEST_TIMEOUT_S = 10.0
+FIRST_RETRY_S = 1.0
+MAX_RETRY_S = 30.0
+
+
+def sign_payload(secret: str, key: str, timestamp: int, payload: bytes) -> str:
+    signing_key = base64.b64decode(secret.removeprefix("whsec_"))
+    digest = hmac.digest(signing_key, f"{key}.{timestamp}.".encode() + payload, "sha256")
+    return "v1," + base64.b64encode(digest).decode()
+
+
+class WebhookSender:
+    """Retries without limit. Each incident's notices go in order; one that the receiver refuses
+    does not hold back another incident's."""
+
+    def __init__(self, store: DeskStore, outbox: Outbox, url: str, secret: str) -> None:
+        self._store = store
+        self._outbox = outbox
+        self._url = url
+        self._secret = secret
+        self.last_error: str | None = None
+
+    async def run(self) -> None:
+        retry_s = FIRST_RETRY_S
+        async with httpx.AsyncClient(timeout=REQUEST_TIMEOUT_S) as client:
+            while True:
+                revision = self._outbox.changed.revision
+                self.last_error = await self._deliver_pending(client)
+                retry_s = min(2 * retry_s, MAX_RETRY_S) if self.last_error else FIRST_RETRY_S / 2
+                timeout_s = retry_s if self.last_error else MAX_RETRY_S
+                await self._outbox.changed.wait_for_change(revision, timeout_s)
+
+    async def _deliver_pending(self, client: httpx.AsyncClient) -> str | None:
+        """Try the pending notices once, and return the last error."""
+        errors: dict[str, str] = {}
+        for key in list(self._outbox.pending_keys):
+            incident_id = self._outbox.notices[key].incident
+            if incident_id in errors:
+                continue
+            try:
+                await self._deliver(client, key)
+            except (httpx.HTTPError, TimeoutError, StorageError) as error:
+                errors[incident_id] = describe_http_error(error)
+                log_event("webhook_failed", key=key, error=errors[incident_id])
+                if isinstance(error, httpx.ConnectError | httpx.ConnectTimeout):
+                    break
+        return next(reversed(errors.values()), None)
+
+    async def _deliver(self, client: httpx.AsyncClient, key: str) -> None:
+        payload = await self._store.read_notice_payload(key)
+        assert payload is not None, "a pending key always has a stored notice"
+        timestamp = int(time.time())
+        headers = {
+            "Content-Type": "application/json",
+            "Idempotency-Key": key,
+            "webhook-id": key,
+            "webhook-timestamp": str(timestamp),
+            "webhook-signature": sign_payload(self._secret, key, timestamp, payload),
+        }
+        async with asyncio.timeout(REQUEST_TIMEOUT_S):
+            response = await client.post(self._url, content=payload, headers=headers)
+        response.raise_for_status()
+        await self._store.mark_delivered(key)
+        self._outbox.pending_keys.remove(key)
+
+
+def describe_http_error(error: Exception) -> str:
+    """Return a short cause without the URL, which may contain a secret."""
+    if isinstance(error, httpx.HTTPStatusError):
+        return f"HTTP {error.response.status_code}"
+    return str(error) or type(error).__name__

@@ -1,1 +1,0 @@
-"""Background model, sequential tests, localization and coverage. No I/O."""

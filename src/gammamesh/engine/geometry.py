@@ -1,0 +1,141 @@
+"""Detector positions, and the count rate that a point source adds at each."""
+
+import math
+
+import numpy as np
+
+from gammamesh.engine.arrays import Floats, Indexes, Point, Singles, compile_kernel
+from gammamesh.model.config.detection import DetectionConfig
+from gammamesh.model.site import RegionLayout
+
+CELL_M = 10.0
+MAX_CELL_COUNT = 6400
+
+
+@compile_kernel
+def get_response(squared_m2: float, reference_m: float, attenuation_per_m: float) -> float:
+    """Return the excess cps per unit of strength at a slant distance of sqrt(`squared_m2`)."""
+    falloff = math.exp(attenuation_per_m * (reference_m - math.sqrt(squared_m2)))
+    return reference_m * reference_m / squared_m2 * falloff
+
+
+@compile_kernel
+def _fill_responses(
+    points: Floats, positions: Floats, reference_m: float, attenuation_per_m: float, out: Floats
+) -> None:
+    for row in range(len(points)):
+        for column in range(len(positions)):
+            x_m = points[row, 0] - positions[column, 0]
+            y_m = points[row, 1] - positions[column, 1]
+            squared_m2 = x_m * x_m + y_m * y_m + positions[column, 2] ** 2
+            out[row, column] = get_response(squared_m2, reference_m, attenuation_per_m)
+
+
+@compile_kernel
+def _fill_nearest(
+    points: Floats,
+    positions: Floats,
+    reference_m: float,
+    attenuation_per_m: float,
+    slots: Indexes,
+    responses: Singles,
+) -> None:
+    """Insertion-sort each point's nearest detectors, bounded by those of the previous point."""
+    width = slots.shape[1]
+    for row in range(len(points)):
+        limit_m2 = 1e30
+        if row > 0:
+            limit_m2 = 0.0
+            for slot in slots[row - 1]:
+                x_m, y_m = points[row, 0] - positions[slot, 0], points[row, 1] - positions[slot, 1]
+                limit_m2 = max(limit_m2, 1.001 * (x_m * x_m + y_m * y_m + positions[slot, 2] ** 2))
+        nearest_slots, nearest_m2 = slots[row], responses[row]
+        filled = 0
+        for slot in range(len(positions)):
+            x_m, y_m = points[row, 0] - positions[slot, 0], points[row, 1] - positions[slot, 1]
+            squared_m2 = x_m * x_m + y_m * y_m + positions[slot, 2] ** 2
+            if squared_m2 > limit_m2 or (filled == width and squared_m2 >= nearest_m2[width - 1]):
+                continue
+            filled = min(filled + 1, width)
+            rank = filled - 1
+            while rank > 0 and nearest_m2[rank - 1] > squared_m2:
+                nearest_m2[rank], nearest_slots[rank] = (
+                    nearest_m2[rank - 1],
+                    nearest_slots[rank - 1],
+                )
+                rank -= 1
+            nearest_m2[rank], nearest_slots[rank] = squared_m2, slot
+        for rank in range(width):
+            squared_m2 = float(nearest_m2[rank])
+            responses[row, rank] = get_response(squared_m2, reference_m, attenuation_per_m)
+
+
+def build_grid(x_m: Floats, y_m: Floats) -> Floats:
+    """Return the points [len(y_m) * len(x_m), 2] of a grid, row by row."""
+    points = np.empty((len(y_m), len(x_m), 2))
+    points[..., 0] = x_m
+    points[..., 1] = y_m[:, None]
+    return points.reshape(-1, 2)
+
+
+class Geometry:
+    """A region's detectors. `positions` is [slots, 3]: x_m, y_m and height above a source."""
+
+    def __init__(self, layout: RegionLayout, config: DetectionConfig) -> None:
+        specs = layout.detectors
+        self.slot_count = len(specs)
+        self.bounds_m = layout.bounds_m
+        self.spacing_m = layout.spacing_m
+        self.reference_m = float(config.reference_distance_m)
+        self.attenuation_per_m = 1 / config.attenuation_length_m
+        self.positions = np.array([(s.x_m, s.y_m, s.height_m) for s in specs], np.float64)
+        self.active = np.array([not spec.retired for spec in specs])
+        self.own = self.active & np.array([spec.region == layout.region for spec in specs])
+        heights_m = self.positions[:, 2]
+        if self.spacing_m < np.median(heights_m):
+            # Detectors closer together than they are high are a test field with default heights.
+            np.minimum(heights_m, 0.3 * self.spacing_m, out=heights_m)
+        np.maximum(heights_m, 0.03 * self.spacing_m, out=heights_m)
+        width_m, depth_m = np.subtract(self.bounds_m[2:], self.bounds_m[:2])
+        self.area_m2 = max(float(width_m * depth_m), self.spacing_m**2)
+        self.cell_m = max(min(CELL_M, self.spacing_m / 3), math.sqrt(self.area_m2 / MAX_CELL_COUNT))
+
+    def compute_responses(
+        self, points: Floats, slots: Indexes | None = None, attenuation_per_m: float | None = None
+    ) -> Floats:
+        """Return the excess cps [points, slots] that a source of strength 1 adds."""
+        positions = self.positions if slots is None else self.positions[slots]
+        responses = np.empty((len(points), len(positions)))
+        if attenuation_per_m is None:
+            attenuation_per_m = self.attenuation_per_m
+        _fill_responses(points, positions, self.reference_m, attenuation_per_m, responses)
+        return responses
+
+    def compute_nearest_responses(self, points: Floats, count: int) -> tuple[Indexes, Singles]:
+        """Return each point's `count` nearest slots, nearest first, and their responses."""
+        shape = len(points), min(count, self.slot_count)
+        slots, responses = np.empty(shape, np.int64), np.empty(shape, np.float32)
+        _fill_nearest(
+            points, self.positions, self.reference_m, self.attenuation_per_m, slots, responses
+        )
+        return slots, responses
+
+    def compute_distances_m(self, point: Point) -> Floats:
+        return np.hypot(self.positions[:, 0] - point[0], self.positions[:, 1] - point[1])
+
+    def get_point(self, slot: int) -> Point:
+        return float(self.positions[slot, 0]), float(self.positions[slot, 1])
+
+    def get_distance_outside_m(self, point: Point) -> float:
+        """Return how far `point` lies beyond the nearest edge of the bounds; negative inside."""
+        min_x_m, min_y_m, max_x_m, max_y_m = self.bounds_m
+        return max(min_x_m - point[0], point[0] - max_x_m, min_y_m - point[1], point[1] - max_y_m)
+
+    def build_axes(self, step_m: float, margin_m: float = 0.0) -> tuple[Floats, Floats]:
+        """Return the centers, in x and y, of cells of about `step_m` that tile the bounds."""
+        axes = []
+        for low_m, high_m in zip(self.bounds_m[:2], self.bounds_m[2:], strict=True):
+            length_m = high_m - low_m + 2 * margin_m
+            count = min(max(round(length_m / step_m), 1), MAX_CELL_COUNT)
+            axes.append(low_m - margin_m + (np.arange(count) + 0.5) * (length_m / count))
+        return axes[0], axes[1]

@@ -1,0 +1,1 @@
+"""Process plans, keys and service units."""

@@ -1,0 +1,64 @@
+"""The master plan: all that is needed to write any process's plan again, or to revise it."""
+
+from pathlib import Path
+
+from msgspec import Struct
+
+from gammamesh.model.errors import InputError
+from gammamesh.planning.deployment.plan_files import (
+    get_plan_path,
+    read_record,
+    write_deployment,
+    write_record,
+)
+from gammamesh.planning.deployment.processes import Placement, build_deployment
+from gammamesh.planning.deployment.survey import write_survey
+from gammamesh.planning.deployment.units import write_units
+from gammamesh.planning.files.hosts_file import Host
+from gammamesh.planning.topology.network import Network
+
+MASTER_FILE_NAME = "deployment.master"
+
+
+class MasterPlan(Struct, frozen=True):
+    """It holds the secret of every key, so it stays on the planning machine."""
+
+    network: Network
+    placement: Placement
+    hosts: list[Host]
+
+
+def read_master(directory: Path) -> MasterPlan:
+    return read_record(directory / MASTER_FILE_NAME, MasterPlan)
+
+
+def check_unplanned(directory: Path) -> None:
+    """Raise InputError if a new plan in `directory` would overwrite keys."""
+    if (directory / MASTER_FILE_NAME).exists() or any(directory.glob("*.plan")):
+        raise InputError(
+            f"{directory}: already holds a plan, whose keys would be lost; "
+            "pass --revise to change it, or choose another directory"
+        )
+
+
+def write_plan_directory(directory: Path, master: MasterPlan) -> tuple[list[str], list[str]]:
+    """Write `master` and all that derives from it. Return the (changed, removed) process names.
+
+    The master goes first, so that after an interruption a revision completes the other files.
+    """
+    hosts = {host.name: host for host in master.hosts}
+    deployment = build_deployment(
+        master.network, master.placement, lambda name, _: (hosts[name].host, hosts[name].udp_port)
+    )
+    write_record(directory / MASTER_FILE_NAME, master, durable=True)
+    changed_names = write_deployment(directory, deployment)
+    current_names = {process.name for process in deployment.processes}
+    removed_names = sorted({path.stem for path in directory.glob("*.plan")} - current_names)
+    try:
+        for name in removed_names:
+            get_plan_path(directory, name).unlink()
+        write_survey(directory / "survey", master.network, master.placement, hosts)
+        write_units(directory / "systemd", {hosts[name].role for name in current_names})
+    except OSError as error:
+        raise InputError(f"{error.filename}: {error.strerror}") from None
+    return changed_names, removed_names

@@ -1,0 +1,106 @@
+"""The plan directory: one private, checksummed file per process and per region's calibration."""
+
+import os
+import struct
+import zlib
+from pathlib import Path
+from tempfile import NamedTemporaryFile
+from typing import TYPE_CHECKING, TypeVar
+
+import msgspec
+
+from gammamesh.model.errors import InputError
+from gammamesh.model.plan import ProcessPlan
+
+if TYPE_CHECKING:
+    # Node processes import this module and must not load the planner's SciPy.
+    from gammamesh.planning.deployment.processes import Deployment
+
+MAGIC = b"GMPL"
+FORMAT_VERSION = 1
+HEADER = struct.Struct("<4sHI")
+"""Magic, format version, CRC-32 of the MessagePack payload."""
+
+Record = TypeVar("Record")
+
+
+def get_plan_path(directory: Path, name: str) -> Path:
+    return directory / f"{name}.plan"
+
+
+def get_calibration_path(directory: Path, region: int) -> Path:
+    return directory / f"region-{region}.calibration"
+
+
+def write_deployment(directory: Path, deployment: "Deployment") -> list[str]:
+    """Write each process's plan over any earlier one. Return the names whose plan changed."""
+    return [
+        process.name
+        for process in deployment.processes
+        if write_record(get_plan_path(directory, process.name), process)
+    ]
+
+
+def read_process_plan(directory: Path, name: str) -> ProcessPlan:
+    return read_record(get_plan_path(directory, name), ProcessPlan)
+
+
+def write_calibration(directory: Path, region: int, state: bytes) -> None:
+    write_record(get_calibration_path(directory, region), state)
+
+
+def read_calibration(directory: Path, region: int) -> bytes | None:
+    """Return the region's engine state, or None if the plan has no calibration."""
+    path = get_calibration_path(directory, region)
+    return read_record(path, bytes) if path.exists() else None
+
+
+def encode_record(record: object) -> bytes:
+    payload = msgspec.msgpack.encode(
+        record,
+    )
+    return HEADER.pack(MAGIC, FORMAT_VERSION, zlib.crc32(payload)) + payload
+
+
+def write_record(path: Path, record: object, *, durable: bool = False) -> bool:
+    """Replace `path` atomically with a file that only its owner can read.
+
+    Return whether its content changed. With `durable`, it is on disk when this returns.
+    """
+    data = encode_record(record)
+    try:
+        if path.exists() and path.read_bytes() == data:
+            return False
+        path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        with NamedTemporaryFile(dir=path.parent, prefix=".", delete=False) as file:
+            file.write(data)
+            file.flush()
+            if durable:
+                os.fsync(file.fileno())
+        os.replace(file.name, path)
+        if durable:
+            descriptor = os.open(path.parent, os.O_RDONLY)
+            os.fsync(descriptor)
+            os.close(descriptor)
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror}") from None
+    return True
+
+
+def read_record(path: Path, record_type: type[Record]) -> Record:
+    try:
+        data = path.read_bytes()
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror}") from None
+    if len(data) < HEADER.size or not data.startswith(MAGIC):
+        raise InputError(f"{path}: not a gammamesh plan file")
+    _, version, checksum = HEADER.unpack_from(data)
+    if version != FORMAT_VERSION:
+        raise InputError(f"{path}: format version {version}; this release reads {FORMAT_VERSION}")
+    payload = memoryview(data)[HEADER.size :]
+    if zlib.crc32(payload) != checksum:
+        raise InputError(f"{path}: checksum mismatch; copy the file again")
+    try:
+        return msgspec.msgpack.decode(payload, type=record_type)
+    except msgspec.DecodeError as error:
+        raise InputError(f"{path}: {error}") from None

@@ -1,0 +1,45 @@
+"""systemd template units, one per role. The instance name is the process name."""
+
+from pathlib import Path
+
+from gammamesh.planning.files.hosts_file import HostRole
+
+UNIT_TEMPLATE = """\
+[Unit]
+Description=gammamesh {role} %i
+Wants=network-online.target
+After=network-online.target time-sync.target
+StartLimitIntervalSec=0
+
+[Service]
+User=gammamesh
+EnvironmentFile=-/etc/gammamesh/%i.env
+Environment=NUMBA_CACHE_DIR=%C/gammamesh
+ExecStart=/opt/gammamesh/bin/gammamesh {role} --plan /etc/gammamesh --name %i {options} $OPTIONS
+Restart=always
+RestartSec=2
+StateDirectory=gammamesh/%i
+StateDirectoryMode=0700
+CacheDirectory=gammamesh
+UMask=0077
+NoNewPrivileges=yes
+ProtectSystem=strict
+ProtectHome=yes
+PrivateTmp=yes
+
+[Install]
+WantedBy=multi-user.target
+"""
+ROLE_OPTIONS: dict[HostRole, str] = {
+    "node": "--data %S/gammamesh/%i",
+    "desk": "--data %S/gammamesh/%i",
+    "detector": "",
+    "detectors": "--site /etc/gammamesh/detectors.csv",
+}
+
+
+def write_units(directory: Path, roles: set[HostRole]) -> None:
+    directory.mkdir(exist_ok=True)
+    for role in roles:
+        unit = UNIT_TEMPLATE.format(role=role, options=ROLE_OPTIONS[role])
+        (directory / f"gammamesh-{role}@.service").write_text(unit)

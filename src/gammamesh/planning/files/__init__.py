@@ -1,0 +1,1 @@
+"""Readers of site, count, hosts and configuration files."""

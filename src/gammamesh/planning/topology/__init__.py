@@ -1,0 +1,1 @@
+"""Regions, radio routes and coverage of a site."""

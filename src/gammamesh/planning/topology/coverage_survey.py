@@ -1,0 +1,147 @@
+"""A site's coverage, and the positions at which further detectors would improve it most."""
+
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+import numpy as np
+from msgspec import structs
+from numpy.typing import NDArray
+from scipy.ndimage import gaussian_filter
+from scipy.spatial import KDTree
+
+from gammamesh.engine.coverage import CellClass, Coverage, compute_coverage
+from gammamesh.model.config import Config
+from gammamesh.model.site import Bounds, DetectorSpec, RegionLayout
+from gammamesh.planning.topology.geometry import Points, get_points, measure_rectangle_distances
+from gammamesh.planning.topology.network import list_active_specs
+
+DEFICIT_STEEPNESS = 6
+TYPICAL_SCALE = 0.6
+"""The factor by which a new detector typically lowers the weakest strength around it."""
+MAX_OFFSET_SPACINGS = 1.5
+"""Farther from every detector there is probably no land or power for another."""
+
+
+class Suggestion(NamedTuple):
+    """`score` ranks positions. `gain_m2` is the area that adding the detector made covered."""
+
+    score: float
+    region: int
+    x_m: float
+    y_m: float
+    height_m: float
+    gain_m2: float = 0.0
+
+
+class CoverageSurvey:
+    """Each region's coverage. `backgrounds_cps` is indexed by `DetectorSpec.index`."""
+
+    def __init__(
+        self,
+        layouts: Sequence[RegionLayout],
+        config: Config,
+        backgrounds_cps: NDArray[np.float64],
+        rain_fraction: float,
+    ) -> None:
+        self.layouts = list(layouts)
+        self._config = config
+        self._backgrounds_cps = backgrounds_cps
+        self._rain_fraction = rain_fraction
+        self.maps = [self._compute_map(layout) for layout in layouts]
+
+    def measure_fractions(self) -> dict[CellClass, float]:
+        """Return each class's share of the area of all regions."""
+        regions = range(len(self.layouts))
+        areas_m2 = {key: self._measure_class_area(key, regions) for key in CellClass}
+        return {key: area_m2 / sum(areas_m2.values()) for key, area_m2 in areas_m2.items()}
+
+    def add_detectors(
+        self, count: int, is_allowed: Callable[[Points], NDArray[np.bool_]]
+    ) -> list[Suggestion]:
+        """Add up to `count` detectors, each where it gains most given those before it."""
+        best = {
+            layout.region: self._find_best_position(layout, is_allowed)
+            for layout in self.layouts
+            if count
+        }
+        suggestions: list[Suggestion] = []
+        while len(suggestions) < count and any(best.values()):
+            suggestion = max(filter(None, best.values()))
+            regions = self._list_affected_regions(suggestion)
+            before_m2 = self._measure_class_area(CellClass.COVERED, regions)
+            for region in regions:
+                self.layouts[region] = append_detector(self.layouts[region], suggestion)
+                self.maps[region] = self._compute_map(self.layouts[region])
+                best[region] = self._find_best_position(self.layouts[region], is_allowed)
+            gain_m2 = self._measure_class_area(CellClass.COVERED, regions) - before_m2
+            suggestions.append(suggestion._replace(gain_m2=gain_m2))
+        return suggestions
+
+    def _measure_class_area(self, cell_class: CellClass, regions: Sequence[int]) -> float:
+        return sum(
+            float(np.mean(self.maps[region].classes == cell_class))
+            * _measure_area(self.layouts[region].bounds_m)
+            for region in regions
+        )
+
+    def _compute_map(self, layout: RegionLayout) -> Coverage:
+        """A detector without a background is dead; a suggested one has the region's median."""
+        indexes = np.array([spec.index for spec in layout.detectors])
+        backgrounds_cps = self._backgrounds_cps[indexes]
+        is_live = np.isfinite(backgrounds_cps) | (indexes < 0)
+        is_known = is_live & (indexes >= 0)
+        typical_cps = np.median(backgrounds_cps[is_known]) if is_known.any() else 1.0
+        return compute_coverage(
+            layout,
+            self._config.detection,
+            background_cps=np.where(is_known, backgrounds_cps, typical_cps),
+            live=is_live,
+            rain_fraction=self._rain_fraction,
+        )
+
+    def _compute_deficits(self, coverage: Coverage, scale: float = 1.0) -> NDArray[np.float64]:
+        """Return a sigmoid of each cell's weakest strength: 0.5 at the target, 1 when blind."""
+        ratios = scale * coverage.weakest_strength_cps / self._config.detection.target_strength_cps
+        return np.asarray(1 - 1 / (1 + np.minimum(ratios, 100.0) ** DEFICIT_STEEPNESS), np.float64)
+
+    def _find_best_position(
+        self, layout: RegionLayout, is_allowed: Callable[[Points], NDArray[np.bool_]]
+    ) -> Suggestion | None:
+        """Score each cell by how much of the area around it is just short of the target."""
+        coverage = self.maps[layout.region]
+        cells = np.stack(np.meshgrid(coverage.x_m, coverage.y_m), axis=-1).reshape(-1, 2)
+        cell_size_m = np.sqrt(_measure_area(layout.bounds_m) / len(cells))
+        sigma = layout.spacing_m / 2 / cell_size_m
+        gains = self._compute_deficits(coverage) - self._compute_deficits(coverage, TYPICAL_SCALE)
+        scores = gaussian_filter(gains, sigma, mode="constant").ravel()
+        own = list_active_specs(layout)
+        offsets_m = KDTree(get_points(own)).query(cells)[0]
+        max_offset_m = min(
+            MAX_OFFSET_SPACINGS * layout.spacing_m, self._config.planner.radio_range_m
+        )
+        scores[(offsets_m > max_offset_m) | ~is_allowed(cells)] = 0
+        if scores.max() <= 0:
+            return None
+        x_m, y_m = cells[scores.argmax()].tolist()
+        height_m = float(np.median([spec.height_m for spec in own]))
+        return Suggestion(float(scores.max()), layout.region, x_m, y_m, height_m)
+
+    def _list_affected_regions(self, suggestion: Suggestion) -> list[int]:
+        """Return the detector's region and those whose halo holds it."""
+        position = np.array([(suggestion.x_m, suggestion.y_m)])
+        return [
+            region
+            for region in (suggestion.region, *self.layouts[suggestion.region].neighbors)
+            if measure_rectangle_distances(position, self.layouts[region].bounds_m)[0]
+            <= self._config.planner.halo_m
+        ]
+
+
+def append_detector(layout: RegionLayout, suggestion: Suggestion) -> RegionLayout:
+    _, region, x_m, y_m, height_m, _ = suggestion
+    spec = DetectorSpec(-1, "", x_m, y_m, height_m, region)
+    return structs.replace(layout, detectors=(*layout.detectors, spec))
+
+
+def _measure_area(bounds: Bounds) -> float:
+    return (bounds[2] - bounds[0]) * (bounds[3] - bounds[1])

@@ -1,0 +1,267 @@
+"""One region's radio topology: fusion node positions, the mesh tree and backup links.
+
+Detectors are numbered from 0 here, and the fusion node of rank r is `~r` (-1, -2, ...).
+"""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy.spatial.distance import cdist
+
+from gammamesh.model.config.planner import PlannerConfig
+from gammamesh.planning.topology.geometry import Points
+
+MAX_CHILD_COUNT = 6
+"""A relay acknowledges each child from its one transmit budget. The limit is exceeded only for
+a detector that has no other relay."""
+MIN_LINK_COUNT = 8
+"""All 8 peers are among a random 30% of failed detectors with probability 7e-5."""
+MAX_LINK_COUNT = 16
+"""Applies to backup links, not to those that the tree or a node failure requires."""
+UPLINK_CHOICE_COUNT = 3
+EDGE_NEIGHBOR_COUNT = 20
+"""A detector with fewer detectors in range is at a region's edge, or on a quay."""
+
+Matrix = NDArray[np.float32]
+
+
+class Topology(NamedTuple):
+    """`parents[d]` ranks every link of detector d as an uplink; the first is its tree edge."""
+
+    node_positions: list[tuple[float, float]]
+    parents: list[list[int]]
+
+
+class Tree(NamedTuple):
+    """Each detector's parent, hop count and fusion node rank. Depth 0 means no route."""
+
+    parents: list[int]
+    depths: list[int]
+    ranks: list[int]
+
+
+@dataclass(frozen=True)
+class RangeGraph:
+    """`neighbors[d]` lists the detectors in range of d, nearest first.
+
+    `costs` is the squared path length in units of the radio range: the straight distance, or
+    more where the hop count shows a detour.
+    """
+
+    neighbors: list[list[int]]
+    costs: Matrix
+
+
+def plan_topology(points: Points, config: PlannerConfig) -> Topology:
+    """Plan the links of the mutually reachable detectors at `points`."""
+    graph = build_range_graph(points, config.radio_range_m)
+    node_points = points[_place_nodes(graph.costs, config.replica_count)]
+    unlinked = Topology([(x_m, y_m) for x_m, y_m in node_points.tolist()], [[] for _ in points])
+    return complete_topology(points, graph, unlinked, config)
+
+
+def complete_topology(
+    points: Points, graph: RangeGraph, existing: Topology, config: PlannerConfig
+) -> Topology:
+    """Add the links that `existing` lacks. Its nodes, links and intact routes are kept."""
+    in_range = cdist(existing.node_positions, points) <= config.radio_range_m
+    roots = [
+        [detector for detector, peers in enumerate(existing.parents) if ~rank in peers]
+        for rank in range(len(in_range))
+    ]
+    _add_roots(graph.costs, in_range, roots, config.node_link_count)
+    return Topology(existing.node_positions, _link_detectors(graph, roots, existing.parents))
+
+
+def build_range_graph(points: Points, range_m: float) -> RangeGraph:
+    distances_m = cdist(points, points)
+    in_range = distances_m <= range_m
+    adjacency = in_range.astype(np.float32)
+    reached = in_range
+    extra_hops = np.zeros_like(adjacency)
+    while not reached.all():
+        extra_hops += ~reached
+        reached, previous = reached @ adjacency > 0, reached
+        if (reached == previous).all():
+            break
+    costs = (distances_m / range_m + extra_hops / 2).astype(np.float32) ** 2
+    np.fill_diagonal(distances_m, np.inf)
+    neighbor_counts = (in_range.sum(axis=1) - 1).tolist()
+    order = np.argsort(distances_m, axis=1, kind="stable")
+    neighbors = [row[:count].tolist() for row, count in zip(order, neighbor_counts, strict=True)]
+    return RangeGraph(neighbors, costs)
+
+
+def _place_nodes(costs: Matrix, node_count: int) -> list[int]:
+    """Return the detectors that the fusion nodes stand beside: k-medoids under `costs`."""
+    medoids = [int(costs.sum(axis=1).argmax())]
+    while len(medoids) < node_count:
+        medoids.append(int(costs[medoids].min(axis=0).argmax()))
+    for _ in range(10):
+        membership = np.eye(node_count, dtype=np.float32)[costs[medoids].argmin(axis=0)]
+        updated = (costs @ membership).argmin(axis=0).tolist()
+        if updated == medoids:
+            break
+        medoids = updated
+    return medoids
+
+
+def _add_roots(
+    costs: Matrix, in_range: NDArray[np.bool_], roots: list[list[int]], link_count: int
+) -> None:
+    """Extend each node's linked detectors by greedy facility location, with the nodes in turn.
+
+    A node takes a detector that another node has only when no other is left in its range.
+    """
+    candidates = [np.flatnonzero(row) for row in in_range]
+    candidate_costs = [costs[indexes] for indexes in candidates]
+    nearest_costs = np.full(len(costs), costs.max(), np.float32)
+    penalty = float(costs.max()) * len(costs) + 1
+    penalties = np.zeros((len(roots), len(costs)))
+
+    def mark_root(rank: int, root: int) -> None:
+        penalties[:, root] += penalty
+        penalties[rank, root] = np.inf
+        np.minimum(nearest_costs, costs[root], out=nearest_costs)
+
+    for rank, linked in enumerate(roots):
+        for root in linked:
+            mark_root(rank, root)
+    for _ in range(link_count):
+        for rank, indexes in enumerate(candidates):
+            if len(roots[rank]) < min(len(indexes), link_count):
+                totals = np.minimum(candidate_costs[rank], nearest_costs).sum(axis=1)
+                roots[rank].append(int(indexes[(totals + penalties[rank, indexes]).argmin()]))
+                mark_root(rank, roots[rank][-1])
+
+
+def _grow_tree(
+    graph: RangeGraph, roots: list[list[int]], links: list[set[int]], tree: Tree
+) -> Tree:
+    """Attach the detectors of depth 0 in `tree`, level by level, each to the least loaded relay.
+
+    A relay that the detector already has in `links` is preferred to a new one.
+    """
+    parents, depths, ranks = tree
+    for turn in range(max(map(len, roots))):
+        for rank, linked in enumerate(roots):
+            if turn < len(linked) and depths[root := linked[turn]] != 1:
+                parents[root], depths[root], ranks[root] = ~rank, 1, rank
+    child_counts = [0] * len(parents)
+    for parent, depth in zip(parents, depths, strict=True):
+        if depth > 1:
+            child_counts[parent] += 1
+    pending = [detector for detector, depth in enumerate(depths) if not depth]
+    child_limit, level = MAX_CHILD_COUNT, 1
+    while pending:
+        choices = {
+            detector: [peer for peer in graph.neighbors[detector] if depths[peer] == level]
+            for detector in pending
+        }
+        for detector in sorted(pending, key=lambda detector: len(choices[detector])):
+            if relays := [peer for peer in choices[detector] if child_counts[peer] < child_limit]:
+                linked_relays = [peer for peer in relays if peer in links[detector]]
+                parent = min(linked_relays or relays, key=child_counts.__getitem__)
+                child_counts[parent] += 1
+                parents[detector], depths[detector] = parent, level + 1
+                ranks[detector] = ranks[parent]
+        pending = [detector for detector in pending if not depths[detector]]
+        level += 1
+        if level > max(depths):
+            if not any(depths[peer] for detector in pending for peer in graph.neighbors[detector]):
+                break
+            child_limit, level = child_limit + 1, 1
+    return tree
+
+
+def _trace_routes(existing: list[list[int]]) -> Tree:
+    """Return the part of the tree of first-ranked links that still reaches a fusion node."""
+    tree = Tree([0] * len(existing), [0] * len(existing), [0] * len(existing))
+    for detector in range(len(existing)):
+        ancestor, depth = detector, 0
+        while ancestor >= 0 and existing[ancestor] and depth <= len(existing):
+            ancestor, depth = existing[ancestor][0], depth + 1
+        if ancestor < 0:
+            tree.parents[detector], tree.depths[detector] = existing[detector][0], depth
+            tree.ranks[detector] = ~ancestor
+    return tree
+
+
+def _link_detectors(
+    graph: RangeGraph, roots: list[list[int]], existing: list[list[int]]
+) -> list[list[int]]:
+    """Return each detector's ranked links.
+
+    They are its tree edge, its `existing` links, its direct links to other nodes, its edge in
+    the tree that replaces a failed node's, and backups.
+    """
+    links = [set(peers) for peers in existing]
+    uplinks: list[list[int]] = [[] for _ in existing]
+
+    def add_uplink(detector: int, peer: int) -> None:
+        uplinks[detector].append(peer)
+        links[detector].add(peer)
+        if peer >= 0:
+            links[peer].add(detector)
+
+    tree = _grow_tree(graph, roots, links, _trace_routes(existing))
+    for detector, parent in enumerate(tree.parents):
+        add_uplink(detector, parent)
+        uplinks[detector] += existing[detector]
+    for rank, linked in enumerate(roots):
+        for root in linked:
+            add_uplink(root, ~rank)
+    for failed in range(len(roots)):
+        depths = [
+            0 if rank == failed else depth
+            for depth, rank in zip(tree.depths, tree.ranks, strict=True)
+        ]
+        survivors = [[] if rank == failed else linked for rank, linked in enumerate(roots)]
+        repaired = Tree(list(tree.parents), depths, list(tree.ranks))
+        for detector, parent in enumerate(_grow_tree(graph, survivors, links, repaired).parents):
+            if parent != tree.parents[detector]:
+                add_uplink(detector, parent)
+    _add_backup_links(graph, tree, links)
+    return [
+        list(dict.fromkeys(peers + _rank_backups(tree, detector, links[detector])))
+        for detector, peers in enumerate(uplinks)
+    ]
+
+
+def _add_backup_links(graph: RangeGraph, tree: Tree, links: list[set[int]]) -> None:
+    """Add long links at the region's edge, then relays of lower depth, then nearest neighbors.
+
+    Long links bridge an area of failed detectors that would cut off a corner.
+    """
+
+    def extend_links(detector: int, peers: Iterable[int], link_count: int) -> None:
+        own = links[detector]
+        for peer in peers:
+            if len(own) >= min(link_count, MAX_LINK_COUNT):
+                break
+            if len(links[peer]) < MAX_LINK_COUNT:
+                own.add(peer)
+                links[peer].add(detector)
+
+    neighbors, depths = graph.neighbors, tree.depths
+    for detector, peers in enumerate(neighbors):
+        if len(peers) < EDGE_NEIGHBOR_COUNT:
+            extend_links(detector, reversed(peers), MAX_LINK_COUNT)
+    for detector, peers in enumerate(neighbors):
+        relays = [peer for peer in peers if depths[peer] < depths[detector]]
+        other_count = len(links[detector].difference(relays))
+        extend_links(detector, relays, other_count + UPLINK_CHOICE_COUNT)
+    for detector, peers in enumerate(neighbors):
+        extend_links(detector, peers, MIN_LINK_COUNT)
+
+
+def _rank_backups(tree: Tree, detector: int, peers: set[int]) -> list[int]:
+    """Order by depth, with the detector's own children last."""
+    parents, depths, _ = tree
+    return sorted(
+        (peer for peer in peers if peer >= 0),
+        key=lambda peer: (parents[peer] == detector, depths[peer], peer),
+    )

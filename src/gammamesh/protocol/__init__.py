@@ -1,0 +1,1 @@
+"""The radio protocol: codecs, the link layer and the detector mesh."""

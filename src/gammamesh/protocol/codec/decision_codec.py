@@ -1,0 +1,231 @@
+"""The radio and log form of decisions.
+
+Integers and batches are exact; batches are sorted by slot and time. Fractions keep 0.001, other
+floats three significant digits, and positions 2% of their radius or better, from 0.1 m to 1 mm.
+Encoding a decoded decision gives the same bytes.
+"""
+
+import re
+from collections.abc import Sequence
+from itertools import groupby, pairwise
+from typing import TypeVar
+
+from gammamesh.model.decision import BatchReference, Decision, Reason, Source, Verdict
+from gammamesh.model.errors import ProtocolError
+from gammamesh.protocol.codec.bits import BitReader, BitWriter
+from gammamesh.protocol.codec.numbers import (
+    clamp_finite,
+    read_column,
+    read_count,
+    read_decimal,
+    read_fraction,
+    read_integer,
+    round_decimal,
+    write_column,
+    write_decimal,
+    write_fraction,
+    write_integer,
+)
+
+Member = TypeVar("Member")
+
+VERDICTS = tuple(Verdict)
+REASONS = tuple(Reason)
+MAX_SOURCE_COUNT = 255
+MAX_BATCH_COUNT = 65_535
+SUSPECT_STEPS_PER_M = 100
+INCIDENT_PATTERN = re.compile(r"(\d+)-(\d+)(?:\.(\d+))?")
+
+
+def encode_decision(decision: Decision) -> bytes:
+    """Return `decision` without its region, which the link or the log implies."""
+    writer = BitWriter()
+    writer.write_unsigned(decision.sequence, 6)
+    writer.write_bits(VERDICTS.index(decision.verdict), 2)
+    writer.write_unsigned(REASONS.index(decision.reason), 3)
+    for value in (decision.time_s, decision.log_index, decision.reading_total):
+        write_integer(writer, value)
+    for fraction in (decision.covered_fraction, decision.slow_fraction, decision.blind_fraction):
+        write_fraction(writer, fraction)
+    _write_sources(writer, decision.sources, decision.time_s)
+    _write_batches(writer, decision.batches, decision.time_s)
+    if decision.batches:
+        writer.write_bits(decision.evidence_checksum, 16)
+    writer.write_bits(decision.suspect_m is not None, 1)
+    for coordinate_m in decision.suspect_m or ():
+        _write_coordinate(writer, coordinate_m, SUSPECT_STEPS_PER_M)
+    writer.write_bits(decision.gap_s is not None, 1)
+    for time_s in decision.gap_s or ():
+        write_integer(writer, decision.time_s - time_s)
+    return writer.to_bytes()
+
+
+def decode_decision(data: bytes, region: int) -> Decision:
+    reader = BitReader(data)
+    sequence = reader.read_unsigned(6)
+    verdict = get_member(VERDICTS, reader.read_bits(2))
+    reason = get_member(REASONS, reader.read_unsigned(3))
+    time_s, log_index, reading_total = (read_integer(reader) for _ in range(3))
+    covered, slow, blind = (read_fraction(reader) for _ in range(3))
+    sources = _read_sources(reader, time_s)
+    batches = _read_batches(reader, time_s)
+    evidence_checksum = reader.read_bits(16) if batches else 0
+    suspect_m = gap_s = None
+    if reader.read_bits(1):
+        x_m, y_m = (read_integer(reader) / SUSPECT_STEPS_PER_M for _ in range(2))
+        suspect_m = x_m, y_m
+    if reader.read_bits(1):
+        gap_s = time_s - read_integer(reader), time_s - read_integer(reader)
+    return Decision(
+        region=region,
+        sequence=sequence,
+        time_s=time_s,
+        verdict=verdict,
+        reason=reason,
+        covered_fraction=covered,
+        slow_fraction=slow,
+        blind_fraction=blind,
+        sources=sources,
+        batches=batches,
+        suspect_m=suspect_m,
+        gap_s=gap_s,
+        evidence_checksum=evidence_checksum,
+        log_index=log_index,
+        reading_total=reading_total,
+    )
+
+
+def encode_sources(sources: Sequence[Source]) -> bytes:
+    writer = BitWriter()
+    time_s = max((source.last_s for source in sources), default=0)
+    write_integer(writer, time_s)
+    _write_sources(writer, sources, time_s)
+    return writer.to_bytes()
+
+
+def decode_sources(data: bytes) -> tuple[Source, ...]:
+    reader = BitReader(data)
+    return _read_sources(reader, read_integer(reader))
+
+
+def get_member(members: Sequence[Member], code: int) -> Member:
+    """Return the enumeration member whose wire form is `code`."""
+    if code >= len(members):
+        raise ProtocolError(f"code {code} is not one of {len(members)} known values")
+    return members[code]
+
+
+def _get_steps_per_m(radius_m: float) -> int:
+    return 10 if radius_m >= 5 else 100 if radius_m >= 0.5 else 1000
+
+
+def _write_coordinate(writer: BitWriter, coordinate_m: float, steps_per_m: int) -> None:
+    write_integer(writer, round(clamp_finite(coordinate_m) * steps_per_m))
+
+
+def _write_incident(writer: BitWriter, incident: str) -> None:
+    match = INCIDENT_PATTERN.fullmatch(incident)
+    if match is None:
+        raise ValueError(f"incident {incident!r} is not <region>-<sequence>[.<n>]")
+    writer.write_unsigned(int(match[1]), 7)
+    writer.write_unsigned(int(match[2]), 6)
+    writer.write_unsigned(0 if match[3] is None else int(match[3]) + 1)
+
+
+def _read_incident(reader: BitReader) -> str:
+    incident = f"{reader.read_unsigned(7)}-{reader.read_unsigned(6)}"
+    suffix = reader.read_unsigned()
+    return f"{incident}.{suffix - 1}" if suffix else incident
+
+
+def _write_sources(writer: BitWriter, sources: Sequence[Source], time_s: int) -> None:
+    writer.write_unsigned(len(sources))
+    for source in sources:
+        write_decimal(writer, source.radius_m)
+        steps_per_m = _get_steps_per_m(round_decimal(source.radius_m))
+        writer.write_signed(time_s - source.last_s)
+        _write_incident(writer, source.incident)
+        _write_coordinate(writer, source.x_m, steps_per_m)
+        _write_coordinate(writer, source.y_m, steps_per_m)
+        write_decimal(writer, source.strength_cps)
+        write_decimal(writer, source.strength_low_cps)
+        write_decimal(writer, source.strength_high_cps)
+        writer.write_signed(source.last_s - source.first_s, 6)
+        write_decimal(writer, source.statistic)
+        writer.write_bits(bool(source.saturated), 1)
+        writer.write_bits(source.merged_into is not None, 1)
+        if source.merged_into is not None:
+            _write_incident(writer, source.merged_into)
+
+
+def _read_sources(reader: BitReader, time_s: int) -> tuple[Source, ...]:
+    return tuple(_read_source(reader, time_s) for _ in range(read_count(reader, MAX_SOURCE_COUNT)))
+
+
+def _read_source(reader: BitReader, time_s: int) -> Source:
+    radius_m = read_decimal(reader)
+    steps_per_m = _get_steps_per_m(radius_m)
+    last_s = time_s - reader.read_signed()
+    return Source(
+        incident=_read_incident(reader),
+        x_m=read_integer(reader) / steps_per_m,
+        y_m=read_integer(reader) / steps_per_m,
+        radius_m=radius_m,
+        strength_cps=read_decimal(reader),
+        strength_low_cps=read_decimal(reader),
+        strength_high_cps=read_decimal(reader),
+        first_s=last_s - reader.read_signed(6),
+        last_s=last_s,
+        statistic=read_decimal(reader),
+        saturated=bool(reader.read_bits(1)),
+        merged_into=_read_incident(reader) if reader.read_bits(1) else None,
+    )
+
+
+def write_slots(writer: BitWriter, slots: Sequence[int]) -> None:
+    """Write `slots` as a column of steps, which is short if they ascend."""
+    writer.write_unsigned(len(slots))
+    write_column(writer, [slot - previous - 1 for previous, slot in pairwise([-1, *slots])])
+
+
+def read_slots(reader: BitReader) -> tuple[int, ...]:
+    slots, slot = [], -1
+    for step in read_column(reader, read_count(reader, MAX_BATCH_COUNT)):
+        slot += step + 1
+        if slot < 0:
+            raise ProtocolError(f"slot {slot} is negative")
+        slots.append(slot)
+    return tuple(slots)
+
+
+def _write_batches(writer: BitWriter, batches: Sequence[BatchReference], time_s: int) -> None:
+    """Write each slot's first and last second, then the gaps between its batches."""
+    ordered = sorted(batches, key=lambda batch: (batch.slot, batch.first_s, batch.last_s))
+    groups = [list(group) for _, group in groupby(ordered, lambda batch: batch.slot)]
+    pairs = [pair for group in groups for pair in pairwise(group)]
+    write_slots(writer, [group[0].slot for group in groups])
+    write_column(writer, [len(group) - 1 for group in groups])
+    write_column(writer, [time_s - group[0].first_s for group in groups])
+    write_column(writer, [time_s - group[-1].last_s for group in groups])
+    write_column(writer, [time_s - following.first_s for _, following in pairs])
+    write_column(writer, [following.first_s - batch.last_s - 2 for batch, following in pairs])
+
+
+def _read_batches(reader: BitReader, time_s: int) -> tuple[BatchReference, ...]:
+    slots = read_slots(reader)
+    gap_counts = read_column(reader, len(slots))
+    gap_total = sum(gap_counts)
+    if min(gap_counts, default=0) < 0 or gap_total > MAX_BATCH_COUNT:
+        raise ProtocolError(f"gap counts are negative or exceed {MAX_BATCH_COUNT}")
+    first_ages_s = read_column(reader, len(slots))
+    last_ages_s = read_column(reader, len(slots))
+    gaps = zip(read_column(reader, gap_total), read_column(reader, gap_total), strict=True)
+    batches = []
+    for index, slot in enumerate(slots):
+        first_s = time_s - first_ages_s[index]
+        for _ in range(gap_counts[index]):
+            resume_age_s, gap_length = next(gaps)
+            batches.append(BatchReference(slot, first_s, time_s - resume_age_s - gap_length - 2))
+            first_s = time_s - resume_age_s
+        batches.append(BatchReference(slot, first_s, time_s - last_ages_s[index]))
+    return tuple(batches)

@@ -1,0 +1,218 @@
+"""Messages between a desk and a replica, as tagged MessagePack arrays."""
+
+from hashlib import blake2s
+from typing import Annotated, TypeVar
+
+import msgspec
+from msgspec import Meta, Struct
+
+from gammamesh.model.address import MAX_REPLICA_COUNT
+from gammamesh.model.errors import ProtocolError
+from gammamesh.model.status import EngineHealth, RegionHealth, ReplicaState
+from gammamesh.protocol.codec.bits import BitReader, BitWriter
+from gammamesh.protocol.codec.decision_codec import get_member, read_slots, write_slots
+from gammamesh.protocol.codec.numbers import (
+    read_count,
+    read_decimal,
+    read_fraction,
+    write_decimal,
+    write_fraction,
+)
+
+MAX_FETCH_COUNT = 24
+MAX_PREVIEW_COUNT = 4
+MAX_PAGE_READING_COUNT = 3000
+MAX_PAGE_DURATION_S = 1024
+REPLICA_STATES = tuple(ReplicaState)
+
+Decoded = TypeVar("Decoded")
+Unsigned = Annotated[int, Meta(ge=0, le=2**60)]
+Position = tuple[Unsigned, Unsigned]
+"""(term, log_index)."""
+
+
+class Message(Struct, array_like=True, frozen=True, gc=False):
+    """The first array element is the subclass's tag."""
+
+
+class Poll(Message, tag=0, frozen=True):
+    """Desk to replica: confirm the state with a quorum. `poll_id` ascends from 1.
+
+    `confirmed_poll_id` is the last poll whose confirmation the desk has received.
+    """
+
+    poll_id: Unsigned
+    confirmed_poll_id: Unsigned
+    witness: Position
+
+
+class Witness(Message, tag=1, frozen=True):
+    """Desk to replica: the highest position that the desk has seen."""
+
+    position: Position
+
+
+class DecisionRequest(Message, tag=2, frozen=True):
+    after_sequence: Unsigned
+    count: Annotated[int, Meta(ge=1, le=MAX_FETCH_COUNT)]
+
+
+class ReadingRequest(Message, tag=3, frozen=True):
+    """`position` was confirmed after the query began. It is None if no quorum confirmed one."""
+
+    position: Position | None
+    request_id: Unsigned
+    first_s: Unsigned
+    second_count: Annotated[int, Meta(ge=1, le=MAX_PAGE_DURATION_S)]
+    slots: tuple[Unsigned, ...]
+
+
+class Report(Message, tag=4, frozen=True):
+    """Replica to desk: its applied state.
+
+    A quorum confirmed it after the poll `confirmed_poll_id` arrived; 0 means unconfirmed.
+    `verdict` and `reason` are the wire codes of decision `sequence`.
+    """
+
+    confirmed_poll_id: Unsigned
+    leader_rank: Annotated[int, Meta(ge=0, lt=MAX_REPLICA_COUNT)] | None
+    position: Position
+    sequence: Unsigned
+    verdict: Unsigned
+    reason: Unsigned
+    evidence_age_ds: Unsigned | None
+    needs_witness: bool
+
+
+class DecisionPush(Message, tag=5, frozen=True):
+    """A decision that has just been committed in `term`, `index_offset` after its `log_index`.
+
+    `data` is the encoded decision, or its digest if a `DecisionPreview` has carried it.
+    """
+
+    term: Unsigned
+    index_offset: Unsigned
+    data: bytes | Unsigned
+
+
+class DecisionReply(Message, tag=6, frozen=True):
+    """The first decisions of a request, or none if the replica lacks the first."""
+
+    after_sequence: Unsigned
+    position: Position
+    decisions: tuple[bytes, ...]
+
+
+class ReadingReply(Message, tag=7, frozen=True):
+    """`is_complete`: the replica holds every such reading through the request's `position`."""
+
+    request_id: Unsigned
+    is_complete: bool
+    data: bytes
+
+
+class HealthUpdate(Message, tag=8, frozen=True):
+    data: bytes
+
+
+class RepairUpdate(Message, tag=9, frozen=True):
+    missing_decision_count: Unsigned
+    missing_entry_count: Unsigned
+
+
+class ReadIndexRequest(Message, tag=10, frozen=True):
+    """Follower to leader, on behalf of the desks."""
+
+    request_id: Unsigned
+
+
+class ReadIndexReply(Message, tag=11, frozen=True):
+    """`position` is that of the leader's next entry."""
+
+    request_id: Unsigned
+    position: Position
+
+
+class DecisionPreview(Message, tag=12, frozen=True):
+    """A decision that the leader has appended. It means nothing until a push names its digest."""
+
+    data: bytes
+
+
+def compute_preview_digest(data: bytes) -> int:
+    return int.from_bytes(blake2s(data, digest_size=7).digest())
+
+
+ReadIndexMessage = ReadIndexRequest | ReadIndexReply
+DeskMessage = Poll | Witness | DecisionRequest | ReadingRequest
+ReplicaMessage = (
+    Report
+    | DecisionPreview
+    | DecisionPush
+    | DecisionReply
+    | ReadingReply
+    | HealthUpdate
+    | RepairUpdate
+)
+
+encode_message = msgspec.msgpack.Encoder().encode
+DESK_DECODER: "msgspec.msgpack.Decoder[DeskMessage]" = msgspec.msgpack.Decoder(DeskMessage)
+REPLICA_DECODER: "msgspec.msgpack.Decoder[ReplicaMessage]" = msgspec.msgpack.Decoder(ReplicaMessage)
+READ_INDEX_DECODER: "msgspec.msgpack.Decoder[ReadIndexMessage]" = msgspec.msgpack.Decoder(
+    ReadIndexMessage
+)
+
+
+def decode_message(decoder: "msgspec.msgpack.Decoder[Decoded]", payload: bytes) -> Decoded:
+    try:
+        return decoder.decode(payload)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise ProtocolError(f"malformed message: {error}") from error
+
+
+def encode_health(health: RegionHealth) -> bytes:
+    writer, engine = BitWriter(), health.engine
+    write_fraction(writer, engine.calibration_fraction)
+    write_fraction(writer, engine.covered_fraction)
+    write_fraction(writer, engine.slow_fraction)
+    write_fraction(writer, engine.blind_fraction)
+    write_decimal(writer, engine.background_cps)
+    write_decimal(writer, engine.rain_fraction)
+    write_slots(writer, engine.silent_slots)
+    write_slots(writer, engine.quarantined_slots)
+    write_slots(writer, engine.hot_spot_slots)
+    writer.write_unsigned(len(health.replica_states))
+    for state in health.replica_states:
+        writer.write_bits(REPLICA_STATES.index(state), 2)
+    write_slots(writer, health.bad_clock_slots)
+    write_slots(writer, health.bad_clock_ranks)
+    writer.write_unsigned(health.busiest_link_bytes_per_s, 7)
+    writer.write_unsigned(health.rejected_frame_count)
+    writer.write_unsigned(health.pending_reading_count, 7)
+    return writer.to_bytes()
+
+
+def decode_health(data: bytes) -> RegionHealth:
+    reader = BitReader(data)
+    return RegionHealth(
+        engine=EngineHealth(
+            calibration_fraction=read_fraction(reader),
+            covered_fraction=read_fraction(reader),
+            slow_fraction=read_fraction(reader),
+            blind_fraction=read_fraction(reader),
+            background_cps=read_decimal(reader),
+            rain_fraction=read_decimal(reader),
+            silent_slots=read_slots(reader),
+            quarantined_slots=read_slots(reader),
+            hot_spot_slots=read_slots(reader),
+        ),
+        replica_states=tuple(
+            get_member(REPLICA_STATES, reader.read_bits(2))
+            for _ in range(read_count(reader, MAX_REPLICA_COUNT))
+        ),
+        bad_clock_slots=read_slots(reader),
+        bad_clock_ranks=read_slots(reader),
+        busiest_link_bytes_per_s=reader.read_unsigned(7),
+        rejected_frame_count=reader.read_unsigned(),
+        pending_reading_count=reader.read_unsigned(7),
+    )

@@ -1,0 +1,162 @@
+"""Mesh messages for acknowledgement, hop recovery and routing. docs/protocol.md specifies them."""
+
+from collections.abc import Sequence
+from functools import partial
+from typing import NamedTuple
+
+from gammamesh.model.errors import ProtocolError
+from gammamesh.model.intervals import Interval
+from gammamesh.model.reading import LogPosition
+from gammamesh.protocol.codec.bits import BitReader, BitWriter, decode_zigzag, encode_zigzag
+from gammamesh.protocol.codec.frame import MAX_FRAME_PAYLOAD_BYTES
+from gammamesh.protocol.codec.mesh_uplink import (
+    ACK,
+    MAX_SLOT,
+    NACK,
+    SEQUENCE_MASK,
+    SOLICIT,
+    encode_in_parts,
+    get_gap_order,
+    read_position,
+    write_position,
+)
+from gammamesh.protocol.codec.numbers import read_count, read_integer, write_integer
+
+TICKS_PER_S = 16
+EPOCH_BITS = 39
+EPOCH_MASK = (1 << EPOCH_BITS) - 1
+AGE_BITS = 10
+AGE_MASK = (1 << AGE_BITS) - 1
+ACK_HEADER_BITS = 9 + EPOCH_BITS + AGE_BITS
+MAX_TIME_S = 2**40
+"""Bounds every time and duration, so that their sums and differences can be encoded again."""
+NO_EPOCH = -1
+NO_ROUTE = 15
+NACK_WINDOW = 15
+MAX_REQUEST_COUNT = 4
+MAX_REQUEST_S = 256
+
+
+class SlotAck(NamedTuple):
+    """The region has committed, or given up on, each second through `head_s` outside `awaited`.
+
+    `requests` lists the seconds that the detector should send again now.
+    """
+
+    slot: int
+    head_s: int
+    awaited: Interval | None = None
+    requests: Sequence[Interval] = ()
+
+
+class Ack(NamedTuple):
+    """A parent's message to a child, and its offer to a detector that solicits a route.
+
+    `beacon` is the region's time when transmission starts and `epoch` its time when a replica
+    issued this route, both in ticks. `hop_count` is the sender's distance from that replica, at
+    most 14, or `NO_ROUTE`. A busy route acknowledges only every second period.
+    `witness` is the highest commit that the sender knows.
+    """
+
+    beacon: int
+    epoch: int
+    hop_count: int
+    is_serving: bool
+    is_busy: bool
+    witness: LogPosition
+    slot_acks: Sequence[SlotAck]
+
+
+class Solicit(NamedTuple):
+    """A request for a route newer than `epoch`."""
+
+    epoch: int
+    witness: LogPosition
+
+
+def _encode_ack_part(ack: Ack, slot_acks: Sequence[SlotAck]) -> bytes:
+    beacon, epoch, hop_count, is_serving, is_busy, witness, _ = ack
+    age = min(max(beacon - epoch, 0), AGE_MASK)
+    flags = (ACK | hop_count << 1 | is_serving) << 1 | is_busy
+    writer = BitWriter()
+    writer.write_bits((flags << EPOCH_BITS | epoch) << AGE_BITS | age, ACK_HEADER_BITS)
+    write_position(writer, witness)
+    writer.write_unsigned(len(slot_acks), 1)
+    order, next_slot, previous_head_s = get_gap_order(len(slot_acks)), 0, epoch // TICKS_PER_S
+    for slot, head_s, awaited, requests in slot_acks:
+        has_details = awaited is not None or bool(requests)
+        writer.write_unsigned(slot - next_slot, order)
+        writer.write_unsigned(encode_zigzag(previous_head_s - head_s) << 1 | has_details, 1)
+        next_slot, previous_head_s = slot + 1, head_s
+        if has_details:
+            writer.write_unsigned(len(requests) << 1 | (awaited is not None), 1)
+            for first_s, last_s in requests if awaited is None else (awaited, *requests):
+                writer.write_signed(head_s - last_s, 4)
+                writer.write_unsigned(last_s - first_s, 3)
+    return writer.to_bytes()
+
+
+def encode_ack(ack: Ack) -> list[bytes]:
+    """Return as many messages as `ack.slot_acks`, which ascend by slot, need."""
+    return encode_in_parts(ack.slot_acks, partial(_encode_ack_part, ack), MAX_FRAME_PAYLOAD_BYTES)
+
+
+def _read_interval(reader: BitReader, head_s: int, max_length_s: int) -> Interval:
+    last_s = head_s - decode_zigzag(read_count(reader, MAX_TIME_S, 4))
+    return last_s - read_count(reader, max_length_s - 1, 3), last_s
+
+
+def _read_details(reader: BitReader, slot: int, head_s: int) -> SlotAck:
+    code = read_count(reader, 2 * MAX_REQUEST_COUNT + 1, 1)
+    awaited = _read_interval(reader, head_s, MAX_TIME_S) if code & 1 else None
+    requests = [_read_interval(reader, head_s, MAX_REQUEST_S) for _ in range(code >> 1)]
+    return SlotAck(slot, head_s, awaited, requests or ())
+
+
+def decode_ack(payload: bytes) -> Ack:
+    reader = BitReader(payload)
+    header = reader.read_bits(ACK_HEADER_BITS)
+    flags, epoch = header >> EPOCH_BITS + AGE_BITS, header >> AGE_BITS & EPOCH_MASK
+    witness = read_position(reader)
+    slot_count = reader.read_unsigned(1)
+    order, slot, head_s, slot_acks = get_gap_order(slot_count), -1, epoch // TICKS_PER_S, []
+    for _ in range(slot_count):
+        slot += reader.read_unsigned(order) + 1
+        code = reader.read_unsigned(1)
+        head_s -= decode_zigzag(code >> 1)
+        if slot > MAX_SLOT or not -1 <= head_s <= MAX_TIME_S:
+            raise ProtocolError(f"slot {slot} or its head {head_s} is out of range")
+        slot_acks.append(_read_details(reader, slot, head_s) if code & 1 else SlotAck(slot, head_s))
+    beacon, hop_count = epoch + (header & AGE_MASK), flags >> 2 & NO_ROUTE
+    return Ack(beacon, epoch, hop_count, flags & 2 > 0, flags & 1 > 0, witness, slot_acks)
+
+
+def encode_solicit(solicit: Solicit) -> bytes:
+    writer = BitWriter()
+    writer.write_bits(SOLICIT, 8)
+    write_integer(writer, solicit.epoch)
+    write_position(writer, solicit.witness)
+    return writer.to_bytes()
+
+
+def decode_solicit(payload: bytes) -> Solicit:
+    reader = BitReader(payload[1:])
+    return Solicit(read_integer(reader), read_position(reader))
+
+
+def encode_nack(newest_sequence: int, missing_mask: int) -> bytes:
+    """Bit i of `missing_mask` asks for the message `newest_sequence - 1 - i`."""
+    size = (missing_mask.bit_length() + 7) // 8
+    return (NACK | newest_sequence).to_bytes(1) + missing_mask.to_bytes(size)
+
+
+def decode_nack(payload: bytes) -> list[int]:
+    """Return the missing sequence numbers, oldest first."""
+    missing_mask = int.from_bytes(payload[1:])
+    if missing_mask >> NACK_WINDOW:
+        raise ProtocolError(f"NACK mask {missing_mask:#x} exceeds {NACK_WINDOW} bits")
+    return [
+        payload[0] - 1 - index & SEQUENCE_MASK
+        for index in reversed(range(missing_mask.bit_length()))
+        if missing_mask >> index & 1
+    ]

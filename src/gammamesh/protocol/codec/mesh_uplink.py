@@ -1,0 +1,287 @@
+"""Mesh messages that carry readings toward a replica. docs/protocol.md specifies them.
+
+The first byte of every mesh message is `kind:3 argument:5`. For ROUND and RECORDS the argument is
+the hop's sequence number.
+"""
+
+from collections.abc import Callable, Sequence
+from typing import NamedTuple, TypeVar
+
+from gammamesh.model.errors import ProtocolError
+from gammamesh.model.reading import MAX_COUNT, LogPosition
+from gammamesh.protocol.codec.bits import BitReader, BitWriter
+from gammamesh.protocol.codec.frame import MAX_FRAME_PAYLOAD_BYTES
+from gammamesh.protocol.codec.numbers import read_count, read_integer, write_integer
+
+KIND_MASK = 0xE0
+SEQUENCE_MASK = 0x1F
+ROUND, RECORDS, NACK, SOLICIT, ACK = 0x00, 0x20, 0x40, 0x60, 0x80
+
+LATE_RECORD, RUN_RECORD, STATUS_RECORD, WITNESS_RECORD = 0x00, 0x40, 0x80, 0xC0
+MAX_RECORD_BODY_BYTES = 64
+MAX_BODY_BYTES = MAX_FRAME_PAYLOAD_BYTES - 1
+
+TIME_CODE_BITS = 20
+TIME_CODE_MASK = (1 << TIME_CODE_BITS) - 1
+"""A block's time code is its second modulo 2**20, which repeats after 12 days."""
+MAX_SLOT = 0xFFFF
+SLOT_ORDER = 6
+BASE_ORDER = 5
+ORDER_BITS = 5
+
+Item = TypeVar("Item")
+
+
+Block = tuple[int, list[int], list[int]]
+"""(time_code, ascending slots, counts): one second of several detectors."""
+
+
+class Late(NamedTuple):
+    """Readings that missed their round, as (slot, time_code, count)."""
+
+    readings: list[tuple[int, int, int]]
+
+
+class Run(NamedTuple):
+    """Consecutive seconds of one detector."""
+
+    slot: int
+    first_s: int
+    counts: list[int]
+
+
+class Status(NamedTuple):
+    """A detector's presence. It will never send a second below `floor_s`."""
+
+    slot: int
+    has_bad_clock: bool
+    floor_s: int | None
+
+
+Record = Late | Run | Status | LogPosition
+
+
+def subtract_time_codes(time_code: int, reference: int) -> int:
+    """Return the difference of least magnitude. Either argument may be a whole time."""
+    half = 1 << TIME_CODE_BITS - 1
+    return (time_code - reference + half & TIME_CODE_MASK) - half
+
+
+def encode_in_parts(
+    items: Sequence[Item], encode: Callable[[Sequence[Item]], bytes], max_size: int
+) -> list[bytes]:
+    """Return the codes of consecutive parts of `items`, halved until each fits `max_size`."""
+    data = encode(items)
+    if len(data) <= max_size or len(items) < 2:
+        return [data]
+    half = len(items) // 2
+    return [
+        part
+        for subset in (items[:half], items[half:])
+        for part in encode_in_parts(subset, encode, max_size)
+    ]
+
+
+def get_gap_order(slot_count: int) -> int:
+    return SLOT_ORDER + 1 - slot_count.bit_length() if slot_count < 64 else 0
+
+
+# Every reading passes through the next functions at every hop. They work on a plain integer and
+# its width, which takes half the time of a `BitWriter` or `BitReader` call for each code.
+
+
+def _encode_slots(slots: Sequence[int]) -> tuple[int, int]:
+    """Return (bits, width) of the gaps between the ascending `slots`."""
+    order = get_gap_order(len(slots))
+    bias, bits, total_width, next_slot = 1 << order, 0, 0, 0
+    for slot in slots:
+        code = slot - next_slot + bias
+        width = 2 * code.bit_length() - order - 1
+        bits, total_width, next_slot = bits << width | code, total_width + width, slot + 1
+    return bits, total_width
+
+
+def _decode_slots(bits: int, width: int, slot_count: int) -> tuple[list[int], int, int]:
+    """Invert `_encode_slots`. Return the slots, and the bits and width that follow them."""
+    order = get_gap_order(slot_count)
+    bias, slot, slots = (1 << order) - 1, -1, []
+    for _ in range(slot_count):
+        width = 2 * bits.bit_length() - width - order - 1
+        if width < 0:
+            raise ProtocolError(f"message ends within its {slot_count} slots")
+        code = bits >> width
+        bits ^= code << width
+        slot += code - bias
+        slots.append(slot)
+    if slot > MAX_SLOT:
+        raise ProtocolError(f"slot {slot} exceeds {MAX_SLOT}")
+    return slots, bits, width
+
+
+def _encode_counts(counts: Sequence[int]) -> tuple[int, int]:
+    """Code the minimum, then each offset from it in the Golomb order that suits the median."""
+    ordered = sorted(counts)
+    bits = ordered[0] + 1 + (1 << BASE_ORDER)
+    total_width = 2 * bits.bit_length() - BASE_ORDER - 1
+    if len(counts) > 1:
+        order = (ordered[len(counts) >> 1] - ordered[0]).bit_length() % (1 << ORDER_BITS)
+        bits, total_width = bits << ORDER_BITS | order, total_width + ORDER_BITS
+        bias = (1 << order) - ordered[0]
+        for count in counts:
+            width = 2 * (count + bias).bit_length() - order - 1
+            bits, total_width = bits << width | count + bias, total_width + width
+    return bits, total_width
+
+
+def _decode_counts(bits: int, width: int, length: int) -> list[int]:
+    try:
+        width = 2 * bits.bit_length() - width - BASE_ORDER - 1
+        code = bits >> width
+        base = code - 1 - (1 << BASE_ORDER)
+        if length == 1 and base <= MAX_COUNT:
+            return [base]
+        bits ^= code << width
+        width -= ORDER_BITS
+        order = bits >> width
+        bits ^= order << width
+        bias, counts = base - (1 << order), []
+        for _ in range(length):
+            width = 2 * bits.bit_length() - width - order - 1
+            code = bits >> width
+            bits ^= code << width
+            counts.append(code + bias)
+    except ValueError:  # A negative shift.
+        raise ProtocolError(f"message ends within its {length} counts") from None
+    if max(counts) > MAX_COUNT:
+        raise ProtocolError(f"count {max(counts)} exceeds {MAX_COUNT}")
+    return counts
+
+
+def encode_block(time_code: int, readings: dict[int, int]) -> bytes:
+    """`readings` maps at least one slot to its count."""
+    slots = sorted(readings)
+    slot_bits, slot_width = _encode_slots(slots)
+    count_bits, count_width = _encode_counts([readings[slot] for slot in slots])
+    length_width = 2 * len(slots).bit_length() - 1
+    bits = ((time_code << length_width | len(slots)) << slot_width | slot_bits) << count_width
+    width = TIME_CODE_BITS + length_width + slot_width + count_width
+    return ((bits | count_bits) << (-width & 7)).to_bytes(width + 7 >> 3)
+
+
+def decode_block(data: bytes) -> Block:
+    bits, width = int.from_bytes(data), 8 * len(data) - TIME_CODE_BITS
+    try:
+        time_code = bits >> width
+        bits ^= time_code << width
+        width = 2 * bits.bit_length() - width - 1
+        length = bits >> width
+    except ValueError:  # A negative shift.
+        raise ProtocolError(f"block of {len(data)} bytes ends within its header") from None
+    slots, bits, width = _decode_slots(bits ^ length << width, width, length)
+    return time_code, slots, _decode_counts(bits, width, length)
+
+
+def _read_counts(reader: BitReader, length: int) -> list[int]:
+    """Read the counts that end a record."""
+    width = reader.remaining_bit_count
+    return _decode_counts(reader.read_bits(width), width, length)
+
+
+def write_position(writer: BitWriter, position: LogPosition) -> None:
+    writer.write_unsigned(position.term, 3)
+    write_integer(writer, position.log_index)
+
+
+def read_position(reader: BitReader) -> LogPosition:
+    position = LogPosition(read_count(reader, 2**62, 3), read_integer(reader))
+    if position.log_index < 0:
+        raise ProtocolError(f"log index {position.log_index} is negative")
+    return position
+
+
+def _frame_record(record_type: int, body: bytes) -> bytes:
+    return (record_type | len(body) - 1).to_bytes(1) + body
+
+
+def _encode_late_part(readings: Sequence[tuple[int, int, int]]) -> bytes:
+    writer = BitWriter()
+    previous_slot, previous_code = 0, readings[0][1]
+    writer.write_bits(previous_code, TIME_CODE_BITS)
+    writer.write_unsigned(len(readings) - 1)
+    order = SLOT_ORDER
+    for slot, time_code, _ in readings:
+        writer.write_unsigned(slot - previous_slot, order)
+        writer.write_signed(subtract_time_codes(time_code, previous_code))
+        previous_slot, previous_code, order = slot, time_code, 1
+    writer.write_bits(*_encode_counts([count for _, _, count in readings]))
+    return writer.to_bytes()
+
+
+def encode_late_records(late: Late) -> list[bytes]:
+    """`late.readings` is sorted. Each has its own time, since a deep tree mixes many seconds."""
+    bodies = encode_in_parts(late.readings, _encode_late_part, MAX_RECORD_BODY_BYTES)
+    return [_frame_record(LATE_RECORD, body) for body in bodies]
+
+
+def _read_late(reader: BitReader) -> Late:
+    slot, time_code, order, keys = 0, reader.read_bits(TIME_CODE_BITS), SLOT_ORDER, []
+    for _ in range(reader.read_unsigned() + 1):
+        slot, order = slot + read_count(reader, MAX_SLOT - slot, order), 1
+        time_code = time_code + reader.read_signed() & TIME_CODE_MASK
+        keys.append((slot, time_code))
+    counts = _read_counts(reader, len(keys))
+    return Late([(*key, count) for key, count in zip(keys, counts, strict=True)])
+
+
+def encode_run_records(run: Run) -> list[bytes]:
+    def encode_part(offsets: Sequence[int]) -> bytes:
+        writer = BitWriter()
+        writer.write_unsigned(run.slot, SLOT_ORDER)
+        write_integer(writer, run.first_s + offsets[0])
+        writer.write_unsigned(len(offsets) - 1, 2)
+        writer.write_bits(*_encode_counts(run.counts[offsets[0] : offsets[-1] + 1]))
+        return writer.to_bytes()
+
+    bodies = encode_in_parts(range(len(run.counts)), encode_part, MAX_RECORD_BODY_BYTES)
+    return [_frame_record(RUN_RECORD, body) for body in bodies]
+
+
+def encode_status_record(status: Status) -> bytes:
+    writer = BitWriter()
+    writer.write_unsigned(status.slot, SLOT_ORDER)
+    writer.write_bits(status.has_bad_clock, 1)
+    writer.write_bits(status.floor_s is not None, 1)
+    if status.floor_s is not None:
+        write_integer(writer, status.floor_s)
+    return _frame_record(STATUS_RECORD, writer.to_bytes())
+
+
+def encode_witness_record(witness: LogPosition) -> bytes:
+    writer = BitWriter()
+    write_position(writer, witness)
+    return _frame_record(WITNESS_RECORD, writer.to_bytes())
+
+
+def _decode_record(record_type: int, body: bytes) -> Record:
+    reader = BitReader(body)
+    if record_type == LATE_RECORD:
+        return _read_late(reader)
+    if record_type == WITNESS_RECORD:
+        return read_position(reader)
+    slot = read_count(reader, MAX_SLOT, SLOT_ORDER)
+    if record_type == RUN_RECORD:
+        return Run(slot, read_integer(reader), _read_counts(reader, reader.read_unsigned(2) + 1))
+    has_bad_clock = bool(reader.read_bits(1))
+    return Status(slot, has_bad_clock, read_integer(reader) if reader.read_bits(1) else None)
+
+
+def decode_records(data: bytes) -> list[tuple[Record, bytes]]:
+    """Return each record with its encoded form, which a relay forwards unchanged."""
+    records = []
+    while data:
+        size = (data[0] & MAX_RECORD_BODY_BYTES - 1) + 2
+        if size > len(data):
+            raise ProtocolError(f"record of {size} bytes exceeds the remaining {len(data)}")
+        records.append((_decode_record(data[0] & WITNESS_RECORD, data[1:size]), data[:size]))
+        data = data[size:]
+    return records

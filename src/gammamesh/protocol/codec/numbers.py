@@ -1,0 +1,117 @@
+"""Bit codes for large integers, decimal floats and integer columns."""
+
+import math
+from collections import Counter
+from collections.abc import Sequence
+
+from gammamesh.model.errors import ProtocolError
+from gammamesh.protocol.codec.bits import BitReader, BitWriter, decode_zigzag, encode_zigzag
+
+MIN_MAGNITUDE = 1e-9
+MAX_MAGNITUDE = 1e15
+SPARSE_MODE = 7
+"""A column's 3-bit mode. Lower values are the order of a dense exponential Golomb code."""
+
+
+def write_integer(writer: BitWriter, value: int) -> None:
+    """Write a signed integer of up to 62 bits in 6 bits more than its magnitude takes."""
+    code = encode_zigzag(value) + 1
+    width = code.bit_length() - 1
+    writer.write_bits(width, 6)
+    writer.write_bits(code ^ 1 << width, width)
+
+
+def read_integer(reader: BitReader) -> int:
+    width = reader.read_bits(6)
+    return decode_zigzag((1 << width | reader.read_bits(width)) - 1)
+
+
+def clamp_finite(value: float) -> float:
+    """Limit `value` to +-MAX_MAGNITUDE. NaN and magnitudes below MIN_MAGNITUDE become 0."""
+    if not abs(value) >= MIN_MAGNITUDE:
+        return 0.0
+    return math.copysign(min(abs(value), MAX_MAGNITUDE), value)
+
+
+def round_decimal(value: float) -> float:
+    """Return `value` as `read_decimal` returns it."""
+    return float(f"{clamp_finite(value):.2e}")
+
+
+def write_decimal(writer: BitWriter, value: float) -> None:
+    """Write `value` to three significant digits: 13 bits from 1 to 99.9."""
+    mantissa, exponent = f"{abs(clamp_finite(value)):.2e}".split("e")
+    writer.write_bits(round_decimal(value) < 0, 1)
+    writer.write_bits(int(mantissa.replace(".", "")), 10)
+    writer.write_signed(-int(exponent), 1)
+
+
+def read_decimal(reader: BitReader) -> float:
+    sign = "-" if reader.read_bits(1) else ""
+    return round_decimal(float(f"{sign}{reader.read_bits(10)}e{-reader.read_signed(1) - 2}"))
+
+
+def write_fraction(writer: BitWriter, fraction: float) -> None:
+    writer.write_bits(round(1000 * min(max(clamp_finite(fraction), 0.0), 1.0)), 10)
+
+
+def read_fraction(reader: BitReader) -> float:
+    return min(reader.read_bits(10), 1000) / 1000
+
+
+def read_count(reader: BitReader, limit: int, order: int = 0) -> int:
+    count = reader.read_unsigned(order)
+    if count > limit:
+        raise ProtocolError(f"count {count} exceeds {limit}")
+    return count
+
+
+def _list_column_codes(values: Sequence[int], mode: int) -> tuple[int, list[tuple[int, int]]]:
+    """Return the reference value and the (unsigned value, order) codes of `values` in `mode`."""
+    if mode != SPARSE_MODE:
+        minimum = min(values)
+        return minimum, [(value - minimum, mode) for value in values]
+    reference = Counter(values).most_common(1)[0][0]
+    codes, run_length = [], 0
+    for value in values:
+        if value == reference:
+            run_length += 1
+        else:
+            codes += [(run_length, 2), (encode_zigzag(value - reference) - 1, 1)]
+            run_length = 0
+    return reference, [*codes, (run_length, 2)]
+
+
+def _count_column_bits(values: Sequence[int], mode: int) -> int:
+    _, codes = _list_column_codes(values, mode)
+    return sum(2 * (value + (1 << order)).bit_length() - order - 1 for value, order in codes)
+
+
+def write_column(writer: BitWriter, values: Sequence[int]) -> None:
+    """Write `values`, without their count, in the shortest mode.
+
+    Dense modes code offsets from the minimum. The sparse mode codes runs of the most common
+    value and the exceptions between them.
+    """
+    if not values:
+        return
+    mode = min(range(SPARSE_MODE + 1), key=lambda mode: _count_column_bits(values, mode))
+    reference, codes = _list_column_codes(values, mode)
+    writer.write_bits(mode, 3)
+    writer.write_signed(reference, 1)
+    for value, order in codes:
+        writer.write_unsigned(value, order)
+
+
+def read_column(reader: BitReader, count: int) -> list[int]:
+    if not count:
+        return []
+    mode = reader.read_bits(3)
+    reference = reader.read_signed(1)
+    if mode != SPARSE_MODE:
+        return [reference + reader.read_unsigned(mode) for _ in range(count)]
+    values = [reference] * read_count(reader, count, 2)
+    while len(values) < count:
+        values.append(reference + decode_zigzag(reader.read_unsigned(1) + 1))
+        values += [reference] * read_count(reader, count - len(values), 2)
+    return values

@@ -1,0 +1,124 @@
+"""Session establishment: replay protection that needs neither a disk nor a clock.
+
+    initiator   HELLO(a)                  under the link key
+    responder   WELCOME(b, a)             under the link key; it keeps (a, b) as a candidate
+    initiator   data                      under the session key derived from (a, b)
+
+Each end uses its nonce in at most one session, and accepts a session only on proof that the peer
+has seen that nonce: the echo in WELCOME, or a data frame under the candidate key. Replayed frames
+therefore never establish a session. Simultaneous handshakes derive the same key.
+"""
+
+import math
+from collections.abc import Callable
+from hashlib import blake2s
+
+from gammamesh.model.errors import ProtocolError
+from gammamesh.protocol.codec.frame import (
+    HEADER,
+    HEADER_BYTES,
+    HELLO,
+    MAC_BYTES,
+    NONCE_BYTES,
+    WELCOME,
+    create_authenticator,
+    derive_session_key,
+    is_authentic,
+    seal_frame,
+)
+
+MIN_RETRY_INTERVAL_S = 0.6
+MAX_RETRY_INTERVAL_S = 2.0
+RETRY_GROWTH = 1.25
+WELCOME_INTERVAL_S = 0.5
+
+
+class Handshake:
+    """The handshake state of one end of a link."""
+
+    __slots__ = (
+        "_address",
+        "_link_key",
+        "_nonce",
+        "_nonce_source",
+        "_peer",
+        "_retry_interval_s",
+        "_session_nonces",
+        "_welcome_allowed_at",
+        "candidate_nonce",
+        "hello_allowed_at",
+        "pending_welcome",
+    )
+
+    def __init__(
+        self, address: int, peer: int, link_key: bytes, nonce_source: Callable[[int], bytes]
+    ) -> None:
+        self._address = address
+        self._peer = peer
+        self._link_key = link_key
+        self._nonce_source = nonce_source
+        self._nonce = nonce_source(NONCE_BYTES)
+        self._session_nonces = (b"", b"")
+        self._retry_interval_s = MIN_RETRY_INTERVAL_S
+        self._welcome_allowed_at = -math.inf
+        self.hello_allowed_at = -math.inf
+        self.candidate_nonce = b""
+        self.pending_welcome = b""
+
+    def build_hello(self, now: float) -> bytes:
+        self.hello_allowed_at = now + self._retry_interval_s
+        self._retry_interval_s = min(self._retry_interval_s * RETRY_GROWTH, MAX_RETRY_INTERVAL_S)
+        return self._seal(HELLO, self._nonce)
+
+    def take_welcome(self, now: float) -> bytes:
+        frame = self._seal(WELCOME, self.pending_welcome)
+        self.pending_welcome = b""
+        self._welcome_allowed_at = now + WELCOME_INTERVAL_S
+        # The peer's first data frame normally makes an own HELLO unnecessary.
+        self.hello_allowed_at = max(self.hello_allowed_at, now + MIN_RETRY_INTERVAL_S)
+        return frame
+
+    def receive(self, descriptor: int, frame: bytes, now: float) -> bool:
+        """Handle HELLO or WELCOME. Return True if `candidate_nonce` is now proven fresh."""
+        payload = frame[HEADER_BYTES:-MAC_BYTES]
+        expected_size = NONCE_BYTES if descriptor == HELLO else 2 * NONCE_BYTES
+        if len(payload) != expected_size or not is_authentic(
+            create_authenticator(self._link_key), 0, frame
+        ):
+            raise ProtocolError(f"handshake frame from {self._peer} is not authentic")
+        peer_nonce = payload[:NONCE_BYTES]
+        own_session_nonce, peer_session_nonce = self._session_nonces
+        if descriptor == WELCOME:
+            if payload == peer_session_nonce + own_session_nonce:
+                return False
+            if payload[NONCE_BYTES:] != self._nonce:
+                raise ProtocolError(f"WELCOME from {self._peer} echoes a stale nonce")
+            self.candidate_nonce = peer_nonce
+            return True
+        if now < self._welcome_allowed_at:
+            raise ProtocolError(f"HELLO from {self._peer} exceeds the rate limit")
+        if peer_nonce == peer_session_nonce:
+            self.pending_welcome = own_session_nonce + peer_nonce
+        else:
+            self.candidate_nonce = peer_nonce
+            self.pending_welcome = self._nonce + peer_nonce
+        return False
+
+    def derive_candidate(self) -> blake2s:
+        """Return the authenticator of the session that `candidate_nonce` would start."""
+        nonces = (self._nonce, self.candidate_nonce)
+        ordered_nonces = nonces if self._address < self._peer else nonces[::-1]
+        return create_authenticator(derive_session_key(self._link_key, *ordered_nonces))
+
+    def accept_candidate(self) -> None:
+        self._session_nonces = (self._nonce, self.candidate_nonce)
+        self._nonce = self._nonce_source(NONCE_BYTES)
+        self.candidate_nonce = self.pending_welcome = b""
+        self._retry_interval_s = MIN_RETRY_INTERVAL_S
+
+    def forget_session(self) -> None:
+        self._session_nonces = (b"", b"")
+
+    def _seal(self, descriptor: int, payload: bytes) -> bytes:
+        header = HEADER.pack(self._peer, self._address, 0, 0, 0, descriptor)
+        return seal_frame(create_authenticator(self._link_key), 0, header + payload)

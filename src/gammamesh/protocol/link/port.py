@@ -1,0 +1,188 @@
+"""A station's only access to the air. It enforces the radio budget below all protocol code."""
+
+import math
+from collections.abc import Callable
+from enum import IntEnum
+from typing import Protocol
+
+from gammamesh.model.address import is_detector
+from gammamesh.model.config.radio import RadioConfig
+from gammamesh.model.errors import ProtocolError
+from gammamesh.model.plan import LinkKeys
+from gammamesh.protocol.codec.frame import FRAME_OVERHEAD_BYTES, MAX_FRAME_PAYLOAD_BYTES
+from gammamesh.protocol.link.handshake import Handshake
+from gammamesh.protocol.link.link import Link
+from gammamesh.protocol.link.streams import MAX_MESSAGE_BYTES
+
+__all__ = [
+    "FRAME_OVERHEAD_BYTES",
+    "MAX_FRAME_PAYLOAD_BYTES",
+    "MAX_MESSAGE_BYTES",
+    "Priority",
+    "Radio",
+    "Station",
+]
+
+INFINITY = math.inf
+MAX_RELIABLE_BACKLOG_BYTES = 20 * 1024
+MAX_UNRELIABLE_BACKLOG_BYTES = 2 * 1024
+MAX_DETECTOR_LINK_COUNT = 8
+LOAD_WINDOW_S = 10.0
+
+
+class Priority(IntEnum):
+    CONTROL = 0
+    FRESH = 1
+    BACKFILL = 2
+    REPAIR = 3
+
+
+class Radio:
+    """The links of one station. Each has its own transmitter, but a detector's links share one."""
+
+    def __init__(
+        self,
+        address: int,
+        link_keys: LinkKeys,
+        config: RadioConfig,
+        nonce_source: Callable[[int], bytes],
+    ) -> None:
+        self._is_shared = is_detector(address)
+        detector_link_count = sum(map(is_detector, link_keys))
+        if not self._is_shared and detector_link_count > MAX_DETECTOR_LINK_COUNT:
+            raise ValueError(
+                f"station {address} has {detector_link_count} detector links; "
+                f"the limit is {MAX_DETECTOR_LINK_COUNT}"
+            )
+        self.address = address
+        self.rejected_frame_count = 0
+        self.deadline = INFINITY
+        """When `take_frames` next has work, as of its last call."""
+        self.active_links: dict[int, Link] = {}
+        """The links that have a deadline."""
+        self.link_keys = link_keys
+        self.bytes_per_s = config.bytes_per_s
+        self._nonce_source = nonce_source
+        self._links: dict[int, Link] = {}
+        self._busy_until = -INFINITY
+        self._load_measured_at = -INFINITY
+        self._load_marks: dict[int, int] = {}
+        self._busiest_bytes_per_s = 0.0
+
+    def send(
+        self, peer: int, payload: bytes, priority: Priority, now: float, *, reliable: bool = False
+    ) -> bool:
+        """Queue `payload`. Return False if the queue for `peer` and `priority` is full.
+
+        An unreliable message is sent once. It may be lost or reordered, but is never duplicated.
+        Reliable messages arrive in order per `priority`, or the session ends: after 10 s without
+        an acknowledgement everything queued is dropped, and `Station.handle_session` is called at
+        both ends once the link works again.
+        """
+        if reliable:
+            max_size, max_backlog = MAX_MESSAGE_BYTES, MAX_RELIABLE_BACKLOG_BYTES
+        else:
+            max_size, max_backlog = MAX_FRAME_PAYLOAD_BYTES, MAX_UNRELIABLE_BACKLOG_BYTES
+        if not 0 < len(payload) <= max_size:
+            raise ValueError(f"payload of {len(payload)} bytes is outside 1 to {max_size}")
+        link = self._links.get(peer) or self._create_link(peer)
+        if link.queue.backlog_bytes[priority] + len(payload) > max_backlog:
+            return False
+        link.add_message(payload, priority, reliable, now)
+        self.active_links[peer] = link
+        return True
+
+    def get_backlog_bytes(self, peer: int, priority: Priority = Priority.REPAIR) -> int:
+        """Return the bytes that await transmission at `priority` or a more urgent one."""
+        link = self._links.get(peer)
+        if link is None or not link.queue.items:
+            return 0
+        return sum(link.queue.backlog_bytes[: priority + 1])
+
+    def get_busy_until(self, peer: int) -> float:
+        """Return when the frame now on the transmitter for `peer` ends; it may be in the past."""
+        link = self._links.get(peer)
+        return self._busy_until if link is None or self._is_shared else link.busy_until
+
+    def get_last_heard(self, peer: int) -> float:
+        """Return when the last authentic frame from `peer` arrived, or -inf."""
+        link = self._links.get(peer)
+        return -INFINITY if link is None else link.last_heard
+
+    def get_busiest_link_bytes_per_s(self, now: float) -> float:
+        """Return the highest transmit rate of a link, over the last window of 10 s or more."""
+        elapsed_s = now - self._load_measured_at
+        if elapsed_s >= LOAD_WINDOW_S:
+            marks = {peer: link.sent_bytes for peer, link in self._links.items()}
+            sizes = [size - self._load_marks.get(peer, 0) for peer, size in marks.items()]
+            self._busiest_bytes_per_s = max(sizes, default=0) / elapsed_s
+            self._load_marks, self._load_measured_at = marks, now
+        return self._busiest_bytes_per_s
+
+    def receive_frame(self, peer: int, frame: bytes, now: float) -> tuple[bool, list[bytes]]:
+        """For the host: return whether `frame` starts a session, and the messages it completes."""
+        link = self._links.get(peer)
+        if link is None:
+            if peer not in self.link_keys:
+                self.rejected_frame_count += 1
+                return False, []
+            link = self._create_link(peer)
+        session_count = link.session_count
+        try:
+            messages = link.receive_frame(frame, now)
+        except ProtocolError:
+            self.rejected_frame_count += 1
+            messages = []
+        if link.deadline < INFINITY:
+            self.active_links[peer] = link
+        return link.session_count != session_count, messages
+
+    def take_frames(self, now: float) -> list[tuple[float, int, bytes]]:
+        """For the host: start transmissions, and return (end time, peer, frame) for each."""
+        frames = []
+        deadline = INFINITY
+        active_links = self.active_links
+        links = list(active_links.values())
+        if self._is_shared and len(links) > 1:
+            links.sort(key=Link.get_priority)
+        for link in links:
+            if link.deadline <= now and link.busy_until <= now and self._busy_until <= now:
+                frame = link.build_frame(now)
+                if frame:
+                    frames.append((link.busy_until, link.peer, frame))
+                    if self._is_shared:
+                        self._busy_until = link.busy_until
+                        # Moving the link to the end makes equal priorities take turns.
+                        active_links[link.peer] = active_links.pop(link.peer)
+            if link.deadline == INFINITY:
+                del active_links[link.peer]
+            elif link.deadline < deadline and link.busy_until < deadline:
+                deadline = max(link.deadline, link.busy_until)
+        self.deadline = max(deadline, self._busy_until)
+        return frames
+
+    def _create_link(self, peer: int) -> Link:
+        if peer not in self.link_keys:
+            raise ValueError(f"station {self.address} has no link to {peer}")
+        handshake = Handshake(self.address, peer, self.link_keys[peer], self._nonce_source)
+        link = self._links[peer] = Link(self.address, peer, handshake, self.bytes_per_s)
+        return link
+
+
+class Station(Protocol):
+    """A sans-IO protocol endpoint that a `StationHost` drives."""
+
+    radio: Radio
+
+    def receive(self, peer: int, payload: bytes, now: float) -> None:
+        """Handle one message. Raise `ProtocolError` before any state change if it is malformed."""
+
+    def handle_session(self, peer: int, now: float) -> None:
+        """Handle a new session: the first, or one after a restart of `peer` or an outage.
+
+        It precedes the session's first message. Nothing from an earlier session is delivered
+        afterwards. Only the first session keeps the messages that were queued before it.
+        """
+
+    def poll(self, now: float) -> float:
+        """Do due work and return the next deadline. Called after receives, and possibly early."""

@@ -1,0 +1,92 @@
+"""What a relay or a replica knows about one link that sends it readings."""
+
+import math
+
+from gammamesh.protocol.codec.mesh_control import NACK_WINDOW, encode_nack
+from gammamesh.protocol.codec.mesh_uplink import SEQUENCE_MASK
+
+NACK_INTERVAL_S = 1.5
+MAX_NACK_ATTEMPTS = 3
+SEQUENCE_TIMEOUT_S = 12.0
+"""After a longer silence, the sequence number may have wrapped or served another parent."""
+ROSTER_PERIOD_S = 2.5
+MAX_PUNCTUAL_DELAY_S = 0.75
+"""Nobody waits for a link whose rounds arrive later than this after their second ends."""
+MAX_MISSED_ROUNDS = 3
+
+
+class ChildLink:
+    """`roster` holds the slots recently heard on this link, to which acknowledgements return.
+
+    `punctual_time_code` is that of the newest round that arrived in time, and `delay_s` a
+    decaying maximum of such rounds' delays.
+    """
+
+    __slots__ = (
+        "_heard_at",
+        "_nack_allowed_at",
+        "_nack_attempt_count",
+        "_recent_slots",
+        "_roster_rotated_at",
+        "_sequence",
+        "delay_s",
+        "missing_mask",
+        "punctual_time_code",
+        "roster",
+    )
+
+    def __init__(self, now: float) -> None:
+        self.roster: set[int] = set()
+        self.delay_s = 0.0
+        self.punctual_time_code: int | None = None
+        self._recent_slots: set[int] = set()
+        self._roster_rotated_at = now
+        self._heard_at = self._nack_allowed_at = -math.inf
+        self._sequence = self.missing_mask = self._nack_attempt_count = 0
+
+    def record_sequence(self, sequence: int, now: float) -> bool:
+        """Return whether `sequence` is the newest so far, and note any gap before it."""
+        distance = sequence - self._sequence & SEQUENCE_MASK
+        if now - self._heard_at > SEQUENCE_TIMEOUT_S:
+            self.missing_mask = 0
+        elif not 0 < distance <= NACK_WINDOW + 1:
+            self.missing_mask &= ~(1 << SEQUENCE_MASK - distance)
+            return False
+        elif distance > 1 or self.missing_mask:
+            gap_mask = (1 << distance - 1) - 1
+            self.missing_mask = (self.missing_mask << distance | gap_mask) % (1 << NACK_WINDOW)
+            if gap_mask:
+                self._nack_attempt_count, self._nack_allowed_at = 0, now
+        self._sequence, self._heard_at = sequence, now
+        return True
+
+    def take_nack(self, now: float) -> bytes:
+        """Return the request for lost messages that is due, or b""."""
+        if not self.missing_mask or now < self._nack_allowed_at:
+            return b""
+        nack = encode_nack(self._sequence, self.missing_mask)
+        self._nack_allowed_at = now + NACK_INTERVAL_S
+        self._nack_attempt_count += 1
+        if self._nack_attempt_count == MAX_NACK_ATTEMPTS:
+            self.missing_mask = 0
+        return nack
+
+    def record_round(self, time_code: int, delay_s: float) -> None:
+        if delay_s <= MAX_PUNCTUAL_DELAY_S:
+            self.punctual_time_code = time_code
+            excess_s = self.delay_s - delay_s
+            self.delay_s = delay_s + 0.9 * excess_s if excess_s > 0 else delay_s
+
+    def add_slots(self, slots: list[int]) -> bool:
+        """Return whether any of `slots` is new to the roster."""
+        self._recent_slots.update(slots)
+        if self.roster.issuperset(slots):
+            return False
+        self.roster.update(slots)
+        return True
+
+    def expire_slots(self, now: float) -> None:
+        """Drop the slots that have been silent for a whole period. Call it before each ack."""
+        if now - self._roster_rotated_at >= ROSTER_PERIOD_S:
+            self.roster, self._recent_slots = self._recent_slots, set()
+            self._roster_rotated_at = now

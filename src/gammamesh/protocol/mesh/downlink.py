@@ -1,0 +1,132 @@
+"""A relay's traffic away from the replica: acknowledgements for children and route offers."""
+
+import math
+
+from gammamesh.model.reading import LOG_START
+from gammamesh.protocol.codec.mesh_control import NO_ROUTE, TICKS_PER_S, Ack, SlotAck, encode_ack
+from gammamesh.protocol.mesh.child import ChildLink
+from gammamesh.protocol.mesh.router import MAX_ACK_PERIOD_S, Router
+
+HEARTBEAT_INTERVAL_S = MAX_ACK_PERIOD_S + 0.6
+BUSY_CHILD_COUNT = 6
+BUSY_SLOT_COUNT = 16
+"""Each child's acknowledgements take 13 B/s, which a relay with this load cannot spare."""
+MIN_BUSY_INTERVAL_S = 1.3 * MAX_ACK_PERIOD_S
+SOLICITATION_TIMEOUT_S = 4.0
+
+
+class Downlink:
+    """`due_peers` await a message, which is built only when the transmitter is free for it.
+
+    Call `schedule_children` at `deadline`. `witness` is the highest commit that this detector
+    knows, and `beacon_offset_s` the region's time minus `now` according to the newest beacon.
+    """
+
+    __slots__ = (
+        "_is_busy",
+        "_router",
+        "_scheduled_at",
+        "_slot_acks",
+        "_solicitors",
+        "beacon_offset_s",
+        "children",
+        "deadline",
+        "due_peers",
+        "witness",
+    )
+
+    def __init__(self, router: Router) -> None:
+        self.children: dict[int, ChildLink] = {}
+        self._slot_acks: dict[int, SlotAck] = {}
+        self.due_peers: dict[int, None] = {}
+        self.witness = LOG_START
+        self.beacon_offset_s = 0.0
+        self.deadline = math.inf
+        self._router = router
+        self._is_busy = False
+        self._scheduled_at = -math.inf
+        self._solicitors: dict[int, float] = {}
+
+    def add_child(self, peer: int, now: float) -> ChildLink:
+        child = self.children[peer] = ChildLink(now)
+        return child
+
+    def handle_solicitation(self, peer: int, epoch: int, now: float) -> None:
+        """Answer `peer`, whose route has `epoch`, now or with the next new epoch."""
+        router = self._router
+        # A route that is less than a period newer may depend on the node that has just failed.
+        is_newer = router.epoch > epoch + MAX_ACK_PERIOD_S * TICKS_PER_S
+        if peer in self.children or (is_newer and router.has_route(now)):
+            self.due_peers[peer] = None
+        else:
+            self._solicitors[peer] = now + SOLICITATION_TIMEOUT_S
+
+    def add_slot_ack(self, slot_ack: SlotAck) -> None:
+        """Hold a descendant's acknowledgement. It inherits a request that is still held."""
+        previous = self._slot_acks.get(slot_ack.slot)
+        if previous is not None and previous.requests and not slot_ack.requests:
+            slot_ack = slot_ack._replace(requests=previous.requests)
+        self._slot_acks[slot_ack.slot] = slot_ack
+
+    def publish_epoch(self, now: float) -> None:
+        if self._solicitors:
+            for peer, timeout_at in self._solicitors.items():
+                if now < timeout_at:
+                    self.due_peers[peer] = None
+            self._solicitors.clear()
+        if not self._is_busy or now >= self._scheduled_at + MIN_BUSY_INTERVAL_S:
+            self.schedule_children(now)
+            return
+        requested = {slot for slot, slot_ack in self._slot_acks.items() if slot_ack.requests}
+        for peer, child in self.children.items():
+            if not requested.isdisjoint(child.roster):
+                self.due_peers[peer] = None
+
+    def schedule_children(self, now: float) -> None:
+        """Children hear from a live relay every period, even if it has nothing to pass on."""
+        slot_count = 0
+        for peer, child in list(self.children.items()):
+            child.expire_slots(now)
+            if child.roster:
+                self.due_peers[peer] = None
+                slot_count += len(child.roster)
+            else:
+                del self.children[peer]
+        self._is_busy = (
+            self._router.is_busy
+            or len(self.children) >= BUSY_CHILD_COUNT
+            or slot_count >= BUSY_SLOT_COUNT
+        )
+        self._scheduled_at = now
+        interval_s = HEARTBEAT_INTERVAL_S + self._is_busy * MAX_ACK_PERIOD_S
+        self.deadline = now + interval_s if self.children else math.inf
+        self.track_route_loss(now)
+
+    def track_route_loss(self, now: float) -> None:
+        """Arrange to tell the children as soon as the route counts as lost."""
+        if self.children and now < self._router.lost_at < self.deadline:
+            self.deadline = self._router.lost_at
+
+    def take_ack(self, max_size: float, now: float) -> list[tuple[int, bytes]]:
+        """Return (peer, message) pairs for the first due peer, unless they exceed `max_size`."""
+        router = self._router
+        peer = next(iter(self.due_peers))
+        child = self.children.get(peer)
+        slots = sorted(child.roster & self._slot_acks.keys()) if child else []
+        messages = encode_ack(
+            Ack(
+                round((now + self.beacon_offset_s) * TICKS_PER_S),
+                router.epoch,
+                router.hop_count if now < router.lost_at else NO_ROUTE,
+                router.is_serving,
+                self._is_busy,
+                self.witness,
+                [self._slot_acks[slot] for slot in slots],
+            )
+        )
+        if len(messages[0]) > max_size:
+            return []
+        del self.due_peers[peer]
+        for slot in slots:
+            del self._slot_acks[slot]
+        return [(peer, message) for message in messages]

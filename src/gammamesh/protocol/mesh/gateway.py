@@ -1,0 +1,273 @@
+"""A replica's end of the mesh: takes readings in, and acknowledges them once they commit."""
+
+import math
+from collections.abc import Sequence
+from itertools import repeat
+from typing import NamedTuple, Protocol
+
+from gammamesh.model.address import is_detector
+from gammamesh.model.errors import ProtocolError
+from gammamesh.model.intervals import Interval, subtract_intervals
+from gammamesh.model.plan import ReplicaPlan
+from gammamesh.model.reading import LOG_START, MAX_FUTURE_S, Floor, LogPosition, Reading
+from gammamesh.protocol.codec.mesh_control import (
+    EPOCH_MASK,
+    MAX_TIME_S,
+    TICKS_PER_S,
+    Ack,
+    SlotAck,
+    decode_solicit,
+    encode_ack,
+)
+from gammamesh.protocol.codec.mesh_uplink import (
+    KIND_MASK,
+    RECORDS,
+    ROUND,
+    SEQUENCE_MASK,
+    SOLICIT,
+    TIME_CODE_MASK,
+    Block,
+    Late,
+    Record,
+    Run,
+    Status,
+    decode_block,
+    decode_records,
+    subtract_time_codes,
+)
+from gammamesh.protocol.link.port import Priority, Radio
+from gammamesh.protocol.mesh.backfill import BackfillScheduler
+from gammamesh.protocol.mesh.child import MAX_MISSED_ROUNDS, ChildLink
+from gammamesh.protocol.mesh.router import MAX_ACK_PERIOD_S
+
+PERIOD_STEP_S = 0.04
+"""Each link has its own period, so that each is regularly the one with the newest epoch."""
+MIN_ACK_INTERVAL_S = 0.4
+MAX_ROUTINE_ACK_COUNT = 16
+MAX_BLOCK_AGE_S = 600
+HOP_RECOVERY_S = 4
+"""Newer holes are left to the hops' own recovery."""
+BAD_CLOCK_TIMEOUT_S = 100.0
+WITNESS_POLL_S = 20.0
+"""Covers a re-route, or two of a re-routed detector's attempts to return."""
+
+
+class AcknowledgementSource(Protocol):
+    """The committed ledger."""
+
+    def get_head(self, slot: int) -> int:
+        """Return the newest second that is held or declared lost, or -1."""
+
+    def get_holes(self, slot: int) -> Sequence[Interval]:
+        """Return the inclusive ranges below the head that are still awaited, oldest first."""
+
+
+class Uplink(NamedTuple):
+    readings: list[Reading]
+    floors: list[Floor]
+
+
+class _RootLink(ChildLink):
+    __slots__ = ("ack_due_at", "acked_at", "acked_slots", "is_solicited", "period_s", "turn")
+
+    def __init__(self, period_s: float, now: float) -> None:
+        super().__init__(now)
+        self.period_s = period_s
+        self.ack_due_at = math.inf
+        self.acked_at = -math.inf
+        self.acked_slots: set[int] = set()
+        self.is_solicited = False
+        self.turn = 0
+
+
+class MeshGateway:
+    """`witness` is the highest commit that any detector reports having been told."""
+
+    def __init__(
+        self, plan: ReplicaPlan, radio: Radio, acknowledgements: AcknowledgementSource, now: float
+    ) -> None:
+        self.witness = LOG_START
+        self._radio = radio
+        self._ledger = acknowledgements
+        self._own_slots = frozenset(plan.layout.list_owned_slots(plan.layout.region))
+        self._links = {
+            peer: _RootLink(MAX_ACK_PERIOD_S - index * PERIOD_STEP_S, now)
+            for index, peer in enumerate(filter(is_detector, plan.link_keys))
+        }
+        self._backfill = BackfillScheduler(now)
+        self._bad_clock_timeouts: dict[int, float] = {}
+        self._started_at = now
+        self._deadline = math.inf
+
+    def receive(self, peer: int, payload: bytes, now: float, site_time: float | None) -> Uplink:
+        """Return the message's readings and floors, without foreign slots or future seconds.
+
+        Without `site_time` they are dropped, and requested again later.
+        """
+        link = self._links[peer]
+        kind = payload[0] & KIND_MASK if payload else None
+        uplink = Uplink([], [])
+        if kind == ROUND:
+            block = decode_block(payload[1:])
+            is_newest = link.record_sequence(payload[0] & SEQUENCE_MASK, now)
+            if site_time is not None:
+                time_s = self._add_block(link, block, site_time, uplink)
+                if is_newest:
+                    link.record_round(block[0], site_time - time_s - 1)
+        elif kind == RECORDS:
+            records = decode_records(payload[1:])
+            link.record_sequence(payload[0] & SEQUENCE_MASK, now)
+            for record, _ in records:
+                self._add_record(link, record, now, site_time, uplink)
+        elif kind == SOLICIT:
+            self.witness = max(self.witness, decode_solicit(payload).witness)
+            link.is_solicited = True
+            self._schedule_ack(link)
+        else:
+            raise ProtocolError(f"message {payload[:1].hex()} from {peer} is not for a replica")
+        if link.missing_mask and (nack := link.take_nack(now)):
+            self._radio.send(peer, nack, Priority.CONTROL, now)
+        return uplink
+
+    def handle_session(self, peer: int, now: float) -> None:
+        self._links[peer] = _RootLink(self._links[peer].period_s, now)
+
+    def poll(
+        self,
+        now: float,
+        site_time: float | None,
+        commit: LogPosition,
+        serving: bool,
+        pending_count: int = 0,
+    ) -> float:
+        """Send the acknowledgements that are due, and return the next deadline.
+
+        `commit` must cover the ledger. `pending_count` is the number of readings that the replica
+        holds uncommitted. Without `serving`, detectors look for another replica.
+        """
+        if site_time is None:
+            return math.inf
+        if now >= self._deadline:
+            self._backfill.add_credit(pending_count, serving, now)
+            for peer, link in self._links.items():
+                if now >= link.ack_due_at:
+                    self._send_ack(peer, link, now, site_time, commit, serving)
+            self._deadline = min(link.ack_due_at for link in self._links.values())
+        return self._deadline
+
+    def is_second_complete(self, time_s: int) -> bool:
+        """Return whether every live, punctual link has reported the second `time_s`."""
+        for link in self._links.values():
+            time_code = link.punctual_time_code
+            if (
+                time_code is not None
+                and 0 < time_s - time_code & TIME_CODE_MASK <= MAX_MISSED_ROUNDS
+            ):
+                return False
+        return True
+
+    def has_polled_witnesses(self, now: float) -> bool:
+        return now - self._started_at >= WITNESS_POLL_S
+
+    def list_bad_clock_slots(self, now: float) -> list[int]:
+        return sorted(slot for slot, timeout in self._bad_clock_timeouts.items() if now < timeout)
+
+    def _add_block(self, link: _RootLink, block: Block, site_time: float, uplink: Uplink) -> int:
+        """Add the acceptable readings of `block` to `uplink`, and return its second."""
+        time_code, slots, counts = block
+        offset_s = subtract_time_codes(time_code, int(site_time))
+        time_s = int(site_time) + offset_s
+        if link.add_slots(slots):
+            self._schedule_ack(link)
+        if -MAX_BLOCK_AGE_S <= offset_s < MAX_FUTURE_S and time_s >= 0:
+            readings = zip(slots, repeat(time_s), counts)
+            if self._own_slots.issuperset(slots):
+                uplink.readings.extend(readings)
+            else:
+                uplink.readings.extend(item for item in readings if item[0] in self._own_slots)
+        return time_s
+
+    def _add_record(
+        self, link: _RootLink, record: Record, now: float, site_time: float | None, uplink: Uplink
+    ) -> None:
+        if isinstance(record, LogPosition):
+            self.witness = max(self.witness, record)
+        elif site_time is None:
+            return
+        elif isinstance(record, Late):
+            for slot, time_code, count in record.readings:
+                self._add_block(link, (time_code, [slot], [count]), site_time, uplink)
+        elif record.slot not in self._own_slots:
+            return
+        elif isinstance(record, Run):
+            slot, first_s, counts = record
+            if first_s >= 0 and first_s + len(counts) <= site_time + MAX_FUTURE_S:
+                uplink.readings.extend(
+                    [(slot, time_s, count) for time_s, count in enumerate(counts, first_s)]
+                )
+                self._backfill.record_answer(slot, first_s, first_s + len(counts) - 1, now)
+        else:
+            self._add_status(link, record, now, site_time, uplink)
+
+    def _add_status(
+        self, link: _RootLink, status: Status, now: float, site_time: float, uplink: Uplink
+    ) -> None:
+        slot, has_bad_clock, floor_s = status
+        if link.add_slots([slot]):
+            self._schedule_ack(link)
+        self._bad_clock_timeouts[slot] = now + BAD_CLOCK_TIMEOUT_S if has_bad_clock else now
+        if floor_s is not None and 0 < floor_s <= site_time + MAX_FUTURE_S:
+            uplink.floors.append((slot, floor_s))
+            self._backfill.record_answer(slot, 0, floor_s - 1, now)
+
+    def _schedule_ack(self, link: _RootLink) -> None:
+        link.ack_due_at = min(link.ack_due_at, link.acked_at + MIN_ACK_INTERVAL_S)
+        self._deadline = min(self._deadline, link.ack_due_at)
+
+    def _send_ack(
+        self,
+        peer: int,
+        link: _RootLink,
+        now: float,
+        site_time: float,
+        commit: LogPosition,
+        is_serving: bool,
+    ) -> None:
+        if self._radio.get_backlog_bytes(peer):
+            link.ack_due_at = now + MIN_ACK_INTERVAL_S
+            return
+        link.expire_slots(now)
+        link.ack_due_at = now + link.period_s if link.roster else math.inf
+        if not link.roster and not link.is_solicited:
+            link.acked_slots = set()
+            return
+        link.acked_at, link.is_solicited = now, False
+        ticks = max(round(site_time * TICKS_PER_S), 0) & EPOCH_MASK
+        slot_acks = self._list_slot_acks(link, int(site_time), now)
+        ack = Ack(ticks, ticks, 0, is_serving, False, max(commit, self.witness), slot_acks)
+        for message in encode_ack(ack):
+            self._radio.send(peer, message, Priority.FRESH, now)
+
+    def _list_slot_acks(self, link: _RootLink, time_s: int, now: float) -> list[SlotAck]:
+        """In a large tree, the slots that are neither new nor asked for anything take turns."""
+        slots = link.roster & self._own_slots
+        new_slots, link.acked_slots = slots - link.acked_slots, slots
+        slot_acks = []
+        missing: dict[int, list[Interval]] = {}
+        for slot in sorted(slots):
+            head_s, holes = self._ledger.get_head(slot), self._ledger.get_holes(slot)
+            slot_acks.append(SlotAck(slot, head_s, (holes[0][0], holes[-1][1]) if holes else None))
+            if holes:
+                missing[slot] = subtract_intervals(holes, [(time_s - HOP_RECOVERY_S, MAX_TIME_S)])
+        requests = self._backfill.plan_requests(missing, time_s, now) if missing else {}
+        turn_count = math.ceil(len(slots) / MAX_ROUTINE_ACK_COUNT)
+        if turn_count <= 1 and not requests:
+            return slot_acks
+        link.turn += 1
+        return [
+            slot_ack._replace(requests=requests.get(slot_ack.slot, ()))
+            for index, slot_ack in enumerate(slot_acks)
+            if index // MAX_ROUTINE_ACK_COUNT == link.turn % turn_count
+            or slot_ack.slot in requests
+            or slot_ack.slot in new_slots
+        ]

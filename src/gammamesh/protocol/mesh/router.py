@@ -1,0 +1,151 @@
+"""Parent selection without loops.
+
+Every acknowledgement carries an epoch: the time at which a replica issued it. Relays pass the
+epoch down unchanged, so a detector's epoch is never newer than its parent's. A detector changes
+parents only for a newer epoch, which none of its descendants can have. It keeps sending to the old
+parent until then, so a false suspicion loses nothing. See journal/mesh-routing.md.
+"""
+
+import math
+from itertools import cycle
+
+from gammamesh.model.address import is_detector
+from gammamesh.model.plan import DetectorPlan
+from gammamesh.protocol.codec.mesh_control import NO_EPOCH, NO_ROUTE, TICKS_PER_S, Ack
+
+MAX_ACK_PERIOD_S = 2.95
+DIRECT_TIMEOUT_S = MAX_ACK_PERIOD_S + 0.35
+RELAYED_TIMEOUT_S = MAX_ACK_PERIOD_S + 1.45
+"""A relay sends acknowledgements only between its rounds, which adds jitter."""
+BUSY_TIMEOUT_S = MAX_ACK_PERIOD_S + RELAYED_TIMEOUT_S
+EPOCH_TIMEOUT_S = 20.0
+STARTUP_PREFERENCE_S = 6.0
+SEARCH_DELAY_S = 0.5
+"""Time for a silent parent to answer a probe."""
+LOCAL_REPAIR_S = 1.2
+"""Time for a search to succeed before the children are told to search too."""
+FAST_SEARCH_S = 10.0
+FAST_INTERVAL_S = 0.5
+SLOW_INTERVAL_S = 2.0
+MIN_IMPROVEMENT_INTERVAL_S = 4.0
+MAX_IMPROVEMENT_INTERVAL_S = 20.0
+AGE_MARGIN_S = 10.0
+
+
+class Router:
+    """Call `list_solicitations` at `deadline`, and `handle_ack` with every acknowledgement.
+
+    `parent` is the planned one until `is_attached`. From `lost_at` on, the detector tells its
+    children that it has no route.
+    """
+
+    def __init__(self, plan: DetectorPlan, now: float) -> None:
+        self.parent = plan.parents[0]
+        self.is_attached = False
+        self.epoch = NO_EPOCH
+        self.hop_count = NO_ROUTE
+        self.is_serving = self.is_busy = False
+        self.deadline = self.lost_at = now
+        self._ranks = {peer: rank for rank, peer in enumerate(plan.parents)}
+        self._planned_parent = plan.parents[0]
+        self._planned_depth = plan.depth
+        self._candidates = cycle(plan.parents)
+        self._started_at = self.renewed_at = self._expires_at = self._probe_at = now
+        self._search_at = now + STARTUP_PREFERENCE_S + plan.depth
+        self._improve_at = math.inf
+        self._improvement_interval_s = MIN_IMPROVEMENT_INTERVAL_S
+
+    def has_route(self, now: float) -> bool:
+        return now < self._expires_at
+
+    def handle_ack(self, peer: int, ack: Ack, now: float) -> bool:
+        """Return whether `ack` brings a new epoch, with `peer` as the parent from now on."""
+        if peer not in self._ranks:
+            return False
+        is_renewal = ack.hop_count != NO_ROUTE and self._is_feasible(ack, now)
+        if peer != self.parent or not self.is_attached:
+            if not (is_renewal and self._is_better_parent(peer, ack, now)):
+                return False
+            self.parent, self.is_attached, self._improve_at = peer, True, math.inf
+            self._improvement_interval_s = MIN_IMPROVEMENT_INTERVAL_S
+        self.is_busy = ack.is_busy
+        timeout_s = RELAYED_TIMEOUT_S if is_detector(peer) else DIRECT_TIMEOUT_S
+        self._probe_at = now + (BUSY_TIMEOUT_S if ack.is_busy else timeout_s)
+        if is_renewal:
+            self.epoch, self.renewed_at = ack.epoch, now
+            self.hop_count = min(ack.hop_count + 1, NO_ROUTE - 1)
+            self.is_serving = ack.is_serving
+        if ack.hop_count == NO_ROUTE:
+            self.expire_route(now)
+        elif now < self.renewed_at + EPOCH_TIMEOUT_S:
+            self._extend_route(now)
+        self.deadline = min(self._probe_at, self._search_at, self._improve_at)
+        return is_renewal
+
+    def expire_route(self, now: float) -> None:
+        """Start to search now, because the parent has restarted or lost its own route."""
+        if self.has_route(now):
+            self._candidates = cycle(self._ranks)
+            self._expires_at = self._search_at = self.deadline = now
+            self.lost_at = now + LOCAL_REPAIR_S
+
+    def list_solicitations(self, now: float) -> list[int]:
+        """Return the peers to ask for a route now."""
+        peers = []
+        current = self.parent
+        expired_s = now - self._expires_at
+        is_urgent = 0 <= expired_s < FAST_SEARCH_S and self.is_attached
+        if now >= self._probe_at:
+            peers.append(current)
+            is_first_probe = self._probe_at == self._expires_at
+            if is_first_probe:
+                self._candidates = cycle(self._ranks)
+            self._probe_at = now + (FAST_INTERVAL_S if is_first_probe else SLOW_INTERVAL_S)
+        if now >= self._search_at:
+            peers.append(self._take_candidate(current))
+            self._search_at = now + (FAST_INTERVAL_S if is_urgent else SLOW_INTERVAL_S)
+        if now >= self._improve_at:
+            if current != self._planned_parent:
+                peers.append(self._planned_parent)
+            if self.hop_count > self._planned_depth:
+                peers.append(self._take_candidate(current))
+            interval_s = min(1.5 * self._improvement_interval_s, MAX_IMPROVEMENT_INTERVAL_S)
+            self._improve_at, self._improvement_interval_s = now + interval_s, interval_s
+        self.deadline = min(self._probe_at, self._search_at, self._improve_at)
+        return peers
+
+    def _extend_route(self, now: float) -> None:
+        self._expires_at = self._probe_at
+        search_at = self._expires_at + SEARCH_DELAY_S
+        self.lost_at = search_at + LOCAL_REPAIR_S
+        self._search_at = search_at if self.is_serving else min(self._search_at, now + 1)
+        if self.parent == self._planned_parent and self.hop_count <= self._planned_depth:
+            self._improve_at = math.inf
+        elif self._improve_at == math.inf:
+            self._improve_at = now + self._improvement_interval_s
+
+    def _take_candidate(self, current: int) -> int:
+        candidate = next(self._candidates)
+        return next(self._candidates) if candidate == current else candidate
+
+    def _is_feasible(self, ack: Ack, now: float) -> bool:
+        """Return whether the route of `ack` cannot lead through this detector."""
+        age_s = (ack.beacon - ack.epoch) / TICKS_PER_S
+        if ack.epoch > self.epoch:
+            # An epoch from before this start may have passed through an earlier incarnation.
+            return age_s <= now - self._started_at
+        # A lower epoch that was issued long after ours means that the region's time stepped back.
+        return ack.epoch < self.epoch and age_s + AGE_MARGIN_S < now - self.renewed_at
+
+    def _is_better_parent(self, peer: int, ack: Ack, now: float) -> bool:
+        if not self.has_route(now):
+            return True
+        if ack.is_serving != self.is_serving:
+            return ack.is_serving
+        rank = self._ranks[peer]
+        if ack.is_busy and rank > 0:
+            return False
+        hop_count = ack.hop_count + 1
+        if rank < self._ranks[self.parent]:
+            return hop_count <= max(self.hop_count, self._planned_depth)
+        return hop_count < self.hop_count > self._planned_depth

@@ -1,0 +1,136 @@
+"""Shares a detector's one transmitter between its rounds and everything else.
+
+A frame on the air cannot be interrupted, so the radio's priorities alone would let a backfill
+frame delay a round by a second. Other traffic therefore goes one frame at a time, and only if the
+frame ends before the next round. Its order: NACKs, resends and solicitations; one frame of late
+readings and statuses; acknowledgements; further late readings; backfill.
+"""
+
+import math
+from collections import deque
+
+from gammamesh.protocol.codec.frame import CHUNK_OVERHEAD_BYTES
+from gammamesh.protocol.codec.mesh_uplink import MAX_BODY_BYTES, RECORDS, ROUND, encode_block
+from gammamesh.protocol.link.port import FRAME_OVERHEAD_BYTES, Priority, Radio
+from gammamesh.protocol.mesh.downlink import Downlink
+from gammamesh.protocol.mesh.queues import LateReadings, RecordQueue, SendHistory
+
+FRESH = Priority.FRESH
+ROUND_COUNT = 12
+MAX_PIGGYBACK_BYTES = 16
+MAX_QUEUED_MESSAGES = 32
+OVERRUN_WINDOW_S = 0.08
+"""A frame that starts this soon after a round may overrun the gap. Otherwise a relay whose rounds
+fill half of its budget could never send an acknowledgement."""
+
+
+class Transmitter:
+    """Callers add to the public queues, and call `use_gap` while `has_work` is true."""
+
+    __slots__ = (
+        "_downlink",
+        "_has_sent_records",
+        "_radio",
+        "_round_sent_until",
+        "_rounds",
+        "backfill",
+        "history",
+        "late",
+        "messages",
+        "urgent",
+    )
+
+    def __init__(self, radio: Radio, downlink: Downlink) -> None:
+        self.messages: deque[tuple[int, bytes]] = deque(maxlen=MAX_QUEUED_MESSAGES)
+        self.late = LateReadings()
+        self.urgent = RecordQueue()
+        self.backfill = RecordQueue()
+        self.history = SendHistory()
+        self._radio = radio
+        self._downlink = downlink
+        self._rounds: deque[tuple[float, int, dict[int, int]]] = deque(maxlen=ROUND_COUNT)
+        self._round_sent_until = -math.inf
+        self._has_sent_records = False
+
+    def has_work(self) -> bool:
+        return bool(
+            self._downlink.due_peers
+            or self.messages
+            or self.late.readings
+            or self.urgent.records
+            or self.backfill.records
+        )
+
+    def add_message(self, peer: int, message: bytes) -> None:
+        if (peer, message) not in self.messages:
+            self.messages.append((peer, message))
+
+    def send_round(self, parent: int, time_code: int, readings: dict[int, int], now: float) -> None:
+        self._rounds.append((now, time_code, readings))
+        body = encode_block(time_code, readings)
+        if len(body) > MAX_BODY_BYTES:
+            self.late.add_second(time_code, readings)
+            return
+        radio = self._radio
+        radio.send(parent, self.history.add_message(ROUND, body), FRESH, now)
+        size = FRAME_OVERHEAD_BYTES + 1 + len(body)
+        if 0 < self.urgent.byte_count <= MAX_PIGGYBACK_BYTES:
+            size += CHUNK_OVERHEAD_BYTES + 1 + self.urgent.byte_count
+            body = self.urgent.take_records(MAX_PIGGYBACK_BYTES)
+            radio.send(parent, self.history.add_message(RECORDS, body), FRESH, now)
+        self._round_sent_until = max(now, radio.get_busy_until(parent)) + size / radio.bytes_per_s
+        self._has_sent_records = False
+
+    def resend_rounds(self, since: float) -> None:
+        """Send the rounds from `since` on again, because the route that they took has failed."""
+        for sent_at, time_code, readings in self._rounds:
+            if sent_at >= since:
+                self.late.add_second(time_code, readings)
+        self._rounds.clear()
+
+    def use_gap(self, parent: int, free_s: float, now: float) -> float:
+        """Send one frame if it takes at most `free_s`. Return when to call again.
+
+        That is inf if nothing fits before the next round.
+        """
+        free_at = max(self._radio.get_busy_until(parent), self._round_sent_until)
+        if now < free_at:
+            return free_at
+        gap_size = free_s * self._radio.bytes_per_s - FRAME_OVERHEAD_BYTES
+        is_first = now - self._round_sent_until < OVERRUN_WINDOW_S
+        max_size = math.inf if is_first else gap_size
+        has_urgent = (self.urgent.records or self.late.readings) and not self._has_sent_records
+        if self.messages:
+            messages = self._take_messages(gap_size, max_size)
+        elif self._downlink.due_peers and (is_first or not has_urgent):
+            messages = self._downlink.take_ack(max_size, now)
+        else:
+            messages = self._take_records(parent, gap_size, max_size)
+        size = FRAME_OVERHEAD_BYTES
+        for peer, message in messages:
+            self._radio.send(peer, message, FRESH, now)
+            size += len(message)
+        return now + size / self._radio.bytes_per_s if messages and self.has_work() else math.inf
+
+    def _take_messages(self, gap_size: float, max_size: float) -> list[tuple[int, bytes]]:
+        """Take the first queued message, and those behind it that can share its frame."""
+        queued, taken = self.messages, []
+        peer, size = queued[0][0], 0
+        while queued and queued[0][0] == peer and size + len(queued[0][1]) <= max_size:
+            taken.append(queued.popleft())
+            size, max_size = size + len(taken[-1][1]) + CHUNK_OVERHEAD_BYTES, gap_size
+        return taken
+
+    def _take_records(
+        self, parent: int, gap_size: float, max_size: float
+    ) -> list[tuple[int, bytes]]:
+        if not self.urgent.records:
+            self.urgent.add_records(self.late.take_records())
+        first_size = len((self.urgent.records or self.backfill.records)[0])
+        if first_size >= max_size:
+            return []
+        body_size = min(max(gap_size - 1, first_size), MAX_BODY_BYTES)
+        body = self.urgent.take_records(body_size)
+        body += self.backfill.take_records(body_size - len(body))
+        self._has_sent_records = True
+        return [(parent, self.history.add_message(RECORDS, body))]

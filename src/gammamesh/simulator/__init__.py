@@ -1,0 +1,1 @@
+"""Ground truth, simulated detectors and the launcher. Field code never imports it."""

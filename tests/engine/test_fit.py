@@ -1,0 +1,77 @@
+import math
+
+import numpy as np
+import pytest
+
+from gammamesh.engine.fit import Estimate, SourceFit
+from gammamesh.engine.geometry import Geometry
+from gammamesh.engine.motion_filter import MAX_PRESENCE_NATS, MotionFilter
+from gammamesh.engine.scanner import Measurement
+from gammamesh.model.config import Config
+from gammamesh.planning.topology.regions import plan_regions
+from gammamesh.simulator.ground_truth.layouts import generate_site
+from gammamesh.simulator.ground_truth.sources import compute_falloff
+
+CONFIG = Config()
+GEOMETRY = Geometry(
+    plan_regions(generate_site("grid", 100, 1), CONFIG.planner)[0], CONFIG.detection
+)
+
+
+def draw_window(
+    generator: np.random.Generator, point: tuple[float, float], strength_cps: float, length_s: int
+) -> Measurement:
+    distances_m = np.hypot(GEOMETRY.compute_distances_m(point), 4)
+    rates_cps = 30 + strength_cps * compute_falloff(distances_m)
+    means_cps = np.minimum(generator.poisson(rates_cps * length_s) / length_s, 100_000)
+    ones = np.ones(GEOMETRY.slot_count)
+    return Measurement(means_cps - 30, ones * 30 / length_s, ones * length_s, ones * 30)
+
+
+def locate_source(window: Measurement) -> Estimate:
+    anchor = GEOMETRY.get_point(int(window.excess.argmax()))
+    slots = np.argsort(GEOMETRY.compute_distances_m(anchor))[:48]
+    attenuation_per_m = GEOMETRY.attenuation_per_m
+    fit = SourceFit(
+        GEOMETRY, CONFIG.detection, slots, window.select(slots), anchor, attenuation_per_m
+    )
+    return fit.locate()
+
+
+def test_the_radius_holds_and_the_strength_is_unbiased() -> None:
+    generator = np.random.default_rng(0)
+    points = [tuple(point) for point in generator.uniform(60, 330, (100, 2))]
+    estimates = [locate_source(draw_window(generator, point, 5, 90)) for point in points]
+    errors_m = np.array([math.dist(e.point, p) for e, p in zip(estimates, points, strict=True)])
+    assert (errors_m <= [estimate.radius_m for estimate in estimates]).mean() >= 0.93
+    assert np.median(errors_m) < 5
+    assert np.median([estimate.strength_cps for estimate in estimates]) == pytest.approx(5, rel=0.1)
+
+
+def test_saturated_detectors_are_flagged_and_left_out() -> None:
+    estimate = locate_source(draw_window(np.random.default_rng(0), (200, 180), 100_000, 5))
+    assert estimate.saturated
+    assert math.dist(estimate.point, (200, 180)) < 5
+    assert estimate.strength_cps == pytest.approx(100_000, rel=0.15)
+
+
+@pytest.mark.parametrize(("strength_cps", "speed_m_s"), [(7, 2), (20, 8), (2000, 8)])
+def test_the_motion_filter_follows_a_turn_and_notices_the_end(
+    strength_cps: float, speed_m_s: float
+) -> None:
+    generator = np.random.default_rng(0)
+    start = Estimate((60.0, 60.0), 10.0, strength_cps, 0.2, 50.0, GEOMETRY.attenuation_per_m)
+    motion = MotionFilter(GEOMETRY, start, time_s=0)
+    errors_m = []
+    for distance_m in np.arange(0, 500, speed_m_s):
+        point = 60 + min(distance_m, 250), 60 + max(distance_m - 250, 0)
+        motion.update(draw_window(generator, point, strength_cps, 1))
+        errors_m.append(math.dist(motion.get_point(), point))
+    assert np.median(errors_m) < 12
+    assert errors_m[-1] < 30
+    assert motion.presence_nats > MAX_PRESENCE_NATS / 2
+    presence_nats = []
+    for _ in range(30):
+        motion.update(draw_window(generator, point, 0, 1))
+        presence_nats.append(motion.presence_nats)
+    assert min(presence_nats) == 0

@@ -1,0 +1,102 @@
+"""One source is one incident: on a corner, across restarts, and while readings are late."""
+
+import math
+
+import numpy as np
+from msgspec.structs import replace
+
+from gammamesh.evaluation.detection.city import City
+from gammamesh.evaluation.detection.history import History
+from gammamesh.evaluation.detection.replay import Calibration, Replay
+from gammamesh.model.config import Config
+from gammamesh.model.decision import Reason, Verdict
+from gammamesh.model.reading import NO_READING
+from gammamesh.simulator.ground_truth.scenario import Scenario, Shower, SourceTruth
+
+START_S = 2000
+CITY = City("grid", 400, 1, Config().planner)
+CALIBRATION = Calibration(CITY, Config().detection, Scenario(seed=1), 1800)
+CORNER_M = CITY.regions[0].bounds_m[2:]
+
+
+def start_replay(*sources: SourceTruth) -> Replay:
+    scenario = replace(CALIBRATION.scenario, sources=sources)
+    replay = Replay(CALIBRATION, list(CITY.regions), scenario)
+    replay.advance(START_S)
+    return replay
+
+
+def build_source(x_m: float, y_m: float, strength_cps: float, **changes: object) -> SourceTruth:
+    source = SourceTruth(x_m=x_m, y_m=y_m, strength_cps=strength_cps, start_s=START_S)
+    return replace(source, **changes)
+
+
+def test_a_source_on_a_corner_keeps_its_incident_across_a_restart() -> None:
+    replay = start_replay(build_source(*CORNER_M, 20))
+    replay.advance(START_S + 600)
+    (before,) = replay.history.list_open_sources(replay.end_s)
+    replay.restart()
+    replay.advance(START_S + 700)
+    (after,) = replay.history.list_open_sources(replay.end_s)
+    assert after.incident == before.incident
+    assert math.dist((after.x_m, after.y_m), CORNER_M) < 10
+
+
+def test_a_source_that_crosses_a_border_is_handed_over() -> None:
+    replay = start_replay(build_source(CORNER_M[0] - 150, 150, 20, velocity_m_s=(4, 0)))
+    replay.advance(START_S + 80)
+    assert len(replay.history.list_incidents()) == 1
+    standing = replay.history.get_standing(replay.end_s).values()
+    (owner,) = (decision for decision in standing if decision.verdict == Verdict.ALARM)
+    assert owner.region == CITY.find_region((CORNER_M[0] + 170, 150)).region
+    assert abs(owner.sources[0].x_m - (CORNER_M[0] + 170)) < 30
+
+
+def test_a_removed_source_is_reported_as_lost_and_its_position_stays() -> None:
+    replay = start_replay(build_source(200, 200, 20, end_s=START_S + 100))
+    replay.advance(START_S + 200)
+    assert Reason.SIGNAL_LOST in {decision.reason for decision in replay.history.decisions}
+    assert replay.history.list_open_sources(replay.end_s) == []
+    _, last = list(replay.history.iterate_sources())[-1]
+    assert math.dist((last.x_m, last.y_m), (200, 200)) < 15
+
+
+def test_an_earlier_source_is_not_merged_into_a_later_hotspot() -> None:
+    hotspot = build_source(350, 200, 2000, start_s=START_S + 300)
+    replay = start_replay(build_source(200, 200, 10), hotspot)
+    replay.advance(START_S + 400)
+    assert len(replay.history.list_open_sources(replay.end_s)) == 2
+
+
+def test_a_hotspot_whose_nearest_readings_are_missing_at_first_leaves_no_ghost() -> None:
+    replay = start_replay(build_source(250, 250, 100_000))
+    counts = replay.world.draw_counts(START_S, 90)
+    counts[:12, np.hypot(CITY.site.x_m - 250, CITY.site.y_m - 250) < 180] = NO_READING
+    history = History(replay.network.process_counts(START_S, counts))
+    (source,) = history.list_open_sources(START_S + 90)
+    assert math.dist((source.x_m, source.y_m), (250, 250)) < 25
+
+
+def test_a_second_hotspot_is_not_taken_for_a_change_of_a_neighbors() -> None:
+    second = build_source(93, 250, 2000, start_s=START_S + 23)
+    replay = start_replay(build_source(26, 610, 2000), second)
+    replay.advance(START_S + 40)
+    assert replay.history.measure_delay(second) <= 5
+
+
+def test_a_shower_that_grazes_a_corner_of_the_site_is_no_source() -> None:
+    for offset_m in range(20, 101, 20):
+        shower = Shower(
+            x_m=-1000 + offset_m,
+            y_m=-1000 + offset_m,
+            start_s=START_S,
+            kind="front",
+            heading_rad=-math.pi / 4,
+            width_m=2000 * math.sqrt(2),
+            edge_m=150,
+            peak_fraction=0.5,
+        )
+        scenario = replace(CALIBRATION.scenario, showers=(shower,))
+        replay = Replay(CALIBRATION, [CITY.find_region((0, 0))], scenario)
+        replay.advance(START_S + 600)
+        assert replay.history.list_incidents() == []

@@ -1,0 +1,59 @@
+import json
+import math
+
+import numpy as np
+import pytest
+from typer.testing import CliRunner
+
+from gammamesh.cli.main import build_application
+from gammamesh.model.errors import InputError
+from gammamesh.planning.files.site_file import write_site
+from tests.planning.sites import build_lattice, build_site
+
+HOLE_CENTER_M = (165, 165)
+LATTICE = build_lattice(12, 12, 30.0)
+IS_IN_HOLE = np.abs(LATTICE - HOLE_CENTER_M).max(axis=1) < 30
+
+
+@pytest.fixture(autouse=True)
+def site_directory(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    write_site(tmp_path / "site.csv", build_site(LATTICE[~IS_IN_HOLE], [(5000, 0)]))
+
+
+def run_coverage(options: str) -> dict:
+    arguments = ["coverage", "site.csv", "--json", *options.split()]
+    result = CliRunner().invoke(build_application("coverage"), arguments, catch_exceptions=False)
+    return json.loads(result.stdout)
+
+
+def test_first_suggestion_fills_the_hole(tmp_path):
+    report = run_coverage("--add 2")
+    first = report["suggestions"][0]
+    assert math.dist((first["x_m"], first["y_m"]), HOLE_CENTER_M) < 30
+    assert report["fractions_with_suggestions"]["covered"] > report["fractions"]["covered"]
+    assert sum(report["fractions"].values()) == pytest.approx(1, abs=1e-4)
+    assert report["unreachable_ids"] == ["d140"]
+    assert (tmp_path / "coverage.png").read_bytes().startswith(b"\x89PNG")
+
+
+def test_nothing_is_suggested_on_water(tmp_path):
+    ring = [[110, 110], [220, 110], [220, 220], [110, 220], [110, 110]]
+    geometry = {"type": "Polygon", "coordinates": [ring]}
+    feature = {"type": "Feature", "properties": {"kind": "water"}, "geometry": geometry}
+    (tmp_path / "water.geojson").write_text(json.dumps(feature))
+    suggestions = run_coverage("--add 3 --outlines water.geojson")["suggestions"]
+    assert len(suggestions) == 3
+    assert not any(110 < item["x_m"] < 220 and 110 < item["y_m"] < 220 for item in suggestions)
+
+
+def test_silent_detectors_of_a_count_file_are_not_counted(tmp_path):
+    counts = np.full((5, 141), 30, np.int32)
+    counts[:, :60] = -1
+    np.save(tmp_path / "counts.npy", counts)
+    assert run_coverage("--counts counts.npy")["fractions"]["covered"] < 0.6
+
+
+def test_unknown_picture_format_is_refused():
+    with pytest.raises(InputError, match=r"expected \.png"):
+        run_coverage("--output coverage.docx")

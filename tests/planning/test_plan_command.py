@@ -1,0 +1,180 @@
+import csv
+import io
+from collections import Counter
+
+import numpy as np
+import pytest
+from typer.testing import CliRunner
+
+from gammamesh.cli.main import build_application
+from gammamesh.model.errors import InputError
+from gammamesh.planning.deployment.plan_files import read_calibration, read_process_plan
+from gammamesh.planning.files.site_file import write_site
+from gammamesh.simulator.ground_truth.layouts import generate_site
+from tests.planning.invariants import check_processes, list_link_keys
+
+HEADER = "name,role,host,udp_port,failure_domain,region\n"
+OTHER_ROWS = "desk,desk,192.0.2.200,8610\nsimulator,detectors,192.0.2.201,8610\n"
+
+
+@pytest.fixture(autouse=True)
+def site_directory(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    write_site(tmp_path / "site.csv", generate_site("grid", 200, 1))
+
+
+def run_plan(options: str) -> str:
+    arguments = ["plan", "site.csv", *options.split()]
+    return CliRunner().invoke(build_application("plan"), arguments, catch_exceptions=False).stdout
+
+
+def write_hosts(tmp_path, domains, extra_rows=""):
+    """Write a hosts file with the node `n<index>` in each of `domains`; "-" omits that node."""
+    rows = [
+        f"n{index},node,192.0.2.{index + 1},8610,{domain}\n"
+        for index, domain in enumerate(domains)
+        if domain != "-"
+    ]
+    (tmp_path / "hosts.csv").write_text(HEADER + "".join(rows) + OTHER_ROWS + extra_rows)
+
+
+def read_processes(tmp_path):
+    directory = tmp_path / "plan"
+    return {path.stem: read_process_plan(directory, path.stem) for path in directory.glob("*.plan")}
+
+
+def test_filled_template_gives_one_process_per_device(tmp_path):
+    rows = list(csv.DictReader(io.StringIO(run_plan("--template"))))
+    with (tmp_path / "hosts.csv").open("w") as file:
+        writer = csv.DictWriter(file, rows[0])
+        writer.writeheader()
+        for index, row in enumerate(rows):
+            writer.writerow(row | {"host": f"host{index}.test", "failure_domain": index % 3})
+    run_plan("plan --hosts hosts.csv")
+    processes = read_processes(tmp_path)
+    assert len(processes) == 208
+    check_processes(processes.values())
+    for row in rows[2:8]:
+        (replica,) = processes[row["name"]].replicas
+        assert replica.position_m == pytest.approx((float(row["x_m"]), float(row["y_m"])), abs=0.01)
+    assert {path.name for path in (tmp_path / "plan/systemd").iterdir()} == {
+        f"gammamesh-{role}@.service" for role in ("node", "desk", "detector")
+    }
+
+
+@pytest.mark.parametrize(
+    ("domains", "replica_count"), [("abc", 3), ("aabbcc", 3), ("bcdeaa", 3), ("aabbc", 5)]
+)
+def test_no_failure_domain_holds_a_majority(tmp_path, domains, replica_count):
+    write_hosts(tmp_path, domains)
+    (tmp_path / "config.toml").write_text(f"planner.replica_count = {replica_count}")
+    run_plan("plan --hosts hosts.csv --config config.toml")
+    processes = read_processes(tmp_path)
+    assert len(processes) == len(domains) + 2
+    for names in processes["desk"].desk.node_names:
+        assert len(set(names)) == replica_count
+        assert max(Counter(domains[int(name[1])] for name in names).values()) < replica_count / 2
+
+
+@pytest.mark.parametrize(
+    ("domains", "extra_rows", "expected_message"),
+    [
+        ("aaa", "", "region 0 needs 3 nodes with at most 1 in one failure domain"),
+        ("aAb", "", "region 0 needs 3 nodes"),
+        ("abc", "p,node,p.test,1,d,1\nq,node,q.test,1,d,1\n", "line 8: p and q of region 1 share"),
+        ("abc", "p,node,192.0.2.1,1,d\n", "line 7: .*one machine is one failure domain"),
+        ("abc", "p,node,p.test,1,\n", "line 7: node p has no failure_domain"),
+        ("abc", "p,node,p.test,1,d,2\n", "line 7: no region 2"),
+        ("abc", "../p,desk,p.test,1\n", "line 7: name '../p'"),
+        ("abc", "N0,desk,p.test,1\n", "line 7: duplicate name n0, first at hosts.csv, line 2"),
+        ("abc", "p,desk,192.0.2.1,8610\n", "line 7: duplicate address"),
+        ("abc", "p,desk,p.test,70000\n", "line 7: udp_port '70000'"),
+        ("abc", "p,desk,192.0.2.300,1\n", "line 7: host '192.0.2.300'"),
+        ("abc", "p,desk,127.0.0.1,1\n", "line 7: .*cannot reach each other"),
+        ("abc", "p,relay,p.test,1\n", "line 7: role 'relay'"),
+        ("abc", "p,detector,p.test,1\n", "line 7: the site file has no detector 'p'"),
+    ],
+)
+def test_invalid_hosts_are_refused_and_nothing_is_written(
+    tmp_path, domains, extra_rows, expected_message
+):
+    write_hosts(tmp_path, domains, extra_rows)
+    with pytest.raises(InputError, match=expected_message):
+        run_plan("plan --hosts hosts.csv")
+    assert not (tmp_path / "plan").exists()
+
+
+def test_keys_are_never_overwritten(tmp_path):
+    run_plan("plan --local")
+    before = read_processes(tmp_path)
+    with pytest.raises(InputError, match="already holds a plan"):
+        run_plan("plan --local")
+    assert "restart" not in run_plan("plan --revise")
+    run_plan("plan --revise --replace node-0 --dry-run")
+    assert read_processes(tmp_path) == before
+    run_plan("other --local")
+    other = read_process_plan(tmp_path / "other", "node-0")
+    assert other.deployment_id != before["node-0"].deployment_id
+    assert other.replicas[0].link_keys != before["node-0"].replicas[0].link_keys
+
+
+def test_calibration_counts_are_matched_by_id_in_a_revision(tmp_path, monkeypatch):
+    monkeypatch.setattr("gammamesh.cli.plan.time.time", lambda: 1_800_000_000)
+    np.save(tmp_path / "counts.npy", np.random.default_rng(1).poisson(30, (120, 200)))
+    with pytest.raises(InputError, match="has 120 s, less than --calibration-s"):
+        run_plan("plan --local --counts counts.npy --calibration-s 121")
+    run_plan("plan --local --counts counts.npy")
+    expected = read_calibration(tmp_path / "plan", 1)
+    assert expected
+    (tmp_path / "plan/region-1.calibration").unlink()
+    header, *rows = (tmp_path / "site.csv").read_text().splitlines(keepends=True)
+    (tmp_path / "site.csv").write_text(header + "".join(reversed(rows)))
+    np.save(tmp_path / "reversed.npy", np.load(tmp_path / "counts.npy")[:, ::-1])
+    run_plan("plan --revise --counts reversed.npy")
+    assert read_calibration(tmp_path / "plan", 1) == expected
+
+
+def test_revision_restores_a_lost_plan_file(tmp_path):
+    run_plan("plan --local")
+    before = read_processes(tmp_path)
+    (tmp_path / "plan/node-1.plan").unlink()
+    assert "restart (1): node-1" in run_plan("plan --revise")
+    assert read_processes(tmp_path) == before
+
+
+@pytest.mark.parametrize(("domains", "options"), [("abc", "--replace n1"), ("a-cb", "")])
+def test_replaced_node_alone_gets_new_keys(tmp_path, domains, options):
+    write_hosts(tmp_path, "abc")
+    run_plan("plan --hosts hosts.csv")
+    before = read_processes(tmp_path)
+    write_hosts(tmp_path, domains)
+    run_plan(f"plan --revise --hosts hosts.csv {options}")
+    after = read_processes(tmp_path)
+    check_processes(after.values())
+    assert ("n1" in after) == ("-" not in domains)
+    assert after["n0"].deployment_id == before["n0"].deployment_id
+    replaced = list_link_keys([before["n1"]]).keys()
+    new_keys = list_link_keys(after.values())
+    for address, keys in list_link_keys(before.values()).items():
+        for peer, key in keys.items():
+            assert (new_keys[address][peer] != key) == (address in replaced or peer in replaced)
+
+
+def test_unsafe_revisions_are_refused(tmp_path):
+    write_hosts(tmp_path, "abc")
+    run_plan("plan --hosts hosts.csv")
+    (tmp_path / "config.toml").write_text("planner.halo_m = 10")
+    write_hosts(tmp_path, "abb")
+    for options, expected_message in [
+        ("--replace n0 --replace n1", "could lose acknowledged readings"),
+        ("--replace n9", "no such process"),
+        ("--config config.toml", r"\[planner\] cannot change"),
+        ("--hosts hosts.csv", "share the failure domain 'b'"),
+    ]:
+        with pytest.raises(InputError, match=expected_message):
+            run_plan(f"plan --revise {options}")
+    header, *rows = (tmp_path / "site.csv").read_text().splitlines(keepends=True)
+    (tmp_path / "site.csv").write_text(header + "".join(rows[::2]))
+    with pytest.raises(InputError, match="would retire 100"):
+        run_plan("plan --revise")
+    assert "Retired (100)" in run_plan("plan --revise --force")

@@ -1,0 +1,107 @@
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from gammamesh.model.config import Config
+from gammamesh.model.errors import InputError
+from gammamesh.model.site import Site
+from gammamesh.planning.deployment.placement import list_local_hosts, place_stations
+from gammamesh.planning.deployment.planner import plan_network
+from gammamesh.planning.deployment.processes import build_deployment
+from gammamesh.planning.topology.revision import revise_network
+from gammamesh.simulator.ground_truth.layouts import generate_site
+from tests.planning.invariants import check_processes, list_link_keys
+from tests.planning.sites import UNEVEN_SITES
+
+SITE = generate_site("harbor", 400, 3)
+NETWORK = plan_network(SITE, Config(), b"secret")
+
+
+def edit_site(site, removed_ids=(), **positions):
+    rows = dict(zip(site.ids, zip(site.x_m, site.y_m, strict=True), strict=True)) | positions
+    rows = {name: position for name, position in rows.items() if name not in removed_ids}
+    x_m, y_m = np.array(list(rows.values()), float).T
+    return Site(tuple(rows), x_m, y_m, np.full(len(rows), 4.0))
+
+
+def list_processes(network):
+    hosts = list_local_hosts(network)
+    ports = {host.name: host.udp_port for host in hosts}
+    placement = place_stations(network, hosts, None)
+    return build_deployment(network, placement, lambda name, _: ("", ports[name])).processes
+
+
+def check_history_is_kept(old, new):
+    """Bounds and slots stay, and every link between surviving stations keeps its key."""
+    for old_layout, new_layout in zip(old.layouts, new.layouts, strict=True):
+        assert new_layout.bounds_m == old_layout.bounds_m
+        for old_spec, new_spec in zip(old_layout.detectors, new_layout.detectors, strict=False):
+            assert new_spec == replace(old_spec, retired=old_spec.retired or new_spec.retired)
+        appended = new_layout.detectors[len(old_layout.detectors) :]
+        assert all(spec.index >= old.index_count for spec in appended)
+        assert len(new_layout.detectors) >= len(old_layout.detectors)
+    old_keys, new_keys = (list_link_keys(list_processes(network)) for network in (old, new))
+    for address in old_keys.keys() & new_keys.keys():
+        for peer in old_keys[address].keys() & new_keys.keys():
+            assert new_keys[address][peer] == old_keys[address][peer]
+
+
+def test_reordered_rows_change_no_process():
+    site = Site(SITE.ids[::-1], SITE.x_m[::-1] + 0.004, SITE.y_m[::-1], SITE.height_m)
+    revised, changes = revise_network(NETWORK, site)
+    assert changes == ([], [], [], [])
+    assert list_processes(revised) == list_processes(NETWORK)
+
+
+def test_add_move_and_retire_are_reported():
+    site = edit_site(SITE, ["d7"], d8=(400, 600), gate=(300, 500), outside=(-60, 500), far=(9e3, 0))
+    revised, changes = revise_network(NETWORK, site)
+    assert changes == (["gate", "outside"], ["d8"], ["d7"], ["outside"])
+    assert revised.unreachable_ids == ("far",)
+    specs = {spec for layout in revised.layouts for spec in layout.detectors if spec.id == "d8"}
+    assert {(spec.index, spec.retired) for spec in specs} == {(8, True), (400, False)}
+
+
+def test_one_added_detector_changes_few_other_detectors():
+    revised, _ = revise_network(NETWORK, edit_site(SITE, gate=(300, 500)))
+    old, new = (
+        {plan.address: plan for process in list_processes(network) for plan in process.detectors}
+        for network in (NETWORK, revised)
+    )
+    assert sum(new[address] != plan for address, plan in old.items()) <= 16
+
+
+@settings(max_examples=12)
+@given(st.integers(0, 2**32), st.sampled_from([1, 20, 120]))
+def test_successive_revisions_keep_history_and_valid_links(seed, change_count):
+    generator = np.random.default_rng(seed)
+    site, network = SITE, NETWORK
+    for step in range(2):
+        names = generator.permutation(site.ids).tolist()
+        moved_ids = names[: change_count // 2] + [f"new{step}-{n}" for n in range(change_count)]
+        positions = {name: generator.uniform(-100, 1000, 2) for name in moved_ids}
+        site = edit_site(site, names[-change_count:], **positions)
+        revised, _ = revise_network(network, site)
+        processes = list_processes(revised)
+        check_processes(processes)
+        check_history_is_kept(network, revised)
+        ids = [plan.id for process in processes for plan in process.detectors]
+        assert sorted([*ids, *revised.unreachable_ids]) == sorted(site.ids)
+        network = revised
+
+
+def test_retiring_relays_reports_the_detectors_behind_them():
+    site = UNEVEN_SITES["fence"]
+    network = plan_network(site, Config(), b"")
+    revised, changes = revise_network(network, edit_site(site, site.ids[2:8]))
+    assert revised.unreachable_ids == ("d0", "d1")
+    assert set(changes.retired_ids) == set(site.ids[:8])
+    check_processes(list_processes(revised))
+
+
+def test_emptying_a_region_is_refused():
+    ids = [spec.id for spec in NETWORK.layouts[1].detectors]
+    with pytest.raises(InputError, match="region 1"):
+        revise_network(NETWORK, edit_site(SITE, ids))

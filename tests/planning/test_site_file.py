@@ -1,0 +1,113 @@
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from gammamesh.model.errors import InputError
+from gammamesh.planning.files.site_file import MAX_SIZE_BYTES, read_site, write_site
+from tests.planning.sites import UNEVEN_SITES
+
+
+@pytest.fixture(scope="module")
+def read_content(tmp_path_factory):
+    path = tmp_path_factory.mktemp("site") / "site.csv"
+
+    def read(content, crs=None):
+        path.write_bytes(content.encode() if isinstance(content, str) else content)
+        return read_site(path, crs)
+
+    return read
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        "id,x_m,y_m\na,1200.5,-3\nb,1240,7.25\n",
+        "\ufeffID,X_M,Y_M\r\na,1200.5,-3\r\nb,1240,7.25",
+        "id,x_m,y_m\ra,1200.5,-3\rb,1240,7.25\r",
+        "Port survey, 2026\n\nId;X (m);Y (m);;\na;1200,5;-3;;\n;;\nb;1240;7,25;;\n\n",
+        "sep=;\nid;x_m;y_m\na;1.200,5;\u22123\nb;1\u00a0240;7,25\n",
+        'note\ty_m\tid\tx_m\theight_m\n"two\nlines"\t-3\t a \t1.2005E+03\t\n\t7.25\tb\t1240\t4\n',
+        'id,x_m,y_m\na,"1,200.5",-3\nid,x_m,y_m\nb,1240,7.25\n',
+        "id,x_m,y_m,note\na,1200.5,-3,café\nb,1240,7.25\n".encode("cp1252"),
+    ],
+)
+def test_saved_forms_give_the_same_site(read_content, content):
+    site = read_content(content)
+    assert site.ids == ("a", "b")
+    assert site.x_m.tolist() == [1200.5, 1240]
+    assert site.y_m.tolist() == [-3, 7.25]
+    assert site.height_m.tolist() == [4, 4]
+
+
+@pytest.mark.parametrize(
+    ("content", "expected_message"),
+    [
+        ("", "line 1: .*the file is empty"),
+        ("id,x,y\na,1,2\n", "line 1: expected a header.*found 'id,x,y'"),
+        ("id,x_m,y_m\n", "line 1: no detectors"),
+        ("id,x_m,X_M,y_m\na,1,1,2\n", "line 1: column x_m appears twice"),
+        ("id,x_m,y_m\na,1,2\n\na,3,4\n", "line 4: duplicate id 'a', first on line 2"),
+        ("id,x_m,y_m\n,1,2\n", "line 2: id is empty"),
+        ("id,x_m,y_m\na,nan,2\n", "line 2: x_m 'nan' is not a plain number"),
+        ("id,x_m,y_m\na,1e999,2\n", "line 2: x_m 1e999 is outside"),
+        ("id,x_m,y_m\na,1\n", "line 2: y_m is empty"),
+        ("id,x_m,y_m\na,1,5,2,5\n", "line 2: 5 cells, but the header has 3"),
+        ('id,x_m,y_m\na,900,2\nb,"1,234",2\n', "line 3: x_m '1,234' is ambiguous"),
+        ("id;x_m;y_m\na;900;2\nb;1.234;2\n", "line 3: x_m '1.234' is ambiguous"),
+        ("id;x_m;y_m\na;1,5;2\nb;1.234;2\n", "line 3: x_m '1.234' is ambiguous"),
+        ("id,x_m,y_m,height_m\na,1,2,-4\n", "line 2: height_m -4 is outside"),
+        ("id,x_m,y_m\na,1,2\nb,9,9\nTotal,10,11\n", "line 4: 'Total' is a summary row"),
+        ("id,x_m,y_m\na,4.051,51.95\nb,4.052,51.96\n", "line 1: .*for degrees"),
+        ("id,latitude,longitude\na,95,4\n", "line 2: latitude 95 is outside"),
+        ("id,lat,lon\na,52,4\nb,52.001,4\nc,4,52\n", "line 4: .*'c' is more than 500 km"),
+        ("id,x_m,y_m\ncafé,1,2\n".encode("cp1252"), "line 2: .*not UTF-8"),
+        ("id,x_m,y_m\na,1,2\n".encode("utf-16"), "line 1: not UTF-8"),
+    ],
+)
+def test_invalid_file_names_the_line_and_cause(read_content, content, expected_message):
+    with pytest.raises(InputError, match=f"site.csv, {expected_message}"):
+        read_content(content)
+
+
+def test_degrees_are_projected_to_the_utm_zone(read_content):
+    site = read_content("id,Latitude,Longitude\na,0,3\nb,0.001,3\n")
+    assert site.crs == "EPSG:32631"
+    assert site.x_m == pytest.approx([500_000, 500_000])
+    # One degree of latitude is 110,574 m at the equator, and UTM's scale is 0.9996.
+    assert site.y_m == pytest.approx([0, 110.574 * 0.9996], abs=0.01)
+
+
+@pytest.mark.parametrize("crs", ["EPSG:4326", "EPSG:2263", "rotterdam"])
+def test_crs_must_be_a_metric_projection(read_content, crs):
+    with pytest.raises(InputError, match=crs):
+        read_content("id,x_m,y_m\na,1,2\n", crs)
+
+
+def test_oversized_and_missing_files_are_refused(tmp_path):
+    path = tmp_path / "site.csv"
+    with pytest.raises(InputError, match="No such file"):
+        read_site(path)
+    with path.open("wb") as file:
+        file.truncate(MAX_SIZE_BYTES + 1)
+    with pytest.raises(InputError, match="exceed the limit"):
+        read_site(path)
+
+
+def test_written_site_reads_back_exactly(tmp_path):
+    site = UNEVEN_SITES["indoor"]
+    write_site(tmp_path / "site.csv", site)
+    loaded = read_site(tmp_path / "site.csv")
+    assert loaded.ids == site.ids
+    assert np.array_equal([loaded.x_m, loaded.y_m], [site.x_m, site.y_m])
+
+
+@settings(max_examples=200)
+@given(st.text('ab019.,;-e" \n\r\t\0', max_size=40))
+def test_arbitrary_rows_give_finite_positions_or_an_input_error(read_content, rows):
+    try:
+        site = read_content(f"id,x_m,y_m\n{rows}")
+    except InputError as error:
+        assert "site.csv, line " in str(error)
+    else:
+        assert np.isfinite([site.x_m, site.y_m]).all()

@@ -1,0 +1,121 @@
+import contextlib
+import math
+import random
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from gammamesh.model.decision import BatchReference, Decision, Reason, Source, Verdict
+from gammamesh.model.errors import ProtocolError
+from gammamesh.protocol.codec.decision_codec import (
+    decode_decision,
+    decode_sources,
+    encode_decision,
+    encode_sources,
+)
+
+TIMES = st.integers(0, 2**33)
+COORDINATES = st.floats(-1e7, 1e7)
+STRENGTHS = st.floats(1e-3, 1e6)
+FRACTIONS = st.floats(0, 1)
+INCIDENTS = st.sampled_from(["0-1", "17-42", "1999-100000.0", "3-9.2"])
+SOURCES = st.builds(
+    Source,
+    incident=INCIDENTS,
+    x_m=COORDINATES,
+    y_m=COORDINATES,
+    radius_m=st.floats(0.05, 500),
+    strength_cps=STRENGTHS,
+    strength_low_cps=st.floats(0, 1e6),
+    strength_high_cps=st.floats(),
+    first_s=TIMES,
+    last_s=TIMES,
+    statistic=st.floats(),
+    saturated=st.booleans(),
+    merged_into=st.none() | INCIDENTS,
+)
+BATCHES = st.lists(st.tuples(st.integers(0, 8) | st.integers(0, 400), TIMES, TIMES), max_size=12)
+DECISIONS = st.builds(
+    Decision,
+    region=st.integers(0, 2000),
+    sequence=st.integers(1, 2**32),
+    time_s=TIMES,
+    covered_fraction=FRACTIONS,
+    slow_fraction=FRACTIONS,
+    blind_fraction=FRACTIONS,
+    sources=st.lists(SOURCES, max_size=2).map(tuple),
+    batches=BATCHES.map(lambda rows: tuple(BatchReference(*row) for row in sorted(rows))),
+    suspect_m=st.none() | st.tuples(COORDINATES, COORDINATES),
+    gap_s=st.none() | st.tuples(TIMES, TIMES),
+    evidence_checksum=st.just(0),
+    log_index=TIMES,
+    reading_total=st.integers(0, 2**45),
+)
+
+
+@given(DECISIONS)
+def test_decision_round_trip_is_exact_except_for_float_quantization(decision):
+    data = encode_decision(decision)
+    decoded = decode_decision(data, decision.region)
+    assert encode_decision(decoded) == data
+    floats = ("covered_fraction", "slow_fraction", "blind_fraction", "suspect_m", "sources")
+    assert replace(decoded, **{name: getattr(decision, name) for name in floats}) == decision
+    assert decoded.covered_fraction == pytest.approx(decision.covered_fraction, abs=6e-4)
+    assert decode_sources(encode_sources(decision.sources)) == decoded.sources
+    for actual, expected in zip(decoded.sources, decision.sources, strict=True):
+        assert abs(actual.x_m - expected.x_m) <= 0.011 * expected.radius_m
+        assert actual.strength_cps == pytest.approx(expected.strength_cps, rel=0.005)
+        assert math.isfinite(actual.statistic)
+        for name in ("incident", "merged_into", "first_s", "last_s", "saturated"):
+            assert getattr(actual, name) == getattr(expected, name)
+
+
+@given(st.binary(max_size=120))
+def test_random_bytes_decode_to_finite_values_or_raise_protocol_error(data):
+    with contextlib.suppress(ProtocolError):
+        assert all(math.isfinite(source.statistic) for source in decode_decision(data, 0).sources)
+
+
+def test_typical_alarm_is_small():
+    generator = random.Random(1)
+    time_s = 1_800_000_000
+    slots = [row * 13 + column for row in range(3, 10) for column in range(4, 11)]
+    batches = []
+    for slot in slots:
+        first_s = time_s - 30
+        if slot in slots[5::20]:
+            batches.append(BatchReference(slot, first_s, time_s - 12))
+            first_s = time_s - 9
+        batches.append(BatchReference(slot, first_s, time_s - generator.choice([0] * 8 + [1, 2])))
+    source = Source(
+        incident="117-42",
+        x_m=512_345.6,
+        y_m=5_712_345.6,
+        radius_m=14.0,
+        strength_cps=3.6,
+        strength_low_cps=2.2,
+        strength_high_cps=5.1,
+        first_s=time_s - 30,
+        last_s=time_s,
+        statistic=24.5,
+    )
+    alarm = Decision(
+        region=117,
+        sequence=42,
+        time_s=time_s,
+        verdict=Verdict.ALARM,
+        reason=Reason.THRESHOLD_CROSSED,
+        covered_fraction=0.93,
+        slow_fraction=0.07,
+        blind_fraction=0.0,
+        sources=(source,),
+        batches=tuple(batches),
+        evidence_checksum=54_321,
+        log_index=2_600_000,
+        reading_total=260_000_000,
+    )
+    data = encode_decision(alarm)
+    assert decode_decision(data, 117) == alarm
+    assert len(data) <= 80

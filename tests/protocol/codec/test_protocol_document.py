@@ -1,0 +1,67 @@
+"""The test vectors of docs/protocol.md are what the codecs produce."""
+
+import re
+from pathlib import Path
+
+import pytest
+
+from gammamesh.model.reading import NO_READING, LogPosition
+from gammamesh.protocol.codec import frame
+from gammamesh.protocol.codec import mesh_control as control
+from gammamesh.protocol.codec import mesh_uplink as uplink
+
+DOCUMENT = (Path(__file__).parents[3] / "docs" / "protocol.md").read_text()
+T = 1_800_000_000
+CODE = T & uplink.TIME_CODE_MASK
+WITNESS = LogPosition(4, 9000)
+
+
+def build_round(sequence, readings):
+    return bytes([uplink.ROUND | sequence]) + uplink.encode_block(CODE, readings)
+
+
+def build_records(sequence, *records):
+    return bytes([uplink.RECORDS | sequence]) + b"".join(records)
+
+
+def build_ack(*slot_acks):
+    (message,) = control.encode_ack(
+        control.Ack(16 * T + 6, 16 * T, 1, True, False, WITNESS, slot_acks)
+    )
+    return message
+
+
+def build_frame(payload):
+    key = frame.derive_session_key(bytes(range(16)), b"\x11" * 8, b"\x22" * 8)
+    header = frame.HEADER.pack(0x4000_0000, 7, 2, 1, 0, frame.UNRELIABLE)
+    return frame.seal_frame(frame.create_authenticator(key), 2, header + payload)
+
+
+LATE = uplink.Late([(7, CODE, 31), (7, CODE + 1, 28), (9, CODE, 35)])
+VECTORS = {
+    "round-1": build_round(1, {7: 31}),
+    "round-4": build_round(2, {7: 31, 9: 35, 20: NO_READING, 41: 100_000}),
+    "late": build_records(3, *uplink.encode_late_records(LATE)),
+    "run": build_records(4, *uplink.encode_run_records(uplink.Run(7, T, [31, 28, 40, 25]))),
+    "status": build_records(5, uplink.encode_status_record(uplink.Status(7, True, T))),
+    "witness": build_records(6, uplink.encode_witness_record(WITNESS)),
+    "nack": control.encode_nack(9, 0b101),
+    "solicit": control.encode_solicit(control.Solicit(control.NO_EPOCH, LogPosition(0, 0))),
+    "ack": build_ack(control.SlotAck(7, T - 3)),
+    "ack-holes": build_ack(
+        control.SlotAck(7, T - 3, (T - 60, T - 20), [(T - 60, T - 50)]), control.SlotAck(9, T - 2)
+    ),
+    "frame": build_frame(build_round(1, {7: 31})),
+}
+
+
+@pytest.mark.parametrize("name", VECTORS)
+def test_documented_vector(name):
+    documented = dict(re.findall(r"^\| ([a-z0-9-]+) \|.*\| `([0-9a-f]+)` \|$", DOCUMENT, re.M))
+    assert documented.keys() == VECTORS.keys()
+    assert documented[name] == VECTORS[name].hex()
+
+
+def test_documented_bit_fields_spell_the_first_vector():
+    (fields,) = re.findall(r"^    ((?:[01]+ +)+[01]+)$", DOCUMENT, re.M)
+    assert int(fields.replace(" ", ""), 2).to_bytes(6) == VECTORS["round-1"]

@@ -1,0 +1,254 @@
+"""The mesh under faults. `Region` checks every acknowledgement and every route as it runs."""
+
+from itertools import pairwise
+
+import numpy as np
+import pytest
+
+from gammamesh.model.address import get_replica_address, is_detector
+from gammamesh.model.reading import LOG_START
+from gammamesh.protocol.mesh import recorder
+from tests.protocol.mesh.region import DEFAULT, HARSH, LOSSLESS, SITE_ORIGIN_S, Region, plan_region
+
+GRID = (10, 10, 39.0)
+SMALL = (6, 6, 60.0)
+SPARSE = (8, 8, 100.0)
+FENCE = (60, 1, 39.0)
+
+
+def start_region(shape, config=DEFAULT, seed=0):
+    region = Region(plan_region(*shape), config, seed)
+    region.run_for(30)
+    return region
+
+
+def get_quantile(delays_s, fraction):
+    return np.quantile(delays_s, fraction, method="higher")
+
+
+def list_lost_by_survivors(region):
+    return [key for key in region.list_lost_readings() if key[0] in region.detectors]
+
+
+def test_lossless_grid_sends_each_reading_once_in_two_hop_times():
+    region = start_region(GRID, LOSSLESS)
+    frame_count, received_count = region.frame_count, region.received_count
+    region.run_for(30)
+    assert region.received_count - received_count == 3000
+    assert region.frame_count - frame_count < 1.4 * 3000
+    assert region.measure_delays(30, 58).max() < 0.5
+    region.drain()
+    assert len(region.acknowledged) == len(region.stamped) == 100 * 60
+
+
+@pytest.mark.parametrize("shape", [GRID, SPARSE, FENCE, (1, 1, 39.0)])
+def test_burst_loss_duplicates_and_reordering_lose_nothing(shape):
+    region = start_region(shape, HARSH)
+    region.run_for(60)
+    region.drain()
+    assert len(region.acknowledged) == 90 * len(region.detectors)
+    assert get_quantile(region.measure_delays(30, 90), 0.9) < 6
+
+
+@pytest.mark.parametrize("fault", ["replica", "relays", "detectors"])
+def test_survivors_reroute_within_15_s_and_return_later(fault):
+    region = start_region(GRID)
+    stopped = {
+        "replica": [],
+        "relays": region.random.sample(region.list_relays(), 12),
+        "detectors": region.random.sample(sorted(region.detectors), 30),
+    }[fault]
+    for address in stopped:
+        region.stop_detector(address)
+    if fault == "replica":
+        region.stop_replica(0)
+    assert region.list_unrouted()
+    region.run_for(15)
+    assert not region.list_unrouted()
+    region.run_for(15)
+    assert get_quantile(region.measure_delays(30, 45), 0.99) < 15
+    region.drain()
+    assert not list_lost_by_survivors(region)
+    for address in stopped:
+        region.start_detector(address)
+    region.start_replica(0)
+    region.run_for(60)
+    assert len(region.list_rerouted()) <= 2
+
+
+def test_deep_tree_reverses_when_its_replica_dies():
+    region = start_region(FENCE)
+    region.stop_replica(0)
+    region.run_for(15)
+    assert not region.list_unrouted()
+    region.run_for(45)
+    region.drain()
+    assert not region.list_lost_readings()
+
+
+def test_one_way_cut_toward_the_parent_is_routed_around():
+    region = start_region(SMALL, LOSSLESS)
+    address = next(key for key, plan in region.detector_plans.items() if plan.depth == 2)
+    parent = region.detector_plans[address].parents[0]
+    region.host.is_link_cut = lambda *link: link == (address, parent)
+    region.run_for(15)
+    assert region.list_rerouted() == [address]
+    region.drain()
+    assert not region.list_lost_readings()
+
+
+def test_detectors_leave_a_replica_that_is_not_serving():
+    region = start_region(SMALL)
+    region.replicas[1].is_serving = False
+    region.run_for(30)
+    assert get_replica_address(0, 1) not in region.list_route_ends().values()
+    region.drain()
+    assert not region.list_lost_readings()
+
+
+def test_ten_minute_outage_is_backfilled_without_delaying_fresh_counts():
+    region = start_region(SMALL, LOSSLESS)
+    region.isolate(region.detectors)
+    region.run_for(600)
+    region.isolate([])
+    received_count = region.received_count
+    region.run_for(260)
+    assert region.measure_delays(700, 880).max() < 0.7
+    assert region.max_pending_count < 1000
+    arrival_times = [
+        region.measure_delays(time_s, time_s + 1) + time_s for time_s in (600, 200, 450)
+    ]
+    assert all(earlier.max() < later.min() for earlier, later in pairwise(arrival_times))
+    assert np.isfinite(region.measure_delays(0, 885)).all()
+    assert region.received_count - received_count < 1.03 * 36 * 860
+
+
+def test_buffer_holds_an_hour():
+    region = start_region((2, 1, 39.0), LOSSLESS)
+    region.isolate(region.detectors)
+    region.run_for(3600)
+    region.isolate([])
+    region.drain(timeout_s=400)
+    assert len(region.acknowledged) == 2 * 3630
+
+
+def test_buffer_overflow_declares_a_floor(monkeypatch):
+    monkeypatch.setattr(recorder, "BUFFER_CAPACITY", 40)
+    region = start_region((3, 3, 100.0), LOSSLESS)
+    region.isolate([4])
+    region.run_for(100)
+    region.isolate([])
+    region.run_for(30)
+    lost = region.list_lost_readings()
+    assert {slot for slot, time_s in lost if time_s < SITE_ORIGIN_S + 155} == {4}
+    assert not region.ledger.get_holes(4)
+    assert np.isfinite(region.measure_delays(110, 155)).all()
+
+
+@pytest.mark.parametrize("error_before_s, error_after_s", [(0, 0), (1.9, -1.9), (300, -0.9)])
+def test_quick_restart_never_reuses_a_second(error_before_s, error_after_s):
+    region = Region(plan_region(*SMALL), DEFAULT)
+    region.clock_errors_s.update(dict.fromkeys(region.detectors, error_before_s))
+    region.run_for(30)
+    region.clock_errors_s.update(dict.fromkeys(region.detectors, error_after_s))
+    for address in region.detector_plans:
+        region.start_detector(address)
+    region.run_for(30)
+    region.drain()
+    assert not any(region.ledger.get_holes(slot) for slot in region.detectors)
+    assert np.isfinite(region.measure_delays(36, 55)).all()
+
+
+def test_wrong_and_stepping_clocks_are_corrected_and_reported():
+    region = Region(plan_region(*SMALL), DEFAULT)
+    region.clock_errors_s.update({3: 600.2, 10: -180.3, 11: 0.4})
+    region.run_for(30)
+    region.clock_errors_s.update({3: 0.0, 20: 3600.0, 21: -45.0})
+    region.run_for(30)
+    reported = [
+        slot
+        for replica in region.replicas.values()
+        for slot in replica.gateway.list_bad_clock_slots(region.now)
+    ]
+    assert set(reported) == {10, 20, 21}
+    region.drain()
+    seconds = range(SITE_ORIGIN_S, SITE_ORIGIN_S + 60)
+    assert region.acknowledged == {(slot, time_s) for slot in range(36) for time_s in seconds}
+
+
+@pytest.mark.parametrize("step_s", [7200, -40])
+def test_detectors_follow_a_step_of_the_regions_time(step_s):
+    region = start_region(SMALL)
+    region.site_origin_s += step_s
+    region.run_for(120)
+    assert not region.list_unrouted()
+    assert get_quantile(region.measure_delays(130 + step_s, 140 + step_s), 0.9) < 2
+    region.drain()
+    assert not region.list_lost_readings()
+
+
+def test_hotspot_with_burst_loss_and_a_dead_replica():
+    region = start_region(GRID, HARSH)
+    region.rates_cps.update(dict.fromkeys(region.detectors, 100_000.0))
+    region.stop_replica(2)
+    region.run_for(60)
+    region.drain()
+    assert not region.list_lost_readings()
+    assert get_quantile(region.measure_delays(30, 90), 0.95) < 15
+    assert (
+        max(size for key, size in region.sent_bytes.items() if is_detector(key)) < 200 * region.now
+    )
+
+
+def test_restarted_replica_learns_the_highest_commit_that_any_detector_saw():
+    region = start_region(SMALL)
+    for rank in range(3):
+        region.stop_replica(rank)
+    region.run_for(5)
+    highest = max(station._downlink.witness for station in region.detectors.values())
+    region.ledger.position = LOG_START
+    region.get_site_time = lambda: None
+    region.start_replica(1)
+    replica = region.replicas[1]
+    replica.is_serving = False
+    while not replica.gateway.has_polled_witnesses(region.now):
+        region.run_for(1)
+    assert replica.gateway.witness == highest > LOG_START
+
+
+def inject_random_fault(region):
+    random = region.random
+    address, rank = random.choice(sorted(region.detector_plans)), random.randrange(3)
+    match random.randrange(7):
+        case 0 | 1:
+            region.clock_errors_s[address] = random.choice([0, 1, 2, 100]) * random.uniform(-1, 1)
+            region.start_detector(address)
+        case 2 if address in region.detectors:
+            region.stop_detector(address)
+        case 3:
+            region.clock_errors_s[address] = random.choice([0, 2, 4, 900]) * random.uniform(-1, 1)
+        case 4:
+            region.stop_replica(rank) if rank in region.replicas else region.start_replica(rank)
+        case 5:
+            region.start_replica(rank)
+            region.replicas[rank].is_serving = random.random() < 0.7
+        case _:
+            region.isolate(random.sample(sorted(region.detector_plans), random.choice([0, 3, 12])))
+
+
+@pytest.mark.parametrize("seed", [*range(6), 1157])
+def test_random_faults_end_with_every_buffer_acknowledged(seed):
+    region = Region(plan_region(5, 5, 100.0), HARSH if seed % 2 else DEFAULT, seed)
+    for _ in range(60):
+        region.run_for(region.random.choice([0, 1, 1, 2, 6]))
+        inject_random_fault(region)
+    region.isolate([])
+    for rank in range(3):
+        region.start_replica(rank)
+    for address in region.detector_plans.keys() - region.detectors.keys():
+        region.start_detector(address)
+    region.run_for(40)
+    region.drain()
+    region.run_for(20)
+    region.drain()
+    assert not any(region.ledger.get_holes(slot) for slot in region.detectors)
