@@ -1,6 +1,7 @@
 """Everything that a replica or `replay` needs to score one region."""
 
 import numpy as np
+from msgspec.structs import replace
 
 from gammamesh.engine import assessment, baseline
 from gammamesh.engine.arrays import Counts, Indexes
@@ -23,7 +24,7 @@ from gammamesh.engine.thresholds import compute_thresholds
 from gammamesh.engine.tracker import Tracker
 from gammamesh.engine.verdict import Condition
 from gammamesh.model.config.detection import DetectionConfig
-from gammamesh.model.decision import Decision, Source
+from gammamesh.model.decision import Acceptance, Decision, Reason, Source
 from gammamesh.model.site import DetectorSpec, RegionLayout
 from gammamesh.model.status import EngineHealth
 
@@ -120,6 +121,14 @@ class RegionMonitor:
         """Return the decision that records an interval without a quorum. An alarm stays one."""
         self._assessment_due_s = 0
         return self._publisher.publish_gap(self._assessment, first_s, last_s)
+
+    def accept_background(self, acceptance: Acceptance) -> Decision:
+        """Return the decision that logs `acceptance`."""
+        time_s = self._get_current_s()
+        decision = self._publisher.publish_gap(self._assessment, time_s, time_s)
+        reason = Reason.ACCEPTANCE_REVOKED if acceptance.is_revoked else Reason.BACKGROUND_ACCEPTED
+        self._publisher.last = replace(decision, reason=reason, gap_s=None, acceptance=acceptance)
+        return self._publisher.last
 
     def observe_neighbor(self, region: int, sources: tuple[Source, ...]) -> None:
         """Take the open incidents of the adjacent `region`, in place of its earlier ones."""

@@ -30,6 +30,21 @@ class Reason(StrEnum):
     NO_QUORUM = "no_quorum"
     UNREACHABLE = "unreachable"
     CATCHING_UP = "catching_up"
+    UNVERIFIED = "unverified"
+    BACKGROUND_ACCEPTED = "background_accepted"
+    ACCEPTANCE_REVOKED = "acceptance_revoked"
+
+
+class Cause(StrEnum):
+    """What keeps a region `undecided`. The wire form is the member's position: only append."""
+
+    RAIN = "rain"
+    OUTAGE = "outage"
+    OBSTRUCTION = "obstruction"
+    STRONG_NEIGHBOR = "strong_neighbor"
+    DETECTOR = "detector"
+    POSSIBLE_SOURCE = "possible_source"
+    STARTUP = "startup"
 
 
 class Source(Struct, frozen=True, kw_only=True):
@@ -62,11 +77,37 @@ class BatchReference(Struct, frozen=True, array_like=True, gc=False):
     last_s: int
 
 
+class UnverifiedItem(Struct, frozen=True, kw_only=True):
+    """A circle in which the counts cannot exclude a source that arrived at `since_s` or later."""
+
+    x_m: float
+    y_m: float
+    radius_m: float
+    since_s: int
+    cause: Cause
+
+
+class Acceptance(Struct, frozen=True, kw_only=True):
+    """An operator's statement that what stood in a circle at `time_s` is background.
+
+    `key` is a 32-bit number that the desk chooses. The same key with `is_revoked` withdraws it.
+    """
+
+    key: int
+    x_m: float
+    y_m: float
+    radius_m: float
+    time_s: int
+    is_revoked: bool = False
+
+
 class Decision(Struct, frozen=True, kw_only=True):
     """A change of a region's verdict or incidents. `sequence` starts at 1.
 
     `suspect_m` locates uncorroborated evidence. `gap_s` is the interval in which the region could
     not append, for the reason `evidence_gap`. `evidence_checksum` covers the counts in `batches`.
+    `excluded_strength_cps` is the weakest strength excluded in all covered and slow cells.
+    `acceptance` is the operator action that this decision logs.
     """
 
     region: int
@@ -84,3 +125,7 @@ class Decision(Struct, frozen=True, kw_only=True):
     evidence_checksum: int = 0
     log_index: int = 0
     reading_total: int = 0
+    excluded_strength_cps: float | None = None
+    cause: Cause | None = None
+    unverified: tuple[UnverifiedItem, ...] = ()
+    acceptance: Acceptance | None = None

@@ -12,13 +12,19 @@ Bounds = tuple[float, float, float, float]
 
 @dataclass(frozen=True, eq=False)
 class Site:
-    """Detectors in site file order. `crs` is the PROJ definition of (x_m, y_m), if known."""
+    """Detectors in site file order. `crs` is the PROJ definition of (x_m, y_m), if known.
+
+    `efficiency`, `masts` and `places` are None if the site file lacks those columns.
+    """
 
     ids: tuple[str, ...]
     x_m: NDArray[np.float64]
     y_m: NDArray[np.float64]
     height_m: NDArray[np.float64]
     crs: str | None = None
+    efficiency: NDArray[np.float64] | None = None
+    masts: tuple[str, ...] | None = None
+    places: tuple[str, ...] | None = None
 
 
 class DetectorSpec(Struct, frozen=True, array_like=True, gc=False):
@@ -26,7 +32,8 @@ class DetectorSpec(Struct, frozen=True, array_like=True, gc=False):
 
     `index` is its radio address and, in a first plan, its site file row. Indexes are never
     reused: moving a detector retires its index and assigns a new one under the same `id`.
-    `region` owns its readings.
+    `region` owns its readings. `efficiency` is its sensitivity relative to a nominal detector.
+    Detectors with the same non-empty `mast` can fail together. `place` is text for responders.
     """
 
     index: int
@@ -36,6 +43,9 @@ class DetectorSpec(Struct, frozen=True, array_like=True, gc=False):
     height_m: float
     region: int
     retired: bool = False
+    efficiency: float = 1.0
+    mast: str = ""
+    place: str = ""
 
 
 class RegionLayout(Struct, frozen=True):

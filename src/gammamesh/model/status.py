@@ -4,12 +4,43 @@ from enum import StrEnum
 
 from msgspec import Struct
 
+from gammamesh.model.decision import Cause
+
 
 class ReplicaState(StrEnum):
     LEADER = "leader"
     FOLLOWER = "follower"
     CATCHING_UP = "catching_up"
     DOWN = "down"
+
+
+class DetectorFault(StrEnum):
+    """Why a detector's counts are not used. The wire form is the member's position: only append."""
+
+    HIGH = "high"
+    LOW = "low"
+    BURSTING = "bursting"
+    STUCK = "stuck"
+    CORRUPT_READINGS = "corrupt_readings"
+    COUNTS_PER_MINUTE = "counts_per_minute"
+    MOVING_AVERAGE = "moving_average"
+    RUNNING_TOTAL = "running_total"
+    OVERLOADED = "overloaded"
+    NOISY = "noisy"
+
+
+FAULT_DESCRIPTIONS = {
+    DetectorFault.HIGH: "reads high while its neighbors do not",
+    DetectorFault.LOW: "reads far below its background",
+    DetectorFault.BURSTING: "sends bursts that its neighbors do not explain",
+    DetectorFault.STUCK: "repeats one count",
+    DetectorFault.CORRUPT_READINGS: "sends isolated impossible readings, which are dropped",
+    DetectorFault.COUNTS_PER_MINUTE: "appears to report counts per minute",
+    DetectorFault.MOVING_AVERAGE: "appears to report a moving average",
+    DetectorFault.RUNNING_TOTAL: "appears to report a running total",
+    DetectorFault.OVERLOADED: "wraps or reads zero beside a strong source",
+    DetectorFault.NOISY: "varies far more than Poisson counts do",
+}
 
 
 class EngineHealth(Struct, frozen=True, kw_only=True):
@@ -24,6 +55,9 @@ class EngineHealth(Struct, frozen=True, kw_only=True):
     silent_slots: tuple[int, ...] = ()
     quarantined_slots: tuple[int, ...] = ()
     hot_spot_slots: tuple[int, ...] = ()
+    detector_faults: tuple[tuple[int, DetectorFault], ...] = ()
+    excluded_strength_cps: float | None = None
+    cause: Cause | None = None
 
 
 class RegionHealth(Struct, frozen=True, kw_only=True):
