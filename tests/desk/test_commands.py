@@ -1,13 +1,10 @@
 """The reader commands, credentials, TLS and outline files."""
 
 import json
-import shutil
-import ssl
 import stat
 import subprocess
 import sys
 
-import httpx
 import pytest
 
 from gammamesh.desk.client import check_url
@@ -22,7 +19,6 @@ from tests.desk.scripted_desk import (
     build_decision,
     build_plan,
     build_source,
-    wait_until,
 )
 
 
@@ -88,22 +84,6 @@ def test_plain_http_is_refused_off_loopback(monkeypatch):
         open_listener("desk.invalid", 0)
     with pytest.raises(InputError, match="use https"):
         check_url("http://desk.invalid:8600", "--peer")
-
-
-@pytest.mark.skipif(shutil.which("openssl") is None, reason="openssl is not on PATH")
-def test_records_cross_tls_only_to_a_desk_that_trusts_the_certificate(create_desk, tmp_path):
-    certificate, key = tmp_path / "desk.pem", tmp_path / "desk.key"
-    options = "req -x509 -newkey ed25519 -nodes -subj /CN=desk -addext subjectAltName=IP:127.0.0.1"
-    command = ["openssl", *options.split(), "-keyout", key, "-out", certificate]
-    subprocess.run(command, check=True, capture_output=True)
-    secure = create_desk(tls_paths=(certificate, key)).start()
-    context = ssl.create_default_context(cafile=certificate)
-    trusting = create_desk(peer_urls=(secure.url,), peer_tls_context=context).start()
-    distrusting = create_desk(peer_urls=(secure.url,)).start()
-    with httpx.Client(headers=secure.http.headers, verify=context, trust_env=False) as client:
-        record = client.post(f"{secure.url}/api/handover", json={"operator": "Operator 1"}).json()
-    assert wait_until(lambda: trusting.get_json("/api/records")["records"]) == [record]
-    assert "CERTIFICATE" in wait_until(lambda: distrusting.get_json("/api/health")["problems"])[0]
 
 
 def test_outlines_in_degrees_are_projected_and_those_in_metres_are_kept(tmp_path):

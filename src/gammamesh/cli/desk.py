@@ -1,6 +1,5 @@
 """`gammamesh desk`."""
 
-import ssl
 import sys
 from pathlib import Path
 from typing import Annotated
@@ -11,11 +10,11 @@ from gammamesh.cli.node import ControlOption, DataOption, NameOption, PlanOption
 from gammamesh.desk.client import check_url
 from gammamesh.desk.credentials import load_credentials
 from gammamesh.desk.geography import Geography
+from gammamesh.desk.outbound import load_tls_context
 from gammamesh.desk.process import run_desk
 from gammamesh.desk.server import open_listener
 from gammamesh.desk.service import DeskOptions
 from gammamesh.desk.site_map import read_outlines
-from gammamesh.model.errors import InputError
 from gammamesh.storage.errors import StorageError
 
 
@@ -33,6 +32,13 @@ def run_command(
     peer_ca: Annotated[
         Path | None, typer.Option(help="PEM certificates that peers' certificates chain to.")
     ] = None,
+    webhook_ca: Annotated[
+        Path | None, typer.Option(help="PEM certificates that the receiver's chains to.")
+    ] = None,
+    webhook_certificate: Annotated[
+        Path | None, typer.Option(help="PEM client certificate for the webhook receiver.")
+    ] = None,
+    webhook_key: Annotated[Path | None, typer.Option(help="Its PEM private key.")] = None,
     outlines: Annotated[Path | None, typer.Option(help="GeoJSON to draw on the map.")] = None,
     drill: Annotated[bool, typer.Option("--drill", help="Mark all output as an exercise.")] = False,
     exercise: Annotated[
@@ -57,7 +63,8 @@ def run_command(
         deployment_id=plan.deployment_id,
         credentials=load_credentials(credential_directory or data_directory),
         peer_urls=tuple(peer or ()),
-        peer_tls_context=None if peer_ca is None else load_certificate_authority(peer_ca),
+        peer_tls_context=load_tls_context(peer_ca),
+        webhook_tls_context=load_tls_context(webhook_ca, webhook_certificate, webhook_key),
         exercise_path=exercise,
         is_drill=drill,
         outlines=[] if outlines is None else read_outlines(outlines, geography),
@@ -66,10 +73,3 @@ def run_command(
         run_desk(plan, geography, options, listener, data_directory, control_directory)
     except* StorageError as errors:
         sys.exit(f"gammamesh: {errors.exceptions[0]}")
-
-
-def load_certificate_authority(path: Path) -> ssl.SSLContext:
-    try:
-        return ssl.create_default_context(cafile=path)
-    except OSError as error:
-        raise InputError(f"{path}: no usable certificate: {error}") from None

@@ -42,10 +42,12 @@ class DeskClient:
 
     def __init__(self, url: str, token: str) -> None:
         self.url = url.rstrip("/")
+        try:
+            transport = httpx.HTTPTransport()  # An explicit transport ignores proxy variables.
+        except OSError as error:
+            raise InputError(f"SSL_CERT_FILE: no usable certificate: {error}") from None
         self._client = httpx.Client(
-            headers={"Authorization": f"Bearer {token}"},
-            transport=httpx.HTTPTransport(),  # An explicit transport ignores proxy variables.
-            timeout=TIMEOUT_S,
+            headers={"Authorization": f"Bearer {token}"}, transport=transport, timeout=TIMEOUT_S
         )
 
     def close(self) -> None:

@@ -44,6 +44,7 @@ class DeskOptions:
     credentials: Credentials
     peer_urls: tuple[str, ...] = ()
     peer_tls_context: ssl.SSLContext | None = None
+    webhook_tls_context: ssl.SSLContext | None = None
     exercise_path: Path | None = None
     is_drill: bool = False
     outlines: list[Outline] = field(default_factory=list)
@@ -96,7 +97,11 @@ class Desk:
         self.webhook: WebhookSender | None = None
         if config.desk.webhook_url is not None:
             self.webhook = WebhookSender(
-                store, self.outbox, config.desk.webhook_url, credentials.webhook_secret
+                store,
+                self.outbox,
+                config.desk.webhook_url,
+                credentials.webhook_secret,
+                options.webhook_tls_context,
             )
 
     async def run(self) -> None:

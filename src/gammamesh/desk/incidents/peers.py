@@ -3,11 +3,10 @@
 import asyncio
 import ssl
 
-import httpx
 import msgspec
 
 from gammamesh.desk.incidents.operator_log import OperatorLog
-from gammamesh.desk.outputs.webhook import describe_http_error
+from gammamesh.desk.outbound import OutboundClient, RequestError
 from gammamesh.desk.schema import RecordPage
 from gammamesh.runtime.logs import log_event
 from gammamesh.storage.errors import StorageError
@@ -25,13 +24,8 @@ class PeerFollower:
         self.url = url
         self.last_error: str | None = None
         self._log = log
-        self._client = httpx.AsyncClient(
-            base_url=url,
-            headers={"Authorization": f"Bearer {token}"},
-            timeout=2 * WAIT_S,
-            verify=tls_context or True,
-            trust_env=False,
-        )
+        self._headers = {"Authorization": f"Bearer {token}"}
+        self._client = OutboundClient(tls_context, 2 * WAIT_S)
 
     async def run(self) -> None:
         page = RecordPage("", 0, [])
@@ -40,18 +34,25 @@ class PeerFollower:
                 try:
                     page = await self._copy_next_page(page)
                     self.last_error = None
-                except (httpx.HTTPError, msgspec.DecodeError, StorageError) as error:
+                except (
+                    RequestError,
+                    msgspec.DecodeError,
+                    UnicodeDecodeError,
+                    StorageError,
+                ) as error:
                     if self.last_error is None:
-                        log_event("peer_failed", url=self.url, error=describe_http_error(error))
-                    self.last_error = describe_http_error(error)
+                        log_event("peer_failed", url=self.url, error=str(error))
+                    self.last_error = str(error)
                     page = RecordPage("", 0, [])
                     await asyncio.sleep(RETRY_INTERVAL_S)
 
     async def _copy_next_page(self, previous: RecordPage) -> RecordPage:
-        response = await self._client.get(
-            "/api/records",
+        body = await self._client.send_request(
+            "GET",
+            self.url.rstrip("/") + "/api/records",
+            headers=self._headers,
             params={"epoch": previous.epoch, "offset": previous.offset, "wait_s": WAIT_S},
         )
-        page = msgspec.json.decode(response.raise_for_status().content, type=RecordPage)
+        page = msgspec.json.decode(body, type=RecordPage)
         await self._log.merge(page.records)
         return page

@@ -1,14 +1,15 @@
 """At-least-once delivery of the outbox, signed as the Standard Webhooks specification describes."""
 
-import asyncio
 import base64
 import hmac
+import ssl
 import time
-
-import httpx
+from urllib.parse import urlsplit
 
 from gammamesh.desk.mirror.store import DeskStore
+from gammamesh.desk.outbound import OutboundClient, RequestError
 from gammamesh.desk.outputs.notices import Outbox
+from gammamesh.planning.files.hosts_file import is_loopback
 from gammamesh.runtime.logs import log_event
 from gammamesh.storage.errors import StorageError
 
@@ -27,16 +28,26 @@ class WebhookSender:
     """Retries without limit. Each incident's notices go in order; one that the receiver refuses
     does not hold back another incident's."""
 
-    def __init__(self, store: DeskStore, outbox: Outbox, url: str, secret: str) -> None:
+    def __init__(
+        self,
+        store: DeskStore,
+        outbox: Outbox,
+        url: str,
+        secret: str,
+        tls_context: ssl.SSLContext | None,
+    ) -> None:
         self._store = store
         self._outbox = outbox
         self._url = url
         self._secret = secret
+        self._tls_context = tls_context
         self.last_error: str | None = None
 
     async def run(self) -> None:
         retry_s = FIRST_RETRY_S
-        async with httpx.AsyncClient(timeout=REQUEST_TIMEOUT_S) as client:
+        use_proxy = not is_loopback(urlsplit(self._url).hostname or "")
+        client = OutboundClient(self._tls_context, REQUEST_TIMEOUT_S, use_proxy=use_proxy)
+        async with client:
             while True:
                 revision = self._outbox.changed.revision
                 self.last_error = await self._deliver_pending(client)
@@ -44,7 +55,7 @@ class WebhookSender:
                 timeout_s = retry_s if self.last_error else MAX_RETRY_S
                 await self._outbox.changed.wait_for_change(revision, timeout_s)
 
-    async def _deliver_pending(self, client: httpx.AsyncClient) -> str | None:
+    async def _deliver_pending(self, client: OutboundClient) -> str | None:
         """Try the pending notices once, and return the last error."""
         errors: dict[str, str] = {}
         for key in list(self._outbox.pending_keys):
@@ -53,14 +64,14 @@ class WebhookSender:
                 continue
             try:
                 await self._deliver(client, key)
-            except (httpx.HTTPError, TimeoutError, StorageError) as error:
-                errors[incident_id] = describe_http_error(error)
+            except (RequestError, StorageError) as error:
+                errors[incident_id] = str(error)
                 log_event("webhook_failed", key=key, error=errors[incident_id])
-                if isinstance(error, httpx.ConnectError | httpx.ConnectTimeout):
+                if isinstance(error, RequestError) and error.is_unreachable:
                     break
         return next(reversed(errors.values()), None)
 
-    async def _deliver(self, client: httpx.AsyncClient, key: str) -> None:
+    async def _deliver(self, client: OutboundClient, key: str) -> None:
         payload = await self._store.read_notice_payload(key)
         assert payload is not None, "a pending key always has a stored notice"
         timestamp = int(time.time())
@@ -71,15 +82,8 @@ class WebhookSender:
             "webhook-timestamp": str(timestamp),
             "webhook-signature": sign_payload(self._secret, key, timestamp, payload),
         }
-        async with asyncio.timeout(REQUEST_TIMEOUT_S):
-            response = await client.post(self._url, content=payload, headers=headers)
-        response.raise_for_status()
+        await client.send_request(
+            "POST", self._url, read_body=False, content=payload, headers=headers
+        )
         await self._store.mark_delivered(key)
         self._outbox.pending_keys.remove(key)
-
-
-def describe_http_error(error: Exception) -> str:
-    """Return a short cause without the URL, which may contain a secret."""
-    if isinstance(error, httpx.HTTPStatusError):
-        return f"HTTP {error.response.status_code}"
-    return str(error) or type(error).__name__
