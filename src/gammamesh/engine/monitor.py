@@ -19,7 +19,7 @@ from gammamesh.engine.investigator import Investigator
 from gammamesh.engine.publisher import Publisher
 from gammamesh.engine.quarantine import Quarantine
 from gammamesh.engine.scanner import Scanner, ScanResult, calibrate_background
-from gammamesh.engine.state import build_empty_state, decode_state, encode_state
+from gammamesh.engine.state import build_empty_state, decode_state, encode_state, select_slots
 from gammamesh.engine.thresholds import compute_thresholds
 from gammamesh.engine.tracker import Tracker
 from gammamesh.engine.verdict import Condition
@@ -52,6 +52,20 @@ def calibrate_region(
     if state.scalars[LEARNED_S] > 0:
         state.scalars[LEARNED_S] = max(state.scalars[LEARNED_S], CALIBRATION_S)
     return encode_state(state)
+
+
+def transfer_state(state: bytes, old_layout: RegionLayout, new_layout: RegionLayout) -> bytes:
+    """Return the first state of `new_layout`, a region split from that of `old_layout`.
+
+    A detector with the same id and position keeps what `state` has learned; others are unlearned.
+    """
+    slots = {
+        (spec.id, spec.x_m, spec.y_m, spec.height_m): slot
+        for slot, spec in enumerate(old_layout.detectors)
+        if not spec.retired
+    }
+    old_slots = [slots.get((s.id, s.x_m, s.y_m, s.height_m), -1) for s in new_layout.detectors]
+    return encode_state(select_slots(decode_state(state, len(old_layout.detectors)), old_slots))
 
 
 class RegionMonitor:

@@ -65,6 +65,15 @@ def age_state(state: BackgroundState, time_s: int) -> BackgroundState:
     return BackgroundState(time_s, rows, scalars, state.quarantine)
 
 
+def select_slots(state: BackgroundState, old_slots: list[int]) -> BackgroundState:
+    """Return the state whose slot i is slot `old_slots[i]` of `state`, or unlearned for -1."""
+    empty = build_empty_state(1)
+    return state._replace(
+        rows=np.append(state.rows, empty.rows, axis=1)[:, old_slots],
+        quarantine=np.append(state.quarantine, empty.quarantine)[old_slots],
+    )
+
+
 def encode_state(state: BackgroundState) -> bytes:
     """Return 15 bytes a slot. Values other than the level are stored relative to it."""
     rows = state.rows

@@ -107,7 +107,8 @@ class Decision(Struct, frozen=True, kw_only=True):
     `suspect_m` locates uncorroborated evidence. `gap_s` is the interval in which the region could
     not append, for the reason `evidence_gap`. `evidence_checksum` covers the counts in `batches`.
     `excluded_strength_cps` is the weakest strength excluded in all covered and slow cells.
-    `acceptance` is the operator action that this decision logs.
+    `acceptance` is the operator action that this decision logs. `split_count` is the number of
+    splits of the region in its leader's plan, which selects the rectangle that it speaks for.
     """
 
     region: int
@@ -129,3 +130,4 @@ class Decision(Struct, frozen=True, kw_only=True):
     cause: Cause | None = None
     unverified: tuple[UnverifiedItem, ...] = ()
     acceptance: Acceptance | None = None
+    split_count: int = 0

@@ -11,7 +11,8 @@ from gammamesh.model.site import RegionLayout
 def build_decision_record(decision: Decision, layout: RegionLayout) -> dict[str, Any]:
     """Return `decision` as JSON-compatible values, with detector ids in place of slots."""
     record: dict[str, Any] = msgspec.to_builtins(msgspec.structs.replace(decision, batches=()))
-    record["bounds_m"] = list(layout.bounds_m)
+    rectangles = (*layout.earlier_bounds_m, layout.bounds_m)
+    record["bounds_m"] = list(rectangles[record.pop("split_count")])
     record["batches"] = [
         {
             "detector": layout.detectors[batch.slot].id,

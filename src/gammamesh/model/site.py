@@ -54,6 +54,7 @@ class RegionLayout(Struct, frozen=True):
     A detector's position in `detectors` is its slot. Plan revisions only append slots, so
     stored data that names slots stays valid. `budget_share` is the region's fraction of the
     network's false-alarm budget. `spacing_m` is the typical distance between its detectors.
+    `earlier_bounds_m` lists its rectangle before each split, oldest first.
     """
 
     region: int
@@ -62,6 +63,7 @@ class RegionLayout(Struct, frozen=True):
     neighbors: tuple[int, ...]
     spacing_m: float
     budget_share: float
+    earlier_bounds_m: tuple[Bounds, ...] = ()
 
     def list_owned_slots(self, region: int) -> list[int]:
         """Return the slots whose readings `region` owns, retired ones included."""
