@@ -1,5 +1,6 @@
 """`gammamesh demo`."""
 
+import dataclasses
 import random
 import tempfile
 from contextlib import ExitStack
@@ -32,6 +33,8 @@ from gammamesh.simulator.ground_truth.scenario import Scenario
 from gammamesh.simulator.ground_truth.world import World
 
 DETECTORS_PER_SOURCE = 4000
+DEMO_CRS = "+proj=tmerc +lat_0=51.95 +lon_0=4.03 +datum=WGS84 +units=m"
+"""Puts the generated site's origin in the port of Rotterdam."""
 
 
 def run_command(
@@ -59,7 +62,7 @@ def run_command(
         source_count = max(detector_count // DETECTORS_PER_SOURCE, 1)
     scenario = Scenario(seed=seed, layout=layout_name, detector_count=detector_count)
     layout = generate_layout(layout_name, detector_count, seed)
-    site, calibration_s = layout.site, scenario.calibration_s
+    site, calibration_s = dataclasses.replace(layout.site, crs=DEMO_CRS), scenario.calibration_s
     inputs = SiteInputs(
         site=site,
         config=config,
@@ -78,7 +81,7 @@ def run_command(
         stack.enter_context(lock_directory(directory))
         report_progress(f"Generated a {layout_name} site with --seed {seed}")
         site_path, outline_path = directory / "site.csv", directory / "outlines.geojson"
-        scenario_path, click_path = directory / "truth.json", directory / "exercise.jsonl"
+        scenario_path, action_path = directory / "truth.json", directory / "exercise.jsonl"
         write_site(site_path, site)
         write_json(outline_path, layout.build_outlines())
         options = LaunchOptions(
@@ -89,10 +92,10 @@ def run_command(
             duration_s=duration_s,
             record_history=record_history,
             detector_arguments=["--site", str(site_path), "--scenario", str(scenario_path)],
-            desk_arguments=["--exercise", str(click_path), "--outlines", str(outline_path)],
+            desk_arguments=["--exercise", str(action_path), "--outlines", str(outline_path)],
         )
         cluster = Cluster(inputs, options)
-        exercise = Exercise(cluster, scenario, scenario_path, click_path)
+        exercise = Exercise(cluster, site, scenario, scenario_path, action_path)
         stack.enter_context(cluster.launch())
         typer.echo(f"Console: {cluster.console_url}")
         strength_cps = config.detection.target_strength_cps
@@ -105,7 +108,7 @@ def run_command(
 def _run_exercise(cluster: Cluster, exercise: Exercise) -> None:
     report_progress("Waiting for alarms. Ctrl-C stops the cluster.")
     while cluster.clock.read_site_time() < cluster.end_s:
-        exercise.apply_clicks()
+        exercise.apply_actions()
         for record in cluster.take_decisions():
             exercise.report_decision(record)
     for record in cluster.drain_decisions():

@@ -1,5 +1,6 @@
-"""The ground truth of a running demo: planted sources, console clicks and alarm reports."""
+"""The ground truth of a running demo: planted sources, console actions and alarm reports."""
 
+import heapq
 import math
 from pathlib import Path
 from typing import Any
@@ -8,15 +9,17 @@ import msgspec
 import numpy as np
 import typer
 
-from gammamesh.model.site import RegionLayout
+from gammamesh.desk.exercise import ExerciseState, PlantedSource, get_state_path
+from gammamesh.model.site import RegionLayout, Site
 from gammamesh.runtime.control import write_json
-from gammamesh.simulator.cluster import Cluster, DecisionRecord, report_progress
+from gammamesh.simulator.cluster import Cluster, DecisionRecord
 from gammamesh.simulator.ground_truth.events import draw_position, get_site_bounds
 from gammamesh.simulator.ground_truth.layouts import Layout
 from gammamesh.simulator.ground_truth.scenario import Scenario, Shower, SourceTruth
+from gammamesh.simulator.ground_truth.weather import ShowerFootprint
 
 SOURCE_DELAY_S = 15
-CLICK_DELAY_S = 2
+ACTION_DELAY_S = 2
 """Detector hosts draw a second's counts before it ends, so a change starts slightly later."""
 NODE_OUTAGE_S = 60
 MATCH_DISTANCE_M = 100.0
@@ -53,45 +56,57 @@ def choose_positions(
 
 
 class Exercise:
-    """Keeps the scenario file, which detector hosts follow, and compares alarms with it."""
+    """Keeps the scenario file, which detector hosts follow, and compares alarms with it.
+
+    A change is reported, on stdout and to the consoles, once site time has reached it.
+    """
 
     def __init__(
-        self, cluster: Cluster, scenario: Scenario, scenario_path: Path, click_path: Path
+        self,
+        cluster: Cluster,
+        site: Site,
+        scenario: Scenario,
+        scenario_path: Path,
+        action_path: Path,
     ) -> None:
         self._cluster = cluster
+        self._site = site
         self._scenario = scenario
         self._scenario_path = scenario_path
-        self._click_path = click_path
-        self._click_offset = 0
+        self._action_path = action_path
+        self._action_offset = 0
+        self._pending_events: list[tuple[float, str]] = []
+        self._state = ExerciseState()
+        self._rain_end_s = -math.inf
         self._restart_times_s: dict[str, float] = {}
         self._incidents: dict[str, dict[str, Any]] = {}
         self._merged_incidents: set[str] = set()
         self._verdicts: dict[int, str] = {}
-        click_path.write_bytes(b"")
+        action_path.write_bytes(b"")
         write_json(scenario_path, scenario)
 
     def plant_source(self, x_m: float, y_m: float, strength_cps: float, start_s: int) -> None:
         source = SourceTruth(x_m=x_m, y_m=y_m, strength_cps=strength_cps, start_s=start_s)
         self._update_scenario(sources=(*self._scenario.sources, source))
-        typer.echo(
-            f"Planted a source of strength {strength_cps:g} cps at ({x_m:.0f}, {y_m:.0f}) m, "
-            f"{start_s - self._cluster.start_s} s after the start."
-        )
+        elapsed_s = start_s - self._cluster.start_s
+        text = f"Planted a {_describe_truth(source)}, {elapsed_s} s after the start."
+        self._schedule_event(start_s, text)
 
-    def apply_clicks(self) -> None:
-        """Carry out the console's new exercise actions, and restart nodes whose outage is over."""
+    def apply_actions(self) -> None:
+        """Carry out the consoles' new actions and due restarts, and report what has happened."""
         time_s = self._cluster.clock.read_site_time()
-        with self._click_path.open("rb") as file:
-            file.seek(self._click_offset)
+        with self._action_path.open("rb") as file:
+            file.seek(self._action_offset)
             lines = [line for line in file if line.endswith(b"\n")]
-        self._click_offset += sum(map(len, lines))
+        self._action_offset += sum(map(len, lines))
         for line in lines:
-            self._apply_click(msgspec.json.decode(line), math.ceil(time_s) + CLICK_DELAY_S)
+            self._apply_action(msgspec.json.decode(line), time_s)
         for name, restart_s in list(self._restart_times_s.items()):
             if time_s >= restart_s:
                 del self._restart_times_s[name]
                 self._cluster.restart_process(name)
-                report_progress(f"Restarted {name}.")
+                self._schedule_event(time_s, f"Restarted {name}.")
+        self._report_events(time_s)
 
     def report_decision(self, record: DecisionRecord) -> None:
         self._verdicts[record["region"]] = record["verdict"]
@@ -107,39 +122,124 @@ class Exercise:
     def report_summary(self) -> None:
         verdicts = list(self._verdicts.values())
         counts = [f"{verdicts.count(verdict)} {verdict}" for verdict in sorted(set(verdicts))]
-        typer.echo(f"Regions at the end: {', '.join(counts) or 'no decision yet'}.")
+        typer.echo(f"Last decisions of the regions: {', '.join(counts) or 'none yet'}.")
         for incident, source in self._incidents.items():
             if incident not in self._merged_incidents:
                 typer.echo(f"Final estimate of {self._describe_source(source, None)}")
+        matches = {self._match_source(source) for source in self._incidents.values()}
+        end_s = min(self._cluster.clock.read_site_time(), self._cluster.end_s)
+        for truth in self._scenario.sources:
+            if truth.start_s < end_s and truth not in matches:
+                duration_s = min(truth.end_s or end_s, end_s) - truth.start_s
+                typer.echo(f"No alarm for the {_describe_truth(truth)} in {duration_s:.0f} s.")
+
+    def _match_source(self, source: dict[str, Any]) -> SourceTruth | None:
+        """Return the nearest planted source that was present during the evidence of `source`."""
+        candidates = [
+            truth
+            for truth in reversed(self._scenario.sources)
+            if truth.start_s <= source["last_s"]
+            and (truth.end_s is None or truth.end_s > source["first_s"])
+            and _compute_distance(truth, source) <= MATCH_DISTANCE_M
+        ]
+        return min(candidates, key=lambda truth: _compute_distance(truth, source), default=None)
 
     def _describe_source(self, source: dict[str, Any], received_s: float | None) -> str:
-        position_m = (source["x_m"], source["y_m"])
         text = (
-            f"incident {source['incident']}: ({position_m[0]:.0f}, {position_m[1]:.0f}) m "
+            f"incident {source['incident']}: ({source['x_m']:.0f}, {source['y_m']:.0f}) m "
             f"+- {source['radius_m']:.0f} m, strength {source['strength_cps']:.1f} cps; "
         )
-        errors_m = {
-            math.dist(position_m, truth.get_position(source["last_s"])): truth
-            for truth in self._scenario.sources
-        }
-        error_m = min(errors_m, default=math.inf)
-        if error_m > MATCH_DISTANCE_M:
-            return text + f"no planted source is within {MATCH_DISTANCE_M:.0f} m."
-        text += f"error {error_m:.1f} m"
+        if (truth := self._match_source(source)) is None:
+            return text + f"no planted source was within {MATCH_DISTANCE_M:.0f} m."
+        text += f"error {_compute_distance(truth, source):.1f} m"
         if received_s is not None:
-            text += f", {received_s - errors_m[error_m].start_s:.1f} s after the source appeared"
+            text += f", {received_s - truth.start_s:.1f} s after the source appeared"
         return text + "."
 
-    def _apply_click(self, click: dict[str, Any], start_s: int) -> None:
-        if click["action"] == "plant_source":
-            self.plant_source(click["x_m"], click["y_m"], click["strength_cps"], start_s)
-        elif click["action"] == "start_shower":
-            shower = Shower(x_m=click["x_m"], y_m=click["y_m"], start_s=start_s, earliest_s=start_s)
-            self._update_scenario(showers=(*self._scenario.showers, shower))
-        elif click["action"] == "kill_node" and self._cluster.processes.kill_process(click["name"]):
-            self._restart_times_s[click["name"]] = start_s + NODE_OUTAGE_S
-            report_progress(f"Killed {click['name']}; it restarts in {NODE_OUTAGE_S} s.")
+    def _apply_action(self, action: dict[str, Any], time_s: float) -> None:
+        start_s = math.ceil(time_s) + ACTION_DELAY_S
+        match action["action"]:
+            case "plant_source":
+                self.plant_source(action["x_m"], action["y_m"], action["strength_cps"], start_s)
+            case "remove_source":
+                self._remove_source(action, start_s)
+            case "start_shower":
+                self._start_shower(action["x_m"], action["y_m"], start_s)
+            case "stop_shower":
+                self._stop_showers(start_s)
+            case "kill_node":
+                self._kill_node(action["name"], time_s)
+
+    def _remove_source(self, position: dict[str, Any], end_s: int) -> None:
+        sources = list(self._scenario.sources)
+        present = [truth for truth in sources if truth.start_s < end_s and truth.end_s is None]
+        if not present:
+            self._schedule_event(end_s, "There is no planted source to remove.")
+            return
+        nearest = min(present, key=lambda truth: _compute_distance(truth, position))
+        sources[sources.index(nearest)] = msgspec.structs.replace(nearest, end_s=end_s)
+        self._update_scenario(sources=tuple(sources))
+        self._schedule_event(end_s, f"Removed the {_describe_truth(nearest)}.")
+
+    def _start_shower(self, x_m: float, y_m: float, start_s: int) -> None:
+        shower = Shower(x_m=x_m, y_m=y_m, start_s=start_s, earliest_s=start_s)
+        end_s = ShowerFootprint(shower, self._site.x_m, self._site.y_m).last_s
+        if end_s == -math.inf:
+            self._schedule_event(start_s, "No shower: one at that position would miss the site.")
+            return
+        self._rain_end_s = max(self._rain_end_s, end_s)
+        self._update_scenario(showers=(*self._scenario.showers, shower))
+        self._schedule_event(start_s, f"Started a shower at ({x_m:.0f}, {y_m:.0f}) m, moving east.")
+
+    def _stop_showers(self, end_s: int) -> None:
+        if self._rain_end_s <= end_s:
+            self._schedule_event(end_s, "There is no shower to stop.")
+            return
+        self._rain_end_s = end_s
+        showers = tuple(
+            msgspec.structs.replace(shower, latest_s=shower.latest_s or end_s)
+            for shower in self._scenario.showers
+        )
+        self._update_scenario(showers=showers)
+        self._schedule_event(end_s, "Stopped the rain. The raised background fades over an hour.")
+
+    def _kill_node(self, name: str, time_s: float) -> None:
+        if name in self._restart_times_s or not self._cluster.processes.kill_process(name):
+            self._schedule_event(time_s, f"{name} is already down.")
+            return
+        self._restart_times_s[name] = time_s + NODE_OUTAGE_S
+        self._schedule_event(time_s, f"Killed {name}; it restarts in {NODE_OUTAGE_S} s.")
+
+    def _schedule_event(self, time_s: float, text: str) -> None:
+        heapq.heappush(self._pending_events, (time_s, text))
+
+    def _report_events(self, time_s: float) -> None:
+        event_count, last_event = self._state.event_count, self._state.last_event
+        while self._pending_events and self._pending_events[0][0] <= time_s:
+            event_count, last_event = event_count + 1, heapq.heappop(self._pending_events)[1]
+            typer.echo(last_event)
+        state = ExerciseState(
+            sources=tuple(
+                PlantedSource(truth.x_m, truth.y_m, truth.strength_cps)
+                for truth in self._scenario.sources
+                if truth.start_s <= time_s < (truth.end_s or math.inf)
+            ),
+            is_raining=time_s < self._rain_end_s,
+            event_count=event_count,
+            last_event=last_event,
+        )
+        if state != self._state:
+            self._state = state
+            write_json(get_state_path(self._action_path), state)
 
     def _update_scenario(self, **changes: object) -> None:
         self._scenario = msgspec.structs.replace(self._scenario, **changes)
         write_json(self._scenario_path, self._scenario)
+
+
+def _compute_distance(truth: SourceTruth, position: dict[str, Any]) -> float:
+    return math.dist((truth.x_m, truth.y_m), (position["x_m"], position["y_m"]))
+
+
+def _describe_truth(truth: SourceTruth) -> str:
+    return f"source of strength {truth.strength_cps:g} cps at ({truth.x_m:.0f}, {truth.y_m:.0f}) m"

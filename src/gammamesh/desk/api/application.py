@@ -11,7 +11,7 @@ from fastapi.responses import JSONResponse
 from starlette.staticfiles import StaticFiles
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
-from gammamesh.desk.api import console, evidence, incidents, operations, regions
+from gammamesh.desk.api import console, evidence, exercise, incidents, operations, regions
 from gammamesh.desk.api.support import schema_components
 from gammamesh.desk.overview import OverviewCache
 from gammamesh.desk.service import Desk
@@ -77,7 +77,7 @@ def build_application(desk: Desk) -> ASGIApp:
     application.state.desk = desk
     application.state.site_map = None
     application.state.overview_cache = OverviewCache(desk)
-    for module in (regions, evidence, console, incidents, operations):
+    for module in (regions, evidence, console, exercise, incidents, operations):
         application.include_router(module.router)
     application.mount("/", StaticFiles(directory=CONSOLE_DIRECTORY, html=True))
     return SecurityHeaders(application, desk.config.desk.tile_url)

@@ -1,25 +1,22 @@
-"""The console's data, health and metrics, and the exercise controls."""
+"""The console's data, health and metrics."""
 
 import asyncio
 import gzip
 from typing import Annotated, Literal
 
 import msgspec
-from fastapi import APIRouter, HTTPException, Query, Request, Response
+from fastapi import APIRouter, Query, Request, Response
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
 from gammamesh.desk.api.support import (
     BearerToken,
-    OperatorDesk,
     ViewerDesk,
     build_json_response,
     check_region,
     describe_route,
     has_token,
-    read_body,
 )
 from gammamesh.desk.health import build_desk_health, build_region_health
-from gammamesh.desk.incidents.records import Coordinate
 from gammamesh.desk.outputs.metrics import Snapshot
 from gammamesh.desk.overview import Overview
 from gammamesh.desk.schema import DeskHealth, RegionHealthRecord
@@ -34,24 +31,6 @@ router = APIRouter(tags=["console"])
 
 class Session(msgspec.Struct):
     role: Literal["viewer", "operator"]
-
-
-class PlantSource(msgspec.Struct, tag_field="action", tag="plant_source"):
-    x_m: Coordinate
-    y_m: Coordinate
-    strength_cps: Annotated[float, msgspec.Meta(gt=0, le=100_000)]
-
-
-class StartShower(msgspec.Struct, tag_field="action", tag="start_shower"):
-    x_m: Coordinate
-    y_m: Coordinate
-
-
-class KillNode(msgspec.Struct, tag_field="action", tag="kill_node"):
-    name: str
-
-
-ExerciseAction = PlantSource | StartShower | KillNode
 
 
 def encode_site_map(desk: Desk) -> bytes:
@@ -140,16 +119,3 @@ async def get_metrics(desk: ViewerDesk) -> Response:
     snapshot = Snapshot(desk, (await desk.statuses.read_snapshot()).statuses)
     text = await asyncio.to_thread(snapshot.format_text)
     return Response(text, media_type=CONTENT_TYPE_PLAIN_0_0_4)
-
-
-@router.post("/api/exercise", **describe_route(ExerciseAction, ExerciseAction))
-async def run_exercise_action(desk: OperatorDesk, request: Request) -> Response:
-    """In `demo` only: plant a source, start a shower or kill a node."""
-    if (path := desk.options.exercise_path) is None:
-        raise HTTPException(404, "exercise controls exist only in `gammamesh demo`")
-    action: ExerciseAction = await read_body(request, ExerciseAction)
-    if isinstance(action, KillNode) and all(action.name not in n for n in desk.plan.node_names):
-        raise HTTPException(404, f"no fusion node {action.name}")
-    with path.open("ab") as file:
-        file.write(msgspec.json.encode(action) + b"\n")
-    return build_json_response(action)

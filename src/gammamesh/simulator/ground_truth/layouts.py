@@ -1,6 +1,8 @@
 """Generated sites. Each has one detector per 39 x 39 m of land, at any detector count."""
 
+import itertools
 import math
+from collections import Counter
 from dataclasses import dataclass
 from typing import Any, Literal, NamedTuple
 
@@ -18,6 +20,15 @@ _PIER_WIDTH_M = 96.0
 _PIER_PERIOD_M = 240.0
 _BLOCK_WIDTH_M = 100.0
 _BLOCK_DEPTH_M = 70.0
+_PLACE_WIDTH_M = 260.0
+_PLACE_NAMES = {
+    "pier": ("Oil Pier", "Coal Pier", "Ferry Pier", "Timber Pier", "Grain Pier"),
+    "yard": ("Container Yard", "Reefer Yard", "Customs Yard", "Rail Yard", "Truck Gate"),
+    "downtown": (
+        *("Fish Market", "Customs House", "Ferry Terminal", "Old Town", "Market Square"),
+        *("Rope Works", "Bus Station", "City Hospital", "Canal Park", "Cold Stores", "Town Hall"),
+    ),
+}
 
 
 class Area(NamedTuple):
@@ -40,13 +51,41 @@ class Layout:
         return is_inside
 
     def build_outlines(self) -> dict[str, Any]:
-        """Return the areas as GeoJSON in site coordinates, in drawing order."""
+        """Return GeoJSON in site coordinates, in drawing order. Land is split into named places."""
         features = []
-        for kind, (west, south, east, north) in self.areas:
-            ring = [[west, south], [east, south], [east, north], [west, north], [west, south]]
-            geometry = {"type": "Polygon", "coordinates": [ring]}
-            features.append({"type": "Feature", "properties": {"kind": kind}, "geometry": geometry})
+        place_counts: Counter[str] = Counter()
+        for area in self.areas:
+            for west, south, east, north in _split_area(area):
+                properties = {"kind": area.kind, "name": _name_place(area, place_counts[area.kind])}
+                place_counts[area.kind] += 1
+                ring = [[west, south], [east, south], [east, north], [west, north], [west, south]]
+                geometry = {"type": "Polygon", "coordinates": [ring]}
+                features.append({"type": "Feature", "properties": properties, "geometry": geometry})
         return {"type": "FeatureCollection", "features": features}
+
+
+def _split_area(area: Area) -> list[Bounds]:
+    if area.kind in ("water", "pier"):
+        return [area.bounds_m]
+    west, south, east, north = area.bounds_m
+    columns_m, rows_m = (
+        np.linspace(low, high, max(round((high - low) / _PLACE_WIDTH_M), 1) + 1).tolist()
+        for low, high in ((west, east), (south, north))
+    )
+    return [
+        (left, bottom, right, top)
+        for bottom, top in itertools.pairwise(rows_m)
+        for left, right in itertools.pairwise(columns_m)
+    ]
+
+
+def _name_place(area: Area, index: int) -> str:
+    """Return a unique name for the place with this `index` among those of `area.kind`."""
+    if area.kind == "water":
+        return ""
+    names = _PLACE_NAMES[area.kind]
+    cycle, name_index = divmod(index, len(names))
+    return f"{names[name_index]} {cycle + 1}" if cycle else names[name_index]
 
 
 def generate_layout(layout: LayoutName, detector_count: int, seed: int) -> Layout:

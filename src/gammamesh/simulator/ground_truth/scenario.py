@@ -52,7 +52,7 @@ class Shower(Record, frozen=True, kw_only=True):
     as radon progeny do. The wet track is `width_m` wide, and its sides fall from full to zero
     over `edge_m`. A `front` has a straight leading edge and a `cell` a curved one. `patchiness`
     modulates the rise in space and time. No position gets wet before `earliest_s`: set it to
-    the current time for a shower that is added to a running world.
+    the current time for a shower that is added to a running world. No rain falls after `latest_s`.
     """
 
     x_m: Finite
@@ -68,6 +68,7 @@ class Shower(Record, frozen=True, kw_only=True):
     duration_s: NonNegative = 600.0
     patchiness: Fraction = 0.0
     earliest_s: Finite | None = None
+    latest_s: Finite | None = None
 
 
 class RainSeries(Record, frozen=True, kw_only=True):

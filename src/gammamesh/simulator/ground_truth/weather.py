@@ -49,17 +49,20 @@ class ShowerFootprint:
         if shower.earliest_s is not None:
             self.arrival_s = np.maximum(self.arrival_s, shower.earliest_s)
         self._wet_s = shower.rise_s + shower.duration_s * (1 - 0.5 * curvature)
+        if shower.latest_s is not None:
+            self._wet_s = np.clip(shower.latest_s - self.arrival_s, 0, self._wet_s)
         self._along_phase = 2 * np.pi * along_m / _PATCH_WAVELENGTHS_M[0] + shower.start_s
         self._across_patch = shower.patchiness * np.sin(
             2 * np.pi * across_m / _PATCH_WAVELENGTHS_M[1] + shower.heading_rad
         )
-        is_wet = exposure > 0
+        is_wet = (exposure > 0) & (self._wet_s > 0)
         self._first_s = self.arrival_s[is_wet].min(initial=math.inf)
-        self._last_s = (self.arrival_s + self._wet_s)[is_wet].max(initial=-math.inf)
+        self.last_s = float((self.arrival_s + self._wet_s)[is_wet].max(initial=-math.inf))
+        """The end of the rain at the last position, or -inf if the shower misses them all."""
 
     def add_rise(self, rise: Floats, times_s: Floats) -> None:
         """Add this shower to `rise` [times, positions]. `times_s` is ascending."""
-        if times_s[-1] <= self._first_s or times_s[0] >= self._last_s + _NEGLIGIBLE_AFTER_S:
+        if times_s[-1] <= self._first_s or times_s[0] >= self.last_s + _NEGLIGIBLE_AFTER_S:
             return
         elapsed_s = times_s[:, None] - self.arrival_s
         wet_s = np.minimum(elapsed_s, self._wet_s)
