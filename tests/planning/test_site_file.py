@@ -111,3 +111,14 @@ def test_arbitrary_rows_give_finite_positions_or_an_input_error(read_content, ro
         assert "site.csv, line " in str(error)
     else:
         assert np.isfinite([site.x_m, site.y_m]).all()
+
+
+def test_optional_columns_are_read_and_written(read_content, tmp_path):
+    site = read_content(
+        'id,x_m,y_m,Efficiency,Mast,Place\na,0,0,0.8,m1,"Gate 7,\n north"\nb,40,0,,,=1+1\n'
+    )
+    write_site(tmp_path / "site.csv", site)
+    assert ",'=1+1" in (tmp_path / "site.csv").read_text()
+    for loaded in (site, read_site(tmp_path / "site.csv")):
+        assert loaded.efficiency.tolist() == [0.8, 1]
+        assert (loaded.masts, loaded.places) == (("m1", ""), ("Gate 7, north", "=1+1"))

@@ -26,6 +26,20 @@ class Site:
     masts: tuple[str, ...] | None = None
     places: tuple[str, ...] | None = None
 
+    def build_spec(self, row: int, index: int, region: int) -> "DetectorSpec":
+        """Return the detector in site file row `row`."""
+        return DetectorSpec(
+            index,
+            self.ids[row],
+            float(self.x_m[row]),
+            float(self.y_m[row]),
+            float(self.height_m[row]),
+            region,
+            efficiency=1.0 if self.efficiency is None else float(self.efficiency[row]),
+            mast="" if self.masts is None else self.masts[row],
+            place="" if self.places is None else self.places[row],
+        )
+
 
 class DetectorSpec(Struct, frozen=True, array_like=True, gc=False):
     """One detector at one position.

@@ -57,6 +57,10 @@ class SiteInputs:
         identity = (site.ids, site.crs, self.config, self.first_s, self.start_s)
         digest = hashlib.sha256(msgspec.msgpack.encode(identity))
         digest.update(np.array([site.x_m, site.y_m, site.height_m]).tobytes())
+        if site.efficiency is not None:
+            digest.update(site.efficiency.tobytes())
+        if site.masts or site.places:
+            digest.update(msgspec.msgpack.encode((site.masts, site.places)))
         return digest.hexdigest()
 
 

@@ -7,6 +7,7 @@ from typing import TextIO
 
 from gammamesh.planning.deployment.processes import Placement
 from gammamesh.planning.files.hosts_file import Host
+from gammamesh.planning.files.table import escape_formula
 from gammamesh.planning.topology.network import Network, list_active_specs
 
 DEFAULT_UDP_PORT = 8610
@@ -39,6 +40,9 @@ def write_survey(
             spec.height_m,
             spec.region,
             placement.detector_names[spec.index],
+            str(spec.efficiency),
+            escape_formula(spec.mast),
+            escape_formula(spec.place),
         )
         for layout in network.layouts
         for spec in list_active_specs(layout)
@@ -57,7 +61,7 @@ def write_survey(
     tables: dict[str, tuple[str, Sequence[Sequence[object]]]] = {
         "regions.csv": ("region,min_x_m,min_y_m,max_x_m,max_y_m,detector_count", regions),
         "nodes.csv": ("name,host,failure_domain,region,rank,x_m,y_m", nodes),
-        "detectors.csv": ("id,x_m,y_m,height_m,region,name", detectors),
+        "detectors.csv": ("id,x_m,y_m,height_m,region,name,efficiency,mast,place", detectors),
     }
     directory.mkdir(exist_ok=True)
     for file_name, (header, rows) in tables.items():

@@ -8,11 +8,12 @@ import numpy as np
 from gammamesh.model.site import Site
 from gammamesh.planning.files.numbers import NumberParser
 from gammamesh.planning.files.projection import check_crs, choose_crs, project_degrees
-from gammamesh.planning.files.table import Table, open_table
+from gammamesh.planning.files.table import Table, escape_formula, open_table, unescape_formula
 
 MAX_SIZE_BYTES = 256 << 20
 MAX_DETECTOR_COUNT = 2_000_000
 MAX_ID_LENGTH = 64
+MAX_TEXT_LENGTH = 200
 MAX_DISTANCE_M = 500_000.0
 """The largest distance of a detector from the site's median position."""
 DEFAULT_HEIGHT_M = 4.0
@@ -24,6 +25,9 @@ COLUMN_NAMES = {
     "latitude": ("latitude", "lat"),
     "longitude": ("longitude", "lon", "lng", "long"),
     "height_m": ("height_m",),
+    "efficiency": ("efficiency",),
+    "mast": ("mast",),
+    "place": ("place",),
 }
 VALUE_RANGES = {
     "x_m": (-1e8, 1e8),
@@ -31,6 +35,7 @@ VALUE_RANGES = {
     "latitude": (-90.0, 90.0),
     "longitude": (-180.0, 180.0),
     "height_m": (0.0, 1000.0),
+    "efficiency": (0.001, 1000.0),
 }
 SUMMARY_IDS = frozenset({"total", "totals", "sum", "average", "mean"})
 MIN_EXTENT_M = 0.5
@@ -53,22 +58,41 @@ def read_site(path: Path, crs: str | None = None) -> Site:
         }
         is_metric = "x_m" in columns and "y_m" in columns
         axes = ("x_m", "y_m") if is_metric else ("longitude", "latitude")
-        id_lines, values = _read_detectors(table, columns, axes)
-    x_m, y_m, height_m = np.array(values).T.copy()
+        id_lines, values, texts = _read_detectors(table, columns, axes)
+    x_m, y_m, height_m, efficiency = np.array(values).T.copy()
     if not is_metric:
         crs = crs or choose_crs(x_m, y_m)
         x_m, y_m = project_degrees(x_m, y_m, crs)
-    site = Site(tuple(id_lines), x_m, y_m, height_m, crs)
+    site = Site(
+        tuple(id_lines),
+        x_m,
+        y_m,
+        height_m,
+        crs,
+        efficiency if "efficiency" in columns else None,
+        tuple(texts["mast"]) if "mast" in texts else None,
+        tuple(texts["place"]) if "place" in texts else None,
+    )
     _check_extent(table, site, id_lines)
     return site
 
 
 def write_site(path: Path, site: Site) -> None:
+    columns = {
+        "id": site.ids,
+        "x_m": site.x_m.tolist(),
+        "y_m": site.y_m.tolist(),
+        "height_m": site.height_m.tolist(),
+    }
+    if site.efficiency is not None:
+        columns["efficiency"] = site.efficiency.tolist()
+    for name, texts in (("mast", site.masts), ("place", site.places)):
+        if texts is not None:
+            columns[name] = [escape_formula(text) for text in texts]
     with path.open("w", encoding="utf-8", newline="") as file:
         writer = csv.writer(file, lineterminator="\n")
-        writer.writerow(("id", "x_m", "y_m", "height_m"))
-        columns = (site.x_m.tolist(), site.y_m.tolist(), site.height_m.tolist())
-        writer.writerows(zip(site.ids, *columns, strict=True))
+        writer.writerow(columns)
+        writer.writerows(zip(*columns.values(), strict=True))
 
 
 def _is_header(cells: set[str]) -> bool:
@@ -78,8 +102,8 @@ def _is_header(cells: set[str]) -> bool:
 
 def _read_detectors(
     table: Table, columns: dict[str, int], axes: tuple[str, str]
-) -> tuple[dict[str, int], list[tuple[float, float, float]]]:
-    """Return each id's line number, and its two coordinates and height."""
+) -> tuple[dict[str, int], list[tuple[float, ...]], dict[str, list[str]]]:
+    """Return each id's line number; its coordinates, height and efficiency; and text columns."""
     numbers = NumberParser(table)
 
     def parse_number(line: int, name: str, text: str) -> float:
@@ -92,24 +116,38 @@ def _read_detectors(
         return value
 
     id_lines: dict[str, int] = {}
-    values = []
+    values: list[tuple[float, ...]] = []
+    texts: dict[str, list[str]] = {name: [] for name in ("mast", "place") if name in columns}
     for line, cells in table.read_rows():
         detector_id = cells[columns["id"]]
         _check_id(table, line, detector_id, id_lines)
         id_lines[detector_id] = line
         height = cells[columns["height_m"]] if "height_m" in columns else ""
+        efficiency = cells[columns["efficiency"]] if "efficiency" in columns else ""
+        for name, column in texts.items():
+            column.append(_parse_text(table, line, name, cells[columns[name]]))
         values.append(
             (
                 parse_number(line, axes[0], cells[columns[axes[0]]]),
                 parse_number(line, axes[1], cells[columns[axes[1]]]),
                 parse_number(line, "height_m", height) if height else DEFAULT_HEIGHT_M,
+                parse_number(line, "efficiency", efficiency) if efficiency else 1.0,
             )
         )
     if not values:
         raise table.build_error(table.header_line, "no detectors follow the header")
     if axes[0] == "x_m":
         numbers.check_unambiguous()
-    return id_lines, values
+    return id_lines, values, texts
+
+
+def _parse_text(table: Table, line: int, name: str, cell: str) -> str:
+    text = unescape_formula(" ".join(cell.split()))
+    if len(text) > MAX_TEXT_LENGTH:
+        raise table.build_error(line, f"{name} is longer than {MAX_TEXT_LENGTH} characters")
+    if "\N{REPLACEMENT CHARACTER}" in text:
+        raise table.build_error(line, f"{name} {text!r} is not UTF-8; save the file as CSV UTF-8")
+    return text
 
 
 def _check_id(table: Table, line: int, detector_id: str, id_lines: dict[str, int]) -> None:

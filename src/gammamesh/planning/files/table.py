@@ -13,6 +13,7 @@ from gammamesh.model.errors import InputError
 DELIMITERS = ",;\t|"
 MAX_TITLE_LINE_COUNT = 20
 MAX_LINE_LENGTH = 64 << 20
+FORMULA_PATTERN = re.compile(r"'*[=+\-@]")
 
 Row = tuple[int, list[str]]
 """(line number, cells without surrounding whitespace)."""
@@ -21,6 +22,16 @@ Row = tuple[int, list[str]]
 def normalize_name(name: str) -> str:
     """Return a column name in snake case: "Height (m)" becomes "height_m"."""
     return re.sub(r"[\W_]+", "_", name.casefold()).strip("_")
+
+
+def escape_formula(text: str) -> str:
+    """Prefix an apostrophe to text that a spreadsheet would evaluate."""
+    return f"'{text}" if FORMULA_PATTERN.match(text) else text
+
+
+def unescape_formula(text: str) -> str:
+    """Invert `escape_formula`."""
+    return text.removeprefix("'") if FORMULA_PATTERN.match(text) else text
 
 
 @dataclass

@@ -41,14 +41,8 @@ def plan_regions(site: Site, config: PlannerConfig) -> tuple[RegionLayout, ...]:
     spacings_m = measure_spacings(points)
     tiles, owners = _tile_site(points, float(np.median(spacings_m)), config)
     specs = [
-        DetectorSpec(row, site.ids[row], x_m, y_m, height_m, owner)
-        for row, (x_m, y_m), height_m, owner in zip(
-            rows.tolist(),
-            points.tolist(),
-            site.height_m[rows].tolist(),
-            owners.tolist(),
-            strict=True,
-        )
+        site.build_spec(row, row, owner)
+        for row, owner in zip(rows.tolist(), owners.tolist(), strict=True)
     ]
     tree = KDTree(points)
     rectangles = [_trim_bounds(tree, tile.bounds, config.radio_range_m) for tile in tiles]

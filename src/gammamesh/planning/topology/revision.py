@@ -94,16 +94,17 @@ def revise_network(network: Network, site: Site) -> tuple[Network, Changes]:
 
 
 def _match_detectors(site: Site, previous: dict[str, DetectorSpec]) -> list[DetectorSpec]:
-    """Return each site row's previous spec if it has not moved, else one without a region."""
+    """Return each site row's spec. Only one that has not moved has an index and a region."""
     specs = []
-    positions = np.column_stack([site.x_m, site.y_m, site.height_m]).tolist()
-    for detector_id, (x_m, y_m, height_m) in zip(site.ids, positions, strict=True):
-        spec = previous.get(detector_id)
-        if spec is None or (
-            math.dist((x_m, y_m, height_m), (spec.x_m, spec.y_m, spec.height_m))
-            > POSITION_TOLERANCE_M
+    for row, detector_id in enumerate(site.ids):
+        spec, old = site.build_spec(row, -1, NO_REGION), previous.get(detector_id)
+        if old is not None and (
+            math.dist((spec.x_m, spec.y_m, spec.height_m), (old.x_m, old.y_m, old.height_m))
+            <= POSITION_TOLERANCE_M
         ):
-            spec = DetectorSpec(-1, detector_id, x_m, y_m, height_m, NO_REGION)
+            spec = structs.replace(
+                old, efficiency=spec.efficiency, mast=spec.mast, place=spec.place
+            )
         specs.append(spec)
     return specs
 
@@ -151,7 +152,7 @@ def _assign_owners(
 def _revise_layouts(
     network: Network, active: list[DetectorSpec], config: PlannerConfig
 ) -> tuple[RegionLayout, ...]:
-    active_indexes = {spec.index for spec in active}
+    active_specs = {spec.index: spec for spec in active}
     tree = KDTree(get_points(active))
     owners = np.array([spec.region for spec in active], np.intp)
     detectors = []
@@ -160,7 +161,7 @@ def _revise_layouts(
     ):
         halo = select_halo(tree, owners, layout.region, layout.bounds_m, config)
         kept = [
-            spec if spec.index in active_indexes else structs.replace(spec, retired=True)
+            active_specs.get(spec.index) or structs.replace(spec, retired=True)
             for spec in layout.detectors
         ]
         members = [active[member] for member in np.concatenate([own, halo]).tolist()]
@@ -178,7 +179,7 @@ def _revise_topology(
     topology: Topology, old: RegionLayout, new: RegionLayout, config: PlannerConfig
 ) -> Topology:
     old_specs, new_specs = list_active_specs(old), list_active_specs(new)
-    if old_specs == new_specs:
+    if [spec.index for spec in old_specs] == [spec.index for spec in new_specs]:
         return topology
     numbers = {spec.index: number for number, spec in enumerate(new_specs)}
     renumbered = {~rank: ~rank for rank in range(config.replica_count)} | {
