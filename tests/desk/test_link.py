@@ -13,7 +13,7 @@ from gammamesh.desk.link.status import RepairBacklog
 from gammamesh.model.address import get_desk_address, get_replica_address
 from gammamesh.model.config.radio import RadioConfig
 from gammamesh.model.config.storage import StorageConfig
-from gammamesh.model.decision import Reason, Verdict
+from gammamesh.model.decision import Cause, Reason, Verdict
 from gammamesh.model.errors import ProtocolError
 from gammamesh.model.plan import DeskPlan
 from gammamesh.model.reading import LogPosition
@@ -324,6 +324,29 @@ def test_health_is_sent_when_it_changes_and_gauges_rarely(cluster):
     assert cluster.get_status().health == health
     cluster.run_for(25)
     assert cluster.get_status().health == cluster.health
+
+
+def test_a_status_has_the_current_limit_and_cause_without_a_new_decision(cluster):
+    decision = replace(
+        create_decision(2), verdict=Verdict.UNDECIDED, cause=Cause.STARTUP, excluded_strength_cps=9
+    )
+    cluster.history.decisions.append(decision)
+    for replica in cluster.replicas:
+        replica.reporter.publish(decision, cluster.network.now)
+    for limit, cause, expected in [(6.301, Cause.RAIN, 6.31), (4.0, Cause.OBSTRUCTION, 4.0)]:
+        cluster.health = RegionHealth(engine=EngineHealth(excluded_strength_cps=limit, cause=cause))
+        cluster.run_for(8)
+        status = cluster.get_status()
+        assert (status.sequence, status.excluded_strength_cps, status.cause) == (2, expected, cause)
+    cluster.cut_links(0)
+    cluster.run_for(15)
+    status = cluster.get_status()
+    assert (status.leader_rank, status.excluded_strength_cps) == (0, None)
+    assert status.cause is Cause.STARTUP
+    cluster.has_quorum = False
+    cluster.run_for(10)
+    status = cluster.get_status()
+    assert (status.excluded_strength_cps, status.cause) == (None, Cause.OUTAGE)
 
 
 def test_readings_come_from_followers_and_an_incomplete_archive_is_reported(cluster):

@@ -6,7 +6,7 @@ from msgspec import Struct
 
 from gammamesh.desk.incidents.records import Disposition, KnownSourceLimits, Record
 from gammamesh.desk.incidents.sightings import TrackPoint
-from gammamesh.model.decision import Reason, Source, Verdict
+from gammamesh.model.decision import Acceptance, Cause, Reason, Source, UnverifiedItem, Verdict
 from gammamesh.model.site import Bounds
 
 IncidentState = Literal["active", "signal_lost", "closed"]
@@ -67,6 +67,10 @@ class DecisionRecord(Struct, kw_only=True, forbid_unknown_fields=True):
     batches: list[BatchRecord]
     suspect_m: tuple[float, float] | None
     gap_s: tuple[int, int] | None
+    excluded_strength_cps: float | None
+    cause: Cause | None
+    unverified: list[UnverifiedItem]
+    acceptance: Acceptance | None
     received_s: float
     received_at: float
 

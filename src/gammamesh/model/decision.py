@@ -33,6 +33,7 @@ class Reason(StrEnum):
     UNVERIFIED = "unverified"
     BACKGROUND_ACCEPTED = "background_accepted"
     ACCEPTANCE_REVOKED = "acceptance_revoked"
+    SCORING_FAULT = "scoring_fault"
 
 
 class Cause(StrEnum):

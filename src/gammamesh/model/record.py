@@ -5,6 +5,7 @@ from typing import Any
 import msgspec
 
 from gammamesh.model.decision import Decision
+from gammamesh.model.limit import round_limit
 from gammamesh.model.site import RegionLayout
 
 
@@ -13,6 +14,7 @@ def build_decision_record(decision: Decision, layout: RegionLayout) -> dict[str,
     record: dict[str, Any] = msgspec.to_builtins(msgspec.structs.replace(decision, batches=()))
     rectangles = (*layout.earlier_bounds_m, layout.bounds_m)
     record["bounds_m"] = list(rectangles[record.pop("split_count")])
+    record["excluded_strength_cps"] = round_limit(decision.excluded_strength_cps)
     record["batches"] = [
         {
             "detector": layout.detectors[batch.slot].id,

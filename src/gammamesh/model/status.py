@@ -61,7 +61,10 @@ class EngineHealth(Struct, frozen=True, kw_only=True):
 
 
 class RegionHealth(Struct, frozen=True, kw_only=True):
-    """The leader's view. `replica_states` is indexed by rank."""
+    """The leader's view. `replica_states` is indexed by rank.
+
+    `scoring_fault` names the exception that keeps the engine from scoring.
+    """
 
     engine: EngineHealth = EngineHealth()
     replica_states: tuple[ReplicaState, ...] = ()
@@ -70,3 +73,4 @@ class RegionHealth(Struct, frozen=True, kw_only=True):
     busiest_link_bytes_per_s: int = 0
     rejected_frame_count: int = 0
     pending_reading_count: int = 0
+    scoring_fault: str | None = None

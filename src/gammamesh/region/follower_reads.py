@@ -15,9 +15,9 @@ from gammamesh.protocol.codec.desk_messages import (
     READ_INDEX_DECODER,
     ReadIndexReply,
     ReadIndexRequest,
-    decode_message,
     encode_message,
 )
+from gammamesh.protocol.codec.msgpack import decode_message
 from gammamesh.protocol.link.port import Priority, Radio
 from gammamesh.region.messages import READ_INDEX
 

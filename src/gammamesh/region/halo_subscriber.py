@@ -16,8 +16,8 @@ from gammamesh.model.intervals import Interval
 from gammamesh.model.plan import ReplicaPlan
 from gammamesh.model.reading import MAX_FUTURE_S
 from gammamesh.protocol.codec.decision_codec import decode_sources
-from gammamesh.protocol.codec.desk_messages import decode_message
 from gammamesh.protocol.codec.halo_messages import HALO_DECODER, Subscription
+from gammamesh.protocol.codec.msgpack import decode_message
 from gammamesh.protocol.codec.packed import Integers, map_slots
 from gammamesh.protocol.codec.reading_codec import decode_block
 from gammamesh.protocol.link.port import Priority, Radio

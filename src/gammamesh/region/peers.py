@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 import msgspec
 
-from gammamesh.protocol.codec.desk_messages import decode_message
+from gammamesh.protocol.codec.msgpack import decode_message
 from gammamesh.protocol.link.port import Priority, Radio
 from gammamesh.protocol.mesh.gateway import MeshGateway
 from gammamesh.region import messages

@@ -14,7 +14,8 @@ from gammamesh.model.errors import ProtocolError
 from gammamesh.model.intervals import Interval, subtract_intervals
 from gammamesh.model.plan import ReplicaPlan
 from gammamesh.protocol.codec.decision_codec import decode_decision, encode_decision
-from gammamesh.protocol.codec.desk_messages import decode_message, encode_message
+from gammamesh.protocol.codec.desk_messages import encode_message
+from gammamesh.protocol.codec.msgpack import decode_message
 from gammamesh.protocol.codec.repair_messages import (
     MAX_CHUNK_BYTES,
     REPAIR_DECODER,

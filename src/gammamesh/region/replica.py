@@ -16,8 +16,8 @@ from gammamesh.model.errors import ProtocolError
 from gammamesh.model.plan import ReplicaPlan
 from gammamesh.model.reading import LogPosition, Reading
 from gammamesh.model.status import RegionHealth, ReplicaState
-from gammamesh.protocol.codec.desk_messages import decode_message
 from gammamesh.protocol.codec.halo_messages import SUBSCRIPTION_DECODER
+from gammamesh.protocol.codec.msgpack import decode_message
 from gammamesh.protocol.link.port import Priority, Radio
 from gammamesh.protocol.mesh.gateway import MeshGateway
 from gammamesh.region import messages

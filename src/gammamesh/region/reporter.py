@@ -13,8 +13,8 @@ from gammamesh.model.errors import ProtocolError
 from gammamesh.model.intervals import count_members
 from gammamesh.model.plan import ReplicaPlan
 from gammamesh.model.reading import LogPosition, Reading
-from gammamesh.model.status import RegionHealth
-from gammamesh.protocol.codec.decision_codec import REASONS, VERDICTS, encode_decision
+from gammamesh.model.status import EngineHealth, RegionHealth
+from gammamesh.protocol.codec.decision_codec import CAUSES, REASONS, VERDICTS, encode_decision
 from gammamesh.protocol.codec.desk_messages import (
     DESK_DECODER,
     MAX_PAGE_READING_COUNT,
@@ -32,10 +32,11 @@ from gammamesh.protocol.codec.desk_messages import (
     Report,
     Witness,
     compute_preview_digest,
-    decode_message,
-    encode_health,
     encode_message,
 )
+from gammamesh.protocol.codec.health_codec import encode_health
+from gammamesh.protocol.codec.msgpack import decode_message
+from gammamesh.protocol.codec.numbers import encode_limit
 from gammamesh.protocol.codec.reading_codec import encode_readings
 from gammamesh.protocol.link.port import MAX_MESSAGE_BYTES, Priority, Radio
 from gammamesh.region.archive import is_archived_since, read_encoded_decisions
@@ -102,6 +103,7 @@ def summarize_health(health: RegionHealth) -> RegionHealth:
         blind_fraction=round(health.engine.blind_fraction, 1),
         background_cps=0.0,
         rain_fraction=round(health.engine.rain_fraction * 20),
+        excluded_strength_cps=None,
     )
     return replace(
         health,
@@ -126,6 +128,7 @@ class DeskReporter:
         self._unpolled_desks = set(self._sessions)
         self._page_requests: dict[int, tuple[ReadingRequest, float]] = {}
         self._is_elected = False
+        self._health: RegionHealth | None = None
         self._next_round: float = math.inf
         self._witness_deadline = self._update_deadline = -math.inf
 
@@ -184,14 +187,14 @@ class DeskReporter:
     def poll(self, now: float) -> float:
         """Call after the replica has applied its committed entries."""
         self._track_role(now)
+        if now >= self._update_deadline or self._view.is_leader != (self._health is not None):
+            self._update_deadline = now + UPDATE_INTERVAL_S
+            self._send_updates(now)
         if self._view.confirmed_round >= self._next_round and self._view.is_leader:
             self._answer_polls(now)
         self.follower_reads.poll(self._view.applied_position, now)
         if self._page_requests:
             self._answer_page_requests(now)
-        if now >= self._update_deadline:
-            self._update_deadline = now + UPDATE_INTERVAL_S
-            self._send_updates(now)
         if not self._unpolled_desks:
             return self._update_deadline
         if now >= self._witness_deadline:
@@ -272,6 +275,7 @@ class DeskReporter:
         evidence_age_ds = None
         if site_time is not None and view.evidence_time_s >= 0:
             evidence_age_ds = max(0, math.ceil(10 * (site_time - view.evidence_time_s - 1)))
+        engine = self._health.engine if self._health and view.is_leader else EngineHealth()
         report = Report(
             confirmed_poll_id,
             view.leader_rank,
@@ -281,6 +285,8 @@ class DeskReporter:
             REASONS.index(decision.reason if decision else Reason.GATHERING_EVIDENCE),
             evidence_age_ds,
             peer in self._unpolled_desks,
+            encode_limit(engine.excluded_strength_cps),
+            CAUSES.index(engine.cause),
         )
         self._radio.send(peer, encode_message(report), Priority.CONTROL, now)
 
@@ -288,7 +294,7 @@ class DeskReporter:
         """Send the repair backlog and, on the leader, the health, where a desk's copy differs."""
         gaps = self._store.get_gaps()
         repair = RepairUpdate(count_members(gaps.sequences), count_members(gaps.log_indexes))
-        health = self._view.get_health(now) if self._view.is_leader else None
+        self._health = health = self._view.get_health(now) if self._view.is_leader else None
         for peer, session in self._sessions.items():
             if not session.is_open:
                 continue

@@ -7,7 +7,16 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from gammamesh.model.decision import BatchReference, Decision, Reason, Source, Verdict
+from gammamesh.model.decision import (
+    Acceptance,
+    BatchReference,
+    Cause,
+    Decision,
+    Reason,
+    Source,
+    UnverifiedItem,
+    Verdict,
+)
 from gammamesh.model.errors import ProtocolError
 from gammamesh.protocol.codec.decision_codec import (
     decode_decision,
@@ -15,6 +24,7 @@ from gammamesh.protocol.codec.decision_codec import (
     encode_decision,
     encode_sources,
 )
+from gammamesh.protocol.codec.numbers import decode_limit, encode_limit
 
 TIMES = st.integers(0, 2**33)
 COORDINATES = st.floats(-1e7, 1e7)
@@ -37,6 +47,11 @@ SOURCES = st.builds(
     merged_into=st.none() | INCIDENTS,
 )
 BATCHES = st.lists(st.tuples(st.integers(0, 8) | st.integers(0, 400), TIMES, TIMES), max_size=12)
+CIRCLES = {"x_m": COORDINATES, "y_m": COORDINATES, "radius_m": st.floats(0.05, 500)}
+UNVERIFIED_ITEMS = st.builds(UnverifiedItem, since_s=TIMES, **CIRCLES)
+ACCEPTANCES = st.builds(
+    Acceptance, key=st.integers(0, 2**32 - 1), time_s=TIMES, is_revoked=st.booleans(), **CIRCLES
+)
 DECISIONS = st.builds(
     Decision,
     region=st.integers(0, 2000),
@@ -52,6 +67,11 @@ DECISIONS = st.builds(
     evidence_checksum=st.just(0),
     log_index=TIMES,
     reading_total=st.integers(0, 2**45),
+    excluded_strength_cps=st.none() | st.floats(),
+    cause=st.none() | st.sampled_from(Cause),
+    unverified=st.lists(UNVERIFIED_ITEMS, max_size=4).map(tuple),
+    acceptance=st.none() | ACCEPTANCES,
+    split_count=st.integers(0, 5),
 )
 
 
@@ -61,6 +81,7 @@ def test_decision_round_trip_is_exact_except_for_float_quantization(decision):
     decoded = decode_decision(data, decision.region)
     assert encode_decision(decoded) == data
     floats = ("covered_fraction", "slow_fraction", "blind_fraction", "suspect_m", "sources")
+    floats += ("excluded_strength_cps", "unverified", "acceptance")
     assert replace(decoded, **{name: getattr(decision, name) for name in floats}) == decision
     assert decoded.covered_fraction == pytest.approx(decision.covered_fraction, abs=6e-4)
     assert decode_sources(encode_sources(decision.sources)) == decoded.sources
@@ -70,6 +91,57 @@ def test_decision_round_trip_is_exact_except_for_float_quantization(decision):
         assert math.isfinite(actual.statistic)
         for name in ("incident", "merged_into", "first_s", "last_s", "saturated"):
             assert getattr(actual, name) == getattr(expected, name)
+
+
+@given(DECISIONS)
+def test_unverified_items_and_acceptances_keep_their_circles(decision):
+    decoded = decode_decision(encode_decision(decision), decision.region)
+    pairs = list(zip(decoded.unverified, decision.unverified, strict=True))
+    if decision.acceptance or decoded.acceptance:
+        pairs.append((decoded.acceptance, decision.acceptance))
+    for actual, expected in pairs:
+        assert replace(actual, **{name: getattr(expected, name) for name in CIRCLES}) == expected
+        assert actual.radius_m == pytest.approx(expected.radius_m, rel=0.005)
+        assert math.dist((actual.x_m, actual.y_m), (expected.x_m, expected.y_m)) < (
+            0.15 * expected.radius_m
+        )
+
+
+@given(DECISIONS, STRENGTHS)
+def test_the_excluded_strength_is_rounded_up(decision, limit):
+    data = encode_decision(replace(decision, excluded_strength_cps=limit))
+    assert limit <= decode_decision(data, 0).excluded_strength_cps <= 1.01 * limit
+
+
+@pytest.mark.parametrize(
+    ("limit", "expected"),
+    [(3.5, 3.5), (0.1, 0.1), (3.5001, 3.51), (9.991, 10), (math.inf, None), (math.nan, None)],
+)
+def test_limit_codes(limit, expected):
+    assert decode_limit(encode_limit(limit)) == expected
+
+
+VERSION_1_DECISIONS = [
+    "922866938349ced1e884600108cf072657de609896886e47fafc3d71032280408a000e8ab060",
+    "9228669384a4e768f4423000846783932bef304c4b443723fd7e1eb881914020450007455830",
+    "92286693865273b47a2118004233c1c995f7982625a21b91febf0f5c40c8a010228003a2ac18",
+    "92286693882939da3d108c002119e0e4cafbcc1312d10dc8ff5f87ae20645008114001d1560c",
+    "922866938a149ced1e884600108cf072657de609896886e47fafc3d71032280408a000e8ab06",
+    "922866938c0a4e768f4423000846783932bef304c4b443723fd7e1eb88191402045000745583",
+    "922866938e05273b47a2118004233c1c995f7982625a21b91febf0f5c40c8a010228003a2ac180",
+    "922866939002939da3d108c002119e0e4cafbcc1312d10dc8ff5f87ae20645008114001d1560c0",
+]
+"""Encoded by release 0.1.0. Their log indexes give each of the eight padding lengths."""
+
+
+@pytest.mark.parametrize(("exponent", "text"), list(enumerate(VERSION_1_DECISIONS)))
+def test_a_version_1_decision_decodes_unchanged_and_keeps_its_bytes(exponent, text):
+    decision = decode_decision(bytes.fromhex(text), 3)
+    assert (decision.log_index, decision.gap_s) == (2**exponent, (3710, 3730))
+    assert (decision.sources[0].x_m, decision.sources[0].strength_cps) == (101.5, 3.6)
+    assert (decision.excluded_strength_cps, decision.cause) == (None, None)
+    assert (decision.unverified, decision.acceptance) == ((), None)
+    assert encode_decision(decision).hex() == text
 
 
 @given(st.binary(max_size=120))
@@ -119,3 +191,4 @@ def test_typical_alarm_is_small():
     data = encode_decision(alarm)
     assert decode_decision(data, 117) == alarm
     assert len(data) <= 80
+    assert len(encode_decision(replace(alarm, excluded_strength_cps=2.9))) <= len(data) + 3

@@ -27,10 +27,10 @@ from gammamesh.protocol.codec.desk_messages import (
     RepairUpdate,
     Report,
     Witness,
-    decode_health,
-    decode_message,
     encode_message,
 )
+from gammamesh.protocol.codec.health_codec import decode_health
+from gammamesh.protocol.codec.msgpack import decode_message
 from gammamesh.protocol.link.port import Priority, Radio
 from gammamesh.region.archive import map_owner_slots
 
@@ -109,6 +109,7 @@ class RegionLink:
                 engine = health.engine
                 self._check_slots(engine.silent_slots + engine.quarantined_slots)
                 self._check_slots(engine.hot_spot_slots + health.bad_clock_slots)
+                self._check_slots(slot for slot, _ in engine.detector_faults)
                 self._check_ranks([len(health.replica_states) - 1, *health.bad_clock_ranks])
                 self.tracker.health = health
             case RepairUpdate(decision_count, entry_count):

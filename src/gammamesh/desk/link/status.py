@@ -6,10 +6,11 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from gammamesh.model.decision import Decision, Reason, Verdict
+from gammamesh.model.decision import Cause, Decision, Reason, Verdict
 from gammamesh.model.status import RegionHealth
-from gammamesh.protocol.codec.decision_codec import REASONS, VERDICTS, get_member
+from gammamesh.protocol.codec.decision_codec import CAUSES, REASONS, VERDICTS, get_member
 from gammamesh.protocol.codec.desk_messages import Report
+from gammamesh.protocol.codec.numbers import decode_limit
 
 CONFIRMATION_LIFETIME_S = 10.0
 """A confirmation expires this long after the desk sent the poll that it answers."""
@@ -47,7 +48,8 @@ class RegionStatus(Struct, frozen=True, kw_only=True, gc=False):
     """`sequence` is that of the desk's newest decision. Ages are None until they are first known.
 
     `health` is the last that a leader sent, however old. `repair_backlogs` lists only replicas
-    whose archives are incomplete.
+    whose archives are incomplete. `excluded_strength_cps` is None unless the leader confirmed it.
+    `cause` is None unless the verdict is undecided.
     """
 
     verdict: Verdict
@@ -58,6 +60,8 @@ class RegionStatus(Struct, frozen=True, kw_only=True, gc=False):
     leader_rank: int | None
     health: RegionHealth | None
     repair_backlogs: tuple[RepairBacklog, ...]
+    excluded_strength_cps: float | None = None
+    cause: Cause | None = None
 
 
 class Waiter(NamedTuple):
@@ -75,6 +79,9 @@ class StatusTracker:
         self.repair_backlogs: tuple[RepairBacklog, ...] = ()
         self._verdict, self._reason = Verdict.UNDECIDED, Reason.CATCHING_UP
         self._verdict_sequence = -1
+        self._excluded_strength_cps: float | None = None
+        self._cause: Cause | None = None
+        self._decision_cause: tuple[int, Cause | None] = (0, None)
         self._leader_rank: int | None = None
         self._confirmed_leader_rank: int | None = None
         self._is_leader_reachable = False
@@ -91,6 +98,8 @@ class StatusTracker:
         confirmed_age_s = now - self._confirmed_at
         is_confirmed = is_confirmed and confirmed_age_s < CONFIRMATION_LIFETIME_S
         verdict, reason = Verdict.UNDECIDED, self._reason
+        excluded_strength_cps: float | None = None
+        cause: Cause | None = Cause.OUTAGE
         if not is_confirmed:
             is_reachable = now - self._heard_at < REACHABLE_TIMEOUT_S
             reason = Reason.NO_QUORUM if is_reachable else Reason.UNREACHABLE
@@ -98,8 +107,12 @@ class StatusTracker:
             reason = Reason.CATCHING_UP
         elif self._verdict is Verdict.CLEAR and not self._has_fresh_evidence:
             reason = Reason.EVIDENCE_GAP
-        else:
+        elif reason is not Reason.SCORING_FAULT:
             verdict = self._verdict
+            excluded_strength_cps = (
+                self._excluded_strength_cps if self._has_fresh_evidence else None
+            )
+            cause = self._cause if verdict is Verdict.UNDECIDED else None
         return RegionStatus(
             verdict=verdict,
             reason=reason,
@@ -109,19 +122,28 @@ class StatusTracker:
             leader_rank=self._confirmed_leader_rank if is_confirmed else None,
             health=self.health,
             repair_backlogs=self.repair_backlogs,
+            excluded_strength_cps=excluded_strength_cps,
+            cause=cause,
         )
 
     def observe_decision(self, decision: Decision, now: float) -> None:
         """Note a committed decision, which the desk may not be able to deliver yet."""
         self._heard_at = now
         self.newest_sequence = max(self.newest_sequence, decision.sequence)
+        if decision.sequence >= self._decision_cause[0]:
+            self._decision_cause = decision.sequence, decision.cause
+        if decision.sequence == self._verdict_sequence:
+            self._cause = self._cause or decision.cause
         # It was committed after the confirmed state, so that confirmation covers it.
         if self.confirmed_poll_id and decision.sequence > self._verdict_sequence:
             self._verdict, self._reason = decision.verdict, decision.reason
             self._verdict_sequence = decision.sequence
+            self._excluded_strength_cps = decision.excluded_strength_cps
+            self._cause = decision.cause
 
     def receive_report(self, rank: int, report: Report, now: float) -> None:
         verdict, reason = get_member(VERDICTS, report.verdict), get_member(REASONS, report.reason)
+        excluded_strength_cps, cause = decode_limit(report.limit), get_member(CAUSES, report.cause)
         self._heard_at = now
         self.newest_sequence = max(self.newest_sequence, report.sequence)
         age_s = math.inf if report.evidence_age_ds is None else report.evidence_age_ds / 10
@@ -145,6 +167,9 @@ class StatusTracker:
             self._evidence_at = now - age_s
         if report.sequence >= self._verdict_sequence:
             self._verdict, self._reason, self._verdict_sequence = verdict, reason, report.sequence
+            sequence, logged_cause = self._decision_cause
+            self._cause = cause or (logged_cause if sequence == report.sequence else None)
+            self._excluded_strength_cps = excluded_strength_cps
 
     def add_waiter(self, now: float, callback: Callable[[RegionStatus], None]) -> None:
         self._waiters.append(Waiter(self._poll_id + 1, now + WAITER_TIMEOUT_S, callback))

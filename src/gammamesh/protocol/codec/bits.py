@@ -74,6 +74,10 @@ class BitReader:
     def read_signed(self, order: int = 0) -> int:
         return decode_zigzag(self.read_unsigned(order))
 
+    def read_extension_flag(self) -> bool:
+        """Return whether a 1 bit follows. The end of the message and its padding read as 0."""
+        return self.remaining_bit_count > 0 and bool(self.read_bits(1))
+
     def read_remaining_bytes(self) -> bytes:
         """Skip the padding of the current byte and return the bytes after it."""
         self.read_bits(self.remaining_bit_count & 7)

@@ -2,7 +2,10 @@
 
 Integers and batches are exact; batches are sorted by slot and time. Fractions keep 0.001, other
 floats three significant digits, and positions 2% of their radius or better, from 0.1 m to 1 mm.
-Encoding a decoded decision gives the same bytes.
+The excluded strength is rounded up. Encoding a decoded decision gives the same bytes.
+
+The excluded strength, cause, unverified items, acceptance and split count are in a trailing
+extension. A decision without them ends before it, so it keeps the bytes that release 0.1.0 stored.
 """
 
 import re
@@ -10,30 +13,46 @@ from collections.abc import Sequence
 from itertools import groupby, pairwise
 from typing import TypeVar
 
-from gammamesh.model.decision import BatchReference, Decision, Reason, Source, Verdict
+from msgspec.structs import replace
+
+from gammamesh.model.decision import (
+    Acceptance,
+    BatchReference,
+    Cause,
+    Decision,
+    Reason,
+    Source,
+    UnverifiedItem,
+    Verdict,
+)
 from gammamesh.model.errors import ProtocolError
 from gammamesh.protocol.codec.bits import BitReader, BitWriter
 from gammamesh.protocol.codec.numbers import (
     clamp_finite,
+    encode_limit,
     read_column,
     read_count,
     read_decimal,
     read_fraction,
     read_integer,
+    read_limit,
     round_decimal,
     write_column,
     write_decimal,
     write_fraction,
     write_integer,
+    write_limit,
 )
 
 Member = TypeVar("Member")
 
 VERDICTS = tuple(Verdict)
 REASONS = tuple(Reason)
+CAUSES = (None, *Cause)
 MAX_SOURCE_COUNT = 255
 MAX_BATCH_COUNT = 65_535
-SUSPECT_STEPS_PER_M = 100
+MAX_UNVERIFIED_COUNT = 255
+SUSPECT_STEPS_PER_M = ACCEPTANCE_STEPS_PER_M = 100
 INCIDENT_PATTERN = re.compile(r"(\d+)-(\d+)(?:\.(\d+))?")
 
 
@@ -57,6 +76,7 @@ def encode_decision(decision: Decision) -> bytes:
     writer.write_bits(decision.gap_s is not None, 1)
     for time_s in decision.gap_s or ():
         write_integer(writer, decision.time_s - time_s)
+    _write_extension(writer, decision)
     return writer.to_bytes()
 
 
@@ -76,7 +96,7 @@ def decode_decision(data: bytes, region: int) -> Decision:
         suspect_m = x_m, y_m
     if reader.read_bits(1):
         gap_s = time_s - read_integer(reader), time_s - read_integer(reader)
-    return Decision(
+    decision = Decision(
         region=region,
         sequence=sequence,
         time_s=time_s,
@@ -93,6 +113,17 @@ def decode_decision(data: bytes, region: int) -> Decision:
         log_index=log_index,
         reading_total=reading_total,
     )
+    return _read_extension(reader, decision) if reader.read_extension_flag() else decision
+
+
+def encode_acceptance(acceptance: Acceptance) -> bytes:
+    writer = BitWriter()
+    _write_acceptance(writer, acceptance, 0)
+    return writer.to_bytes()
+
+
+def decode_acceptance(data: bytes) -> Acceptance:
+    return _read_acceptance(BitReader(data), 0)
 
 
 def encode_sources(sources: Sequence[Source]) -> bytes:
@@ -121,6 +152,74 @@ def _get_steps_per_m(radius_m: float) -> int:
 
 def _write_coordinate(writer: BitWriter, coordinate_m: float, steps_per_m: int) -> None:
     write_integer(writer, round(clamp_finite(coordinate_m) * steps_per_m))
+
+
+def _write_extension(writer: BitWriter, decision: Decision) -> None:
+    limit, acceptance = decision.excluded_strength_cps, decision.acceptance
+    fields = decision.cause, decision.unverified, acceptance, decision.split_count
+    if not encode_limit(limit) and not any(fields):
+        return
+    writer.write_bits(1, 1)
+    write_limit(writer, limit)
+    writer.write_unsigned(CAUSES.index(decision.cause))
+    writer.write_unsigned(len(decision.unverified))
+    for item in decision.unverified:
+        write_decimal(writer, item.radius_m)
+        steps_per_m = _get_steps_per_m(round_decimal(item.radius_m))
+        _write_coordinate(writer, item.x_m, steps_per_m)
+        _write_coordinate(writer, item.y_m, steps_per_m)
+        write_integer(writer, decision.time_s - item.since_s)
+        writer.write_unsigned(CAUSES.index(item.cause) - 1, 2)
+    writer.write_bits(acceptance is not None, 1)
+    if acceptance is not None:
+        _write_acceptance(writer, acceptance, decision.time_s)
+    writer.write_unsigned(decision.split_count)
+
+
+def _read_extension(reader: BitReader, decision: Decision) -> Decision:
+    return replace(
+        decision,
+        excluded_strength_cps=read_limit(reader),
+        cause=get_member(CAUSES, reader.read_unsigned()),
+        unverified=tuple(
+            _read_unverified_item(reader, decision.time_s)
+            for _ in range(read_count(reader, MAX_UNVERIFIED_COUNT))
+        ),
+        acceptance=_read_acceptance(reader, decision.time_s) if reader.read_bits(1) else None,
+        split_count=reader.read_unsigned(),
+    )
+
+
+def _read_unverified_item(reader: BitReader, time_s: int) -> UnverifiedItem:
+    radius_m = read_decimal(reader)
+    steps_per_m = _get_steps_per_m(radius_m)
+    return UnverifiedItem(
+        x_m=read_integer(reader) / steps_per_m,
+        y_m=read_integer(reader) / steps_per_m,
+        radius_m=radius_m,
+        since_s=time_s - read_integer(reader),
+        cause=get_member(tuple(Cause), reader.read_unsigned(2)),
+    )
+
+
+def _write_acceptance(writer: BitWriter, acceptance: Acceptance, time_s: int) -> None:
+    writer.write_bits(acceptance.key, 32)
+    _write_coordinate(writer, acceptance.x_m, ACCEPTANCE_STEPS_PER_M)
+    _write_coordinate(writer, acceptance.y_m, ACCEPTANCE_STEPS_PER_M)
+    write_decimal(writer, acceptance.radius_m)
+    write_integer(writer, time_s - acceptance.time_s)
+    writer.write_bits(acceptance.is_revoked, 1)
+
+
+def _read_acceptance(reader: BitReader, time_s: int) -> Acceptance:
+    return Acceptance(
+        key=reader.read_bits(32),
+        x_m=read_integer(reader) / ACCEPTANCE_STEPS_PER_M,
+        y_m=read_integer(reader) / ACCEPTANCE_STEPS_PER_M,
+        radius_m=read_decimal(reader),
+        time_s=time_s - read_integer(reader),
+        is_revoked=bool(reader.read_bits(1)),
+    )
 
 
 def _write_incident(writer: BitWriter, incident: str) -> None:

@@ -1,31 +1,18 @@
 """Messages between a desk and a replica, as tagged MessagePack arrays."""
 
 from hashlib import blake2s
-from typing import Annotated, TypeVar
+from typing import Annotated
 
 import msgspec
 from msgspec import Meta, Struct
 
 from gammamesh.model.address import MAX_REPLICA_COUNT
-from gammamesh.model.errors import ProtocolError
-from gammamesh.model.status import EngineHealth, RegionHealth, ReplicaState
-from gammamesh.protocol.codec.bits import BitReader, BitWriter
-from gammamesh.protocol.codec.decision_codec import get_member, read_slots, write_slots
-from gammamesh.protocol.codec.numbers import (
-    read_count,
-    read_decimal,
-    read_fraction,
-    write_decimal,
-    write_fraction,
-)
 
 MAX_FETCH_COUNT = 24
 MAX_PREVIEW_COUNT = 4
 MAX_PAGE_READING_COUNT = 3000
 MAX_PAGE_DURATION_S = 1024
-REPLICA_STATES = tuple(ReplicaState)
 
-Decoded = TypeVar("Decoded")
 Unsigned = Annotated[int, Meta(ge=0, le=2**60)]
 Position = tuple[Unsigned, Unsigned]
 """(term, log_index)."""
@@ -71,7 +58,8 @@ class Report(Message, tag=4, frozen=True):
     """Replica to desk: its applied state.
 
     A quorum confirmed it after the poll `confirmed_poll_id` arrived; 0 means unconfirmed.
-    `verdict` and `reason` are the wire codes of decision `sequence`.
+    `verdict` and `reason` are the wire codes of decision `sequence`. `limit` and `cause` are those
+    of the engine's current excluded strength and cause, which only the leader knows.
     """
 
     confirmed_poll_id: Unsigned
@@ -82,6 +70,8 @@ class Report(Message, tag=4, frozen=True):
     reason: Unsigned
     evidence_age_ds: Unsigned | None
     needs_witness: bool
+    limit: Unsigned = 0
+    cause: Unsigned = 0
 
 
 class DecisionPush(Message, tag=5, frozen=True):
@@ -139,12 +129,25 @@ class DecisionPreview(Message, tag=12, frozen=True):
     data: bytes
 
 
+class AcceptanceRequest(Message, tag=13, frozen=True):
+    """Desk to replica: log the encoded acceptance, unless the log has it or its revocation."""
+
+    data: bytes
+
+
+class AcceptanceReply(Message, tag=14, frozen=True):
+    """Replica to desk: the state of `key` in the committed log."""
+
+    key: Unsigned
+    is_revoked: bool
+
+
 def compute_preview_digest(data: bytes) -> int:
     return int.from_bytes(blake2s(data, digest_size=7).digest())
 
 
 ReadIndexMessage = ReadIndexRequest | ReadIndexReply
-DeskMessage = Poll | Witness | DecisionRequest | ReadingRequest
+DeskMessage = Poll | Witness | DecisionRequest | ReadingRequest | AcceptanceRequest
 ReplicaMessage = (
     Report
     | DecisionPreview
@@ -153,6 +156,7 @@ ReplicaMessage = (
     | ReadingReply
     | HealthUpdate
     | RepairUpdate
+    | AcceptanceReply
 )
 
 encode_message = msgspec.msgpack.Encoder().encode
@@ -161,58 +165,3 @@ REPLICA_DECODER: "msgspec.msgpack.Decoder[ReplicaMessage]" = msgspec.msgpack.Dec
 READ_INDEX_DECODER: "msgspec.msgpack.Decoder[ReadIndexMessage]" = msgspec.msgpack.Decoder(
     ReadIndexMessage
 )
-
-
-def decode_message(decoder: "msgspec.msgpack.Decoder[Decoded]", payload: bytes) -> Decoded:
-    try:
-        return decoder.decode(payload)
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise ProtocolError(f"malformed message: {error}") from error
-
-
-def encode_health(health: RegionHealth) -> bytes:
-    writer, engine = BitWriter(), health.engine
-    write_fraction(writer, engine.calibration_fraction)
-    write_fraction(writer, engine.covered_fraction)
-    write_fraction(writer, engine.slow_fraction)
-    write_fraction(writer, engine.blind_fraction)
-    write_decimal(writer, engine.background_cps)
-    write_decimal(writer, engine.rain_fraction)
-    write_slots(writer, engine.silent_slots)
-    write_slots(writer, engine.quarantined_slots)
-    write_slots(writer, engine.hot_spot_slots)
-    writer.write_unsigned(len(health.replica_states))
-    for state in health.replica_states:
-        writer.write_bits(REPLICA_STATES.index(state), 2)
-    write_slots(writer, health.bad_clock_slots)
-    write_slots(writer, health.bad_clock_ranks)
-    writer.write_unsigned(health.busiest_link_bytes_per_s, 7)
-    writer.write_unsigned(health.rejected_frame_count)
-    writer.write_unsigned(health.pending_reading_count, 7)
-    return writer.to_bytes()
-
-
-def decode_health(data: bytes) -> RegionHealth:
-    reader = BitReader(data)
-    return RegionHealth(
-        engine=EngineHealth(
-            calibration_fraction=read_fraction(reader),
-            covered_fraction=read_fraction(reader),
-            slow_fraction=read_fraction(reader),
-            blind_fraction=read_fraction(reader),
-            background_cps=read_decimal(reader),
-            rain_fraction=read_decimal(reader),
-            silent_slots=read_slots(reader),
-            quarantined_slots=read_slots(reader),
-            hot_spot_slots=read_slots(reader),
-        ),
-        replica_states=tuple(
-            get_member(REPLICA_STATES, reader.read_bits(2))
-            for _ in range(read_count(reader, MAX_REPLICA_COUNT))
-        ),
-        bad_clock_slots=read_slots(reader),
-        bad_clock_ranks=read_slots(reader),
-        busiest_link_bytes_per_s=reader.read_unsigned(7),
-        rejected_frame_count=reader.read_unsigned(),
-        pending_reading_count=reader.read_unsigned(7),
-    )

@@ -5,10 +5,15 @@ from collections import Counter
 from collections.abc import Sequence
 
 from gammamesh.model.errors import ProtocolError
+from gammamesh.model.limit import round_limit
 from gammamesh.protocol.codec.bits import BitReader, BitWriter, decode_zigzag, encode_zigzag
 
 MIN_MAGNITUDE = 1e-9
 MAX_MAGNITUDE = 1e15
+MIN_LIMIT_EXPONENT = -9
+MAX_LIMIT_CODE = 24 * 900
+"""The code of MAX_MAGNITUDE: 900 mantissas in each power of ten from MIN_MAGNITUDE on."""
+
 SPARSE_MODE = 7
 """A column's 3-bit mode. Lower values are the order of a dense exponential Golomb code."""
 
@@ -49,6 +54,34 @@ def write_decimal(writer: BitWriter, value: float) -> None:
 def read_decimal(reader: BitReader) -> float:
     sign = "-" if reader.read_bits(1) else ""
     return round_decimal(float(f"{sign}{reader.read_bits(10)}e{-reader.read_signed(1) - 2}"))
+
+
+def encode_limit(limit: float | None) -> int:
+    """Return the code of an upper limit, rounded up to three significant digits.
+
+    The code is 0 for None, and for a value that limits nothing: NaN, or MAX_MAGNITUDE or more.
+    """
+    if limit is None or not limit < MAX_MAGNITUDE:
+        return 0
+    rounded = round_limit(max(limit, MIN_MAGNITUDE))
+    mantissa, exponent = f"{rounded:.2e}".replace(".", "").split("e")
+    code = 900 * (int(exponent) - MIN_LIMIT_EXPONENT) + int(mantissa) - 99
+    return code if code <= MAX_LIMIT_CODE else 0
+
+
+def decode_limit(code: int) -> float | None:
+    if code > MAX_LIMIT_CODE:
+        raise ProtocolError(f"limit code {code} exceeds {MAX_LIMIT_CODE}")
+    decade, mantissa = divmod(code - 1, 900)
+    return float(f"{mantissa + 100}e{decade + MIN_LIMIT_EXPONENT - 2}") if code else None
+
+
+def write_limit(writer: BitWriter, limit: float | None) -> None:
+    writer.write_bits(encode_limit(limit), MAX_LIMIT_CODE.bit_length())
+
+
+def read_limit(reader: BitReader) -> float | None:
+    return decode_limit(reader.read_bits(MAX_LIMIT_CODE.bit_length()))
 
 
 def write_fraction(writer: BitWriter, fraction: float) -> None:
