@@ -1,3 +1,4 @@
+import dataclasses
 import os
 import signal
 import time
@@ -6,6 +7,8 @@ import numpy as np
 import pytest
 
 from gammamesh.model.config import Config
+from gammamesh.model.config.desk import DeskConfig
+from gammamesh.model.errors import InputError
 from gammamesh.planning.deployment.plan_files import read_calibration
 from gammamesh.planning.topology.regions import plan_regions
 from gammamesh.runtime import preparation
@@ -43,3 +46,19 @@ def test_resume_time_follows_the_last_write(tmp_path):
     clock = SiteClock(speed=4, site_origin_s=600, unix_origin_s=1000)
     resume_s = preparation.find_resume_time([tmp_path, tmp_path / "absent"], clock)
     assert resume_s == 640 + preparation.RESUME_MARGIN_S
+
+
+def test_resuming_with_another_configuration_is_refused(tmp_path):
+    inputs = preparation.SiteInputs(
+        site=generate_site("grid", 9, 1),
+        config=Config(),
+        first_s=0,
+        start_s=0,
+        read_calibration_counts=None,
+    )
+    plans = preparation.plan_cluster(tmp_path, inputs, 3, 1.0)
+    preparation.write_manifest(tmp_path, inputs, plans, 7)
+    assert preparation.read_earlier_plans(tmp_path, inputs, 3) == (plans, 7)
+    changed = dataclasses.replace(inputs, config=Config(desk=DeskConfig(escalation_s=5)))
+    with pytest.raises(InputError, match="another site, --config"):
+        preparation.read_earlier_plans(tmp_path, changed, 3)

@@ -20,6 +20,7 @@ from gammamesh.model.errors import InputError
 from gammamesh.model.plan import ProcessPlan
 from gammamesh.model.site import RegionLayout, Site
 from gammamesh.planning.deployment.plan_files import (
+    get_plan_path,
     read_process_plan,
     read_record,
     write_calibration,
@@ -52,9 +53,9 @@ class SiteInputs:
     start_s: int
     read_calibration_counts: CalibrationSource
 
-    def compute_digest(self) -> str:
+    def compute_digest(self, encoded_config: msgspec.Raw) -> str:
         site = self.site
-        identity = (site.ids, site.crs, self.config, self.first_s, self.start_s)
+        identity = (site.ids, site.crs, encoded_config, self.first_s, self.start_s)
         digest = hashlib.sha256(msgspec.msgpack.encode(identity))
         digest.update(np.array([site.x_m, site.y_m, site.height_m]).tobytes())
         if site.efficiency is not None:
@@ -70,6 +71,12 @@ class Manifest(msgspec.Struct, frozen=True):
     digest: str
     process_names: list[str]
     end_s: int
+
+
+class _EncodedPlan(msgspec.Struct):
+    """A plan's configuration as it was written, so without the keys of later releases."""
+
+    config: msgspec.Raw
 
 
 def plan_cluster(
@@ -123,7 +130,9 @@ def calibrate_cluster(
 def write_manifest(
     directory: Path, inputs: SiteInputs, plans: tuple[ProcessPlan, ...], end_s: int
 ) -> None:
-    manifest = Manifest(inputs.compute_digest(), [plan.name for plan in plans], end_s)
+    manifest = Manifest(
+        _compute_digest(directory, inputs, plans), [plan.name for plan in plans], end_s
+    )
     write_record(directory / MANIFEST_FILE_NAME, manifest)
 
 
@@ -134,12 +143,13 @@ def read_earlier_plans(
     if not (directory / MANIFEST_FILE_NAME).exists():
         return None
     manifest = read_record(directory / MANIFEST_FILE_NAME, Manifest)
-    if manifest.digest != inputs.compute_digest():
+    plans = tuple(read_process_plan(directory, name) for name in manifest.process_names)
+    digest = _compute_digest(directory, inputs, plans)
+    if manifest.digest != digest or _find_desk(plans).config != inputs.config:
         raise InputError(
             f"{directory.parent}: holds a cluster with another site, --config or --calibration-s; "
             "pass the same ones to resume it, or choose a new --data directory"
         )
-    plans = tuple(read_process_plan(directory, name) for name in manifest.process_names)
     planned_count = sum(plan.role == "node" for plan in plans)
     replica_total = sum(len(plan.replicas) for plan in plans)
     if node_count is not None and min(node_count, replica_total) != planned_count:
@@ -158,6 +168,16 @@ def find_resume_time(data_directories: list[Path], clock: SiteClock) -> int:
     files = [path for directory in data_directories for path in directory.rglob("*")]
     written_at = max([clock.unix_origin_s, *(path.stat().st_mtime for path in files)])
     return math.ceil(clock.convert_unix_time(written_at)) + RESUME_MARGIN_S
+
+
+def _find_desk(plans: tuple[ProcessPlan, ...]) -> ProcessPlan:
+    """Only a desk's plan holds the whole configuration."""
+    return next(plan for plan in plans if plan.desk)
+
+
+def _compute_digest(directory: Path, inputs: SiteInputs, plans: tuple[ProcessPlan, ...]) -> str:
+    path = get_plan_path(directory, _find_desk(plans).name)
+    return inputs.compute_digest(read_record(path, _EncodedPlan).config)
 
 
 def _start_worker(job: Callable[[int], None]) -> None:

@@ -1,0 +1,48 @@
+import json
+import socket
+import struct
+import tarfile
+import zlib
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from gammamesh.runtime.resources import PortAllocator
+
+ARCHIVE_PATH = Path(__file__).with_name("release-0.1.0.tar.xz")
+PLAN_HEADER = struct.Struct("<4sHI")
+
+
+def assign_free_ports(plan_directory):
+    """Change only the UDP ports of the plans, which stay in the release's format."""
+    plans = {
+        path: msgspec.msgpack.decode(path.read_bytes()[PLAN_HEADER.size :])
+        for path in plan_directory.glob("*.plan")
+    }
+    allocator = PortAllocator()
+    ports = {
+        plan["udp_port"]: allocator.allocate_port(socket.SOCK_DGRAM) for plan in plans.values()
+    }
+    for path, plan in plans.items():
+        plan["udp_port"] = ports[plan["udp_port"]]
+        for endpoint in plan["routes"].values():
+            endpoint[1] = ports[endpoint[1]]
+        payload = msgspec.msgpack.encode(plan)
+        path.write_bytes(PLAN_HEADER.pack(b"GMPL", 1, zlib.crc32(payload)) + payload)
+
+
+@pytest.fixture
+def release(tmp_path):
+    """A copy of the files that record_release.py archived, with their modification times."""
+    with tarfile.open(ARCHIVE_PATH) as archive:
+        archive.extractall(tmp_path, filter="data")
+    assign_free_ports(tmp_path / "cluster" / "plan")
+    assign_free_ports(tmp_path / "plan")
+    return tmp_path
+
+
+@pytest.fixture
+def responses(release):
+    """What the release's desk returned just before it stopped."""
+    return json.loads((release / "responses.json").read_text())

@@ -1,0 +1,174 @@
+"""Files that release 0.1.0 wrote open whole, and a cluster continues from them."""
+
+import itertools
+import json
+import math
+import shutil
+import subprocess
+
+import httpx
+import numpy as np
+import pytest
+
+from gammamesh.desk.client import DeskClient, parse_events
+from gammamesh.engine.monitor import RegionMonitor
+from gammamesh.planning.deployment.plan_files import read_calibration, read_process_plan
+from gammamesh.simulator.launched import LaunchedCluster
+from gammamesh.simulator.processes import GAMMAMESH_COMMAND
+from tests.compatibility.record_release import SCENARIO
+from tests.desk.scripted_desk import wait_until
+
+TIMEOUT_S = 180
+CALIBRATION_S = SCENARIO["calibration_s"]
+FIRST_SOURCE, _, LATER_SOURCE = SCENARIO["sources"]
+RECEIPT_FIELDS = ("received_s", "received_at")
+INCIDENT_FIELDS = ("incident", "opened_at", "first_s", "disposition", "acknowledged_by", "records")
+
+
+def select_like(actual, expected):
+    """Return `actual` without the fields, at any depth, that `expected` does not have."""
+    if isinstance(actual, dict) and isinstance(expected, dict):
+        return {key: select_like(actual[key], expected[key]) for key in expected if key in actual}
+    if isinstance(actual, list) and isinstance(expected, list):
+        return [*map(select_like, actual, expected), *actual[len(expected) :]]
+    return actual
+
+
+def assert_starts_with(actual, expected):
+    assert expected
+    assert select_like(actual[: len(expected)], expected) == expected
+
+
+def is_near(source, truth):
+    return math.dist((source["x_m"], source["y_m"]), (truth["x_m"], truth["y_m"])) < 25
+
+
+def run_gammamesh(directory, *arguments):
+    command = [*GAMMAMESH_COMMAND, *map(str, arguments)]
+    result = subprocess.run(command, cwd=directory, capture_output=True, text=True)
+    assert result.returncode == 0, result.stdout + result.stderr
+    return result.stdout
+
+
+def test_master_file_writes_the_same_stations_and_keys_again(release):
+    def read_identities():
+        plans = [read_process_plan(path.parent, path.stem) for path in paths]
+        return [
+            (plan.deployment_id, plan.config, station.link_keys, getattr(station, "layouts", None))
+            for plan in plans
+            for station in filter(None, (*plan.replicas, *plan.detectors, plan.desk))
+        ]
+
+    paths = list((release / "plan").glob("*.plan"))
+    expected = read_identities()
+    assert len(expected) == 6 + 49 + 1
+    for path in paths:
+        path.unlink()
+    run_gammamesh(release, "plan", "site.csv", "plan", "--revise")
+    assert read_identities() == expected
+
+
+def test_calibration_finds_a_source_that_appears_after_40_s(release):
+    plan = read_process_plan(release / "cluster" / "plan", "desk-0")
+    layout = plan.desk.layouts[0]
+    state = read_calibration(release / "cluster" / "plan", 0)
+    monitor = RegionMonitor(layout, plan.config.detection, state)
+    counts = np.load(release / "counts.npy")[:, [spec.index for spec in layout.detectors]]
+    decisions = []
+    for time_s in range(CALIBRATION_S, FIRST_SOURCE["end_s"]):
+        (slots,) = np.nonzero(counts[time_s] >= 0)
+        times_s = np.full_like(slots, time_s)
+        monitor.add_readings(slots, times_s, counts[time_s, slots].astype(np.int64))
+        decisions += monitor.advance(time_s)
+    assert "calibrating" not in {decision.reason for decision in decisions}
+    alarm = next(decision for decision in decisions if decision.sources)
+    assert alarm.time_s >= FIRST_SOURCE["start_s"]
+    assert is_near({"x_m": alarm.sources[0].x_m, "y_m": alarm.sources[0].y_m}, FIRST_SOURCE)
+
+
+@pytest.mark.parametrize("node_name", ["node-0", "node-1", "node-2"])
+def test_each_node_database_holds_the_readings_that_alarms_cite(release, responses, node_name):
+    for decisions in responses["decisions"]:
+        alarm = [decision for decision in decisions if decision["sources"]][-1]
+        options = ["--plan", "cluster/plan", "--nodes", f"cluster/{node_name}", "--no-recompute"]
+        report = run_gammamesh(release, "audit", alarm["region"], alarm["sequence"], *options)
+        cited_count = sum(batch["last_s"] - batch["first_s"] + 1 for batch in alarm["batches"])
+        assert f"{cited_count} cited readings, 0 missing" in report
+
+
+def check_stored_desk(client, responses):
+    for region, decisions in enumerate(responses["decisions"]):
+        assert_starts_with(client.get_json(f"/api/regions/{region}/decisions"), decisions)
+    assert_starts_with(client.get_json("/api/records")["records"], responses["records"])
+    assert_starts_with(client.get_json("/api/known-sources"), responses["known_sources"])
+    inspections = client.get_json("/api/inspections", all="true")
+    assert {item["id"] for item in inspections} >= {i["id"] for i in responses["inspections"]}
+    for incident in responses["incidents"]:
+        expected = {key: incident[key] for key in INCIDENT_FIELDS}
+        actual = client.get_json(f"/api/incidents/{incident['incident']}")
+        assert select_like(actual, expected) == expected
+        assert (actual["state"] == "closed") == (incident["state"] == "closed")
+
+
+def check_cursor(cluster, responses):
+    expected = [
+        (region, decision["sequence"])
+        for region, decisions in enumerate(responses["decisions"])
+        for decision in decisions[responses["cursor_sequences"][region] :]
+    ]
+    headers = {
+        "Authorization": f"Bearer {cluster.description.token}",
+        "Last-Event-ID": responses["cursor"],
+    }
+    url = f"{cluster.description.desk_url}/api/events"
+    with httpx.stream("GET", url, headers=headers, trust_env=False, timeout=TIMEOUT_S) as response:
+        events = parse_events(response.raise_for_status().iter_bytes())
+        decisions = (json.loads(event["data"]) for event in events if "data" in event)
+        keys = ((decision["region"], decision["sequence"]) for decision in decisions)
+        stored_keys = (key for key in keys if key[1] <= len(responses["decisions"][key[0]]))
+        assert sorted(itertools.islice(stored_keys, len(expected))) == expected != []
+
+
+def check_refilled_desk(client, responses):
+    """A desk without a disk has the decisions from the nodes, and the records from its peer."""
+    for region, decisions in enumerate(responses["decisions"]):
+        path = f"/api/regions/{region}/decisions"
+        wait_until(lambda: len(client.get_json(path)) >= len(decisions), TIMEOUT_S)  # noqa: B023
+        expected = [
+            {k: v for k, v in item.items() if k not in RECEIPT_FIELDS} for item in decisions
+        ]
+        assert_starts_with(client.get_json(path), expected)
+    expected_ids = {record["id"] for record in responses["records"]}
+    wait_until(
+        lambda: expected_ids <= {r["id"] for r in client.get_json("/api/records")["records"]}
+    )
+
+
+@pytest.mark.live
+def test_cluster_continues_from_the_released_directory(release, responses):
+    def find_later_alarm():
+        incidents = client.get_json("/api/incidents")
+        return next((item for item in incidents if is_near(item, LATER_SOURCE)), None)
+
+    shutil.rmtree(release / "cluster" / "desk-1")
+    token = json.loads((release / "cluster" / "credentials.json").read_text())["viewer_token"]
+    files = ["--site", release / "site.csv", "--counts", release / "counts.npy"]
+    options = ["--config", release / "config.toml", "--calibration-s", CALIBRATION_S, "--speed", 6]
+    with LaunchedCluster(release / "cluster", [*files, *options]) as cluster:
+        assert 960 <= cluster.clock.site_origin_s < LATER_SOURCE["start_s"]
+        client = DeskClient(cluster.description.desk_url, token)
+        check_stored_desk(client, responses)
+        check_cursor(cluster, responses)
+        check_refilled_desk(DeskClient(cluster.processes["desk-1"].url, token), responses)
+        incident = wait_until(find_later_alarm, TIMEOUT_S)
+        assert incident["needs_attention"]
+        assert incident["incident"] not in {item["incident"] for item in responses["incidents"]}
+        threat = client.get_json(f"/api/incidents/{responses['incidents'][-1]['incident']}")
+        assert (threat["state"], threat["disposition"]) == ("active", "threat")
+        records = client.get_json("/api/regions/0/readings", first_s=850, last_s=860)
+    counts = np.load(release / "counts.npy")
+    archived = {int(record["detector"][1:]): record["counts"] for record in records}
+    assert len(archived) >= 24
+    assert archived == {index: counts[850:861, index].tolist() for index in archived}
+    assert "calibrating" not in {decision["reason"] for decision in cluster.decisions}
+    assert list(release.rglob("*.corrupt-*")) == []
