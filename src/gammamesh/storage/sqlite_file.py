@@ -7,7 +7,7 @@ import logging
 import os
 import sqlite3
 import zlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import NamedTuple
@@ -35,10 +35,14 @@ PRAGMA temp_store = MEMORY;
 
 
 class FileFormat(NamedTuple):
-    """`schema` is the SQL script that creates an empty file of format `version`."""
+    """`schema` is the SQL script that creates an empty file of format `version`.
+
+    `migrations[n - 1]` converts a file of version n to n + 1, inside the caller's transaction.
+    """
 
     version: int
     schema: str
+    migrations: tuple[Callable[[sqlite3.Connection], None], ...] = ()
 
 
 def compute_checksum(*values: object) -> int:
@@ -94,9 +98,10 @@ class SqliteFile:
             file._lock(path)
             file.writer = file._connect(str(path))
             is_empty = not file.writer.execute("SELECT 1 FROM sqlite_schema").fetchall()
-            if not is_empty:
-                file._check_format(file_format, identity)
+            version = file_format.version if is_empty else file._check_format(file_format, identity)
             file.writer.executescript(PRAGMAS)
+            if version < file_format.version:
+                file._migrate(file_format, version)
             if is_empty:
                 file._create_schema(file_format, identity)
                 sync_directory(path.parent)
@@ -106,7 +111,7 @@ class SqliteFile:
 
     @classmethod
     def open_read_only(cls, path: Path, file_format: FileFormat) -> "SqliteFile":
-        """Open a file of any identity, also while its process runs."""
+        """Open a file of any identity, also while its process runs. It is not migrated."""
         file = cls(path)
         with file.close_on_error():
             file.writer = file.reader = file._connect(f"{path.absolute().as_uri()}?mode=ro")
@@ -184,12 +189,23 @@ class SqliteFile:
         self.writer.execute("COMMIT")
         self.identity = identity
 
-    def _check_format(self, file_format: FileFormat, identity: str | None) -> None:
+    def _migrate(self, file_format: FileFormat, version: int) -> None:
+        row = file_format.version, self.identity
+        with self.writer:
+            self.writer.execute("BEGIN")
+            for migrate in file_format.migrations[version - 1 :]:
+                migrate(self.writer)
+            self.writer.execute(
+                "UPDATE format SET version = ?, checksum = ?", (row[0], compute_checksum(*row))
+            )
+
+    def _check_format(self, file_format: FileFormat, identity: str | None) -> int:
+        """Return the file's version."""
         rows = self.writer.execute("SELECT version, identity, checksum FROM format").fetchall()
         if len(rows) != 1 or compute_checksum(*rows[0][:2]) != rows[0][2]:
             raise CorruptStorageError(f"{self.path}: the format row fails its checksum")
         version, self.identity, _ = rows[0]
-        if version != file_format.version:
+        if version != file_format.version and not 1 <= version <= len(file_format.migrations):
             raise InputError(
                 f"{self.path}: the file has format version {version}, "
                 f"but this release reads version {file_format.version}"
@@ -199,6 +215,7 @@ class SqliteFile:
                 f"{self.path}: the file belongs to {self.identity!r}, not to {identity!r}; "
                 "use the matching plan or an empty data directory"
             )
+        return int(version)
 
     def _set_aside(self, path: Path) -> None:
         # Renaming precedes closing, which would checkpoint the WAL into the file and delete it.
