@@ -53,6 +53,7 @@ def build_region_health(plan: DeskPlan, region: int, status: RegionStatus) -> Re
         silent_detectors=list_own_ids(health.engine.silent_slots),
         quarantined_detectors=list_own_ids(health.engine.quarantined_slots),
         bad_clock_detectors=list_own_ids(health.bad_clock_slots),
+        dropped_halo_regions=list(health.dropped_halo_regions),
         busiest_link_bytes_per_s=health.busiest_link_bytes_per_s,
         rejected_frame_count=health.rejected_frame_count,
         pending_reading_count=health.pending_reading_count,

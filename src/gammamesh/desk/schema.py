@@ -71,6 +71,7 @@ class DecisionRecord(Struct, kw_only=True, forbid_unknown_fields=True):
     cause: Cause | None
     unverified: list[UnverifiedItem]
     acceptance: Acceptance | None
+    time_correction_s: int
     received_s: float
     received_at: float
 
@@ -175,6 +176,7 @@ class RegionHealthRecord(Struct, kw_only=True):
     silent_detectors: list[str]
     quarantined_detectors: list[str]
     bad_clock_detectors: list[str]
+    dropped_halo_regions: list[int]
     busiest_link_bytes_per_s: int
     rejected_frame_count: int
     pending_reading_count: int

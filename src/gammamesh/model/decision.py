@@ -34,6 +34,7 @@ class Reason(StrEnum):
     BACKGROUND_ACCEPTED = "background_accepted"
     ACCEPTANCE_REVOKED = "acceptance_revoked"
     SCORING_FAULT = "scoring_fault"
+    LOG_GAP = "log_gap"
 
 
 class Cause(StrEnum):
@@ -110,6 +111,7 @@ class Decision(Struct, frozen=True, kw_only=True):
     `excluded_strength_cps` is the weakest strength excluded in all covered and slow cells.
     `acceptance` is the operator action that this decision logs. `split_count` is the number of
     splits of the region in its leader's plan, which selects the rectangle that it speaks for.
+    Adding `time_correction_s` to any of its times gives log time, which `evidence_checksum` uses.
     """
 
     region: int
@@ -132,3 +134,4 @@ class Decision(Struct, frozen=True, kw_only=True):
     unverified: tuple[UnverifiedItem, ...] = ()
     acceptance: Acceptance | None = None
     split_count: int = 0
+    time_correction_s: int = 0

@@ -63,7 +63,8 @@ class EngineHealth(Struct, frozen=True, kw_only=True):
 class RegionHealth(Struct, frozen=True, kw_only=True):
     """The leader's view. `replica_states` is indexed by rank.
 
-    `scoring_fault` names the exception that keeps the engine from scoring.
+    `scoring_fault` names the exception that keeps the engine from scoring. `dropped_halo_regions`
+    lists the neighbors whose readings do not reach the engine: they are silent or out of time sync.
     """
 
     engine: EngineHealth = EngineHealth()
@@ -74,3 +75,4 @@ class RegionHealth(Struct, frozen=True, kw_only=True):
     rejected_frame_count: int = 0
     pending_reading_count: int = 0
     scoring_fault: str | None = None
+    dropped_halo_regions: tuple[int, ...] = ()

@@ -72,6 +72,7 @@ DECISIONS = st.builds(
     unverified=st.lists(UNVERIFIED_ITEMS, max_size=4).map(tuple),
     acceptance=st.none() | ACCEPTANCES,
     split_count=st.integers(0, 5),
+    time_correction_s=st.sampled_from([0, 3, 2**32]),
 )
 
 

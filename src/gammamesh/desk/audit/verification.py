@@ -11,8 +11,8 @@ from msgspec import Struct
 from gammamesh.desk.audit.evidence import Evidence
 from gammamesh.engine.audit import Recomputation, recompute_sources
 from gammamesh.model.checksum import compute_evidence_checksum
-from gammamesh.model.decision import Source
-from gammamesh.model.reading import NO_READING
+from gammamesh.model.decision import Decision, Source
+from gammamesh.model.reading import NO_READING, Reading
 
 STATISTIC_FACTOR = 3
 
@@ -54,9 +54,7 @@ def verify_readings(evidence: Evidence) -> AuditReport:
         )
     elif not cited:
         mismatches.append("the alarm cites no readings")
-    elif (
-        checksum := compute_evidence_checksum(*zip(*cited, strict=True))
-    ) != decision.evidence_checksum:
+    elif (checksum := _compute_checksum(cited, decision)) != decision.evidence_checksum:
         mismatches.append(
             f"the cited counts have changed: their checksum is {checksum}, "
             f"and the alarm's is {decision.evidence_checksum}"
@@ -96,3 +94,9 @@ def list_source_mismatches(logged: Source, fit: Recomputation) -> list[str]:
     if high > STATISTIC_FACTOR * low and not (fit.has_weather and high == logged.statistic):
         mismatches.append(f"the statistic differs by more than a factor of {STATISTIC_FACTOR}")
     return [f"incident {logged.incident}: {mismatch}" for mismatch in mismatches]
+
+
+def _compute_checksum(cited: list[Reading], decision: Decision) -> int:
+    slots, times_s, counts = zip(*cited, strict=True)
+    log_times_s = [time_s + decision.time_correction_s for time_s in times_s]
+    return compute_evidence_checksum(slots, log_times_s, counts)

@@ -31,6 +31,10 @@ REGION_GAUGES: dict[
         "Detectors and nodes whose clocks are wrong.",
         lambda _, h: len(h.bad_clock_detectors) + sum(node.has_bad_clock for node in h.nodes),
     ),
+    "dropped_halos": (
+        "Adjacent regions whose border readings are missing or out of time sync.",
+        lambda _, h: len(h.dropped_halo_regions),
+    ),
     "impaired_nodes": (
         "Fusion nodes that are down, catching up or in an unknown state.",
         lambda _, h: sum(

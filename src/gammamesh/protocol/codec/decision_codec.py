@@ -4,8 +4,8 @@ Integers and batches are exact; batches are sorted by slot and time. Fractions k
 floats three significant digits, and positions 2% of their radius or better, from 0.1 m to 1 mm.
 The excluded strength is rounded up. Encoding a decoded decision gives the same bytes.
 
-The excluded strength, cause, unverified items, acceptance and split count are in a trailing
-extension. A decision without them ends before it, so it keeps the bytes that release 0.1.0 stored.
+The excluded strength, cause, unverified items, acceptance, split count and time correction are in a
+trailing extension. A decision without them ends before it, so it keeps the bytes of release 0.1.0.
 """
 
 import re
@@ -157,7 +157,7 @@ def _write_coordinate(writer: BitWriter, coordinate_m: float, steps_per_m: int) 
 def _write_extension(writer: BitWriter, decision: Decision) -> None:
     limit, acceptance = decision.excluded_strength_cps, decision.acceptance
     fields = decision.cause, decision.unverified, acceptance, decision.split_count
-    if not encode_limit(limit) and not any(fields):
+    if not (encode_limit(limit) or any(fields) or decision.time_correction_s):
         return
     writer.write_bits(1, 1)
     write_limit(writer, limit)
@@ -174,6 +174,7 @@ def _write_extension(writer: BitWriter, decision: Decision) -> None:
     if acceptance is not None:
         _write_acceptance(writer, acceptance, decision.time_s)
     writer.write_unsigned(decision.split_count)
+    writer.write_unsigned(decision.time_correction_s)
 
 
 def _read_extension(reader: BitReader, decision: Decision) -> Decision:
@@ -187,6 +188,7 @@ def _read_extension(reader: BitReader, decision: Decision) -> Decision:
         ),
         acceptance=_read_acceptance(reader, decision.time_s) if reader.read_bits(1) else None,
         split_count=reader.read_unsigned(),
+        time_correction_s=reader.read_unsigned(),
     )
 
 

@@ -46,6 +46,7 @@ def encode_health(health: RegionHealth) -> bytes:
     write_slots(writer, [slot for slot, _ in engine.detector_faults])
     for _, fault in engine.detector_faults:
         writer.write_unsigned(DETECTOR_FAULTS.index(fault), 2)
+    write_slots(writer, health.dropped_halo_regions)
     return writer.to_bytes() + (health.scoring_fault or "").encode()[:MAX_FAULT_TEXT_BYTES]
 
 
@@ -84,5 +85,6 @@ def decode_health(data: bytes) -> RegionHealth:
             for slot in read_slots(reader)
         ),
     )
+    health = replace(health, dropped_halo_regions=read_slots(reader))
     scoring_fault = reader.read_remaining_bytes().decode(errors="ignore") or None
     return replace(health, engine=engine, scoring_fault=scoring_fault)
