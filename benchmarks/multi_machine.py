@@ -34,8 +34,9 @@ from gammamesh.planning.deployment.planner import plan_deployment
 from gammamesh.planning.files.config_file import read_config
 from gammamesh.planning.files.site_file import read_site, write_site
 from gammamesh.runtime.clock import SiteClock
-from gammamesh.runtime.control import ControlDirectory, write_json
+from gammamesh.runtime.files import write_json
 from gammamesh.runtime.preparation import SiteInputs, calibrate_cluster
+from gammamesh.simulator.control import ControlDirectory
 from gammamesh.simulator.ground_truth.layouts import generate_site
 from gammamesh.simulator.ground_truth.scenario import Scenario
 from gammamesh.simulator.ground_truth.world import World

@@ -33,7 +33,8 @@ from gammamesh.model.address import get_desk_address, get_replica_address
 from gammamesh.planning.deployment.plan_files import read_process_plan
 from gammamesh.planning.files.site_file import read_site
 from gammamesh.runtime.clock import SiteClock
-from gammamesh.runtime.control import ControlDirectory, LinkCut, write_json
+from gammamesh.runtime.files import write_json
+from gammamesh.simulator.control import ControlDirectory, LinkCut
 from gammamesh.simulator.ground_truth.scenario import Scenario
 from gammamesh.simulator.ground_truth.world import World
 from gammamesh.simulator.processes import ProcessGroup, ProcessRecord

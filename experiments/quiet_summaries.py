@@ -32,8 +32,8 @@ from gammamesh.planning.deployment.planner import plan_deployment
 from gammamesh.protocol.codec import mesh_uplink as uplink
 from gammamesh.protocol.codec.frame import ADDRESSES
 from gammamesh.protocol.codec.mesh_control import Ack, SlotAck, encode_ack
-from gammamesh.protocol.link.host import StationHost
 from gammamesh.protocol.link.port import Priority, Radio
+from gammamesh.simulator.channel import EmulatedHost
 from gammamesh.simulator.ground_truth.events import draw_shower, draw_source, get_site_bounds
 from gammamesh.simulator.ground_truth.layouts import generate_site
 from gammamesh.simulator.ground_truth.scenario import Scenario
@@ -163,7 +163,7 @@ class Trial:
     def __init__(self, policy, deployment, site, states, baselines_cps):
         self.policy, self.random, self.now = policy, Random(0), 0.0
         self.split_random = np.random.default_rng(0)
-        self.host = StationHost(LOSSLESS, self.random)
+        self.host = EmulatedHost(LOSSLESS, self.random)
         self.points = np.column_stack([site.x_m, site.y_m])
         self.layouts = deployment.layouts
         self.monitors = [

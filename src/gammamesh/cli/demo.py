@@ -12,7 +12,7 @@ import typer
 from gammamesh.model.errors import InputError
 from gammamesh.planning.files.config_file import read_config
 from gammamesh.planning.files.site_file import write_site
-from gammamesh.runtime.control import write_json
+from gammamesh.runtime.files import write_json
 from gammamesh.runtime.preparation import SiteInputs
 from gammamesh.simulator.cluster import (
     Cluster,

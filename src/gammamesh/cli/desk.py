@@ -6,7 +6,14 @@ from typing import Annotated
 
 import typer
 
-from gammamesh.cli.node import ControlOption, DataOption, NameOption, PlanOption, read_role_plan
+from gammamesh.cli.node import (
+    ControlOption,
+    DataOption,
+    NameOption,
+    PlanOption,
+    read_role_plan,
+    select_runner,
+)
 from gammamesh.desk.client import check_url
 from gammamesh.desk.credentials import load_credentials
 from gammamesh.desk.geography import Geography
@@ -70,6 +77,8 @@ def run_command(
         outlines=[] if outlines is None else read_outlines(outlines, geography),
     )
     try:
-        run_desk(plan, geography, options, listener, data_directory, control_directory)
+        run_desk(
+            plan, geography, options, listener, data_directory, select_runner(control_directory)
+        )
     except* StorageError as errors:
         sys.exit(f"gammamesh: {errors.exceptions[0]}")

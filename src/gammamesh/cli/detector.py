@@ -7,7 +7,7 @@ from typing import Annotated
 
 import typer
 
-from gammamesh.cli.node import ControlOption, NameOption, PlanOption, read_role_plan
+from gammamesh.cli.node import ControlOption, NameOption, PlanOption, read_role_plan, select_runner
 from gammamesh.model.errors import InputError
 from gammamesh.runtime import count_input
 from gammamesh.runtime.real_detector import run_real_detector
@@ -43,6 +43,6 @@ def run_command(
     else:
         chunks = count_input.read_serial_port(count_input.open_serial_port(serial_path, baud_rate))
     batches = count_input.parse_counts(chunks)
-    if lost_count := run_real_detector(plan, batches, control_directory, is_paced):
+    if lost_count := run_real_detector(plan, batches, select_runner(control_directory), is_paced):
         print(f"gammamesh: {lost_count} readings were not acknowledged", file=sys.stderr)
         raise typer.Exit(1)

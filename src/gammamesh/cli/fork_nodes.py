@@ -32,6 +32,7 @@ def fork_nodes() -> None:
     requests = msgspec.json.decode(sys.stdin.buffer.read(), type=list[ForkRequest])
     importlib.import_module("gammamesh.cli.node")
     importlib.import_module("gammamesh.runtime.node")
+    importlib.import_module("gammamesh.simulator.runner")
     load_kernels()
     # A collection writes to every object that it visits, which would unshare its page.
     gc.freeze()

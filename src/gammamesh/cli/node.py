@@ -1,5 +1,6 @@
 """`gammamesh node`, and the options that all single-process commands share."""
 
+import functools
 from pathlib import Path
 from typing import Annotated
 
@@ -8,6 +9,7 @@ import typer
 from gammamesh.model.errors import InputError
 from gammamesh.model.plan import ProcessPlan, Role
 from gammamesh.planning.deployment.plan_files import read_process_plan
+from gammamesh.runtime.udp import RunnerFactory, UdpRunner
 
 PlanOption = Annotated[Path, typer.Option("--plan", help="The directory that `plan` wrote.")]
 NameOption = Annotated[str, typer.Option(help="This process's name in the plan.")]
@@ -16,7 +18,8 @@ ControlOption = Annotated[
     Path | None,
     typer.Option(
         "--control",
-        help="Simulated sites only: the directory with the site clock and injected faults.",
+        help="Simulated sites only: the directory with the site clock and injected faults. "
+        "It also turns on emulated frame loss.",
     ),
 ]
 
@@ -26,6 +29,15 @@ def read_role_plan(plan_directory: Path, name: str, role: Role) -> ProcessPlan:
     if plan.role != role:
         raise InputError(f"--name {name}: its role is {plan.role}; run `gammamesh {plan.role}`")
     return plan
+
+
+def select_runner(control_directory: Path | None) -> RunnerFactory:
+    """Only --control loads the simulator, so a deployment cannot emulate loss or faults."""
+    if control_directory is None:
+        return UdpRunner
+    from gammamesh.simulator.runner import join_cluster
+
+    return functools.partial(join_cluster, control_directory)
 
 
 def run_command(
@@ -39,4 +51,4 @@ def run_command(
     from gammamesh.runtime.node import run_node
 
     plan = read_role_plan(plan_directory, name, "node")
-    run_node(plan, plan_directory, data_directory, control_directory)
+    run_node(plan, plan_directory, data_directory, select_runner(control_directory))

@@ -9,7 +9,7 @@ from typing import Annotated, TypeVar
 import msgspec
 
 from gammamesh.model.errors import InputError
-from gammamesh.runtime.control import write_json
+from gammamesh.runtime.files import write_json
 
 CREDENTIALS_FILE_NAME = "credentials.json"
 CONTACT_FILE_NAME = "desk.json"

@@ -14,9 +14,9 @@ from gammamesh.desk.server import Listener, serve_http
 from gammamesh.desk.service import Desk, DeskOptions
 from gammamesh.model.address import get_desk_address
 from gammamesh.model.plan import ProcessPlan
-from gammamesh.runtime.control import join_cluster, write_json
+from gammamesh.runtime.files import write_json
 from gammamesh.runtime.logs import log_event
-from gammamesh.runtime.udp import UdpRunner, run_process
+from gammamesh.runtime.udp import RunnerFactory, run_process
 
 
 def run_desk(
@@ -25,15 +25,15 @@ def run_desk(
     options: DeskOptions,
     listener: Listener,
     data_directory: Path,
-    control_directory: Path | None,
+    create_runner: RunnerFactory,
 ) -> None:
     """Run until SIGTERM or SIGINT."""
     desk_plan = plan.desk
     assert desk_plan is not None, "a process with the role desk has a desk plan"
     store = open_store(data_directory, f"{plan.deployment_id}/desk", len(desk_plan.layouts))
     with contextlib.closing(store):
-        clock = join_cluster(control_directory, plan.name)
-        runner = UdpRunner(plan, clock, control_directory)
+        runner = create_runner(plan)
+        clock = runner.clock
 
         def create_link(mirror: Mirror) -> tuple[DeskLink, Callable[[], None]]:
             radio = runner.create_radio(get_desk_address(desk_plan.desk_index), desk_plan.link_keys)

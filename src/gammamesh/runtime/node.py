@@ -13,10 +13,9 @@ from gammamesh.model.plan import ProcessPlan, ReplicaPlan
 from gammamesh.planning.deployment.plan_files import read_calibration
 from gammamesh.region.replica import Replica
 from gammamesh.region.store import RegionWrite
-from gammamesh.runtime.control import join_cluster
 from gammamesh.runtime.kernels import load_kernels, release_compiler_pages
 from gammamesh.runtime.logs import log_event
-from gammamesh.runtime.udp import UdpRunner, run_process
+from gammamesh.runtime.udp import RunnerFactory, UdpRunner, run_process
 from gammamesh.storage.database import NodeDatabase
 from gammamesh.storage.errors import StorageError
 
@@ -95,14 +94,14 @@ class DurableReplica:
 
 
 def run_node(
-    plan: ProcessPlan, plan_directory: Path, data_directory: Path, control_directory: Path | None
+    plan: ProcessPlan, plan_directory: Path, data_directory: Path, create_runner: RunnerFactory
 ) -> None:
     """Run until SIGTERM or SIGINT. While the disk fails, the node is silent and keeps retrying."""
     regions = {replica.layout.region for replica in plan.replicas}
     calibrations = {region: read_calibration(plan_directory, region) for region in regions}
     load_kernels()
     release_compiler_pages()
-    runner = UdpRunner(plan, join_cluster(control_directory, plan.name), control_directory)
+    runner = create_runner(plan)
 
     def create_replica(replica_plan: ReplicaPlan, database: NodeDatabase) -> Replica:
         region = replica_plan.layout.region

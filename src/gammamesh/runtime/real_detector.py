@@ -1,18 +1,15 @@
 """The process of one real detector."""
 
 import asyncio
-import concurrent.futures
 import math
-import threading
 from collections.abc import Iterator
-from pathlib import Path
 
 from gammamesh.model.errors import InputError
 from gammamesh.model.plan import ProcessPlan
 from gammamesh.protocol.mesh.detector import DetectorStation
-from gammamesh.runtime.control import join_cluster
 from gammamesh.runtime.logs import log_event
-from gammamesh.runtime.udp import UdpRunner, run_process
+from gammamesh.runtime.threads import run_in_daemon_thread
+from gammamesh.runtime.udp import RunnerFactory, UdpRunner, run_process
 
 REPORT_INTERVAL_S = 1.0
 DISCARD_REPORT_INTERVAL_S = 60.0
@@ -77,25 +74,17 @@ class RealDetector:
 
 
 async def _take_batch(batches: Iterator[list[int]]) -> list[int] | None:
-    """Block in a daemon thread: an executor's thread would keep the process from exiting."""
-    future: concurrent.futures.Future[list[int] | None] = concurrent.futures.Future()
-
-    def take() -> None:
-        future.set_running_or_notify_cancel()
-        try:
-            future.set_result(next(batches, None))
-        except OSError as error:
-            future.set_exception(InputError(f"cannot read counts: {error.strerror}"))
-
-    threading.Thread(target=take, daemon=True).start()
-    return await asyncio.wrap_future(future)
+    try:
+        return await run_in_daemon_thread(lambda: next(batches, None))
+    except OSError as error:
+        raise InputError(f"cannot read counts: {error.strerror}") from None
 
 
 def run_real_detector(
-    plan: ProcessPlan, batches: Iterator[list[int]], control_directory: Path | None, is_paced: bool
+    plan: ProcessPlan, batches: Iterator[list[int]], create_runner: RunnerFactory, is_paced: bool
 ) -> int:
     """Run until `batches` ends or a signal arrives. Return the count that a drain left behind."""
-    runner = UdpRunner(plan, join_cluster(control_directory, plan.name), control_directory)
+    runner = create_runner(plan)
     detector = RealDetector(plan, runner, is_paced)
     run_process(
         plan.name, runner.run(), detector.record_until_drained(batches), detector.report_changes()

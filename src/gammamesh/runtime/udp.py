@@ -6,67 +6,53 @@ import math
 import os
 import random
 import signal
-import socket
 from collections import defaultdict
 from collections.abc import Callable, Coroutine
-from ipaddress import ip_address
-from pathlib import Path
 
-import msgspec
 import uvloop
 
-from gammamesh.model.errors import InputError
 from gammamesh.model.plan import LinkKeys, ProcessPlan
 from gammamesh.protocol.link.host import TICKS_PER_S, StationHost
 from gammamesh.protocol.link.port import Radio, Station
 from gammamesh.runtime.clock import SiteClock
-from gammamesh.runtime.control import ControlDirectory, Faults
 from gammamesh.runtime.datagram import pack_datagrams, unpack_datagram
+from gammamesh.runtime.endpoints import RouteTable, bind_socket
 from gammamesh.runtime.logs import log_event
 
-SOCKET_BUFFER_BYTES = 8 << 20
 RECEIVE_BYTES = 2048
 MAX_DATAGRAMS_PER_READ = 2048
 READ_DELAY_S = 0.003
 TIMER_RESOLUTION_S = 0.001
-FAULT_POLL_INTERVAL_S = 0.25
 GC_THRESHOLDS = (20_000, 20, 100)
 
 
 class UdpRunner:
     """Binds the plan's UDP port. Stations run while `run` is awaited.
 
-    `faults` follows the control directory, if there is one.
+    The defaults are those of a deployment: site time is Unix time, and no frame is dropped.
     """
 
     def __init__(
-        self, plan: ProcessPlan, clock: SiteClock, control_directory: Path | None = None
+        self, plan: ProcessPlan, clock: SiteClock | None = None, host: StationHost | None = None
     ) -> None:
-        self.clock = clock
-        self.host = StationHost(plan.config.radio, random.Random())
-        self.faults = Faults()
+        self.clock = clock or SiteClock()
+        self.host = host or StationHost(random.Random())
         self.sent_frame_count = self.sent_bytes = self.send_error_count = 0
         self._plan = plan
-        self._control = None if control_directory is None else ControlDirectory(control_directory)
-        self._socket = _bind_socket(plan)
-        endpoints = {
-            endpoint: _resolve_endpoint(*endpoint, self._socket.family)[1]
-            for endpoint in set(plan.routes.values())
-        }
-        self._routes = {address: endpoints[endpoint] for address, endpoint in plan.routes.items()}
+        self._socket = bind_socket(plan)
+        self._route_table = RouteTable(plan.routes, self._socket.family)
+        self._routes = self._route_table.routes
         self._failure: asyncio.Future[None] | None = None
         self._timer: asyncio.Handle | None = None
         self._timer_deadline = math.inf
         self._is_watching_socket = False
-        self._refresh_faults()
 
     def create_radio(self, address: int, link_keys: LinkKeys) -> Radio:
         return Radio(address, link_keys, self._plan.config.radio, os.urandom)
 
     def create_clock_reader(self, address: int) -> Callable[[], float]:
         """Return the wall clock of the station `address`, as site time."""
-        read_site_time = self.clock.read_site_time
-        return lambda: read_site_time() + self.faults.clock_offsets_s.get(address, 0.0)
+        return self.clock.read_site_time
 
     def add_station(self, station: Station) -> None:
         self.host.add_station(station, self.clock.get_now())
@@ -86,13 +72,11 @@ class UdpRunner:
         self._failure = loop.create_future()
         self._watch_socket(True)
         self._schedule_timer()
+        maintenance = asyncio.create_task(self._maintain())
         try:
-            timeout_s = None if self._control is None else FAULT_POLL_INTERVAL_S
-            while not self._failure.done():
-                await asyncio.wait([self._failure], timeout=timeout_s)
-                self._refresh_faults()
-            self._failure.result()
+            await asyncio.gather(self._failure, maintenance)
         finally:
+            maintenance.cancel()
             self._failure = None
             if self._timer is not None:
                 self._timer.cancel()
@@ -106,15 +90,9 @@ class UdpRunner:
                 unroutable_frame_count=self.host.unroutable_frame_count,
             )
 
-    def _refresh_faults(self) -> None:
-        try:
-            faults = None if self._control is None else self._control.read_changed_faults()
-        except msgspec.DecodeError as error:
-            log_event("faults_ignored", error=str(error))
-            return
-        if faults is not None:
-            self.faults = faults
-            self.host.is_link_cut = faults.is_link_cut if faults.cuts else None
+    async def _maintain(self) -> None:
+        """Do the background work of `run`."""
+        await self._route_table.follow_names()
 
     def _call_guarded(self, handle_event: Callable[[], None]) -> None:
         if self._failure is None or self._failure.done():
@@ -167,7 +145,8 @@ class UdpRunner:
         batches: dict[tuple[str, int], list[bytes]] = defaultdict(list)
         routes = self._routes
         for destination, frame in frames:
-            batches[routes[destination]].append(frame)
+            if endpoint := routes.get(destination):
+                batches[endpoint].append(frame)
         self.sent_frame_count += len(frames)
         for endpoint, batch in batches.items():
             self.sent_bytes += sum(map(len, batch))
@@ -193,6 +172,10 @@ class UdpRunner:
         )
 
 
+RunnerFactory = Callable[[ProcessPlan], UdpRunner]
+"""Called once a process has loaded. A simulated site's factory blocks until its clock starts."""
+
+
 def run_process(name: str, *coroutines: Coroutine[None, None, None]) -> None:
     """Run `coroutines` until one of them ends, or until SIGTERM or SIGINT."""
 
@@ -211,29 +194,3 @@ def run_process(name: str, *coroutines: Coroutine[None, None, None]) -> None:
     log_event("started", process=name, pid=os.getpid())
     uvloop.run(supervise())
     log_event("stopped", process=name)
-
-
-def _resolve_endpoint(host: str, port: int, family: int = 0) -> tuple[int, tuple[str, int]]:
-    """Return (address family, numeric endpoint)."""
-    try:
-        family, _, _, _, address = socket.getaddrinfo(host, port, family, socket.SOCK_DGRAM)[0]
-    except OSError as error:
-        raise InputError(f"host {host!r} of the plan: {error.strerror}") from None
-    return family, (str(address[0]), port)
-
-
-def _bind_socket(plan: ProcessPlan) -> socket.socket:
-    """Bind all interfaces unless the plan is local, since peers may reach this host through NAT."""
-    family, endpoint = _resolve_endpoint(plan.host, plan.udp_port)
-    is_loopback = plan.host in ("localhost", endpoint[0]) and ip_address(endpoint[0]).is_loopback
-    udp_socket = socket.socket(family, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
-    for option in (socket.SO_RCVBUF, socket.SO_SNDBUF):
-        udp_socket.setsockopt(socket.SOL_SOCKET, option, SOCKET_BUFFER_BYTES)
-    try:
-        udp_socket.bind(endpoint if is_loopback else ("", plan.udp_port))
-    except OSError as error:
-        udp_socket.close()
-        raise InputError(
-            f"{plan.name} cannot bind UDP {plan.host}:{plan.udp_port}: {error.strerror}"
-        ) from None
-    return udp_socket

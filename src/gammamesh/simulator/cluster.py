@@ -23,8 +23,9 @@ from gammamesh.model.errors import InputError
 from gammamesh.model.plan import ProcessPlan
 from gammamesh.runtime import preparation, resources
 from gammamesh.runtime.clock import SiteClock
-from gammamesh.runtime.control import ControlDirectory, write_json
+from gammamesh.runtime.files import write_json
 from gammamesh.runtime.preparation import SiteInputs
+from gammamesh.simulator.control import ControlDirectory
 from gammamesh.simulator.processes import (
     ClusterFile,
     ProcessGroup,

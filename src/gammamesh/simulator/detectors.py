@@ -9,8 +9,9 @@ from typing import TextIO
 from gammamesh.model.plan import DetectorPlan, ProcessPlan
 from gammamesh.protocol.mesh.detector import DetectorStation
 from gammamesh.runtime.clock import SiteClock
-from gammamesh.runtime.control import ControlDirectory, join_cluster
 from gammamesh.runtime.udp import UdpRunner, run_process
+from gammamesh.simulator.control import ControlDirectory
+from gammamesh.simulator.runner import SimulatedRunner, join_cluster
 
 CountSource = Callable[[int], Sequence[int]]
 """Returns one second's counts, in the order of the plan's detectors."""
@@ -76,6 +77,8 @@ class DetectorHost:
             self._history.flush()
 
     def _apply_power_faults(self) -> None:
+        if not isinstance(self._runner, SimulatedRunner):
+            return
         stopped_addresses = self._runner.faults.stopped_detectors
         if stopped_addresses == self._stopped_addresses:
             return
@@ -112,9 +115,9 @@ def run_detectors(
     """Play `count_source` from the current site time until `end_s`, then keep relaying."""
     control = None if control_directory is None else ControlDirectory(control_directory)
     is_first_start = control is not None and control.read_clock() is None
-    clock = join_cluster(control_directory, plan.name)
+    runner = UdpRunner(plan) if control_directory is None else join_cluster(control_directory, plan)
+    clock = runner.clock
     first_s = math.floor(clock.site_origin_s if is_first_start else clock.read_site_time())
-    runner = UdpRunner(plan, clock, control_directory)
     host = DetectorHost(plan, runner, history, is_first_start=is_first_start)
 
     async def play() -> None:

@@ -11,7 +11,7 @@ import typer
 
 from gammamesh.desk.exercise import ExerciseState, PlantedSource, get_state_path
 from gammamesh.model.site import RegionLayout, Site
-from gammamesh.runtime.control import write_json
+from gammamesh.runtime.files import write_json
 from gammamesh.simulator.cluster import Cluster, DecisionRecord
 from gammamesh.simulator.ground_truth.events import draw_position, get_site_bounds
 from gammamesh.simulator.ground_truth.layouts import Layout

@@ -18,7 +18,7 @@ from gammamesh.evaluation.history.files import History
 from gammamesh.evaluation.history.tables import Stamps
 from gammamesh.evaluation.simulation import cluster as cluster_module
 from gammamesh.evaluation.simulation.site import START_S, SiteSpec
-from gammamesh.runtime.control import LinkCut
+from gammamesh.simulator.control import LinkCut
 from gammamesh.simulator.ground_truth.scenario import Scenario, SourceTruth
 
 SPEC = SiteSpec(detector_count=25)

@@ -4,8 +4,8 @@ import math
 from random import Random
 
 from gammamesh.model.config.radio import RadioConfig
-from gammamesh.protocol.link.host import StationHost
 from gammamesh.protocol.link.port import Radio
+from gammamesh.simulator.channel import EmulatedHost
 
 LOSSLESS = RadioConfig(loss_fraction=0.0)
 
@@ -34,7 +34,7 @@ class Network:
     def __init__(self, config=LOSSLESS, seed=0):
         self.config = config
         self.random = Random(seed)
-        self.host = StationHost(config, self.random)
+        self.host = EmulatedHost(config, self.random)
         self.now = 0.0
         self.frames = []
 

@@ -15,10 +15,10 @@ from gammamesh.model.intervals import subtract_intervals
 from gammamesh.model.reading import NO_READING, LogPosition
 from gammamesh.planning.deployment.planner import plan_deployment
 from gammamesh.protocol.codec.frame import ADDRESSES
-from gammamesh.protocol.link.host import StationHost
 from gammamesh.protocol.link.port import Radio
 from gammamesh.protocol.mesh.detector import DetectorStation
 from gammamesh.protocol.mesh.gateway import MeshGateway
+from gammamesh.simulator.channel import EmulatedHost
 from tests.planning.sites import build_lattice, build_site
 
 SITE_ORIGIN_S = 1_800_000_000
@@ -146,7 +146,7 @@ class Region:
         self.is_checked = is_checked
         self.config = config
         self.random = Random(seed)
-        self.host = StationHost(config, self.random)
+        self.host = EmulatedHost(config, self.random)
         self.now = 0.0
         self.site_origin_s = SITE_ORIGIN_S
         self.ledger = LedgerModel()

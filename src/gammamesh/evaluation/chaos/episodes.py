@@ -8,8 +8,8 @@ from random import Random
 from gammamesh.evaluation.chaos.injector import Injector, cut_links
 from gammamesh.model.address import get_desk_address, is_detector
 from gammamesh.model.plan import DetectorPlan
-from gammamesh.runtime.control import Faults, LinkCut
 from gammamesh.runtime.datagram import unpack_datagram
+from gammamesh.simulator.control import Faults, LinkCut
 
 DEAD_DETECTOR_FRACTION = 0.3
 BAD_CLOCK_FRACTION = 0.1

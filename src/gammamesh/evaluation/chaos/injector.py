@@ -16,8 +16,8 @@ import psutil
 from gammamesh.evaluation.chaos.readers import Recording
 from gammamesh.evaluation.history.events import Fault, Recovery
 from gammamesh.model.address import get_desk_address, get_replica_address
-from gammamesh.runtime.control import ControlDirectory, Faults, LinkCut
 from gammamesh.runtime.resources import LOOPBACK
+from gammamesh.simulator.control import ControlDirectory, Faults, LinkCut
 from gammamesh.simulator.launched import LaunchedCluster
 from gammamesh.simulator.processes import ProcessGroup
 

@@ -5,7 +5,7 @@ from typing import Literal
 from msgspec import Struct
 
 from gammamesh.model.site import Bounds
-from gammamesh.runtime.control import LinkCut
+from gammamesh.simulator.control import LinkCut
 from gammamesh.simulator.ground_truth.scenario import SourceTruth
 
 FORMAT_VERSION = 1

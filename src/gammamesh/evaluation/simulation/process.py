@@ -10,6 +10,7 @@ from gammamesh.model.config import Config
 from gammamesh.model.plan import LinkKeys
 from gammamesh.protocol.link.host import TICKS_PER_S, StationHost
 from gammamesh.protocol.link.port import Radio
+from gammamesh.simulator.channel import EmulatedHost
 
 MAX_INBOX_FRAME_COUNT = 300
 """A paused process's socket buffer drops frames beyond this."""
@@ -62,7 +63,7 @@ class Process:
         environment = self._environment
         self.kill()
         self._origin_tick = environment.tick - environment.random.randrange(10**7)
-        self.host = StationHost(environment.config.radio, environment.random)
+        self.host = EmulatedHost(environment.config.radio, environment.random)
         self.host.is_link_cut = lambda *link: link in environment.cut_links
         self._add_stations(self.host)
         self.wake()

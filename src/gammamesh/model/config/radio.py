@@ -8,7 +8,10 @@ from gammamesh.model.config.section import Fraction, Positive, Section
 
 
 class RadioConfig(Section, frozen=True):
-    """The link rate and the emulated channel. The fractions are per frame and hop."""
+    """The link rate and the emulated channel. The fractions are per frame and hop.
+
+    Only `simulator.channel` reads the keys after `bytes_per_s`.
+    """
 
     bytes_per_s: Positive = 200.0
     loss_fraction: Fraction = 0.02

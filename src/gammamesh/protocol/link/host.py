@@ -1,19 +1,15 @@
-"""Drives many stations on one timer wheel and emulates the air between them.
+"""Drives many stations on one timer wheel.
 
 The UDP runtime and the deterministic simulation share this class. A frame leaves `advance` at its
-arrival time: its serialization time plus 20 to 50 ms. The receiving host applies loss, duplication
-and reordering, so a capture between hosts sees exactly the bytes that were transmitted.
+arrival time: its serialization time plus 20 to 50 ms. A host never drops a frame.
 """
 
 import math
-from collections.abc import Callable
 from heapq import heappop, heappush
 from random import Random
 
-from gammamesh.model.config.radio import RadioConfig
 from gammamesh.model.errors import ProtocolError
 from gammamesh.protocol.codec.frame import ADDRESSES, FRAME_OVERHEAD_BYTES, MAX_FRAME_BYTES
-from gammamesh.protocol.link.channel import Channel
 from gammamesh.protocol.link.port import Station
 
 INFINITY = math.inf
@@ -25,7 +21,7 @@ RANDOM_DELAY_S = 0.05 - MIN_DELAY_S - 1 / TICKS_PER_S
 NO_TICK = -(2**62)
 
 
-class _Entry:
+class StationEntry:
     __slots__ = ("address", "radio", "station", "tick")
 
     def __init__(self, station: Station) -> None:
@@ -38,25 +34,21 @@ class _Entry:
 class _Bucket:
     """The events of one tick."""
 
-    __slots__ = ("delayed_frames", "outgoing_frames", "timers")
+    __slots__ = ("outgoing_frames", "timers")
 
     def __init__(self) -> None:
-        self.timers: list[_Entry] = []
+        self.timers: list[StationEntry] = []
         self.outgoing_frames: list[tuple[int, bytes]] = []
-        self.delayed_frames: list[bytes] = []
 
 
 class StationHost:
     """Call `advance` after any `add_station`, `receive_frame` or `wake`, and at `get_deadline`."""
 
-    def __init__(self, config: RadioConfig, random_source: Random) -> None:
-        self.is_link_cut: Callable[[int, int], bool] | None = None
-        """Fault injection: a frame is lost if this is true of its (source, destination)."""
+    def __init__(self, random_source: Random) -> None:
         self.unroutable_frame_count = 0
-        self._channel = Channel(config, random_source)
         self._draw = random_source.random
-        self._entries: dict[int, _Entry] = {}
-        self._ready: dict[int, _Entry] = {}
+        self._entries: dict[int, StationEntry] = {}
+        self._ready: dict[int, StationEntry] = {}
         self._buckets: dict[int, _Bucket] = {}
         self._ticks: list[int] = []
         self._woken_at = 0.0
@@ -64,7 +56,7 @@ class StationHost:
     def add_station(self, station: Station, now: float) -> None:
         """Add `station`, in place of any other with its address."""
         self.remove_station(station.radio.address)
-        self._entries[station.radio.address] = _Entry(station)
+        self._entries[station.radio.address] = StationEntry(station)
         self.wake(station, now)
 
     def remove_station(self, address: int) -> None:
@@ -82,28 +74,16 @@ class StationHost:
             self._woken_at = now
 
     def receive_frame(self, frame: bytes, now: float) -> None:
-        """Pass `frame`, which may be arbitrary bytes, through the channel to its station."""
+        """Pass `frame`, which may be arbitrary bytes, to its station."""
         if not FRAME_OVERHEAD_BYTES <= len(frame) <= MAX_FRAME_BYTES:
             self.unroutable_frame_count += 1
             return
-        link = destination, source = ADDRESSES.unpack_from(frame)
+        destination, source = ADDRESSES.unpack_from(frame)
         entry = self._entries.get(destination)
         if entry is None:
             self.unroutable_frame_count += 1
             return
-        if self.is_link_cut is not None and self.is_link_cut(source, destination):
-            return
-        if source in entry.radio.link_keys and self._channel.draw_loss(link, now):
-            return
-        if not self._channel.is_disordered:
-            self._deliver_frame(entry, source, frame, now)
-            return
-        for delay_s in self._channel.draw_extra_delays():
-            if delay_s:
-                tick = math.floor((now + delay_s) * TICKS_PER_S) + 1
-                self._get_bucket(tick).delayed_frames.append(frame)
-            else:
-                self._deliver_frame(entry, source, frame, now)
+        self._accept_frame(entry, source, frame, now)
 
     def advance(self, now: float) -> list[tuple[int, bytes]]:
         """Poll the stations that are due. Return (destination, frame) for each arrival now."""
@@ -126,10 +106,6 @@ class StationHost:
                 if entry.tick == tick:
                     entry.tick = NO_TICK
                     self._ready[entry.address] = entry
-            for frame in bucket.delayed_frames:
-                destination, source = ADDRESSES.unpack_from(frame)
-                if destination in self._entries:
-                    self._deliver_frame(self._entries[destination], source, frame, now)
         return outgoing_frames
 
     def get_deadline(self) -> float:
@@ -138,7 +114,7 @@ class StationHost:
             return self._woken_at
         return self._ticks[0] / TICKS_PER_S if self._ticks else INFINITY
 
-    def _deliver_frame(self, entry: _Entry, source: int, frame: bytes, now: float) -> None:
+    def _accept_frame(self, entry: StationEntry, source: int, frame: bytes, now: float) -> None:
         is_new_session, messages = entry.radio.receive_frame(source, frame, now)
         self._ready[entry.address] = entry
         self._woken_at = now
@@ -150,7 +126,7 @@ class StationHost:
             except ProtocolError:
                 entry.radio.rejected_frame_count += 1
 
-    def _poll_station(self, entry: _Entry, now: float) -> None:
+    def _poll_station(self, entry: StationEntry, now: float) -> None:
         deadline = entry.station.poll(now)
         radio = entry.radio
         if radio.active_links:

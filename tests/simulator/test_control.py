@@ -2,7 +2,7 @@ import pytest
 
 from gammamesh.model.errors import InputError
 from gammamesh.runtime.clock import SiteClock
-from gammamesh.runtime.control import ControlDirectory, Faults, LinkCut, join_cluster
+from gammamesh.simulator.control import ControlDirectory, Faults, LinkCut
 
 GROUP = frozenset({1, 2})
 
@@ -42,9 +42,9 @@ def test_process_outlives_an_ended_launcher_only_if_the_clock_has_started(tmp_pa
     control = ControlDirectory(tmp_path)
     control.acquire_lock().close()
     with pytest.raises(InputError, match="launcher ended"):
-        join_cluster(tmp_path, "node-0")
+        control.join("node-0")
     clock = SiteClock(speed=4.0, site_origin_s=600.0, unix_origin_s=1000.0)
     control.write_clock(clock)
-    assert join_cluster(tmp_path, "node-0") == clock
+    assert control.join("node-0") == clock
     assert clock.convert_unix_time(1010.0) == 640.0
     assert control.list_markers("ready") == {"node-0"}

@@ -22,6 +22,7 @@ import msgspec
 
 from gammamesh.model.errors import InputError
 from gammamesh.runtime.clock import SiteClock
+from gammamesh.runtime.files import write_json
 
 CLOCK_POLL_INTERVAL_S = 0.1
 LOCK_TIMEOUT_S = 1.0
@@ -57,14 +58,6 @@ class Faults(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     def is_link_cut(self, source: int, destination: int) -> bool:
         return any(cut.matches(source, destination) for cut in self.cuts)
-
-
-def write_json(path: Path, document: object) -> None:
-    """Replace `path` atomically with a file that only its owner can read."""
-    temporary_path = path.with_name(f".{path.name}.tmp")
-    temporary_path.touch(mode=0o600)
-    temporary_path.write_bytes(msgspec.json.format(msgspec.json.encode(document)) + b"\n")
-    temporary_path.replace(path)
 
 
 class ControlDirectory:
@@ -149,13 +142,6 @@ class ControlDirectory:
         lock_file.close()
         if self.read_clock() is None:
             raise InputError(f"{self.path}: the launcher ended before it started the site clock")
-
-
-def join_cluster(control_directory: Path | None, name: str) -> SiteClock:
-    """Return the site clock: the launcher's once it starts, or Unix time in a deployment."""
-    if control_directory is None:
-        return SiteClock()
-    return ControlDirectory(control_directory).join(name)
 
 
 def _try_lock(file: BinaryIO, operation: int) -> bool:
