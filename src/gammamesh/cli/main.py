@@ -14,6 +14,7 @@ COMMANDS = {
     "generate": "Write the site, counts and truth of a simulated scenario.",
     "replay": "Run the detection engine offline on a count file.",
     "evaluate": "Measure detection against oracles and practical methods.",
+    "campaign": "Check the engine's promises on random compositions of events.",
     "plan": "Turn a site file into per-process configuration, keys and systemd units.",
     "coverage": "Draw the weakest detectable source at each position.",
     "node": "Run one fusion node of a deployment.",

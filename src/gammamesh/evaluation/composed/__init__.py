@@ -1,0 +1,1 @@
+"""Campaigns that check the engine's promises on composed scenarios."""

@@ -1,0 +1,1 @@
+"""A ground truth with random physics, and random compositions of events to run on it."""

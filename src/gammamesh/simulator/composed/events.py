@@ -1,0 +1,171 @@
+"""What happens in a scenario, apart from the physics that turns it into counts.
+
+Times are site seconds, and an event lasts from `first_s` up to but excluding `end_s`.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from enum import StrEnum
+from typing import Protocol, TypeVar
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from gammamesh.model.site import Bounds, RegionLayout, Site
+
+CALIBRATION_S = 1800
+"""Seconds at the start of each scenario without sources, showers or faults."""
+DAY_S = 86_400
+TARGET_STRENGTH_CPS = 3.5
+REFERENCE_DISTANCE_M = 25.0
+
+Floats = NDArray[np.float64]
+Counts = NDArray[np.int32]
+Point = tuple[float, float]
+
+
+class Event(Struct, frozen=True, kw_only=True):
+    first_s: int
+    end_s: int
+
+
+class Emitter(Event, frozen=True, kw_only=True):
+    """A point source. `kind` names the condition that it tests.
+
+    It moves from `origin_m` to `position_m` in its first `travel_s` seconds. `strength_cps` is the
+    excess at a nominal detector 25 m away in its weakest direction, and `beam_gain` times that in
+    its strongest. If `is_cancelled`, its container removes exactly the counts that it adds.
+    """
+
+    kind: str
+    position_m: Point
+    strength_cps: float
+    origin_m: Point | None = None
+    travel_s: int = 0
+    beam_gain: float = 1.0
+    is_cancelled: bool = False
+
+    @property
+    def rest_s(self) -> int:
+        """The first second at `position_m`."""
+        return self.first_s + self.travel_s
+
+    def compute_positions(self, times_s: NDArray[np.int64]) -> Floats:
+        """Return the positions [times, 2] in meters."""
+        remaining = np.clip((self.rest_s - times_s) / max(self.travel_s, 1), 0, 1)
+        offset_m = np.subtract(self.origin_m or self.position_m, self.position_m)
+        return np.asarray(self.position_m + remaining[:, None] * offset_m)
+
+
+class Shower(Event, frozen=True, kw_only=True):
+    """Rain over the whole site. `peak_rise` is the mean background's rise (0.3 = +30%)."""
+
+    peak_rise: float
+
+
+class Obstruction(Event, frozen=True, kw_only=True):
+    """A container stack or ship along the segment from `start_m` to `stop_m`.
+
+    It removes the fraction `depth` of the terrestrial background at the segment and half of that
+    `half_distance_m` away. It appears and disappears linearly over `ramp_s`.
+    """
+
+    start_m: Point
+    stop_m: Point
+    depth: float
+    half_distance_m: float
+    ramp_s: int
+
+
+class FaultKind(StrEnum):
+    STEP_UP = "step_up"
+    STEP_DOWN = "step_down"
+    MAST_STEP = "mast_step"
+    HEAT = "heat"
+    NOISY = "noisy"
+    ROW_BURSTS = "row_bursts"
+    SILENT = "silent"
+    ZERO = "zero"
+    STUCK = "stuck"
+    CORRUPT_READINGS = "corrupt_readings"
+    COUNTS_PER_MINUTE = "counts_per_minute"
+    MOVING_AVERAGE = "moving_average"
+    RUNNING_TOTAL = "running_total"
+    WRAPPING = "wrapping"
+    ZERO_WHEN_SATURATED = "zero_when_saturated"
+
+
+class CounterFault(Event, frozen=True, kw_only=True):
+    """The detectors in the site's `columns` misreport. `severity` is between 0 and 1."""
+
+    kind: FaultKind
+    columns: tuple[int, ...]
+    severity: float
+
+
+class Gap(Event, frozen=True, kw_only=True):
+    """The readings of `columns` are lost."""
+
+    columns: tuple[int, ...]
+
+
+class ClusterEvent(Event, frozen=True, kw_only=True):
+    """An event that changes how readings reach the engine, and not their values."""
+
+
+class Backlog(ClusterEvent, frozen=True, kw_only=True):
+    """The readings of `columns` are buffered, and arrive in the `drain_s` seconds from `end_s`."""
+
+    columns: tuple[int, ...]
+    drain_s: int
+    is_newest_first: bool
+
+
+class Congestion(ClusterEvent, frozen=True, kw_only=True):
+    """Each of `columns` delivers its readings late by the matching element of `delays_s`."""
+
+    columns: tuple[int, ...]
+    delays_s: tuple[int, ...]
+
+
+class Outage(ClusterEvent, frozen=True, kw_only=True):
+    """`region` has no leader. Its readings arrive `backlog_delay_s` after `end_s`."""
+
+    region: int
+    backlog_delay_s: int
+
+
+class Failover(ClusterEvent, frozen=True, kw_only=True):
+    """At `first_s` a follower leads `region`, or a node restored from a checkpoint does."""
+
+    region: int
+    is_restart: bool
+
+
+EventType = TypeVar("EventType", bound=Event)
+
+
+@dataclass(frozen=True)
+class Scenario:
+    """`water` lists rectangles without terrestrial background. `seed` is for the physics."""
+
+    site: Site
+    water: tuple[Bounds, ...]
+    layouts: tuple[RegionLayout, ...]
+    events: tuple[Event, ...]
+    end_s: int
+    seed: int
+
+    def list_events(self, event_type: type[EventType]) -> list[EventType]:
+        return [event for event in self.events if isinstance(event, event_type)]
+
+
+class GroundTruth(Protocol):
+    """The physics of one scenario: its background, emitters, showers and obstructions."""
+
+    def generate_counts(self, first_s: int, end_s: int) -> Counts:
+        """Return healthy detectors' counts [seconds, site columns]. Calls are consecutive."""
+
+
+GroundTruthFactory = Callable[[Scenario], GroundTruth]

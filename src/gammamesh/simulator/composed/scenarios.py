@@ -1,0 +1,164 @@
+"""The scenario of each campaign. `index` cycles through a campaign's conditions."""
+
+from gammamesh.simulator.composed.composer import FOREVER_S, Composer
+from gammamesh.simulator.composed.conditions import (
+    STARTUP_S,
+    Condition,
+    add_disturbances,
+    add_source,
+    add_weather,
+)
+from gammamesh.simulator.composed.events import (
+    CALIBRATION_S,
+    DAY_S,
+    TARGET_STRENGTH_CPS,
+    FaultKind,
+    Scenario,
+)
+from gammamesh.simulator.composed.fields import draw_log_uniform
+
+READY_S = CALIBRATION_S + STARTUP_S
+WEEK_S = 7 * DAY_S
+STALE_S = 1800
+WEATHERS = (Condition.DRY, Condition.FIRST_SHOWER, Condition.LEARNED_SHOWER)
+DELAY_CONDITIONS = (*WEATHERS[1:], Condition.AFTER_SHOWER, Condition.GAP)
+
+
+def compose_mixture(composer: Composer, index: int) -> Scenario:
+    """Sources under one condition and random disturbances, watched for 25 to 60 minutes."""
+    condition = list(Condition)[index % len(Condition)]
+    time_s = settled_s = add_weather(composer, condition)
+    has_companion = condition in (Condition.BESIDE_HOTSPOT, Condition.SUCCESSOR, Condition.MOVING)
+    for position_m in composer.draw_separate_positions(1 if has_companion else 3):
+        arrival_s = time_s + composer.draw_integer(0, 60)
+        strength_cps = composer.draw_strength()
+        settled_s = max(
+            settled_s, add_source(composer, condition, position_m, arrival_s, strength_cps)
+        )
+        if condition is not Condition.PAST:
+            add_disturbances(composer, position_m, arrival_s)
+    return composer.build_scenario(settled_s + composer.draw_integer(1500, 3600))
+
+
+def compose_failovers(composer: Composer, index: int) -> Scenario:
+    """Two sources under one condition, and a restart or leader change in every region."""
+    excluded = (Condition.RESTART, Condition.LEADER_CHANGE, Condition.CANCELLED, Condition.PAST)
+    conditions = [condition for condition in Condition if condition not in excluded]
+    condition = conditions[index % len(conditions)]
+    time_s = end_s = add_weather(composer, condition)
+    source_count = 1 if condition in (Condition.BESIDE_HOTSPOT, Condition.SUCCESSOR) else 2
+    for number, position_m in enumerate(composer.draw_separate_positions(4)):
+        settled_s = time_s
+        if number < source_count:
+            settled_s = add_source(
+                composer, condition, position_m, time_s, composer.draw_strength()
+            )
+        failover_s = composer.draw_item([time_s, settled_s]) + composer.draw_duration(1, 1500) - 30
+        composer.add_failover(position_m, failover_s, composer.draw_boolean(0.5))
+        end_s = max(end_s, settled_s, failover_s)
+    return composer.build_scenario(end_s + 1200)
+
+
+def compose_hotspot(composer: Composer, index: int) -> Scenario:
+    """A strong source whose readings are late and whose region, or a neighbor, has no leader."""
+    position_m = composer.draw_position()
+    time_s = add_weather(composer, Condition.FIRST_SHOWER if index % 4 == 3 else Condition.DRY)
+    composer.add_hotspot(position_m, time_s)
+    composer.add_congestion(position_m, time_s, time_s + composer.draw_integer(60, 600))
+    if composer.draw_boolean(0.5):
+        first_s = time_s + composer.draw_integer(-60, 60)
+        end_s = first_s + composer.draw_duration(20, 400)
+        composer.add_backlog(composer.draw_area(position_m), first_s, end_s)
+    for kind in (FaultKind.WRAPPING, FaultKind.ZERO_WHEN_SATURATED):
+        if composer.draw_boolean(0.2):
+            composer.add_fault(kind, position_m, CALIBRATION_S, FOREVER_S)
+    failed_m = composer.draw_item([position_m, position_m, composer.draw_position()])
+    first_s = time_s + composer.draw_integer(-30, 30)
+    end_s = first_s + composer.draw_duration(8, 400)
+    composer.add_outage(failed_m, first_s, end_s)
+    composer.add_failover(failed_m, end_s, composer.draw_boolean(0.5))
+    return composer.build_scenario(time_s + 1500)
+
+
+def compose_succession(composer: Composer, index: int) -> Scenario:
+    """A source that leaves, and another that arrives 100 to 300 m away within 10 minutes."""
+    time_s = add_weather(composer, WEATHERS[index % len(WEATHERS)])
+    position_m = composer.draw_position()
+    add_source(composer, Condition.SUCCESSOR, position_m, time_s, composer.draw_strength())
+    return composer.build_scenario(time_s + 900)
+
+
+def compose_removals(composer: Composer, index: int) -> Scenario:
+    """Three sources that stand for 5 to 60 minutes and leave, in dry weather or in rain."""
+    condition = WEATHERS[index % len(WEATHERS)]
+    time_s = add_weather(composer, condition)
+    time_s += 3600 if condition is Condition.DRY else 0
+    for position_m in composer.draw_separate_positions(3):
+        end_s = time_s + composer.draw_integer(0, 120)
+        first_s = max(CALIBRATION_S, end_s - composer.draw_duration(300, 3600))
+        strength_cps = draw_log_uniform(composer.generator, TARGET_STRENGTH_CPS, 50)
+        composer.add_emitter(condition.value, position_m, strength_cps, first_s, end_s)
+    return composer.build_scenario(time_s + 120 + STALE_S + 60)
+
+
+def compose_standing_sources(composer: Composer, index: int) -> Scenario:
+    """Two sources that stand for 25 hours of natural weather and faults."""
+    time_s = add_weather(composer, Condition.DRY)
+    for position_m in composer.draw_separate_positions(2):
+        composer.add_emitter("standing", position_m, composer.draw_strength(), time_s)
+    composer.add_natural_events(time_s + DAY_S + 3600)
+    return composer.build_scenario(time_s + DAY_S + 3600)
+
+
+def compose_quiet_week(composer: Composer, index: int) -> Scenario:
+    """A week of natural weather and faults, without a source."""
+    composer.add_natural_events(CALIBRATION_S + WEEK_S)
+    return composer.build_scenario(CALIBRATION_S + WEEK_S)
+
+
+def compose_yard(composer: Composer, index: int) -> Scenario:
+    """Six hours in which stacks come and go at 30 positions. Half stood in the calibration."""
+    last_move_s = CALIBRATION_S + 6 * 3600
+    for _ in range(30):
+        position_m = composer.draw_position()
+        time_s = (
+            -FOREVER_S
+            if composer.draw_boolean(0.5)
+            else composer.draw_integer(READY_S, last_move_s)
+        )
+        while time_s < last_move_s:
+            end_s = max(time_s, CALIBRATION_S) + composer.draw_duration(1200, 6 * 3600)
+            composer.add_stack(position_m, time_s, end_s if end_s < last_move_s else FOREVER_S)
+            time_s = end_s + composer.draw_duration(1200, 6 * 3600)
+    if index % 4 == 3:
+        composer.add_shower(composer.draw_integer(READY_S, last_move_s))
+    return composer.build_scenario(last_move_s + 2400)
+
+
+def compose_dry_sources(composer: Composer, index: int) -> Scenario:
+    """A dry hour or more without a source, then a target source in each region."""
+    time_s = READY_S + composer.draw_integer(3600, 5400)
+    for position_m in composer.draw_separate_positions(4):
+        arrival_s = time_s + composer.draw_integer(0, 60)
+        composer.add_emitter(Condition.DRY.value, position_m, TARGET_STRENGTH_CPS, arrival_s)
+    return composer.build_scenario(time_s + 960)
+
+
+def compose_weather_sources(composer: Composer, index: int) -> Scenario:
+    """Target sources in rising rain, in the hour after it or in a dry gap of the whole site."""
+    condition = DELAY_CONDITIONS[index % len(DELAY_CONDITIONS)]
+    time_s = end_s = add_weather(composer, condition)
+    if condition is Condition.GAP:
+        end_s += composer.draw_duration(60, 6300)
+        composer.add_site_gap(time_s - composer.draw_duration(1, STARTUP_S), end_s)
+    for position_m in composer.draw_separate_positions(4):
+        composer.add_emitter(condition.value, position_m, TARGET_STRENGTH_CPS, time_s)
+    return composer.build_scenario(end_s + 900)
+
+
+def compose_showers(composer: Composer, index: int) -> Scenario:
+    """Three showers, hours apart, without a source."""
+    time_s = READY_S
+    for _ in range(3):
+        time_s = composer.add_shower(time_s).end_s + composer.draw_integer(9000, 12_000)
+    return composer.build_scenario(time_s - 5400)
