@@ -9,7 +9,8 @@ import typer
 
 from gammamesh.cli.node import ControlOption, NameOption, PlanOption, read_role_plan, select_runner
 from gammamesh.model.errors import InputError
-from gammamesh.runtime import count_input
+from gammamesh.runtime.instrument.lines import parse_counts
+from gammamesh.runtime.instrument.port import open_serial_port, read_descriptor, read_serial_port
 from gammamesh.runtime.real_detector import run_real_detector
 
 
@@ -39,10 +40,10 @@ def run_command(
         )
     if serial_path is None:
         is_paced |= stat.S_ISREG(os.fstat(sys.stdin.fileno()).st_mode)
-        chunks = count_input.read_descriptor(sys.stdin.fileno())
+        chunks = read_descriptor(sys.stdin.fileno())
     else:
-        chunks = count_input.read_serial_port(count_input.open_serial_port(serial_path, baud_rate))
-    batches = count_input.parse_counts(chunks)
+        chunks = read_serial_port(open_serial_port(serial_path, baud_rate))
+    batches = parse_counts(chunks)
     if lost_count := run_real_detector(plan, batches, select_runner(control_directory), is_paced):
         print(f"gammamesh: {lost_count} readings were not acknowledged", file=sys.stderr)
         raise typer.Exit(1)

@@ -7,6 +7,8 @@ from collections.abc import Iterator
 from gammamesh.model.errors import InputError
 from gammamesh.model.plan import ProcessPlan
 from gammamesh.protocol.mesh.detector import DetectorStation
+from gammamesh.runtime.instrument.plausibility import PlausibilityCheck
+from gammamesh.runtime.instrument.timing import BurstAssembler, DatedCount
 from gammamesh.runtime.logs import log_event
 from gammamesh.runtime.threads import run_in_daemon_thread
 from gammamesh.runtime.udp import RunnerFactory, UdpRunner, run_process
@@ -23,6 +25,7 @@ class RealDetector:
         (detector,) = plan.detectors
         self._runner = runner
         self._is_paced = is_paced
+        self._plausibility = PlausibilityCheck()
         self.abandoned_count = 0
         self.station = DetectorStation(
             detector,
@@ -35,21 +38,43 @@ class RealDetector:
     async def record_until_drained(self, batches: Iterator[list[int]]) -> None:
         """Record `batches` until they end, then wait for their acknowledgement."""
         clock = self._runner.clock
-        while (counts := await _take_batch(batches)) is not None:
-            for index, count in enumerate(counts):
-                # Lines that arrive together were held up, and belong to the preceding seconds.
-                age_s = len(counts) - 1.0 - index
-                if self._is_paced:
-                    end_s = math.floor(clock.read_site_time()) + 1
-                    while (age_s := clock.read_site_time() - end_s) < 0:
-                        await asyncio.sleep(-age_s / clock.speed)
-                self.station.record_count(count, clock.get_now(), age_s)
-                self._runner.wake(self.station)
+        await (self._record_paced if self._is_paced else self._record_arrivals)(batches)
         log_event("input_ended", unacknowledged_count=self.station.unacknowledged_count)
         timeout_at = clock.get_now() + DRAIN_TIMEOUT_S
         while self.station.unacknowledged_count and clock.get_now() < timeout_at:
             await asyncio.sleep(REPORT_INTERVAL_S / clock.speed)
         self.abandoned_count = self.station.unacknowledged_count
+
+    async def _record_paced(self, batches: Iterator[list[int]]) -> None:
+        clock = self._runner.clock
+        while (counts := await _take_batch(batches)) is not None:
+            for count in counts:
+                end_s = math.floor(clock.read_site_time()) + 1
+                while (age_s := clock.read_site_time() - end_s) < 0:
+                    await asyncio.sleep(-age_s / clock.speed)
+                self._record_counts([(count, clock.get_now() - age_s)])
+
+    async def _record_arrivals(self, batches: Iterator[list[int]]) -> None:
+        clock = self._runner.clock
+        assembler = BurstAssembler(clock.get_now())
+        while True:
+            batch = asyncio.create_task(_take_batch(batches))
+            if assembler.deadline < math.inf:
+                timeout_s = (assembler.deadline - clock.get_now()) / clock.speed
+                await asyncio.wait([batch], timeout=timeout_s)
+                if not batch.done():
+                    self._record_counts(assembler.release_counts())
+            if (counts := await batch) is None:
+                self._record_counts(assembler.release_counts())
+                return
+            self._record_counts(assembler.add_counts(counts, clock.get_now()))
+
+    def _record_counts(self, counts: list[DatedCount]) -> None:
+        now = self._runner.clock.get_now()
+        for count, ended_at in counts:
+            self._plausibility.observe_count(count, ended_at)
+            self.station.record_count(count, now, now - ended_at)
+        self._runner.wake(self.station)
 
     async def report_changes(self) -> None:
         """Log the state whenever it changes, and discarded counts at most once a minute."""

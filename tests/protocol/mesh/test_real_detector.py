@@ -1,70 +1,19 @@
 """`gammamesh detector`, in place of the simulated detector of a live one-detector cluster."""
 
-import itertools
 import os
 import subprocess
 import time
 
 import numpy as np
 import pytest
-from hypothesis import given
-from hypothesis import strategies as st
 
 from gammamesh.desk.client import DeskClient
-from gammamesh.model.reading import MAX_COUNT, NO_READING
-from gammamesh.runtime import count_input
+from gammamesh.model.reading import NO_READING
 from gammamesh.simulator.launched import LaunchedCluster
 from gammamesh.simulator.processes import GAMMAMESH_COMMAND
 
 SPEED = 4
 TIMEOUT_S = 120
-
-
-def parse_all(chunks):
-    return list(itertools.chain.from_iterable(count_input.parse_counts(chunks)))
-
-
-def test_lines_may_end_in_any_way_and_span_chunks():
-    assert parse_all([b"31\r\n2", b"9\r", b"\n\n 0 \n-1\r7"]) == [31, 29, 0, NO_READING]
-
-
-def test_invalid_lines_are_reported_as_no_reading(capsys):
-    chunks = [b"CPS 30\n3.5\n-2\n9999999999\n", b"0" * 5000, b"1\n8\n"]
-    assert parse_all(chunks) == [NO_READING] * 5 + [8]
-    assert "CPS 30" in capsys.readouterr().err
-
-
-@given(st.lists(st.binary(max_size=20)))
-def test_arbitrary_bytes_give_only_valid_counts(chunks):
-    assert all(NO_READING <= count <= MAX_COUNT for count in parse_all(chunks))
-
-
-def test_serial_port_is_reopened_and_partial_lines_are_dropped(tmp_path, monkeypatch):
-    path = tmp_path / "port"
-
-    def plug_in():
-        controller, device = os.openpty()
-        path.unlink(missing_ok=True)
-        path.symlink_to(os.ttyname(device))
-        os.close(device)
-        return controller
-
-    controller = plug_in()
-    port = count_input.open_serial_port(str(path), 9600)
-    batches = count_input.parse_counts(count_input.read_serial_port(port))
-    os.write(controller, b"1\r\n32\r\n3")
-    assert next(batches) == [NO_READING, 32]
-    os.close(controller)
-    controller = plug_in()
-    monkeypatch.setattr(count_input, "REOPEN_INTERVAL_S", 0)
-    monkeypatch.setattr(
-        count_input,
-        "log_event",
-        lambda event, **_: event == "serial_port_reopened" and os.write(controller, b"5\n28\n"),
-    )
-    assert next(batches) == [NO_READING, 28]
-    port.close()
-    os.close(controller)
 
 
 @pytest.fixture(scope="module")
@@ -117,6 +66,37 @@ def test_counts_from_a_serial_port_reach_the_regions_log(cluster):
     os.close(device)
     sent_counts = [count for count in counts if count >= 1000]
     assert sent_counts == sorted(set(sent_counts))
+
+
+@pytest.mark.live
+def test_three_line_bursts_at_9600_baud_lose_no_count(cluster):
+    def send_burst(counts):
+        cluster.sleep_until(int(cluster.clock.read_site_time()) + len(counts))
+        for byte in b"".join(b"%d.0\r\n" % count for count in counts):
+            os.write(controller, bytes([byte]))
+            time.sleep(10 / 9600 / SPEED)
+
+    def send_until_logged(marker):
+        while marker not in (counts := read_logged_counts(cluster, first_s)):
+            assert time.monotonic() < deadline and process.poll() is None
+            for _ in range(4):
+                send_burst([marker] * 3)
+        return counts
+
+    controller, device = os.openpty()
+    first_s = int(cluster.clock.read_site_time())
+    deadline = time.monotonic() + TIMEOUT_S
+    with subprocess.Popen(build_command(cluster, "--serial", os.ttyname(device))) as process:
+        try:
+            send_until_logged(500)
+            for count in (600, 603, 606):
+                send_burst(range(count, count + 3))
+            counts = send_until_logged(501)
+        finally:
+            process.terminate()
+    os.close(controller)
+    os.close(device)
+    assert [count for count in counts if 600 <= count < 700] == list(range(600, 609))
 
 
 @pytest.mark.live

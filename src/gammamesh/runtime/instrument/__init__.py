@@ -1,0 +1,1 @@
+"""Counts from a real instrument: its port, line formats, timing and plausibility."""

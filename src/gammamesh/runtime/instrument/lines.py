@@ -1,0 +1,102 @@
+"""The line formats of counters: a bare number, or fields of which one is labelled CPS."""
+
+import re
+from collections.abc import Iterable, Iterator
+
+from gammamesh.model.reading import MAX_COUNT, NO_READING
+from gammamesh.runtime.logs import log_event
+
+MAX_LINE_BYTES = 256
+LOST_BYTES = b"\0"
+"""Stands for lost bytes, and so makes the line that holds it invalid."""
+
+LINE_END = re.compile(rb"[\r\n]")
+NUMBER = re.compile(rb"[-+]?\d+(?:\.\d*)?(?:e[-+]?\d+)?")
+UNIT = re.compile(rb"cp[sm]|\S{0,2}(?:sv|r|gy)/hr?")
+ASSIGNMENT = re.compile(rb'(?<![a-z_])cps"?\s*[:=]\s*"?(\S*?)(?:["};\s]|,(?!\d)|$)')
+FIELD_SEPARATOR = re.compile(rb'[\s,;:="{}]+|(?<=\d)(?=cp[sm])')
+TIME_OF_DAY = re.compile(rb"\d\d:\d\d:\d\d\S*?(?=[\s,;])")
+
+
+class OtherUnitError(ValueError):
+    """The line has only values in other units than counts per second."""
+
+
+def parse_line(line: bytes) -> int:
+    """Return the count in `line`, or raise a ValueError that names the cause."""
+    if len(line) > MAX_LINE_BYTES:
+        raise ValueError(f"the line exceeds {MAX_LINE_BYTES} bytes; check --baud")
+    line = line.lower()
+    assignment = ASSIGNMENT.search(line)
+    text = assignment[1] if assignment else line if NUMBER.fullmatch(line) else _find_field(line)
+    if not NUMBER.fullmatch(text) or not NO_READING <= (value := float(text)) <= MAX_COUNT:
+        raise ValueError(f"expected a count from 0 to {MAX_COUNT}, or {NO_READING}")
+    if not value.is_integer():
+        raise ValueError("the value is fractional, so not counts per second but an average or dose")
+    return int(value)
+
+
+def _find_field(line: bytes) -> bytes:
+    """Return the value labelled CPS, in a line whose units all precede or all follow a value."""
+    fields = [b"", b"", *filter(None, FIELD_SEPARATOR.split(TIME_OF_DAY.sub(b"", line))), b"", b""]
+    is_number = [NUMBER.fullmatch(field) is not None for field in fields]
+    unit_indexes = [index for index, field in enumerate(fields) if UNIT.fullmatch(field)]
+    if not unit_indexes:
+        raise ValueError("expected a number, or a field labelled CPS")
+    if b"cps" not in fields:
+        unit = fields[unit_indexes[0]].decode("ascii", "replace")
+        raise OtherUnitError(f"the value is in {unit}, not counts per second")
+    steps = [step for step in (1, -1) if all(is_number[index + step] for index in unit_indexes)]
+    index = fields.index(b"cps")
+    # A second adjacent number may be a group of thousands or a decimal part.
+    if len(steps) != 1 or is_number[index + 2 * steps[0]]:
+        raise ValueError("it is ambiguous which number is labelled CPS")
+    return fields[index + steps[0]]
+
+
+def parse_counts(chunks: Iterable[bytes]) -> Iterator[list[int]]:
+    """Yield the counts that each chunk completes.
+
+    An invalid line is NO_READING. A line in other units stands for no second, since some counters
+    print one beside each count.
+    """
+    invalid_count, has_seen_count = 0, False
+    for lines in _split_lines(chunks):
+        counts = []
+        for line in lines:
+            if LOST_BYTES in line and len(line) <= MAX_LINE_BYTES:
+                counts.append(NO_READING)
+                continue
+            try:
+                counts.append(parse_line(line))
+                has_seen_count = True
+            except ValueError as error:
+                if not isinstance(error, OtherUnitError):
+                    counts.append(NO_READING)
+                elif has_seen_count:
+                    continue
+                invalid_count += 1
+                # Logging the 1st, 2nd, 4th, ... keeps a wrong baud rate from flooding the log.
+                if invalid_count.bit_count() == 1:
+                    log_event(
+                        "line_is_not_a_count",
+                        line=line[:MAX_LINE_BYTES].decode("ascii", "backslashreplace"),
+                        cause=str(error),
+                        invalid_count=invalid_count,
+                    )
+        if counts:
+            yield counts
+
+
+def _split_lines(chunks: Iterable[bytes]) -> Iterator[list[bytes]]:
+    """Yield each chunk's complete, non-blank lines. An overlong line comes once, without delay."""
+    remainder, is_skipping = b"", False
+    for chunk in chunks:
+        *lines, remainder = LINE_END.split(remainder + chunk)
+        if is_skipping and lines:
+            lines, is_skipping = lines[1:], False
+        if len(remainder) > MAX_LINE_BYTES:
+            lines += [] if is_skipping else [remainder]
+            remainder, is_skipping = b"", True
+        stripped = (line if len(line) > MAX_LINE_BYTES else line.strip() for line in lines)
+        yield list(filter(None, stripped))
