@@ -32,3 +32,14 @@ UNEVEN_SITES = {
     ),
     "channel": build_site(build_lattice(70, 2), build_lattice(70, 2, origin_m=(0, 260))),
 }
+
+
+def edit_site(site, removed_ids=(), **positions):
+    rows = dict(zip(site.ids, zip(site.x_m, site.y_m, strict=True), strict=True)) | positions
+    rows = {name: position for name, position in rows.items() if name not in removed_ids}
+    x_m, y_m = np.array(list(rows.values()), float).T
+    return Site(tuple(rows), x_m, y_m, np.full(len(rows), 4.0))
+
+
+def extend_site(site, points):
+    return edit_site(site, **{f"d{row}": point for row, point in enumerate(points, len(site.ids))})

@@ -1,5 +1,6 @@
 import csv
 import io
+import re
 from collections import Counter
 
 import numpy as np
@@ -12,6 +13,7 @@ from gammamesh.planning.deployment.plan_files import read_calibration, read_proc
 from gammamesh.planning.files.site_file import write_site
 from gammamesh.simulator.ground_truth.layouts import generate_site
 from tests.planning.invariants import check_processes, list_link_keys
+from tests.planning.sites import build_lattice, build_site
 
 HEADER = "name,role,host,udp_port,failure_domain,region\n"
 OTHER_ROWS = "desk,desk,192.0.2.200,8610\nsimulator,detectors,192.0.2.201,8610\n"
@@ -43,13 +45,24 @@ def read_processes(tmp_path):
     return {path.stem: read_process_plan(directory, path.stem) for path in directory.glob("*.plan")}
 
 
-def test_filled_template_gives_one_process_per_device(tmp_path):
-    rows = list(csv.DictReader(io.StringIO(run_plan("--template"))))
+def fill_template(tmp_path, template):
+    rows = list(csv.DictReader(io.StringIO(template)))
     with (tmp_path / "hosts.csv").open("w") as file:
         writer = csv.DictWriter(file, rows[0])
         writer.writeheader()
-        for index, row in enumerate(rows):
-            writer.writerow(row | {"host": f"host{index}.test", "failure_domain": index % 3})
+        for row in rows:
+            blanks = {"host": f"{row['name']}.test", "failure_domain": row["name"]}
+            writer.writerow(row if row["host"] else row | blanks)
+    return rows
+
+
+def append_detectors(tmp_path, points):
+    with (tmp_path / "site.csv").open("a") as file:
+        file.writelines(f"new{row},{x_m},{y_m},4\n" for row, (x_m, y_m) in enumerate(points))
+
+
+def test_filled_template_gives_one_process_per_device(tmp_path):
+    rows = fill_template(tmp_path, run_plan("--template"))
     run_plan("plan --hosts hosts.csv")
     processes = read_processes(tmp_path)
     assert len(processes) == 208
@@ -178,3 +191,67 @@ def test_unsafe_revisions_are_refused(tmp_path):
     with pytest.raises(InputError, match="would retire 100"):
         run_plan("plan --revise")
     assert "Retired (100)" in run_plan("plan --revise --force")
+
+
+def test_dry_run_needs_no_directory_or_hosts(tmp_path):
+    assert "Detectors: 200; regions: 2; fusion nodes: 6; desks: 2" in run_plan("--dry-run")
+    assert "fusion nodes: 3" in run_plan("--dry-run --local")
+    assert [path.name for path in tmp_path.iterdir()] == ["site.csv"]
+    with pytest.raises(InputError, match="missing DIR"):
+        run_plan("--dry-run --revise")
+
+
+def test_distant_fusion_nodes_are_reported(tmp_path):
+    assert "apart" not in run_plan("--dry-run")
+    quays = [build_lattice(1, 24, origin_m=(x_m, 39)) for x_m in (0, 1014)]
+    write_site(tmp_path / "site.csv", build_site(build_lattice(27, 1), *quays))
+    assert re.search(r"over 500 m apart.*water.*: region 0 \(10\d\d m\)", run_plan("plan --local"))
+    result = CliRunner().invoke(build_application("plan"), ["plan", "site.csv", "--template"])
+    assert "over 500 m apart" in result.stderr
+    assert "apart" not in result.stdout
+
+
+def test_adding_a_detector_restarts_no_other_detector(tmp_path):
+    fill_template(tmp_path, run_plan("--template"))
+    run_plan("plan --hosts hosts.csv")
+    append_detectors(tmp_path, [(30, 30)])
+    rows = fill_template(tmp_path, run_plan("plan --revise --template"))
+    assert [row["name"] for row in rows if not row["host"]] == ["detector-200"]
+    output = run_plan("plan --revise --hosts hosts.csv")
+    assert "restart (6): desk-0 desk-1 node-0 node-1 node-2 detector-200\n" in output
+    assert "new (1): detector-200\n" in output
+    check_processes(read_processes(tmp_path).values())
+
+
+def test_local_trial_gets_a_process_for_added_detectors(tmp_path):
+    run_plan("plan --local")
+    append_detectors(tmp_path, [(30, 30)])
+    assert "node-2 detectors-1\n" in run_plan("plan --revise")
+    assert [plan.id for plan in read_processes(tmp_path)["detectors-1"].detectors] == ["new0"]
+
+
+def test_template_of_a_district_adds_its_nodes_and_keeps_other_calibrations(tmp_path):
+    np.save(tmp_path / "counts.npy", np.full((200, 200), 30))
+    fill_template(tmp_path, run_plan("--template"))
+    run_plan("plan --hosts hosts.csv --counts counts.npy")
+    expected_calibration = read_calibration(tmp_path / "plan", 0)
+    append_detectors(tmp_path, build_lattice(5, 5, origin_m=(-250, 0)))
+    with pytest.raises(InputError, match="region 2 needs 3 nodes"):
+        run_plan("plan --revise")
+    rows = fill_template(tmp_path, run_plan("plan --revise --template"))
+    assert Counter(row["role"] for row in rows if not row["host"]) == {"node": 3, "detector": 25}
+    np.save(tmp_path / "counts.npy", np.tile([-1] * 200 + [30] * 25, (200, 1)))
+    output = run_plan("plan --revise --hosts hosts.csv --counts counts.npy")
+    assert "Region 2: a new district, 25 detectors" in output
+    check_processes(read_processes(tmp_path).values())
+    assert read_calibration(tmp_path / "plan", 2)
+    assert read_calibration(tmp_path / "plan", 0) == expected_calibration
+
+
+def test_split_without_a_node_disk_is_refused(tmp_path):
+    run_plan("plan --local")
+    before = read_processes(tmp_path)
+    assert "Region 2: split from region 1" in run_plan("plan --revise --split 1 --dry-run")
+    with pytest.raises(InputError, match="pass --nodes with the data directory of node-"):
+        run_plan("plan --revise --split 1")
+    assert read_processes(tmp_path) == before

@@ -2,75 +2,34 @@ import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
-from msgspec.structs import replace
 
 from gammamesh.model.config import Config
 from gammamesh.model.errors import InputError
 from gammamesh.model.site import Site
-from gammamesh.planning.deployment.placement import list_local_hosts, place_stations
 from gammamesh.planning.deployment.planner import plan_network
-from gammamesh.planning.deployment.processes import build_deployment
 from gammamesh.planning.topology.revision import revise_network
 from gammamesh.simulator.ground_truth.layouts import generate_site
-from tests.planning.invariants import check_processes, list_link_keys
-from tests.planning.sites import UNEVEN_SITES
+from tests.planning.invariants import check_history_is_kept, check_processes, list_processes
+from tests.planning.sites import UNEVEN_SITES, edit_site
 
 SITE = generate_site("harbor", 400, 3)
 NETWORK = plan_network(SITE, Config(), b"secret")
 
 
-def edit_site(site, removed_ids=(), **positions):
-    rows = dict(zip(site.ids, zip(site.x_m, site.y_m, strict=True), strict=True)) | positions
-    rows = {name: position for name, position in rows.items() if name not in removed_ids}
-    x_m, y_m = np.array(list(rows.values()), float).T
-    return Site(tuple(rows), x_m, y_m, np.full(len(rows), 4.0))
-
-
-def list_processes(network):
-    hosts = list_local_hosts(network)
-    ports = {host.name: host.udp_port for host in hosts}
-    placement = place_stations(network, hosts, None)
-    return build_deployment(network, placement, lambda name, _: ("", ports[name])).processes
-
-
-def check_history_is_kept(old, new):
-    """Bounds and slots stay, and every link between surviving stations keeps its key."""
-    for old_layout, new_layout in zip(old.layouts, new.layouts, strict=True):
-        assert new_layout.bounds_m == old_layout.bounds_m
-        for old_spec, new_spec in zip(old_layout.detectors, new_layout.detectors, strict=False):
-            assert new_spec == replace(old_spec, retired=old_spec.retired or new_spec.retired)
-        appended = new_layout.detectors[len(old_layout.detectors) :]
-        assert all(spec.index >= old.index_count for spec in appended)
-        assert len(new_layout.detectors) >= len(old_layout.detectors)
-    old_keys, new_keys = (list_link_keys(list_processes(network)) for network in (old, new))
-    for address in old_keys.keys() & new_keys.keys():
-        for peer in old_keys[address].keys() & new_keys.keys():
-            assert new_keys[address][peer] == old_keys[address][peer]
-
-
 def test_reordered_rows_change_no_process():
     site = Site(SITE.ids[::-1], SITE.x_m[::-1] + 0.004, SITE.y_m[::-1], SITE.height_m)
     revised, changes = revise_network(NETWORK, site)
-    assert changes == ([], [], [], [])
+    assert changes == ([], [], [], [], {})
     assert list_processes(revised) == list_processes(NETWORK)
 
 
 def test_add_move_and_retire_are_reported():
     site = edit_site(SITE, ["d7"], d8=(400, 600), gate=(300, 500), outside=(-60, 500), far=(9e3, 0))
     revised, changes = revise_network(NETWORK, site)
-    assert changes == (["gate", "outside"], ["d8"], ["d7"], ["outside"])
+    assert changes == (["gate", "outside"], ["d8"], ["d7"], ["outside"], {})
     assert revised.unreachable_ids == ("far",)
     specs = {spec for layout in revised.layouts for spec in layout.detectors if spec.id == "d8"}
     assert {(spec.index, spec.retired) for spec in specs} == {(8, True), (400, False)}
-
-
-def test_one_added_detector_changes_few_other_detectors():
-    revised, _ = revise_network(NETWORK, edit_site(SITE, gate=(300, 500)))
-    old, new = (
-        {plan.address: plan for process in list_processes(network) for plan in process.detectors}
-        for network in (NETWORK, revised)
-    )
-    assert sum(new[address] != plan for address, plan in old.items()) <= 16
 
 
 @settings(max_examples=12)

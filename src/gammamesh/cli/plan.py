@@ -3,8 +3,7 @@
 import secrets
 import sys
 import time
-from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Annotated
 
@@ -16,13 +15,14 @@ from gammamesh.model.errors import InputError
 from gammamesh.model.reading import NO_READING
 from gammamesh.model.site import Site
 from gammamesh.planning.deployment.master import (
-    MasterPlan,
     check_unplanned,
+    create_master,
     read_master,
     write_plan_directory,
 )
-from gammamesh.planning.deployment.placement import list_local_hosts, place_stations, replace_keys
+from gammamesh.planning.deployment.placement import extend_local_hosts, list_local_hosts
 from gammamesh.planning.deployment.planner import pause_garbage_collection, plan_network
+from gammamesh.planning.deployment.summary import describe_changes, describe_network, format_names
 from gammamesh.planning.deployment.survey import write_hosts_template
 from gammamesh.planning.files.config_file import read_config
 from gammamesh.planning.files.count_file import read_counts
@@ -30,7 +30,7 @@ from gammamesh.planning.files.hosts_file import read_hosts
 from gammamesh.planning.files.site_file import read_site
 from gammamesh.planning.topology.network import SECRET_BYTES, Network, list_active_specs
 from gammamesh.planning.topology.revision import Changes, revise_network
-from gammamesh.planning.topology.routes import list_fragile_detectors, measure_tree
+from gammamesh.runtime.inheritance import inherit_states
 from gammamesh.runtime.preparation import SiteInputs, calibrate_cluster
 from gammamesh.runtime.resources import count_cores
 
@@ -72,63 +72,86 @@ def run_command(
     force: Annotated[
         bool, typer.Option("--force", help="Revise: allow retiring or moving many detectors.")
     ] = False,
+    split_regions: Annotated[
+        list[int] | None, typer.Option("--split", help="Revise: divide this region.")
+    ] = None,
+    node_directories: Annotated[
+        list[Path] | None,
+        typer.Option(
+            "--nodes",
+            exists=True,
+            file_okay=False,
+            help="Revise: the data directory of a node of each region that is split.",
+        ),
+    ] = None,
+    relink: Annotated[
+        bool, typer.Option("--relink", help="Revise: let added detectors relay for earlier ones.")
+    ] = False,
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Report; write nothing.")] = False,
 ) -> None:
     """Turn a site file into per-process configuration, keys and systemd units."""
-    if template + local + (hosts_path is not None) != 1 and not revise:
+    mode_count = template + local + (hosts_path is not None)
+    if not revise and (mode_count > 1 or not (mode_count or dry_run)):
         raise InputError("pass one of --hosts FILE, --template (prints that file) and --local")
-    if (template or local) if revise else (replaced_names or force):
-        raise InputError("--revise excludes --template and --local; --replace and --force need it")
+    if (
+        local
+        if revise
+        else (replaced_names or force or split_regions or node_directories or relink)
+    ):
+        raise InputError(
+            "--revise excludes --local; --replace, --force, --split, --nodes and --relink need it"
+        )
     if calibration_s and not counts_path:
         raise InputError("--calibration-s needs --counts")
-    if template:
-        site = read_site(site_path, crs)
-        write_hosts_template(sys.stdout, plan_network(site, read_config(config_path), b""))
-        return
-    if directory is None:
-        raise InputError("missing DIR, the directory to write the plan to")
-    if revise:
-        site, master = _revise_plan(
-            read_master(directory), site_path, hosts_path, config_path, crs, replaced_names, force
-        )
+    is_written = not (template or dry_run)
+    if directory is None and (revise or is_written):
+        raise InputError("missing DIR, the directory of the plan")
+    hosts = read_hosts(hosts_path) if hosts_path else None
+    previous = read_master(directory) if directory and revise else None
+    if directory and previous:
+        site, network = _read_revised_inputs(previous.network, site_path, config_path, crs)
+        network, changes = revise_network(network, site, split_regions or (), should_relink=relink)
+        _check_changes(site_path, changes, len(previous.placement.detector_names), force)
+        _print_lines(describe_changes(previous, network, changes), template)
+        hosts = hosts or (extend_local_hosts if changes.added_ids else list)(previous.hosts)
+        if is_written or node_directories:
+            parents = changes.parent_regions
+            network = inherit_states(previous, network, parents, directory, node_directories or ())
     else:
-        check_unplanned(directory)
-        site, master = _create_plan(site_path, hosts_path, config_path, crs)
+        if directory and not template:
+            check_unplanned(directory)
+        site, secret = read_site(site_path, crs), secrets.token_bytes(SECRET_BYTES)
+        network = plan_network(site, read_config(config_path), secret, count_cores())
+        hosts = list_local_hosts(network) if local else hosts
+    master = None
+    if template:
+        first_region = len(previous.network.layouts) if previous else 0
+        write_hosts_template(sys.stdout, network, hosts or (), first_region)
+    elif hosts:
+        master = create_master(network, hosts, previous, set(replaced_names or ()))
     calibration = counts_path and _read_calibration_inputs(
-        master.network, site, counts_path, calibration_s
+        network, site, counts_path, calibration_s
     )
-    _print_summary(master)
-    if dry_run:
+    _print_lines(describe_network(network, master), template)
+    if not (directory and master and is_written):
         return
     changed_names, removed_names = write_plan_directory(directory, master)
     if calibration:
-        calibrate_cluster(directory, calibration, master.network.layouts)
-    typer.echo(f"Wrote revision {master.network.revision} to {directory}")
-    if revise:
-        _print_names("Copy the plan and restart", changed_names)
-        _print_names("Stop", removed_names)
+        calibrate_cluster(directory, calibration, network.layouts)
+    typer.echo(f"Wrote revision {network.revision} to {directory}")
+    if previous:
+        old_names = set(previous.placement.list_process_names().values())
+        _print_lines(format_names("Copy the plan and restart", changed_names))
+        _print_lines(
+            format_names("Of these, new", [n for n in changed_names if n not in old_names])
+        )
+        _print_lines(format_names("Stop", removed_names))
 
 
-def _create_plan(
-    site_path: Path, hosts_path: Path | None, config_path: Path | None, crs: str | None
-) -> tuple[Site, MasterPlan]:
-    site, config = read_site(site_path, crs), read_config(config_path)
-    hosts = read_hosts(hosts_path) if hosts_path else None
-    network = plan_network(site, config, secrets.token_bytes(SECRET_BYTES), count_cores())
-    hosts = hosts or list_local_hosts(network)
-    return site, MasterPlan(network, place_stations(network, hosts, None), hosts)
-
-
-def _revise_plan(
-    previous: MasterPlan,
-    site_path: Path,
-    hosts_path: Path | None,
-    config_path: Path | None,
-    crs: str | None,
-    replaced_names: list[str] | None,
-    force: bool,
-) -> tuple[Site, MasterPlan]:
-    network = previous.network
+def _read_revised_inputs(
+    network: Network, site_path: Path, config_path: Path | None, crs: str | None
+) -> tuple[Site, Network]:
+    """Return the site, and `network` with the new settings."""
     if crs and network.crs not in (None, crs):
         raise InputError(f"--crs {crs}: the plan uses {network.crs}, which cannot change")
     config = read_config(config_path) if config_path else network.config
@@ -138,16 +161,7 @@ def _revise_plan(
             f"the plan has {structs.asdict(network.config.planner)}"
         )
     site = read_site(site_path, crs or network.crs)
-    hosts = read_hosts(hosts_path) if hosts_path else previous.hosts
-    network, changes = revise_network(structs.replace(network, config=config, crs=site.crs), site)
-    _check_changes(site_path, changes, len(previous.placement.detector_names), force)
-    placement = place_stations(network, hosts, previous.placement)
-    network = replace_keys(network, previous.placement, placement, set(replaced_names or ()))
-    _print_names("Added", changes.added_ids)
-    _print_names("Moved", changes.moved_ids)
-    _print_names("Retired", changes.retired_ids)
-    _print_names("Outside every region, so the area is not monitored", changes.outside_ids)
-    return site, MasterPlan(network, placement, hosts)
+    return site, structs.replace(network, config=config, crs=site.crs)
 
 
 def _check_changes(site_path: Path, changes: Changes, detector_count: int, force: bool) -> None:
@@ -185,39 +199,6 @@ def _read_calibration_inputs(
     )
 
 
-def _print_summary(master: MasterPlan) -> None:
-    network, placement = master.network, master.placement
-    node_names = {name for names in placement.node_names for name in names}
-    typer.echo(
-        f"Detectors: {len(placement.detector_names)}; regions: {len(network.layouts)}; "
-        f"fusion nodes: {len(node_names)}; desks: {len(placement.desk_names)}"
-    )
-    depths = Counter(
-        depth for topology in network.topologies for depth in measure_tree(topology.parents)[0]
-    )
-    typer.echo(
-        "Detectors by hops to a fusion node: "
-        + ", ".join(f"{depth}: {count}" for depth, count in sorted(depths.items()))
-    )
-    used_names = {*placement.detector_names.values(), *placement.desk_names, *node_names}
-    _print_names(
-        "Rows with nothing to run, so without a plan",
-        [host.name for host in master.hosts if host.name not in used_names],
-    )
-    range_m = network.config.planner.radio_range_m
-    _print_names(f"Out of radio range ({range_m:g} m), so not planned", network.unreachable_ids)
-    _print_names(
-        "Cut off if one relay or fusion node fails",
-        [
-            specs[detector].id
-            for specs, topology in zip(
-                map(list_active_specs, network.layouts), network.topologies, strict=True
-            )
-            for detector in list_fragile_detectors(topology.parents)
-        ],
-    )
-
-
-def _print_names(label: str, names: Sequence[str]) -> None:
-    if names:
-        typer.echo(f"{label} ({len(names)}): {' '.join(names)}")
+def _print_lines(lines: Iterable[str], is_to_stderr: bool = False) -> None:
+    for line in lines:
+        typer.echo(line, err=is_to_stderr)

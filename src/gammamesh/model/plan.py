@@ -10,14 +10,15 @@ from gammamesh.model.site import RegionLayout
 Role = Literal["node", "detectors", "desk"]
 
 LinkKeys = dict[int, bytes]
-"""Peer address to the 16-byte key of that link. A station has no other links."""
+"""Peer address to the 16-byte key of that link."""
 
 
 class DetectorPlan(Struct, frozen=True, kw_only=True):
-    """`parents` ranks every link as an uplink. The first is the edge of the planned tree.
+    """`parents` ranks the links as uplinks. The first is the edge of the planned tree.
 
     `depth` is the planned hop count to a replica, and `height` that of the deepest descendant
-    to this detector.
+    to this detector. A detector of a later revision can link through `join_key`,
+    unless it is in `revoked_addresses`.
     """
 
     address: int
@@ -28,13 +29,16 @@ class DetectorPlan(Struct, frozen=True, kw_only=True):
     parents: tuple[int, ...]
     depth: int
     height: int
+    join_key: bytes = b""
+    revoked_addresses: tuple[int, ...] = ()
 
 
 class ReplicaPlan(Struct, frozen=True, kw_only=True):
     """Links go to at most 8 detectors, the other replicas, neighbors' replicas and all desks.
 
     `halo_exports[neighbor]` lists the own slots in that neighbor's halo, in the order of the
-    neighbor's `layout.list_owned_slots(this region)`.
+    neighbor's `layout.list_owned_slots(this region)`. `inherited_state` is the engine state
+    from which a region that a split created starts, in place of a calibration.
     """
 
     layout: RegionLayout
@@ -44,6 +48,7 @@ class ReplicaPlan(Struct, frozen=True, kw_only=True):
     position_m: tuple[float, float]
     link_keys: LinkKeys
     halo_exports: dict[int, tuple[int, ...]]
+    inherited_state: bytes | None = None
 
 
 class DeskPlan(Struct, frozen=True, kw_only=True):

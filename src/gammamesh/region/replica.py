@@ -62,6 +62,7 @@ class Replica:
         self._peer_ranks = {peer: rank for rank, peer in peers.items()}
         stored, checkpoint = store.load()
         self._scorer = Scorer(plan.layout, config.detection)
+        calibration = plan.inherited_state or calibration
         self.state = AppliedState(region, store, self._scorer, checkpoint, calibration)
         self.raft = RaftNode(plan.rank, plan.replica_count, stored, now, self.state.make_snapshot)
         self._gateway = MeshGateway(plan, radio, self, now)

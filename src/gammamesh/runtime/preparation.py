@@ -108,8 +108,10 @@ def calibrate_cluster(
     def calibrate(index: int) -> None:
         layout = layouts[index]
         counts = inputs.read_calibration_counts([spec.index for spec in layout.detectors])
-        state = calibrate_region(layout, inputs.config.detection, counts, inputs.first_s)
-        write_calibration(directory, layout.region, state)
+        # A new district's counts must not replace the other regions' calibrations.
+        if (counts[:, layout.list_owned_slots(layout.region)] >= 0).any():
+            state = calibrate_region(layout, inputs.config.detection, counts, inputs.first_s)
+            write_calibration(directory, layout.region, state)
 
     load_kernels()
     if inputs.start_s == inputs.first_s or not layouts:

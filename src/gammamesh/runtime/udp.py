@@ -12,7 +12,9 @@ from collections.abc import Callable, Coroutine
 import uvloop
 
 from gammamesh.model.plan import LinkKeys, ProcessPlan
+from gammamesh.protocol.codec.frame import ADDRESSES
 from gammamesh.protocol.link.host import TICKS_PER_S, StationHost
+from gammamesh.protocol.link.link import SESSION_TIMEOUT_S
 from gammamesh.protocol.link.port import Radio, Station
 from gammamesh.runtime.clock import SiteClock
 from gammamesh.runtime.datagram import pack_datagrams, unpack_datagram
@@ -21,6 +23,7 @@ from gammamesh.runtime.logs import log_event
 
 RECEIVE_BYTES = 2048
 MAX_DATAGRAMS_PER_READ = 2048
+MAX_LEARNED_ROUTE_COUNT = 4096
 READ_DELAY_S = 0.003
 TIMER_RESOLUTION_S = 0.001
 GC_THRESHOLDS = (20_000, 20, 100)
@@ -42,6 +45,7 @@ class UdpRunner:
         self._socket = bind_socket(plan)
         self._route_table = RouteTable(plan.routes, self._socket.family)
         self._routes = self._route_table.routes
+        self._learned_routes: dict[int, tuple[str, int]] = {}
         self._failure: asyncio.Future[None] | None = None
         self._timer: asyncio.Handle | None = None
         self._timer_deadline = math.inf
@@ -134,18 +138,38 @@ class UdpRunner:
         receive_frame = self.host.receive_frame
         for _ in range(MAX_DATAGRAMS_PER_READ):
             try:
-                datagram = self._socket.recv(RECEIVE_BYTES)
+                datagram, origin = self._socket.recvfrom(RECEIVE_BYTES)
             except BlockingIOError:
                 return
             now = self.clock.get_now()
             for frame in unpack_datagram(datagram):
                 receive_frame(frame, now)
+                if self._plan.detectors and len(frame) >= ADDRESSES.size:
+                    destination, source = ADDRESSES.unpack_from(frame)
+                    if source not in self._plan.routes:
+                        self._learn_route(destination, source, origin, now)
+
+    def _learn_route(
+        self, destination: int, source: int, origin: tuple[str, int], now: float
+    ) -> None:
+        """A detector that joined after this plan is reached where its frames come from.
+
+        While it is heard, only an authentic frame changes its route. Otherwise any frame does,
+        because a relay that has restarted must answer a session that it cannot authenticate.
+        """
+        silent_s = now - self.host.get_last_heard(destination, source)
+        if silent_s == 0 or silent_s > SESSION_TIMEOUT_S:
+            routes = self._learned_routes
+            routes.pop(source, None)
+            routes[source] = origin
+            if len(routes) > MAX_LEARNED_ROUTE_COUNT:
+                del routes[next(iter(routes))]
 
     def _send_frames(self, frames: list[tuple[int, bytes]]) -> None:
         batches: dict[tuple[str, int], list[bytes]] = defaultdict(list)
         routes = self._routes
         for destination, frame in frames:
-            if endpoint := routes.get(destination):
+            if endpoint := routes.get(destination) or self._learned_routes.get(destination):
                 batches[endpoint].append(frame)
         self.sent_frame_count += len(frames)
         for endpoint, batch in batches.items():

@@ -5,6 +5,7 @@ from pathlib import Path
 from msgspec import Struct
 
 from gammamesh.model.errors import InputError
+from gammamesh.planning.deployment.placement import place_stations, replace_keys
 from gammamesh.planning.deployment.plan_files import (
     get_plan_path,
     read_record,
@@ -28,6 +29,16 @@ class MasterPlan(Struct, frozen=True):
     hosts: list[Host]
 
 
+def create_master(
+    network: Network, hosts: list[Host], previous: MasterPlan | None, replaced_names: set[str]
+) -> MasterPlan:
+    """Place `network` on `hosts`. In a revision, replaced processes get new keys."""
+    placement = place_stations(network, hosts, previous.placement if previous else None)
+    if previous is not None:
+        network = replace_keys(network, previous.placement, placement, replaced_names)
+    return MasterPlan(network, placement, hosts)
+
+
 def read_master(directory: Path) -> MasterPlan:
     return read_record(directory / MASTER_FILE_NAME, MasterPlan)
 
@@ -44,6 +55,7 @@ def check_unplanned(directory: Path) -> None:
 def write_plan_directory(directory: Path, master: MasterPlan) -> tuple[list[str], list[str]]:
     """Write `master` and all that derives from it. Return the (changed, removed) process names.
 
+    The changed ones are in the order in which to restart them: desks, nodes, detectors.
     The master goes first, so that after an interruption a revision completes the other files.
     """
     hosts = {host.name: host for host in master.hosts}
@@ -51,9 +63,10 @@ def write_plan_directory(directory: Path, master: MasterPlan) -> tuple[list[str]
         master.network, master.placement, lambda name, _: (hosts[name].host, hosts[name].udp_port)
     )
     write_record(directory / MASTER_FILE_NAME, master, durable=True)
-    changed_names = write_deployment(directory, deployment)
-    current_names = {process.name for process in deployment.processes}
-    removed_names = sorted({path.stem for path in directory.glob("*.plan")} - current_names)
+    written_names = set(write_deployment(directory, deployment))
+    current_names = dict.fromkeys(master.placement.list_process_names().values())
+    changed_names = [name for name in current_names if name in written_names]
+    removed_names = sorted({path.stem for path in directory.glob("*.plan")} - current_names.keys())
     try:
         for name in removed_names:
             get_plan_path(directory, name).unlink()

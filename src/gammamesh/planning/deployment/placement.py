@@ -5,7 +5,7 @@ from collections import Counter
 import numpy as np
 from msgspec import structs
 
-from gammamesh.model.address import get_desk_address, get_replica_address
+from gammamesh.model.address import get_replica_address
 from gammamesh.model.errors import InputError
 from gammamesh.planning.deployment.planner import pack_detectors
 from gammamesh.planning.deployment.processes import Placement
@@ -14,6 +14,7 @@ from gammamesh.planning.topology.network import Network, list_active_specs
 
 FIRST_LOCAL_PORT = 21000
 LOCAL_DETECTOR_HOST_SIZE = 2000
+LOCAL_LOCATION = "--local"
 
 
 def list_local_hosts(network: Network) -> list[Host]:
@@ -26,9 +27,18 @@ def list_local_hosts(network: Network) -> list[Host]:
         *(Host(f"detectors-{index}", "detectors", "127.0.0.1", 0) for index in range(host_count)),
     ]
     return [
-        structs.replace(host, udp_port=port, location="--local")
+        structs.replace(host, udp_port=port, location=LOCAL_LOCATION)
         for port, host in enumerate(hosts, FIRST_LOCAL_PORT)
     ]
+
+
+def extend_local_hosts(hosts: list[Host]) -> list[Host]:
+    """Return `hosts`, with a process for added detectors if they are those of a local trial."""
+    if hosts[-1].location != LOCAL_LOCATION:
+        return hosts
+    index = sum(host.role == "detectors" for host in hosts)
+    last = hosts[-1]
+    return [*hosts, structs.replace(last, name=f"detectors-{index}", udp_port=last.udp_port + 1)]
 
 
 def place_stations(network: Network, hosts: list[Host], previous: Placement | None) -> Placement:
@@ -46,7 +56,7 @@ def replace_keys(
     network: Network, previous: Placement, placement: Placement, replaced_names: set[str]
 ) -> Network:
     """Give new keys to the stations of `replaced_names` and to those that changed process."""
-    previous_names, names = _list_process_names(previous), _list_process_names(placement)
+    previous_names, names = previous.list_process_names(), placement.list_process_names()
     if unknown_names := replaced_names.difference(names.values()):
         raise InputError(f"--replace {min(unknown_names)}: the plan has no such process")
     # A removed station counts too, in case a later revision gives its address to another.
@@ -69,15 +79,6 @@ def replace_keys(
             )
     generations = Counter(network.key_generations) + Counter(addresses)
     return structs.replace(network, key_generations=dict(generations))
-
-
-def _list_process_names(placement: Placement) -> dict[int, str]:
-    names = dict(placement.detector_names)
-    for region, node_names in enumerate(placement.node_names):
-        names |= {get_replica_address(region, rank): name for rank, name in enumerate(node_names)}
-    return names | {
-        get_desk_address(index): name for index, name in enumerate(placement.desk_names)
-    }
 
 
 def _count_tolerated_failures(replica_count: int) -> int:
@@ -125,7 +126,7 @@ def _place_replicas(
     leader_counts: Counter[str] = Counter()
     node_names = []
     for region in range(len(network.layouts)):
-        old_names = previous[region] if previous else []
+        old_names = previous[region] if region < len(previous) else []
         kept = [
             nodes[name]
             for name in old_names
@@ -143,7 +144,7 @@ def _place_replicas(
                 )
             chosen.append(node)
         names = [node.name for node in chosen]
-        if previous:
+        if old_names:
             new_names = iter(names[len(kept) :])
             names = [name if name in names else next(new_names) for name in old_names]
         elif not pinned[region]:
@@ -193,15 +194,25 @@ def _place_detectors(
         if detector_id not in known_ids:
             raise InputError(f"{host.location}: the site file has no detector {detector_id!r}")
     simulators = [host.name for host in hosts if host.role == "detectors"]
-    packed = pack_detectors(regions, simulators) if simulators else {}
-    simulator_names = set(simulators)
-    packed |= {index: name for index, name in previous.items() if name in simulator_names}
+    # A detector that has a new index keeps its process. Added ones go to processes without any.
+    assigned = {
+        spec.id: previous[spec.index]
+        for layout in network.layouts
+        for spec in layout.detectors
+        if previous.get(spec.index) in simulators
+    }
+    used_names = set(assigned.values())
+    idle_names = [name for name in simulators if name not in used_names]
+    added = [[spec for spec in specs if spec.id not in assigned] for specs in regions]
+    packed = (
+        pack_detectors(list(filter(None, added)), idle_names or simulators) if simulators else {}
+    )
     names = {}
     for spec in (spec for specs in regions for spec in specs):
         if spec.id in devices:
             names[spec.index] = devices[spec.id].name
         elif simulators:
-            names[spec.index] = packed[spec.index]
+            names[spec.index] = assigned.get(spec.id) or packed[spec.index]
         else:
             raise InputError(
                 f"{hosts[-1].location}: no row for detector {spec.id!r}; add one with the role "

@@ -31,6 +31,13 @@ class Placement(NamedTuple):
     detector_names: dict[int, str]
     desk_names: list[str]
 
+    def list_process_names(self) -> dict[int, str]:
+        """Return the process name by station address: desks, then nodes, then detectors."""
+        names = {get_desk_address(index): name for index, name in enumerate(self.desk_names)}
+        for region, node_names in enumerate(self.node_names):
+            names |= {get_replica_address(region, rank): n for rank, n in enumerate(node_names)}
+        return names | self.detector_names
+
 
 def build_deployment(
     network: Network, placement: Placement, assign_endpoint: Callable[[str, Role], tuple[str, int]]
@@ -95,7 +102,7 @@ def _list_addresses(network: Network, layout: RegionLayout) -> list[int]:
 
 
 def _list_links(network: Network, desk_count: int) -> dict[int, LinkKeys]:
-    """Return the link keys of every station by address."""
+    """Return the link keys of every station by address. A relay derives those of joined links."""
     links: dict[int, LinkKeys] = defaultdict(dict)
 
     def add_links(address: int, peers: list[int]) -> None:
@@ -109,7 +116,15 @@ def _list_links(network: Network, desk_count: int) -> dict[int, LinkKeys]:
     for layout, topology in zip(network.layouts, network.topologies, strict=True):
         addresses = _list_addresses(network, layout)
         for detector, parents in enumerate(topology.parents):
-            add_links(addresses[detector], [addresses[parent] for parent in parents])
+            address = addresses[detector]
+            for parent in parents:
+                relay = addresses[parent]
+                if network.has_joined_key(relay, address) and (
+                    detector not in topology.parents[parent]
+                ):
+                    links[address][relay] = network.derive_key(relay, address)
+                else:
+                    add_links(address, [relay])
         regions = (layout.region, *layout.neighbors)
         peers = [get_replica_address(region, rank) for region in regions for rank in ranks]
         for rank in ranks:
@@ -138,6 +153,7 @@ def _build_replica_plans(
             position_m=position_m,
             link_keys=links[get_replica_address(layout.region, rank)],
             halo_exports=halo_exports,
+            inherited_state=network.inherited_states.get(layout.region),
         )
         for rank, position_m in enumerate(network.topologies[layout.region].node_positions)
     ]
@@ -160,6 +176,12 @@ def _build_detector_plans(
             parents=tuple([addresses[parent] for parent in parents[detector]]),
             depth=depths[detector],
             height=heights[detector],
+            join_key=network.derive_join_key(spec.index),
+            revoked_addresses=tuple(
+                address
+                for address in network.joined_addresses.get(spec.index, ())
+                if address in network.key_generations or spec.index not in links.get(address, ())
+            ),
         )
         for detector, spec in enumerate(list_active_specs(layout))
     ]

@@ -5,6 +5,8 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import TextIO
 
+from msgspec import structs
+
 from gammamesh.planning.deployment.processes import Placement
 from gammamesh.planning.files.hosts_file import Host
 from gammamesh.planning.files.table import escape_formula
@@ -13,19 +15,48 @@ from gammamesh.planning.topology.network import Network, list_active_specs
 DEFAULT_UDP_PORT = 8610
 
 
-def write_hosts_template(file: TextIO, network: Network) -> None:
-    """Write a hosts file with a row for every device, lacking only hosts and failure domains."""
-    rows: list[Sequence[object]] = [
-        (f"desk-{index}", "desk", "", DEFAULT_UDP_PORT, "", "", "", "", "") for index in range(2)
-    ]
-    for region, topology in enumerate(network.topologies):
-        for rank, position_m in enumerate(topology.node_positions):
-            name = f"node-{region * len(topology.node_positions) + rank}"
-            rows.append((name, "node", "", DEFAULT_UDP_PORT, "", region, "", *position_m))
-    for spec in (spec for layout in network.layouts for spec in list_active_specs(layout)):
-        name = f"detector-{spec.index}"
-        rows.append((name, "detector", "", DEFAULT_UDP_PORT, "", "", spec.id, spec.x_m, spec.y_m))
-    _write_table(file, "name,role,host,udp_port,failure_domain,region,detector_id,x_m,y_m", rows)
+def write_hosts_template(
+    file: TextIO, network: Network, hosts: Sequence[Host] = (), first_region: int = 0
+) -> None:
+    """Write `hosts`, and a row that lacks its host and failure domain for each further device.
+
+    The regions before `first_region` have their nodes. Retired detectors' rows are omitted.
+    """
+    specs = {spec.id: spec for layout in network.layouts for spec in list_active_specs(layout)}
+    known_ids = {"", *specs, *network.unreachable_ids}
+    rows = [host for host in hosts if host.detector_id in known_ids]
+    if not hosts:
+        rows += [Host(f"desk-{index}", "desk", "", DEFAULT_UDP_PORT) for index in range(2)]
+    replica_count = network.config.planner.replica_count
+    if not any(host.role == "node" and host.region is None for host in hosts):
+        pinned_regions = {host.region for host in hosts}
+        rows += [
+            Host(f"node-{region * replica_count + rank}", "node", "", DEFAULT_UDP_PORT, "", region)
+            for region in range(first_region, len(network.layouts))
+            if region not in pinned_regions
+            for rank in range(replica_count)
+        ]
+    if not any(host.role == "detectors" for host in hosts):
+        listed_ids = {host.detector_id for host in hosts}
+        rows += [
+            Host(f"detector-{spec.index}", "detector", "", DEFAULT_UDP_PORT, detector_id=spec.id)
+            for spec in specs.values()
+            if spec.id not in listed_ids
+        ]
+    node_positions = {
+        region: iter(topology.node_positions) for region, topology in enumerate(network.topologies)
+    }
+
+    def build_row(host: Host) -> Sequence[object]:
+        position_m: Sequence[object] = ("", "")
+        if spec := specs.get(host.detector_id):
+            position_m = spec.x_m, spec.y_m
+        elif host.region in node_positions:
+            position_m = next(node_positions[host.region], position_m)
+        return (*structs.astuple(host)[:-1], *position_m)
+
+    header = "name,role,host,udp_port,failure_domain,region,detector_id,x_m,y_m"
+    _write_table(file, header, map(build_row, rows))
 
 
 def write_survey(

@@ -7,9 +7,9 @@ from msgspec import Struct
 from gammamesh.model.config import Config
 from gammamesh.model.site import DetectorSpec, RegionLayout
 from gammamesh.planning.topology.region_topology import Topology
+from gammamesh.protocol.link.joining import KEY_BYTES, derive_joined_key
 
 SECRET_BYTES = 32
-KEY_BYTES = 16
 
 
 class Network(Struct, frozen=True, kw_only=True):
@@ -18,7 +18,9 @@ class Network(Struct, frozen=True, kw_only=True):
     `topologies[region]` numbers the detectors as `list_active_specs(layouts[region])` does.
     `index_count` is the next unused detector index. `region_revisions[region]` is the revision
     that last changed that region's layout. `key_generations` counts how often the station at an
-    address was replaced.
+    address was replaced. `joined_addresses[relay]` lists every detector that has had a link
+    through that relay's join key. `inherited_states` holds the first engine state of each region
+    that a split created.
     """
 
     config: Config
@@ -31,18 +33,33 @@ class Network(Struct, frozen=True, kw_only=True):
     region_revisions: tuple[int, ...]
     revision: int = 0
     key_generations: dict[int, int] = {}
+    joined_addresses: dict[int, tuple[int, ...]] = {}
+    inherited_states: dict[int, bytes] = {}
 
     def derive_deployment_id(self) -> str:
         return blake2b(self.secret + b"deployment", digest_size=8).hexdigest()
+
+    def derive_join_key(self, address: int) -> bytes:
+        return self._derive_secret(b"join %d %d" % (address, self.key_generations.get(address, 0)))
+
+    def has_joined_key(self, relay: int, address: int) -> bool:
+        """Return whether the key of that link derives from the join key of `relay`."""
+        is_replaced = address in self.key_generations
+        return address in self.joined_addresses.get(relay, ()) and not is_replaced
 
     def derive_key(self, address: int, peer: int) -> bytes:
         """Return the key of a link. It changes only when either end is replaced."""
         if address > peer:
             address, peer = peer, address
+        if self.has_joined_key(address, peer):
+            return derive_joined_key(self.derive_join_key(address), peer)
         generations = self.key_generations
-        link = b"%d %d %d" % (address, peer, generations.get(address, 0) + generations.get(peer, 0))
+        generation = generations.get(address, 0) + generations.get(peer, 0)
+        return self._derive_secret(b"%d %d %d" % (address, peer, generation))
+
+    def _derive_secret(self, label: bytes) -> bytes:
         # BLAKE2 has no length extension, so a secret prefix is a sound PRF.
-        return blake2b(self.secret + link, digest_size=KEY_BYTES).digest()
+        return blake2b(self.secret + label, digest_size=KEY_BYTES).digest()
 
 
 def list_active_specs(layout: RegionLayout) -> list[DetectorSpec]:

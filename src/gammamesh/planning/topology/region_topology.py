@@ -29,7 +29,10 @@ Matrix = NDArray[np.float32]
 
 
 class Topology(NamedTuple):
-    """`parents[d]` ranks every link of detector d as an uplink; the first is its tree edge."""
+    """`parents[d]` ranks the links of detector d as uplinks; the first is its tree edge.
+
+    Both detectors list a link, except a joined one, which only the added detector lists.
+    """
 
     node_positions: list[tuple[float, float]]
     parents: list[list[int]]
@@ -58,7 +61,7 @@ class RangeGraph:
 def plan_topology(points: Points, config: PlannerConfig) -> Topology:
     """Plan the links of the mutually reachable detectors at `points`."""
     graph = build_range_graph(points, config.radio_range_m)
-    node_points = points[_place_nodes(graph.costs, config.replica_count)]
+    node_points = points[place_nodes(graph.costs, config.replica_count)]
     unlinked = Topology([(x_m, y_m) for x_m, y_m in node_points.tolist()], [[] for _ in points])
     return complete_topology(points, graph, unlinked, config)
 
@@ -95,7 +98,7 @@ def build_range_graph(points: Points, range_m: float) -> RangeGraph:
     return RangeGraph(neighbors, costs)
 
 
-def _place_nodes(costs: Matrix, node_count: int) -> list[int]:
+def place_nodes(costs: Matrix, node_count: int) -> list[int]:
     """Return the detectors that the fusion nodes stand beside: k-medoids under `costs`."""
     medoids = [int(costs.sum(axis=1).argmax())]
     while len(medoids) < node_count:
@@ -237,12 +240,17 @@ def _add_backup_links(graph: RangeGraph, tree: Tree, links: list[set[int]]) -> N
     Long links bridge an area of failed detectors that would cut off a corner.
     """
 
-    def extend_links(detector: int, peers: Iterable[int], link_count: int) -> None:
+    def extend_links(
+        detector: int,
+        peers: Iterable[int],
+        link_count: int,
+        max_peer_link_count: int = MAX_LINK_COUNT,
+    ) -> None:
         own = links[detector]
         for peer in peers:
             if len(own) >= min(link_count, MAX_LINK_COUNT):
                 break
-            if len(links[peer]) < MAX_LINK_COUNT:
+            if len(links[peer]) < max_peer_link_count:
                 own.add(peer)
                 links[peer].add(detector)
 
@@ -256,6 +264,9 @@ def _add_backup_links(graph: RangeGraph, tree: Tree, links: list[set[int]]) -> N
         extend_links(detector, relays, other_count + UPLINK_CHOICE_COUNT)
     for detector, peers in enumerate(neighbors):
         extend_links(detector, peers, MIN_LINK_COUNT)
+    # A detector that is added at the edge finds all of its neighbors at the limit.
+    for detector, peers in enumerate(neighbors):
+        extend_links(detector, peers, UPLINK_CHOICE_COUNT, MAX_LINK_COUNT + UPLINK_CHOICE_COUNT)
 
 
 def _rank_backups(tree: Tree, detector: int, peers: set[int]) -> list[int]:

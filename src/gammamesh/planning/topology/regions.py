@@ -39,13 +39,15 @@ def plan_regions(site: Site, config: PlannerConfig) -> tuple[RegionLayout, ...]:
     rows = _find_reachable_rows(site, points, config.radio_range_m)
     points = points[rows]
     spacings_m = measure_spacings(points)
-    tiles, owners = _tile_site(points, float(np.median(spacings_m)), config)
+    range_m = config.radio_range_m
+    whole = create_tile(points, enclose_points(points, float(np.median(spacings_m))), range_m)
+    tiles, owners = assign_tiles(points, divide_into_regions(points, whole, config), range_m)
     specs = [
         site.build_spec(row, row, owner)
         for row, owner in zip(rows.tolist(), owners.tolist(), strict=True)
     ]
     tree = KDTree(points)
-    rectangles = [_trim_bounds(tree, tile.bounds, config.radio_range_m) for tile in tiles]
+    rectangles = [trim_bounds(tree, tile.bounds, range_m) for tile in tiles]
     members = [
         np.concatenate([own, select_halo(tree, owners, region, rectangles[region], config)])
         for region, own in enumerate(group_indexes(owners, len(tiles)))
@@ -92,17 +94,30 @@ def _find_reachable_rows(site: Site, points: Points, range_m: float) -> Indexes:
     return np.flatnonzero(sizes[components] >= min(MIN_ISLAND_SIZE, sizes.max()))
 
 
-def _tile_site(
-    points: Points, spacing_m: float, config: PlannerConfig
-) -> tuple[list[Tile], Indexes]:
-    """Return the tiles and each detector's owner. Islands add tiles to the nominal count."""
-    extents_m = np.ptp(points, axis=0)
-    margins_m = np.maximum(spacing_m, MIN_EXTENT_SPACINGS * spacing_m - extents_m) / 2
-    corners = np.array([points.min(axis=0) - margins_m, points.max(axis=0) + margins_m])
-    tile_count = max(1, round(len(points) / config.detectors_per_region))
-    range_m = config.radio_range_m
-    whole = Tile(compute_bounds(corners), np.arange(len(points)), list_near_edges(points, range_m))
-    tiles = divide_tile(points, whole, tile_count)
+def enclose_points(points: Points, spacing_m: float) -> Bounds:
+    """Return the rectangle that detectors at `points` watch."""
+    margins_m = np.maximum(spacing_m, MIN_EXTENT_SPACINGS * spacing_m - np.ptp(points, axis=0)) / 2
+    return compute_bounds(
+        np.array([points.min(axis=0) - margins_m, points.max(axis=0) + margins_m])
+    )
+
+
+def create_tile(points: Points, bounds: Bounds, range_m: float) -> Tile:
+    return Tile(bounds, np.arange(len(points)), list_near_edges(points, range_m))
+
+
+def divide_into_regions(
+    points: Points, tile: Tile, config: PlannerConfig, min_count: int = 1
+) -> list[Tile]:
+    tile_count = max(min_count, round(len(tile.members) / config.detectors_per_region))
+    return divide_tile(points, tile, tile_count)
+
+
+def assign_tiles(points: Points, tiles: list[Tile], range_m: float) -> tuple[list[Tile], Indexes]:
+    """Return the final tiles and each point's owner among them. Islands add tiles.
+
+    Every point is a member of one of `tiles`.
+    """
     while True:
         owners = np.full(len(points), NO_REGION)
         for region, tile in enumerate(tiles):
@@ -187,7 +202,7 @@ def _separate_islands(
     return separated
 
 
-def _trim_bounds(tree: KDTree, bounds: Bounds, distance_m: float) -> Bounds:
+def trim_bounds(tree: KDTree, bounds: Bounds, distance_m: float) -> Bounds:
     """Drop the edges of `bounds` that are farther than `distance_m` from every detector."""
     near = compute_bounds(tree.data[find_near_rectangle(tree, bounds, distance_m)], distance_m)
     return compute_bounds(np.clip([near[:2], near[2:]], bounds[:2], bounds[2:]))

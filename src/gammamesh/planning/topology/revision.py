@@ -1,17 +1,16 @@
-"""Plan revisions: adding, moving and retiring detectors without invalidating stored data.
+"""Plan revisions: changing detectors and adding regions without invalidating stored data.
 
-Region rectangles and fusion node positions never change, and slots and indexes are only appended.
+Regions, slots and indexes are only appended. A rectangle changes only when its region is split.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 import numpy as np
 from msgspec import structs
 from scipy.spatial import KDTree
 
-from gammamesh.model.config.planner import PlannerConfig
 from gammamesh.model.errors import InputError
 from gammamesh.model.site import DetectorSpec, RegionLayout, Site
 from gammamesh.planning.topology.geometry import (
@@ -22,12 +21,10 @@ from gammamesh.planning.topology.geometry import (
     group_indexes,
     label_components,
 )
+from gammamesh.planning.topology.growth import Area, plan_districts, split_area
+from gammamesh.planning.topology.link_revision import list_joined_links, revise_topology
 from gammamesh.planning.topology.network import Network, list_active_specs
-from gammamesh.planning.topology.region_topology import (
-    Topology,
-    build_range_graph,
-    complete_topology,
-)
+from gammamesh.planning.topology.region_topology import Topology, plan_topology
 from gammamesh.planning.topology.regions import (
     MAX_REGION_SIZE,
     NO_REGION,
@@ -42,54 +39,73 @@ POSITION_TOLERANCE_M = 0.05
 
 
 class Changes(NamedTuple):
-    """Detector ids. `outside_ids` are added or moved detectors that lie in no rectangle."""
+    """`outside_ids` are all planned detectors that lie in no rectangle.
+
+    `parent_regions` maps each region that a split created to the region that was split.
+    """
 
     added_ids: list[str]
     moved_ids: list[str]
     retired_ids: list[str]
     outside_ids: list[str]
+    parent_regions: dict[int, int]
 
 
-def revise_network(network: Network, site: Site) -> tuple[Network, Changes]:
-    """Return the next revision of `network`, with the detectors of `site`."""
-    config = network.config.planner
+def revise_network(
+    network: Network,
+    site: Site,
+    split_regions: Collection[int] = (),
+    *,
+    should_relink: bool = False,
+) -> tuple[Network, Changes]:
+    """Return the next revision of `network`, with the detectors of `site`.
+
+    A region is split if it is full or in `split_regions`. `should_relink` turns joined links into
+    planned ones, which changes their relays' plans.
+    """
     previous = {spec.id: spec for layout in network.layouts for spec in list_active_specs(layout)}
     specs = _match_detectors(site, previous)
     points = get_points(specs)
-    containers = _find_containers(points, network.layouts)
-    owners = _assign_owners(network, points, specs, containers)
-    active = []
-    appended: list[tuple[str, int]] = []
-    for spec, owner, container in zip(specs, owners.tolist(), containers.tolist(), strict=True):
+    layouts = list(network.layouts)
+    owners = _keep_owners(network, points, specs)
+    _add_districts(network, layouts, points, owners)
+    adopt_detectors(points, owners, network.config.planner.radio_range_m)
+    parent_regions = _split_regions(network, layouts, points, owners, split_regions)
+    active, changed_ids, index_count = [], [], network.index_count
+    for spec, owner in zip(specs, owners.tolist(), strict=True):
         if owner != NO_REGION:
             if owner != spec.region:
-                index = network.index_count + len(appended)
-                spec = structs.replace(spec, index=index, region=owner)
-                appended.append((spec.id, container))
+                if parent_regions.get(owner) != spec.region:
+                    changed_ids.append(spec.id)
+                spec = structs.replace(spec, index=index_count, region=owner)
+                index_count += 1
             active.append(spec)
-    layouts = _revise_layouts(network, active, config)
+    layouts = _revise_slots(network, layouts, active)
+    topologies = [_revise_links(network, layout, should_relink) for layout in layouts]
     revision = network.revision + 1
     revised = structs.replace(
         network,
-        layouts=layouts,
-        topologies=tuple(
-            _revise_topology(topology, old, new, config)
-            for topology, old, new in zip(network.topologies, network.layouts, layouts, strict=True)
-        ),
+        layouts=tuple(layouts),
+        topologies=tuple(topologies),
         unreachable_ids=list_unreachable_ids(site, layouts),
-        index_count=network.index_count + len(appended),
+        index_count=index_count,
         region_revisions=tuple(
-            network.region_revisions[new.region] if new == old else revision
-            for old, new in zip(network.layouts, layouts, strict=True)
+            network.region_revisions[region]
+            if region < len(network.layouts) and layout == network.layouts[region]
+            else revision
+            for region, layout in enumerate(layouts)
         ),
         revision=revision,
+        joined_addresses=_record_joins(network, layouts, topologies),
     )
     active_ids = {spec.id for spec in active}
+    outside_rows = np.flatnonzero(_find_containers(get_points(active), layouts) == NO_REGION)
     return revised, Changes(
-        added_ids=[name for name, _ in appended if name not in previous],
-        moved_ids=[name for name, _ in appended if name in previous],
+        added_ids=[name for name in changed_ids if name not in previous],
+        moved_ids=[name for name in changed_ids if name in previous],
         retired_ids=[name for name in previous if name not in active_ids],
-        outside_ids=[name for name, container in appended if container == NO_REGION],
+        outside_ids=[active[row].id for row in outside_rows.tolist()],
+        parent_regions=parent_regions,
     )
 
 
@@ -118,13 +134,11 @@ def _find_containers(points: Points, layouts: Sequence[RegionLayout]) -> Indexes
     return containers
 
 
-def _assign_owners(
-    network: Network, points: Points, specs: list[DetectorSpec], containers: Indexes
-) -> Indexes:
-    """Keep or give each detector its region if it reaches that region's nodes, else adopt it."""
+def _keep_owners(network: Network, points: Points, specs: list[DetectorSpec]) -> Indexes:
+    """Return each detector's region, or the one around it, if it reaches that region's nodes."""
     range_m = network.config.planner.radio_range_m
     owners = np.array([spec.region for spec in specs], np.intp)
-    owners = np.where(owners == NO_REGION, containers, owners)
+    owners = np.where(owners == NO_REGION, _find_containers(points, network.layouts), owners)
     for region, members in enumerate(group_indexes(owners, len(network.layouts))):
         node_points = np.array(network.topologies[region].node_positions)
         is_reached = np.zeros(len(members), bool)
@@ -139,58 +153,132 @@ def _assign_owners(
                 "keep one, or plan a new deployment"
             )
         owners[members[~is_reached]] = NO_REGION
-    adopt_detectors(points, owners, range_m)
+    return owners
+
+
+def _append_region(layouts: list[RegionLayout], owners: Indexes, area: Area, share: float) -> None:
+    owners[area.members] = len(layouts)
+    layouts.append(RegionLayout(len(layouts), area.bounds_m, (), (), area.spacing_m, share))
+
+
+def _add_districts(
+    network: Network, layouts: list[RegionLayout], points: Points, owners: Indexes
+) -> None:
+    """Append regions for the detectors outside all `layouts`, and redivide the budget."""
+    is_owned = owners != NO_REGION
+    areas = plan_districts(
+        points,
+        np.flatnonzero(is_owned),
+        np.flatnonzero(~is_owned & (_find_containers(points, layouts) == NO_REGION)),
+        [layout.bounds_m for layout in layouts],
+        network.config.planner,
+    )
+    if areas:
+        share = 1 / (len(layouts) + len(areas))
+        layouts[:] = [structs.replace(layout, budget_share=share) for layout in layouts]
+        for area in areas:
+            _append_region(layouts, owners, area, share)
+
+
+def _split_regions(
+    network: Network,
+    layouts: list[RegionLayout],
+    points: Points,
+    owners: Indexes,
+    split_regions: Collection[int],
+) -> dict[int, int]:
+    """Shrink those and the full regions, and append the rest. Return each new region's parent.
+
+    The parts divide their parent's budget share, so that no distant region's plan changes.
+    """
+    region_count = len(network.layouts)
+    if unknown := [region for region in split_regions if not 0 <= region < region_count]:
+        raise InputError(f"--split {unknown[0]}: regions are 0 to {region_count - 1}")
+    parent_regions = {}
+    for region, members in enumerate(group_indexes(owners, region_count)):
+        if len(members) <= MAX_REGION_SIZE and region not in split_regions:
+            continue
+        layout = layouts[region]
+        kept, *parts = split_area(
+            points,
+            Area(layout.bounds_m, members, layout.spacing_m),
+            np.array(network.topologies[region].node_positions),
+            network.config.planner,
+        )
+        if not parts:
+            raise InputError(f"region {region} cannot be split: it has too few distinct positions")
+        share = layout.budget_share / (len(parts) + 1)
+        layouts[region] = structs.replace(
+            layout,
+            bounds_m=kept.bounds_m,
+            spacing_m=kept.spacing_m,
+            budget_share=share,
+            earlier_bounds_m=(*layout.earlier_bounds_m, layout.bounds_m),
+        )
+        owners[members] = NO_REGION
+        owners[kept.members] = region
+        for part in parts:
+            parent_regions[len(layouts)] = region
+            _append_region(layouts, owners, part, share)
     sizes = np.bincount(owners[owners != NO_REGION])
     if sizes.max() > MAX_REGION_SIZE:
         raise InputError(
             f"region {sizes.argmax()} would own {sizes.max()} detectors, above the "
-            f"{MAX_REGION_SIZE} that its links can carry; plan a new deployment"
+            f"{MAX_REGION_SIZE} that its links can carry, and no cut divides them"
         )
-    return owners
+    return parent_regions
 
 
-def _revise_layouts(
-    network: Network, active: list[DetectorSpec], config: PlannerConfig
-) -> tuple[RegionLayout, ...]:
+def _revise_slots(
+    network: Network, layouts: list[RegionLayout], active: list[DetectorSpec]
+) -> list[RegionLayout]:
+    """Return `layouts` with departed detectors retired, new ones appended, and their neighbors."""
     active_specs = {spec.index: spec for spec in active}
     tree = KDTree(get_points(active))
     owners = np.array([spec.region for spec in active], np.intp)
     detectors = []
-    for layout, own in zip(
-        network.layouts, group_indexes(owners, len(network.layouts)), strict=True
-    ):
-        halo = select_halo(tree, owners, layout.region, layout.bounds_m, config)
+    for layout, own in zip(layouts, group_indexes(owners, len(layouts)), strict=True):
+        halo = select_halo(tree, owners, layout.region, layout.bounds_m, network.config.planner)
         kept = [
             active_specs.get(spec.index) or structs.replace(spec, retired=True)
             for spec in layout.detectors
         ]
+        first_index = network.index_count if kept else 0
         members = [active[member] for member in np.concatenate([own, halo]).tolist()]
-        detectors.append((*kept, *(spec for spec in members if spec.index >= network.index_count)))
-    neighbors = list_neighbors([layout.bounds_m for layout in network.layouts], detectors)
-    return tuple(
+        detectors.append((*kept, *(spec for spec in members if spec.index >= first_index)))
+    neighbors = list_neighbors([layout.bounds_m for layout in layouts], detectors)
+    return [
         structs.replace(
             layout, detectors=detectors[layout.region], neighbors=neighbors[layout.region]
         )
-        for layout in network.layouts
+        for layout in layouts
+    ]
+
+
+def _revise_links(network: Network, layout: RegionLayout, should_relink: bool) -> Topology:
+    specs, config = list_active_specs(layout), network.config.planner
+    if layout.region >= len(network.layouts):
+        return plan_topology(get_points(specs), config)
+    old_layout = network.layouts[layout.region]
+    return revise_topology(
+        network.topologies[layout.region],
+        list_active_specs(old_layout),
+        specs,
+        config,
+        is_split=layout.bounds_m != old_layout.bounds_m,
+        should_relink=should_relink,
     )
 
 
-def _revise_topology(
-    topology: Topology, old: RegionLayout, new: RegionLayout, config: PlannerConfig
-) -> Topology:
-    old_specs, new_specs = list_active_specs(old), list_active_specs(new)
-    if [spec.index for spec in old_specs] == [spec.index for spec in new_specs]:
-        return topology
-    numbers = {spec.index: number for number, spec in enumerate(new_specs)}
-    renumbered = {~rank: ~rank for rank in range(config.replica_count)} | {
-        number: numbers[spec.index]
-        for number, spec in enumerate(old_specs)
-        if spec.index in numbers
-    }
-    parents: list[list[int]] = [[] for _ in new_specs]
-    for number, peers in enumerate(topology.parents):
-        if number in renumbered:
-            parents[renumbered[number]] = [renumbered[peer] for peer in peers if peer in renumbered]
-    points = get_points(new_specs)
-    graph = build_range_graph(points, config.radio_range_m)
-    return complete_topology(points, graph, Topology(topology.node_positions, parents), config)
+def _record_joins(
+    network: Network, layouts: list[RegionLayout], topologies: list[Topology]
+) -> dict[int, tuple[int, ...]]:
+    """Return `network.joined_addresses` with the joined links of this revision's detectors."""
+    joined = dict(network.joined_addresses)
+    for layout, topology in zip(layouts, topologies, strict=True):
+        addresses = [spec.index for spec in list_active_specs(layout)]
+        if addresses[-1] >= network.index_count:
+            for relay, detector in list_joined_links(topology):
+                if (address := addresses[detector]) >= network.index_count:
+                    joined[addresses[relay]] = (*joined.get(addresses[relay], ()), address)
+    return joined

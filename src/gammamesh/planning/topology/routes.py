@@ -1,63 +1,57 @@
 """Properties of a region's planned links, in the numbering of `Topology.parents`."""
 
+import functools
+import itertools
+import operator
+
+from gammamesh.model.address import MAX_REPLICA_COUNT
+
 
 def measure_tree(parents: list[list[int]]) -> tuple[list[int], list[int]]:
-    """Return each detector's depth and height in the tree of first-ranked links."""
+    """Return each detector's depth and height in the tree of first-ranked links.
+
+    A height does not count joined links, so that a relay's plan does not depend on them.
+    """
     depths, heights = [0] * len(parents), [0] * len(parents)
     for detector in range(len(parents)):
-        ancestor, distance = detector, 0
+        ancestor, distance, is_listed = detector, 0, True
         while ancestor >= 0:
-            heights[ancestor] = max(heights[ancestor], distance)
-            ancestor, distance = parents[ancestor][0], distance + 1
+            if is_listed:
+                heights[ancestor] = max(heights[ancestor], distance)
+            child, ancestor, distance = ancestor, parents[ancestor][0], distance + 1
+            is_listed = is_listed and ancestor >= 0 and child in parents[ancestor]
         depths[detector] = distance
     return depths, heights
 
 
 def measure_depths(parents: list[list[int]], failed: set[int]) -> dict[int, int]:
     """Return the least hop count of each detector that reaches a node without `failed` stations."""
-    frontier = {
-        detector
-        for detector, peers in enumerate(parents)
-        if any(peer < 0 and peer not in failed for peer in peers)
-    } - failed
+    frontier = {peer for peers in parents for peer in peers if peer < 0} - failed
+    pending = set(range(len(parents))) - failed
     depths: dict[int, int] = {}
-    depth = 1
-    while frontier:
+    for depth in itertools.count(1):
+        frontier = {detector for detector in pending if not frontier.isdisjoint(parents[detector])}
+        if not frontier:
+            break
         depths |= dict.fromkeys(frontier, depth)
-        peers = {peer for detector in frontier for peer in parents[detector] if peer >= 0}
-        frontier, depth = peers.difference(depths, failed), depth + 1
+        pending -= frontier
     return depths
 
 
 def list_fragile_detectors(parents: list[list[int]]) -> list[int]:
     """Return the detectors that the failure of one other detector or one node disconnects.
 
-    They lie behind an articulation point, seen from a virtual vertex joined to all nodes
-    (Hopcroft and Tarjan's depth-first search).
+    They have a dominator: a station on all of their routes. The sets are bit masks, refined until
+    they are stable (Allen and Cocke's data-flow iteration). Nodes take the negative list indexes.
     """
-    origin = len(parents)
-    adjacency: dict[int, list[int]] = dict(enumerate(parents))
-    for detector, peers in enumerate(parents):
-        for node in (peer for peer in peers if peer < 0):
-            adjacency.setdefault(node, [origin]).append(detector)
-    adjacency[origin] = [station for station in adjacency if station < 0]
-    visited: list[int] = []
-    orders: dict[int, int] = {}
-    fragile: set[int] = set()
-
-    def visit_station(station: int) -> int:
-        """Return the lowest order that the search subtree of `station` links to."""
-        lowest = order = orders[station] = len(visited)
-        visited.append(station)
-        for peer in adjacency[station]:
-            if peer in orders:
-                lowest = min(lowest, orders[peer])
-            else:
-                peer_lowest = visit_station(peer)
-                if peer_lowest >= order and station != origin:
-                    fragile.update(visited[orders[peer] :])
-                lowest = min(lowest, peer_lowest)
-        return lowest
-
-    visit_station(origin)
-    return sorted(station for station in fragile if station >= 0)
+    station_count = len(parents) + MAX_REPLICA_COUNT
+    masks = [1 << station for station in range(station_count)]
+    dominators = [-1] * len(parents) + masks[len(parents) :]
+    order = list(measure_depths(parents, set()))
+    previous: list[int] = []
+    while dominators != previous:
+        previous = list(dominators)
+        for detector in order:
+            shared = functools.reduce(operator.and_, map(dominators.__getitem__, parents[detector]))
+            dominators[detector] = masks[detector] | shared
+    return [detector for detector in sorted(order) if dominators[detector] != masks[detector]]

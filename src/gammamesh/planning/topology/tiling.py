@@ -119,6 +119,34 @@ def _cut_tile(points: Points, tile: Tile, axis: int, position_m: float) -> tuple
     return select_members(lower, is_lower), select_members(upper, ~is_lower)
 
 
+def cut_around_obstacles(points: Points, tile: Tile, obstacles: NDArray[np.float64]) -> list[Tile]:
+    """Return the parts of `tile` that have members and overlap none of `obstacles` [count, 4].
+
+    Each cut follows an obstacle's edge. It frees the most members, or else halves the obstacles.
+    """
+    if not len(tile.members):
+        return []
+    lower_m, upper_m = np.array(tile.bounds[:2]), np.array(tile.bounds[2:])
+    obstacles = obstacles[((obstacles[:, :2] < upper_m) & (obstacles[:, 2:] > lower_m)).all(axis=1)]
+    if not len(obstacles):
+        return [tile]
+    candidates = []
+    for axis in (0, 1):
+        starts_m, ends_m = obstacles[:, axis], obstacles[:, axis + 2]
+        edges_m = np.union1d(starts_m, ends_m)
+        for position_m in edges_m[(lower_m[axis] < edges_m) & (edges_m < upper_m[axis])].tolist():
+            obstacle_counts = np.array([(starts_m < position_m).sum(), (ends_m > position_m).sum()])
+            lower_count = (points[tile.members, axis] <= position_m).sum()
+            member_counts = np.array([lower_count, len(tile.members) - lower_count])
+            freed_count = member_counts[obstacle_counts == 0].sum()
+            remaining_count = obstacle_counts[member_counts > 0].max()
+            candidates.append((-freed_count, remaining_count, axis, position_m))
+    if not candidates:
+        return []
+    halves = _cut_tile(points, tile, *min(candidates)[2:])
+    return [part for half in halves for part in cut_around_obstacles(points, half, obstacles)]
+
+
 def separate_groups(points: Points, tile: Tile, first: Indexes, second: Indexes) -> list[Tile]:
     """Cut `tile` where the fewest of the groups `first` and `second` are on the wrong side.
 

@@ -108,6 +108,11 @@ class StationHost:
                     self._ready[entry.address] = entry
         return outgoing_frames
 
+    def get_last_heard(self, address: int, peer: int) -> float:
+        """Return when the station `address` last had an authentic frame from `peer`, or -inf."""
+        entry = self._entries.get(address)
+        return -INFINITY if entry is None else entry.radio.get_last_heard(peer)
+
     def get_deadline(self) -> float:
         """Return the time of the next `advance`, or inf."""
         if self._ready:

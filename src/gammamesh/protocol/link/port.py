@@ -11,6 +11,7 @@ from gammamesh.model.errors import ProtocolError
 from gammamesh.model.plan import LinkKeys
 from gammamesh.protocol.codec.frame import FRAME_OVERHEAD_BYTES, MAX_FRAME_PAYLOAD_BYTES
 from gammamesh.protocol.link.handshake import Handshake
+from gammamesh.protocol.link.joining import JoinFilter
 from gammamesh.protocol.link.link import Link
 from gammamesh.protocol.link.streams import MAX_MESSAGE_BYTES
 
@@ -60,7 +61,9 @@ class Radio:
         """When `take_frames` next has work, as of its last call."""
         self.active_links: dict[int, Link] = {}
         """The links that have a deadline."""
-        self.link_keys = link_keys
+        self.link_keys = dict(link_keys)
+        self.join_filter: JoinFilter | None = None
+        """Without one, the station has no links but those of its plan."""
         self.bytes_per_s = config.bytes_per_s
         self._nonce_source = nonce_source
         self._links: dict[int, Link] = {}
@@ -123,7 +126,7 @@ class Radio:
         """For the host: return whether `frame` starts a session, and the messages it completes."""
         link = self._links.get(peer)
         if link is None:
-            if peer not in self.link_keys:
+            if peer not in self.link_keys and not self._admit_candidate(peer, now):
                 self.rejected_frame_count += 1
                 return False, []
             link = self._create_link(peer)
@@ -135,7 +138,11 @@ class Radio:
             messages = []
         if link.deadline < INFINITY:
             self.active_links[peer] = link
-        return link.session_count != session_count, messages
+        if link.session_count == session_count:
+            return False, messages
+        if self.join_filter is not None:
+            self.join_filter.confirm_peer(peer)
+        return True, messages
 
     def take_frames(self, now: float) -> list[tuple[float, int, bytes]]:
         """For the host: start transmissions, and return (end time, peer, frame) for each."""
@@ -160,6 +167,16 @@ class Radio:
                 deadline = max(link.deadline, link.busy_until)
         self.deadline = max(deadline, self._busy_until)
         return frames
+
+    def _admit_candidate(self, peer: int, now: float) -> bool:
+        if self.join_filter is None:
+            return False
+        for expired in self.join_filter.take_expired_candidates(now):
+            del self._links[expired], self.link_keys[expired]
+            self.active_links.pop(expired, None)
+        if key := self.join_filter.admit_candidate(peer, now):
+            self.link_keys[peer] = key
+        return key is not None
 
     def _create_link(self, peer: int) -> Link:
         if peer not in self.link_keys:

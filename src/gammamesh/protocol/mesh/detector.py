@@ -41,6 +41,7 @@ from gammamesh.protocol.codec.mesh_uplink import (
     encode_status_record,
     encode_witness_record,
 )
+from gammamesh.protocol.link.joining import JoinFilter
 from gammamesh.protocol.link.port import FRAME_OVERHEAD_BYTES, Radio
 from gammamesh.protocol.mesh.downlink import Downlink
 from gammamesh.protocol.mesh.merger import RoundMerger
@@ -78,6 +79,8 @@ class DetectorStation:
         is_first_start: bool = False,
     ) -> None:
         self.radio = radio
+        if plan.join_key:
+            radio.join_filter = JoinFilter(plan.address, plan.join_key, plan.revoked_addresses)
         self.recorder = Recorder(read_clock, observer, is_first_start, now)
         self.router = Router(plan, now)
         self._slot = plan.slot

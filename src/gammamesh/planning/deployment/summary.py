@@ -1,0 +1,94 @@
+"""What `plan` tells the engineer about a network and about a revision."""
+
+from collections import Counter
+from collections.abc import Iterator, Sequence
+
+from scipy.spatial.distance import pdist
+
+from gammamesh.planning.deployment.master import MasterPlan
+from gammamesh.planning.topology.network import Network, list_active_specs
+from gammamesh.planning.topology.revision import Changes
+from gammamesh.planning.topology.routes import list_fragile_detectors, measure_tree
+
+MAX_NODE_SPAN_M = 500.0
+"""A compact region's fusion nodes are about 250 m apart. They need a direct radio path."""
+
+
+def format_names(label: str, names: Sequence[str], separator: str = " ") -> Iterator[str]:
+    """Yield one line, unless `names` is empty."""
+    if names:
+        yield f"{label} ({len(names)}): {separator.join(names)}"
+
+
+def describe_network(network: Network, master: MasterPlan | None) -> Iterator[str]:
+    """Without `master`, each replica counts as a fusion node and there are two desks."""
+    node_count, desk_count = len(network.layouts) * network.config.planner.replica_count, 2
+    if master is not None:
+        node_count = len({name for names in master.placement.node_names for name in names})
+        desk_count = len(master.placement.desk_names)
+    depths = Counter(
+        depth for topology in network.topologies for depth in measure_tree(topology.parents)[0]
+    )
+    yield (
+        f"Detectors: {depths.total()}; regions: {len(network.layouts)}; "
+        f"fusion nodes: {node_count}; desks: {desk_count}"
+    )
+    yield "Detectors by hops to a fusion node: " + ", ".join(
+        f"{depth}: {count}" for depth, count in sorted(depths.items())
+    )
+    if master is not None:
+        used_names = set(master.placement.list_process_names().values())
+        yield from format_names(
+            "Rows with nothing to run, so without a plan",
+            [host.name for host in master.hosts if host.name not in used_names],
+        )
+    yield from _describe_radio_risks(network)
+
+
+def _describe_radio_risks(network: Network) -> Iterator[str]:
+    range_m = network.config.planner.radio_range_m
+    yield from format_names(
+        f"Out of radio range ({range_m:g} m), so not planned", network.unreachable_ids
+    )
+    yield from format_names(
+        "Cut off if one relay or fusion node fails",
+        [
+            specs[detector].id
+            for specs, topology in zip(
+                map(list_active_specs, network.layouts), network.topologies, strict=True
+            )
+            for detector in list_fragile_detectors(topology.parents)
+        ],
+    )
+    spans_m = [pdist(topology.node_positions).max(initial=0) for topology in network.topologies]
+    yield from format_names(
+        f"Fusion nodes over {MAX_NODE_SPAN_M:g} m apart, perhaps across water; survey their "
+        "radio path, or plan smaller regions",
+        [
+            f"region {region} ({span_m:.0f} m)"
+            for region, span_m in enumerate(spans_m)
+            if span_m > MAX_NODE_SPAN_M
+        ],
+        ", ",
+    )
+
+
+def describe_changes(previous: MasterPlan, network: Network, changes: Changes) -> Iterator[str]:
+    yield from format_names("Added", changes.added_ids)
+    yield from format_names("Moved", changes.moved_ids)
+    yield from format_names("Retired", changes.retired_ids)
+    for layout in network.layouts[len(previous.network.layouts) :]:
+        parent = changes.parent_regions.get(layout.region)
+        origin = "a new district" if parent is None else f"split from region {parent}"
+        yield f"Region {layout.region}: {origin}, {len(list_active_specs(layout))} detectors"
+    for names, old, new in zip(
+        previous.placement.node_names, previous.network.topologies, network.topologies, strict=False
+    ):
+        for name, old_m, (x_m, y_m) in zip(
+            names, old.node_positions, new.node_positions, strict=True
+        ):
+            if old_m != (x_m, y_m):
+                yield f"Move {name}, with its disk, to x {x_m:.0f} m, y {y_m:.0f} m"
+    yield from format_names(
+        "Outside every region, so the area is not monitored", changes.outside_ids
+    )
