@@ -20,10 +20,9 @@ from gammamesh.desk.audit.evidence import Evidence
 from gammamesh.desk.audit.files import NodeFiles
 from gammamesh.desk.audit.verification import AuditReport, compare_sources, verify_readings
 from gammamesh.model.errors import InputError
-from gammamesh.planning.deployment.plan_files import read_calibration, read_process_plan
+from gammamesh.planning.deployment.plan_files import read_calibration, read_desk_plan
 
 AUDIT_LEAD_S = 600
-DESK_NAME = "desk-0"
 FETCH_TIMEOUT_S = 3600.0
 
 NodesOption = Annotated[
@@ -58,7 +57,7 @@ def run_command(
     lead_s = AUDIT_LEAD_S if recompute else 0
     if node_directories:
         plan_directory = plan_directory or node_directories[0] / "plan"
-        plan = read_process_plan(plan_directory, DESK_NAME)
+        plan, _ = read_desk_plan(plan_directory)
         with closing(NodeFiles(plan, node_directories)) as files:
             evidence = files.read_evidence(region, sequence, lead_s)
         file_mismatches = files.mismatches

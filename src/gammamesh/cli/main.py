@@ -25,6 +25,7 @@ COMMANDS = {
     "watch": "Print decisions as the desk receives them.",
     "decisions": "Print a region's decision log.",
     "audit": "Recompute an alarm from its archived readings.",
+    "export": "Write archived counts in a form that `replay` reads.",
     "simulate": "Run seeded fault simulations of whole clusters on a virtual clock.",
     "chaos": "Inject faults into a live cluster and check the recorded history.",
 }

@@ -4,19 +4,54 @@ from collections.abc import Iterable, Sequence
 from itertools import groupby
 from operator import itemgetter
 
+from gammamesh.model.intervals import Interval
 from gammamesh.model.reading import Reading
 from gammamesh.model.site import RegionLayout
 from gammamesh.protocol.codec.decision_codec import encode_decision
+from gammamesh.protocol.codec.packed import (
+    TIME_MASK,
+    PackedReadings,
+    extend_span,
+    join_readings,
+    unpack_readings,
+)
 from gammamesh.region.ledger import Ledger
 from gammamesh.region.store import RegionStore, decode_segment
+
+
+def _decode_packed(
+    ledger_state: bytes | None, entries: Iterable[bytes], first_s: int, last_s: int
+) -> PackedReadings:
+    ledger = Ledger.from_state(ledger_state)
+    readings = join_readings([ledger.apply_packed(data) for data in entries])
+    times_s = readings[0] & TIME_MASK
+    return readings.compress((first_s <= times_s) & (times_s <= last_s), axis=1)
 
 
 def decode_entries(
     ledger_state: bytes | None, entries: Iterable[bytes], first_s: int, last_s: int
 ) -> list[Reading]:
     """Return the readings of those seconds in `entries`, which follow `ledger_state`."""
-    ledger = Ledger.from_state(ledger_state)
-    return [item for data in entries for item in ledger.apply(data) if first_s <= item[1] <= last_s]
+    return unpack_readings(_decode_packed(ledger_state, entries, first_s, last_s))
+
+
+def read_stored_readings(store: RegionStore, first_s: int, last_s: int) -> PackedReadings:
+    """Return the readings in the archive and in the log after it, unsorted and maybe repeated."""
+    parts = [decode_segment(segment.data) for segment in store.read_segments(first_s, last_s)]
+    parts.append(_read_log_tail(store))
+    return join_readings([_decode_packed(*part, first_s, last_s) for part in parts])
+
+
+def list_stored_spans(store: RegionStore) -> list[Interval]:
+    """Return intervals that hold the second of every reading of `read_stored_readings`."""
+    tail = _decode_packed(*_read_log_tail(store), 0, TIME_MASK)
+    return store.list_segment_spans() + ([extend_span(tail, TIME_MASK, 0)] if tail.size else [])
+
+
+def _read_log_tail(store: RegionStore) -> tuple[bytes | None, list[bytes]]:
+    """Return the ledger at the checkpoint, and the data of the entries after it."""
+    log, checkpoint = store.load()
+    return checkpoint.ledger_state if checkpoint else None, [entry.data for entry in log.entries]
 
 
 def read_archived_readings(store: RegionStore, first_s: int, last_s: int) -> list[Reading]:

@@ -99,6 +99,9 @@ class RegionStore(Protocol):
     def read_segments(self, first_s: int, last_s: int) -> list[Segment]:
         """Return the segments that may hold readings of those seconds, in log order."""
 
+    def list_segment_spans(self) -> list[Interval]:
+        """Return (first_s, last_s) of each segment that has not expired."""
+
     def find_segment(self, log_indexes: Interval, cited_only: bool = False) -> Segment | None:
         """Return the newest segment, expired or not, that overlaps `log_indexes`."""
 

@@ -45,6 +45,11 @@ class SqliteRegionStore:
         if has_snapshot or write.segments or (write.decisions and self._gaps.sequences):
             self._revision += 1
 
+    @property
+    def has_failed(self) -> bool:
+        """Whether a read of the file has failed, and so returned less than is stored."""
+        return self._file.failure is not None
+
     def has_damaged_rows(self) -> bool:
         return bool(self._damaged_sequences or self._damaged_segments)
 
@@ -74,6 +79,9 @@ class SqliteRegionStore:
             last_s,
         )
         return list(self._read_segments(rows))
+
+    def list_segment_spans(self) -> list[Interval]:
+        return self._query("SELECT first_s, last_s FROM segments WHERE region = ? AND last_s >= 0")
 
     def find_segment(self, log_indexes: Interval, cited_only: bool = False) -> Segment | None:
         first_index, last_index = log_indexes

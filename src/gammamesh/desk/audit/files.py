@@ -8,17 +8,9 @@ from gammamesh.desk.audit.evidence import Evidence, ReadingRange, list_evidence_
 from gammamesh.model.errors import InputError
 from gammamesh.model.plan import ProcessPlan
 from gammamesh.model.reading import Reading
-from gammamesh.region.archive import decode_entries, map_owner_slots, read_archived_readings
+from gammamesh.protocol.codec.packed import unpack_readings
+from gammamesh.region.archive import map_owner_slots, read_stored_readings
 from gammamesh.storage.node_directories import NodeDirectories
-from gammamesh.storage.region_store import SqliteRegionStore
-
-
-def read_stored_readings(store: SqliteRegionStore, first_s: int, last_s: int) -> list[Reading]:
-    """Return the readings in the archive and in the log after it."""
-    state, checkpoint = store.load()
-    ledger_state = checkpoint.ledger_state if checkpoint else None
-    logged = decode_entries(ledger_state, (entry.data for entry in state.entries), first_s, last_s)
-    return read_archived_readings(store, first_s, last_s) + logged
 
 
 class NodeFiles:
@@ -60,7 +52,8 @@ class NodeFiles:
         copies: defaultdict[tuple[int, int], list[int]] = defaultdict(list)
         for owner, owner_slots in map_owner_slots(self._desk.layouts, region, slots).items():
             for store in self._nodes.open_stores(owner):
-                for slot, time_s, count in read_stored_readings(store, first_s, last_s):
+                readings = unpack_readings(read_stored_readings(store, first_s, last_s))
+                for slot, time_s, count in readings:
                     if slot in owner_slots:
                         copies[owner_slots[slot], time_s].append(count)
         if conflicts := sorted(key for key, counts in copies.items() if len(set(counts)) > 1):

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, TypeVar
 import msgspec
 
 from gammamesh.model.errors import InputError
-from gammamesh.model.plan import ProcessPlan
+from gammamesh.model.plan import DeskPlan, ProcessPlan
 
 if TYPE_CHECKING:
     # Node processes import this module and must not load the planner's SciPy.
@@ -43,6 +43,15 @@ def write_deployment(directory: Path, deployment: "Deployment") -> list[str]:
 
 def read_process_plan(directory: Path, name: str) -> ProcessPlan:
     return read_record(get_plan_path(directory, name), ProcessPlan)
+
+
+def read_desk_plan(directory: Path) -> tuple[ProcessPlan, DeskPlan]:
+    """Return the plan of any desk in `directory`, since each describes the whole site."""
+    for path in sorted(directory.glob("*.plan"), key=lambda path: ("desk" not in path.name, path)):
+        plan = read_record(path, ProcessPlan)
+        if plan.desk is not None:
+            return plan, plan.desk
+    raise InputError(f"{directory}: holds no desk's .plan file; pass --plan")
 
 
 def write_calibration(directory: Path, region: int, state: bytes) -> None:

@@ -1,0 +1,106 @@
+"""A period's readings and decisions from the disks of fusion nodes, as dense blocks."""
+
+from collections.abc import Iterator, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from gammamesh.model.decision import Decision
+from gammamesh.model.intervals import Interval
+from gammamesh.model.reading import NO_READING
+from gammamesh.model.site import DetectorSpec, RegionLayout
+from gammamesh.protocol.codec.packed import MAX_SLOT, TIME_BITS, TIME_MASK, map_slots
+from gammamesh.region.archive import list_stored_spans, read_stored_readings
+from gammamesh.storage.node_directories import NodeDirectories
+from gammamesh.storage.region_store import SqliteRegionStore
+
+BLOCK_CELL_COUNT = 1 << 25
+MAX_BLOCK_S = 7200
+MAX_SEQUENCE = 1 << 60
+
+Block = tuple[NDArray[np.int64], NDArray[np.int32]]
+"""(times_s, counts [times_s, columns])."""
+
+
+class ArchiveReader:
+    """Reads every detector that `regions` score, as far as `nodes` hold it.
+
+    `specs` has one detector a column. One that a split gave a new index keeps its column, and one
+    that moved has a column for each position. `stores` lists each region's copies, newest first.
+    """
+
+    def __init__(
+        self, layouts: Sequence[RegionLayout], nodes: NodeDirectories, regions: Sequence[int]
+    ) -> None:
+        scored = {spec.index: spec for region in regions for spec in layouts[region].detectors}
+        # The lowest index orders a column, and the highest has its current attributes.
+        latest = {_get_identity(spec): spec for _, spec in sorted(scored.items())}
+        columns = {identity: column for column, identity in enumerate(latest)}
+        self.specs = list(latest.values())
+        self.stores: dict[int, list[SqliteRegionStore]] = {}
+        self._columns: dict[int, NDArray[np.int64]] = {}
+        for layout in layouts:
+            slot_columns = np.full(MAX_SLOT, -1)
+            for slot in layout.list_owned_slots(layout.region):
+                slot_columns[slot] = columns.get(_get_identity(layout.detectors[slot]), -1)
+            if slot_columns.max() >= 0:
+                self._columns[layout.region] = slot_columns
+                self.stores[layout.region] = sorted(
+                    nodes.open_stores(layout.region), key=_get_last_index, reverse=True
+                )
+
+    def read_blocks(self, period_s: Interval) -> Iterator[Block]:
+        """Yield the seconds of `period_s` that have a reading, in order."""
+        block_s = min(BLOCK_CELL_COUNT // len(self.specs), MAX_BLOCK_S)
+        block_numbers = {
+            number
+            for stores in self.stores.values()
+            for store in stores
+            for first_s, last_s in list_stored_spans(store)
+            for number in range(
+                max(first_s, period_s[0]) // block_s, min(last_s, period_s[1]) // block_s + 1
+            )
+        }
+        for number in sorted(block_numbers):
+            first_s = max(number * block_s, period_s[0])
+            counts = self._read_counts(first_s, min((number + 1) * block_s - 1, period_s[1]))
+            rows = np.flatnonzero(counts.max(axis=1) >= 0)
+            if len(rows):
+                yield first_s + rows, counts[rows]
+
+    def read_decisions(self, region: int) -> list[Decision]:
+        """Return all the decisions that the copies of `region` hold in sequence."""
+        decisions: list[Decision] = []
+        for store in self.stores[region] * 2:
+            decisions += store.read_decisions(len(decisions), MAX_SEQUENCE)
+        return decisions
+
+    def list_incomplete_regions(self) -> list[int]:
+        """Return the regions of which every copy lacks a part of its archive."""
+        return [
+            region
+            for region, stores in self.stores.items()
+            if stores and all(store.get_gaps().log_indexes for store in stores)
+        ]
+
+    def _read_counts(self, first_s: int, last_s: int) -> NDArray[np.int32]:
+        counts = np.full((last_s + 1 - first_s, len(self.specs)), NO_READING, np.int32)
+        for region, stores in self.stores.items():
+            for store in stores:
+                readings = read_stored_readings(store, first_s, last_s)
+                keys, values = map_slots(readings, self._columns[region], TIME_MASK)
+                has_count = values >= 0
+                keys = keys[has_count]
+                counts[(keys & TIME_MASK) - first_s, keys >> TIME_BITS] = values[has_count]
+                # Further copies have no more, unless this one is damaged or is being repaired.
+                if not (store.get_gaps().log_indexes or store.has_failed):
+                    break
+        return counts
+
+
+def _get_identity(spec: DetectorSpec) -> tuple[str, float, float, float]:
+    return spec.id, spec.x_m, spec.y_m, spec.height_m
+
+
+def _get_last_index(store: SqliteRegionStore) -> int:
+    return store.log.get_position().log_index + len(store.log.entries)

@@ -1,0 +1,145 @@
+"""Writes a period of the archive as the site, count and configuration files of `replay`."""
+
+import csv
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from tempfile import TemporaryFile
+from typing import BinaryIO, NamedTuple
+
+import msgspec
+import numpy as np
+
+from gammamesh.model.config import Config
+from gammamesh.model.decision import Decision
+from gammamesh.model.errors import InputError
+from gammamesh.model.intervals import Interval
+from gammamesh.model.reading import NO_READING
+from gammamesh.model.record import build_decision_record
+from gammamesh.model.site import DetectorSpec, RegionLayout, Site
+from gammamesh.planning.files.site_file import write_site
+from gammamesh.planning.files.table import escape_formula
+from gammamesh.planning.topology.network import list_active_specs
+from gammamesh.runtime.archive_reader import ArchiveReader, Block
+
+MAX_CALIBRATION_S = 1800
+ONSET_MARGIN_S = 15
+"""A source's logged onset can be this late."""
+
+
+class ExportSummary(NamedTuple):
+    """`quiet_s` counts the first seconds before any logged incident, up to MAX_CALIBRATION_S."""
+
+    span_s: Interval
+    detector_count: int
+    reading_count: int
+    incident_ids: list[str]
+    quiet_s: int
+
+
+def write_export(
+    directory: Path,
+    reader: ArchiveReader,
+    layouts: Sequence[RegionLayout],
+    regions: Sequence[int],
+    config: Config,
+    period_s: Interval,
+) -> ExportSummary:
+    """Write site.csv, counts.csv, config.toml and the decisions.jsonl of `regions`."""
+    directory.mkdir(parents=True, exist_ok=True)
+    # The columns depend on all blocks, so the blocks wait in a file.
+    with TemporaryFile(dir=directory) as scratch:
+        reading_counts = np.zeros(len(reader.specs), np.int64)
+        spans_s = []
+        for times_s, counts in reader.read_blocks(period_s):
+            np.save(scratch, times_s)
+            np.save(scratch, counts)
+            reading_counts += (counts >= 0).sum(axis=0)
+            spans_s.append((int(times_s[0]), int(times_s[-1])))
+        if not spans_s:
+            raise InputError("the nodes hold no reading of that period")
+        columns = _select_columns(reader, reading_counts.tolist())
+        site = _build_site([reader.specs[column] for column in columns])
+        scratch.seek(0)
+        _write_counts(directory / "counts.csv", site, columns, _load_blocks(scratch, len(spans_s)))
+    write_site(directory / "site.csv", site)
+    planned_count = sum(len(list_active_specs(layout)) for layout in layouts)
+    _write_config(directory / "config.toml", config, min(len(columns) / planned_count, 1.0))
+    span_s = spans_s[0][0], spans_s[-1][1]
+    decisions = [
+        decision
+        for region in regions
+        for decision in _select_decisions(reader.read_decisions(region), span_s)
+    ]
+    decisions.sort(key=lambda decision: decision.time_s)
+    records = [build_decision_record(item, layouts[item.region]) for item in decisions]
+    (directory / "decisions.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(records))
+    sources = [source for decision in decisions for source in decision.sources]
+    onset_s = min((source.first_s - ONSET_MARGIN_S for source in sources), default=span_s[1])
+    quiet_s = onset_s - span_s[0] if sources else (onset_s - span_s[0]) // 2
+    return ExportSummary(
+        span_s,
+        len(columns),
+        int(reading_counts.sum()),
+        list(dict.fromkeys(source.incident for source in sources)),
+        min(max(quiet_s, 0), MAX_CALIBRATION_S),
+    )
+
+
+def _select_columns(reader: ArchiveReader, reading_counts: list[int]) -> list[int]:
+    """Return the columns with readings, and those of silent detectors that were installed then.
+
+    Columns are in order of installation, so one before a column with readings already existed.
+    """
+    last_column = max(column for column, count in enumerate(reading_counts) if count)
+    return [
+        column
+        for column, spec in enumerate(reader.specs[: last_column + 1])
+        if reading_counts[column] or (not spec.retired and reader.stores[spec.region])
+    ]
+
+
+def _build_site(specs: list[DetectorSpec]) -> Site:
+    """A detector that moved during the period has the id `<id>@<index>` at its earlier position."""
+    latest = {spec.id: spec for spec in sorted(specs, key=lambda spec: spec.index)}
+    ids = tuple(spec.id if latest[spec.id] is spec else f"{spec.id}@{spec.index}" for spec in specs)
+    x_m, y_m, height_m, efficiency = np.array(
+        [(spec.x_m, spec.y_m, spec.height_m, spec.efficiency) for spec in specs]
+    ).T
+    masts, places = zip(*((spec.mast, spec.place) for spec in specs), strict=True)
+    return Site(ids, x_m, y_m, height_m, efficiency=efficiency, masts=masts, places=places)
+
+
+def _load_blocks(file: BinaryIO, block_count: int) -> Iterator[Block]:
+    return ((np.load(file), np.load(file)) for _ in range(block_count))
+
+
+def _write_counts(path: Path, site: Site, columns: list[int], blocks: Iterator[Block]) -> None:
+    row_format = ",".join(["%d"] * (len(columns) + 1)) + "\n"
+    with path.open("w", encoding="utf-8", newline="") as file:
+        csv.writer(file, lineterminator="\n").writerow(["time_s", *map(escape_formula, site.ids)])
+        for times_s, counts in blocks:
+            for time_s, row in zip(times_s.tolist(), counts[:, columns], strict=True):
+                file.write((row_format % (time_s, *row.tolist())).replace(str(NO_READING), ""))
+
+
+def _write_config(path: Path, config: Config, budget_share: float) -> None:
+    """A part of the site gets its part of the false-alarm budget, which keeps its thresholds."""
+    budget = config.detection.false_alarms_per_week * budget_share
+    tables = {
+        "detection": msgspec.structs.replace(config.detection, false_alarms_per_week=budget),
+        "planner": config.planner,
+    }
+    path.write_text(
+        "".join(
+            f"{table}.{key} = {msgspec.json.encode(value).decode()}\n"
+            for table, section in tables.items()
+            for key, value in msgspec.structs.asdict(section).items()
+            if value is not None
+        )
+    )
+
+
+def _select_decisions(decisions: list[Decision], span_s: Interval) -> list[Decision]:
+    """Return the decisions of `span_s`, after the one that stood at its start."""
+    earlier = [decision for decision in decisions if decision.time_s < span_s[0]]
+    return earlier[-1:] + [item for item in decisions if span_s[0] <= item.time_s <= span_s[1]]

@@ -1,0 +1,212 @@
+"""`gammamesh export` on node databases that hold known readings."""
+
+import json
+import math
+import shlex
+import sqlite3
+from contextlib import ExitStack, closing
+
+import numpy as np
+import pytest
+from typer.testing import CliRunner
+
+from gammamesh.cli.main import build_application
+from gammamesh.engine.offline import OfflineNetwork, calibrate_regions
+from gammamesh.model.errors import InputError
+from gammamesh.planning.deployment.master import read_master
+from gammamesh.planning.files.site_file import read_site, write_site
+from gammamesh.region.store import RegionWrite
+from gammamesh.simulator.ground_truth.scenario import Scenario, SourceTruth
+from gammamesh.simulator.ground_truth.world import World
+from gammamesh.storage.database import FILE_NAME, NodeDatabase
+from tests.planning.sites import build_lattice, build_site, edit_site
+from tests.storage.history import History
+
+FIRST_S = 1_800_000_000
+SITE = build_site(build_lattice(12, 4))
+
+
+def run_gammamesh(command):
+    arguments = shlex.split(command)
+    return CliRunner().invoke(build_application(arguments[0]), arguments, catch_exceptions=False)
+
+
+class Nodes:
+    """Writes to the databases of the local plan's three nodes, as their replicas would."""
+
+    def __init__(self, directory, resources):
+        self._directory = directory
+        network = self.read_network()
+        self.databases = {
+            name: resources.enter_context(
+                closing(
+                    NodeDatabase.open(
+                        directory / name,
+                        f"{network.derive_deployment_id()}/{name}",
+                        network.config.storage,
+                    )
+                )
+            )
+            for name in ("node-0", "node-1", "node-2")
+        }
+        self.histories = {}
+
+    def read_network(self):
+        return read_master(self._directory / "plan").network
+
+    def append_counts(self, first_s, counts, site=SITE):
+        columns = {detector_id: column for column, detector_id in enumerate(site.ids)}
+        for layout in self.read_network().layouts:
+            history = History(
+                *self.databases.values(), region=layout.region, segment_entry_count=64
+            )
+            history = self.histories.setdefault(layout.region, history)
+            slots = {
+                slot: columns[spec.id]
+                for slot, spec in enumerate(layout.detectors)
+                if spec.region == layout.region and not spec.retired
+            }
+            for time_s, row in enumerate(counts.tolist(), first_s):
+                readings = [(slot, time_s, row[column]) for slot, column in slots.items()]
+                history.append_entry(readings, time_s)
+
+
+@pytest.fixture
+def nodes(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr("gammamesh.runtime.archive_reader.MAX_BLOCK_S", 50)
+    monkeypatch.setattr("gammamesh.storage.sqlite_file.PRAGMAS", "PRAGMA synchronous = OFF;")
+    write_site(tmp_path / "site.csv", SITE)
+    (tmp_path / "config.toml").write_text("planner.detectors_per_region = 16")
+    run_gammamesh("plan site.csv plan --local --config config.toml")
+    with ExitStack() as resources:
+        yield Nodes(tmp_path, resources)
+
+
+def draw_counts(second_count, site=SITE):
+    return np.random.default_rng(second_count).integers(-1, 60, (second_count, len(site.ids)))
+
+
+def read_export(directory):
+    """Return the site, the times and the counts."""
+    site = read_site(directory / "site.csv")
+    path = directory / "counts.csv"
+    assert path.read_text().partition("\n")[0] == ",".join(["time_s", *site.ids])
+    table = np.genfromtxt(path, int, delimiter=",", skip_header=1, filling_values=-1)
+    return site, table[:, 0], table[:, 1:]
+
+
+@pytest.mark.parametrize(
+    ("options", "rows"),
+    [
+        ("", range(200)),
+        (f"--from {FIRST_S + 70} --to {FIRST_S + 196}", range(70, 196)),
+        ("--from 2027-01-15T09:01:00+01:00 --to 2027-01-15T08:02", range(60, 120)),
+    ],
+)
+def test_period_is_exported_exactly(nodes, tmp_path, options, rows):
+    counts = draw_counts(200)
+    counts[:, 5] = -1
+    nodes.append_counts(FIRST_S, counts)
+    output = run_gammamesh(f"export night --nodes . {options}").stdout
+    site, times_s, exported = read_export(tmp_path / "night")
+    assert (site.ids, site.x_m.tolist()) == (SITE.ids, SITE.x_m.tolist())
+    assert times_s.tolist() == [FIRST_S + row for row in rows]
+    assert np.array_equal(exported, counts[rows])
+    assert f"Wrote {(counts[rows] >= 0).sum():,} readings of 48 detectors" in output
+
+
+def test_region_includes_its_halo(nodes, tmp_path):
+    counts = draw_counts(70)
+    nodes.append_counts(FIRST_S, counts)
+    run_gammamesh("export night --plan plan --nodes node-1 --region 0")
+    site, _, exported = read_export(tmp_path / "night")
+    columns = sorted(spec.index for spec in nodes.read_network().layouts[0].detectors)
+    assert 16 < len(columns) < 48
+    assert site.ids == tuple(SITE.ids[column] for column in columns)
+    assert np.array_equal(exported, counts[:, columns])
+
+
+def test_damaged_copies_complete_each_other(nodes, tmp_path):
+    counts = draw_counts(200)
+    nodes.append_counts(FIRST_S, counts)
+    for name, last_index in (("node-0", 64), ("node-1", 128), ("node-2", 192)):
+        with closing(sqlite3.connect(tmp_path / name / FILE_NAME)) as connection, connection:
+            connection.execute(
+                "UPDATE segments SET checksum = 0 WHERE last_index = ?", [last_index]
+            )
+    assert "fails its checksum" in run_gammamesh("export all --nodes .").stderr
+    assert np.array_equal(read_export(tmp_path / "all")[2], counts)
+    errors = run_gammamesh("export one --plan plan --nodes node-1").stderr
+    assert "gap in every archive found; add another of their nodes (3): 0 1 2" in errors
+    assert np.array_equal(read_export(tmp_path / "one")[2], np.delete(counts, range(64, 128), 0))
+
+
+def test_history_spans_a_split_and_a_move(nodes, tmp_path, monkeypatch):
+    before = draw_counts(70)
+    nodes.append_counts(FIRST_S, before)
+    site = edit_site(SITE, d0=(5, 5), gate=(20, 20))
+    write_site(tmp_path / "site.csv", site)
+    monkeypatch.setattr("gammamesh.runtime.inheritance.transfer_state", lambda state, *_: state)
+    run_gammamesh("plan site.csv plan --revise --split 1 --nodes .")
+    after = draw_counts(30, site)
+    nodes.append_counts(FIRST_S + 70, after, site)
+
+    run_gammamesh(f"export before --nodes . --to {FIRST_S + 70}")
+    exported_site, _, exported = read_export(tmp_path / "before")
+    assert (exported_site.ids, exported_site.x_m[0]) == (SITE.ids, 0)
+    assert np.array_equal(exported, before)
+    run_gammamesh("export both --nodes .")
+    exported_site, _, exported = read_export(tmp_path / "both")
+    assert exported_site.ids == ("d0@0", *SITE.ids[1:], "d0", "gate")
+    assert np.array_equal(exported[:70, :48], before)
+    assert np.array_equal(exported[70:, [48, *range(1, 48), 49]], after)
+
+
+@pytest.mark.parametrize("options", ["", "--region 1"])
+def test_replay_of_an_export_gives_the_logged_incident(nodes, tmp_path, options):
+    source = SourceTruth(x_m=200, y_m=50, strength_cps=8.0, start_s=1000)
+    counts = World(SITE, Scenario(seed=1, sources=(source,))).draw_counts(0, 1100)
+    network = nodes.read_network()
+    detection = network.config.detection
+    states = calibrate_regions(network.layouts, detection, counts[:600], FIRST_S)
+    engine = OfflineNetwork(network.layouts, detection, states)
+    nodes.append_counts(FIRST_S + 600, counts[600:])
+    for decision in engine.process_counts(FIRST_S + 600, counts[600:]):
+        nodes.databases["node-0"].commit([RegionWrite(decision.region, decisions=[decision])])
+
+    output = run_gammamesh(f"export night --nodes . {options}").stdout
+    replayed = run_gammamesh(output.partition("Replay: gammamesh ")[2]).stdout
+
+    def list_final_sources(lines):
+        sources = [item for line in lines.splitlines() for item in json.loads(line)["sources"]]
+        return list({item["incident"]: item for item in sources}.values())
+
+    (logged,) = list_final_sources((tmp_path / "night/decisions.jsonl").read_text())
+    (found,) = list_final_sources(replayed)
+    assert f"Logged incidents: {logged['incident']}\n" in output
+    distance_m = math.dist((found["x_m"], found["y_m"]), (logged["x_m"], logged["y_m"]))
+    assert distance_m <= logged["radius_m"]
+    assert logged["strength_low_cps"] <= found["strength_cps"] <= logged["strength_high_cps"]
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_message"),
+    [
+        ("night --nodes . --from yesterday", "--from 'yesterday' is neither"),
+        ("night --nodes . --from 9 --to 9", "--to 9 is not after"),
+        ("night --nodes . --to 9", "no reading of that period"),
+        ("night --nodes . --region 3", "regions are 0 to 2"),
+        ("night --nodes plan --plan plan", "no node.sqlite there holds any region"),
+        ("night --nodes node-0", "holds no desk's .plan file"),
+        ("night --nodes . --plan other", "belongs to another deployment"),
+        ("plan --nodes .", "is not empty"),
+        ("site.csv --nodes .", "site.csv: File exists"),
+    ],
+)
+def test_bad_input_is_refused(nodes, tmp_path, options, expected_message):
+    nodes.append_counts(FIRST_S, draw_counts(2))
+    run_gammamesh("plan site.csv other --local")
+    with pytest.raises(InputError, match=expected_message):
+        run_gammamesh(f"export {options}")
+    assert not list(tmp_path.glob("night/*"))
