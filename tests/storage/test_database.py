@@ -1,14 +1,17 @@
 import multiprocessing
 import os
+import re
 import signal
 import sqlite3
 from contextlib import closing
+from pathlib import Path
 from random import Random
 
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+import gammamesh
 from gammamesh.consensus.types import Entry, Snapshot, Write
 from gammamesh.model.config.storage import StorageConfig
 from gammamesh.model.errors import InputError
@@ -16,7 +19,7 @@ from gammamesh.model.reading import LogPosition
 from gammamesh.region.archive import read_archived_readings
 from gammamesh.region.store import Checkpoint, Keyframe, RegionWrite, decode_segment
 from gammamesh.storage.database import FILE_NAME, NodeDatabase
-from gammamesh.storage.errors import CorruptStorageError, DiskFullError
+from gammamesh.storage.errors import CorruptStorageError, DiskFullError, StorageError
 from gammamesh.storage.sqlite_file import compute_checksum
 from tests.storage.history import History
 
@@ -159,6 +162,8 @@ def test_a_file_of_another_deployment_or_a_newer_format_is_refused_and_unchanged
         "UPDATE regions SET data = 'text'",
         "UPDATE format SET version = 9",
         "DROP TABLE journal",
+        "DROP TABLE format",
+        "ALTER TABLE regions RENAME COLUMN checksum TO checksun",
     ],
 )
 def test_a_corrupt_log_is_set_aside_and_the_node_starts_empty(tmp_path, statement):
@@ -214,3 +219,67 @@ def test_a_full_disk_raises_a_typed_error_and_keeps_confirmed_data(tmp_path):
     with closing(open_database(tmp_path)) as database:
         state, _ = database.get_store(0).load()
         assert state.snapshot_position.log_index + len(state.entries) == history.log_index - 2
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "SELECT 1 FROM a_table_of_a_later_sqlite",
+        "DELETE FROM pins SYNTAX OF A LATER SQLITE",
+        "INSERT INTO regions SELECT * FROM regions",
+    ],
+)
+def test_a_rejected_statement_leaves_an_intact_file_in_place(tmp_path, statement):
+    history = write_history(tmp_path)
+    with (
+        closing(open_database(tmp_path)) as database,
+        pytest.raises(StorageError, match=re.escape(sqlite3.sqlite_version)) as error,
+        database.file.convert_errors(),
+    ):
+        database.file.writer.execute(statement)
+    assert not isinstance(error.value, CorruptStorageError)
+    assert not list(tmp_path.glob("*corrupt*"))
+    with closing(open_database(tmp_path)) as database:
+        assert database.get_store(0).read_decisions(0, 5) == history.decisions
+
+
+def test_no_statement_needs_a_newer_sqlite_than_3_30():
+    newer_syntax = re.compile(r'".*(RETURNING|sqlite_schema|STRICT|DROP COLUMN|->>).*"(?<!""")')
+    sources = [path.read_text() for path in Path(gammamesh.__file__).parent.rglob("*.py")]
+    sql_sources = [source for source in sources if ".execute" in source]
+    assert len(sql_sources) >= 4
+    assert [match for source in sql_sources for match in newer_syntax.findall(source)] == []
+
+
+def test_the_documented_backup_is_whole_under_writes_and_restores_as_incomplete(tmp_path):
+    manual = (Path(__file__).parents[2] / "docs" / "storage.md").read_text()
+    statement = re.search(r'sqlite3 node.sqlite "(.*?)"', manual)[1]
+    restored_directory = tmp_path / "restored"
+    restored_directory.mkdir()
+    with closing(open_database(tmp_path)) as database:
+        history = History(database)
+        history.append_seconds(40)
+        with closing(sqlite3.connect(tmp_path / FILE_NAME, isolation_level=None)) as connection:
+            connection.set_progress_handler(lambda: history.append_seconds(1) and 0, 10)
+            connection.execute(statement.replace("FILE", str(restored_directory / FILE_NAME)))
+        assert history.log_index > 45
+    for _ in range(2):
+        with closing(open_database(restored_directory)) as database:
+            store = database.get_store(0)
+            state = store.load()[0]
+            assert state.snapshot_position.log_index + len(state.entries) >= 40
+            assert len(read_archived_readings(store, 1, 32)) == 3 * 32
+            assert state.is_incomplete
+    with closing(open_database(tmp_path)) as database:
+        assert not database.get_store(0).load()[0].is_incomplete
+
+
+def test_an_empty_disk_stays_incomplete_across_restarts_until_a_write_clears_that():
+    database = NodeDatabase.open_in_memory(CONFIG)
+    assert database.get_store(0).load()[0].is_incomplete
+    for index, is_incomplete in enumerate([True, True, False, False], start=1):
+        write = Write(1, None, [Entry(index, 1, b"")], 0, is_incomplete)
+        database.commit([RegionWrite(0, write)])
+        database = NodeDatabase.open_in_memory(CONFIG, database.export_image())
+        state = database.get_store(0).load()[0]
+        assert (len(state.entries), state.is_incomplete) == (index, is_incomplete)

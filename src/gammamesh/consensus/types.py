@@ -24,13 +24,15 @@ class StoredState(NamedTuple):
     """What a disk holds. `entries` follow `snapshot_position` without gaps.
 
     No vote is stored: each term has one possible candidate, the replica of rank
-    `term % replica_count`.
+    `term % replica_count`. `is_incomplete` is set if the disk was found empty or restored from a
+    backup, until its log has caught up: it may lack entries that the replica has acknowledged.
     """
 
     term: int
     snapshot_position: LogPosition
     entries: list[Entry]
     commit_index: int = 0
+    is_incomplete: bool = False
 
 
 class Write(NamedTuple):
@@ -39,12 +41,14 @@ class Write(NamedTuple):
     `snapshot` replaces the whole log. `entries` then replace everything from
     `entries[0].log_index` on. `term` is None if unchanged. `commit_index` is stored so that a
     restarted replica applies, and so archives, its entries before a snapshot can replace them.
+    `is_incomplete` is as in `StoredState`.
     """
 
     term: int | None
     snapshot: Snapshot | None
     entries: list[Entry]
     commit_index: int = 0
+    is_incomplete: bool = False
 
 
 class Outgoing(NamedTuple):

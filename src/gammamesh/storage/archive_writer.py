@@ -1,6 +1,7 @@
 """Writes to a region's decisions, pins and segments, and their expiry."""
 
 import sqlite3
+from typing import Any
 
 from gammamesh.model.decision import Decision
 from gammamesh.model.intervals import Interval
@@ -39,16 +40,19 @@ class ArchiveWriter:
         )
         if decision.batches:
             first_s = min(batch.first_s for batch in decision.batches)
-            self.insert_pin((first_s, max(batch.last_s for batch in decision.batches)))
+            last_s = max(batch.last_s for batch in decision.batches)
+            correction_s = decision.time_correction_s
+            self.insert_pin((first_s + correction_s, last_s + correction_s))
 
     def insert_pin(self, interval_s: Interval) -> None:
         """Insert `interval_s`, merged with the pins that it overlaps or touches."""
         first_s, last_s = interval_s
-        merged = self._connection.execute(
-            "DELETE FROM pins WHERE region = ? AND last_s >= ? AND first_s <= ? "
-            "RETURNING first_s, last_s",
-            (self._region, first_s - 1, last_s + 1),
-        ).fetchall()
+        merged = self._delete_rows(
+            "first_s, last_s",
+            "pins WHERE region = ? AND last_s >= ? AND first_s <= ?",
+            first_s - 1,
+            last_s + 1,
+        )
         firsts_s, lasts_s = zip(interval_s, *merged, strict=True)
         self._connection.execute(
             "INSERT INTO pins VALUES (?, ?, ?)", (self._region, min(firsts_s), max(lasts_s))
@@ -86,13 +90,20 @@ class ArchiveWriter:
         ).fetchall()
         for row_id, first_index, last_index in expired:
             self._connection.execute("DELETE FROM segments WHERE rowid = ?", (row_id,))
-            preceding = self._connection.execute(
-                "DELETE FROM segments WHERE region = ? AND last_index = ? AND last_s < 0 "
-                "RETURNING first_index",
-                (self._region, first_index - 1),
-            ).fetchall()
+            preceding = self._delete_rows(
+                "first_index",
+                "segments WHERE region = ? AND last_index = ? AND last_s < 0",
+                first_index - 1,
+            )
             marker = create_expired_segment(min([(first_index,), *preceding])[0], last_index)
             self._insert_row(marker)
+
+    def _delete_rows(self, columns: str, selection: str, *parameters: int) -> list[Any]:
+        """Delete `selection` and return its `columns`. One statement for both needs SQLite 3.35."""
+        values = (self._region, *parameters)
+        rows = self._connection.execute(f"SELECT {columns} FROM {selection}", values).fetchall()
+        self._connection.execute(f"DELETE FROM {selection}", values)
+        return rows
 
     def _insert_row(self, segment: Segment) -> None:
         self._connection.execute(

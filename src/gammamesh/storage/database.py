@@ -47,6 +47,8 @@ class NodeDatabase:
         self._first_journal_ids: dict[int, int] = {}  # of records not yet in `regions`
         with file.close_on_error():
             self._load_logs()
+            if file.is_restored:
+                self._mark_logs_incomplete()
 
     @classmethod
     def open(cls, directory: Path, identity: str, config: StorageConfig) -> "NodeDatabase":
@@ -96,7 +98,7 @@ class NodeDatabase:
             raise self.file.failure
         archiving = [w for w in writes if w.checkpoint or w.decisions or w.segments or w.pins]
         with self.file.convert_errors():
-            if not archiving:
+            if not archiving and not any(map(self._changes_completeness, writes)):
                 self._append_journal(writes)
                 return
             with self.file.writer as connection:
@@ -104,10 +106,25 @@ class NodeDatabase:
                 for write in writes:
                     if not write.checkpoint:
                         self._append_journal([write])
+                    if write.raft and not write.checkpoint and self._changes_completeness(write):
+                        self._stores[write.region].log.is_incomplete = write.raft.is_incomplete
+                        self._save_log(write.region)
                     self._write_archive(write)
                 self._truncate_journal()
         for write in archiving:
             self.get_store(write.region).observe_commit(write)
+
+    def _changes_completeness(self, write: RegionWrite) -> bool:
+        """Journal records do not carry `is_incomplete`, so a change rewrites the region's row."""
+        log = self.get_store(write.region).log
+        return write.raft is not None and write.raft.is_incomplete != log.is_incomplete
+
+    def _mark_logs_incomplete(self) -> None:
+        with self.file.writer as connection:
+            connection.execute("BEGIN IMMEDIATE")
+            for region, store in self._stores.items():
+                store.log.is_incomplete = True
+                self._save_log(region)
 
     def _append_journal(self, writes: Sequence[RegionWrite]) -> None:
         records: list[JournalRecord] = []
@@ -117,7 +134,7 @@ class NodeDatabase:
                     f"region {write.region}: a keyframe or snapshot lacks a checkpoint"
                 )
             if write.raft:
-                term, _, entries, commit_index = write.raft
+                term, _, entries, commit_index, _ = write.raft
                 records.append((write.region, term, entries, commit_index))
         if records:
             self._apply_records(self._next_journal_id, records)

@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from gammamesh.consensus.types import Entry
+from gammamesh.consensus.types import Entry, Write
 from gammamesh.model.reading import LOG_START, LogPosition
 from gammamesh.region.store import Checkpoint, Keyframe, RegionWrite, Segment, encode_segment
 
@@ -15,6 +15,7 @@ class RegionLog(Struct, array_like=True):
     checkpoint: Checkpoint | None = None
     entries: list[Entry] = []
     commit_index: int = 0
+    is_incomplete: bool = False
 
     def get_position(self) -> LogPosition:
         return self.checkpoint.position if self.checkpoint else LOG_START
@@ -35,7 +36,8 @@ class RegionLog(Struct, array_like=True):
 
     def apply_checkpoint(self, write: RegionWrite, checkpoint: Checkpoint) -> list[Segment]:
         """Apply all of `write.raft` and `checkpoint`. Return the segments that leave the log."""
-        term, snapshot, entries, commit_index = write.raft or (None, None, [], self.commit_index)
+        unchanged = Write(None, None, [], self.commit_index, self.is_incomplete)
+        term, snapshot, entries, commit_index, self.is_incomplete = write.raft or unchanged
         index = checkpoint.position.log_index
         if snapshot:
             if snapshot.position != checkpoint.position:

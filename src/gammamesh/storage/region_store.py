@@ -31,7 +31,10 @@ class SqliteRegionStore:
 
     def load(self) -> tuple[StoredState, Checkpoint | None]:
         log = self.log
-        stored = StoredState(log.term, log.get_position(), list(log.entries), log.commit_index)
+        is_incomplete = log.is_incomplete or not (log.term or log.entries or log.checkpoint)
+        stored = StoredState(
+            log.term, log.get_position(), list(log.entries), log.commit_index, is_incomplete
+        )
         return stored, log.checkpoint
 
     def observe_commit(self, write: RegionWrite) -> None:

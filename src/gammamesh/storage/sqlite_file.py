@@ -8,7 +8,7 @@ import os
 import sqlite3
 import zlib
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
@@ -17,14 +17,11 @@ import msgspec
 from gammamesh.model.errors import InputError
 from gammamesh.storage.errors import CorruptStorageError, DiskFullError, StorageError
 
-CORRUPTION_CODES = frozenset(
-    {
-        sqlite3.SQLITE_CORRUPT,
-        sqlite3.SQLITE_NOTADB,
-        sqlite3.SQLITE_CONSTRAINT,  # an index disagrees with its table
-        sqlite3.SQLITE_ERROR,  # a fixed statement no longer matches the schema
-    }
-)
+CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
+STATEMENT_CODES = (sqlite3.SQLITE_ERROR, sqlite3.SQLITE_CONSTRAINT, sqlite3.SQLITE_TOOBIG)
+"""A damaged schema, index or row gives these, but so does a statement that this SQLite rejects."""
+
+FORMAT_SCHEMA = "CREATE TABLE format (version, identity, checksum);"
 PRAGMAS = """
 PRAGMA page_size = 1024;
 PRAGMA journal_mode = WAL;
@@ -49,24 +46,28 @@ def compute_checksum(*values: object) -> int:
     return zlib.crc32(msgspec.msgpack.encode(values))
 
 
-def convert_error(error: Exception, path: Path | None) -> StorageError:
-    """Return the typed error for a `sqlite3.Error`, `OSError` or `UnicodeDecodeError`."""
-    message = f"{path or 'in-memory database'}: {error}"
-    if isinstance(error, OSError):
-        is_full = error.errno in (errno.ENOSPC, errno.EDQUOT)
-        return DiskFullError(message) if is_full else StorageError(message)
-    # Undecodable text has no SQLite error code.
-    code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT) & 0xFF
-    if code == sqlite3.SQLITE_FULL:
-        return DiskFullError(message)
-    return CorruptStorageError(message) if code in CORRUPTION_CODES else StorageError(message)
+def get_error_code(error: Exception) -> int:
+    """Return the primary result code. Undecodable text has none, and counts as corruption."""
+    is_decoding = isinstance(error, UnicodeDecodeError | sqlite3.OperationalError)
+    default_code = sqlite3.SQLITE_CORRUPT if is_decoding else sqlite3.SQLITE_MISUSE
+    return int(getattr(error, "sqlite_errorcode", default_code)) & 0xFF
+
+
+def list_columns(connection: sqlite3.Connection) -> set[tuple[str, str]]:
+    """Return every (table, column)."""
+    return set(
+        connection.execute(
+            "SELECT tables.name, columns.name FROM sqlite_master AS tables, "
+            "pragma_table_info(tables.name) AS columns WHERE tables.type = 'table'"
+        )
+    )
 
 
 class SqliteFile:
     """`writer` and `reader` are autocommit connections, each for one thread at a time.
 
     In memory and in read-only mode they are the same connection. `failure` is the first error
-    that `convert_errors` saw.
+    that `convert_errors` saw. `is_restored` says that the file was a `VACUUM INTO` backup.
     """
 
     writer: sqlite3.Connection
@@ -76,7 +77,9 @@ class SqliteFile:
     def __init__(self, path: Path | None) -> None:
         self.path = path
         self.failure: StorageError | None = None
+        self.is_restored = False
         self._is_locked = False
+        self._expected_schema = FORMAT_SCHEMA
         self._resources = ExitStack()
 
     @classmethod
@@ -97,8 +100,10 @@ class SqliteFile:
             path.parent.mkdir(parents=True, exist_ok=True)
             file._lock(path)
             file.writer = file._connect(str(path))
-            is_empty = not file.writer.execute("SELECT 1 FROM sqlite_schema").fetchall()
+            is_empty = not file.writer.execute("SELECT 1 FROM sqlite_master").fetchall()
             version = file_format.version if is_empty else file._check_format(file_format, identity)
+            (journal_mode,) = file.writer.execute("PRAGMA journal_mode").fetchone()
+            file.is_restored = not is_empty and journal_mode != "wal"
             file.writer.executescript(PRAGMAS)
             if version < file_format.version:
                 file._migrate(file_format, version)
@@ -114,7 +119,7 @@ class SqliteFile:
         """Open a file of any identity, also while its process runs. It is not migrated."""
         file = cls(path)
         with file.close_on_error():
-            file.writer = file.reader = file._connect(f"{path.absolute().as_uri()}?mode=ro")
+            file.writer = file.reader = file._connect(get_read_only_uri(path))
             file._check_format(file_format, None)
         return file
 
@@ -133,7 +138,7 @@ class SqliteFile:
 
     def record_failure(self, error: Exception) -> StorageError:
         """Return the typed form of `error`, and keep it in `failure` if it is the first."""
-        failure = error if isinstance(error, StorageError) else convert_error(error, self.path)
+        failure = error if isinstance(error, StorageError) else self._convert_error(error)
         self.failure = self.failure or failure
         return failure
 
@@ -165,6 +170,37 @@ class SqliteFile:
                 self._set_aside(self.path)
         self._is_locked = False
 
+    def _convert_error(self, error: Exception) -> StorageError:
+        """Return the typed error for a `sqlite3.Error`, `OSError` or `UnicodeDecodeError`."""
+        message = f"{self.path or 'in-memory database'}: {error}"
+        if isinstance(error, OSError):
+            is_full = error.errno in (errno.ENOSPC, errno.EDQUOT)
+            return DiskFullError(message) if is_full else StorageError(message)
+        code = get_error_code(error)
+        if code == sqlite3.SQLITE_FULL:
+            return DiskFullError(message)
+        if code in CORRUPTION_CODES or (code in STATEMENT_CODES and self._is_damaged()):
+            return CorruptStorageError(message)
+        return StorageError(f"{message} (SQLite {sqlite3.sqlite_version})")
+
+    def _is_damaged(self) -> bool:
+        """Return whether the file lacks a column of its format or fails the integrity check."""
+        with ExitStack() as connections:
+            template = connections.enter_context(closing(sqlite3.connect(":memory:")))
+            template.executescript(self._expected_schema)
+            expected_columns = list_columns(template)
+            try:
+                connection = self.writer
+                if self.path is not None:  # Other threads may be using both connections.
+                    connection = sqlite3.connect(get_read_only_uri(self.path), uri=True)
+                    connections.enter_context(closing(connection))
+                (result,) = connection.execute("PRAGMA integrity_check(1)").fetchone()
+                columns = list_columns(connection)
+            except (sqlite3.Error, UnicodeDecodeError) as error:
+                # These statements work on the template, so the file is what fails them.
+                return get_error_code(error) in CORRUPTION_CODES + STATEMENT_CODES
+        return result != "ok" or bool(columns and expected_columns - columns)
+
     def _connect(self, name: str) -> sqlite3.Connection:
         connection = sqlite3.connect(
             name, isolation_level=None, check_same_thread=False, uri=name.startswith("file:")
@@ -181,13 +217,11 @@ class SqliteFile:
         self._is_locked = True
 
     def _create_schema(self, file_format: FileFormat, identity: str) -> None:
-        self.writer.executescript(
-            f"BEGIN; CREATE TABLE format (version, identity, checksum); {file_format.schema}"
-        )
+        self.writer.executescript(f"BEGIN; {FORMAT_SCHEMA} {file_format.schema}")
         row = file_format.version, identity
         self.writer.execute("INSERT INTO format VALUES (?, ?, ?)", (*row, compute_checksum(*row)))
         self.writer.execute("COMMIT")
-        self.identity = identity
+        self.identity, self._expected_schema = identity, FORMAT_SCHEMA + file_format.schema
 
     def _migrate(self, file_format: FileFormat, version: int) -> None:
         row = file_format.version, self.identity
@@ -198,6 +232,7 @@ class SqliteFile:
             self.writer.execute(
                 "UPDATE format SET version = ?, checksum = ?", (row[0], compute_checksum(*row))
             )
+        self._expected_schema = FORMAT_SCHEMA + file_format.schema
 
     def _check_format(self, file_format: FileFormat, identity: str | None) -> int:
         """Return the file's version."""
@@ -215,6 +250,8 @@ class SqliteFile:
                 f"{self.path}: the file belongs to {self.identity!r}, not to {identity!r}; "
                 "use the matching plan or an empty data directory"
             )
+        if version == file_format.version:
+            self._expected_schema = FORMAT_SCHEMA + file_format.schema
         return int(version)
 
     def _set_aside(self, path: Path) -> None:
@@ -226,6 +263,10 @@ class SqliteFile:
                 Path(f"{path}{suffix}").rename(f"{target}{suffix}")
         sync_directory(path.parent)
         logging.getLogger(__name__).error("%s; set aside as %s", self.failure, target)
+
+
+def get_read_only_uri(path: Path) -> str:
+    return f"{path.absolute().as_uri()}?mode=ro"
 
 
 def sync_directory(directory: Path) -> None:
