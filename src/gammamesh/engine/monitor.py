@@ -31,6 +31,9 @@ from gammamesh.model.status import EngineHealth
 REPLAY_WINDOW_S = 300
 """An exported state is this old, so that a restart retests the readings that followed it."""
 
+COMPACT_STATE_AGE_S = 16
+"""A snapshot's receiver lacks the earlier readings, so it gets a recent state."""
+
 CALIBRATION_S = 180
 """Of readings that a region without a calibration learns from before it tests any."""
 
@@ -73,6 +76,7 @@ class RegionMonitor:
 
     Readings may be added in any order. `state` comes from `calibrate_region` or `export_state`,
     possibly of an earlier plan revision; without one the region calibrates on its first readings.
+    After loading one, add the readings from `resume_s` on, and those that arrived after its export.
     """
 
     def __init__(self, layout: RegionLayout, config: DetectionConfig, state: bytes | None) -> None:
@@ -101,6 +105,7 @@ class RegionMonitor:
         self._assessment_due_s = self._rescan_due_s = self._stuck_due_s = 0
         self._hot_spots: tuple[int, tuple[int, ...]] | None = None
         self.time_s: int | None = None
+        self.resume_s = self._initial_state.time_s
 
     def add_readings(self, slots: Indexes, times_s: Indexes, counts: Indexes) -> None:
         """Duplicates and NO_READING are ignored."""
@@ -136,7 +141,7 @@ class RegionMonitor:
         self._assessment_due_s = 0
         return self._publisher.publish_gap(self._assessment, first_s, last_s)
 
-    def accept_background(self, acceptance: Acceptance) -> Decision:
+    def accept_background(self, acceptance: Acceptance) -> Decision | None:
         """Return the decision that logs `acceptance`."""
         time_s = self._get_current_s()
         decision = self._publisher.publish_gap(self._assessment, time_s, time_s)
@@ -156,6 +161,10 @@ class RegionMonitor:
         self._scanner.learn(self.time_s)
         state = self._scanner.get_state(self.time_s + 1 - age_s)
         return encode_state(state._replace(quarantine=self._quarantine.export_directions()))
+
+    def export_compact_state(self) -> bytes:
+        """Return a state of a few kB, for a replica that lacks the earlier readings."""
+        return self.export_state(COMPACT_STATE_AGE_S)
 
     def get_coverage(self) -> Coverage:
         return self._assessor.build_coverage(self._get_current_s())

@@ -1,6 +1,7 @@
 """The leader's half of ingest: appends each second's entry, scores it, and appends decisions."""
 
 import sys
+from collections import deque
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -8,10 +9,10 @@ import msgspec
 
 from gammamesh.consensus.node import RaftNode
 from gammamesh.consensus.types import Entry
-from gammamesh.model.decision import Decision
+from gammamesh.model.decision import Acceptance, Decision
 from gammamesh.model.reading import LOG_START
 from gammamesh.model.status import ReplicaState
-from gammamesh.protocol.codec.packed import PackedReadings, join_readings
+from gammamesh.protocol.codec.packed import NO_READINGS, PackedReadings, join_readings
 from gammamesh.protocol.link.port import Priority, Radio
 from gammamesh.region.budget import ReadingBudget
 from gammamesh.region.entries import decode_decision_entry, encode_decision_entry, is_decision_entry
@@ -25,11 +26,13 @@ BACKFILL_LINK_FRACTION = 0.7
 CATCH_UP_LINK_FRACTION = 0.42
 MAX_UNAPPLIED_LINK_FRACTION = 4.0
 BACKFILL_UNAPPLIED_LINK_FRACTION = 2.0
+MAX_QUEUED_ACCEPTANCE_COUNT = 8
 
 
 class _ScoredEntry(NamedTuple):
     term: int
     byte_count: int
+    readings: PackedReadings
 
 
 class Appender:
@@ -60,6 +63,9 @@ class Appender:
         self._budget = budget
         self._preview_decision = preview_decision
         self._unapplied: dict[int, _ScoredEntry] = {}
+        self._acceptances: deque[Acceptance] = deque(maxlen=MAX_QUEUED_ACCEPTANCE_COUNT)
+        self._acceptance_index = 0
+        """No entry after this index logs an acceptance."""
 
     def take_over(self) -> Ledger | None:
         """Bring `tail` and the engine to the end of the log, or return None if that must wait."""
@@ -71,13 +77,18 @@ class Appender:
             return None
         tail = self.tail = Ledger.from_state(self._state.ledger.export_state())
         for entry in log.read_entries(log.applied_index + 1, sys.maxsize):
-            self._unapplied[entry.log_index] = _ScoredEntry(entry.term, len(entry.data))
+            readings = tail.apply_packed(entry.data)
+            self._unapplied[entry.log_index] = _ScoredEntry(entry.term, len(entry.data), readings)
             if is_decision_entry(entry.data):
                 self._scorer.follow_decision(decode_decision_entry(entry.data, self._region))
-            else:
-                self._scorer.follow_readings(tail.apply_packed(entry.data), tail.time_s)
-        self._scorer.take_over(tail.time_s)
+        self._acceptance_index = self._raft.last_position.log_index
+        self._scorer.take_over(self._list_unapplied_readings(), tail.time_s)
         return tail
+
+    def queue_acceptance(self, acceptance: Acceptance) -> None:
+        """The queue may drop it: the desk repeats it until it is committed."""
+        if acceptance not in self._acceptances:
+            self._acceptances.append(acceptance)
 
     def append(self, tail: Ledger, time_s: int, now: float) -> None:
         budget = self._budget
@@ -86,7 +97,7 @@ class Appender:
         if unapplied_fraction > MAX_UNAPPLIED_LINK_FRACTION or time_s < tail.time_s:
             return
         if tail.time_s >= 0 and time_s - tail.time_s > MIN_GAP_S:
-            gap = self._scorer.monitor.declare_gap(tail.time_s + 1, time_s - 1)
+            gap = self._scorer.declare_gap(tail.time_s + 1, time_s - 1)
             self._propose_decision(gap, tail, now)
         readings = budget.take_fresh(time_s, FRESH_LINK_FRACTION)
         if budget.pending.has_backfill and unapplied_fraction <= BACKFILL_UNAPPLIED_LINK_FRACTION:
@@ -95,9 +106,10 @@ class Appender:
         floors = [item for item in budget.pending.take_floors(time_s) if tail.is_floor_new(*item)]
         data = tail.append_packed(time_s, readings, floors)
         budget.record_size(data, readings)
-        self._propose(data, now)
-        for decision in self._scorer.score(readings, time_s):
+        self._propose(data, now, readings)
+        for decision in self._scorer.score(self._list_unapplied_readings(), time_s):
             self._propose_decision(decision, tail, now)
+        self._append_acceptance(tail, now)
         if self.first_scored_position.term != self._raft.term:
             self.first_scored_position = self._raft.last_position
 
@@ -112,6 +124,19 @@ class Appender:
     def discard_unapplied(self) -> None:
         """Call when the engine is rebuilt from the applied state."""
         self._unapplied.clear()
+
+    def _list_unapplied_readings(self) -> list[PackedReadings]:
+        return [entry.readings for entry in self._unapplied.values()]
+
+    def _append_acceptance(self, tail: Ledger, now: float) -> None:
+        """Append one at a time, so that the applied state shows every earlier one."""
+        while self._acceptances and self._acceptance_index <= self._state.position.log_index:
+            acceptance = self._acceptances.popleft()
+            if not self._state.is_acceptance_logged(acceptance) and (
+                decision := self._scorer.accept_background(acceptance)
+            ):
+                self._propose_decision(decision, tail, now)
+                self._acceptance_index = self._raft.last_position.log_index
 
     def _take_backfill(self, time_s: int, fresh: PackedReadings, now: float) -> PackedReadings:
         """Take as much as delays neither fresh counts nor a follower's catch-up."""
@@ -136,5 +161,6 @@ class Appender:
         self._propose(encode_decision_entry(decision), now)
         self._preview_decision(decision, now)
 
-    def _propose(self, data: bytes, now: float) -> None:
-        self._unapplied[self._raft.propose(data, now)] = _ScoredEntry(self._raft.term, len(data))
+    def _propose(self, data: bytes, now: float, readings: PackedReadings = NO_READINGS) -> None:
+        entry = _ScoredEntry(self._raft.term, len(data), readings)
+        self._unapplied[self._raft.propose(data, now)] = entry

@@ -11,11 +11,12 @@ from gammamesh.consensus.node import RaftNode
 from gammamesh.consensus.types import Entry
 from gammamesh.model.address import get_replica_address, is_desk, is_detector
 from gammamesh.model.config import Config
-from gammamesh.model.decision import Decision
+from gammamesh.model.decision import Acceptance, Decision
 from gammamesh.model.errors import ProtocolError
 from gammamesh.model.plan import ReplicaPlan
 from gammamesh.model.reading import LogPosition, Reading
 from gammamesh.model.status import RegionHealth, ReplicaState
+from gammamesh.protocol.codec.decision_codec import decode_acceptance, encode_acceptance
 from gammamesh.protocol.codec.halo_messages import SUBSCRIPTION_DECODER
 from gammamesh.protocol.codec.msgpack import decode_message
 from gammamesh.protocol.link.port import Priority, Radio
@@ -34,7 +35,7 @@ from gammamesh.region.peers import PeerExchange
 from gammamesh.region.pending import PendingReadings
 from gammamesh.region.repair import ArchiveRepair
 from gammamesh.region.reporter import DeskReporter
-from gammamesh.region.scoring import Scorer
+from gammamesh.region.scoring import FaultHandler, Scorer
 from gammamesh.region.state import AppliedState
 from gammamesh.region.store import RegionStore, RegionWrite
 
@@ -53,6 +54,7 @@ class Replica:
         store: RegionStore,
         calibration: bytes | None,
         read_clock: Callable[[], float],
+        handle_fault: FaultHandler,
         now: float,
     ) -> None:
         region = plan.layout.region
@@ -61,7 +63,7 @@ class Replica:
         peers = {rank: peer for rank, peer in enumerate(self._addresses) if rank != plan.rank}
         self._peer_ranks = {peer: rank for rank, peer in peers.items()}
         stored, checkpoint = store.load()
-        self._scorer = Scorer(plan.layout, config.detection)
+        self._scorer = Scorer(plan.layout, config.detection, handle_fault)
         calibration = plan.inherited_state or calibration
         self.state = AppliedState(region, store, self._scorer, checkpoint, calibration)
         self.raft = RaftNode(plan.rank, plan.replica_count, stored, now, self.state.make_snapshot)
@@ -234,6 +236,17 @@ class Replica:
     def observe_witness(self, position: LogPosition, now: float) -> None:
         self.raft.observe_witness(position, now)
 
+    def is_acceptance_logged(self, acceptance: Acceptance) -> bool:
+        return self.state.is_acceptance_logged(acceptance)
+
+    def request_acceptance(self, acceptance: Acceptance, now: float) -> None:
+        """A follower relays it, because the desk's link to the leader may be down."""
+        if self.raft.is_leader:
+            self._appender.queue_acceptance(acceptance)
+        elif self.leader_rank is not None:
+            payload = messages.ACCEPTANCE + encode_acceptance(acceptance)
+            self.radio.send(self._addresses[self.leader_rank], payload, Priority.FRESH, now)
+
     def read_readings(self, first_s: int, last_s: int) -> list[Reading]:
         return self.state.read_readings(first_s, last_s)
 
@@ -246,7 +259,7 @@ class Replica:
         }
         slots = {slot for report in reports.values() for slot in report.bad_clock_slots}
         return RegionHealth(
-            engine=self._scorer.monitor.get_health(),
+            engine=self._scorer.get_health(),
             replica_states=states,
             bad_clock_slots=tuple(sorted(slots)),
             bad_clock_ranks=tuple(rank for rank in reports if reports[rank].has_bad_clock),
@@ -255,6 +268,7 @@ class Replica:
             ),
             rejected_frame_count=sum(report.rejected_frame_count for report in reports.values()),
             pending_reading_count=self._pending.held_count,
+            scoring_fault=self._scorer.fault,
         )
 
     # Messages
@@ -276,6 +290,8 @@ class Replica:
         elif kind == messages.REPAIR:
             self._repair.receive(peer, payload, now)
             self._repair_deadline = now
+        elif kind == messages.ACCEPTANCE:
+            self._appender.queue_acceptance(decode_acceptance(body))
         elif kind == messages.READ_INDEX:
             self._reporter.follower_reads.receive(peer, body, now)
             self._reporter_deadline = now

@@ -8,17 +8,25 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from gammamesh.model.address import get_replica_address, is_desk
-from gammamesh.model.decision import Decision, Reason, Verdict
+from gammamesh.model.decision import Acceptance, Decision, Reason, Verdict
 from gammamesh.model.errors import ProtocolError
 from gammamesh.model.intervals import count_members
 from gammamesh.model.plan import ReplicaPlan
 from gammamesh.model.reading import LogPosition, Reading
 from gammamesh.model.status import EngineHealth, RegionHealth
-from gammamesh.protocol.codec.decision_codec import CAUSES, REASONS, VERDICTS, encode_decision
+from gammamesh.protocol.codec.decision_codec import (
+    CAUSES,
+    REASONS,
+    VERDICTS,
+    decode_acceptance,
+    encode_decision,
+)
 from gammamesh.protocol.codec.desk_messages import (
     DESK_DECODER,
     MAX_PAGE_READING_COUNT,
     MAX_PREVIEW_COUNT,
+    AcceptanceReply,
+    AcceptanceRequest,
     DecisionPreview,
     DecisionPush,
     DecisionReply,
@@ -77,6 +85,8 @@ class ReplicaView(Protocol):
     def read_readings(self, first_s: int, last_s: int) -> list[Reading]: ...
     def request_confirmation(self, now: float) -> int: ...
     def observe_witness(self, position: LogPosition, now: float) -> None: ...
+    def is_acceptance_logged(self, acceptance: Acceptance) -> bool: ...
+    def request_acceptance(self, acceptance: Acceptance, now: float) -> None: ...
 
 
 @dataclass(slots=True)
@@ -157,6 +167,13 @@ class DeskReporter:
                 )
                 reply = DecisionReply(after_sequence, self._view.applied_position, decisions)
                 self._send_reliably(peer, reply, Priority.FRESH, now)
+            case AcceptanceRequest():
+                acceptance = decode_acceptance(message.data)
+                if self._view.is_acceptance_logged(acceptance):
+                    answer = AcceptanceReply(acceptance.key, acceptance.is_revoked)
+                    self._radio.send(peer, encode_message(answer), Priority.FRESH, now)
+                else:
+                    self._view.request_acceptance(acceptance, now)
             case ReadingRequest():
                 if len(message.slots) * message.second_count > MAX_PAGE_READING_COUNT:
                     raise ProtocolError(f"the request exceeds {MAX_PAGE_READING_COUNT} readings")

@@ -1,102 +1,399 @@
-"""Feeds the log to the detection engine.
+"""Feeds the log to the detection engine, and contains the engine's exceptions.
 
 A leader scores each entry as it appends it. A follower feeds committed entries in blocks, so that
 it holds the same learned background and evidence when it is elected.
+
+An exception discards the engine. It is rebuilt from its last checkpoint and the log, a bounded
+number of segments per entry. Until the leader's engine has reached the end of the log, the last
+decision has the reason `scoring_fault`, and its `time_s` is the first second that is not scored.
+No replica follows past that second, so that any later leader scores it.
 """
 
 from collections import deque
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from typing import NamedTuple, Protocol
 
 import numpy as np
+from msgspec.structs import replace
 
 from gammamesh.engine.monitor import RegionMonitor
 from gammamesh.model.config.detection import DetectionConfig
-from gammamesh.model.decision import Decision, Source
+from gammamesh.model.decision import Acceptance, Decision, Reason, Source, Verdict
+from gammamesh.model.reading import MAX_FUTURE_S, Reading
 from gammamesh.model.site import RegionLayout
+from gammamesh.model.status import EngineHealth
+from gammamesh.protocol.codec.decision_codec import decode_decision, encode_decision
 from gammamesh.protocol.codec.packed import (
     TIME_BITS,
     TIME_MASK,
     PackedReadings,
     join_readings,
     map_slots,
+    pack_readings,
 )
+from gammamesh.region.engine_checkpoint import EngineCheckpoint
+from gammamesh.region.restatement import mark_unscored, restate_decision
 
 FOLLOWER_PERIOD_S = 10
 # A follower stays behind by one halo block, so that the halo does not reach it as late data.
 FOLLOWER_LAG_S = FOLLOWER_PERIOD_S + 4
 MAX_BUFFERED_HALO_BLOCK_COUNT = 500
+MAX_REPLAY_SEGMENT_COUNT = 4
+"""The most archive segments that one step of a rebuild decodes and feeds."""
+
+MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 2, 128
+RETRY_RESET_S = 600
+"""The retry delay doubles with each fault, unless the previous one is this old."""
+
+FaultHandler = Callable[[str, Exception], None]
+"""Takes the description of an engine fault, and the exception."""
+
+
+class LogSegment(NamedTuple):
+    """Committed readings through `last_index`. `is_last` if no committed entry follows."""
+
+    readings: PackedReadings
+    last_index: int
+    time_s: int
+    is_last: bool
+
+
+class CommittedLog(Protocol):
+    def read_readings(self, first_s: int, last_s: int) -> list[Reading]: ...
+
+    def read_segment(self, after_index: int) -> LogSegment:
+        """Raise `LookupError` if the archive lacks the entry after `after_index`."""
 
 
 class Scorer:
-    monitor: RegionMonitor
+    """Call `load` first. `fault` describes the last exception, until the engine is rebuilt."""
 
-    def __init__(self, layout: RegionLayout, config: DetectionConfig) -> None:
+    _checkpoint: EngineCheckpoint
+    _log: CommittedLog
+
+    def __init__(
+        self, layout: RegionLayout, config: DetectionConfig, handle_fault: FaultHandler
+    ) -> None:
+        self.fault: str | None = None
         self._layout = layout
         self._config = config
+        self._handle_fault = handle_fault
+        self._monitor: RegionMonitor | None = None
         self._known_slots = np.arange(len(layout.detectors))
         self._halo_blocks: deque[PackedReadings] = deque(maxlen=MAX_BUFFERED_HALO_BLOCK_COUNT)
         self._blocks: list[PackedReadings] = []
-        self._decisions: deque[Decision] = deque()
-        self._time_s = -1
+        self._neighbor_sources: dict[int, tuple[Source, ...]] = {}
+        self._decisions: list[Decision] = []
+        """The log's decisions from the checkpoint's `sequence` on, uncommitted ones included."""
+        self._adopted_count = 0
+        self._replayed_index: int | None = None
+        """The log index that a rebuild has reached, or None if there is no rebuild."""
+        self._has_readings = False
+        self._log_time_s = self._engine_time_s = -1
+        self._first_unscored_s = self._fault_time_s = self._retry_delay_s = 0
+        self._retry_time_s = -1
 
-    def restore(
-        self, state: bytes | None, decision: Decision | None, readings: PackedReadings, time_s: int
-    ) -> None:
-        """Replace the engine with one that has `state` and has seen `readings` through `time_s`."""
-        self.monitor = RegionMonitor(self._layout, self._config, state)
-        self._blocks = [readings]
-        self._decisions.clear()
-        self._time_s = -1
-        if decision is not None:
-            self.monitor.adopt(decision)
-        if readings.size:
-            self.catch_up(time_s)
+    # Checkpoints
+
+    def load(self, checkpoint: EngineCheckpoint, log: CommittedLog) -> None:
+        """Replace the checkpoint and the decisions. Call `restore` next."""
+        self._checkpoint, self._log = checkpoint, log
+        region = self._layout.region
+        self._decisions = [decode_decision(data, region) for data in checkpoint.decisions]
+
+    def restore(self, sequence: int, time_s: int) -> None:
+        """Rebuild the engine for a committed log that ends at decision `sequence` and `time_s`."""
+        self._decisions = [item for item in self._decisions if item.sequence <= sequence]
+        self._monitor, self._log_time_s, self._retry_time_s = None, time_s, time_s
+        self._rebuild_as_follower()
+
+    def export_checkpoint(self, log_index: int, time_s: int, sequence: int) -> EngineCheckpoint:
+        """Return a checkpoint for the committed log, which ends at those three values.
+
+        The previous state is kept if the engine is not current, or has made a decision that is
+        not committed.
+        """
+        if self._get_sequence() == sequence and (monitor := self._get_current_monitor()):
+            with self._catch_fault("export"):
+                self._flush_readings(monitor)
+                state, compact_state = monitor.export_state(), monitor.export_compact_state()
+                adopted = self._decisions[: self._adopted_count][-1:]
+                self._decisions = adopted + self._decisions[self._adopted_count :]
+                self._adopted_count = len(adopted)
+                self._checkpoint = EngineCheckpoint(
+                    state=state,
+                    compact_state=compact_state,
+                    log_index=log_index,
+                    time_s=time_s,
+                    sequence=adopted[0].sequence if adopted else 0,
+                    decisions=tuple(map(encode_decision, self._decisions)),
+                )
+                return self._checkpoint
+        return self._extend_checkpoint(sequence)
+
+    def export_snapshot(self, log_index: int, time_s: int, sequence: int) -> EngineCheckpoint:
+        """Like `export_checkpoint`, but with the compact state alone."""
+        if monitor := self._get_current_monitor():
+            with self._catch_fault("export"):
+                self._flush_readings(monitor)
+                last_adopted = self._decisions[: self._adopted_count][-1:]
+                first = min(sequence, last_adopted[0].sequence) if last_adopted else 0
+                decisions = [item for item in self._decisions if first <= item.sequence <= sequence]
+                return EngineCheckpoint(
+                    state=monitor.export_compact_state(),
+                    log_index=log_index,
+                    time_s=time_s,
+                    sequence=first,
+                    decisions=tuple(map(encode_decision, decisions)),
+                )
+        checkpoint = self._extend_checkpoint(sequence)
+        state = checkpoint.compact_state or checkpoint.state
+        return replace(checkpoint, state=state, compact_state=None)
+
+    # Any replica
+
+    def get_health(self) -> EngineHealth:
+        if monitor := self._get_current_monitor():
+            with self._catch_fault("health"):
+                return monitor.get_health()
+        return EngineHealth(calibration_fraction=1.0 if self._checkpoint.state else 0.0)
 
     def add_halo_readings(self, readings: PackedReadings) -> None:
         self._halo_blocks.append(readings)
 
     def observe_neighbor(self, region: int, sources: tuple[Source, ...]) -> None:
-        self.monitor.observe_neighbor(region, sources)
+        self._neighbor_sources[region] = sources
+        if monitor := self._get_current_monitor():
+            with self._catch_fault("observe_neighbor"):
+                monitor.observe_neighbor(region, sources)
 
     def follow_readings(self, readings: PackedReadings, time_s: int) -> None:
-        """Take the readings of a committed entry that this replica did not score."""
+        """Take the readings of an applied entry that this replica did not score."""
+        self._log_time_s = time_s
+        monitor = self._get_current_monitor()
+        if monitor is None or self._is_log_unscored():
+            self._rebuild_as_follower()
+            return
         self._blocks.append(readings)
-        if time_s - FOLLOWER_LAG_S >= self._time_s + FOLLOWER_PERIOD_S:
-            self.catch_up(time_s - FOLLOWER_LAG_S)
+        if time_s - FOLLOWER_LAG_S >= self._engine_time_s + FOLLOWER_PERIOD_S:
+            with self._catch_fault("follow"):
+                self._catch_up(monitor, time_s - FOLLOWER_LAG_S)
 
     def follow_decision(self, decision: Decision) -> None:
         self._decisions.append(decision)
 
-    def catch_up(self, time_s: int) -> None:
-        """Learn from all that was taken through `time_s`, adopting each decision at its time."""
-        self._flush_readings()
-        while self._decisions and self._decisions[0].time_s <= time_s:
-            decision = self._decisions.popleft()
-            self._follow(decision.time_s)
-            self.monitor.adopt(decision)
-        self._follow(time_s)
+    # The leader
 
-    def take_over(self, time_s: int) -> None:
-        """Catch up with a log that ends at `time_s`, and adopt all of its decisions."""
-        self.catch_up(time_s)
-        while self._decisions:
-            self.monitor.adopt(self._decisions.popleft())
+    def take_over(self, unapplied: Sequence[PackedReadings], time_s: int) -> None:
+        """Catch up with a log that ends at `time_s`, after `follow_decision` for its decisions."""
+        self._log_time_s, self._first_unscored_s = time_s, time_s + 1
+        if self._is_log_unscored():
+            self._monitor, self._first_unscored_s = None, self._decisions[-1].time_s
+        elif monitor := self._get_current_monitor():
+            self._blocks += unapplied
+            with self._catch_fault("follow"):
+                self._catch_up(monitor, time_s)
+                self._adopt_remaining(monitor)
 
-    def score(self, readings: PackedReadings, time_s: int) -> list[Decision]:
-        """Score a new entry, as the leader."""
-        self._blocks.append(readings)
-        self._flush_readings()
-        self._time_s = time_s
-        return self.monitor.advance(time_s)
+    def score(self, unapplied: Sequence[PackedReadings], time_s: int) -> list[Decision]:
+        """Score the last of the `unapplied` reading entries, which is new."""
+        self._log_time_s, decision_count = time_s, len(self._decisions)
+        if monitor := self._get_current_monitor():
+            self._blocks.append(unapplied[-1])
+            with self._catch_fault("advance"):
+                self._advance(monitor, time_s)
+        elif time_s >= self._retry_time_s:
+            with self._catch_fault("restore"):
+                self._rebuild_as_leader(unapplied, time_s)
+        if self._get_current_monitor() is None:
+            if not self._is_log_unscored():
+                self._decisions.append(self._build_fault_decision(time_s))
+        elif self._is_log_unscored() and self._decisions[-1].verdict is Verdict.ALARM:
+            # The engine repeats no alarm whose incidents are unchanged.
+            self._decisions.append(self._restate(Reason.INCIDENT_UPDATED, time_s))
+        return self._decisions[decision_count:]
 
-    def _follow(self, time_s: int) -> None:
-        if time_s > self._time_s:
-            self._time_s = time_s
-            self.monitor.follow(time_s)
+    def declare_gap(self, first_s: int, last_s: int) -> Decision:
+        """Return the decision that records an interval without a quorum."""
+        if monitor := self._get_current_monitor():
+            with self._catch_fault("declare_gap"):
+                self._adopt_remaining(monitor)
+                self._record_adopted([monitor.declare_gap(first_s, last_s)])
+                return self._decisions[-1]
+        decision = replace(self._build_fault_decision(first_s), gap_s=(first_s, last_s))
+        self._decisions.append(decision)
+        return decision
 
-    def _flush_readings(self) -> None:
+    def accept_background(self, acceptance: Acceptance) -> Decision | None:
+        """Return the decision that logs `acceptance`, which the log lacks, or None in a fault."""
+        monitor = self._get_current_monitor()
+        if monitor is None or self._is_log_unscored():
+            return None
+        with self._catch_fault("accept_background"):
+            self._adopt_remaining(monitor)
+            decision = monitor.accept_background(acceptance)
+            if decision is not None:
+                self._record_adopted([decision])
+            else:  # The engine's state came from a leader whose decision was overwritten.
+                is_revoked = acceptance.is_revoked
+                reason = Reason.ACCEPTANCE_REVOKED if is_revoked else Reason.BACKGROUND_ACCEPTED
+                decision = self._restate(reason, self._log_time_s)
+                self._decisions.append(replace(decision, acceptance=acceptance))
+            return self._decisions[-1]
+        return None
+
+    # Faults
+
+    @contextmanager
+    def _catch_fault(self, operation: str) -> Iterator[None]:
+        try:
+            yield
+        except Exception as error:
+            is_repeated = self._log_time_s - self._fault_time_s < RETRY_RESET_S
+            delay_s = 2 * self._retry_delay_s if is_repeated else 0
+            self._retry_delay_s = min(max(delay_s, MIN_RETRY_DELAY_S), MAX_RETRY_DELAY_S)
+            self._fault_time_s = self._log_time_s
+            self._retry_time_s = self._log_time_s + self._retry_delay_s
+            self._monitor = None
+            self.fault = f"{type(error).__name__} in {operation}: {error}"
+            self._handle_fault(self.fault, error)
+
+    def _get_current_monitor(self) -> RegionMonitor | None:
+        """Return the engine, if it has been given the whole log."""
+        return self._monitor if self._replayed_index is None else None
+
+    def _get_sequence(self) -> int:
+        return self._decisions[-1].sequence if self._decisions else 0
+
+    def _is_log_unscored(self) -> bool:
+        return bool(self._decisions) and self._decisions[-1].reason is Reason.SCORING_FAULT
+
+    def _restate(self, reason: Reason, time_s: int) -> Decision:
+        last = self._decisions[-1] if self._decisions else None
+        return restate_decision(last, self._layout.region, reason, time_s)
+
+    def _build_fault_decision(self, time_s: int) -> Decision:
+        """`time_s` is used if the log has no earlier second."""
+        return mark_unscored(self._restate(Reason.SCORING_FAULT, self._first_unscored_s or time_s))
+
+    def _extend_checkpoint(self, sequence: int) -> EngineCheckpoint:
+        """Return the previous checkpoint with its decision, later acceptances and `sequence`."""
+        decisions = [
+            encode_decision(item)
+            for item in self._decisions
+            if item.sequence in (self._checkpoint.sequence, sequence)
+            or (item.acceptance is not None and item.sequence < sequence)
+        ]
+        return replace(self._checkpoint, decisions=tuple(decisions))
+
+    # Rebuilding
+
+    def _rebuild_as_follower(self) -> None:
+        if self._is_log_unscored():
+            self._monitor = None
+        elif self._log_time_s >= self._retry_time_s:
+            with self._catch_fault("restore"):
+                for monitor, segment in self._replay_segments():
+                    if self._has_readings:
+                        self._catch_up(monitor, segment.time_s)
+
+    def _rebuild_as_leader(self, unapplied: Sequence[PackedReadings], time_s: int) -> None:
+        decision_count = len(self._decisions)
+        for monitor, segment in self._replay_segments():
+            if segment.is_last:
+                self._blocks += unapplied
+            last_s = time_s if segment.is_last else segment.time_s
+            if self._has_readings:
+                self._catch_up(monitor, min(last_s, self._first_unscored_s - 1))
+            if last_s >= self._first_unscored_s or segment.is_last:
+                self._advance(monitor, last_s, is_last=segment.is_last)
+            if len(self._decisions) > decision_count and not segment.is_last:
+                break  # Decisions share the radio with the readings.
+
+    def _replay_segments(self) -> Iterator[tuple[RegionMonitor, LogSegment]]:
+        """Start or continue a rebuild. Yield each segment once its readings are buffered."""
+        monitor = self._monitor or self._load_monitor()
+        for _ in range(MAX_REPLAY_SEGMENT_COUNT):
+            assert self._replayed_index is not None
+            segment = self._log.read_segment(self._replayed_index)
+            self._blocks.append(segment.readings)
+            self._has_readings |= segment.readings.size > 0
+            self._replayed_index = segment.last_index
+            yield monitor, segment
+            if segment.is_last:
+                for region, sources in self._neighbor_sources.items():
+                    monitor.observe_neighbor(region, sources)
+                self._replayed_index = self.fault = None
+                return
+
+    def _load_monitor(self) -> RegionMonitor:
+        checkpoint = self._checkpoint
+        self._monitor = monitor = RegionMonitor(
+            self._layout, self._config, checkpoint.state or None
+        )
+        self._replayed_index, self._engine_time_s = checkpoint.log_index, -1
+        readings = self._log.read_readings(monitor.resume_s, checkpoint.time_s + MAX_FUTURE_S)
+        self._blocks, self._has_readings = [pack_readings(readings)], bool(readings)
+        self._adopted_count = 0
+        if self._decisions and self._decisions[0].sequence <= checkpoint.sequence:
+            self._adopt_next(monitor)
+        return monitor
+
+    # Engine calls
+
+    def _advance(self, monitor: RegionMonitor, time_s: int, *, is_last: bool = True) -> None:
+        """Score through `time_s`. `is_last` if that is the end of the log."""
+        self._flush_readings(monitor)
+        self._adopt_remaining(monitor)
+        decisions = monitor.advance(time_s)
+        self._engine_time_s, self._first_unscored_s = time_s, time_s + 1
+        if self._replayed_index is None:
+            self._record_adopted(decisions)
+            return
+        # During a rebuild, a `clear` for an earlier second would stand over later readings.
+        marked = [
+            mark_unscored(item)
+            if item.verdict is Verdict.CLEAR and (item.time_s < time_s or not is_last)
+            else item
+            for item in decisions
+        ]
+        self._record_adopted(marked)
+        self._adopted_count -= marked[-1:] != decisions[-1:]
+
+    def _catch_up(self, monitor: RegionMonitor, time_s: int) -> None:
+        """Learn from all readings through `time_s`, adopting each decision at its time."""
+        self._flush_readings(monitor)
+        for decision in self._decisions[self._adopted_count :]:
+            if decision.time_s > time_s:
+                break
+            self._follow(monitor, decision.time_s)
+            self._adopt_next(monitor)
+        self._follow(monitor, time_s)
+
+    def _follow(self, monitor: RegionMonitor, time_s: int) -> None:
+        if time_s > self._engine_time_s:
+            self._engine_time_s = time_s
+            monitor.follow(time_s)
+
+    def _adopt_next(self, monitor: RegionMonitor) -> None:
+        monitor.adopt(self._decisions[self._adopted_count])
+        self._adopted_count += 1
+
+    def _adopt_remaining(self, monitor: RegionMonitor) -> None:
+        while self._adopted_count < len(self._decisions):
+            self._adopt_next(monitor)
+
+    def _record_adopted(self, decisions: list[Decision]) -> None:
+        for decision in decisions:
+            encode_decision(decision)  # A value that the log cannot hold is the engine's fault.
+        self._decisions += decisions
+        self._adopted_count = len(self._decisions)
+
+    def _flush_readings(self, monitor: RegionMonitor) -> None:
         readings = join_readings([*self._blocks, *self._halo_blocks])
         self._blocks.clear()
         self._halo_blocks.clear()
         # During a plan revision, the log may hold slots that this replica's plan lacks.
         keys, counts = map_slots(readings, self._known_slots, TIME_MASK)
-        self.monitor.add_readings(keys >> TIME_BITS, keys & TIME_MASK, counts)
+        monitor.add_readings(keys >> TIME_BITS, keys & TIME_MASK, counts)

@@ -1,13 +1,13 @@
 """The replicated state machine: what the committed log amounts to, and its durable copies."""
 
 import zlib
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 import msgspec
 
 from gammamesh.consensus.types import Entry, Snapshot
-from gammamesh.engine.monitor import REPLAY_WINDOW_S
-from gammamesh.model.decision import Decision
+from gammamesh.model.decision import Acceptance, Decision
 from gammamesh.model.intervals import Interval
 from gammamesh.model.reading import LOG_START, LogPosition, Reading
 from gammamesh.protocol.codec.decision_codec import decode_decision, encode_decision
@@ -16,30 +16,34 @@ from gammamesh.protocol.codec.packed import (
     TIME_MASK,
     PackedReadings,
     extend_span,
-    pack_readings,
+    join_readings,
 )
 from gammamesh.region.archive import decode_entries, read_archived_readings, sort_distinct
+from gammamesh.region.engine_checkpoint import (
+    EngineCheckpoint,
+    decode_engine_checkpoint,
+    encode_engine_checkpoint,
+)
 from gammamesh.region.entries import decode_decision_entry, is_decision_entry
 from gammamesh.region.ledger import Ledger
-from gammamesh.region.scoring import FOLLOWER_LAG_S, FOLLOWER_PERIOD_S, Scorer
+from gammamesh.region.scoring import LogSegment, Scorer
 from gammamesh.region.store import (
     SEGMENT_ENTRY_COUNT,
     Checkpoint,
     Keyframe,
     RegionStore,
     RegionWrite,
+    decode_segment,
 )
 
 SnapshotFields = tuple[bytes, bytes, bytes | None]
 
-SNAPSHOT_ENGINE_AGE_S = 16
-"""A snapshot's receiver lacks the earlier readings, so it gets a recent engine state."""
-
 
 @dataclass(slots=True)
 class _RecentSegment:
-    """Reading entries after a keyframe. `span_s` holds their oldest and newest second."""
+    """Reading entries after `after_index`. `span_s` holds their oldest and newest second."""
 
+    after_index: int
     ledger_state: bytes
     entries: list[bytes] = field(default_factory=list)
     span_s: Interval | None = None
@@ -77,6 +81,8 @@ class AppliedState:
         if is_decision_entry(entry.data):
             self.last_decision = decode_decision_entry(entry.data, self._region)
             self.get_write().decisions.append(self.last_decision)
+            if acceptance := self.last_decision.acceptance:
+                self._acceptances[acceptance.key] = acceptance.is_revoked
             return NO_READINGS
         readings = self.ledger.apply_packed(entry.data)
         segment = self._recent_segments[-1]
@@ -85,13 +91,19 @@ class AppliedState:
             segment.span_s = extend_span(readings, *(segment.span_s or (TIME_MASK, 0)))
         return readings
 
+    def is_acceptance_logged(self, acceptance: Acceptance) -> bool:
+        """Return whether the log holds this state of the key, or its revocation."""
+        is_revoked = self._acceptances.get(acceptance.key)
+        return is_revoked is not None and (is_revoked or not acceptance.is_revoked)
+
     def checkpoint_if_due(self) -> None:
         """Call after the scorer has taken the entry at `position`."""
         if self.position.log_index % SEGMENT_ENTRY_COUNT == 0:
-            self._write_checkpoint(Checkpoint(self.position, *self._export_fields(REPLAY_WINDOW_S)))
+            fields = self._export_fields(self._scorer.export_checkpoint)
+            self._write_checkpoint(Checkpoint(self.position, *fields))
 
     def make_snapshot(self) -> Snapshot:
-        fields = self._export_fields(SNAPSHOT_ENGINE_AGE_S)
+        fields = self._export_fields(self._scorer.export_snapshot)
         return Snapshot(self.position, zlib.compress(msgspec.msgpack.encode(fields)))
 
     def install_snapshot(self, snapshot: Snapshot) -> None:
@@ -103,11 +115,26 @@ class AppliedState:
 
     def restore_engine(self) -> None:
         """Rebuild the engine from the last checkpoint and the committed readings."""
-        state_time_s = self._checkpoint_time_s - FOLLOWER_LAG_S - FOLLOWER_PERIOD_S
-        first_s = max(state_time_s - REPLAY_WINDOW_S, 0)
-        readings = pack_readings(self.read_readings(first_s, self.ledger.time_s))
-        state = self._checkpoint.engine_state or None
-        self._scorer.restore(state, self.last_decision, readings, self.ledger.time_s)
+        self._scorer.restore(self._get_sequence(), self.ledger.time_s)
+
+    def read_segment(self, after_index: int) -> LogSegment:
+        """Return the segment that holds the entry after `after_index`, or the open one."""
+        recent = [item for item in self._recent_segments if item.after_index <= after_index]
+        is_last = len(recent) == len(self._recent_segments)
+        ledger_state: bytes | None
+        if recent:
+            ledger_state, entries = recent[-1].ledger_state, recent[-1].entries
+            last_index = (
+                self.position.log_index if is_last else self._recent_segments[-1].after_index
+            )
+        elif segment := self._store.find_segment((after_index + 1,) * 2):
+            ledger_state, entries = decode_segment(segment.data) if segment.data else (None, [])
+            last_index = segment.last_index
+        else:
+            raise LookupError(f"the archive lacks log entry {after_index + 1}")
+        ledger = Ledger.from_state(ledger_state)
+        readings = join_readings([ledger.apply_packed(data) for data in entries])
+        return LogSegment(readings, last_index, ledger.time_s, is_last)
 
     def read_readings(self, first_s: int, last_s: int) -> list[Reading]:
         """Return the committed readings of those seconds that this replica holds, sorted."""
@@ -123,17 +150,27 @@ class AppliedState:
         self.last_decision = None
         if checkpoint.decision is not None:
             self.last_decision = decode_decision(checkpoint.decision, self._region)
-        self._checkpoint, self._checkpoint_time_s = checkpoint, self.ledger.time_s
+        self._checkpoint = checkpoint
+        engine = decode_engine_checkpoint(checkpoint, self.ledger.time_s, self._get_sequence())
+        self._acceptances = dict(engine.acceptances)
         # The open segment and the one before, whose move to the archive may not be durable yet.
-        self._recent_segments = [_RecentSegment(checkpoint.ledger_state)]
+        self._recent_segments = [_RecentSegment(self.position.log_index, checkpoint.ledger_state)]
+        self._scorer.load(engine, self)
         self.restore_engine()
 
-    def _export_fields(self, engine_age_s: int) -> SnapshotFields:
+    def _get_sequence(self) -> int:
+        return self.last_decision.sequence if self.last_decision else 0
+
+    def _export_fields(
+        self, export_engine: Callable[[int, int, int], EngineCheckpoint]
+    ) -> SnapshotFields:
+        engine = export_engine(self.position.log_index, self.ledger.time_s, self._get_sequence())
+        engine = msgspec.structs.replace(engine, acceptances=self._acceptances)
         decision = None if self.last_decision is None else encode_decision(self.last_decision)
-        return self.ledger.export_state(), self._scorer.monitor.export_state(engine_age_s), decision
+        return self.ledger.export_state(), encode_engine_checkpoint(engine), decision
 
     def _write_checkpoint(self, checkpoint: Checkpoint) -> None:
-        self._checkpoint, self._checkpoint_time_s = checkpoint, self.ledger.time_s
+        self._checkpoint = checkpoint
         self.get_write().checkpoint = checkpoint
         self._write_keyframe(checkpoint.ledger_state)
 
@@ -143,4 +180,4 @@ class AppliedState:
             self.position.log_index, self.ledger.time_s, ledger_state, segment.span_s
         )
         self.get_write().keyframes.append(keyframe)
-        self._recent_segments = [segment, _RecentSegment(ledger_state)]
+        self._recent_segments = [segment, _RecentSegment(self.position.log_index, ledger_state)]

@@ -16,6 +16,7 @@ from gammamesh.planning.deployment.master import MasterPlan
 from gammamesh.planning.deployment.plan_files import read_calibration
 from gammamesh.planning.topology.network import Network
 from gammamesh.protocol.codec.decision_codec import decode_decision
+from gammamesh.region.engine_checkpoint import get_engine_state
 from gammamesh.region.entries import decode_decision_entry, is_decision_entry
 from gammamesh.region.store import RegionStore
 from gammamesh.storage.node_directories import NodeDirectories
@@ -78,4 +79,4 @@ def _read_state(stores: Sequence[RegionStore], region: int) -> bytes | None:
         )
     if not checkpoints:
         return None
-    return max(checkpoints, key=lambda checkpoint: checkpoint.position).engine_state
+    return get_engine_state(max(checkpoints, key=lambda checkpoint: checkpoint.position))

@@ -1,9 +1,11 @@
 """The fusion node process: replicas, one database, and group commit off the event loop."""
 
 import asyncio
+import traceback
 from collections import Counter, defaultdict
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -93,6 +95,11 @@ class DurableReplica:
         return deadline
 
 
+def _log_scoring_fault(region: int, fault: str, error: Exception) -> None:
+    trace = "".join(traceback.format_exception(error))
+    log_event("scoring_fault", region=region, fault=fault, traceback=trace)
+
+
 def run_node(
     plan: ProcessPlan, plan_directory: Path, data_directory: Path, create_runner: RunnerFactory
 ) -> None:
@@ -113,6 +120,7 @@ def run_node(
             database.get_store(region),
             calibrations[region],
             runner.create_clock_reader(address),
+            partial(_log_scoring_fault, region),
             runner.clock.get_now(),
         )
 

@@ -5,11 +5,12 @@ import math
 from collections.abc import Callable, Iterable
 from typing import Protocol
 
+from gammamesh.desk.link.acceptances import AcceptanceSender
 from gammamesh.desk.link.decisions import DecisionFetcher
 from gammamesh.desk.link.readings import ReadingCallback, ReadingFetcher, ReadingQuery
 from gammamesh.desk.link.status import RegionStatus, RepairBacklog, StatusTracker
 from gammamesh.model.address import get_replica_address, split_replica_address
-from gammamesh.model.decision import Decision
+from gammamesh.model.decision import Acceptance, Decision
 from gammamesh.model.errors import ProtocolError
 from gammamesh.model.intervals import Interval
 from gammamesh.model.plan import DeskPlan
@@ -18,6 +19,7 @@ from gammamesh.model.site import RegionLayout
 from gammamesh.protocol.codec.decision_codec import decode_decision
 from gammamesh.protocol.codec.desk_messages import (
     REPLICA_DECODER,
+    AcceptanceReply,
     DecisionPreview,
     DecisionPush,
     DecisionReply,
@@ -59,6 +61,7 @@ class RegionLink:
         witness: LogPosition,
     ) -> None:
         self.tracker = tracker
+        self.acceptances = AcceptanceSender()
         self._readings = ReadingFetcher(replica_count)
         self._layout = layout
         self._addresses = [get_replica_address(layout.region, r) for r in range(replica_count)]
@@ -104,6 +107,8 @@ class RegionLink:
                 self._deliver_decisions(decisions, now)
             case ReadingReply():
                 self._readings.receive_reply(rank, message)
+            case AcceptanceReply(key, is_revoked):
+                self.acceptances.mark_logged(key, is_revoked)
             case HealthUpdate():
                 health = decode_health(message.data)
                 engine = health.engine
@@ -126,10 +131,15 @@ class RegionLink:
             for address in self._addresses if poll[1] is None else [self._addresses[poll[1]]]:
                 if not self._radio.get_backlog_bytes(address, Priority.CONTROL):
                     self._radio.send(address, payload, Priority.CONTROL, now)
+        if request := self.acceptances.take_request(now):
+            for address in self._addresses:
+                if not self._radio.get_backlog_bytes(address, Priority.FRESH):
+                    self._radio.send(address, encode_message(request), Priority.FRESH, now)
+        deadline = min(tracker.get_deadline(), self.acceptances.get_deadline())
         if tracker.sequence == tracker.newest_sequence and not self._readings.is_busy:
-            return tracker.get_deadline()
+            return deadline
         self._send_requests(now)
-        return min(tracker.get_deadline(), now + FETCH_CHECK_INTERVAL_S)
+        return min(deadline, now + FETCH_CHECK_INTERVAL_S)
 
     def _send_requests(self, now: float) -> None:
         heard_times = [self._radio.get_last_heard(address) for address in self._addresses]
@@ -166,6 +176,8 @@ class RegionLink:
         for decision in self._decisions.take_decisions():
             self.tracker.sequence = decision.sequence
             self._listener.handle_decision(decision, now)
+            if acceptance := decision.acceptance:
+                self.acceptances.mark_logged(acceptance.key, acceptance.is_revoked)
 
 
 class DeskLink:
@@ -207,6 +219,17 @@ class DeskLink:
     ) -> None:
         """Call back once, with a status that a quorum confirmed after this call, or undecided."""
         self._regions[region].tracker.add_waiter(now, callback)
+        self._due_regions.add(region)
+
+    def request_acceptance(
+        self, region: int, acceptance: Acceptance, now: float, callback: Callable[[], None]
+    ) -> None:
+        """Call back once the region's committed log holds `acceptance` or its revocation.
+
+        It is repeated until then. The region logs each state of a key once, and never an
+        acceptance after its revocation.
+        """
+        self._regions[region].acceptances.add_acceptance(acceptance, callback)
         self._due_regions.add(region)
 
     def request_readings(

@@ -32,6 +32,8 @@ class NodeProcess(Process):
         self.size_limits = DEFAULT_SIZE_LIMITS
         self.fsync_ticks = 1
         self.is_disk_full = False
+        self.scoring_faults: list[str] | None = None
+        """Collects engine faults. While it is None, an engine exception fails the run."""
         self._calibration = calibration
         self._checker = checker
         self._waiting_writes: list[RegionWrite] = []
@@ -82,6 +84,11 @@ class NodeProcess(Process):
             self.due_tick = min(self.due_tick, self._synced_tick)
         return frames
 
+    def _handle_scoring_fault(self, fault: str, error: Exception) -> None:
+        if self.scoring_faults is None:
+            raise error
+        self.scoring_faults.append(fault)
+
     def _commit_writes(self) -> bool:
         """Return False if the disk turned out to be corrupt, and has been emptied."""
         writes, self._syncing_writes = self._syncing_writes, []
@@ -111,6 +118,7 @@ class NodeProcess(Process):
             self.database.get_store(self.region),
             self._calibration,
             environment.create_clock_reader(self.address),
+            self._handle_scoring_fault,
             self.now,
         )
         self.replica.raft.size_limits = self.size_limits

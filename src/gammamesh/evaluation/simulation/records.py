@@ -6,8 +6,7 @@ from typing import NamedTuple
 from gammamesh.consensus.types import Entry
 from gammamesh.model.decision import Decision
 from gammamesh.model.reading import NO_READING
-from gammamesh.protocol.codec.decision_codec import decode_decision
-from gammamesh.region.entries import DECISION_PREFIX, is_decision_entry
+from gammamesh.region.entries import decode_decision_entry, is_decision_entry
 from gammamesh.region.ledger import Ledger
 
 ReadingKey = tuple[int, int]
@@ -41,7 +40,7 @@ class RegionRecord:
         self.entries.append(entry)
         self.commit_times_s.append(time_s)
         if is_decision_entry(entry.data):
-            self._append_decision(decode_decision(entry.data[len(DECISION_PREFIX) :], self.region))
+            self._append_decision(decode_decision_entry(entry.data, self.region))
             self.decision_indexes.append(entry.log_index)
         for slot, second, count in self._ledger.apply(entry.data):
             if (slot, second) in self.readings:

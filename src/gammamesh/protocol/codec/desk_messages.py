@@ -54,7 +54,7 @@ class ReadingRequest(Message, tag=3, frozen=True):
     slots: tuple[Unsigned, ...]
 
 
-class Report(Message, tag=4, frozen=True):
+class Report(Message, tag=4, frozen=True, omit_defaults=True):
     """Replica to desk: its applied state.
 
     A quorum confirmed it after the poll `confirmed_poll_id` arrived; 0 means unconfirmed.
@@ -136,7 +136,7 @@ class AcceptanceRequest(Message, tag=13, frozen=True):
 
 
 class AcceptanceReply(Message, tag=14, frozen=True):
-    """Replica to desk: the state of `key` in the committed log."""
+    """Replica to desk: the committed log holds the requested state of `key`, or a later one."""
 
     key: Unsigned
     is_revoked: bool

@@ -1,0 +1,173 @@
+"""An exception in the engine makes a simulated region undecided, and loses no reading or source."""
+
+import pytest
+from msgspec.structs import replace
+
+from gammamesh.engine.monitor import RegionMonitor
+from gammamesh.evaluation.simulation.measurements import (
+    find_alarm_delay_s,
+    is_acknowledged_through,
+    start_cluster,
+)
+from gammamesh.model.decision import Cause, Reason, Verdict
+from gammamesh.region.scoring import MAX_REPLAY_SEGMENT_COUNT
+from gammamesh.region.state import AppliedState
+from gammamesh.simulator.ground_truth.scenario import SourceTruth
+
+
+@pytest.fixture
+def cluster():
+    cluster = start_cluster(seed=3, detector_count=25)
+    for node in cluster.nodes[0]:
+        node.scoring_faults = []
+    assert wait_for_verdict(cluster, Verdict.CLEAR, 300)
+    return cluster
+
+
+def get_status(cluster):
+    return cluster.desks[0].read_status(0)
+
+
+def wait_for_verdict(cluster, verdict, timeout_s):
+    return cluster.run_until(lambda: get_status(cluster).verdict is verdict, timeout_s, 1)
+
+
+def inject_fault(monkeypatch, *method_names):
+    def raise_error(*_):
+        raise ZeroDivisionError("injected")
+
+    for name in method_names:
+        monkeypatch.setattr(RegionMonitor, name, raise_error)
+
+
+def add_source(cluster, duration_s=None):
+    min_x_m, min_y_m, max_x_m, max_y_m = cluster.layouts[0].bounds_m
+    start_s = int(cluster.time_s) + 1
+    source = SourceTruth(
+        x_m=(min_x_m + max_x_m) / 2,
+        y_m=(min_y_m + max_y_m) / 2,
+        strength_cps=20,
+        start_s=start_s,
+        end_s=duration_s and start_s + duration_s,
+    )
+    cluster.world.add_source(source)
+    return source
+
+
+def restart_nodes(nodes):
+    for node in nodes:
+        node.kill()
+    for node in nodes:
+        node.start()
+
+
+@pytest.mark.parametrize(
+    "method_name", ["__init__", "add_readings", "advance", "adopt", "export_state", "get_health"]
+)
+def test_a_fault_is_named_and_logged_while_ingest_continues(cluster, monkeypatch, method_name):
+    decisions = cluster.checker.regions[0].decisions
+    inject_fault(monkeypatch, method_name)
+    if method_name in ("__init__", "adopt"):
+        restart_nodes(cluster.nodes[0])
+    assert cluster.run_until(lambda: decisions[-1].reason is Reason.SCORING_FAULT, 300)
+    assert (decisions[-1].verdict, decisions[-1].cause) == (Verdict.UNDECIDED, Cause.OUTAGE)
+
+    def get_fault():
+        return get_status(cluster).health.scoring_fault
+
+    assert cluster.run_until(get_fault, 300)
+    assert get_fault().startswith("ZeroDivisionError in ") and get_fault().endswith(": injected")
+    assert get_fault() in cluster.find_leader(0).scoring_faults
+    time_s = cluster.time_s + 20
+    cluster.run_for(21)
+    assert cluster.run_until(lambda: is_acknowledged_through(cluster, time_s), 30)
+    monkeypatch.undo()
+    assert wait_for_verdict(cluster, Verdict.CLEAR, 400)
+    assert cluster.run_until(lambda: get_fault() is None, 20)
+
+
+@pytest.mark.parametrize("disruption", [None, "leader change", "restart", "empty disk"])
+def test_a_source_that_comes_and_goes_during_a_fault_alarms_before_any_clear(
+    cluster, monkeypatch, disruption
+):
+    decisions = cluster.checker.regions[0].decisions
+    inject_fault(monkeypatch, "advance")
+    decision_count = len(decisions)
+    cluster.run_for(20)
+    source = add_source(cluster, 60)
+    cluster.run_for(580)
+    leader = cluster.find_leader(0)
+    follower, other = (node for node in cluster.nodes[0] if node is not leader)
+    if disruption == "restart":
+        restart_nodes(cluster.nodes[0])
+    elif disruption == "empty disk":
+        follower.replace_disk(None)
+        follower.start()
+        assert cluster.run_until(lambda: follower.replica.is_caught_up, 100)
+        assert cluster.run_until(lambda: not follower.get_archive_gaps().log_indexes, 600, 5)
+        cluster.cut_links([leader.address], [other.address])
+        cluster.run_for(4)
+        leader.kill()
+        assert cluster.run_until(lambda: cluster.find_leader(0) is follower, 15)
+    elif disruption == "leader change":
+        leader.kill()
+    cluster.run_for(20)
+    status = get_status(cluster)
+    assert (status.verdict, status.reason) == (Verdict.UNDECIDED, Reason.SCORING_FAULT)
+    assert len(decisions) - decision_count <= 2
+    assert len(leader.scoring_faults) < 20
+    monkeypatch.undo()
+    assert wait_for_verdict(cluster, Verdict.CLEAR, 600)
+    verdicts = [item.verdict for item in decisions[decision_count:]]
+    assert verdicts.index(Verdict.ALARM) < verdicts.index(Verdict.CLEAR)
+    assert find_alarm_delay_s(cluster, source) < 3600
+
+
+def test_a_rebuild_is_spread_over_entries_and_withholds_clear(cluster, monkeypatch):
+    decisions = cluster.checker.regions[0].decisions
+    with monkeypatch.context() as patch:
+        inject_fault(patch, "advance")
+        decision_count = len(decisions)
+        cluster.run_for(1400)
+        source = add_source(cluster)
+        cluster.run_for(60)
+    read_segment, calls = AppliedState.read_segment, []
+
+    def record_call(state, after_index):
+        calls.append((state, state.position))
+        return read_segment(state, after_index)
+
+    monkeypatch.setattr(AppliedState, "read_segment", record_call)
+    assert wait_for_verdict(cluster, Verdict.ALARM, 200)
+    assert max(map(calls.count, calls)) <= MAX_REPLAY_SEGMENT_COUNT < len(calls)
+    assert Verdict.CLEAR not in [item.verdict for item in decisions[decision_count:]]
+    assert decisions[-1].sources[0].first_s >= source.start_s - 30
+
+
+def test_open_incidents_stay_listed_through_a_fault(cluster, monkeypatch):
+    decisions = cluster.checker.regions[0].decisions
+    add_source(cluster)
+    assert wait_for_verdict(cluster, Verdict.ALARM, 60)
+    incident = decisions[-1].sources[0].incident
+    decision_count = len(decisions)
+    inject_fault(monkeypatch, "advance", "follow")
+    cluster.run_for(30)
+    status = get_status(cluster)
+    assert (status.verdict, status.reason) == (Verdict.UNDECIDED, Reason.SCORING_FAULT)
+    monkeypatch.undo()
+    assert wait_for_verdict(cluster, Verdict.ALARM, 60)
+    for decision in decisions[decision_count:]:
+        assert [source.incident for source in decision.sources] == [incident]
+
+
+def test_a_decision_that_cannot_be_encoded_is_a_fault(cluster, monkeypatch):
+    last = cluster.checker.regions[0].decisions[-1]
+    monkeypatch.setattr(RegionMonitor, "advance", lambda *_: [replace(last, sequence=-1)])
+    assert cluster.run_until(lambda: get_status(cluster).reason is Reason.SCORING_FAULT, 10)
+
+
+def test_a_followers_fault_leaves_the_region_clear(cluster, monkeypatch):
+    inject_fault(monkeypatch, "follow")
+    assert not cluster.run_until(lambda: get_status(cluster).verdict is not Verdict.CLEAR, 60)
+    leader = cluster.find_leader(0)
+    assert all(bool(node.scoring_faults) != (node is leader) for node in cluster.nodes[0])
