@@ -40,6 +40,10 @@ def encode_health(health: RegionHealth) -> bytes:
     writer.write_unsigned(health.busiest_link_bytes_per_s, 7)
     writer.write_unsigned(health.rejected_frame_count)
     writer.write_unsigned(health.pending_reading_count, 7)
+    has_limit = engine.excluded_strength_cps is not None
+    has_fault = engine.detector_faults or health.dropped_halo_regions or health.scoring_fault
+    if not (has_limit or engine.cause or has_fault):
+        return writer.to_bytes()
     writer.write_bits(1, 1)
     write_limit(writer, engine.excluded_strength_cps)
     writer.write_unsigned(CAUSES.index(engine.cause))
