@@ -54,7 +54,7 @@ class ReadingRequest(Message, tag=3, frozen=True):
     slots: tuple[Unsigned, ...]
 
 
-class Report(Message, tag=4, frozen=True, omit_defaults=True):
+class Report(Message, tag=4, frozen=True):
     """Replica to desk: its applied state.
 
     A quorum confirmed it after the poll `confirmed_poll_id` arrived; 0 means unconfirmed.
