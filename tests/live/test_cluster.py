@@ -16,6 +16,7 @@ import psutil
 import pytest
 
 from gammamesh.desk.client import DeskClient
+from gammamesh.runtime.preparation import find_resume_time
 from gammamesh.simulator.ground_truth.scenario import Scenario, SourceTruth
 from gammamesh.simulator.launched import LaunchedCluster
 from gammamesh.simulator.processes import GAMMAMESH_COMMAND
@@ -161,3 +162,38 @@ def test_demo_locates_its_source_and_stops_at_ctrl_c():
     assert demo.returncode == 0
     assert len(pids) == 6 + 1 + 2
     assert list_running_pids(pids) == []
+
+
+def test_finished_run_opens_in_the_console_and_is_exported_without_changing_it(
+    tmp_path, site_directory, up_arguments
+):
+    directory, end_s = tmp_path / "run", CALIBRATION_S + 90
+    with LaunchedCluster(directory, [*up_arguments, "--duration-s", 90]) as cluster:
+        assert "another launcher" in run_gammamesh("console", directory, "--port", 0).stderr
+        assert cluster.wait_until_finished() == 0
+    node_directories = list(directory.glob("node-*"))
+    expected_resume_s = find_resume_time(node_directories, cluster.clock)
+    counts = np.load(site_directory / "counts.npy")
+
+    command = [*GAMMAMESH_COMMAND, "console", str(directory), "--port", "0"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as console:
+        try:
+            url, token = console.stdout.readline().split()[1].split("/#token=")
+            client = DeskClient(url, token)
+            (status,) = client.get_json("/api/regions")
+            decisions = client.get_json("/api/regions/0/decisions", after=0)
+            incident = client.get_json(f"/api/incidents/{status['open_incidents'][0]}")
+            series = client.get_json("/api/regions/0/readings", first_s=end_s - 9, last_s=end_s - 1)
+        finally:
+            console.terminate()
+    assert console.returncode == 0
+    assert status["verdict"] == "undecided"
+    assert decisions[: len(cluster.decisions)] == cluster.decisions
+    assert math.dist((incident["x_m"], incident["y_m"]), (SOURCE.x_m, SOURCE.y_m)) < 25
+    assert [record["counts"] for record in series] == counts[end_s - 9 : end_s].T.tolist()
+
+    run_gammamesh("export", tmp_path / "night", "--nodes", directory).check_returncode()
+    path = tmp_path / "night/counts.csv"
+    exported = np.genfromtxt(path, int, delimiter=",", skip_header=1, filling_values=-1)
+    assert np.array_equal(exported[:, 1:], counts[CALIBRATION_S:end_s])
+    assert find_resume_time(node_directories, cluster.clock) == expected_resume_s

@@ -11,6 +11,7 @@ from gammamesh.model.errors import InputError
 COMMANDS = {
     "demo": "Run a live cluster on a generated site and plant a source.",
     "up": "Run a live cluster that plays a count file.",
+    "console": "Open a finished run of `up` or `demo` in the console.",
     "generate": "Write the site, counts and truth of a simulated scenario.",
     "replay": "Run the detection engine offline on a count file.",
     "evaluate": "Measure detection against oracles and practical methods.",

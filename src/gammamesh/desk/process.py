@@ -26,6 +26,7 @@ def run_desk(
     listener: Listener,
     data_directory: Path,
     create_runner: RunnerFactory,
+    link_type: Callable[..., DeskLink] = DeskLink,
 ) -> None:
     """Run until SIGTERM or SIGINT."""
     desk_plan = plan.desk
@@ -39,7 +40,7 @@ def run_desk(
             radio = runner.create_radio(get_desk_address(desk_plan.desk_index), desk_plan.link_keys)
             sequences = dict(enumerate(mirror.sequences.tolist()))
             witnesses = store.initial.witnesses
-            link = DeskLink(desk_plan, radio, sequences, witnesses, mirror, clock.get_now())
+            link = link_type(desk_plan, radio, sequences, witnesses, mirror, clock.get_now())
             runner.add_station(link)
             return link, lambda: runner.wake(link)
 

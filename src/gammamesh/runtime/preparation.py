@@ -168,6 +168,12 @@ def read_earlier_plans(
 def find_resume_time(data_directories: list[Path], clock: SiteClock) -> int:
     """Return a site time after every reading that the run under `clock` stored."""
     files = [path for directory in data_directories for path in directory.rglob("*")]
+    # A reader of a database, such as `export`, touches its index and creates an empty WAL.
+    files = [
+        path
+        for path in files
+        if path.is_file() and path.stat().st_size and not path.name.endswith("-shm")
+    ]
     written_at = max([clock.unix_origin_s, *(path.stat().st_mtime for path in files)])
     return math.ceil(clock.convert_unix_time(written_at)) + RESUME_MARGIN_S
 

@@ -226,7 +226,7 @@ class Cluster:
         else:
             plans, start_s = earlier
             if (clock := self._control.read_clock()) is not None:
-                data_directories = [self._directory / plan.name for plan in plans]
+                data_directories = [self._directory / plan.name for plan in plans if not plan.desk]
                 start_s = preparation.find_resume_time(data_directories, clock)
             if start_s >= options.counts_end_s:
                 raise InputError(

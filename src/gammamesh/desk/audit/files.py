@@ -42,11 +42,11 @@ class NodeFiles:
         layout = self._desk.layouts[region]
         evidence = Evidence(max(copies, key=copies.count), layout, self._plan.config.detection, [])
         for reading_range in list_evidence_ranges(evidence.decision, lead_s):
-            evidence.readings += self._read_range(region, reading_range)
+            evidence.readings += self.read_range(region, reading_range)
         self.mismatches += self._nodes.list_errors()
         return evidence
 
-    def _read_range(self, region: int, reading_range: ReadingRange) -> list[Reading]:
+    def read_range(self, region: int, reading_range: ReadingRange) -> list[Reading]:
         """Return each reading as most nodes hold it."""
         slots, first_s, last_s = reading_range
         copies: defaultdict[tuple[int, int], list[int]] = defaultdict(list)

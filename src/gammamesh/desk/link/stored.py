@@ -1,0 +1,28 @@
+"""The link of a desk whose cluster has ended: no radio, and readings from the nodes' disks."""
+
+from collections.abc import Iterable
+from typing import Any
+
+from gammamesh.desk.audit.evidence import ReadingRange
+from gammamesh.desk.audit.files import NodeFiles
+from gammamesh.desk.link.readings import ReadingCallback
+from gammamesh.desk.link.station import DeskLink
+
+
+class StoredLink(DeskLink):
+    """No region confirms a status, so all are undecided."""
+
+    def __init__(self, files: NodeFiles, *link_arguments: Any) -> None:
+        super().__init__(*link_arguments)
+        self._files = files
+
+    def request_readings(
+        self,
+        region: int,
+        slots: Iterable[int],
+        first_s: int,
+        last_s: int,
+        now: float,
+        callback: ReadingCallback,
+    ) -> None:
+        callback(sorted(self._files.read_range(region, ReadingRange(list(slots), first_s, last_s))))
