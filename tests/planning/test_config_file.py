@@ -1,3 +1,4 @@
+import msgspec
 import pytest
 
 from gammamesh.model.config import Config
@@ -23,11 +24,35 @@ def test_absent_keys_keep_their_defaults(tmp_path):
         ("[planner]\nradio_range_m = nan\n", "line 2: planner.radio_range_m"),
         ("[planner]\nhalo_m = 1,5\n", "invalid TOML.*line 2"),
         ("#" * (MAX_SIZE_BYTES + 1), "larger than"),
+        ("\n" + "a." * 100_000 + "a = 1", "line 2: more than 100 dots"),
+        ("[" + '"a" . ' * 100_000 + "a]", "line 1: more than 100 dots"),
+        ("x = {" + "a." * 100_000 + "a = 1}", "line 1: more than 100 dots"),
+        ("a-" * 400_000 + " = 1", "line 1: .{60}: unknown key"),
+        ("x = " + "[" * 100_000, "invalid TOML"),
+        ("[detection]\nreference_distance_m = 1e-300", "line 2: .*reference_distance_m: .*>= 0.01"),
+        ("[detection]\nreference_distance_m = 5000", "20 times attenuation_length_m 200"),
     ],
-    ids=range(7),
+    ids=lambda value: value[:30],
 )
 def test_invalid_file_names_the_line_and_key(tmp_path, content, expected_message):
     path = tmp_path / "config.toml"
     path.write_text(content)
     with pytest.raises(InputError, match=f"config.toml.*{expected_message}"):
         read_config(path)
+
+
+@pytest.mark.parametrize("value", ["1e300", "inf", "nan", "1e-300"])
+def test_no_positive_quantity_takes_an_extreme_value(tmp_path, value):
+    path = tmp_path / "config.toml"
+    keys = [
+        (table.name, field.name)
+        for table in msgspec.inspect.type_info(Config).fields
+        for field in table.type.fields
+        if isinstance(field.type, msgspec.inspect.FloatType)
+        and (field.type.ge is None or field.type.ge > 0)
+    ]
+    assert ("planner", "radio_range_m") in keys
+    for table, key in keys:
+        path.write_text(f"[{table}]\n{key} = {value}")
+        with pytest.raises(InputError, match=f"line 2: {table}.{key}: Expected"):
+            read_config(path)

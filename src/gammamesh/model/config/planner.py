@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta
 
-from gammamesh.model.config.section import Positive, Section
+from gammamesh.model.config.section import Section
 
 
 class PlannerConfig(Section, frozen=True):
@@ -20,4 +20,4 @@ class PlannerConfig(Section, frozen=True):
     halo_m: Annotated[float, Meta(ge=0, le=1e6)] = 70.0
     max_halo_count: Annotated[int, Meta(ge=0, le=500)] = 160
     max_link_halo_count: Annotated[int, Meta(ge=0, le=250)] = 64
-    radio_range_m: Positive = 150.0
+    radio_range_m: Annotated[float, Meta(ge=1, le=1e12)] = 150.0

@@ -11,6 +11,10 @@ from gammamesh.model.config import Config
 from gammamesh.model.errors import InputError
 
 MAX_SIZE_BYTES = 1 << 20
+MAX_LINE_DOT_COUNT = 100
+"""tomllib's time and memory are quadratic in the parts of a dotted key, which is on one line."""
+KEY_DOT = re.compile(r"\.(?!\.)")
+MAX_KEY_LENGTH = 60
 
 
 def read_config(path: Path | None) -> Config:
@@ -22,6 +26,9 @@ def read_config(path: Path | None) -> Config:
             text = file.read(MAX_SIZE_BYTES + 1)
         if len(text) > MAX_SIZE_BYTES:
             raise InputError(f"{path}: larger than {MAX_SIZE_BYTES:,} bytes")
+        for number, line in enumerate(text.split("\n"), 1):
+            if len(KEY_DOT.findall(line)) > MAX_LINE_DOT_COUNT:
+                raise InputError(f"{path}, line {number}: more than {MAX_LINE_DOT_COUNT} dots")
         return msgspec.convert(tomllib.loads(text), Config)
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}") from None
@@ -36,13 +43,13 @@ def _explain_validation_error(path: Path, text: str, message: str) -> InputError
     cause, _, json_path = message.partition(" - at `$.")
     keys = re.findall(r"[a-z_]\w*", json_path)
     if unknown := re.fullmatch("Object contains unknown field `(.*)`", cause, re.DOTALL):
-        keys.append(unknown[1])
+        keys.append(unknown[1][:MAX_KEY_LENGTH])
         known_names = {
             key: f"[{table}] {key}"
             for table, section in msgspec.structs.asdict(Config()).items()
             for key in section.__struct_fields__
         } | {table: f"[{table}]" for table in Config.__struct_fields__}
-        matches = get_close_matches(unknown[1], known_names, n=1)
+        matches = get_close_matches(keys[-1], known_names, n=1)
         cause = "unknown key" + (f"; did you mean {known_names[matches[0]]}?" if matches else "")
     offset = 0
     for key in keys:
