@@ -16,6 +16,7 @@ from gammamesh.planning.deployment.plan_files import read_calibration, read_proc
 from gammamesh.simulator.launched import LaunchedCluster
 from gammamesh.simulator.processes import GAMMAMESH_COMMAND
 from tests.compatibility.record_release import SCENARIO
+from tests.compatibility.release import extract_release
 from tests.desk.scripted_desk import wait_until
 
 TIMEOUT_S = 180
@@ -23,6 +24,17 @@ CALIBRATION_S = SCENARIO["calibration_s"]
 FIRST_SOURCE, _, LATER_SOURCE = SCENARIO["sources"]
 RECEIPT_FIELDS = ("received_s", "received_at")
 INCIDENT_FIELDS = ("incident", "opened_at", "first_s", "disposition", "acknowledged_by", "records")
+
+
+@pytest.fixture
+def release(tmp_path):
+    return extract_release(tmp_path)
+
+
+@pytest.fixture
+def responses(release):
+    """What the release's desk returned just before it stopped."""
+    return json.loads((release / "responses.json").read_text())
 
 
 def select_like(actual, expected):

@@ -3,6 +3,8 @@
 import importlib
 import os
 import sys
+from importlib.metadata import version
+from typing import Annotated
 
 import typer
 
@@ -33,11 +35,27 @@ COMMANDS = {
 """Command name to summary. `gammamesh.cli.<name>.run_command` implements each."""
 
 
+def print_version(is_requested: bool) -> None:
+    if is_requested:
+        typer.echo(f"gammamesh {version('gammamesh')}")
+        raise typer.Exit
+
+
+def read_global_options(
+    is_version_requested: Annotated[
+        bool,
+        typer.Option("--version", callback=print_version, is_eager=True, help="Print the version."),
+    ] = False,
+) -> None:
+    """A replicated network of gamma detectors that locates faint sources."""
+
+
 def build_application(requested_name: str | None) -> typer.Typer:
     """Return the application, with options only for the command `requested_name`."""
     application = typer.Typer(
         add_completion=False, no_args_is_help=True, pretty_exceptions_enable=False
     )
+    application.callback()(read_global_options)
     for name, summary in COMMANDS.items():
         if name == requested_name:
             module = importlib.import_module(f"gammamesh.cli.{name}")

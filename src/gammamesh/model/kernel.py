@@ -7,6 +7,8 @@ from typing import Any, TypeVar, cast
 import numba
 import numpy as np
 
+from gammamesh.model.kernel_cache import enable_caching
+
 Function = TypeVar("Function", bound=Callable[..., Any])
 
 
@@ -26,7 +28,9 @@ def compile_cached(function: Function, **options: object) -> Function:
             dependencies.append(getattr(value, "py_func").__qualname__)  # noqa: B009
     function.__qualname__ += f"_{zlib.crc32(repr(dependencies).encode()):08x}"
     compile_function: Callable[..., object] = numba.njit
-    return cast(Function, compile_function(function, cache=True, no_cfunc_wrapper=True, **options))
+    dispatcher = compile_function(function, no_cfunc_wrapper=True, **options)
+    enable_caching(dispatcher)
+    return cast(Function, dispatcher)
 
 
 def compile_codec(function: Function) -> Function:

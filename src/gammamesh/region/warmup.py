@@ -11,6 +11,11 @@ from gammamesh.region.ledger import Ledger
 def compile_kernels() -> None:
     """Call before serving: compiling a kernel at its first use would stall the event loop."""
     monitor.compile_kernels()
+    compile_log_kernels()
+
+
+def compile_log_kernels() -> None:
+    """These share no kernel with the engine, so another process can compile them meanwhile."""
     readings = decode_block(encode_block(pack_readings([(0, 0, 30)])))
     ledger = Ledger()
     ledger.apply_packed(Ledger().append_packed(0, ledger.select_awaited(readings), []))

@@ -1,4 +1,3 @@
-import json
 import socket
 import struct
 import tarfile
@@ -6,7 +5,6 @@ import zlib
 from pathlib import Path
 
 import msgspec
-import pytest
 
 from gammamesh.runtime.resources import PortAllocator
 
@@ -32,17 +30,10 @@ def assign_free_ports(plan_directory):
         path.write_bytes(PLAN_HEADER.pack(b"GMPL", 1, zlib.crc32(payload)) + payload)
 
 
-@pytest.fixture
-def release(tmp_path):
-    """A copy of the files that record_release.py archived, with their modification times."""
+def extract_release(directory):
+    """Copy the files that record_release.py archived, with their modification times."""
     with tarfile.open(ARCHIVE_PATH) as archive:
-        archive.extractall(tmp_path, filter="data")
-    assign_free_ports(tmp_path / "cluster" / "plan")
-    assign_free_ports(tmp_path / "plan")
-    return tmp_path
-
-
-@pytest.fixture
-def responses(release):
-    """What the release's desk returned just before it stopped."""
-    return json.loads((release / "responses.json").read_text())
+        archive.extractall(directory, filter="data")
+    assign_free_ports(directory / "cluster" / "plan")
+    assign_free_ports(directory / "plan")
+    return directory
