@@ -19,7 +19,7 @@ def write_files(directory, site, counts):
     rows = [f"{spec.id},{spec.x_m},{spec.y_m}" for spec in site.layout.detectors]
     (directory / "site.csv").write_text("\n".join(["id,x_m,y_m", *rows]))
     np.save(directory / "counts.npy", counts)
-    return directory / "site.csv", directory / "counts.npy"
+    return directory / "site.csv", [directory / "counts.npy"]
 
 
 def replay(capsys, *arguments, **options):
@@ -59,7 +59,7 @@ def test_a_calibration_that_takes_all_seconds_is_refused(tmp_path):
 def test_an_indoor_irss_source_is_one_incident_within_a_meter(capsys, run):
     directory = IRSS_DIRECTORY / f"LSI_A_04_run0{run}"
     truth = json.loads((directory / "truth.json").read_text())
-    paths = directory / "site.csv", directory / "counts.csv"
+    paths = directory / "site.csv", [directory / "counts.csv"]
     records = replay(capsys, *paths, calibration_s=truth["calibration_s"])
     assert min(r["time_s"] for r in records if r["sources"]) >= truth["source_start_s"]
     sources = list_sources(records)

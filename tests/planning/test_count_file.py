@@ -5,8 +5,8 @@ from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
 
 from gammamesh.model.errors import InputError
-from gammamesh.planning.files import count_file
-from gammamesh.planning.files.count_file import read_counts
+from gammamesh.planning.files.count_file import open_counts, read_counts
+from gammamesh.planning.files.counts import batches
 from tests.planning.sites import UNEVEN_SITES
 
 SITE = UNEVEN_SITES["pair"]
@@ -49,17 +49,21 @@ def test_saved_forms_give_the_same_counts(read_content, content, expected_first_
     [
         ("time_s,d0\n0,1\n", "line 1: no column for detector 'd1'"),
         ("time_s,d0,d1,d0\n0,1,2,3\n", "line 1: column 'd0' appears twice"),
-        ("time_s,d0,d1\n", "line 1: no counts"),
-        ("time_s,d0,d1\n0,1,2\n1,1,-2\n", "line 3: count '-2' of detector 'd1'"),
-        ("time_s,d0,d1\n0,1.5,2\n", "line 2: count '1.5' of detector 'd0'"),
+        ("time_s,a,b\n0,1,2\n", "line 1: no column is named after a detector"),
+        ("time_s,d0,d1\n0,1,2\n1,1,-2\n", "line 3: count '-2' .*column 'd1'"),
+        ("time_s,d0,d1\n0,1.5,2\n", "line 2: detector 'd0' has a fractional count"),
         ("time_s;d0;d1\n0;1.000;2\n", "line 2: count '1.000'"),
         ("time_s,d0,d1\n0,4294967297,2\n", "line 2: count '4294967297'"),
         ("time_s,d0,d1\n0,1,2,3\n", "line 2: 4 cells"),
-        ("time_s,d0,d1\n0,1,2\n1,1,2\n0,1,2\n", "line 4: same second as line 2"),
-        ("time_s,d0,d1\n0.5,1,2\n", "line 2: time_s '0.5'"),
-        ("time_s,d0,d1\n01/02/2026 10:00,1,2\n", "line 2: time_s .*ISO 8601"),
-        ("time_s,d0,d1\n1772373900000,1,2\n", "line 2: time_s .*outside the range"),
-        ("time_s,d0,d1\n0,1,2\n1772373900,1,2\n", "line 3: .*s after line 2"),
+        ("time_s,d0,d1\n0,1,2\n1,1,2\n0,1,3\n", "line 2: .*'d1' has different counts.*line 4"),
+        ("time_s,d0,d1\n0,1,2\n0.1,1,2\n", "line 3: .*0.1 s apart; sum them"),
+        ("time_s,d0,d1\n01/02/2026 10:00,1,2\n", "line 2: timestamp .*ISO 8601"),
+        ("time_s,d0,d1\n-5,1,2\n", "line 2: timestamp .*outside the range"),
+        ("time_s,d0,d1\n0,1,2\n10000000,1,2\n", "line 3: .*10,000,000 s apart"),
+        ("time_s,d0,d1\n0,1,2\n1,1,2\n10000000,1,2\n", "line 4: .*10,000,000 s after .*line 2"),
+        ("timestamp,detector_id,count\n0,d0,1\n1,,1\n", "line 3: detector_id is empty"),
+        ("timestamp,detector_id,count\n0,d0,1\n,d1,1\n", "line 3: timestamp ''"),
+        ("time_s,d0,d1\n0,1,2\n1,1.000,2\n", "line 3: count '1.000' is ambiguous"),
     ],
 )
 def test_invalid_file_names_the_line_and_cause(read_content, content, expected_message):
@@ -68,7 +72,7 @@ def test_invalid_file_names_the_line_and_cause(read_content, content, expected_m
 
 
 def test_line_numbers_continue_across_blocks(read_content, monkeypatch):
-    monkeypatch.setattr(count_file, "BLOCK_CELL_COUNT", 6)
+    monkeypatch.setattr(batches, "MAX_BLOCK_LENGTH", 9)
     rows = "".join(f"{time_s},1,2\n" for time_s in range(10))
     with pytest.raises(InputError, match="line 14: count 'x'"):
         read_content(f"Title\ntime_s,d0,d1\n{rows}\n10,x,2\n")
@@ -98,7 +102,7 @@ def test_array_is_converted_to_int32(tmp_path):
         (np.zeros((2, 2)), "dtype is float64"),
         (np.array([[1, 2], [3, -2]], np.int32), "row 1, column 1: count -2"),
         (np.array([[2**31, 2]], np.int64), "row 0, column 0"),
-        (np.array([[None, None]]), "not a complete"),
+        (np.array([[None, None]]), "dtype is object"),
     ],
 )
 def test_invalid_array_is_refused(tmp_path, array, expected_message):
@@ -114,3 +118,23 @@ def test_truncated_array_is_refused(tmp_path, size_bytes):
     path.write_bytes(path.read_bytes()[:size_bytes])
     with pytest.raises(InputError, match="not a complete"):
         read_counts(path, SITE)
+
+
+def test_header_without_rows_is_refused(read_content):
+    with pytest.raises(InputError, match=r"counts\.csv: no counts follow the header"):
+        read_content("time_s,d0,d1\n\n")
+
+
+def test_quoted_line_breaks_do_not_end_a_block(read_content, monkeypatch):
+    monkeypatch.setattr(batches, "MAX_BLOCK_LENGTH", 3)
+    counts = read_content('time_s,note,d0,d1\n0,"a\n7,,8,9\nb",1,2\n1,,3,4\n')[1]
+    assert counts.tolist() == [[1, 2], [3, 4]]
+
+
+def test_arrays_follow_one_another(tmp_path):
+    counts = np.arange(24, dtype=np.int32).reshape(12, 2)
+    np.save(tmp_path / "day2.npy", counts[:5])
+    np.save(tmp_path / "day10.npy", np.asfortranarray(counts[5:]))
+    log = open_counts([tmp_path], SITE)
+    assert np.array_equal(log.read_seconds(-3, 99), counts)
+    assert np.array_equal(log.read_seconds(3, 8, [1]), counts[3:8, 1:])

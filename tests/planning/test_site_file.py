@@ -1,3 +1,5 @@
+import gzip
+
 import numpy as np
 import pytest
 from hypothesis import given, settings
@@ -29,6 +31,9 @@ def read_content(tmp_path_factory):
         "sep=;\nid;x_m;y_m\na;1.200,5;\u22123\nb;1\u00a0240;7,25\n",
         'note\ty_m\tid\tx_m\theight_m\n"two\nlines"\t-3\t a \t1.2005E+03\t\n\t7.25\tb\t1240\t4\n',
         'id,x_m,y_m\na,"1,200.5",-3\nid,x_m,y_m\nb,1240,7.25\n',
+        "X,Y,fid,Name\n1200.5,-3,1,a\n1240,7.25,2,b\n",
+        "OBJECTID,Name,POINT_X,POINT_Y,POINT_Z\n1,a,1200.5,-3,31\n2,b,1240,7.25,31\n",
+        'WKT,name\n"POINT (1200.5 -3)",a\nMultiPoint Z ((1240 7.25 9)),b\n',
         "id,x_m,y_m,note\na,1200.5,-3,café\nb,1240,7.25\n".encode("cp1252"),
     ],
 )
@@ -44,7 +49,7 @@ def test_saved_forms_give_the_same_site(read_content, content):
     ("content", "expected_message"),
     [
         ("", "line 1: .*the file is empty"),
-        ("id,x,y\na,1,2\n", "line 1: expected a header.*found 'id,x,y'"),
+        ("id,u,v\na,1,2\n", "line 1: expected a header.*--column.*found 'id,u,v'"),
         ("id,x_m,y_m\n", "line 1: no detectors"),
         ("id,x_m,X_M,y_m\na,1,1,2\n", "line 1: column x_m appears twice"),
         ("id,x_m,y_m\na,1,2\n\na,3,4\n", "line 4: duplicate id 'a', first on line 2"),
@@ -59,6 +64,10 @@ def test_saved_forms_give_the_same_site(read_content, content):
         ("id,x_m,y_m,height_m\na,1,2,-4\n", "line 2: height_m -4 is outside"),
         ("id,x_m,y_m\na,1,2\nb,9,9\nTotal,10,11\n", "line 4: 'Total' is a summary row"),
         ("id,x_m,y_m\na,4.051,51.95\nb,4.052,51.96\n", "line 1: .*for degrees"),
+        ("id,x_m,y_m\na,0,0\nb,0,0\n", "line 2: 2 of 2 detectors are at 0,0"),
+        ("id,lat,lon\na,0,0\n", "line 2: 1 of 1 detectors are at 0,0"),
+        ("Name,X,Y\na,4,52\nb,4.001,52\nc,0,0\n", "line 4: 1 of 3 detectors are at 0,0"),
+        ('Name,WKT\na,"LINESTRING (4 52, 5 53)"\n', "line 2: wkt .*not one POINT"),
         ("id,latitude,longitude\na,95,4\n", "line 2: latitude 95 is outside"),
         ("id,lat,lon\na,52,4\nb,52.001,4\nc,4,52\n", "line 4: .*'c' is more than 500 km"),
         ("id,x_m,y_m\ncafé,1,2\n".encode("cp1252"), "line 2: .*not UTF-8"),
@@ -122,3 +131,32 @@ def test_optional_columns_are_read_and_written(read_content, tmp_path):
     for loaded in (site, read_site(tmp_path / "site.csv")):
         assert loaded.efficiency.tolist() == [0.8, 1]
         assert (loaded.masts, loaded.places) == (("m1", ""), ("Gate 7, north", "=1+1"))
+
+
+@pytest.mark.parametrize(
+    ("name", "text"),
+    [("Height", "12.192"), ("Mounting height (m)", "12.192"), ("Height [ft]", "40")],
+)
+def test_height_is_read_under_its_usual_names(read_content, name, text):
+    assert read_content(f"id,x_m,y_m,{name}\na,1,2,{text}\n").height_m == pytest.approx([12.192])
+
+
+def test_efficiency_in_percent_is_converted(read_content):
+    assert read_content("id,x_m,y_m,Efficiency (%)\na,1,2,80\n").efficiency == pytest.approx([0.8])
+
+
+def test_mapped_columns_replace_recognized_ones(tmp_path):
+    path = tmp_path / "site.csv.gz"
+    path.write_bytes(gzip.compress(b"id,Name,x_m,y_m,Oost,Noord,Height,Hoogte\n1,a,0,0,5,7,90,6\n"))
+    site = read_site(path, None, {"id": "name", "x": "Oost", "y": "Noord", "height_m": "Hoogte"})
+    assert (site.ids, *site.x_m, *site.y_m, *site.height_m) == (("a",), 5, 7, 6)
+    assert read_site(path, None, {"height_m": ""}).height_m.tolist() == [4]
+    with pytest.raises(InputError, match="no column 'Mast 2', which --column names for mast"):
+        read_site(path, None, {"mast": "Mast 2"})
+
+
+def test_blank_lines_are_refused_before_the_file_ends(tmp_path):
+    path = tmp_path / "site.csv"
+    path.write_bytes(b"id,x_m,y_m\n" + b"\n" * (8 << 20) + b"\0")
+    with pytest.raises(InputError, match="more than 2,097,152 blank lines"):
+        read_site(path)

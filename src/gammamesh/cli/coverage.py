@@ -12,13 +12,12 @@ import typer
 from matplotlib.path import Path as Polygon
 from numpy.typing import NDArray
 
+from gammamesh.cli import inputs
 from gammamesh.desk.geography import Geography
 from gammamesh.desk.site_map import Outline, read_outlines
 from gammamesh.model.errors import InputError
-from gammamesh.model.site import Site
 from gammamesh.planning.files.config_file import read_config
-from gammamesh.planning.files.count_file import read_counts
-from gammamesh.planning.files.site_file import read_site
+from gammamesh.planning.files.counts.count_log import CountLog
 from gammamesh.planning.topology.coverage_picture import draw_coverage
 from gammamesh.planning.topology.coverage_survey import CoverageSurvey
 from gammamesh.planning.topology.geometry import Points
@@ -40,9 +39,9 @@ def run_command(
     background_cps: Annotated[
         float, typer.Option(min=0.01, max=1e6, help="Every detector's background.")
     ] = 30.0,
-    counts_path: Annotated[
-        Path | None,
-        typer.Option("--counts", help="Measure backgrounds on this file's first 10 minutes."),
+    counts_paths: Annotated[
+        list[Path] | None,
+        typer.Option("--counts", help="Measure backgrounds on these files' first 10 minutes."),
     ] = None,
     rain_fraction: Annotated[
         float, typer.Option(min=0, max=10, help="The background's rise in rain, such as 0.3.")
@@ -51,9 +50,10 @@ def run_command(
         Path | None,
         typer.Option("--outlines", help="GeoJSON to draw. Nothing is suggested on its water."),
     ] = None,
-    crs: Annotated[
-        str | None, typer.Option(help="The projection of x_m and y_m, such as EPSG:32631.")
-    ] = None,
+    crs: inputs.CrsOption = None,
+    columns: inputs.ColumnsOption = None,
+    interval_s: inputs.IntervalOption = None,
+    count_unit: inputs.UnitOption = None,
     is_json: Annotated[bool, typer.Option("--json", help="Print JSON.")] = False,
 ) -> None:
     """Draw the weakest source found in 90 s at each position, and suggest more detectors."""
@@ -61,10 +61,11 @@ def run_command(
         raise InputError(f"--output {output_path}: expected {', '.join(PICTURE_SUFFIXES)}")
     if math.isnan(background_cps + rain_fraction):
         raise InputError("--background-cps and --rain-fraction must be numbers")
-    site, config = read_site(site_path, crs), read_config(config_path)
+    site, config = inputs.load_site(site_path, crs, columns), read_config(config_path)
     backgrounds_cps = np.full(len(site.ids), background_cps)
-    if counts_path:
-        backgrounds_cps = _measure_backgrounds(counts_path, site)
+    if counts_paths:
+        log = inputs.load_counts(counts_paths, site, columns, interval_s, count_unit)
+        backgrounds_cps = _measure_backgrounds(log)
     layouts = plan_regions(site, config.planner)
     geography = Geography(layouts, site.crs)
     outlines = read_outlines(outlines_path, geography) if outlines_path else []
@@ -91,9 +92,9 @@ def run_command(
     typer.echo(f"Wrote {output_path}", err=True)
 
 
-def _measure_backgrounds(path: Path, site: Site) -> NDArray[np.float64]:
+def _measure_backgrounds(log: CountLog) -> NDArray[np.float64]:
     """Return each detector's mean count, or NaN if it counted nothing."""
-    counts = read_counts(path, site)[1][:MAX_BACKGROUND_S]
+    counts = log.read_seconds(log.first_s, log.first_s + MAX_BACKGROUND_S)
     totals = counts.sum(axis=0, where=counts >= 0, dtype=np.float64)
     return np.where(totals > 0, totals / np.maximum((counts >= 0).sum(axis=0), 1), np.nan)
 

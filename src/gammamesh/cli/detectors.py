@@ -1,5 +1,6 @@
 """`gammamesh detectors`."""
 
+import functools
 import math
 from contextlib import ExitStack
 from pathlib import Path
@@ -7,16 +8,17 @@ from typing import Annotated
 
 import typer
 
+from gammamesh.cli import inputs
 from gammamesh.cli.node import ControlOption, NameOption, PlanOption, read_role_plan
 from gammamesh.model.errors import InputError
 from gammamesh.model.plan import ProcessPlan
 from gammamesh.model.reading import NO_READING
 from gammamesh.model.site import Site
-from gammamesh.planning.files.count_file import read_counts
-from gammamesh.planning.files.site_file import read_site
+from gammamesh.planning.files.counts.count_log import CountLog, Counts
 from gammamesh.simulator.detectors import CountSource, run_detectors
 
 HISTORY_FILE_NAME = "history.csv"
+BLOCK_S = 64
 
 
 def run_command(
@@ -26,8 +28,11 @@ def run_command(
     data_directory: Annotated[
         Path | None, typer.Option("--data", help="Needed only with --record-history.")
     ] = None,
-    counts_path: Annotated[
-        Path | None, typer.Option("--counts", help="Play this count file, by site time.")
+    counts_paths: Annotated[
+        list[Path] | None, typer.Option("--counts", help="Play these count files, by site time.")
+    ] = None,
+    first_s: Annotated[
+        int | None, typer.Option(help="Shift the counts to begin at this site time.")
     ] = None,
     scenario_path: Annotated[
         Path | None,
@@ -40,17 +45,22 @@ def run_command(
         bool, typer.Option(help="Append every stamp and acknowledgement to DATA/history.csv.")
     ] = False,
     control_directory: ControlOption = None,
+    crs: inputs.CrsOption = None,
+    columns: inputs.ColumnsOption = None,
+    interval_s: inputs.IntervalOption = None,
+    count_unit: inputs.UnitOption = None,
 ) -> None:
     """Run one host of simulated detectors. Without --counts or --scenario the site is quiet."""
-    if counts_path and scenario_path:
+    if counts_paths and scenario_path:
         raise InputError("--counts and --scenario exclude each other")
     if record_history and data_directory is None:
         raise InputError("--record-history needs --data")
     plan = read_role_plan(plan_directory, name, "detectors")
-    site = read_site(site_path)
+    site = inputs.load_site(site_path, crs, columns)
     rows = _list_site_rows(plan, site, site_path)
-    if counts_path:
-        count_source = _create_file_source(counts_path, site, rows)
+    if counts_paths:
+        log = inputs.load_counts(counts_paths, site, columns, interval_s, count_unit)
+        count_source = _create_file_source(log, log.first_s if first_s is None else first_s, rows)
     else:
         count_source = _create_scenario_source(scenario_path, site, rows)
     with ExitStack() as stack:
@@ -70,12 +80,16 @@ def _list_site_rows(plan: ProcessPlan, site: Site, site_path: Path) -> list[int]
         raise InputError(f"{site_path}: detector {error} of the plan is missing") from None
 
 
-def _create_file_source(path: Path, site: Site, rows: list[int]) -> CountSource:
-    first_s, counts = read_counts(path, site)
+def _create_file_source(log: CountLog, first_s: int, rows: list[int]) -> CountSource:
+    @functools.lru_cache(1)
+    def read_block(block: int) -> Counts:
+        block_s = log.first_s + block * BLOCK_S
+        return log.read_seconds(block_s, block_s + BLOCK_S, rows)
 
     def read_second(time_s: int) -> list[int]:
-        if 0 <= time_s - first_s < len(counts):
-            return list(counts[time_s - first_s, rows].tolist())
+        if 0 <= time_s - first_s < log.end_s - log.first_s:
+            block, index = divmod(time_s - first_s, BLOCK_S)
+            return list(read_block(block)[index].tolist())
         return [NO_READING] * len(rows)
 
     return read_second

@@ -11,6 +11,7 @@ import numpy as np
 import typer
 from msgspec import structs
 
+from gammamesh.cli import inputs
 from gammamesh.model.errors import InputError
 from gammamesh.model.reading import NO_READING
 from gammamesh.model.site import Site
@@ -25,9 +26,8 @@ from gammamesh.planning.deployment.planner import pause_garbage_collection, plan
 from gammamesh.planning.deployment.summary import describe_changes, describe_network, format_names
 from gammamesh.planning.deployment.survey import write_hosts_template
 from gammamesh.planning.files.config_file import read_config
-from gammamesh.planning.files.count_file import read_counts
+from gammamesh.planning.files.counts.count_log import CountLog
 from gammamesh.planning.files.hosts_file import read_hosts
-from gammamesh.planning.files.site_file import read_site
 from gammamesh.planning.topology.network import SECRET_BYTES, Network, list_active_specs
 from gammamesh.planning.topology.revision import Changes, revise_network
 from gammamesh.runtime.inheritance import inherit_states
@@ -54,11 +54,9 @@ def run_command(
         bool, typer.Option("--local", help="A trial on 127.0.0.1, in place of --hosts.")
     ] = False,
     config_path: Annotated[Path | None, typer.Option("--config", help="TOML settings.")] = None,
-    crs: Annotated[
-        str | None, typer.Option(help="The projection of x_m and y_m, such as EPSG:32631.")
-    ] = None,
-    counts_path: Annotated[
-        Path | None, typer.Option("--counts", help="Source-free counts to calibrate on.")
+    counts_paths: Annotated[
+        list[Path] | None,
+        typer.Option("--counts", help="Source-free counts: a file or directory; repeatable."),
     ] = None,
     calibration_s: Annotated[
         int | None, typer.Option(min=1, help="Use the first seconds of --counts. Default: all.")
@@ -88,6 +86,10 @@ def run_command(
         bool, typer.Option("--relink", help="Revise: let added detectors relay for earlier ones.")
     ] = False,
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Report; write nothing.")] = False,
+    crs: inputs.CrsOption = None,
+    columns: inputs.ColumnsOption = None,
+    interval_s: inputs.IntervalOption = None,
+    count_unit: inputs.UnitOption = None,
 ) -> None:
     """Turn a site file into per-process configuration, keys and systemd units."""
     mode_count = template + local + (hosts_path is not None)
@@ -101,7 +103,7 @@ def run_command(
         raise InputError(
             "--revise excludes --local; --replace, --force, --split, --nodes and --relink need it"
         )
-    if calibration_s and not counts_path:
+    if calibration_s and not counts_paths:
         raise InputError("--calibration-s needs --counts")
     is_written = not (template or dry_run)
     if directory is None and (revise or is_written):
@@ -109,7 +111,8 @@ def run_command(
     hosts = read_hosts(hosts_path) if hosts_path else None
     previous = read_master(directory) if directory and revise else None
     if directory and previous:
-        site, network = _read_revised_inputs(previous.network, site_path, config_path, crs)
+        site = inputs.load_site(site_path, crs, columns, previous.network.crs)
+        network = _revise_settings(previous.network, config_path, site.crs)
         network, changes = revise_network(network, site, split_regions or (), should_relink=relink)
         _check_changes(site_path, changes, len(previous.placement.detector_names), force)
         _print_lines(describe_changes(previous, network, changes), template)
@@ -120,7 +123,7 @@ def run_command(
     else:
         if directory and not template:
             check_unplanned(directory)
-        site, secret = read_site(site_path, crs), secrets.token_bytes(SECRET_BYTES)
+        site, secret = inputs.load_site(site_path, crs, columns), secrets.token_bytes(SECRET_BYTES)
         network = plan_network(site, read_config(config_path), secret, count_cores())
         hosts = list_local_hosts(network) if local else hosts
     master = None
@@ -129,9 +132,10 @@ def run_command(
         write_hosts_template(sys.stdout, network, hosts or (), first_region)
     elif hosts:
         master = create_master(network, hosts, previous, set(replaced_names or ()))
-    calibration = counts_path and _read_calibration_inputs(
-        network, site, counts_path, calibration_s
-    )
+    calibration = None
+    if counts_paths:
+        log = inputs.load_counts(counts_paths, site, columns, interval_s, count_unit)
+        calibration = _build_calibration_inputs(network, site, log, calibration_s)
     _print_lines(describe_network(network, master), template)
     if not (directory and master and is_written):
         return
@@ -148,20 +152,14 @@ def run_command(
         _print_lines(format_names("Stop", removed_names))
 
 
-def _read_revised_inputs(
-    network: Network, site_path: Path, config_path: Path | None, crs: str | None
-) -> tuple[Site, Network]:
-    """Return the site, and `network` with the new settings."""
-    if crs and network.crs not in (None, crs):
-        raise InputError(f"--crs {crs}: the plan uses {network.crs}, which cannot change")
+def _revise_settings(network: Network, config_path: Path | None, crs: str | None) -> Network:
     config = read_config(config_path) if config_path else network.config
     if config.planner != network.config.planner:
         raise InputError(
             f"{config_path}: [planner] cannot change in a revision; "
             f"the plan has {structs.asdict(network.config.planner)}"
         )
-    site = read_site(site_path, crs or network.crs)
-    return site, structs.replace(network, config=config, crs=site.crs)
+    return structs.replace(network, config=config, crs=crs)
 
 
 def _check_changes(site_path: Path, changes: Changes, detector_count: int, force: bool) -> None:
@@ -174,16 +172,16 @@ def _check_changes(site_path: Path, changes: Changes, detector_count: int, force
         )
 
 
-def _read_calibration_inputs(
-    network: Network, site: Site, counts_path: Path, calibration_s: int | None
+def _build_calibration_inputs(
+    network: Network, site: Site, log: CountLog, calibration_s: int | None
 ) -> SiteInputs:
-    first_s, counts = read_counts(counts_path, site)
-    if calibration_s and calibration_s > len(counts):
-        raise InputError(f"{counts_path}: has {len(counts)} s, less than --calibration-s")
-    counts = counts[:calibration_s]
+    first_s, length_s = log.first_s, log.end_s - log.first_s
+    if calibration_s and calibration_s > length_s:
+        raise InputError(f"--counts: has {length_s} s, less than --calibration-s")
+    length_s = calibration_s or length_s
     if first_s < MIN_UNIX_TIME_S:
         # The engine distrusts a calibration by its age, so undated counts are taken to end now.
-        first_s = int(time.time()) - len(counts)
+        first_s = int(time.time()) - length_s
     rows = {detector_id: row for row, detector_id in enumerate(site.ids)}
     columns = np.full(network.index_count, -1)
     for spec in (spec for layout in network.layouts for spec in list_active_specs(layout)):
@@ -192,9 +190,11 @@ def _read_calibration_inputs(
         site=site,
         config=network.config,
         first_s=first_s,
-        start_s=first_s + len(counts),
+        start_s=first_s + length_s,
         read_calibration_counts=lambda indexes: np.where(
-            columns[indexes] >= 0, counts[:, columns[indexes]], NO_READING
+            columns[indexes] >= 0,
+            log.read_seconds(log.first_s, log.first_s + length_s, columns[indexes]),
+            NO_READING,
         ),
     )
 

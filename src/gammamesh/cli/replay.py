@@ -6,22 +6,21 @@ from pathlib import Path
 from typing import Annotated
 
 import msgspec
-import numpy as np
 import typer
 
-from gammamesh.engine.offline import CHUNK_S, OfflineNetwork, calibrate_regions
-from gammamesh.model.errors import InputError
+from gammamesh.cli import inputs
+from gammamesh.engine.monitor import calibrate_region
+from gammamesh.engine.offline import CHUNK_S, OfflineNetwork
 from gammamesh.model.record import build_decision_record
+from gammamesh.model.site import RegionLayout
 from gammamesh.planning.files.config_file import read_config
-from gammamesh.planning.files.count_file import read_counts
-from gammamesh.planning.files.site_file import read_site
 from gammamesh.planning.topology.regions import list_unreachable_ids, plan_regions
 
 
 def run_command(
     site_path: Annotated[Path, typer.Argument(metavar="SITE", help="The site file.")],
-    counts_path: Annotated[
-        Path, typer.Argument(metavar="COUNTS", help="The count file, .npy or CSV.")
+    counts_paths: Annotated[
+        list[Path], typer.Argument(metavar="COUNTS...", help="Count files: .npy, CSV or Parquet.")
     ],
     calibration_s: Annotated[
         int, typer.Option(min=0, help="So many first seconds are source-free and are not tested.")
@@ -30,29 +29,37 @@ def run_command(
         Path | None, typer.Option("--config", help="A TOML configuration file.")
     ] = None,
     workers: Annotated[int, typer.Option(min=1, help="Threads that score regions.")] = 4,
+    crs: inputs.CrsOption = None,
+    columns: inputs.ColumnsOption = None,
+    interval_s: inputs.IntervalOption = None,
+    count_unit: inputs.UnitOption = None,
 ) -> None:
-    """Run the detection engine offline on a count file. Decisions go to stdout."""
-    config, site = read_config(config_path), read_site(site_path)
-    first_s, mapped_counts = read_counts(counts_path, site)
-    counts = np.asarray(mapped_counts)
-    if calibration_s >= len(counts):
-        raise InputError(
-            f"{counts_path}: has {len(counts)} seconds, so --calibration-s {calibration_s} "
-            "leaves none to test"
-        )
+    """Run the detection engine offline on count files. Decisions go to stdout."""
+    config, site = read_config(config_path), inputs.load_site(site_path, crs, columns)
+    log = inputs.load_counts(counts_paths, site, columns, interval_s, count_unit)
+    start_s = inputs.find_start_time(log, counts_paths, calibration_s, "test")
     layouts = plan_regions(site, config.planner)
     if unreachable_ids := list_unreachable_ids(site, layouts):
         print(f"Out of radio range, not scored: {', '.join(unreachable_ids)}", file=sys.stderr)
+
+    def calibrate(layout: RegionLayout) -> bytes | None:
+        counts = log.read_seconds(log.first_s, start_s, [spec.index for spec in layout.detectors])
+        return (
+            calibrate_region(layout, config.detection, counts, log.first_s)
+            if calibration_s
+            else None
+        )
+
     with ThreadPoolExecutor(workers) as executor:
-        states: list[bytes | None] = [None] * len(layouts)
-        if calibration_s:
-            calibration = counts[:calibration_s]
-            states[:] = calibrate_regions(
-                layouts, config.detection, calibration, first_s, executor.map
-            )
+        states = list(executor.map(calibrate, layouts))
         network = OfflineNetwork(layouts, config.detection, states, executor.map)
-        for row in range(calibration_s, len(counts), CHUNK_S):
-            for decision in network.process_counts(first_s + row, counts[row : row + CHUNK_S]):
+        for first_s in range(start_s, log.end_s, CHUNK_S):
+            for scored in network.process_counts(
+                first_s, log.read_seconds(first_s, first_s + CHUNK_S)
+            ):
+                decision = msgspec.structs.replace(
+                    scored, time_s=log.get_available_s(scored.time_s)
+                )
                 record = build_decision_record(decision, layouts[decision.region])
                 sys.stdout.write(msgspec.json.encode(record).decode() + "\n")
             sys.stdout.flush()

@@ -2,16 +2,16 @@
 
 import sys
 from collections.abc import Iterable
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
 import msgspec
 import typer
 
-from gammamesh.model.errors import InputError
+from gammamesh.cli import inputs
 from gammamesh.planning.files.config_file import read_config
-from gammamesh.planning.files.count_file import read_counts
-from gammamesh.planning.files.site_file import read_site
+from gammamesh.planning.files.site_file import write_site
 from gammamesh.runtime.preparation import SiteInputs
 from gammamesh.simulator.cluster import (
     Cluster,
@@ -31,7 +31,9 @@ from gammamesh.simulator.cluster import (
 
 def run_command(
     site_path: Annotated[Path, typer.Option("--site", help="The site file.")],
-    counts_path: Annotated[Path, typer.Option("--counts", help="The count file, .npy or CSV.")],
+    counts_paths: Annotated[
+        list[Path], typer.Option("--counts", help="A count file or directory; repeatable.")
+    ],
     directory: Annotated[
         Path, typer.Option("--data", help="Plans, databases and logs. An earlier run is resumed.")
     ],
@@ -44,35 +46,43 @@ def run_command(
     port: PortOption = None,
     config_path: ConfigOption = None,
     record_history: HistoryOption = False,
+    crs: inputs.CrsOption = None,
+    columns: inputs.ColumnsOption = None,
+    interval_s: inputs.IntervalOption = None,
+    count_unit: inputs.UnitOption = None,
 ) -> None:
     """Run a live cluster that plays a count file, and print decisions as the desk gets them."""
-    config, site = read_config(config_path), read_site(site_path)
-    first_s, counts = read_counts(counts_path, site)
-    if calibration_s >= len(counts):
-        raise InputError(
-            f"{counts_path}: has {len(counts)} seconds, so --calibration-s {calibration_s} "
-            "leaves none to play"
-        )
-    inputs = SiteInputs(
+    config, site = read_config(config_path), inputs.load_site(site_path, crs, columns)
+    log = inputs.load_counts(counts_paths, site, columns, interval_s, count_unit)
+    start_s = inputs.find_start_time(log, counts_paths, calibration_s, "play")
+    site_inputs = SiteInputs(
         site=site,
         config=config,
-        first_s=first_s,
-        start_s=first_s + calibration_s,
-        read_calibration_counts=lambda rows: counts[:calibration_s].take(rows, axis=1),
+        first_s=log.first_s,
+        start_s=start_s,
+        read_calibration_counts=partial(log.read_seconds, log.first_s, start_s),
     )
-    file_arguments = ["--site", str(site_path.resolve()), "--counts", str(counts_path.resolve())]
+    # Detector processes get plain files, so that tables are imported once.
+    played_site_path = directory.resolve() / "imported/site.csv"
+    played_paths = log.list_array_paths() or [played_site_path.with_name("counts.npy")]
+    file_arguments = ["--site", str(played_site_path), "--first-s", str(log.first_s)]
+    file_arguments += [f"--counts={path.resolve()}" for path in played_paths]
     options = LaunchOptions(
         directory=directory,
         node_count=node_count,
         speed=speed,
         port=port,
         duration_s=duration_s,
-        counts_end_s=first_s + len(counts),
+        counts_end_s=log.end_s,
         record_history=record_history,
         detector_arguments=file_arguments,
     )
     with stop_on_signals(), lock_directory(directory):
-        cluster = Cluster(inputs, options)
+        cluster = Cluster(site_inputs, options)
+        played_site_path.parent.mkdir(exist_ok=True)
+        write_site(played_site_path, site)
+        if not log.list_array_paths():
+            log.write_array(played_paths[0])
         with cluster.launch():
             report_progress(f"Console: {cluster.console_url}")
             while cluster.clock.read_site_time() < cluster.end_s:

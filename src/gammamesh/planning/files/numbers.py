@@ -45,7 +45,7 @@ class NumberParser:
         The delimiter's usual decimal separator, a comma for semicolons and else a point, is
         always taken as one.
         """
-        usual_separator = "," if self.table.delimiter == ";" else "."
+        usual_separator = self.table.get_decimal_separator()
         if self._is_separator_certain or self._separator == usual_separator:
             return
         if self._first_ambiguous:

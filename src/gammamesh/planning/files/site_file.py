@@ -1,85 +1,94 @@
-"""Site files: one detector a row."""
+"""Site files: one detector a row, placed in meters east and north on the ground."""
 
 import csv
+from collections.abc import Callable, Mapping
+from functools import partial
 from pathlib import Path
 
 import numpy as np
 
+from gammamesh.model.errors import InputError
 from gammamesh.model.site import Site
-from gammamesh.planning.files.numbers import NumberParser
-from gammamesh.planning.files.projection import check_crs, choose_crs, project_degrees
-from gammamesh.planning.files.table import Table, escape_formula, open_table, unescape_formula
+from gammamesh.planning.files import projection
+from gammamesh.planning.files.projection import WGS84, Coordinates
+from gammamesh.planning.files.site_columns import (
+    COLUMN_NAMES,
+    DEFAULT_HEIGHT_M,
+    SiteColumns,
+    is_site_header,
+    read_columns,
+)
+from gammamesh.planning.files.table import Table, apply_mapping, escape_formula, open_table
 
 MAX_SIZE_BYTES = 256 << 20
-MAX_DETECTOR_COUNT = 2_000_000
-MAX_ID_LENGTH = 64
-MAX_TEXT_LENGTH = 200
+MAX_PRJ_LENGTH = 1 << 16
 MAX_DISTANCE_M = 500_000.0
 """The largest distance of a detector from the site's median position."""
-DEFAULT_HEIGHT_M = 4.0
-
-COLUMN_NAMES = {
-    "id": ("id", "detector_id"),
-    "x_m": ("x_m", "easting_m"),
-    "y_m": ("y_m", "northing_m"),
-    "latitude": ("latitude", "lat"),
-    "longitude": ("longitude", "lon", "lng", "long"),
-    "height_m": ("height_m",),
-    "efficiency": ("efficiency",),
-    "mast": ("mast",),
-    "place": ("place",),
-}
-VALUE_RANGES = {
-    "x_m": (-1e8, 1e8),
-    "y_m": (-1e8, 1e8),
-    "latitude": (-90.0, 90.0),
-    "longitude": (-180.0, 180.0),
-    "height_m": (0.0, 1000.0),
-    "efficiency": (0.001, 1000.0),
-}
-SUMMARY_IDS = frozenset({"total", "totals", "sum", "average", "mean"})
 MIN_EXTENT_M = 0.5
-"""A smaller site has degrees in its metric columns."""
+"""Coordinates that span less are degrees."""
+EXPECTED_HEADER = (
+    "id and either x_m,y_m or latitude,longitude or X,Y or WKT "
+    "(--column FIELD=NAME names another column)"
+)
 
 
-def read_site(path: Path, crs: str | None = None) -> Site:
-    """Read a site file. `crs` is the metric projection of its x_m and y_m, if known.
+def read_site(
+    path: Path,
+    crs: str | None = None,
+    columns: Mapping[str, str] | None = None,
+    *,
+    target_crs: str | None = None,
+    report_note: Callable[[str], None] | None = None,
+) -> Site:
+    """Read a site file whose coordinates are in `crs`, if known.
 
-    Latitudes and longitudes are projected to `crs`, by default the site's UTM zone.
+    `columns` maps keys of COLUMN_NAMES to header cells. The result is in `target_crs` if given,
+    else in `crs` if that is true to scale at the site, else in the site's UTM zone.
+    `report_note` receives where on earth the site is, and what was assumed.
     """
-    if crs is not None:
-        check_crs(crs)
-    expected_header = "id and either x_m,y_m or latitude,longitude"
-    with open_table(path, _is_header, expected_header, MAX_SIZE_BYTES) as table:
-        columns = {
-            name: column
-            for name, aliases in COLUMN_NAMES.items()
-            if (column := table.find_column(*aliases)) is not None
-        }
-        is_metric = "x_m" in columns and "y_m" in columns
-        axes = ("x_m", "y_m") if is_metric else ("longitude", "latitude")
-        id_lines, values, texts = _read_detectors(table, columns, axes)
-    x_m, y_m, height_m, efficiency = np.array(values).T.copy()
-    if not is_metric:
-        crs = crs or choose_crs(x_m, y_m)
-        x_m, y_m = project_degrees(x_m, y_m, crs)
+    names = apply_mapping(COLUMN_NAMES, columns or {})
+    with open_table(path, partial(is_site_header, names), EXPECTED_HEADER, MAX_SIZE_BYTES) as table:
+        parsed = read_columns(table, names, columns or {})
+    numbers = {name: np.array(values) for name, values in parsed.numbers.items()}
+    x, y = (numbers[axis] for axis in parsed.axes)
+    source_crs = _find_source_crs(table, parsed, x, y, crs, target_crs)
+    is_degrees = source_crs is not None and projection.parse_crs(source_crs).is_geographic
+    _check_null_positions(table, parsed, x, y, is_degrees)
+    location = "in meters on the ground; --crs would place them on earth"
+    if source_crs is not None:
+        if is_degrees and crs and projection.parse_crs(crs).is_projected:
+            target_crs = target_crs or crs
+        center = projection.find_center(x, y, source_crs)
+        target_crs = _choose_target_crs(path, center, source_crs, target_crs)
+        if target_crs != source_crs:
+            x, y = projection.transform_points(x, y, source_crs, target_crs)
+        location = f"at {projection.describe_position(center)}; x_m,y_m are in {target_crs[:40]}"
+    texts = {name: tuple(values) for name, values in parsed.texts.items()}
     site = Site(
-        tuple(id_lines),
-        x_m,
-        y_m,
-        height_m,
-        crs,
-        efficiency if "efficiency" in columns else None,
-        tuple(texts["mast"]) if "mast" in texts else None,
-        tuple(texts["place"]) if "place" in texts else None,
+        ids=tuple(parsed.id_lines),
+        x_m=x,
+        y_m=y,
+        height_m=numbers.get("height_m", np.full(len(x), DEFAULT_HEIGHT_M)),
+        crs=target_crs,
+        efficiency=numbers.get("efficiency"),
+        masts=texts.get("mast"),
+        places=texts.get("place"),
     )
-    _check_extent(table, site, id_lines)
+    _check_extent(table, site, parsed.id_lines)
+    if report_note:
+        report_note(
+            f"Site: {len(x):,} detectors over {np.ptp(x):,.0f} x {np.ptp(y):,.0f} m, {location}"
+        )
+        if "height_m" not in numbers:
+            report_note(
+                f"No height column, so {DEFAULT_HEIGHT_M:g} m; --column height_m=NAME names one"
+            )
     return site
 
 
 def write_site(path: Path, site: Site) -> None:
     columns = {
-        "id": site.ids,
+        "id": [escape_formula(text) for text in site.ids],
         "x_m": site.x_m.tolist(),
         "y_m": site.y_m.tolist(),
         "height_m": site.height_m.tolist(),
@@ -95,79 +104,84 @@ def write_site(path: Path, site: Site) -> None:
         writer.writerows(zip(*columns.values(), strict=True))
 
 
-def _is_header(cells: set[str]) -> bool:
-    present = {name for name, aliases in COLUMN_NAMES.items() if cells.intersection(aliases)}
-    return present >= {"id", "x_m", "y_m"} or present >= {"id", "latitude", "longitude"}
+def _find_source_crs(
+    table: Table,
+    parsed: SiteColumns,
+    x: Coordinates,
+    y: Coordinates,
+    crs: str | None,
+    target_crs: str | None,
+) -> str | None:
+    """Return the system of the file's coordinates, or None for meters of an unknown origin."""
+    if parsed.axes[0] == "x_m":
+        if crs and not projection.has_meter_axes(crs):
+            raise InputError(f"crs {crs!r} is not a projection in meters, as x_m,y_m need")
+        return crs or target_crs
+    if len(parsed.srids) > 1:
+        raise table.build_error(0, f"its points have the SRIDs {', '.join(sorted(parsed.srids))}")
+    if parsed.axes[0] == "x":
+        if stated := next(
+            (f"EPSG:{srid}" for srid in parsed.srids), None if crs else _read_prj(table.path)
+        ):
+            crs = stated
+        is_in_range = (np.abs(x) <= 180) & (np.abs(y) <= 90)
+        offsets = np.hypot(x - np.median(x), y - np.median(y))
+        is_degrees = crs is not None and projection.parse_crs(crs).is_geographic
+        is_compact = np.median(offsets) < MIN_EXTENT_M / 2 and (x % 1).any()
+        if not is_degrees and not (is_compact and is_in_range.mean() >= 0.5):
+            return crs or target_crs
+        if not is_in_range.all():
+            line = list(parsed.id_lines.values())[int(is_in_range.argmin())]
+            raise table.build_error(line, "x,y is outside the range of longitude,latitude")
+    return crs if crs and projection.parse_crs(crs).is_geographic else WGS84
 
 
-def _read_detectors(
-    table: Table, columns: dict[str, int], axes: tuple[str, str]
-) -> tuple[dict[str, int], list[tuple[float, ...]], dict[str, list[str]]]:
-    """Return each id's line number; its coordinates, height and efficiency; and text columns."""
-    numbers = NumberParser(table)
+def _read_prj(path: Path) -> str | None:
+    """Return the system in the .prj file that a GIS tool wrote beside `path`."""
+    prj_path = path.with_name(path.name.removesuffix(".gz")).with_suffix(".prj")
+    if not prj_path.is_file():
+        return None
+    try:
+        with prj_path.open(encoding="utf-8-sig", errors="replace") as file:
+            text = file.read(MAX_PRJ_LENGTH)
+        code = projection.parse_crs(text).to_epsg()
+    except (OSError, InputError) as error:
+        raise InputError(f"{prj_path}: {error}") from None
+    return f"EPSG:{code}" if code else text
 
-    def parse_number(line: int, name: str, text: str) -> float:
-        value = numbers.parse_number(line, name, text)
-        minimum, maximum = VALUE_RANGES[name]
-        if not minimum <= value <= maximum:
-            raise table.build_error(
-                line, f"{name} {text[:40]} is outside the range {minimum:g} to {maximum:g}"
+
+def _choose_target_crs(
+    path: Path, center: projection.Position, source_crs: str, target_crs: str | None
+) -> str:
+    for crs in filter(None, (source_crs, target_crs)):
+        if not projection.is_in_area(crs, center):
+            raise InputError(
+                f"{path}: the site would be at {center}, outside the area of crs {crs[:80]!r}; "
+                "check that code, and that the two coordinates are not swapped"
             )
-        return value
-
-    id_lines: dict[str, int] = {}
-    values: list[tuple[float, ...]] = []
-    texts: dict[str, list[str]] = {name: [] for name in ("mast", "place") if name in columns}
-    for line, cells in table.read_rows():
-        detector_id = cells[columns["id"]]
-        _check_id(table, line, detector_id, id_lines)
-        id_lines[detector_id] = line
-        height = cells[columns["height_m"]] if "height_m" in columns else ""
-        efficiency = cells[columns["efficiency"]] if "efficiency" in columns else ""
-        for name, column in texts.items():
-            column.append(_parse_text(table, line, name, cells[columns[name]]))
-        values.append(
-            (
-                parse_number(line, axes[0], cells[columns[axes[0]]]),
-                parse_number(line, axes[1], cells[columns[axes[1]]]),
-                parse_number(line, "height_m", height) if height else DEFAULT_HEIGHT_M,
-                parse_number(line, "efficiency", efficiency) if efficiency else 1.0,
-            )
+    if target_crs is None:
+        is_true = projection.has_meter_axes(source_crs) and not projection.find_distortion(
+            source_crs, center
         )
-    if not values:
-        raise table.build_error(table.header_line, "no detectors follow the header")
-    if axes[0] == "x_m":
-        numbers.check_unambiguous()
-    return id_lines, values, texts
+        return source_crs if is_true else projection.choose_utm_zone(center)
+    if distortion := projection.find_distortion(target_crs, center):
+        raise InputError(
+            f"{path}: crs {target_crs[:80]!r} does not fit a site at {center}: {distortion}; "
+            f"its UTM zone is {projection.choose_utm_zone(center)}"
+        )
+    return target_crs
 
 
-def _parse_text(table: Table, line: int, name: str, cell: str) -> str:
-    text = unescape_formula(" ".join(cell.split()))
-    if len(text) > MAX_TEXT_LENGTH:
-        raise table.build_error(line, f"{name} is longer than {MAX_TEXT_LENGTH} characters")
-    if "\N{REPLACEMENT CHARACTER}" in text:
-        raise table.build_error(line, f"{name} {text!r} is not UTF-8; save the file as CSV UTF-8")
-    return text
-
-
-def _check_id(table: Table, line: int, detector_id: str, id_lines: dict[str, int]) -> None:
-    if not detector_id:
-        cause = "id is empty"
-    elif len(detector_id) > MAX_ID_LENGTH:
-        cause = f"id is longer than {MAX_ID_LENGTH} characters"
-    elif "\N{REPLACEMENT CHARACTER}" in detector_id:
-        cause = f"id {detector_id!r} is not UTF-8; save the file as CSV UTF-8"
-    elif not detector_id.isprintable():
-        cause = f"id {detector_id!r} contains a non-printing character"
-    elif detector_id.casefold() in SUMMARY_IDS:
-        cause = f"{detector_id!r} is a summary row, not a detector; remove it"
-    elif detector_id in id_lines:
-        cause = f"duplicate id {detector_id!r}, first on line {id_lines[detector_id]}"
-    elif len(id_lines) == MAX_DETECTOR_COUNT:
-        cause = f"more than {MAX_DETECTOR_COUNT:,} detectors"
-    else:
-        return
-    raise table.build_error(line, cause)
+def _check_null_positions(
+    table: Table, parsed: SiteColumns, x: Coordinates, y: Coordinates, is_degrees: bool
+) -> None:
+    """Exports write 0,0 for a position that was never surveyed."""
+    is_null = (x == 0) & (y == 0)
+    if is_null.any() if is_degrees else (is_null.all() and len(x) > 1):
+        raise table.build_error(
+            list(parsed.id_lines.values())[int(is_null.argmax())],
+            f"{is_null.sum()} of {len(x)} detectors are at 0,0; fill in their positions",
+        )
 
 
 def _check_extent(table: Table, site: Site, id_lines: dict[str, int]) -> None:

@@ -1,0 +1,224 @@
+"""Imports count tables in three passes: sort by detector, infer the format, deal out seconds."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from itertools import islice
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from gammamesh.model.errors import InputError
+from gammamesh.model.reading import NO_READING
+from gammamesh.model.site import Site
+from gammamesh.planning.files.counts import timing, units
+from gammamesh.planning.files.counts.batches import read_batches
+from gammamesh.planning.files.counts.cells import Times, narrow_type
+from gammamesh.planning.files.counts.format import COLUMN_NAMES, CountFormat, CountUnit
+from gammamesh.planning.files.counts.schema import Batch, DetectorIds
+from gammamesh.planning.files.counts.spool import Series, Spool
+from gammamesh.planning.files.counts.table_log import TableLog
+from gammamesh.planning.files.counts.timing import ReadingError
+from gammamesh.planning.files.table import apply_mapping
+
+SURVEY_TIME_COUNT = 128
+SAMPLE_VALUE_COUNT = 1024
+SAMPLE_DETECTOR_COUNT = 200
+MAX_EMPTY_RATIO = 10
+MAX_EMPTY_S = 3 * 86_400
+MAX_EMPTY_CELL_COUNT = 1 << 26
+"""These bound the seconds without a row, which take as long to score as others."""
+MAX_LISTED_ID_COUNT = 10
+
+
+class Survey(NamedTuple):
+    """One detector's first timestamps and interval. Only some detectors' values are sampled."""
+
+    times_s: Times
+    interval_s: float | None
+    has_fractions: bool
+    sample: units.Sample | None
+    example_s: float
+
+
+class Importer:
+    def __init__(self, paths: Sequence[Path], site: Site, count_format: CountFormat) -> None:
+        self._paths, self._site, self._format = paths, site, count_format
+        self._label = ", ".join(map(str, paths[:3])) + (", ..." if len(paths) > 3 else "")
+        self._ids = DetectorIds(site)
+        self._spool = Spool(len(site.ids))
+        self._has_unit = {unit: np.zeros(len(site.ids) + 1, bool) for unit in (None, *CountUnit)}
+        self._min_s, self._max_s = np.inf, -np.inf
+        self._has_long_table = False
+
+    def import_tables(self) -> TableLog:
+        for batch in self._read_batches():
+            self._spool.add_batch(batch)
+            # UNKNOWN_DETECTOR indexes the spare last item.
+            self._has_unit[batch.unit][batch.detectors] = True
+            self._has_long_table |= batch.values.ndim == 1
+            if (times_s := batch.select_known_times()).size:
+                self._min_s = min(self._min_s, times_s.min())
+                self._max_s = max(self._max_s, times_s.max())
+        surveys = self._survey_detectors()
+        silent_ids = self._list_silent_ids(surveys)
+        groups = self._group_detectors(surveys)
+        kinds = self._choose_units(surveys, groups)
+        self._check_span(groups)
+        # Alignment moves a reading by up to an interval.
+        margin_s = 2 * max(group.interval_s for group in kinds)
+        log = TableLog(
+            int(self._min_s) - margin_s, int(self._max_s) + margin_s, len(self._site.ids)
+        )
+        for series in self._spool.read_series():
+            group = groups[series.detector]
+            with self._locate_errors(series.detector):
+                self._add_series(log, series, group.interval_s, kinds[group])
+        formats = Counter((group.interval_s, kinds[group]) for group in groups.values())
+        log.notes += [_describe_format(*key, count) for key, count in formats.most_common()]
+        for label, ids in (
+            ("Without readings", silent_ids),
+            ("Not in the site file, so ignored", list(self._ids.unknown_ids)),
+        ):
+            if ids:
+                log.notes.append(f"{label} ({len(ids):,}): {_format_ids(ids)}")
+        return log
+
+    def _read_batches(self) -> Iterator[Batch]:
+        names = apply_mapping(COLUMN_NAMES, self._format.columns)
+        for path in self._paths:
+            yield from read_batches(path, names, self._ids)
+
+    def _survey_detectors(self) -> dict[int, Survey]:
+        surveys = {}
+        sample_counts: Counter[object] = Counter()
+        for detector, times_s, values in self._spool.read_series():
+            with self._locate_errors(detector):
+                times_s, values = timing.remove_duplicates(times_s, values)
+            interval_s = self._format.interval_s or timing.estimate_interval(times_s, values)
+            times_s, values = timing.remove_filler_rows(times_s, values, interval_s or 1)
+            has_fractions = narrow_type(values).dtype.kind == "f"
+            key = (round(interval_s or 0), self._get_named_unit(detector), has_fractions)
+            sample, example_s = None, times_s[np.argmax(values % 1 != 0) if has_fractions else 0]
+            if sample_counts[key] < SAMPLE_DETECTOR_COUNT and values.max() != NO_READING:
+                sample_counts[key] += 1
+                sample = units.measure_sample(values[values != NO_READING][:SAMPLE_VALUE_COUNT])
+            first_times_s = times_s[:SURVEY_TIME_COUNT].copy()
+            surveys[detector] = Survey(first_times_s, interval_s, has_fractions, sample, example_s)
+        return surveys
+
+    def _get_named_unit(self, detector: int) -> CountUnit | None:
+        named = [unit for unit, has_unit in self._has_unit.items() if has_unit[detector]]
+        if len(named) > 1 and not self._format.unit:
+            raise InputError(
+                f"{self._label}: the count columns of detector {self._site.ids[detector]!r} name "
+                "different units; give them one unit and name, or pass --count-unit"
+            )
+        return named[0]
+
+    def _list_silent_ids(self, surveys: dict[int, Survey]) -> list[str]:
+        """Return the ids without a row. Wide tables must have a column for each."""
+        silent_ids = [name for row, name in enumerate(self._site.ids) if row not in surveys]
+        if not surveys and self._ids.unknown_ids:
+            raise InputError(
+                f"{self._label}: no detector_id is in the site file; the counts have "
+                f"{_format_ids(list(self._ids.unknown_ids))} and the site {_format_ids(silent_ids)}"
+            )
+        if not surveys:
+            raise InputError(f"{self._label}: no counts follow the header")
+        if silent_ids and not self._has_long_table:
+            raise InputError(
+                f"{next(self._read_batches()).locate_row(None)}: no column for detector "
+                f"{silent_ids[0]!r} ({len(silent_ids)} of the site's {len(self._site.ids)} "
+                "detectors have none); add an empty column for a silent detector"
+            )
+        return silent_ids
+
+    def _group_detectors(self, surveys: dict[int, Survey]) -> dict[int, units.Group]:
+        votes: Counter[int] = Counter()
+        for survey in surveys.values():
+            if survey.interval_s and survey.interval_s >= 0.5:
+                votes[round(survey.interval_s)] += len(survey.times_s)
+        common_s = min(votes, key=lambda value: (-votes[value], value), default=None)
+        groups = {}
+        for detector, survey in surveys.items():
+            with self._locate_errors(detector):
+                interval_s = self._format.interval_s or timing.choose_interval(
+                    survey.times_s, survey.interval_s, common_s
+                )
+            named_unit = self._get_named_unit(detector)
+            groups[detector] = units.Group(interval_s, named_unit, survey.has_fractions)
+        return groups
+
+    def _choose_units(
+        self, surveys: dict[int, Survey], groups: dict[int, units.Group]
+    ) -> dict[units.Group, units.ValueKind]:
+        members = defaultdict(list)
+        for detector, group in groups.items():
+            members[group].append(detector)
+        kinds = {}
+        for group, detectors in members.items():
+            samples = [sample for detector in detectors if (sample := surveys[detector].sample)]
+            with self._locate_errors(detectors[0]):
+                kinds[group] = (
+                    units.ValueKind(self._format.unit, group.interval_s)
+                    if self._format.unit
+                    else units.choose_unit(samples, group, surveys[detectors[0]].example_s)
+                )
+        return kinds
+
+    def _check_span(self, groups: dict[int, units.Group]) -> None:
+        reading_counts = self._spool.reading_counts
+        filled_s = max(int(reading_counts[row]) * group.interval_s for row, group in groups.items())
+        allowed_s = min(MAX_EMPTY_S, MAX_EMPTY_CELL_COUNT // len(self._site.ids))
+        span_s = int(self._max_s - self._min_s)
+        if span_s - filled_s > max(MAX_EMPTY_RATIO * filled_s, allowed_s):
+            first, last = (next(self._find_lines(time_s)) for time_s in (self._min_s, self._max_s))
+            raise InputError(
+                f"{last}: this row is {span_s:,} s after {first}, but the rows cover only "
+                f"{filled_s:,} s; correct the timestamp, or import each period separately"
+            )
+
+    def _add_series(
+        self, log: TableLog, series: Series, interval_s: int, kind: units.ValueKind
+    ) -> None:
+        times_s, values = timing.remove_duplicates(series.times_s, series.values)
+        times_s, values = timing.remove_filler_rows(times_s, values, interval_s)
+        sums = units.convert_to_sums(times_s, values, kind)
+        timing.check_constant_interval(times_s, sums, interval_s)
+        starts_s = timing.align_times(times_s, interval_s)
+        detector_id = self._site.ids[series.detector]
+        log.add_readings(series.detector, detector_id, starts_s, sums, kind.exposure_s)
+
+    @contextmanager
+    def _locate_errors(self, detector: int) -> Iterator[None]:
+        """Turn a ReadingError into an InputError, reading the files again to find its line."""
+        try:
+            yield
+        except ReadingError as error:
+            first, *others = islice(self._find_lines(error.time_s, detector), 2)
+            also = "".join(f" (also {other})" for other in others)
+            raise InputError(
+                f"{first}: detector {self._site.ids[detector]!r} {error}{also}"
+            ) from None
+
+    def _find_lines(self, time_s: float, detector: int | None = None) -> Iterator[str]:
+        for batch in self._read_batches():
+            is_match = np.abs(batch.times_s - time_s) < 0.00075
+            if detector is not None:
+                is_detector = batch.detectors == detector
+                is_match &= is_detector if batch.values.ndim == 1 else is_detector.any()
+            yield from map(batch.locate_row, np.flatnonzero(is_match).tolist())
+
+
+def _describe_format(interval_s: int, kind: units.ValueKind, detector_count: int) -> str:
+    text = f"Logged as {kind.unit} every {interval_s} s by {detector_count:,} detectors"
+    if kind.exposure_s != interval_s:
+        text += f", each measured over only {kind.exposure_s} s"
+    return text
+
+
+def _format_ids(ids: Sequence[str]) -> str:
+    text = ", ".join(map(repr, ids[:MAX_LISTED_ID_COUNT]))
+    return text + (", ..." if len(ids) > MAX_LISTED_ID_COUNT else "")

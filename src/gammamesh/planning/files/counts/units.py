@@ -1,0 +1,136 @@
+"""Whether values are sums or rates, from their dispersion.
+
+A Poisson sum has variance / mean = 1. A value that is the sum divided by `scale` has 1 / `scale`.
+"""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from gammamesh.model.reading import MAX_COUNT, NO_READING
+from gammamesh.planning.files.counts.cells import Times, Values, narrow_type
+from gammamesh.planning.files.counts.format import CountUnit
+from gammamesh.planning.files.counts.timing import ReadingError
+
+MIN_PAIR_COUNT = 20
+MIN_FRACTIONAL_SHARE = 0.05
+"""Rarer fractions among whole counts are typing errors, not a dead-time correction."""
+KEPT_FRACTION, KEPT_MEAN = 0.95, 0.7588
+"""The mean of chi-squared with one degree of freedom below its 95th percentile."""
+MIN_DISPERSION, MAX_DISPERSION = 0.7, 3.0
+"""Of a sum. Dead time lowers it, and weather during a long interval raises it."""
+
+
+class Sample(NamedTuple):
+    """What the first values of one detector show."""
+
+    dispersion: float
+    pair_count: int
+    divisor: int
+    is_cumulative: bool
+
+
+class Group(NamedTuple):
+    """Detectors that share a unit. `named_unit` is the one that their column's name states."""
+
+    interval_s: int
+    named_unit: CountUnit | None
+    has_fractions: bool
+
+
+class ValueKind(NamedTuple):
+    """A value times `unit.compute_scale(exposure_s)` is the sum of `exposure_s` seconds."""
+
+    unit: CountUnit
+    exposure_s: int
+
+
+def convert_to_sums(times_s: Times, values: Values, kind: ValueKind) -> Values:
+    """Return each reading's whole number of counts, or NO_READING."""
+    scale = kind.unit.compute_scale(kind.exposure_s)
+    if scale == 1 and values.dtype.kind == "i":
+        return values
+    errors = np.abs(values - np.rint(values))
+    if scale == 1 and errors.max() > 0.2 and (errors > 0).mean() < MIN_FRACTIONAL_SHARE:
+        index = errors.argmax()
+        raise ReadingError(times_s[index], f"has the count {values[index]:g} among whole numbers")
+    sums = np.where(values == NO_READING, NO_READING, np.rint(values * float(scale)))
+    if sums.max() > MAX_COUNT:
+        raise ReadingError(times_s[sums.argmax()], f"has more than {MAX_COUNT} counts in a reading")
+    return narrow_type(sums)
+
+
+def measure_sample(values: Values) -> Sample:
+    """Estimate the dispersion by (a - b)^2 / (a + b) of consecutive values a and b.
+
+    For Poisson counts of equal mean, its expectation is 1 given any a + b > 0. Slow changes
+    cancel, and the largest terms, which hold steps and bursts, are trimmed.
+    """
+    values = values.astype(np.float64)
+    steps, totals = np.diff(values), values[1:] + values[:-1]
+    terms = np.sort(steps[totals > 0] ** 2 / totals[totals > 0])
+    kept = terms[: math.ceil(KEPT_FRACTION * len(terms))]
+    return Sample(
+        dispersion=float(kept.mean()) / KEPT_MEAN if len(kept) else 0.0,
+        pair_count=len(terms),
+        divisor=int(np.gcd.reduce(values.astype(np.int64))),
+        is_cumulative=len(terms) >= MIN_PAIR_COUNT
+        and (steps >= 0).mean() > 0.98
+        and (steps > 0).mean() > 0.5
+        and steps.std() > 0,
+    )
+
+
+def choose_unit(samples: Sequence[Sample], group: Group, example_s: float) -> ValueKind:
+    """Raise ReadingError at `example_s` if no unit explains the values of `group`."""
+    interval_s, named, has_fractions = group
+    if sum(sample.is_cumulative for sample in samples) > len(samples) / 2:
+        raise ReadingError(
+            example_s, "has values that only rise, as a running total does; log its differences"
+        )
+    dispersion = float(np.median([item.dispersion for item in samples if item.pair_count] or 0))
+    pair_count = sum(sample.pair_count for sample in samples)
+    if pair_count < MIN_PAIR_COUNT or dispersion == 0:
+        if named or not has_fractions or interval_s > 1:
+            return ValueKind(
+                named or (CountUnit.CPS if has_fractions else CountUnit.SUM), interval_s
+            )
+        raise ReadingError(
+            example_s, "has a fractional count; pass --count-unit cps if these are rates"
+        )
+    # Three standard errors, and the bias of a median of short samples.
+    slack = math.exp(3 * math.sqrt(4 / pair_count) + 2 * len(samples) / pair_count)
+
+    def is_consistent(kind: ValueKind) -> bool:
+        ratio = dispersion * kind.unit.compute_scale(kind.exposure_s)
+        return MIN_DISPERSION / slack <= ratio <= MAX_DISPERSION * slack
+
+    sums, rates, minute_rates = (ValueKind(unit, interval_s) for unit in CountUnit)
+    if named:
+        # A counter's rate can also be a sample of the last second or minute alone.
+        sample_s = min(interval_s, 60 if named == CountUnit.CPM else 1)
+        candidates = [ValueKind(named, interval_s), ValueKind(named, sample_s)]
+    elif has_fractions:
+        candidates = [rates, sums, minute_rates]
+    elif math.gcd(*(sample.divisor for sample in samples)) * interval_s == 60 != interval_s:
+        candidates = [minute_rates]
+    elif interval_s == 1 or dispersion >= MIN_DISPERSION / slack:
+        return sums
+    else:
+        candidates = [rates, minute_rates] if interval_s > 60 else [rates]
+    consistent = list(filter(is_consistent, candidates))
+    if consistent:
+        return min(
+            consistent,
+            key=lambda item: abs(math.log(dispersion * item.unit.compute_scale(item.exposure_s))),
+        )
+    if interval_s == 1 and not has_fractions and named != CountUnit.CPM:
+        return sums
+    raise ReadingError(
+        example_s,
+        f"has values every {interval_s} s whose variance is {dispersion:.2g} times their mean, "
+        f"but sums have 1, cps {1 / interval_s:.2g} and cpm {60 / interval_s:.2g}; smoothed values "
+        "and dose rates cannot be used. Export raw counts, or pass --count-unit",
+    )

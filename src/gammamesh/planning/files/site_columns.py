@@ -1,0 +1,147 @@
+"""The columns of a site file, as GIS tools and people name them, and their values."""
+
+import re
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+
+from gammamesh.planning.files.numbers import NumberParser
+from gammamesh.planning.files.table import ColumnNames, Table, unescape_formula
+
+MAX_DETECTOR_COUNT = 2_000_000
+MAX_ID_LENGTH = 64
+MAX_TEXT_LENGTH = 200
+DEFAULT_HEIGHT_M = 4.0
+
+UNIT_FACTORS = {
+    **dict.fromkeys(("height_ft", "height_feet"), 0.3048),
+    "height_cm": 0.01,
+    "height_mm": 0.001,
+    "efficiency_percent": 0.01,
+}
+COLUMN_NAMES = {
+    "id": ("id", "detector_id", "detector", "sensor_id", "device_id", "name"),
+    "x_m": ("x_m", "easting_m"),
+    "y_m": ("y_m", "northing_m"),
+    "latitude": ("latitude", "lat", "latitude_deg", "lat_deg"),
+    "longitude": ("longitude", "lon", "lng", "long", "longitude_deg", "lon_deg"),
+    "x": ("x", "point_x", "easting", "xcoord", "x_coord"),
+    "y": ("y", "point_y", "northing", "ycoord", "y_coord"),
+    "wkt": ("wkt", "geometry", "geom", "the_geom", "wkt_geom"),
+    "height_m": (
+        *("height_m", "height", "height_meters", "height_metres", "height_agl", "height_agl_m"),
+        *("mount_height", "mount_height_m", "mounting_height", "mounting_height_m"),
+        *(name for name in UNIT_FACTORS if name.startswith("height")),
+    ),
+    "efficiency": ("efficiency", "efficiency_percent"),
+    "mast": ("mast", "mast_id"),
+    "place": ("place",),
+}
+POSITION_FIELDS = (("x_m", "y_m"), ("longitude", "latitude"), ("x", "y"), ("wkt",))
+"""In order of preference."""
+VALUE_RANGES = {
+    **dict.fromkeys(("x_m", "y_m", "x", "y"), (-1e8, 1e8)),
+    "latitude": (-90.0, 90.0),
+    "longitude": (-180.0, 180.0),
+    "height_m": (0.0, 1000.0),
+    "efficiency": (0.001, 1000.0),
+}
+DEFAULT_VALUES = {"height_m": DEFAULT_HEIGHT_M, "efficiency": 1.0}
+SUMMARY_IDS = frozenset({"total", "totals", "sum", "average", "mean"})
+POINT_PATTERN = re.compile(
+    r"(?:SRID=(\d{1,6});)?(?:MULTI)?POINT ?Z?M? ?"
+    r"\(+ ?([^ (),]+) +([^ (),]+)(?: +[^ (),]+){0,2} ?\)+",
+    re.IGNORECASE,
+)
+
+
+@dataclass
+class SiteColumns:
+    """`numbers` and `texts` are keyed by field. `axes` are the fields of the position."""
+
+    axes: tuple[str, str]
+    numbers: dict[str, list[float]]
+    texts: dict[str, list[str]]
+    id_lines: dict[str, int] = field(default_factory=dict)
+    srids: set[str] = field(default_factory=set)
+
+
+def is_site_header(names: ColumnNames, cells: set[str]) -> bool:
+    present = {name for name, aliases in names.items() if cells.intersection(aliases)}
+    return "id" in present and any(map(present.issuperset, POSITION_FIELDS))
+
+
+def read_columns(table: Table, names: ColumnNames, mapping: Mapping[str, str]) -> SiteColumns:
+    """Read the rows of `table`. A position that `mapping` names has priority over others."""
+    present = [name for name in names if not set(names[name]).isdisjoint(table.normalized_names)]
+    for name in names.keys() & mapping.keys() - set(present):
+        if mapping[name]:
+            cause = f"no column {mapping[name]!r}, which --column names for {name}"
+            raise table.build_error(table.header_line, cause)
+    complete = [fields for fields in POSITION_FIELDS if set(present).issuperset(fields)]
+    position = min(complete, key=mapping.keys().isdisjoint)
+    axes = ("x", "y") if position == ("wkt",) else (position[0], position[-1])
+    optional = [name for name in present if name in DEFAULT_VALUES]
+    texts = [name for name in present if name in ("mast", "place")]
+    columns = table.find_columns(
+        {name: names[name] for name in ("id", *position, *optional, *texts)}
+    )
+    factors = {
+        name: UNIT_FACTORS.get(table.normalized_names[columns[name]], 1) for name in optional
+    }
+    result = SiteColumns(axes, {name: [] for name in (*axes, *optional)}, {n: [] for n in texts})
+    parser = NumberParser(table)
+    for line, row in table.read_rows():
+        cells = {name: row[column] for name, column in columns.items()}
+        _add_id(table, line, unescape_formula(cells["id"]), result.id_lines)
+        if "wkt" in cells:
+            if not (point := POINT_PATTERN.fullmatch(cells["wkt"])):
+                raise table.build_error(line, f"wkt {cells['wkt'][:40]!r} is not one POINT (x y)")
+            result.srids.update([point[1]] if point[1] else [])
+            cells["x"], cells["y"] = point[2], point[3]
+        for name, values in result.numbers.items():
+            if name in optional and not cells[name]:
+                values.append(DEFAULT_VALUES[name])
+                continue
+            value = parser.parse_number(line, name, cells[name]) * factors.get(name, 1)
+            minimum, maximum = VALUE_RANGES[name]
+            if not minimum <= value <= maximum:
+                cause = f"{name} {cells[name][:40]} is outside the range {minimum:g} to {maximum:g}"
+                raise table.build_error(line, cause)
+            values.append(value)
+        for name, column_texts in result.texts.items():
+            column_texts.append(_parse_text(table, line, name, cells[name]))
+    if not result.id_lines:
+        raise table.build_error(table.header_line, "no detectors follow the header")
+    if position in (("x_m", "y_m"), ("x", "y")):
+        parser.check_unambiguous()
+    return result
+
+
+def _parse_text(table: Table, line: int, name: str, cell: str) -> str:
+    text = unescape_formula(" ".join(cell.split()))
+    if len(text) > MAX_TEXT_LENGTH:
+        raise table.build_error(line, f"{name} is longer than {MAX_TEXT_LENGTH} characters")
+    if "\N{REPLACEMENT CHARACTER}" in text:
+        raise table.build_error(line, f"{name} {text!r} is not UTF-8; save the file as CSV UTF-8")
+    return text
+
+
+def _add_id(table: Table, line: int, detector_id: str, id_lines: dict[str, int]) -> None:
+    if not detector_id:
+        cause = "id is empty"
+    elif len(detector_id) > MAX_ID_LENGTH:
+        cause = f"id is longer than {MAX_ID_LENGTH} characters"
+    elif "\N{REPLACEMENT CHARACTER}" in detector_id:
+        cause = f"id {detector_id!r} is not UTF-8; save the file as CSV UTF-8"
+    elif not detector_id.isprintable():
+        cause = f"id {detector_id!r} contains a non-printing character"
+    elif detector_id.casefold() in SUMMARY_IDS:
+        cause = f"{detector_id!r} is a summary row, not a detector; remove it"
+    elif detector_id in id_lines:
+        cause = f"duplicate id {detector_id!r}, first on line {id_lines[detector_id]}"
+    elif len(id_lines) == MAX_DETECTOR_COUNT:
+        cause = f"more than {MAX_DETECTOR_COUNT:,} detectors"
+    else:
+        id_lines[detector_id] = line
+        return
+    raise table.build_error(line, cause)

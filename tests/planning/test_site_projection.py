@@ -1,0 +1,95 @@
+"""Every accepted coordinate system gives true distances and bearings."""
+
+import math
+
+import numpy as np
+import pyproj
+import pytest
+
+from gammamesh.model.errors import InputError
+from gammamesh.planning.files.site_file import read_site
+
+ROTTERDAM, NEW_YORK, DURBAN, PRAGUE = (4.05, 51.95), (-74.0, 40.7), (31.02, -29.87), (14.4, 50.1)
+
+
+def write_pair(path, origin, file_crs, header="Name,X,Y", row_format="{},{},{}"):
+    """Write two detectors, the second 40 m northeast of the first."""
+    points = [origin, pyproj.Geod(ellps="WGS84").fwd(*origin, 45, 40)[:2]]
+    transformer = pyproj.Transformer.from_crs("EPSG:4326", file_crs, always_xy=True)
+    rows = [
+        row_format.format(n, *transformer.transform(*p)) for n, p in zip("ab", points, strict=True)
+    ]
+    path.write_text("\n".join([header, *rows]))
+    return path
+
+
+def check_pair(site, origin):
+    east_m, north_m = np.diff([site.x_m, site.y_m]).ravel()
+    assert math.hypot(east_m, north_m) == pytest.approx(40, abs=0.1)
+    assert math.degrees(math.atan2(east_m, north_m)) == pytest.approx(45, abs=3)
+    transformer = pyproj.Transformer.from_crs(site.crs, "EPSG:4326", always_xy=True)
+    assert transformer.transform(site.x_m[0], site.y_m[0]) == pytest.approx(origin, abs=1e-5)
+
+
+@pytest.mark.parametrize(
+    ("origin", "file_crs", "crs", "header", "expected_crs"),
+    [
+        (ROTTERDAM, "EPSG:4326", None, "Name,X,Y", "EPSG:32631"),
+        (ROTTERDAM, "EPSG:4326", "EPSG:4326", "Name,POINT_X,POINT_Y", "EPSG:32631"),
+        (ROTTERDAM, "EPSG:4326", "EPSG:28992", "id,lon,lat", "EPSG:28992"),
+        (ROTTERDAM, "EPSG:28992", "EPSG:28992", "Name,X,Y", "EPSG:28992"),
+        (ROTTERDAM, "EPSG:3857", "EPSG:3857", "id,x_m,y_m", "EPSG:32631"),
+        (NEW_YORK, "EPSG:2263", "EPSG:2263", "Name,X,Y", "EPSG:32618"),
+    ],
+)
+def test_positions_are_true_to_the_ground(tmp_path, origin, file_crs, crs, header, expected_crs):
+    site = read_site(write_pair(tmp_path / "site.csv", origin, file_crs, header), crs)
+    assert site.crs == expected_crs
+    check_pair(site, origin)
+
+
+def test_crs_is_taken_from_a_prj_file(tmp_path):
+    (tmp_path / "site.prj").write_text(pyproj.CRS("EPSG:3857").to_wkt("WKT1_ESRI"))
+    check_pair(read_site(write_pair(tmp_path / "site.csv", ROTTERDAM, "EPSG:3857")), ROTTERDAM)
+
+
+def test_crs_is_taken_from_an_srid(tmp_path):
+    row_format = "{},SRID=3857;POINT({} {})"
+    path = write_pair(tmp_path / "site.csv", ROTTERDAM, "EPSG:3857", "id,geom", row_format)
+    check_pair(read_site(path), ROTTERDAM)
+
+
+def test_revision_is_converted_to_the_plans_crs(tmp_path):
+    path = write_pair(tmp_path / "site.csv", ROTTERDAM, "EPSG:3857")
+    site = read_site(path, "EPSG:3857", target_crs="EPSG:28992")
+    assert site.crs == "EPSG:28992"
+    check_pair(site, ROTTERDAM)
+
+
+@pytest.mark.parametrize(
+    ("origin", "crs", "header", "expected_message"),
+    [
+        (DURBAN, "EPSG:2054", "id,lon,lat", "point west and south"),
+        (PRAGUE, "EPSG:5513", "id,lon,lat", "point south and west"),
+        (ROTTERDAM, "EPSG:3857", "id,lon,lat", "100 m on the ground measure 162.*EPSG:32631"),
+        (ROTTERDAM, "EPSG:32613", "id,lon,lat", "outside the area"),
+        (ROTTERDAM, "EPSG:32631", "id,lat,lon", "4.0500 N, 51.9500 E, outside .*swapped"),
+    ],
+)
+def test_unfit_crs_is_refused(tmp_path, origin, crs, header, expected_message):
+    with pytest.raises(InputError, match=expected_message):
+        read_site(write_pair(tmp_path / "site.csv", origin, "EPSG:4326", header), crs)
+
+
+@pytest.mark.parametrize(
+    ("header", "expected_text"),
+    [
+        ("id,lon,lat", "51.9500 N, 4.0500 E, 74 km SW of Amsterdam (Europe)"),
+        ("id,lat,lon", "km E of Mogadishu (Africa)"),
+    ],
+)
+def test_note_says_where_on_earth_the_site_is(tmp_path, header, expected_text):
+    notes = []
+    path = write_pair(tmp_path / "site.csv", ROTTERDAM, "EPSG:4326", header)
+    read_site(path, report_note=notes.append)
+    assert expected_text in notes[0]
