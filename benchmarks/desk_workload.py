@@ -13,6 +13,7 @@ from pathlib import Path
 
 from gammamesh.desk.geography import Geography
 from gammamesh.desk.incidents.operator_log import OperatorLog
+from gammamesh.desk.incidents.revisions import build_revision
 from gammamesh.desk.mirror.decision_mirror import Mirror
 from gammamesh.desk.mirror.store import open_store
 from gammamesh.model.address import get_replica_address
@@ -90,13 +91,13 @@ def generate_day(layouts, sequences: list[int], start_s: int) -> Iterator[Decisi
 
 async def write_history(plan: ProcessPlan, directory: Path, day_count: int) -> list[int]:
     """Fill a desk's store through its own mirror. Return each region's last sequence."""
-    layouts, incidents = plan.desk.layouts, set()
+    layouts, incidents = plan.desk.layouts, {}
     store = open_store(directory, f"{plan.deployment_id}/desk", len(layouts))
     mirror = Mirror(
         store,
         Geography(layouts, None),
         time.time,
-        lambda sightings: incidents.update(item.source.incident for item in sightings),
+        lambda sightings: incidents.update((item.source.incident, item) for item in sightings),
     )
     writer, sequences = asyncio.create_task(mirror.run_writer()), [0] * len(layouts)
     for day in range(day_count):
@@ -105,9 +106,10 @@ async def write_history(plan: ProcessPlan, directory: Path, day_count: int) -> l
         ):
             mirror.handle_decision(decision, 0.0)
         await mirror.wait_for_commit(timeout_s=600)
-    log = OperatorLog(store, 0)
-    for incident in incidents:
-        await log.append("disposition", incident, "Operator 1", None, disposition="innocent")
+    log = OperatorLog(store, 0, [])
+    for incident, sighting in incidents.items():
+        fields = {"disposition": "innocent", "seen": build_revision([sighting])}
+        await log.append("disposition", incident, "Operator 1", None, **fields)
     writer.cancel()
     store.close()
     return sequences

@@ -3,7 +3,8 @@ import shutil
 
 import pytest
 
-from tests.desk.scripted_desk import ScriptedDesk
+from tests.desk.scripted_desk import ScriptedDesk, build_plan, start_clock, wait_until
+from tests.desk.virtual_desk import VirtualClock, VirtualDesk
 
 
 @pytest.fixture
@@ -11,8 +12,10 @@ def create_desk(tmp_path):
     """Return a factory of desks that are bound to a port, but not yet started."""
     desks = []
     numbers = itertools.count()
+    clock = start_clock()
 
     def create(**options) -> ScriptedDesk:
+        options.setdefault("clock", clock)
         desks.append(ScriptedDesk(tmp_path / f"desk-{next(numbers)}", **options))
         return desks[-1]
 
@@ -25,6 +28,15 @@ def create_desk(tmp_path):
 @pytest.fixture
 def desk(create_desk) -> ScriptedDesk:
     return create_desk().start()
+
+
+@pytest.fixture
+def desk_pair(create_desk):
+    first, second = create_desk(), create_desk(plan=build_plan(desk_index=1))
+    first.options["peer_urls"], second.options["peer_urls"] = (second.url,), (first.url,)
+    first.start(), second.start()
+    wait_until(lambda: not first.desk.list_problems() and not second.desk.list_problems())
+    return first, second
 
 
 @pytest.fixture(scope="module")
@@ -47,3 +59,13 @@ def page(browser):
     yield page
     page.context.close()
     assert errors == []
+
+
+@pytest.fixture
+def clock(monkeypatch) -> VirtualClock:
+    return VirtualClock(monkeypatch)
+
+
+@pytest.fixture
+def virtual_desk(clock) -> VirtualDesk:
+    return VirtualDesk(clock)

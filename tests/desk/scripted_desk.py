@@ -11,6 +11,7 @@ from urllib.parse import urlsplit
 
 import httpx
 import uvloop
+from msgspec.structs import replace
 
 from gammamesh.desk.api.application import build_application
 from gammamesh.desk.credentials import create_credentials
@@ -84,6 +85,10 @@ def build_decision(region, sequence, *sources, **fields) -> Decision:
     return Decision(region=region, sequence=sequence, sources=sources, **(defaults | fields))
 
 
+def start_clock() -> SiteClock:
+    return SiteClock(site_origin_s=3800.0, unix_origin_s=time.time())
+
+
 def wait_until(get_value: Callable[[], object], timeout_s=60.0):
     """Return the first true result of `get_value`."""
     deadline = time.monotonic() + timeout_s
@@ -94,7 +99,10 @@ def wait_until(get_value: Callable[[], object], timeout_s=60.0):
 
 
 class ScriptedLink:
-    """Stands in for DeskLink. Every region is confirmed, except those in `lost_regions`."""
+    """Stands in for DeskLink. Every region is confirmed, except those in `lost_regions`.
+
+    `status_changes` overrides fields of a region's status.
+    """
 
     def __init__(self, mirror: Mirror) -> None:
         regions = range(len(mirror.sequences))
@@ -103,6 +111,8 @@ class ScriptedLink:
         self.health = [HEALTHY for _ in regions]
         self.lost_regions: set[int] = set()
         self.request_count = 0
+        self.acceptance_requests = []
+        self.status_changes: dict[int, dict] = {}
 
     def get_sequence(self, region) -> int:
         return self.latest[region].sequence if self.latest[region] else 0
@@ -118,7 +128,8 @@ class ScriptedLink:
         verdict, reason = Verdict.UNDECIDED, Reason.NO_QUORUM if is_lost else Reason.CALIBRATING
         if decision is not None and not is_lost:
             verdict, reason = decision.verdict, decision.reason
-        return RegionStatus(
+        is_current = decision is not None and not is_lost
+        status = RegionStatus(
             verdict=verdict,
             reason=reason,
             sequence=self.get_sequence(region),
@@ -127,7 +138,13 @@ class ScriptedLink:
             leader_rank=None if is_lost else 0,
             health=self.health[region],
             repair_backlogs=(),
+            excluded_strength_cps=decision.excluded_strength_cps if is_current else None,
+            cause=decision.cause if is_current else None,
         )
+        return replace(status, **self.status_changes.get(region, {}))
+
+    def request_acceptance(self, region, acceptance, now, callback) -> None:
+        self.acceptance_requests.append((region, acceptance))
 
     def request_confirmation(self, region, now, callback) -> None:
         self.request_count += 1
@@ -143,11 +160,14 @@ class ScriptedLink:
 class ScriptedDesk:
     """`http` holds the operator token. A restart keeps the port and the data directory."""
 
-    def __init__(self, directory: Path, plan=None, config=None, tls_paths=(), **options) -> None:
+    def __init__(
+        self, directory: Path, plan=None, config=None, tls_paths=(), clock=None, **options
+    ) -> None:
         self.directory = directory
         self.plan = plan or build_plan()
         self.config = config or Config(desk=DeskConfig(escalation_s=1e6))
         self.options = options
+        self.clock = clock or start_clock()
         self.tls_paths = tls_paths
         self.listener = open_listener("127.0.0.1", 0, *tls_paths)
         self.url = self.listener.url
@@ -166,7 +186,7 @@ class ScriptedDesk:
             self.config,
             DeskOptions(deployment_id="test", credentials=CREDENTIALS, **self.options),
             store,
-            SiteClock(site_origin_s=3800.0, unix_origin_s=time.time()),
+            self.clock,
             lambda mirror: (ScriptedLink(mirror), lambda: None),
         )
         self.link = self.desk.link

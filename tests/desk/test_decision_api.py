@@ -16,7 +16,6 @@ from gammamesh.desk.mirror.store import FILE_NAME, DeskStore
 from gammamesh.desk.schema import DecisionRecord
 from gammamesh.model.errors import InputError
 from gammamesh.model.reading import LogPosition
-from gammamesh.storage.errors import DiskFullError
 from tests.desk.scripted_desk import CREDENTIALS, HEALTHY, build_decision, build_source, wait_until
 
 
@@ -181,22 +180,6 @@ def test_no_reader_sees_a_decision_or_a_stale_clear_before_the_fsync(desk, monke
     finally:
         may_finish.set()
     wait_until(lambda: desk.get_json("/api/regions/0")["verdict"] == "alarm")
-
-
-def test_full_disk_is_reported_and_loses_nothing(desk, monkeypatch):
-    def fail_commit(store, statements):
-        raise DiskFullError("disk is full")
-
-    desk.publish(build_decision(0, 1, build_source("0-1")))
-    with monkeypatch.context() as patch:
-        patch.setattr(DeskStore, "_commit", fail_commit)
-        desk.deliver(build_decision(1, 1, build_source("1-1")))
-        assert "disk is full" in wait_until(lambda: desk.get_json("/api/health")["problems"])[0]
-        response = desk.http.post("/api/incidents/0-1/acknowledge", json={"operator": "Operator 1"})
-        assert response.status_code == 503
-        assert desk.get_json("/api/incidents/0-1")["needs_attention"]
-    wait_until(lambda: len(desk.get_json("/api/incidents")) == 2)
-    assert desk.get_json("/api/health")["problems"] == []
 
 
 def test_corrupt_decision_is_never_served_and_operator_records_survive(desk):

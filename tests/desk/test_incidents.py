@@ -1,198 +1,288 @@
 """The incident state machine, without I/O."""
 
-import itertools
-from collections import defaultdict
-
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from gammamesh.desk.geography import Geography
-from gammamesh.desk.incidents.board import IncidentBoard
-from gammamesh.desk.incidents.records import KnownSourceLimits, Record
-from gammamesh.desk.incidents.sightings import MAX_TRACK_POINT_COUNT, Receipt, update_sightings
-from gammamesh.desk.schema import KnownSource
-from tests.desk.scripted_desk import build_decision, build_plan, build_source
+from gammamesh.desk.incidents.sightings import MAX_ESTIMATE_COUNT
+from gammamesh.desk.incidents.transitions import TRANSITIONS, Response
+from tests.desk.virtual_desk import VirtualClock, VirtualDesk, build_estimate
 
-LIMITS = KnownSourceLimits(
-    name="Clinic", x_m=100, y_m=120, radius_m=40, max_strength_cps=10, expires_at=2000
+ALL_CLEARS = ["false", "innocent", "resolved"]
+
+
+@pytest.fixture
+def desk(virtual_desk):
+    """A desk with the incident "a" at (100, 120) m and 4 cps."""
+    virtual_desk.report()
+    return virtual_desk
+
+
+def get_cell(incident):
+    return incident.state, incident.attention
+
+
+def test_table_has_every_response_and_never_closes_a_present_source():
+    assert TRANSITIONS.keys() == set(Response)
+    assert {row.present[0] for row in TRANSITIONS.values()} == {"active"}
+
+
+@pytest.mark.parametrize("disposition", ALL_CLEARS)
+def test_lost_signal_stays_open_until_a_disposition(desk, disposition):
+    desk.drop_all()
+    assert (get_cell(desk["a"]), desk["a"].x_m) == (("signal_lost", "alarm"), 100.0)
+    desk.respond()
+    assert get_cell(desk["a"]) == ("signal_lost", "acknowledged")
+    desk.respond("a", "threat")
+    assert get_cell(desk["a"]) == ("signal_lost", "threat")
+    desk.respond("a", disposition)
+    assert get_cell(desk["a"]) == ("closed", "closed")
+    assert not desk.board.open_incidents
+
+
+@pytest.mark.parametrize("disposition", [None, "threat", *ALL_CLEARS])
+@pytest.mark.parametrize("is_answered_after_loss", [False, True])
+@pytest.mark.parametrize(("region", "after_s"), [(0, 1), (0, 120), (1, 120)])
+def test_any_return_sounds(desk, disposition, is_answered_after_loss, region, after_s):
+    desk.respond("a", disposition)
+    desk.drop_all()
+    if is_answered_after_loss:
+        desk.respond("a", disposition)
+    desk.report(region=region, after_s=after_s)
+    incident = desk["a"]
+    assert (get_cell(incident), incident.changes) == (
+        ("active", "alarm"),
+        ["The signal has returned"],
+    )
+    assert incident.disposition == (disposition if disposition == "threat" else None)
+    assert incident.acknowledged_by is None
+
+
+@pytest.mark.parametrize("disposition", [None, "threat", *ALL_CLEARS])
+@pytest.mark.parametrize(
+    ("fields", "change"),
+    [
+        ({"strength_cps": 9.0}, "rose from 4.0 to 9.0 cps"),
+        ({"strength_cps": 6.5, "x_m": 112.0}, "rose from 4.0 to 6.5 cps"),
+        ({"strength_cps": 2000.0}, "rose from 4.0 to 2,000.0 cps"),
+        ({"saturated": True}, "at least"),
+        ({"x_m": 120.0}, "moved by 20 m"),
+    ],
 )
-CLINIC = KnownSource(id="k", limits=LIMITS, operator="Operator 1", created_at=0, valid_until=2000)
+def test_step_up_or_displacement_sounds_even_after_it_reverts(desk, disposition, fields, change):
+    desk.respond("a", disposition)
+    desk.report(**fields)
+    assert desk["a"].needs_attention
+    desk.report()
+    desk.drop_all()
+    assert (desk["a"].needs_attention, change in desk["a"].changes[0]) == (True, True)
+    desk.respond()
+    assert (desk["a"].needs_attention, desk["a"].state) == (False, "signal_lost")
 
 
-class Scenario:
-    def __init__(self, known_sources=()):
-        self.known_sources = known_sources
-        self.unix_time = 1000.0
-        self.sightings = defaultdict(dict)
-        self.records = defaultdict(list)
-        self.sequences = defaultdict(lambda: itertools.count(1))
-        self.board = self.build_board()
-
-    def build_board(self) -> IncidentBoard:
-        """Return the board as a restarted desk builds it."""
-        board = IncidentBoard(Geography(build_plan().layouts, None), 3.5, self.records)
-        for sightings in self.sightings.values():
-            board.add_sightings(sightings.values())
-        board.refresh(self.known_sources, self.unix_time)
-        return board
-
-    def decide(self, region, *sources, **fields):
-        decision = build_decision(region, next(self.sequences[region]), *sources, **fields)
-        receipt = Receipt(decision, decision.time_s, self.unix_time)
-        changed = list(update_sightings(self.sightings[region], receipt))
-        self.sightings[region].update((item.source.incident, item) for item in changed)
-        self.board.add_sightings(changed)
-        self.board.refresh(self.known_sources, self.unix_time)
-
-    def respond(self, incident_id, disposition=None, is_concurrent=False):
-        incident = self[incident_id]
-        seen_ids = () if is_concurrent else tuple(record.id for record in incident.records)
-        record = Record(
-            id=f"{incident_id}.{len(self.records[incident_id])}",
-            kind="disposition" if disposition else "acknowledgement",
-            subject=incident_id,
-            operator="Operator 1",
-            created_at=self.unix_time,
-            desk=0,
-            disposition=disposition,
-            supersedes=seen_ids,
-            while_quiet=incident.known_source is not None,
-            peak_strength_cps=incident.peak_strength_cps,
-        )
-        self.records[incident_id].append(record)
-        self.board.invalidate([incident_id])
-        self.board.refresh(self.known_sources, self.unix_time)
-
-    def __getitem__(self, incident_id):
-        self.board.refresh(self.known_sources, self.unix_time)
-        return self.board.find_incident(incident_id)
+def test_estimates_within_their_errors_stay_quiet_for_a_day(desk):
+    desk.respond("a", "innocent")
+    for step in range(3 * MAX_ESTIMATE_COUNT):
+        desk.report(after_s=240, strength_cps=3.4 + step % 4 * 0.5, x_m=95.0 + step % 11)
+        assert get_cell(desk["a"]) == ("active", "explained")
 
 
-@pytest.mark.parametrize("disposition", ["false", "innocent", "resolved"])
-def test_lost_signal_stays_open_until_a_disposition(disposition):
-    scenario = Scenario()
-    scenario.decide(0, build_source("a", x_m=130.0))
-    scenario.decide(0)
-    assert (scenario["a"].state, scenario["a"].x_m) == ("signal_lost", 130.0)
-    assert scenario["a"].needs_attention
-    scenario.respond("a")
-    assert (scenario["a"].state, scenario["a"].needs_attention) == ("signal_lost", False)
-    scenario.respond("a", "threat")
-    assert scenario["a"].state == "signal_lost"
-    scenario.respond("a", disposition)
-    assert scenario["a"].state == "closed"
-    assert not scenario.board.open_incidents
+def test_brief_excursion_outlasts_the_thinning_of_estimates(desk):
+    desk.respond()
+    desk.report(strength_cps=9.0)
+    for step in range(3 * MAX_ESTIMATE_COUNT):
+        desk.report(strength_cps=3.8 + step % 3 * 0.2, x_m=99.0 + step % 5)
+    assert desk["a"].needs_attention
 
 
-def test_disposition_never_hides_a_source_that_is_still_detected():
-    scenario = Scenario()
-    scenario.decide(0, build_source("a"))
-    scenario.respond("a", "innocent")
-    assert scenario["a"].state == "active"
-    scenario.decide(0)
-    assert scenario["a"].state == "closed"
-    scenario.decide(1, build_source("a"))
-    assert list(scenario.board.open_incidents) == ["a"]
+def test_slow_creep_sounds(desk):
+    desk.respond()
+    for step in range(1, 9):
+        desk.report(after_s=600, strength_cps=4.0 * 1.1**step)
+    assert desk["a"].needs_attention
+
+
+def test_step_up_after_a_decline_sounds(virtual_desk):
+    virtual_desk.report(strength_cps=2000.0)
+    virtual_desk.respond("a", "innocent")
+    virtual_desk.report(strength_cps=4.0)
+    assert not virtual_desk["a"].needs_attention
+    virtual_desk.report(strength_cps=1500.0)
+    assert virtual_desk["a"].changes == ["The strength rose from 4.0 to 1,500.0 cps"]
+
+
+def test_displacement_inside_a_wide_first_circle_sounds(virtual_desk):
+    virtual_desk.report(radius_m=80.0)
+    virtual_desk.respond()
+    virtual_desk.report(x_m=130.0, radius_m=5.0)
+    assert not virtual_desk["a"].needs_attention
+    virtual_desk.report(x_m=90.0, radius_m=5.0)
+    assert virtual_desk["a"].changes == ["The position moved by 40 m"]
+
+
+@pytest.fixture
+def moving_desk(desk):
+    """The source drives east at 6 m/s, and is acknowledged at x = 160 m."""
+    desk.report(x_m=130.0)
+    desk.report(x_m=160.0)
+    assert desk["a"].is_moving
+    desk.respond()
+    return desk
+
+
+def test_response_to_a_moving_source_covers_its_track_across_a_border(moving_desk):
+    for x_m in range(190, 400, 30):
+        moving_desk.report(x_m=float(x_m))
+    moving_desk.drop_all(after_s=2)
+    for x_m in range(400, 600, 30):
+        moving_desk.report(region=1, after_s=4, x_m=float(x_m))
+    incident = moving_desk["a"]
+    assert (get_cell(incident), incident.regions, incident.x_m) == (
+        ("active", "acknowledged"),
+        [0, 1],
+        580.0,
+    )
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"x_m": 380.0},
+        {"x_m": 200.0, "after_s": 600},
+        {"x_m": 700.0, "region": 1},
+        {"x_m": 190.0, "strength_cps": 40.0},
+    ],
+    ids=["jump", "after-rest", "jump-at-border", "stronger"],
+)
+def test_response_to_a_moving_source_covers_nothing_else(moving_desk, fields):
+    moving_desk.report(**fields)
+    assert moving_desk["a"].needs_attention
+
+
+def test_one_displacement_does_not_make_a_source_moving(desk):
+    desk.report(x_m=130.0)
+    desk.respond()
+    desk.report(x_m=160.0)
+    assert desk["a"].needs_attention
+
+
+def test_handover_of_a_stationary_source_is_no_return(desk):
+    desk.respond("a", "innocent")
+    desk.drop_all()
+    desk.report(region=1, after_s=3)
+    desk.report(region=0)
+    assert get_cell(desk["a"]) == ("active", "explained")
+
+
+def test_threat_sounds_each_time_it_loses_its_signal(desk):
+    desk.respond("a", "threat")
+    for _ in range(2):
+        assert get_cell(desk["a"]) == ("active", "threat")
+        desk.drop_all()
+        assert (desk["a"].attention, desk["a"].changes) == ("alarm", ["The signal has been lost"])
+        desk.respond()
+        assert get_cell(desk["a"]) == ("signal_lost", "threat")
+        desk.report(after_s=30)
+        desk.respond()
 
 
 @pytest.mark.parametrize("order", [("threat", "false"), ("false", "threat")])
-def test_threat_wins_over_a_concurrent_all_clear(order):
-    scenario = Scenario()
-    scenario.decide(0, build_source("a"))
+def test_threat_wins_over_a_concurrent_all_clear(desk, order):
+    seen = desk.board.find_entry("a").revision
     for disposition in order:
-        scenario.respond("a", disposition, is_concurrent=True)
-    assert scenario["a"].disposition == "threat"
+        desk.respond("a", disposition, seen)
+    assert desk["a"].disposition == "threat"
 
 
-def test_all_clear_lapses_when_the_source_grows_much_stronger():
-    scenario = Scenario()
-    scenario.decide(0, build_source("a", strength_cps=4.0))
-    scenario.respond("a")
-    scenario.respond("a", "innocent")
-    scenario.decide(0, build_source("a", strength_cps=11.0))
-    assert not scenario["a"].needs_attention
-    scenario.decide(0, build_source("a", strength_cps=13.0))
-    assert (scenario["a"].needs_attention, scenario["a"].disposition) == (True, None)
-    scenario.respond("a")
-    scenario.decide(0)
-    assert (scenario["a"].needs_attention, scenario["a"].state) == (False, "signal_lost")
+def test_alarm_escalates_after_the_timeout_each_time(desk, clock):
+    for strength_cps in (40.0, 400.0):
+        assert desk["a"].attention == "alarm"
+        clock.time_s += 59
+        assert desk["a"].attention == "alarm"
+        clock.time_s += 1
+        assert (desk["a"].attention, desk["a"].needs_attention) == ("escalated", True)
+        desk.respond()
+        desk.report(strength_cps=strength_cps)
 
 
-def test_source_that_crosses_a_border_stays_one_active_incident():
-    scenario = Scenario()
-    scenario.decide(0, build_source("a", x_m=380.0))
-    scenario.decide(1, build_source("a", x_m=420.0, last_s=3740))
-    scenario.decide(0)
-    incident = scenario["a"]
-    assert (incident.state, incident.region, incident.regions) == ("active", 1, [0, 1])
-    assert [point.x_m for point in incident.track] == [380.0, 420.0]
+def test_queue_has_sounding_incidents_first_then_threats_then_the_strongest(virtual_desk):
+    strengths = {"cleared": 9000, "seen": 500, "threat": 5, "weak": 4, "strong": 2000}
+    sources = [build_estimate(name, 10_000, float(cps)) for name, cps in strengths.items()]
+    virtual_desk.publish(0, *sources)
+    for name, disposition in (("cleared", "innocent"), ("seen", None), ("threat", "threat")):
+        virtual_desk.respond(name, disposition)
+    order = [incident.incident for incident in virtual_desk.board.list_by_danger()]
+    assert order == ["strong", "weak", "threat", "seen", "cleared"]
 
 
 @given(st.permutations([0, 0, 0, 1, 1, 2, 2]))
 def test_merges_give_the_same_incident_in_any_order_of_regions(regions):
+    def build(name, **fields):
+        return [build_estimate(name, fields.pop("time_s", 9990), **fields)]
+
     logs = {
-        0: iter([[build_source("b")], [build_source("b", merged_into="c")], []]),
-        1: iter([[build_source("c")], [build_source("c", x_m=111.0, last_s=3750)]]),
-        2: iter([[build_source("a")], [build_source("a", merged_into="b")]]),
+        0: iter([build("b"), build("b", merged_into="c"), []]),
+        1: iter([build("c"), build("c", x_m=111.0, time_s=9995)]),
+        2: iter([build("a"), build("a", merged_into="b")]),
     }
-    scenario = Scenario()
-    for region in regions:
-        scenario.decide(region, *next(logs[region]))
-    (incident,) = scenario.board.incidents.values()
-    assert (incident.incident, incident.merged_incidents, incident.x_m) == ("c", ["a", "b"], 111.0)
-    assert scenario["a"] is incident
-    assert scenario.build_board().incidents == scenario.board.incidents
+    with pytest.MonkeyPatch.context() as patch:
+        desk = VirtualDesk(VirtualClock(patch))
+        for region in regions:
+            desk.publish(region, *next(logs[region]))
+        (entry,) = desk.board.entries.values()
+        incident = entry.incident
+        assert (incident.incident, incident.merged_incidents, incident.x_m) == (
+            "c",
+            ["a", "b"],
+            111,
+        )
+        assert desk["a"] == incident == desk.build_restarted()["b"]
 
 
-def test_mutual_merge_has_one_survivor_with_both_incidents_records():
-    scenario = Scenario()
-    scenario.decide(1, build_source("b"))
-    scenario.respond("b")
-    scenario.decide(0, build_source("a", merged_into="b"))
-    scenario.decide(1, build_source("b", merged_into="a"))
-    assert list(scenario.board.open_incidents) == ["a"]
-    assert scenario["a"].acknowledged_by == "Operator 1"
+def test_mutual_merge_has_one_survivor_with_both_incidents_records(desk):
+    desk.report("b", region=1, after_s=0)
+    desk.respond("b")
+    desk.report("a", merged_into="b")
+    desk.report("b", region=1, merged_into="a")
+    assert list(desk.board.open_incidents) == ["a"]
+    assert desk["a"].acknowledged_by == "Operator 1"
 
 
-def test_long_track_is_bounded_and_keeps_its_corner():
-    scenario = Scenario()
+def test_merge_does_not_extend_an_all_clear_to_a_stronger_source(desk):
+    desk.respond("a", "false")
+    desk.report("b", region=1, strength_cps=2000.0)
+    desk.report("b", region=1, strength_cps=2000.0, merged_into="a")
+    assert (desk["a"].needs_attention, desk["a"].disposition) == (True, None)
+
+
+@pytest.mark.parametrize("neighbor_id", ["a", "b"])
+@pytest.mark.parametrize("owner_duration_s", [0, 20])
+@pytest.mark.parametrize("delay_s", [0, 2, 40])
+def test_neighbors_brief_estimate_never_replaces_the_owners(
+    virtual_desk, neighbor_id, owner_duration_s, delay_s
+):
+    desk, time_s = virtual_desk, virtual_desk.clock.time_s
+    owner = {"x_m": 380.0, "strength_cps": 2000.0, "statistic": 4000.0 * (owner_duration_s + 1)}
+    desk.report(after_s=0, first_s=time_s - owner_duration_s, **owner)
+    neighbor = {"x_m": 456.0, "strength_cps": 81.0, "statistic": 60.0, "merged_into": "a"}
+    neighbor["merged_into"] = "a" if neighbor_id == "b" else None
+    desk.report(neighbor_id, delay_s, 1, first_s=time_s + delay_s, **neighbor)
+    assert (desk["a"].x_m, desk["a"].strength_cps) == (380.0, 2000.0)
+    desk.drop_all(region=1)
+    desk.drop_all(region=0, after_s=0)
+    assert (desk["a"].state, desk["a"].x_m) == ("signal_lost", 380.0)
+
+
+def test_estimate_of_a_region_that_is_down_does_not_hold_a_source_that_moved_on(desk):
+    desk.report(statistic=5000.0)
+    desk.report(region=1, after_s=60, x_m=500.0)
+    assert desk["a"].x_m == 500.0
+
+
+def test_long_track_is_bounded_and_keeps_its_corner(virtual_desk):
     path = [(5.0 * step, 0.0) for step in range(150)] + [(745.0, 5.0 * s) for s in range(1, 150)]
-    for time_s, (x_m, y_m) in enumerate(path):
-        scenario.decide(0, build_source("a", x_m=x_m, y_m=y_m, last_s=time_s))
-    positions = [(point.x_m, point.y_m) for point in scenario["a"].track]
-    assert len(positions) == MAX_TRACK_POINT_COUNT
+    for x_m, y_m in path:
+        virtual_desk.report(after_s=1, x_m=x_m, y_m=y_m)
+    positions = [(point.x_m, point.y_m) for point in virtual_desk["a"].track]
+    assert len(positions) == MAX_ESTIMATE_COUNT
     assert {path[0], (745.0, 0.0), path[-1]} <= set(positions)
-
-
-@pytest.mark.parametrize(
-    ("sources", "unix_time", "violation"),
-    [
-        ([build_source("a", x_m=150.0)], 1000, "outside the area"),
-        ([build_source("a", strength_cps=11.0)], 1000, "Above the 10 cps"),
-        ([build_source("a", saturated=True)], 1000, "Above the 10 cps"),
-        ([build_source("a"), build_source("b", y_m=150.0)], 1000, "2 sources"),
-        ([build_source("a")], 2000, "has ended"),
-    ],
-)
-def test_known_source_is_quiet_until_it_exceeds_a_limit(sources, unix_time, violation):
-    scenario = Scenario([CLINIC])
-    scenario.decide(0, build_source("a"))
-    assert (scenario["a"].known_source, scenario["a"].needs_attention) == ("Clinic", False)
-    scenario.respond("a", "innocent")
-    scenario.unix_time = unix_time
-    scenario.decide(0, *sources)
-    assert all(incident.needs_attention for incident in scenario.board.incidents.values())
-    scenario.decide(0, build_source("a"))
-    assert violation in scenario["a"].violation
-    assert scenario["a"].needs_attention
-    assert scenario.build_board().incidents == scenario.board.incidents
-
-
-def test_known_source_covers_successive_visits_but_no_other_position():
-    scenario = Scenario([CLINIC])
-    scenario.decide(0, build_source("a"))
-    scenario.decide(0)
-    later = {"first_s": 4000, "last_s": 4030}
-    scenario.decide(0, build_source("b", **later), build_source("c", x_m=300.0, **later))
-    assert [scenario[name].needs_attention for name in "abc"] == [False, False, True]

@@ -19,15 +19,20 @@ DeskDataOption = Annotated[
 ]
 UrlOption = Annotated[str | None, typer.Option(envvar="GAMMAMESH_URL", help="The desk's URL.")]
 TokenOption = Annotated[
-    str | None, typer.Option(envvar="GAMMAMESH_TOKEN", help="A viewer or operator token.")
+    str | None, typer.Option(envvar="GAMMAMESH_TOKEN", help="A shared token or a personal login's.")
 ]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 
 
-def connect_desk(data_directory: Path | None, url: str | None, token: str | None) -> DeskClient:
+def connect_desk(
+    data_directory: Path | None,
+    url: str | None,
+    token: str | None,
+    token_name: str = "viewer_token",
+) -> DeskClient:
     """`data_directory` takes precedence, because `url` and `token` may be from the environment."""
     if data_directory is not None:
-        url, token = read_contact(data_directory)
+        url, token = read_contact(data_directory, token_name)
     if url is None or token is None:
         raise InputError("give --data DIR, or --url and --token (GAMMAMESH_URL, GAMMAMESH_TOKEN)")
     check_url(url, "--url")
@@ -36,10 +41,10 @@ def connect_desk(data_directory: Path | None, url: str | None, token: str | None
     return DeskClient(url, token.strip())
 
 
-def read_contact(data_directory: Path) -> tuple[str, str]:
+def read_contact(data_directory: Path, token_name: str) -> tuple[str, str]:
     for file_name, url_key, token_key in (
         (CLUSTER_FILE_NAME, "desk_url", "token"),
-        (CONTACT_FILE_NAME, "url", "viewer_token"),
+        (CONTACT_FILE_NAME, "url", token_name),
     ):
         if (path := data_directory / file_name).exists():
             document = read_json(path, dict[str, Any])

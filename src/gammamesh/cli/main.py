@@ -27,6 +27,7 @@ COMMANDS = {
     "status": "Print each region's status.",
     "watch": "Print decisions as the desk receives them.",
     "decisions": "Print a region's decision log.",
+    "login": "Add, list or revoke personal logins.",
     "audit": "Recompute an alarm from its archived readings.",
     "export": "Write archived counts in a form that `replay` reads.",
     "simulate": "Run seeded fault simulations of whole clusters on a virtual clock.",

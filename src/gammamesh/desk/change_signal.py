@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections.abc import Callable
 
 
 class ChangeSignal:
@@ -16,7 +17,12 @@ class ChangeSignal:
 
     async def wait_for_change(self, seen_revision: int, timeout_s: float) -> None:
         """Return once `revision` differs from `seen_revision`, or after `timeout_s`."""
-        if self.revision == seen_revision:
+        await self.wait_until(lambda: self.revision != seen_revision, timeout_s)
+
+    async def wait_until(self, is_ready: Callable[[], bool], timeout_s: float) -> None:
+        """Return once a change has made `is_ready` true, or after `timeout_s`."""
+        if not is_ready():
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(timeout_s):
-                    await self._event.wait()
+                    while not is_ready():
+                        await self._event.wait()

@@ -54,16 +54,18 @@ class DeskClient:
         self._client.close()
 
     def get_json(self, path: str, *, timeout_s: float = TIMEOUT_S, **parameters: Any) -> Any:
-        return self._request("GET", path, params=parameters, timeout=timeout_s)
+        return self._request("GET", path, params=parameters, timeout=timeout_s)[0]
 
-    def post_json(self, path: str, **fields: Any) -> Any:
-        return self._request("POST", path, json=fields)
+    def post_action(self, path: str, **fields: Any) -> tuple[Any, bool]:
+        """Return the body, and whether another desk has stored the record too."""
+        body, status_code = self._request("POST", path, json=fields)
+        return body, status_code == httpx.codes.OK
 
-    def _request(self, method: str, path: str, **options: Any) -> Any:
+    def _request(self, method: str, path: str, **options: Any) -> tuple[Any, int]:
         try:
             response = self._client.request(method, self.url + path, **options)
             self._check_status(response)
-            return response.json()
+            return response.json(), response.status_code
         except (httpx.TransportError, httpx.InvalidURL, ValueError) as error:
             raise DeskError(f"{self.url}: no answer from a desk: {error}") from error
 

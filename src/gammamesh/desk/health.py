@@ -3,15 +3,18 @@
 from collections.abc import Iterable
 
 from gammamesh.desk.link.status import RegionStatus
-from gammamesh.desk.schema import DeskHealth, NodeHealth, RegionHealthRecord
+from gammamesh.desk.schema import DeskHealth, DetectorFaultRecord, NodeHealth, RegionHealthRecord
 from gammamesh.desk.service import Desk
 from gammamesh.model.plan import DeskPlan
-from gammamesh.model.status import RegionHealth
+from gammamesh.model.status import FAULT_DESCRIPTIONS, RegionHealth, ReplicaState
+
+IMPAIRED_STATES = (ReplicaState.DOWN, ReplicaState.CATCHING_UP)
 
 
 def build_desk_health(desk: Desk) -> DeskHealth:
     return DeskHealth(
         problems=desk.list_problems(),
+        peers=desk.list_peers(),
         pending_webhook_count=len(desk.outbox.pending_keys),
         unreachable_detectors=desk.plan.unreachable_ids,
         regions=[
@@ -29,7 +32,6 @@ def build_region_health(plan: DeskPlan, region: int, status: RegionStatus) -> Re
         backlog.rank: backlog.missing_decision_count + backlog.missing_entry_count
         for backlog in status.repair_backlogs
     }
-    states = dict(enumerate(health.replica_states)) if is_current else {}
 
     def list_own_ids(slots: Iterable[int]) -> list[str]:
         specs = (detectors[slot] for slot in slots)
@@ -44,7 +46,7 @@ def build_region_health(plan: DeskPlan, region: int, status: RegionStatus) -> Re
         nodes=[
             NodeHealth(
                 name,
-                states.get(rank, "unknown"),
+                _get_node_state(status, rank),
                 rank in health.bad_clock_ranks,
                 backlogs.get(rank, 0),
             )
@@ -54,7 +56,26 @@ def build_region_health(plan: DeskPlan, region: int, status: RegionStatus) -> Re
         quarantined_detectors=list_own_ids(health.engine.quarantined_slots),
         bad_clock_detectors=list_own_ids(health.bad_clock_slots),
         dropped_halo_regions=list(health.dropped_halo_regions),
+        detector_faults=[
+            DetectorFaultRecord(detector_id, fault, FAULT_DESCRIPTIONS[fault])
+            for slot, fault in health.engine.detector_faults
+            for detector_id in list_own_ids([slot])
+        ],
+        scoring_fault=health.scoring_fault,
         busiest_link_bytes_per_s=health.busiest_link_bytes_per_s,
         rejected_frame_count=health.rejected_frame_count,
         pending_reading_count=health.pending_reading_count,
     )
+
+
+def _get_node_state(status: RegionStatus, rank: int) -> str:
+    """Without a leader to ask, a node is down if it is silent while another one answers."""
+    if status.leader_rank is None:
+        if rank in status.answering_ranks:
+            return "no_quorum"
+        return ReplicaState.DOWN if status.answering_ranks else "unknown"
+    if rank == status.leader_rank:
+        return ReplicaState.LEADER
+    state = dict(enumerate(status.health.replica_states if status.health else ())).get(rank)
+    # A report that names another leader is from before the failover.
+    return "unknown" if state is None or state is ReplicaState.LEADER else state

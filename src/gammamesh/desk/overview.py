@@ -6,15 +6,22 @@ import time
 
 import msgspec
 
-from gammamesh.desk.health import build_region_health
-from gammamesh.desk.mirror.coverage_cache import Conditions
+from gammamesh.desk.health import IMPAIRED_STATES, build_region_health
 from gammamesh.desk.mirror.statuses import StatusSnapshot
-from gammamesh.desk.schema import Incident, InspectionItem, KnownSource
+from gammamesh.desk.schema import (
+    AcceptedBackground,
+    Incident,
+    InspectionItem,
+    KnownSource,
+    Peer,
+    SiteAttention,
+    UnverifiedRecord,
+)
 from gammamesh.desk.service import Desk
-from gammamesh.model.decision import Reason, Verdict
-from gammamesh.model.status import EngineHealth, ReplicaState
+from gammamesh.model.decision import Cause, Reason, Verdict
 
 HEALTH_LIFETIME_S = 1.0
+MAX_UNREPLICATED_COUNT = 200
 
 
 class RegionRow(msgspec.Struct, array_like=True, gc=False):
@@ -27,6 +34,9 @@ class RegionRow(msgspec.Struct, array_like=True, gc=False):
     slow_fraction: float
     blind_fraction: float
     suspect_m: tuple[float, float] | None
+    cause: Cause | None
+    excluded_strength_cps: float | None
+    is_unwatched: bool
 
 
 get_row_fields = operator.attrgetter(*RegionRow.__struct_fields__)
@@ -42,61 +52,78 @@ class HealthSummary(msgspec.Struct):
 
 
 class Overview(msgspec.Struct, kw_only=True):
-    """`revision` changes with every decision and record. `regions` is indexed by region."""
+    """`revision` changes with every decision and record. `regions` is indexed by region.
+
+    `incidents` are in order of danger. Only this desk holds `unreplicated_record_ids`.
+    """
 
     revision: int
     site_time_s: float
     unix_time: float
+    attention: SiteAttention
     regions: list[RegionRow]
     incidents: list[Incident]
     inspections: list[InspectionItem]
     known_sources: list[KnownSource]
+    unverified: list[UnverifiedRecord]
+    acceptances: list[AcceptedBackground]
     health: HealthSummary
     problems: list[str]
+    peers: list[Peer]
+    unreplicated_record_ids: list[str]
 
 
 class OverviewCache:
     def __init__(self, desk: Desk) -> None:
         self._desk = desk
-        self._inputs: tuple[StatusSnapshot, int] | None = None
+        self._inputs: tuple[StatusSnapshot, int, int] | None = None
         self._data = b""
         self._health = HealthSummary([], [], [], [])
         self._health_expiry = -math.inf
+        self._blind_regions: list[int] = []
 
     async def read_json(self) -> bytes:
         desk = self._desk
         snapshot = await desk.statuses.read_snapshot()
         revision = desk.supervisor.changed.revision
-        if self._inputs != (snapshot, revision):
-            self._inputs = snapshot, revision
+        inputs = snapshot, revision, desk.log.replicated_count
+        if self._inputs != inputs:
+            self._inputs = inputs
             overview = Overview(
                 revision=revision,
                 site_time_s=desk.clock.read_site_time(),
                 unix_time=time.time(),
+                attention=desk.build_attention(snapshot.statuses),
                 regions=[RegionRow(*get_row_fields(status)) for status in snapshot.statuses],
-                incidents=list(desk.incidents.open_incidents.values()),
+                incidents=desk.incidents.list_by_danger(),
                 inspections=desk.inspections.list_items(),
-                known_sources=desk.supervisor.list_valid_known_sources(),
-                health=self._summarize_health(),
+                known_sources=desk.supervisor.known_sources.list_valid(time.time()),
+                unverified=desk.list_unverified(),
+                acceptances=desk.supervisor.acceptances.list_current(),
+                health=self._summarize_health(snapshot),
                 problems=desk.list_problems(),
+                peers=desk.list_peers(),
+                unreplicated_record_ids=desk.log.list_unreplicated_ids(MAX_UNREPLICATED_COUNT),
             )
             self._data = msgspec.json.encode(overview)
         return self._data
 
-    def _summarize_health(self) -> HealthSummary:
-        if time.monotonic() < self._health_expiry:
+    def _summarize_health(self, snapshot: StatusSnapshot) -> HealthSummary:
+        blind_regions = [item.region for item in snapshot.statuses if item.blind_fraction == 1]
+        if time.monotonic() < self._health_expiry and blind_regions == self._blind_regions:
             return self._health
+        self._blind_regions = blind_regions
         summary = HealthSummary([], [], [], [])
-        healthy_states = (ReplicaState.LEADER, ReplicaState.FOLLOWER)
         impaired_nodes: set[str] = set()
         for region, status in enumerate(self._desk.statuses.list_link_statuses()):
             record = build_region_health(self._desk.plan, region, status)
-            engine = status.health.engine if status.health else EngineHealth()
             summary.rain_fractions.append(round(record.rain_fraction, 2) * record.is_current)
-            summary.coverage_versions.append(Conditions.from_health(engine).get_version())
+            summary.coverage_versions.append(
+                self._desk.build_conditions(region, status).get_version()
+            )
             summary.silent_detectors += record.silent_detectors
             impaired_nodes.update(
-                node.name for node in record.nodes if node.state not in healthy_states
+                node.name for node in record.nodes if node.state in IMPAIRED_STATES
             )
         summary.impaired_nodes = sorted(impaired_nodes)
         self._health, self._health_expiry = summary, time.monotonic() + HEALTH_LIFETIME_S

@@ -49,7 +49,10 @@ def run_desk(
             contact = DeskContact(
                 listener.url, credentials.viewer_token, credentials.operator_token
             )
-            write_json(data_directory / CONTACT_FILE_NAME, contact)
+            try:
+                write_json(data_directory / CONTACT_FILE_NAME, contact)
+            except OSError as error:  # A desk with a full disk must still show alarms.
+                log_event("contact_write_failed", error=str(error))
             log_event("serving", url=listener.url)
 
         desk = Desk(geography, desk_plan, plan.config, options, store, clock, create_link)

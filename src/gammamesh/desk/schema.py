@@ -1,16 +1,22 @@
 """The HTTP API's response types. Fields ending in `_at` are Unix time; `_s` are site seconds."""
 
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
-from gammamesh.desk.incidents.records import Disposition, KnownSourceLimits, Record
-from gammamesh.desk.incidents.sightings import TrackPoint
+from gammamesh.desk.incidents.limits import KnownSourceLimits
+from gammamesh.desk.incidents.records import Disposition, Record, Role
 from gammamesh.model.decision import Acceptance, Cause, Reason, Source, UnverifiedItem, Verdict
 from gammamesh.model.site import Bounds
+from gammamesh.model.status import DetectorFault
 
 IncidentState = Literal["active", "signal_lost", "closed"]
-InspectionCause = Literal["quarantined", "hot_spot"]
+Attention = Literal["escalated", "alarm", "threat", "acknowledged", "explained", "closed"]
+Sound = Literal["escalated", "alarm", "outage"]
+"""In order of precedence."""
+
+InspectionCause = Literal["quarantined", "hot_spot", "silent", "fault"]
+AcceptanceState = Literal["pending", "accepted", "revoking", "revoked"]
 
 
 class ErrorBody(Struct):
@@ -18,7 +24,11 @@ class ErrorBody(Struct):
 
 
 class RegionStatusRecord(Struct, frozen=True, kw_only=True, gc=False):
-    """A region's status now. `open_incidents` stays listed while the region is undecided."""
+    """A region's status now. `open_incidents` stays listed while the region is undecided.
+
+    `cause` is set exactly if it is undecided. `is_unwatched` marks an outage that has outlasted a
+    start or a failover.
+    """
 
     region: int
     verdict: Verdict
@@ -33,6 +43,9 @@ class RegionStatusRecord(Struct, frozen=True, kw_only=True, gc=False):
     leader: str | None
     bounds_m: Bounds
     suspect_m: tuple[float, float] | None
+    cause: Cause | None
+    excluded_strength_cps: float | None
+    is_unwatched: bool
 
 
 class SourceRecord(Source, frozen=True, kw_only=True):
@@ -76,17 +89,30 @@ class DecisionRecord(Struct, kw_only=True, forbid_unknown_fields=True):
     received_at: float
 
 
-class Incident(Struct, frozen=True, kw_only=True):
-    """One source across regions and merges. `region` and `sequence` name its newest decision.
+class TrackPoint(NamedTuple):
+    time_s: int
+    x_m: float
+    y_m: float
+    radius_m: float
 
-    `needs_attention` means not closed, not acknowledged and not within a known source's limits.
-    `violation` says why a known source or an all-clear no longer applies.
+
+class Incident(Struct, frozen=True, kw_only=True):
+    """One source across regions and merges. `region` and `sequence` gave its estimate.
+
+    Pass `revision` back with an action. `needs_attention` means that `attention` is `alarm` or
+    `escalated`, as it has been since `attention_at`. `changes` then says what earlier responses
+    do not cover. `violation` says why a known source or an all-clear no longer applies.
     `track` holds (time_s, x_m, y_m, radius_m).
     """
 
     incident: str
+    revision: str
     state: IncidentState
+    attention: Attention
     needs_attention: bool
+    attention_at: float | None
+    headline: str
+    changes: list[str]
     region: int
     sequence: int
     regions: list[int]
@@ -97,7 +123,9 @@ class Incident(Struct, frozen=True, kw_only=True):
     longitude: float | None
     radius_m: float
     nearest_detector: str
+    place: str | None
     location_text: str
+    is_moving: bool
     strength_cps: float
     strength_low_cps: float
     strength_high_cps: float
@@ -115,7 +143,18 @@ class Incident(Struct, frozen=True, kw_only=True):
     acknowledged_by: str | None
     escalated: bool
     disposition: Disposition | None
+    acceptance: str | None
+    can_accept: bool
+    suggested_max_strength_cps: float
+    suggested_radius_m: float
     records: list[Record]
+
+
+class StaleRevisionBody(ErrorBody):
+    """The 409 answer to an action on a revision that `incident` has since exceeded."""
+
+    changes: list[str]
+    incident: Incident
 
 
 class HistoryEntry(Struct, kw_only=True):
@@ -131,17 +170,103 @@ class HistoryEntry(Struct, kw_only=True):
 
 
 class KnownSource(Struct, frozen=True, kw_only=True):
-    """`valid_until` is the expiry, or the time of an earlier revocation."""
+    """`valid_until` is the expiry, or the time of an earlier revocation.
+
+    `revision`, `operator` and `text` are those of the newest edit.
+    """
 
     id: str
+    revision: str
     limits: KnownSourceLimits
     operator: str
+    text: str
     created_at: float
     valid_until: float
+    revoked_by: str | None
+
+
+class UnverifiedRecord(UnverifiedItem, frozen=True, kw_only=True):
+    """The `id` changes with the item's circle or onset. `acceptance` is a pending one's id."""
+
+    id: str
+    region: int
+    latitude: float | None
+    longitude: float | None
+    location_text: str
+    acceptance: str | None
+
+
+class AcceptedBackground(Struct, frozen=True, kw_only=True):
+    """It is `pending` or `revoking` until all its `regions` have logged that.
+
+    `subject` is an incident or unverified item. It, `operator` and `text` are empty if only a
+    region's log has the acceptance.
+    """
+
+    id: str
+    state: AcceptanceState
+    regions: list[int]
+    x_m: float
+    y_m: float
+    radius_m: float
+    location_text: str
+    subject: str
+    operator: str
+    text: str
+    created_at: float
+
+
+class Login(Struct, frozen=True, kw_only=True):
+    id: str
+    name: str
+    role: Role
+    created_at: float
+    created_by: str
+    revoked_at: float | None
+
+
+class Condition(Struct, frozen=True, kw_only=True):
+    """One line of the banner and the queue. `sound` is null if it needs no response."""
+
+    kind: Literal["incident", "unwatched", "desk_fault", "undecided", "explained", "clear"]
+    title: str
+    detail: str
+    sound: Sound | None = None
+    incident: str | None = None
+    regions: tuple[int, ...] = ()
+    cause: Cause | None = None
+    needs_maintenance: bool = False
+
+
+class RegionCounts(Struct):
+    """Each region is counted once. `unwatched` takes precedence over its verdict."""
+
+    alarm: int = 0
+    unwatched: int = 0
+    undecided: int = 0
+    clear: int = 0
+
+
+class SiteAttention(Struct, kw_only=True):
+    """`conditions` is never empty, and has the most dangerous first. Fractions are of the area."""
+
+    sound: Sound | None
+    conditions: list[Condition]
+    counts: RegionCounts
+    covered_fraction: float
+    slow_fraction: float
+    blind_fraction: float
+
+
+class Peer(Struct):
+    """Another desk. `url` is also its console's."""
+
+    url: str
+    is_reachable: bool
 
 
 class InspectionItem(Struct, frozen=True, kw_only=True):
-    """A detector that disagrees with its neighbors. It may be faulty or see a collimated source."""
+    """A detector to visit. One that disagrees with its neighbors may see a collimated source."""
 
     id: str
     cause: InspectionCause
@@ -151,8 +276,12 @@ class InspectionItem(Struct, frozen=True, kw_only=True):
     y_m: float
     latitude: float | None
     longitude: float | None
+    location_text: str
+    description: str
     opened_at: float
     closed_by: str | None
+    closed_at: float | None
+    finding: str | None
 
 
 class NodeHealth(Struct):
@@ -162,6 +291,12 @@ class NodeHealth(Struct):
     state: str
     has_bad_clock: bool
     missing_archive_count: int
+
+
+class DetectorFaultRecord(Struct):
+    detector: str
+    fault: DetectorFault
+    description: str
 
 
 class RegionHealthRecord(Struct, kw_only=True):
@@ -177,6 +312,8 @@ class RegionHealthRecord(Struct, kw_only=True):
     quarantined_detectors: list[str]
     bad_clock_detectors: list[str]
     dropped_halo_regions: list[int]
+    detector_faults: list[DetectorFaultRecord]
+    scoring_fault: str | None
     busiest_link_bytes_per_s: int
     rejected_frame_count: int
     pending_reading_count: int
@@ -186,6 +323,7 @@ class DeskHealth(Struct, kw_only=True):
     """`problems` describes every fault of the desk itself: storage, peers and the webhook."""
 
     problems: list[str]
+    peers: list[Peer]
     pending_webhook_count: int
     unreachable_detectors: tuple[str, ...]
     regions: list[RegionHealthRecord]
@@ -213,7 +351,10 @@ class Handover(Struct, kw_only=True):
     """Everything that is still open."""
 
     created_at: float
+    conditions: list[Condition]
     incidents: list[Incident]
+    unverified: list[UnverifiedRecord]
+    acceptances: list[AcceptedBackground]
     inspections: list[InspectionItem]
     known_sources: list[KnownSource]
     undecided_regions: list[RegionStatusRecord]

@@ -1,36 +1,42 @@
 """One desk: its components and background tasks."""
 
 import asyncio
-import contextlib
 import ssl
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from gammamesh.desk.conditions import build_site_attention
 from gammamesh.desk.credentials import Credentials
 from gammamesh.desk.geography import Geography
 from gammamesh.desk.incidents.board import IncidentBoard
 from gammamesh.desk.incidents.inspections import InspectionBoard
+from gammamesh.desk.incidents.migration import migrate_records
 from gammamesh.desk.incidents.operator_log import OperatorLog
 from gammamesh.desk.incidents.peers import PeerFollower
 from gammamesh.desk.incidents.supervisor import IncidentSupervisor
 from gammamesh.desk.link.station import DeskLink
-from gammamesh.desk.mirror.coverage_cache import CoverageCache
+from gammamesh.desk.link.status import RegionStatus
+from gammamesh.desk.logins import LoginDirectory
+from gammamesh.desk.mirror.coverage_cache import Conditions, CoverageCache
 from gammamesh.desk.mirror.decision_mirror import Mirror
 from gammamesh.desk.mirror.readings import ReadingCache
 from gammamesh.desk.mirror.statuses import StatusBoard
 from gammamesh.desk.mirror.store import DeskStore
 from gammamesh.desk.outputs.notices import Outbox
 from gammamesh.desk.outputs.webhook import WebhookSender
+from gammamesh.desk.places import Places
+from gammamesh.desk.schema import Peer, RegionStatusRecord, SiteAttention, UnverifiedRecord
 from gammamesh.desk.site_map import Outline
 from gammamesh.model.config import Config
+from gammamesh.model.decision import Acceptance, Reason
 from gammamesh.model.plan import DeskPlan
-from gammamesh.model.status import RegionHealth
+from gammamesh.model.status import EngineHealth
 from gammamesh.runtime.clock import SiteClock
-from gammamesh.storage.errors import StorageError
 
 INSPECTION_INTERVAL_S = 2.0
 STORE_CHECK_INTERVAL_S = 1.0
+IDLE_TIMEOUT_S = 60.0
 
 LinkFactory = Callable[[Mirror], tuple[DeskLink, Callable[[], None]]]
 """Given the listener, returns the link and a function that schedules its next poll."""
@@ -71,27 +77,44 @@ class Desk:
         self.options = options
         self.store = store
         self.clock = clock
-        self.log = OperatorLog(store, plan.desk_index)
+        self.places = Places(geography, options.outlines)
+        initial = store.initial
+        migrated = {r.id: r for r in migrate_records(initial.records, initial.sightings, clock)}
+        store.replace_records(migrated.values())
+        records = (migrated.get(record.id, record) for record in initial.records)
+        self.log = OperatorLog(store, plan.desk_index, records)
+        self.logins = LoginDirectory(options.credentials, self.log)
         self.outbox = Outbox(
-            store, config.desk, options.deployment_id, plan.desk_index, options.is_exercise
+            store, config.desk, options.deployment_id, plan.desk_index, options.is_exercise, clock
         )
         self.incidents = IncidentBoard(
-            geography, config.detection.target_strength_cps, self.log.by_subject
+            self.places, config.detection.target_strength_cps, self.log.by_subject
         )
-        self.inspections = InspectionBoard(geography, self.log)
-        self.supervisor = IncidentSupervisor(
-            self.incidents, self.log, self.outbox, config.desk.escalation_s, clock.speed
-        )
+        self.incidents.add_sightings(initial.sightings)
+        self.inspections = InspectionBoard(self.places, self.log)
         self.mirror = Mirror(
-            store, geography, clock.read_site_time, self.supervisor.handle_sightings
+            store,
+            geography,
+            clock.read_site_time,
+            lambda sightings: self.supervisor.handle_sightings(sightings),
+        )
+        self.supervisor: IncidentSupervisor = IncidentSupervisor(
+            self.incidents,
+            self.log,
+            self.outbox,
+            self.mirror.acceptances,
+            self.places,
+            clock,
+            lambda region: self.get_link_status(region).reason is Reason.CATCHING_UP,
         )
         self.link, wake_link = create_link(self.mirror)
+        self._wake_link = wake_link
         self.statuses = StatusBoard(plan, self.link, self.mirror, clock, wake_link)
         self.readings = ReadingCache(plan.layouts, self.link, clock, wake_link)
         self.coverage = CoverageCache(plan.layouts, config.detection)
         credentials = options.credentials
         self.peers = [
-            PeerFollower(url, credentials.viewer_token, options.peer_tls_context, self.log)
+            PeerFollower(url, credentials.operator_token, options.peer_tls_context, self.log)
             for url in options.peer_urls
         ]
         self.webhook: WebhookSender | None = None
@@ -110,6 +133,7 @@ class Desk:
             tasks.create_task(self.mirror.run_writer())
             tasks.create_task(self.supervisor.run())
             tasks.create_task(self._run_inspections())
+            tasks.create_task(self._send_acceptances())
             tasks.create_task(self._watch_store())
             for peer in self.peers:
                 tasks.create_task(peer.run())
@@ -117,33 +141,82 @@ class Desk:
                 tasks.create_task(self.webhook.run())
 
     async def _watch_store(self) -> None:
-        """End the process on corruption: its next start sets up a new file."""
+        """Retry failed writes. End the process on corruption: its next start sets up a new file."""
         while True:
             self.store.check_integrity()
+            await self.store.retry_writes()
             await asyncio.sleep(STORE_CHECK_INTERVAL_S)
 
     async def _run_inspections(self) -> None:
+        """Reading the statuses also keeps the outages current while no client asks for them."""
         while True:
             await asyncio.sleep(INSPECTION_INTERVAL_S / self.clock.speed)
-            for region, status in enumerate(self.statuses.list_link_statuses()):
-                # After a failed write the flag is still set in the next round.
-                with contextlib.suppress(StorageError):
-                    if status.health is not None:
-                        await self.inspections.observe_health(region, status.health.engine)
+            for record in (await self.statuses.read_snapshot()).statuses:
+                status = self.get_link_status(record.region)
+                # The silence of a whole region is one outage, not an item for each detector.
+                is_outage = record.is_unwatched or record.reason is Reason.DETECTORS_SILENT
+                if status.health is not None and status.leader_rank is not None and not is_outage:
+                    await self.inspections.observe_health(
+                        record.region, status.health.engine, self.clock.get_now()
+                    )
 
-    def get_health(self, region: int) -> RegionHealth:
-        return self.link.get_status(region, self.clock.get_now()).health or RegionHealth()
+    async def _send_acceptances(self) -> None:
+        """Hand each to the link once, which repeats it until its region has logged it."""
+        requested: set[tuple[int, Acceptance]] = set()
+        while True:
+            revision = self.supervisor.changed.revision
+            for request in self.supervisor.acceptances.requests:
+                if request not in requested:
+                    requested.add(request)
+                    self.link.request_acceptance(*request, self.clock.get_now(), lambda: None)
+                    self._wake_link()
+            await self.supervisor.changed.wait_for_change(revision, IDLE_TIMEOUT_S)
+
+    def get_link_status(self, region: int) -> RegionStatus:
+        return self.link.get_status(region, self.clock.get_now())
+
+    def build_conditions(self, region: int, status: RegionStatus) -> Conditions:
+        """Return the inputs of the coverage grid. An outage has none: its last report is old."""
+        is_outage = status.leader_rank is None or region in self.statuses.outages.unwatched_regions
+        health = EngineHealth() if is_outage or status.health is None else status.health.engine
+        return Conditions.from_health(health)
+
+    def build_attention(self, statuses: Sequence[RegionStatusRecord]) -> SiteAttention:
+        return build_site_attention(
+            self.incidents.list_by_danger(),
+            statuses,
+            self.list_problems(),
+            self.statuses.outages.acknowledged_regions,
+            self.config.desk.instruction,
+        )
+
+    def list_unverified(self) -> list[UnverifiedRecord]:
+        decisions = map(self.mirror.get_latest_decision, range(len(self.plan.layouts)))
+        return [
+            item
+            for decision in decisions
+            if decision is not None and decision.unverified
+            for item in self.supervisor.acceptances.list_unverified(decision, self.places)
+        ]
+
+    def list_peers(self) -> list[Peer]:
+        return [Peer(peer.url, peer.last_error is None) for peer in self.peers]
 
     def list_problems(self) -> list[str]:
         """Describe the faults of this desk itself."""
         problems = [
-            f"Records from the desk at {peer.url} are not arriving: {peer.last_error}"
+            f"The other desk, at {peer.url}, does not answer. Its new records are missing here, "
+            f"and only this desk holds its own: {peer.last_error}"
             for peer in self.peers
             if peer.last_error is not None
         ]
         if self.webhook is not None and self.webhook.last_error is not None:
             count = len(self.outbox.pending_keys)
             problems.insert(0, f"Webhook failing ({count} queued): {self.webhook.last_error}")
-        if (error := self.mirror.storage_error) is not None:
-            problems.insert(0, f"This desk cannot store decisions. Use the other desk: {error}")
+        if (error := self.store.write_error) is not None:
+            problems.insert(
+                0,
+                "This desk cannot write to its disk. It still shows alarms, but a restart loses "
+                f"the records that only it holds: {error}",
+            )
         return problems

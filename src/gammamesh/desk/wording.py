@@ -2,7 +2,7 @@
 
 import math
 
-from gammamesh.model.decision import Reason, Source
+from gammamesh.model.decision import Cause, Reason, Source
 from gammamesh.model.site import DetectorSpec
 
 STRENGTH_CAVEAT = (
@@ -31,6 +31,23 @@ REASON_TEXTS = {
     Reason.NO_QUORUM: "A majority of the fusion nodes is down or cut off",
     Reason.UNREACHABLE: "No fusion node answers this desk",
     Reason.CATCHING_UP: "Catching up with the decision log",
+    Reason.UNVERIFIED: "The counts cannot exclude a source at a marked position",
+    Reason.BACKGROUND_ACCEPTED: "An operator accepted a position as background",
+    Reason.ACCEPTANCE_REVOKED: "An operator revoked an accepted background",
+}
+CAUSE_TEXTS = {
+    Cause.RAIN: "Rain has raised the background",
+    Cause.OUTAGE: "An interruption has left readings or decisions outstanding",
+    Cause.OBSTRUCTION: "Something has moved in front of or away from detectors",
+    Cause.STRONG_NEIGHBOR: "A strong source nearby raises the counts",
+    Cause.DETECTOR: "Detectors are silent or faulty",
+    Cause.POSSIBLE_SOURCE: "Raised counts may be a source",
+    Cause.STARTUP: "Still gathering the first readings",
+}
+DISPOSITION_HEADLINES = {
+    "false": "All clear: false alarm",
+    "innocent": "All clear: innocent source",
+    "resolved": "All clear: threat resolved",
 }
 
 

@@ -25,5 +25,8 @@ class SiteClock(Struct, frozen=True):
     def sleep_until(self, site_time_s: float) -> None:
         time.sleep(max(site_time_s - self.read_site_time(), 0) / self.speed)
 
+    def convert_site_time(self, site_time_s: float) -> float:
+        return self.unix_origin_s + (site_time_s - self.site_origin_s) / self.speed
+
     def convert_unix_time(self, unix_time_s: float) -> float:
         return self.site_origin_s + (unix_time_s - self.unix_origin_s) * self.speed

@@ -5,17 +5,25 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
-from fastapi import FastAPI, Request
-from fastapi.exceptions import RequestValidationError
-from fastapi.responses import JSONResponse
+from fastapi import FastAPI
 from starlette.staticfiles import StaticFiles
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
-from gammamesh.desk.api import console, evidence, exercise, incidents, operations, regions
+from gammamesh.desk.api import (
+    acceptances,
+    console,
+    evidence,
+    exercise,
+    incidents,
+    known_sources,
+    logins,
+    operations,
+    regions,
+)
+from gammamesh.desk.api.errors import EXCEPTION_HANDLERS
 from gammamesh.desk.api.support import schema_components
 from gammamesh.desk.overview import OverviewCache
 from gammamesh.desk.service import Desk
-from gammamesh.storage.errors import StorageError
 
 CONSOLE_DIRECTORY = Path(__file__).parent.parent / "console"
 
@@ -52,16 +60,6 @@ class SecurityHeaders:
         await self._application(scope, receive, send_with_headers)
 
 
-async def handle_validation_error(request: Request, error: Exception) -> JSONResponse:
-    assert isinstance(error, RequestValidationError)
-    causes = (f"{item['loc'][-1]}: {item['msg']}" for item in error.errors())
-    return JSONResponse({"detail": "; ".join(causes)}, 422)
-
-
-async def handle_storage_error(request: Request, error: Exception) -> JSONResponse:
-    return JSONResponse({"detail": f"this desk's storage failed: {error}"}, 503)
-
-
 def build_application(desk: Desk) -> ASGIApp:
     application = DeskApplication(
         title="gammamesh desk",
@@ -69,15 +67,22 @@ def build_application(desk: Desk) -> ASGIApp:
         docs_url=None,  # Both documentation pages load scripts from the internet.
         redoc_url=None,
         generate_unique_id_function=lambda route: route.name,
-        exception_handlers={
-            RequestValidationError: handle_validation_error,
-            StorageError: handle_storage_error,
-        },
+        exception_handlers=EXCEPTION_HANDLERS,
     )
     application.state.desk = desk
     application.state.site_map = None
     application.state.overview_cache = OverviewCache(desk)
-    for module in (regions, evidence, console, exercise, incidents, operations):
+    for module in (
+        regions,
+        evidence,
+        console,
+        exercise,
+        incidents,
+        operations,
+        known_sources,
+        acceptances,
+        logins,
+    ):
         application.include_router(module.router)
     application.mount("/", StaticFiles(directory=CONSOLE_DIRECTORY, html=True))
     return SecurityHeaders(application, desk.config.desk.tile_url)

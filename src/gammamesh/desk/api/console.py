@@ -8,21 +8,15 @@ import msgspec
 from fastapi import APIRouter, Query, Request, Response
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
-from gammamesh.desk.api.support import (
-    BearerToken,
-    ViewerDesk,
-    build_json_response,
-    check_region,
-    describe_route,
-    has_token,
-)
+from gammamesh.desk.api.access import Viewer, ViewerDesk
+from gammamesh.desk.api.support import build_json_response, check_region, describe_route
 from gammamesh.desk.health import build_desk_health, build_region_health
 from gammamesh.desk.outputs.metrics import Snapshot
 from gammamesh.desk.overview import Overview
 from gammamesh.desk.schema import DeskHealth, RegionHealthRecord
 from gammamesh.desk.service import Desk
 from gammamesh.desk.site_map import SiteMap, fit_mercator_transform
-from gammamesh.desk.wording import REASON_TEXTS, STRENGTH_CAVEAT
+from gammamesh.desk.wording import CAUSE_TEXTS, REASON_TEXTS, STRENGTH_CAVEAT
 
 OVERVIEW_WAIT_S = 1.0
 
@@ -31,6 +25,8 @@ router = APIRouter(tags=["console"])
 
 class Session(msgspec.Struct):
     role: Literal["viewer", "operator"]
+    name: str | None
+    is_admin: bool
 
 
 def encode_site_map(desk: Desk) -> bytes:
@@ -56,6 +52,7 @@ def encode_site_map(desk: Desk) -> bytes:
         instruction=config.desk.instruction,
         strength_caveat=STRENGTH_CAVEAT,
         reason_texts={reason.value: text for reason, text in REASON_TEXTS.items()},
+        cause_texts={cause.value: text for cause, text in CAUSE_TEXTS.items()},
         region_bounds_m=[layout.bounds_m for layout in layouts],
         node_names=desk.plan.node_names,
         detector_ids=[detector.id for detector in detectors],
@@ -70,10 +67,14 @@ def encode_site_map(desk: Desk) -> bytes:
 
 
 @router.get("/api/session", **describe_route(Session))
-async def get_session(desk: ViewerDesk, authorization: BearerToken) -> Response:
-    """The role of the presented token."""
-    is_operator = has_token(authorization, desk.options.credentials.operator_token)
-    return build_json_response(Session("operator" if is_operator else "viewer"))
+async def get_session(identity: Viewer) -> Response:
+    """What the presented token may do, and its person's name if it is a personal login."""
+    session = Session(
+        role="operator" if identity.has_role("operator") else "viewer",
+        name=identity.login.name if identity.login else None,
+        is_admin=identity.has_role("admin"),
+    )
+    return build_json_response(session)
 
 
 @router.get("/api/site", **describe_route(SiteMap))
@@ -109,7 +110,7 @@ async def get_health(desk: ViewerDesk) -> Response:
 async def get_region_health(desk: ViewerDesk, region: int) -> Response:
     """One region's part of the health report."""
     check_region(desk, region)
-    status = desk.link.get_status(region, desk.clock.get_now())
+    status = desk.get_link_status(region)
     return build_json_response(build_region_health(desk.plan, region, status))
 
 

@@ -4,8 +4,9 @@ from typing import Annotated
 
 from fastapi import APIRouter, HTTPException, Path, Query, Response
 
+from gammamesh.desk.api.access import ViewerDesk
 from gammamesh.desk.api.regions import RETRY_HEADERS, check_sequence
-from gammamesh.desk.api.support import ViewerDesk, build_json_response, describe_route
+from gammamesh.desk.api.support import build_json_response, describe_route
 from gammamesh.desk.audit.evidence import Evidence, list_evidence_ranges
 from gammamesh.model.reading import NO_READING
 from gammamesh.storage.archive_writer import CONTEXT_S

@@ -5,15 +5,14 @@ from typing import Annotated
 import msgspec
 from fastapi import APIRouter, HTTPException, Request, Response
 
+from gammamesh.desk.api.access import OperatorDesk, ViewerDesk
 from gammamesh.desk.api.support import (
-    OperatorDesk,
-    ViewerDesk,
     build_json_response,
     describe_route,
     read_body,
 )
 from gammamesh.desk.exercise import ExerciseState, get_state_path
-from gammamesh.desk.incidents.records import Coordinate
+from gammamesh.desk.incidents.limits import Coordinate
 
 router = APIRouter(tags=["console"])
 

@@ -7,7 +7,15 @@ from typing import Annotated, Any
 import msgspec
 from fastapi import APIRouter, HTTPException, Query, Response
 
-from gammamesh.desk.api.support import ViewerDesk, build_json_response, describe_route
+from gammamesh.desk.api.access import ViewerDesk
+from gammamesh.desk.api.support import (
+    IncludeClosed,
+    SearchText,
+    build_json_response,
+    describe_route,
+    filter_by_words,
+)
+from gammamesh.desk.incidents.board import Entry
 from gammamesh.desk.outputs.cap import CAP_MEDIA_TYPE, build_atom_feed
 from gammamesh.desk.outputs.exports import build_csv, build_geojson
 from gammamesh.desk.schema import DetectorReadings, HistoryEntry, Incident
@@ -21,28 +29,31 @@ PLOT_DELAY_S = 4
 FEED_ENTRY_COUNT = 200
 
 router = APIRouter(prefix="/api", tags=["incidents"])
-IncludeClosed = Annotated[bool, Query(alias="all", description="Include closed ones.")]
 
 
-def require_incident(desk: Desk, incident_id: str) -> Incident:
-    if (incident := desk.incidents.find_incident(incident_id)) is None:
-        raise HTTPException(404, f"no incident {incident_id}")
-    return incident
+def require_entry(desk: Desk, incident_id: str) -> Entry:
+    if (entry := desk.incidents.find_entry(incident_id)) is None:
+        raise HTTPException(404, f"There is no incident {incident_id}.")
+    return entry
 
 
 def select_incidents(desk: Desk, include_closed: bool) -> list[Incident]:
-    incidents = desk.incidents.incidents if include_closed else desk.incidents.open_incidents
-    return sorted(incidents.values(), key=lambda incident: incident.opened_at)
+    incidents = list(desk.incidents.open_incidents.values())
+    if include_closed:
+        incidents = [entry.incident for entry in desk.incidents.entries.values()]
+    return sorted(incidents, key=lambda incident: (incident.opened_at, incident.incident))
 
 
 @router.get("/incidents", **describe_route(list[Incident]))
 async def list_incidents(
     desk: ViewerDesk,
     include_closed: IncludeClosed = False,
+    search_text: SearchText = "",
     limit: Annotated[int | None, Query(ge=1, description="Only the newest.")] = None,
 ) -> Response:
     """The open incidents, oldest first."""
-    return build_json_response(select_incidents(desk, include_closed)[-(limit or 0) :])
+    incidents = filter_by_words(select_incidents(desk, include_closed), search_text)
+    return build_json_response(incidents[-(limit or 0) :])
 
 
 @router.get("/incidents.geojson", **describe_route(dict[str, Any], None, "application/geo+json"))
@@ -61,7 +72,7 @@ async def export_csv(desk: ViewerDesk, include_closed: IncludeClosed = False) ->
 @router.get("/incidents/{incident_id}", **describe_route(Incident))
 async def get_incident(desk: ViewerDesk, incident_id: str) -> Response:
     """One incident. The id of a merged incident returns the survivor."""
-    return build_json_response(require_incident(desk, incident_id))
+    return build_json_response(require_entry(desk, incident_id).incident)
 
 
 @router.get("/incidents/{incident_id}/history", **describe_route(list[HistoryEntry]))
@@ -71,11 +82,10 @@ async def list_incident_history(
     limit: Annotated[int, Query(ge=1, le=1000, description="The newest, per region.")] = 100,
 ) -> Response:
     """The decisions about an incident in all its regions, always including the first."""
-    require_incident(desk, incident_id)
     entries: dict[tuple[int, int], HistoryEntry] = {}
-    for sighting in reversed(desk.incidents.list_sightings(incident_id)):
-        region, first = sighting.region, sighting.first_sequence
-        last = sighting.last_sequence + (not sighting.is_active)
+    for sighting in reversed(require_entry(desk, incident_id).evidence.sightings):
+        region, first = sighting.region, sighting.opening.sequence
+        last = sighting.newest_sequence
         ranges = [(region, first, first), (region, max(first + 1, last - limit + 1), last)]
         for receipt in await desk.mirror.read_receipts(ranges):
             decision = receipt.decision
@@ -98,9 +108,9 @@ async def list_incident_history(
 @router.get("/incidents/{incident_id}/counts", **describe_route(list[DetectorReadings]))
 async def fetch_incident_counts(desk: ViewerDesk, incident_id: str) -> Response:
     """Counts around the onset at the nearest detectors. One radio transfer serves all readers."""
-    require_incident(desk, incident_id)
-    sighting = min(desk.incidents.list_sightings(incident_id), key=lambda item: item.opened_at)
-    point = sighting.track[0]
+    sightings = require_entry(desk, incident_id).evidence.sightings
+    sighting = min(sightings, key=lambda item: item.opening.received_at)
+    point = sighting.opening
     onset_s = max(sighting.first_s, point.time_s - PLOT_DURATION_S + PLOT_LEAD_S)
     first_s = max(0, min(onset_s, point.time_s) - PLOT_LEAD_S)
     settled_s = int(desk.clock.read_site_time() - PLOT_DELAY_S) // PLOT_STEP_S * PLOT_STEP_S
@@ -121,7 +131,7 @@ async def fetch_incident_counts(desk: ViewerDesk, incident_id: str) -> Response:
 async def get_latest_cap_message(desk: ViewerDesk, incident_id: str) -> Response:
     """The newest CAP 1.2 message about an incident."""
     await desk.supervisor.announce_changes()
-    notice = desk.outbox.find_latest_notice(require_incident(desk, incident_id).incident)
+    notice = desk.outbox.find_latest_notice(require_entry(desk, incident_id).incident.incident)
     return await get_cap_message(desk, notice.key if notice else incident_id)
 
 

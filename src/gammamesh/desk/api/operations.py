@@ -1,205 +1,199 @@
-"""Operator actions. Each appends one durable record and never alters a decision."""
+"""Responses to incidents, outages and inspection items; handovers; the audit trail."""
 
 import time
 from typing import Annotated, Any
 
 from fastapi import APIRouter, HTTPException, Query, Request, Response
-from msgspec import Struct
+from msgspec import Meta
 
-from gammamesh.desk.api.incidents import IncludeClosed, require_incident, select_incidents
+from gammamesh.desk.api.access import BearerToken, ViewerDesk, require_role
+from gammamesh.desk.api.actions import (
+    Action,
+    IncidentAction,
+    Operator,
+    describe_action,
+    resolve_revision,
+)
+from gammamesh.desk.api.incidents import require_entry
 from gammamesh.desk.api.support import (
-    IdempotencyKey,
-    OperatorDesk,
-    ViewerDesk,
+    IncludeClosed,
+    SearchText,
     build_json_response,
+    check_region,
     describe_route,
+    filter_by_words,
     read_body,
 )
-from gammamesh.desk.incidents.records import (
-    Disposition,
-    KnownSourceLimits,
-    Name,
-    Record,
-    RecordKind,
-    Text,
-)
-from gammamesh.desk.schema import Handover, InspectionItem, KnownSource, RecordPage
+from gammamesh.desk.incidents.records import SYSTEM_OPERATOR, Disposition, Record, sort_records
+from gammamesh.desk.schema import Handover, InspectionItem, RecordPage
 from gammamesh.desk.service import Desk
 from gammamesh.model.decision import Verdict
 
 RECORD_PAGE_SIZE = 1000
 RECENT_HANDOVER_COUNT = 3
+REPEATED_SIGNATURE_S = 60.0
 
 router = APIRouter(prefix="/api", tags=["operations"])
 
 
-class Action(Struct, kw_only=True, forbid_unknown_fields=True):
-    """`operator` is the person's name."""
-
-    operator: Name
-    text: Text = ""
-
-
-class DispositionAction(Action, kw_only=True):
+class DispositionAction(IncidentAction, kw_only=True):
     disposition: Disposition
 
 
-class KnownSourceAction(Action, kw_only=True):
-    limits: KnownSourceLimits
+class OutageAction(Action, kw_only=True):
+    regions: Annotated[tuple[int, ...], Meta(min_length=1)]
 
 
-async def append_record(
-    desk: Desk, kind: RecordKind, subject: str, action: Action, key: str | None, **fields: Any
-) -> Response:
-    record = await desk.log.append(kind, subject, action.operator, key, text=action.text, **fields)
-    stored = (record.kind, record.operator, record.text, record.disposition, record.limits)
-    expected = (kind, action.operator, action.text, fields.get("disposition"), fields.get("limits"))
-    if stored != expected or record.subject != subject:
-        raise HTTPException(409, f"Idempotency-Key {key} was used for another request")
-    return build_json_response(record)
-
-
-async def append_incident_record(
-    desk: Desk, kind: RecordKind, incident_id: str, action: Action, key: str | None, **fields: Any
-) -> Response:
-    incident = require_incident(desk, incident_id)
-    fields["while_quiet"] = incident.known_source is not None
-    fields["peak_strength_cps"] = incident.peak_strength_cps
-    return await append_record(desk, kind, incident_id, action, key, **fields)
-
-
-@router.post("/incidents/{incident_id}/acknowledge", **describe_route(Record, Action))
-async def acknowledge_incident(
-    desk: OperatorDesk, incident_id: str, request: Request, idempotency_key: IdempotencyKey = None
-) -> Response:
-    """Stop the incident's sound and escalation on every desk."""
-    action = await read_body(request, Action)
-    return await append_incident_record(
-        desk, "acknowledgement", incident_id, action, idempotency_key
-    )
-
-
-@router.post("/incidents/{incident_id}/notes", **describe_route(Record, Action))
-async def add_note(
-    desk: OperatorDesk, incident_id: str, request: Request, idempotency_key: IdempotencyKey = None
-) -> Response:
-    """Add a note."""
-    action = await read_body(request, Action)
-    if not action.text.strip():
-        raise HTTPException(422, "a note needs a non-empty `text`")
-    return await append_incident_record(desk, "note", incident_id, action, idempotency_key)
-
-
-@router.post("/incidents/{incident_id}/disposition", **describe_route(Record, DispositionAction))
-async def record_disposition(
-    desk: OperatorDesk, incident_id: str, request: Request, idempotency_key: IdempotencyKey = None
-) -> Response:
-    """Record what the source was. All but `threat` close the incident once its signal is gone."""
-    action = await read_body(request, DispositionAction)
-    records = require_incident(desk, incident_id).records
-    return await append_incident_record(
-        desk,
-        "disposition",
+@router.post("/incidents/{incident_id}/acknowledge", **describe_action(IncidentAction))
+async def acknowledge_incident(author: Operator, incident_id: str, request: Request) -> Response:
+    """Stop the incident's sound and escalation on every desk, until it exceeds this revision."""
+    action = await read_body(request, IncidentAction)
+    return await author.submit_record(
+        "acknowledgement",
         incident_id,
         action,
-        idempotency_key,
-        disposition=action.disposition,
-        supersedes=tuple(record.id for record in records if record.disposition is not None),
+        lambda: {
+            "seen": resolve_revision(require_entry(author.desk, incident_id), action.revision)
+        },
     )
 
 
-@router.get("/known-sources", **describe_route(list[KnownSource]))
-async def list_known_sources(desk: ViewerDesk, include_ended: IncludeClosed = False) -> Response:
-    """The registrations that are valid now."""
-    supervisor = desk.supervisor
-    return build_json_response(
-        supervisor.known_sources if include_ended else supervisor.list_valid_known_sources()
+@router.post("/incidents/{incident_id}/notes", **describe_action(IncidentAction))
+async def add_note(author: Operator, incident_id: str, request: Request) -> Response:
+    """Add a note. It changes no state, so no revision is stale."""
+    action = await read_body(request, IncidentAction)
+    if not action.text.strip():
+        raise HTTPException(422, "A note needs some text.")
+    require_entry(author.desk, incident_id)
+    return await author.submit_record("note", incident_id, action)
+
+
+@router.post("/incidents/{incident_id}/disposition", **describe_action(DispositionAction))
+async def record_disposition(author: Operator, incident_id: str, request: Request) -> Response:
+    """Record what the source was. All but `threat` close the incident once its signal is gone."""
+    action = await read_body(request, DispositionAction)
+
+    def check_revision() -> dict[str, Any]:
+        seen = resolve_revision(require_entry(author.desk, incident_id), action.revision)
+        return {"seen": seen, "supersedes": seen.dispositions}
+
+    return await author.submit_record(
+        "disposition", incident_id, action, check_revision, disposition=action.disposition
     )
 
 
-@router.post("/known-sources", **describe_route(Record, KnownSourceAction))
-async def register_known_source(
-    desk: OperatorDesk, request: Request, idempotency_key: IdempotencyKey = None
-) -> Response:
-    """Register a source. Alarms within its limits are logged and shown, but quiet."""
-    action = await read_body(request, KnownSourceAction)
-    if action.limits.expires_at <= time.time():
-        raise HTTPException(422, f"`expires_at` {action.limits.expires_at} is in the past")
-    return await append_record(
-        desk, "known_source", "", action, idempotency_key, limits=action.limits
+@router.post("/outages/acknowledge", **describe_action(OutageAction))
+async def acknowledge_outage(author: Operator, request: Request) -> Response:
+    """Silence these unwatched regions on this desk, each until it recovers."""
+    action, desk = await read_body(request, OutageAction), author.desk
+    for region in action.regions:
+        check_region(desk, region)
+
+    def silence_regions() -> dict[str, Any]:
+        desk.statuses.outages.acknowledge_regions(set(action.regions))
+        return {}
+
+    return await author.submit_record(
+        "outage_acknowledgement", "", action, silence_regions, regions=action.regions
     )
-
-
-@router.post("/known-sources/{known_source_id}/revoke", **describe_route(Record, Action))
-async def revoke_known_source(
-    desk: OperatorDesk,
-    known_source_id: str,
-    request: Request,
-    idempotency_key: IdempotencyKey = None,
-) -> Response:
-    """End a registration before its expiry."""
-    if all(known.id != known_source_id for known in desk.supervisor.known_sources):
-        raise HTTPException(404, f"no known source {known_source_id}")
-    action = await read_body(request, Action)
-    return await append_record(desk, "revocation", known_source_id, action, idempotency_key)
 
 
 @router.get("/inspections", **describe_route(list[InspectionItem]))
-async def list_inspections(desk: ViewerDesk, include_closed: IncludeClosed = False) -> Response:
-    """The open inspection items."""
-    return build_json_response(desk.inspections.list_items(include_closed))
-
-
-@router.post("/inspections/{item_id}/close", **describe_route(Record, Action))
-async def close_inspection(
-    desk: OperatorDesk, item_id: str, request: Request, idempotency_key: IdempotencyKey = None
+async def list_inspections(
+    desk: ViewerDesk, include_closed: IncludeClosed = False, search_text: SearchText = ""
 ) -> Response:
+    """The open inspection items."""
+    items = desk.inspections.list_items(include_closed)
+    return build_json_response(filter_by_words(items, search_text))
+
+
+@router.post("/inspections/{item_id}/close", **describe_action(Action))
+async def close_inspection(author: Operator, item_id: str, request: Request) -> Response:
     """Close an item, with the finding as `text`. The region's quarantine is not affected."""
-    if desk.inspections.find_item(item_id) is None:
-        raise HTTPException(404, f"no inspection item {item_id}")
+    if author.desk.inspections.find_item(item_id) is None:
+        raise HTTPException(404, f"There is no inspection item {item_id}.")
     action = await read_body(request, Action)
-    return await append_record(desk, "inspection_closed", item_id, action, idempotency_key)
+
+    def find_repeat() -> dict[str, Any] | Record:
+        repeats = (
+            record
+            for record in author.desk.log.by_subject[item_id]
+            if record.kind == "inspection_closed"
+            and record.operator != SYSTEM_OPERATOR
+            and action.text in ("", record.text)
+        )
+        return next(repeats, None) or {}
+
+    return await author.submit_record("inspection_closed", item_id, action, find_repeat)
+
+
+def list_newest_handovers(desk: Desk) -> list[Record]:
+    return sort_records(desk.log.by_kind["handover"])[::-1]
 
 
 @router.get("/handover", **describe_route(Handover))
 async def get_handover(desk: ViewerDesk) -> Response:
     """Everything that is still open."""
     statuses = (await desk.statuses.read_snapshot()).statuses
-    handovers = sorted(desk.log.by_kind["handover"], key=lambda record: -record.created_at)
     handover = Handover(
         created_at=time.time(),
-        incidents=select_incidents(desk, include_closed=False),
+        conditions=desk.build_attention(statuses).conditions,
+        incidents=desk.incidents.list_by_danger(),
+        unverified=desk.list_unverified(),
+        acceptances=desk.supervisor.acceptances.list_current(),
         inspections=desk.inspections.list_items(),
-        known_sources=desk.supervisor.list_valid_known_sources(),
+        known_sources=desk.supervisor.known_sources.list_valid(time.time()),
         undecided_regions=[item for item in statuses if item.verdict is Verdict.UNDECIDED],
         problems=desk.list_problems(),
-        recent_handovers=handovers[:RECENT_HANDOVER_COUNT],
+        recent_handovers=list_newest_handovers(desk)[:RECENT_HANDOVER_COUNT],
     )
     return build_json_response(handover)
 
 
-@router.post("/handover", **describe_route(Record, Action))
-async def sign_handover(
-    desk: OperatorDesk, request: Request, idempotency_key: IdempotencyKey = None
-) -> Response:
+@router.get("/handovers", **describe_route(list[Record]))
+async def list_handovers(desk: ViewerDesk, search_text: SearchText = "") -> Response:
+    """Every signed handover, newest first."""
+    return build_json_response(filter_by_words(list_newest_handovers(desk), search_text))
+
+
+@router.post("/handover", **describe_action(Action))
+async def sign_handover(author: Operator, request: Request) -> Response:
     """Sign a shift handover, with a message for the next shift as `text`."""
-    return await append_record(
-        desk, "handover", "", await read_body(request, Action), idempotency_key
-    )
+    action = await read_body(request, Action)
+
+    def find_repeat() -> dict[str, Any] | Record:
+        repeats = (
+            record
+            for record in list_newest_handovers(author.desk)
+            if record.operator == author.get_name(action)
+            and action.text.strip() in ("", record.text.strip())
+            and time.time() - record.created_at < REPEATED_SIGNATURE_S
+        )
+        return next(repeats, None) or {}
+
+    return await author.submit_record("handover", "", action, find_repeat)
 
 
 @router.get("/records", **describe_route(RecordPage))
 async def list_records(
     desk: ViewerDesk,
+    authorization: BearerToken,
     epoch: str = "",
     offset: Annotated[int, Query(ge=0)] = 0,
     wait_s: Annotated[float, Query(ge=0, le=30, description="Wait for new records.")] = 0,
+    stored_by: Annotated[
+        str | None, Query(description="Desks only: the epoch of one that stored all before offset.")
+    ] = None,
 ) -> Response:
     """The audit trail, in this desk's order of arrival. Desks copy each other's with this."""
     log = desk.log
-    if epoch != log.epoch or offset > len(log.records):
-        offset = 0
-    elif offset == len(log.records):
-        await log.changed.wait_for_change(log.changed.revision, wait_s)
+    is_continued = epoch == log.epoch and offset <= len(log.records)
+    offset *= is_continued
+    if stored_by not in (None, log.epoch):
+        require_role(desk, authorization, "admin")
+        await log.confirm_replication(offset)
+    if is_continued:
+        await log.wait_for_records(offset, wait_s)
+        require_role(desk, authorization, "viewer")
     records = log.records[offset : offset + RECORD_PAGE_SIZE]
     return build_json_response(RecordPage(log.epoch, offset + len(records), records))

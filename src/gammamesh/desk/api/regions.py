@@ -7,8 +7,9 @@ import numpy as np
 from fastapi import APIRouter, Header, HTTPException, Query, Response
 from fastapi.responses import StreamingResponse
 
-from gammamesh.desk.api.support import ViewerDesk, build_json_response, check_region, describe_route
-from gammamesh.desk.mirror.coverage_cache import Conditions, CoverageGrid
+from gammamesh.desk.api.access import BearerToken, ViewerDesk, stop_at_revocation
+from gammamesh.desk.api.support import build_json_response, check_region, describe_route
+from gammamesh.desk.mirror.coverage_cache import CoverageGrid
 from gammamesh.desk.mirror.cursor import Cursor, decode_cursor, encode_cursor
 from gammamesh.desk.mirror.decision_mirror import PAGE_SIZE, Mirror
 from gammamesh.desk.mirror.events import stream_events
@@ -98,6 +99,7 @@ async def encode_decisions(
 @router.get("/events", **describe_route(str, media_type="text/event-stream"))
 async def follow_events(
     desk: ViewerDesk,
+    authorization: BearerToken,
     start: Literal["beginning", "latest", "now"] = "latest",
     statuses: bool = False,
     cursor: CursorText = None,
@@ -115,8 +117,9 @@ async def follow_events(
         position[:] = 0
     elif start == "latest":
         position[position > 0] -= 1
+    events = stream_events(desk.mirror, position, desk.statuses if statuses else None)
     return StreamingResponse(
-        stream_events(desk.mirror, position, desk.statuses if statuses else None),
+        stop_at_revocation(desk, authorization, events),
         media_type="text/event-stream",
         headers={"X-Accel-Buffering": "no"},
     )
@@ -150,7 +153,10 @@ async def fetch_readings(
 async def get_coverage(desk: ViewerDesk, region: int) -> Response:
     """The class of each cell, for the detectors that are live now and the weather now."""
     check_region(desk, region)
-    conditions = Conditions.from_health(desk.get_health(region).engine)
+    await desk.statuses.read_snapshot()
+    conditions = desk.build_conditions(region, desk.get_link_status(region))
     if not conditions.get_version():
-        raise HTTPException(503, f"region {region} has reported no background", RETRY_HEADERS)
+        raise HTTPException(
+            503, f"region {region} has no current report of its background", RETRY_HEADERS
+        )
     return build_json_response(await desk.coverage.read_grid(region, conditions))

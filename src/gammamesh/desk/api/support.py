@@ -1,13 +1,13 @@
-"""Authentication, and msgspec types as FastAPI request and response schemas."""
+"""msgspec types as FastAPI request and response schemas."""
 
-import hmac
+from collections.abc import Iterable
 from types import UnionType
 from typing import Annotated, Any, TypeVar
 
 import msgspec
-from fastapi import Depends, Header, HTTPException, Request, Response
-from fastapi.security import HTTPAuthorizationCredentials, HTTPBearer
+from fastapi import HTTPException, Query, Request, Response
 
+from gammamesh.desk.api.errors import describe_body_error
 from gammamesh.desk.schema import ErrorBody
 from gammamesh.desk.service import Desk
 
@@ -15,40 +15,13 @@ MAX_BODY_SIZE = 64 * 1024
 REFERENCE_TEMPLATE = "#/components/schemas/{name}"
 
 Body = TypeVar("Body")
-BearerToken = Annotated[HTTPAuthorizationCredentials | None, Depends(HTTPBearer(auto_error=False))]
+Item = TypeVar("Item")
+IncludeClosed = Annotated[bool, Query(alias="all", description="Include closed ones.")]
+SearchText = Annotated[
+    str, Query(alias="q", max_length=200, description="Words that must all occur, in any case.")
+]
 schema_components: dict[str, Any] = {}
 """The schemas that `describe_route` has referenced, for the OpenAPI document."""
-
-
-def has_token(authorization: HTTPAuthorizationCredentials | None, token: str) -> bool:
-    presented = authorization.credentials if authorization else ""
-    return hmac.compare_digest(presented.encode(), token.encode())
-
-
-async def authorize_viewer(request: Request, authorization: BearerToken) -> Desk:
-    desk: Desk = request.app.state.desk
-    credentials = desk.options.credentials
-    tokens = (credentials.viewer_token, credentials.operator_token)
-    if not any(has_token(authorization, token) for token in tokens):
-        raise HTTPException(
-            401, "the bearer token is missing or wrong", {"WWW-Authenticate": "Bearer"}
-        )
-    return desk
-
-
-async def authorize_operator(request: Request, authorization: BearerToken) -> Desk:
-    desk = await authorize_viewer(request, authorization)
-    if not has_token(authorization, desk.options.credentials.operator_token):
-        raise HTTPException(403, "this request needs the operator token")
-    return desk
-
-
-ViewerDesk = Annotated[Desk, Depends(authorize_viewer)]
-OperatorDesk = Annotated[Desk, Depends(authorize_operator)]
-IdempotencyKey = Annotated[
-    str | None,
-    Header(pattern=r"^[A-Za-z0-9_-]{8,64}$", description="A repeated request stores one record."),
-]
 
 
 def describe_route(
@@ -73,10 +46,12 @@ def describe_route(
     return options
 
 
-def build_json_response(value: object, headers: dict[str, str] | None = None) -> Response:
+def build_json_response(
+    value: object, headers: dict[str, str] | None = None, status_code: int = 200
+) -> Response:
     """`value` is encoded unless it is already bytes."""
     data = value if isinstance(value, bytes) else msgspec.json.encode(value)
-    return Response(data, media_type="application/json", headers=headers)
+    return Response(data, status_code, headers, "application/json")
 
 
 async def read_body(request: Request, body_type: type[Body] | UnionType) -> Body:
@@ -84,14 +59,31 @@ async def read_body(request: Request, body_type: type[Body] | UnionType) -> Body
     async for chunk in request.stream():
         data += chunk
         if len(data) > MAX_BODY_SIZE:
-            raise HTTPException(413, f"the body exceeds {MAX_BODY_SIZE} bytes")
+            raise HTTPException(413, f"The body exceeds {MAX_BODY_SIZE} bytes.")
     try:
         return msgspec.json.decode(data, type=body_type)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise HTTPException(422, str(error)) from error
+        raise HTTPException(422, describe_body_error(error)) from error
 
 
 def check_region(desk: Desk, region: int) -> None:
     region_count = len(desk.plan.layouts)
     if not 0 <= region < region_count:
         raise HTTPException(404, f"no region {region}: regions are 0 to {region_count - 1}")
+
+
+def filter_by_words(items: Iterable[Item], search_text: str) -> list[Item]:
+    """Return the `items` in whose texts, nested ones included, every word occurs."""
+    words = search_text.casefold().split()
+    if not words:
+        return list(items)
+    texts = ((item, " ".join(_list_texts(msgspec.to_builtins(item))).casefold()) for item in items)
+    return [item for item, text in texts if all(word in text for word in words)]
+
+
+def _list_texts(value: object) -> Iterable[str]:
+    if isinstance(value, dict):
+        value = [item for name, item in value.items() if name not in ("revision", "seen")]
+    if isinstance(value, list | tuple):
+        return (text for item in value for text in _list_texts(item))
+    return [value] if isinstance(value, str) else []

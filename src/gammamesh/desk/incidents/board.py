@@ -1,206 +1,255 @@
 """Incidents: sightings joined across regions and merges, with the operators' records. No I/O."""
 
-import functools
 import math
-from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
+from typing import NamedTuple
 
-from gammamesh.desk.geography import Geography
-from gammamesh.desk.incidents.known_sources import match_known_source
-from gammamesh.desk.incidents.records import Record, find_effective_disposition
+from gammamesh.desk.incidents.acceptances import AcceptanceRegistry
+from gammamesh.desk.incidents.known_sources import KnownSourceRegistry
+from gammamesh.desk.incidents.records import Record, sort_records
+from gammamesh.desk.incidents.revisions import Revision, build_revision, encode_revision
+from gammamesh.desk.incidents.sighting_index import SightingIndex, select_best_sighting
 from gammamesh.desk.incidents.sightings import Sighting
-from gammamesh.desk.schema import Incident, IncidentState, KnownSource
-from gammamesh.desk.wording import describe_location, describe_strength
+from gammamesh.desk.incidents.transitions import Assessment, Evidence, Response, assess_incident
+from gammamesh.desk.places import Places
+from gammamesh.desk.schema import AcceptedBackground, Incident, TrackPoint
+from gammamesh.desk.wording import DISPOSITION_HEADLINES, describe_strength
 
-RENEWAL_STRENGTH_FACTOR = 3.0
+MIN_TRACK_STEP_M = 3.0
+SUGGESTED_LIMIT_FACTOR = 2.0
+MIN_SUGGESTED_RADIUS_M = 30
+
+
+class Entry(NamedTuple):
+    """An incident with what it was derived from."""
+
+    incident: Incident
+    revision: Revision
+    evidence: Evidence
+    assessment: Assessment
 
 
 class IncidentBoard:
     """Call `add_sightings` or `invalidate` for each change, and then `refresh`.
 
-    Only changed and quiet incidents are rebuilt, so the cost does not grow with the history.
+    Only incidents that changed, or whose known source can expire, are rebuilt, so the cost does
+    not grow with the history.
     """
 
     def __init__(
         self,
-        geography: Geography,
+        places: Places,
         target_strength_cps: float,
         records_by_subject: Mapping[str, Sequence[Record]],
     ) -> None:
-        self._geography = geography
+        self._places = places
         self._target_strength_cps = target_strength_cps
         self._records_by_subject = records_by_subject
-        self._sightings: defaultdict[str, dict[int, Sighting]] = defaultdict(dict)
-        self._merge_links: defaultdict[str, set[str]] = defaultdict(set)
-        self._absorbed_ids: set[str] = set()
-        self._intervals_s: dict[str, tuple[float, float]] = {}
         self._stale_ids: set[str] = set()
-        self.incidents: dict[str, Incident] = {}
-        self.open_incidents: dict[str, Incident] = {}
         self._escalated_ids: set[str] = set()
+        self.index = SightingIndex()
+        self.entries: dict[str, Entry] = {}
+        self.open_incidents: dict[str, Incident] = {}
 
     def add_sightings(self, sightings: Iterable[Sighting]) -> None:
+        first_s = math.inf
         for sighting in sightings:
-            incident_id, survivor_id = sighting.source.incident, sighting.source.merged_into
-            self._sightings[incident_id][sighting.region] = sighting
-            self._stale_ids.add(incident_id)
-            if survivor_id is not None and survivor_id != incident_id:
-                self._absorbed_ids.add(incident_id)
-                self._merge_links[incident_id].add(survivor_id)
-                self._merge_links[survivor_id].add(incident_id)
+            self.index.add_sighting(sighting)
+            self._stale_ids.add(sighting.source.incident)
+            is_new = sighting.last_sequence == sighting.presences[-1].first.sequence
+            first_s = min(first_s, sighting.first_s if is_new else sighting.source.last_s)
+        if first_s < math.inf:
+            # A known source limits the count of simultaneous incidents, ended ones included.
+            self._stale_ids.update(
+                incident_id
+                for incident_id in self.index.list_nearby_in_time(first_s, math.inf)
+                if incident_id in self.entries and any(self.entries[incident_id].evidence.match)
+            )
 
     def invalidate(self, subjects: Iterable[str]) -> None:
-        self._stale_ids.update(subject for subject in subjects if subject in self._sightings)
+        self._stale_ids.update(subject for subject in subjects if subject in self.index)
 
-    def mark_escalated(self, incident_ids: Iterable[str]) -> None:
-        new_ids = set(incident_ids) - self._escalated_ids
-        self._escalated_ids |= new_ids
-        self.invalidate(new_ids)
+    def mark_escalated(self, incident_id: str) -> None:
+        """The mark lasts until the incident no longer needs attention."""
+        self._escalated_ids.add(incident_id)
+        self.invalidate([incident_id])
 
-    def list_members(self, incident_id: str) -> list[str]:
-        """Return every id that is merged with `incident_id`, the survivor first."""
-        members, frontier = {incident_id}, [incident_id]
-        while frontier:
-            linked = self._merge_links.get(frontier.pop(), set()) - members
-            members |= linked
-            frontier += linked
-        return sorted(members, key=lambda member: (member in self._absorbed_ids, member))
-
-    def list_sightings(self, incident_id: str) -> list[Sighting]:
-        return [
-            sighting
-            for member in self.list_members(incident_id)
-            for _, sighting in sorted(self._sightings.get(member, {}).items())
-        ]
-
-    def find_incident(self, incident_id: str) -> Incident | None:
+    def find_entry(self, incident_id: str) -> Entry | None:
         """Return the incident that `incident_id` names or was merged into."""
-        return self.incidents.get(self.list_members(incident_id)[0])
+        return self.entries.get(self.index.list_members(incident_id)[0])
 
-    def refresh(self, known_sources: Sequence[KnownSource], unix_time: float) -> list[Incident]:
-        """Rebuild the incidents that may have changed, and return those that did."""
-        quiet_ids = {
+    def list_by_danger(self) -> list[Incident]:
+        """Return the open incidents: those that sound first, then threats, then by strength."""
+        return sorted(
+            self.open_incidents.values(),
+            key=lambda item: (
+                not item.needs_attention,
+                item.disposition != "threat",
+                item.attention == "explained",
+                -item.peak_strength_cps,
+                item.opened_at,
+                item.incident,
+            ),
+        )
+
+    def refresh(
+        self, known_sources: KnownSourceRegistry, acceptances: AcceptanceRegistry, unix_time: float
+    ) -> list[str]:
+        """Rebuild the incidents that may have changed, and return the ids of those that did."""
+        self._stale_ids.update(
             incident.incident
             for incident in self.open_incidents.values()
-            if incident.known_source is not None and incident.state == "active"
-        }
-        groups = {}
-        for incident_id in self._stale_ids | quiet_ids:
-            survivor_id, *absorbed_ids = self.list_members(incident_id)
-            sightings = groups[survivor_id] = self.list_sightings(survivor_id)
-            self._intervals_s[survivor_id] = (
-                min(item.first_s for item in sightings),
-                max(math.inf if item.ended_s is None else item.ended_s for item in sightings),
-            )
-            for absorbed_id in absorbed_ids:
-                for index in (self.incidents, self.open_incidents, self._intervals_s):
-                    index.pop(absorbed_id, None)
+            if incident.state == "active" and any(self.entries[incident.incident].evidence.match)
+        )
+        groups = {tuple(self.index.list_members(item)) for item in self._stale_ids}
         self._stale_ids.clear()
-        changed_incidents = []
-        for incident_id, sightings in groups.items():
-            list_concurrent = functools.partial(self._list_concurrent_sightings, incident_id)
-            match = match_known_source(known_sources, sightings, list_concurrent, unix_time)
-            incident = self._build_incident(incident_id, sightings, *match)
-            if incident != self.incidents.get(incident_id):
-                changed_incidents.append(incident)
-            self.incidents[incident_id] = self.open_incidents[incident_id] = incident
-            if incident.state == "closed":
+        changed_ids = []
+        for members in sorted(groups):
+            incident_id = members[0]
+            for absorbed_id in members[1:]:
+                self.entries.pop(absorbed_id, None)
+                self.open_incidents.pop(absorbed_id, None)
+            sightings = self.index.list_sightings(incident_id)
+            match = known_sources.match_incident(sightings, self.index, unix_time)
+            entry = self._build_entry(members, Evidence(sightings, match), acceptances)
+            if entry != self.entries.get(incident_id):
+                changed_ids.append(incident_id)
+            self.entries[incident_id], self.open_incidents[incident_id] = entry, entry.incident
+            if entry.incident.state == "closed":
                 del self.open_incidents[incident_id]
-        return changed_incidents
+        return changed_ids
 
-    def _list_concurrent_sightings(self, incident_id: str) -> list[list[Sighting]]:
-        """Return the sightings of each incident that overlaps this one in time, itself included."""
-        first_s, last_s = self._intervals_s[incident_id]
-        return [
-            self.list_sightings(other_id)
-            for other_id, (other_first_s, other_last_s) in self._intervals_s.items()
-            if other_first_s <= last_s and first_s <= other_last_s
-        ]
+    def _build_entry(
+        self, members: Sequence[str], evidence: Evidence, acceptances: AcceptanceRegistry
+    ) -> Entry:
+        sightings = evidence.sightings
+        records = sort_records(
+            record for member in members for record in self._records_by_subject.get(member, ())
+        )
+        keys: list[int | None] = [item.acceptance.key for item in records[::-1] if item.acceptance]
+        if not evidence.is_active:
+            last_end_s = max(item.end_s for item in sightings)
+            keys += [item.acceptance_key for item in sightings if item.end_s == last_end_s]
+        background = acceptances.find_in_force(keys)
+        is_accepted = background is not None and background.state == "accepted"
+        assessment = assess_incident(evidence, records, is_accepted)
+        if assessment.attention != "alarm":
+            self._escalated_ids.difference_update(members)
+        elif not self._escalated_ids.isdisjoint(members):
+            assessment = assessment._replace(attention="escalated")
+        dispositions = (record.id for record in records if record.disposition is not None)
+        revision = build_revision(sightings, dispositions, evidence.match.violations)
+        incident = self._build_incident(
+            members, evidence, records, assessment, revision, background
+        )
+        return Entry(incident, revision, evidence, assessment)
 
     def _build_incident(
         self,
-        incident_id: str,
-        sightings: Sequence[Sighting],
-        known_source: str | None,
-        violation: str | None,
+        members: Sequence[str],
+        evidence: Evidence,
+        records: list[Record],
+        assessment: Assessment,
+        revision: Revision,
+        background: AcceptedBackground | None,
     ) -> Incident:
-        members = self.list_members(incident_id)
-        records = sorted(
-            (record for member in members for record in self._records_by_subject.get(member, ())),
-            key=lambda record: (record.created_at, record.id),
-        )
-        peak_strength_cps = max(sighting.peak_strength_cps for sighting in sightings)
-        responses, violation = _select_responses(records, peak_strength_cps, violation)
-        disposition = find_effective_disposition(responses)
-        newest = max(sightings, key=_rank_sighting)
-        state: IncidentState = "active" if newest.is_active else "signal_lost"
-        if not newest.is_active and disposition is not None and disposition.disposition != "threat":
-            state = "closed"
-        source = newest.source
-        latitude, longitude = self._geography.convert_to_degrees(source.x_m, source.y_m)
-        (detector,) = self._geography.find_nearest_detectors(
-            newest.region, source.x_m, source.y_m, 1
-        )
+        sightings, best = evidence.sightings, select_best_sighting(evidence.sightings)
+        source, position = best.source, (best.region, best.source.x_m, best.source.y_m)
+        geography = self._places.geography
+        latitude, longitude = geography.convert_to_degrees(source.x_m, source.y_m)
+        location_text = self._places.describe_position(*position)
+        opened_at = min(item.opening.received_at for item in sightings)
+        needs_attention = assessment.attention in ("alarm", "escalated")
+        disposition = assessment.disposition.disposition if assessment.disposition else None
+        limits = evidence.match.limits if disposition != "threat" else None
+        acknowledgement = assessment.acknowledgement
+        is_being_accepted = background is not None and background.state == "pending"
         return Incident(
-            incident=incident_id,
-            state=state,
-            needs_attention=not responses and known_source is None,
-            region=newest.region,
-            sequence=newest.last_sequence,
-            regions=sorted({sighting.region for sighting in sightings}),
-            merged_incidents=members[1:],
+            incident=members[0],
+            revision=encode_revision(revision),
+            state=assessment.state,
+            attention=assessment.attention,
+            needs_attention=needs_attention,
+            attention_at=_get_attention_time(assessment, opened_at) if needs_attention else None,
+            headline=f"{_describe_state(assessment, evidence)}: {location_text}",
+            changes=list(dict.fromkeys(change.text for change in assessment.changes)),
+            region=best.region,
+            sequence=best.last_sequence,
+            regions=sorted({item.region for item in sightings}),
+            merged_incidents=list(members[1:]),
             x_m=source.x_m,
             y_m=source.y_m,
             latitude=latitude,
             longitude=longitude,
             radius_m=source.radius_m,
-            nearest_detector=detector.id,
-            location_text=describe_location(source.x_m, source.y_m, detector),
+            nearest_detector=geography.find_nearest_detectors(*position, 1)[0].id,
+            place=self._places.find_place(*position),
+            location_text=location_text,
+            is_moving=revision.is_moving,
             strength_cps=source.strength_cps,
             strength_low_cps=source.strength_low_cps,
             strength_high_cps=source.strength_high_cps,
-            peak_strength_cps=peak_strength_cps,
+            peak_strength_cps=max(item.peak_strength_cps for item in sightings),
             saturated=source.saturated,
             strength_text=describe_strength(source, self._target_strength_cps),
             statistic=source.statistic,
-            first_s=min(sighting.first_s for sighting in sightings),
+            first_s=min(item.first_s for item in sightings),
             last_s=source.last_s,
-            opened_at=min(sighting.opened_at for sighting in sightings),
-            updated_at=max(sighting.updated_at for sighting in sightings),
-            track=sorted({point for sighting in sightings for point in sighting.track}),
-            known_source=known_source,
-            violation=violation,
-            acknowledged_by=responses[0].operator if responses else None,
-            escalated=not self._escalated_ids.isdisjoint(members),
-            disposition=disposition.disposition if disposition else None,
+            opened_at=opened_at,
+            updated_at=max(item.updated_at for item in sightings),
+            track=_build_track(sightings),
+            known_source=limits.name if limits else None,
+            violation=_find_violation(evidence, records, assessment),
+            acknowledged_by=acknowledgement.operator if acknowledgement else None,
+            escalated=assessment.attention == "escalated",
+            disposition=disposition,
+            acceptance=background.id if background else None,
+            can_accept=evidence.is_active
+            and not (disposition == "threat" or revision.is_moving or is_being_accepted),
+            suggested_max_strength_cps=math.ceil(
+                max(source.strength_high_cps, SUGGESTED_LIMIT_FACTOR * source.strength_cps)
+            ),
+            suggested_radius_m=min(
+                500,
+                max(MIN_SUGGESTED_RADIUS_M, math.ceil(SUGGESTED_LIMIT_FACTOR * source.radius_m)),
+            ),
             records=records,
         )
 
 
-def _select_responses(
-    records: Sequence[Record], peak_strength_cps: float, violation: str | None
-) -> tuple[list[Record], str | None]:
-    """Return the acknowledgements and dispositions that still apply, and the violation.
-
-    A response to a quiet incident lapses with a violation of the known source's limits. An
-    all-clear lapses, with the responses that preceded it, if the source grows much stronger.
-    """
-    responses = [
-        record
-        for record in records
-        if record.kind != "note" and not (record.while_quiet and violation is not None)
-    ]
-    outgrown = [
-        record
-        for record in responses
-        if peak_strength_cps > RENEWAL_STRENGTH_FACTOR * (record.peak_strength_cps or math.inf)
-    ]
-    disposition = find_effective_disposition(outgrown)
-    if disposition is None or disposition.disposition == "threat":
-        return responses, violation
-    violation = f"Over {RENEWAL_STRENGTH_FACTOR:g} times as strong as when it was cleared"
-    return [record for record in responses if record not in outgrown], violation
+def _get_attention_time(assessment: Assessment, opened_at: float) -> float:
+    return min((change.received_at for change in assessment.changes), default=opened_at)
 
 
-def _rank_sighting(sighting: Sighting) -> tuple[bool, bool, int]:
-    return sighting.is_active, sighting.source.merged_into is None, sighting.source.last_s
+def _describe_state(assessment: Assessment, evidence: Evidence) -> str:
+    if assessment.disposition is not None:
+        if headline := DISPOSITION_HEADLINES.get(str(assessment.disposition.disposition)):
+            return headline
+        return "Threat" if evidence.is_active else "Threat, signal lost"
+    if assessment.response is Response.ACCEPTED:
+        return "Accepted as background"
+    if (limits := evidence.match.limits) is not None:
+        return f"Known source {limits.name}" + " has left" * (not evidence.is_active)
+    return "Alarm" if evidence.is_active else "Signal lost"
+
+
+def _find_violation(
+    evidence: Evidence, records: Sequence[Record], assessment: Assessment
+) -> str | None:
+    changes = sorted(evidence.match.violations.values())
+    if not changes and assessment.disposition is None and evidence.match.limits is None:
+        changes = evidence.list_uncovered([item for item in records if item.disposition])
+    return changes[0].text if changes else None
+
+
+def _build_track(sightings: Iterable[Sighting]) -> list[TrackPoint]:
+    points = {
+        TrackPoint(item.time_s, item.x_m, item.y_m, item.radius_m)
+        for sighting in sightings
+        for item in sighting.estimates
+    }
+    track: list[TrackPoint] = []
+    for point in sorted(points):
+        if not track or math.dist(track[-1][1:3], point[1:3]) >= MIN_TRACK_STEP_M:
+            track.append(point)
+    return track

@@ -1,28 +1,39 @@
 """Inspection items. A flagged detector stays listed until an operator closes its item."""
 
 from collections.abc import Iterator
+from typing import cast
 
-from gammamesh.desk.geography import Geography
 from gammamesh.desk.incidents.operator_log import OperatorLog
-from gammamesh.desk.incidents.records import Record, RecordKind
+from gammamesh.desk.incidents.records import SYSTEM_OPERATOR, Record, RecordKind
+from gammamesh.desk.places import Places
 from gammamesh.desk.schema import InspectionCause, InspectionItem
-from gammamesh.model.status import EngineHealth
+from gammamesh.model.status import FAULT_DESCRIPTIONS, EngineHealth
 
-SYSTEM_OPERATOR = "system"
+SILENCE_TIMEOUT_S = 60.0
+"""A detector that is silent for less may only be changing its route."""
+
+CAUSE_DESCRIPTIONS: dict[InspectionCause, str] = {
+    "quarantined": "disagrees with its neighbors: a fault, or a collimated source",
+    "hot_spot": "has read high since calibration, so a source may have been there all along",
+    "silent": "sends no readings",
+    "fault": "is faulty",
+}
+RECOVERY_FINDING = "It sends readings again."
 
 
 class InspectionBoard:
     """An item's id is "<cause>.<region>.<slot>.<episode>", so all desks open the same item.
 
     A closed item is rearmed once its detector is no longer flagged; the next flag then opens the
-    next episode.
+    next episode. The item of a silent detector closes by itself when that detector returns.
     """
 
-    def __init__(self, geography: Geography, log: OperatorLog) -> None:
-        self._geography = geography
+    def __init__(self, places: Places, log: OperatorLog) -> None:
+        self._places = places
         self._log = log
         self._items: dict[str, InspectionItem] = {}
-        self._closed_ids: dict[int, set[str]] = {}
+        self._rearmable_ids: dict[int, set[str]] = {}
+        self._silence_times: dict[int, dict[str, float]] = {}
         self._handle_records(log.records)
         log.listeners.append(self._handle_records)
 
@@ -32,26 +43,45 @@ class InspectionBoard:
     def list_items(self, include_closed: bool = False) -> list[InspectionItem]:
         return [item for item in self._items.values() if include_closed or item.closed_by is None]
 
-    async def observe_health(self, region: int, health: EngineHealth) -> None:
-        flagged_ids = set(self._list_flagged_ids(region, health))
-        for item_id in sorted(flagged_ids - self._items.keys()):
-            await self._append("inspection_opened", item_id)
-        for item_id in sorted(self._closed_ids.get(region, set()) - flagged_ids):
-            await self._append("inspection_rearmed", item_id)
+    async def observe_health(self, region: int, health: EngineHealth, now: float) -> None:
+        flags = dict(self._list_flags(region, health))
+        previous_times = self._silence_times.get(region, {})
+        silence_times = self._silence_times[region] = {
+            item_id: previous_times.get(item_id, now)
+            for item_id in flags
+            if item_id.startswith("silent.")
+        }
+        records = [
+            self._build_record("inspection_opened", item_id, flags[item_id])
+            for item_id in sorted(flags.keys() - self._items.keys())
+            if item_id not in silence_times or now - silence_times[item_id] >= SILENCE_TIMEOUT_S
+        ]
+        for item_id in sorted(self._rearmable_ids.get(region, set()) - flags.keys()):
+            if self._items[item_id].closed_by is None:
+                records.append(self._build_record("inspection_closed", item_id, RECOVERY_FINDING))
+            records.append(self._build_record("inspection_rearmed", item_id, ""))
+        await self._log.merge(records)
 
-    async def _append(self, kind: RecordKind, item_id: str) -> None:
-        await self._log.append(kind, item_id, SYSTEM_OPERATOR, f"{kind}.{item_id}")
+    def _build_record(self, kind: RecordKind, item_id: str, text: str) -> Record:
+        record_id = f"{kind}.{item_id}"
+        return self._log.build_record(kind, item_id, SYSTEM_OPERATOR, record_id, text=text)
 
-    def _list_flagged_ids(self, region: int, health: EngineHealth) -> Iterator[str]:
-        detectors = self._geography.layouts[region].detectors
-        flags = (("quarantined", health.quarantined_slots), ("hot_spot", health.hot_spot_slots))
-        for cause, slots in flags:
+    def _list_flags(self, region: int, health: EngineHealth) -> Iterator[tuple[str, str]]:
+        """Yield the item id and the fault's description, which is empty if none is known."""
+        detectors = self._places.geography.layouts[region].detectors
+        faults = {slot: FAULT_DESCRIPTIONS[fault] for slot, fault in health.detector_faults}
+        for cause, slots in (
+            ("quarantined", health.quarantined_slots),
+            ("hot_spot", health.hot_spot_slots),
+            ("silent", health.silent_slots),
+            ("fault", faults.keys() - set(health.quarantined_slots)),
+        ):
             for slot in slots:
-                if detectors[slot].region == region:
+                if detectors[slot].region == region and not detectors[slot].retired:
                     episode = 1
                     while self._is_rearmed(item_id := f"{cause}.{region}.{slot}.{episode}"):
                         episode += 1
-                    yield item_id
+                    yield item_id, faults.get(slot, "") * (cause in ("quarantined", "fault"))
 
     def _is_rearmed(self, item_id: str) -> bool:
         return f"inspection_rearmed.{item_id}" in self._log.by_id
@@ -60,22 +90,30 @@ class InspectionBoard:
         for record in records:
             if record.kind.startswith("inspection_") and (item := self._build_item(record.subject)):
                 self._items[item.id] = item
-                closed_ids = self._closed_ids.setdefault(item.region, set())
+                rearmable_ids = self._rearmable_ids.setdefault(int(item.id.split(".")[1]), set())
                 if self._is_rearmed(item.id):
-                    closed_ids.discard(item.id)
-                elif item.closed_by is not None:
-                    closed_ids.add(item.id)
+                    rearmable_ids.discard(item.id)
+                elif item.closed_by is not None or item.cause == "silent":
+                    rearmable_ids.add(item.id)
 
     def _build_item(self, item_id: str) -> InspectionItem | None:
         """Return None for a peer's item that names a slot of a newer plan revision."""
         cause_name, region, slot, _ = item_id.split(".")
+        cause, geography = cast(InspectionCause, cause_name), self._places.geography
         try:
-            detector = self._geography.layouts[int(region)].detectors[int(slot)]
+            detector = geography.layouts[int(region)].detectors[int(slot)]
         except IndexError:
             return None
-        cause: InspectionCause = "hot_spot" if cause_name == "hot_spot" else "quarantined"
         records = self._log.by_subject[item_id]
-        latitude, longitude = self._geography.convert_to_degrees(detector.x_m, detector.y_m)
+        opening = self._log.find_record(item_id, "inspection_opened")
+        closing = min(
+            (record for record in records if record.kind == "inspection_closed"),
+            key=lambda record: (record.operator == SYSTEM_OPERATOR, record.created_at),
+            default=None,
+        )
+        latitude, longitude = geography.convert_to_degrees(detector.x_m, detector.y_m)
+        place = self._places.find_place(int(region), detector.x_m, detector.y_m)
+        description = (opening and opening.text) or CAUSE_DESCRIPTIONS[cause]
         return InspectionItem(
             id=item_id,
             cause=cause,
@@ -85,8 +123,10 @@ class InspectionBoard:
             y_m=detector.y_m,
             latitude=latitude,
             longitude=longitude,
+            location_text=place or f"({detector.x_m:.0f}, {detector.y_m:.0f}) m",
+            description=f"Detector {detector.id} {description}.",
             opened_at=min(record.created_at for record in records),
-            closed_by=next(
-                (record.operator for record in records if record.kind == "inspection_closed"), None
-            ),
+            closed_by=closing.operator if closing else None,
+            closed_at=closing.created_at if closing else None,
+            finding=closing.text if closing else None,
         )

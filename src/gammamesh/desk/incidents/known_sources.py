@@ -1,71 +1,215 @@
 """Registered sources, and the test of whether an incident stays within one's limits."""
 
 import math
-from collections.abc import Callable, Iterable, Sequence
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from typing import NamedTuple
 
-from gammamesh.desk.incidents.records import KnownSourceLimits, Record
+from gammamesh.desk.incidents.estimates import Estimate
+from gammamesh.desk.incidents.limits import KnownSourceLimits
+from gammamesh.desk.incidents.records import Record, list_current_records, sort_records
+from gammamesh.desk.incidents.revisions import Change, Revision, list_unseen_estimates
+from gammamesh.desk.incidents.sighting_index import SightingIndex
 from gammamesh.desk.incidents.sightings import Sighting
 from gammamesh.desk.schema import KnownSource
+from gammamesh.runtime.clock import SiteClock
 
 
-def build_known_sources(
-    registrations: Iterable[Record], revocations: Iterable[Record]
-) -> list[KnownSource]:
-    revoked_at: dict[str, float] = {}
-    for record in revocations:
-        revoked_at[record.subject] = min(
-            record.created_at, revoked_at.get(record.subject, math.inf)
+class Registration(NamedTuple):
+    """One version of a known source. It holds from `created_at` until `valid_until`."""
+
+    known_source_id: str
+    version_id: str
+    limits: KnownSourceLimits
+    seen: Revision | None
+    created_at: float
+    valid_until: float
+
+
+class Match(NamedTuple):
+    """Either `limits` explain the incident, or `violations` says by key which it exceeded."""
+
+    limits: KnownSourceLimits | None
+    violations: dict[str, Change]
+
+
+class KnownSourceRegistry:
+    """A first version has no subject; an edit has the first version's id as its subject."""
+
+    def __init__(
+        self, records: Iterable[Record], revocations: Iterable[Record], clock: SiteClock
+    ) -> None:
+        self._clock = clock
+        self.known_sources: dict[str, KnownSource] = {}
+        self._registrations: list[Registration] = []
+        versions: defaultdict[str, list[Record]] = defaultdict(list)
+        for record in sort_records(records):
+            versions[record.subject or record.id].append(record)
+        first_revocations = {item.subject: item for item in reversed(sort_records(revocations))}
+        for known_source_id, items in versions.items():
+            self._add_versions(known_source_id, items, first_revocations.get(known_source_id))
+
+    def _add_versions(
+        self, known_source_id: str, versions: list[Record], revocation: Record | None
+    ) -> None:
+        current = list_current_records(versions)[-1]
+        versions = [*(item for item in versions if item is not current), current]
+        revoked_at = revocation.created_at if revocation else math.inf
+        seen = None
+        for index, record in enumerate(versions):
+            assert record.limits is not None, "a known_source record has limits"
+            replaced_at = min((item.created_at for item in versions[index + 1 :]), default=math.inf)
+            valid_until = min(record.limits.expires_at, revoked_at, replaced_at)
+            seen = record.seen or seen
+            self._registrations.append(
+                Registration(
+                    known_source_id, record.id, record.limits, seen, record.created_at, valid_until
+                )
+            )
+        self.known_sources[known_source_id] = KnownSource(
+            id=known_source_id,
+            revision=current.id,
+            limits=self._registrations[-1].limits,
+            operator=current.operator,
+            text=current.text,
+            created_at=versions[0].created_at,
+            valid_until=self._registrations[-1].valid_until,
+            revoked_by=revocation.operator if revocation else None,
         )
-    return [
-        KnownSource(
-            id=record.id,
-            limits=record.limits,
-            operator=record.operator,
-            created_at=record.created_at,
-            valid_until=min(record.limits.expires_at, revoked_at.get(record.id, math.inf)),
+
+    def list_valid(self, unix_time: float) -> list[KnownSource]:
+        """A revocation holds at once, even if the clock of its desk is ahead."""
+        return [
+            known
+            for known in self.known_sources.values()
+            if known.valid_until > unix_time and known.revoked_by is None
+        ]
+
+    def match_incident(
+        self, sightings: Sequence[Sighting], index: SightingIndex, unix_time: float
+    ) -> Match:
+        """Test the incident's whole history, or all since the revision that was registered.
+
+        So once it has exceeded a limit, it never becomes quiet again under that version.
+        """
+        start_s, end_s = _get_interval_s(sightings)
+        opened_at, ended_at = map(self._clock.convert_site_time, (start_s, end_s))
+        violations: dict[str, dict[str, Change]] = {}
+        for registration in self._registrations:
+            is_seen = _was_seen(registration, sightings)
+            is_in_period = (
+                opened_at < registration.valid_until and registration.created_at < ended_at
+            )
+            if not (is_seen or is_in_period):
+                continue
+            estimates = _list_tested_estimates(registration, sightings)
+            if not any(_test_area(registration.limits, estimates)):
+                continue
+            found = {
+                f"{registration.version_id}.{name}": change
+                for name, change in (
+                    *self._test_period(registration, opened_at, min(unix_time, ended_at)),
+                    *_test_estimates(registration.limits, estimates),
+                    *_test_count(registration, sightings, index),
+                )
+            }
+            if not found:
+                return Match(registration.limits, {})
+            violations[registration.known_source_id] = found
+        return Match(None, {key: item for one in violations.values() for key, item in one.items()})
+
+    def _test_period(
+        self, registration: Registration, opened_at: float, present_at: float
+    ) -> Iterator[tuple[str, Change]]:
+        limits = registration.limits
+        ends = [
+            ("period", registration.valid_until, f"The registration of {limits.name} has ended")
+        ]
+        if limits.schedule is not None:
+            closed_at = limits.schedule.find_end_time(max(opened_at, registration.created_at))
+            ends.append(
+                ("hours", closed_at, f"Seen outside the hours registered for {limits.name}")
+            )
+        for name, ended_at, text in ends:
+            if ended_at <= present_at:
+                yield name, Change(self._clock.convert_unix_time(ended_at), ended_at, text)
+
+
+def _get_interval_s(sightings: Sequence[Sighting]) -> tuple[float, float]:
+    return (
+        min(item.presences[0].start_s for item in sightings),
+        max(item.end_s for item in sightings),
+    )
+
+
+def _was_seen(registration: Registration, sightings: Sequence[Sighting]) -> bool:
+    seen = registration.seen
+    return seen is not None and any(item.key in seen.sequences for item in sightings)
+
+
+def _list_tested_estimates(
+    registration: Registration, sightings: Sequence[Sighting]
+) -> list[Estimate]:
+    seen = registration.seen
+    if seen is None or not _was_seen(registration, sightings):
+        return [estimate for item in sightings for estimate in item.estimates]
+    unseen = [estimate for item in sightings for estimate in list_unseen_estimates(seen, item)]
+    return [seen.estimate, *unseen]
+
+
+def _test_area(limits: KnownSourceLimits, estimates: Sequence[Estimate]) -> list[bool]:
+    return limits.test_positions([(item.x_m, item.y_m) for item in estimates])
+
+
+def _test_estimates(
+    limits: KnownSourceLimits, estimates: Sequence[Estimate]
+) -> Iterator[tuple[str, Change]]:
+    max_cps = limits.max_strength_cps
+    is_inside = _test_area(limits, estimates)
+    outside = [item for item, inside in zip(estimates, is_inside, strict=True) if not inside]
+    too_strong = [item for item in estimates if item.saturated or item.strength_cps > max_cps]
+    for name, offending, text in (
+        ("area", outside, f"Seen outside the area registered for {limits.name}"),
+        ("strength", too_strong, f"Above the {max_cps:g} cps registered for {limits.name}"),
+    ):
+        if offending:
+            first = min(offending, key=lambda item: item.time_s)
+            yield name, Change(first.time_s, first.received_at, text)
+
+
+def _test_count(
+    registration: Registration, sightings: Sequence[Sighting], index: SightingIndex
+) -> Iterator[tuple[str, Change]]:
+    """Count the incidents in the area at each moment at which one of them opened."""
+    limits = registration.limits
+    start_s, end_s = _get_interval_s(sightings)
+    if registration.seen is not None and _was_seen(registration, sightings):
+        start_s = max(start_s, registration.seen.estimate.time_s)
+    visits = []
+    for other in map(index.list_sightings, index.list_nearby_in_time(start_s, end_s)):
+        other_start_s, other_end_s = _get_interval_s(other)
+        if other_start_s < end_s and start_s < other_end_s:
+            estimates = _list_tested_estimates(registration, other)
+            if any(_test_area(limits, estimates)):
+                received_at = min(item.opening.received_at for item in other)
+                visits.append((max(other_start_s, start_s), other_end_s, received_at))
+    for time_s, _, received_at in sorted(visits):
+        count = sum(first_s <= time_s < last_s for first_s, last_s, _ in visits)
+        if count > limits.source_count:
+            text = f"{count} sources where {limits.name} has {limits.source_count}"
+            yield "count", Change(time_s, received_at, text)
+            return
+
+
+def find_mismatch(limits: KnownSourceLimits, estimate: Estimate) -> str | None:
+    """Return why `limits` would not explain `estimate`."""
+    if not _test_area(limits, [estimate])[0]:
+        return f"The incident at ({estimate.x_m:.0f}, {estimate.y_m:.0f}) m is outside this area"
+    if estimate.saturated:
+        return "The detectors are saturated, so no strength limit can be tested"
+    if estimate.strength_cps > limits.max_strength_cps:
+        return (
+            f"The incident's {estimate.strength_cps:g} cps is above "
+            f"the limit of {limits.max_strength_cps:g} cps"
         )
-        for record in registrations
-        if record.limits is not None
-    ]
-
-
-def match_known_source(
-    known_sources: Iterable[KnownSource],
-    sightings: Sequence[Sighting],
-    list_concurrent_incidents: Callable[[], Iterable[Sequence[Sighting]]],
-    unix_time: float,
-) -> tuple[str | None, str | None]:
-    """Return (name of the known source that explains `sightings`, None), or (None, violation).
-
-    Both are None if no known source applies. The tests use the incident's whole history, so once
-    it has exceeded a limit, it never becomes quiet again under that registration.
-    """
-    opened_at = min(sighting.opened_at for sighting in sightings)
-    ended_at = max(math.inf if item.is_active else item.updated_at for item in sightings)
-    peak_cps = max(math.inf if item.was_saturated else item.peak_strength_cps for item in sightings)
-    violation = None
-    for known in known_sources:
-        limits = known.limits
-        is_in_period = opened_at < known.valid_until and known.created_at < ended_at
-        if not is_in_period or not any(_test_track(sightings, limits)):
-            continue
-        source_count = sum(any(_test_track(other, limits)) for other in list_concurrent_incidents())
-        if known.valid_until <= min(unix_time, ended_at):
-            violation = f"The registration of {limits.name} has ended"
-        elif not all(_test_track(sightings, limits)):
-            violation = f"Seen outside the area registered for {limits.name}"
-        elif peak_cps > limits.max_strength_cps:
-            violation = f"Above the {limits.max_strength_cps:g} cps registered for {limits.name}"
-        elif source_count > limits.source_count:
-            violation = f"{source_count} sources where {limits.name} has {limits.source_count}"
-        else:
-            return limits.name, None
-    return None, violation
-
-
-def _test_track(sightings: Sequence[Sighting], limits: KnownSourceLimits) -> Iterable[bool]:
-    """Yield whether each recorded position is inside the registered circle."""
-    for sighting in sightings:
-        positions = [(point.x_m, point.y_m) for point in sighting.track]
-        for position in (*positions, (sighting.source.x_m, sighting.source.y_m)):
-            yield math.dist(position, (limits.x_m, limits.y_m)) <= limits.radius_m
+    return None

@@ -1,5 +1,7 @@
 """The durable set of operator records, indexed by subject and kind."""
 
+import asyncio
+import math
 import time
 import uuid
 from collections import defaultdict
@@ -7,34 +9,48 @@ from collections.abc import Callable, Iterable
 from typing import Any
 
 from gammamesh.desk.change_signal import ChangeSignal
-from gammamesh.desk.incidents.records import Record, RecordKind
+from gammamesh.desk.incidents.records import SYSTEM_OPERATOR, Record, RecordKind, sort_records
 from gammamesh.desk.mirror.store import DeskStore
 from gammamesh.runtime.logs import log_event
 
+READER_TIMEOUT_S = 10.0
+
 
 class OperatorLog:
-    """`listeners` get each new, durable group of records.
+    """`listeners` get each new group of records once the store has taken it.
 
     An offset into `records` is valid only with the same `epoch`, which changes at each start.
+    Another desk has stored the first `replicated_count`. Hold `lock` from a check to its append.
     """
 
-    def __init__(self, store: DeskStore, desk_index: int) -> None:
+    def __init__(self, store: DeskStore, desk_index: int, records: Iterable[Record]) -> None:
         self._store = store
         self._desk_index = desk_index
         self.epoch = uuid.uuid4().hex
         self.records: list[Record] = []
+        self._offsets: dict[str, int] = {}
+        self.replicated_count = store.initial.replicated_count
+        self._confirmed_at = -math.inf
+        self.lock = asyncio.Lock()
         self.by_id: dict[str, Record] = {}
         self.by_subject: defaultdict[str, list[Record]] = defaultdict(list)
         self.by_kind: defaultdict[RecordKind, list[Record]] = defaultdict(list)
         self.changed = ChangeSignal()
         self.listeners: list[Callable[[list[Record]], None]] = []
-        self._index_records(store.initial.records)
+        self._index_records(records)
 
     async def append(
         self, kind: RecordKind, subject: str, operator: str, record_id: str | None, **fields: Any
     ) -> Record:
         """Store a record by `operator`. If `record_id` exists, return that record instead."""
-        record = Record(
+        record = self.build_record(kind, subject, operator, record_id, **fields)
+        await self.merge([record])
+        return self.by_id[record.id]
+
+    def build_record(
+        self, kind: RecordKind, subject: str, operator: str, record_id: str | None, **fields: Any
+    ) -> Record:
+        return Record(
             id=record_id or uuid.uuid4().hex,
             kind=kind,
             subject=subject,
@@ -43,11 +59,48 @@ class OperatorLog:
             desk=self._desk_index,
             **fields,
         )
-        await self.merge([record])
-        return self.by_id[record.id]
+
+    def find_record(self, subject: str, kind: RecordKind) -> Record | None:
+        """Return the oldest record of `kind` about `subject`."""
+        records = sort_records(self.by_subject.get(subject, ()))
+        return next((record for record in records if record.kind == kind), None)
+
+    @property
+    def is_durable(self) -> bool:
+        return self._store.write_error is None
+
+    @property
+    def has_recent_reader(self) -> bool:
+        """True while another desk is copying the records."""
+        return time.monotonic() - self._confirmed_at < READER_TIMEOUT_S
+
+    def is_replicated(self, record: Record) -> bool:
+        return record.desk != self._desk_index or self._offsets[record.id] < self.replicated_count
+
+    def list_unreplicated_ids(self, max_count: int) -> list[str]:
+        """Return the newest operators' records that only this desk holds."""
+        records = self.records[max(self.replicated_count, len(self.records) - max_count) :]
+        return [
+            record.id
+            for record in records
+            if record.operator != SYSTEM_OPERATOR and not self.is_replicated(record)
+        ]
+
+    async def confirm_replication(self, count: int) -> None:
+        self._confirmed_at = time.monotonic()
+        if count > self.replicated_count:
+            self.replicated_count = count
+            self.changed.notify()
+            await self._store.write_replicated_count(count)
+
+    async def wait_for_replication(self, record: Record, timeout_s: float) -> None:
+        await self.changed.wait_until(lambda: self.is_replicated(record), timeout_s)
+
+    async def wait_for_records(self, offset: int, timeout_s: float) -> None:
+        await self.changed.wait_until(lambda: len(self.records) > offset, timeout_s)
 
     async def merge(self, records: Iterable[Record]) -> None:
-        """Store those of `records` that are new. They become visible after the fsync."""
+        """Store those of `records` that are new. They become visible after the write."""
         new_records = [record for record in records if record.id not in self.by_id]
         if not new_records:
             return
@@ -65,6 +118,7 @@ class OperatorLog:
         for record in records:
             if record.id not in self.by_id:
                 self.by_id[record.id] = record
+                self._offsets[record.id] = len(self.records)
                 self.records.append(record)
                 self.by_subject[record.subject].append(record)
                 self.by_kind[record.kind].append(record)

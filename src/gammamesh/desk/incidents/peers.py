@@ -16,7 +16,10 @@ RETRY_INTERVAL_S = 1.0
 
 
 class PeerFollower:
-    """Starts from the peer's first record after either desk restarts; merging is idempotent."""
+    """Starts from the peer's first record after either desk restarts; merging is idempotent.
+
+    Each request confirms that the records before its offset are on this desk's disk.
+    """
 
     def __init__(
         self, url: str, token: str, tls_context: ssl.SSLContext | None, log: OperatorLog
@@ -47,11 +50,14 @@ class PeerFollower:
                     await asyncio.sleep(RETRY_INTERVAL_S)
 
     async def _copy_next_page(self, previous: RecordPage) -> RecordPage:
+        parameters = {"epoch": previous.epoch, "offset": previous.offset, "wait_s": WAIT_S}
+        if self._log.is_durable:
+            parameters["stored_by"] = self._log.epoch
         body = await self._client.send_request(
             "GET",
             self.url.rstrip("/") + "/api/records",
             headers=self._headers,
-            params={"epoch": previous.epoch, "offset": previous.offset, "wait_s": WAIT_S},
+            params=parameters,
         )
         page = msgspec.json.decode(body, type=RecordPage)
         await self._log.merge(page.records)

@@ -1,9 +1,14 @@
 """Operator records: immutable, append-only, and merged between desks by set union."""
 
 from collections.abc import Iterable
-from typing import Annotated, Literal, get_args
+from typing import Literal, get_args
 
-from msgspec import Meta, Struct
+from msgspec import Struct
+
+from gammamesh.desk.incidents.limits import KnownSourceLimits
+from gammamesh.desk.incidents.revisions import Revision
+from gammamesh.desk.incidents.text import Name, Text
+from gammamesh.model.decision import Acceptance
 
 RecordKind = Literal[
     "acknowledgement",
@@ -15,37 +20,32 @@ RecordKind = Literal[
     "inspection_closed",
     "inspection_rearmed",
     "handover",
+    "acceptance",
+    "outage_acknowledgement",
+    "login",
 ]
 Disposition = Literal["false", "innocent", "resolved", "threat"]
 """In order of severity. `resolved` is a threat that has been dealt with."""
 
-# Both patterns exclude the control characters that XML 1.0 or a terminal cannot carry as text.
-Name = Annotated[
-    str, Meta(max_length=80, pattern=r"^(?=.*\S)[^\x00-\x1f\x7f-\x9f\ufffe\uffff]+(?!\n)$")
-]
-Text = Annotated[
-    str, Meta(max_length=4000, pattern=r"^[^\x00-\x08\x0b-\x1f\x7f-\x9f\ufffe\uffff]*$")
-]
-Coordinate = Annotated[float, Meta(ge=-1e8, le=1e8)]
+Role = Literal["viewer", "operator", "admin"]
+"""Each role may do all that the earlier ones may."""
+
+SYSTEM_OPERATOR = "system"
 
 
-class KnownSourceLimits(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """`expires_at` is Unix time. `source_count` is the number of simultaneous sources allowed."""
-
+class LoginGrant(Struct, frozen=True, kw_only=True):
     name: Name
-    x_m: Coordinate
-    y_m: Coordinate
-    radius_m: Annotated[float, Meta(gt=0, le=500)]
-    max_strength_cps: Annotated[float, Meta(gt=0, le=1e9)]
-    expires_at: Annotated[float, Meta(gt=0, le=1e11)]
-    source_count: Annotated[int, Meta(ge=1, le=20)] = 1
+    role: Role
+    token_sha256: str
 
 
 class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
-    """`subject` is an incident, a known source or an inspection item. `created_at` is Unix time.
+    """`subject` is the id of what the record is about. `created_at` is Unix time.
 
-    `supersedes` lists the dispositions that the author's desk held. `while_quiet` (it matched a
-    known source) and `peak_strength_cps` describe the incident as the operator saw it.
+    `login` is the id of the author's personal login. `seen` is the revision of the incident that
+    the author saw; a response covers nothing else. `supersedes` lists the dispositions, or the
+    versions of a known source, that this record replaces. Only records of release 0.1.0 have
+    `while_quiet` and `peak_strength_cps`, from which `migration.py` derives their `seen`.
     """
 
     id: str
@@ -55,19 +55,34 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
     created_at: float
     desk: int
     text: Text = ""
+    login: str | None = None
+    seen: Revision | None = None
     disposition: Disposition | None = None
     supersedes: tuple[str, ...] = ()
+    limits: KnownSourceLimits | None = None
+    acceptance: Acceptance | None = None
+    regions: tuple[int, ...] = ()
+    grant: LoginGrant | None = None
     while_quiet: bool = False
     peak_strength_cps: float | None = None
-    limits: KnownSourceLimits | None = None
 
 
-def find_effective_disposition(records: Iterable[Record]) -> Record | None:
-    """Return the disposition in force. Of concurrent ones, the most severe wins; no clock does."""
-    dispositions = [record for record in records if record.disposition is not None]
-    superseded_ids = {record_id for record in dispositions for record_id in record.supersedes}
+def sort_records(records: Iterable[Record]) -> list[Record]:
+    """Return `records` oldest first, in the same order on every desk."""
+    return sorted(records, key=lambda record: (record.created_at, record.id))
+
+
+def list_current_records(records: Iterable[Record]) -> list[Record]:
+    """Return those of `records` that none of them supersedes, oldest first."""
+    ordered = sort_records(records)
+    superseded_ids = {record_id for record in ordered for record_id in record.supersedes}
+    return [record for record in ordered if record.id not in superseded_ids]
+
+
+def find_most_severe(dispositions: Iterable[Record]) -> Record | None:
+    """Of concurrent dispositions the most severe wins; no clock does."""
     return max(
-        (record for record in dispositions if record.id not in superseded_ids),
+        dispositions,
         key=lambda record: (get_args(Disposition).index(record.disposition), record.id),
         default=None,
     )

@@ -6,14 +6,23 @@ different orders still reach the same sightings.
 
 import math
 from collections.abc import Iterator, Mapping
-from typing import NamedTuple
 
 from msgspec import Struct, structs
 
+from gammamesh.desk.incidents.estimates import (
+    MOTION_TIMEOUT_S,
+    Estimate,
+    compute_distance_m,
+    is_displaced,
+    is_reachable,
+    remove_least_detour,
+)
 from gammamesh.model.decision import Decision, Source
 
-MAX_TRACK_POINT_COUNT = 128
-MIN_TRACK_STEP_M = 3.0
+MAX_ESTIMATE_COUNT = 128
+UPDATE_DISTANCE_M = 25.0
+UPDATE_STRENGTH_FACTOR = 2.0
+ANCHOR_REFINEMENT_FACTOR = 0.7
 
 
 class Receipt(Struct, frozen=True, array_like=True):
@@ -24,31 +33,65 @@ class Receipt(Struct, frozen=True, array_like=True):
     received_at: float
 
 
-class TrackPoint(NamedTuple):
-    time_s: int
-    x_m: float
-    y_m: float
-    radius_m: float
+class Presence(Struct, frozen=True, kw_only=True):
+    """A run of decisions that list the incident. `end_sequence` is the first that omits it."""
+
+    first: Estimate
+    start_s: int
+    end_s: float = math.inf
+    end_sequence: int | None = None
+
+
+class Motion(Struct, frozen=True, kw_only=True):
+    """`anchor` is the position of the last displacement, the `step_count`th of a continuous track.
+
+    `jump` is the last displacement that began from rest, or that no vehicle could make.
+    """
+
+    anchor: Estimate
+    step_count: int = 0
+    jump: Estimate | None = None
 
 
 class Sighting(Struct, frozen=True, kw_only=True):
-    """`source` is from decision `last_sequence`. `ended_s` is when a decision omitted it."""
+    """`source` is from decision `last_sequence`, and is the last of `estimates`.
+
+    `announced` is the last estimate that differed enough from its predecessor for a notice.
+    `acceptance_key` names the acceptance whose decision ended the sighting.
+    """
 
     region: int
     source: Source
-    ended_s: int | None
-    first_sequence: int
     last_sequence: int
     first_s: int
-    opened_at: float
     updated_at: float
     peak_strength_cps: float
-    was_saturated: bool
-    track: tuple[TrackPoint, ...]
+    estimates: tuple[Estimate, ...]
+    presences: tuple[Presence, ...]
+    motion: Motion
+    announced: Estimate
+    acceptance_key: int | None = None
+
+    @property
+    def key(self) -> str:
+        return f"{self.source.incident}@{self.region}"
 
     @property
     def is_active(self) -> bool:
-        return self.ended_s is None
+        return self.presences[-1].end_sequence is None
+
+    @property
+    def end_s(self) -> float:
+        return self.presences[-1].end_s
+
+    @property
+    def opening(self) -> Estimate:
+        return self.presences[0].first
+
+    @property
+    def newest_sequence(self) -> int:
+        """The last decision about the incident, which may be the one that omitted it."""
+        return self.presences[-1].end_sequence or self.last_sequence
 
 
 def update_sightings(sightings: Mapping[str, Sighting], receipt: Receipt) -> Iterator[Sighting]:
@@ -56,60 +99,90 @@ def update_sightings(sightings: Mapping[str, Sighting], receipt: Receipt) -> Ite
     listed_incidents = {source.incident for source in receipt.decision.sources}
     for incident, sighting in sightings.items():
         if sighting.is_active and incident not in listed_incidents:
-            yield structs.replace(
-                sighting, ended_s=receipt.decision.time_s, updated_at=receipt.received_at
-            )
+            yield _end_sighting(sighting, receipt)
     for source in receipt.decision.sources:
         yield _extend_sighting(sightings.get(source.incident), source, receipt)
 
 
+def _end_sighting(sighting: Sighting, receipt: Receipt) -> Sighting:
+    decision, source = receipt.decision, sighting.source
+    acceptance_key = None
+    if (acceptance := decision.acceptance) is not None and not acceptance.is_revoked:
+        distance_m = math.hypot(acceptance.x_m - source.x_m, acceptance.y_m - source.y_m)
+        if distance_m <= acceptance.radius_m + source.radius_m:
+            acceptance_key = acceptance.key
+    presence = structs.replace(
+        sighting.presences[-1], end_s=decision.time_s, end_sequence=decision.sequence
+    )
+    return structs.replace(
+        sighting,
+        updated_at=receipt.received_at,
+        presences=(*sighting.presences[:-1], presence),
+        acceptance_key=acceptance_key,
+    )
+
+
 def _extend_sighting(previous: Sighting | None, source: Source, receipt: Receipt) -> Sighting:
     decision = receipt.decision
-    point = TrackPoint(source.last_s, source.x_m, source.y_m, source.radius_m)
+    estimate = Estimate.from_source(source, decision.sequence, receipt.received_at)
     sighting = Sighting(
         region=decision.region,
         source=source,
-        ended_s=None,
-        first_sequence=decision.sequence,
         last_sequence=decision.sequence,
         first_s=source.first_s,
-        opened_at=receipt.received_at,
         updated_at=receipt.received_at,
         peak_strength_cps=source.strength_cps,
-        was_saturated=source.saturated,
-        track=(point,),
+        estimates=(estimate,),
+        presences=(Presence(first=estimate, start_s=decision.time_s),),
+        motion=Motion(anchor=estimate),
+        announced=estimate,
     )
     if previous is None:
         return sighting
+    source = structs.replace(source, merged_into=source.merged_into or previous.source.merged_into)
+    if previous.is_active and source == previous.source:
+        return structs.replace(previous, last_sequence=decision.sequence)
+    estimates = (*previous.estimates, estimate)
+    if len(estimates) > MAX_ESTIMATE_COUNT:
+        estimates = remove_least_detour(estimates)
+    sighting = structs.replace(
+        sighting,
+        source=source,
+        first_s=min(previous.first_s, source.first_s),
+        peak_strength_cps=max(previous.peak_strength_cps, source.strength_cps),
+        estimates=estimates,
+    )
+    if not previous.is_active:
+        return structs.replace(
+            sighting,
+            presences=previous.presences + sighting.presences,
+            motion=Motion(anchor=estimate, jump=previous.motion.jump),
+        )
+    is_update_due = _is_update_due(previous.announced, estimate)
     return structs.replace(
         sighting,
-        source=structs.replace(
-            source, merged_into=source.merged_into or previous.source.merged_into
-        ),
-        first_sequence=previous.first_sequence,
-        first_s=min(previous.first_s, source.first_s),
-        opened_at=previous.opened_at,
-        peak_strength_cps=max(previous.peak_strength_cps, source.strength_cps),
-        was_saturated=previous.was_saturated or source.saturated,
-        track=_extend_track(previous.track, point),
+        presences=previous.presences,
+        motion=_advance_motion(previous.motion, previous.estimates[-1], estimate),
+        announced=estimate if is_update_due else previous.announced,
     )
 
 
-def _extend_track(track: tuple[TrackPoint, ...], point: TrackPoint) -> tuple[TrackPoint, ...]:
-    """Append `point` if it moved. A full track loses the point with the smallest detour."""
-    if _get_distance_m(track[-1], point) < MIN_TRACK_STEP_M:
-        return track
-    points = [*track, point]
-    if len(points) > MAX_TRACK_POINT_COUNT:
-        detours_m = [
-            _get_distance_m(before, middle)
-            + _get_distance_m(middle, after)
-            - _get_distance_m(before, after)
-            for before, middle, after in zip(points, points[1:], points[2:], strict=False)
-        ]
-        del points[1 + detours_m.index(min(detours_m))]
-    return tuple(points)
+def _advance_motion(motion: Motion, previous: Estimate, estimate: Estimate) -> Motion:
+    anchor = motion.anchor
+    if not is_displaced(anchor, estimate):
+        if estimate.radius_m >= ANCHOR_REFINEMENT_FACTOR * anchor.radius_m:
+            return motion
+        return structs.replace(motion, anchor=structs.replace(estimate, time_s=anchor.time_s))
+    if estimate.time_s - anchor.time_s <= MOTION_TIMEOUT_S and is_reachable(previous, estimate):
+        return structs.replace(motion, anchor=estimate, step_count=motion.step_count + 1)
+    return Motion(anchor=estimate, step_count=1, jump=estimate)
 
 
-def _get_distance_m(first: TrackPoint, second: TrackPoint) -> float:
-    return math.hypot(first.x_m - second.x_m, first.y_m - second.y_m)
+def _is_update_due(announced: Estimate, estimate: Estimate) -> bool:
+    weaker_cps, stronger_cps = sorted((announced.strength_cps, estimate.strength_cps))
+    return (
+        compute_distance_m(announced, estimate) > UPDATE_DISTANCE_M
+        or stronger_cps > UPDATE_STRENGTH_FACTOR * weaker_cps
+        or announced.radius_m > UPDATE_DISTANCE_M + estimate.radius_m
+        or announced.saturated != estimate.saturated
+    )

@@ -2,114 +2,180 @@
 
 import asyncio
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Mapping
 
 from gammamesh.desk.change_signal import ChangeSignal
-from gammamesh.desk.incidents.board import IncidentBoard
-from gammamesh.desk.incidents.known_sources import build_known_sources
+from gammamesh.desk.incidents.acceptances import AcceptanceRegistry
+from gammamesh.desk.incidents.board import Entry, IncidentBoard
+from gammamesh.desk.incidents.known_sources import KnownSourceRegistry
 from gammamesh.desk.incidents.operator_log import OperatorLog
 from gammamesh.desk.incidents.records import Record
+from gammamesh.desk.incidents.revisions import REGION_HANDOVER_S
 from gammamesh.desk.incidents.sightings import Sighting
 from gammamesh.desk.outputs.notices import Outbox
-from gammamesh.desk.schema import Incident, KnownSource
-from gammamesh.runtime.logs import log_event
-from gammamesh.storage.errors import StorageError
+from gammamesh.desk.places import Places
+from gammamesh.model.decision import Acceptance
+from gammamesh.runtime.clock import SiteClock
 
 TICK_INTERVAL_S = 0.5
-REGION_HANDOVER_S = 5.0
-"""A moving source may reach its next region's log this long after it left the last one's."""
+RENEWAL_CHECK_INTERVAL_S = 60.0
+HISTORY_AGE_S = 300.0
+"""Evidence older than this is history, which a desk that refills an empty disk does not repeat."""
 
 
 class IncidentSupervisor:
-    """`changed` fires on every decision and record. `speed` scales all delays."""
+    """`changed` fires on every decision, record and change of an incident."""
+
+    known_sources: KnownSourceRegistry
+    acceptances: AcceptanceRegistry
 
     def __init__(
         self,
         board: IncidentBoard,
         log: OperatorLog,
         outbox: Outbox,
-        escalation_s: float,
-        speed: float,
+        logged_acceptances: Mapping[tuple[int, int], Acceptance],
+        places: Places,
+        clock: SiteClock,
+        is_catching_up: Callable[[int], bool],
     ) -> None:
         self._board = board
         self._log = log
         self._outbox = outbox
-        self._escalation_s = escalation_s / speed
-        self._handover_s = REGION_HANDOVER_S / speed
-        self._started_at = time.time()
+        self._logged_acceptances = logged_acceptances
+        self._places = places
+        self._clock = clock
+        self._is_catching_up = is_catching_up
+        self._escalation_s = outbox.escalation_s
         self._unannounced_ids: set[str] = set()
         self._outbox_lock = asyncio.Lock()
-        self._deadlines: dict[str, float] = {}
-        self.known_sources: list[KnownSource] = []
+        self._renewal_time = time.monotonic()
         self.changed = ChangeSignal()
-        board.mark_escalated(
-            notice.incident for notice in outbox.notices.values() if notice.event == "escalated"
-        )
+        self._index_known_sources()
+        self._index_acceptances()
+        self._deadlines: dict[str, float] = {}
+        self._refresh_board()
+        # Deadlines are monotonic. Only the wait before a restart is taken from the wall clock.
+        self._deadlines = {
+            item.incident: time.monotonic()
+            + self._escalation_s
+            - max(0.0, time.time() - item.attention_at)
+            for item in board.open_incidents.values()
+            if item.attention_at is not None
+        }
         log.listeners.append(self._handle_records)
-        self._handle_records([])
 
     def handle_sightings(self, sightings: Iterable[Sighting]) -> None:
         self._board.add_sightings(sightings)
+        if self._indexed_acceptances != self._logged_acceptances:
+            self._index_acceptances()
         self._refresh_board()
         self.changed.notify()
-
-    def list_valid_known_sources(self) -> list[KnownSource]:
-        return [known for known in self.known_sources if known.valid_until > time.time()]
 
     def _handle_records(self, records: list[Record]) -> None:
-        by_kind = self._log.by_kind
-        self.known_sources = build_known_sources(by_kind["known_source"], by_kind["revocation"])
         self._board.invalidate(record.subject for record in records)
-        if any(record.kind in ("known_source", "revocation") for record in records):
+        kinds = {record.kind for record in records}
+        if not kinds.isdisjoint(("known_source", "revocation")):
+            self._index_known_sources()
+            # A peer's record may arrive long after it was made, and concerns all since then.
+            first_s = self._clock.convert_unix_time(min(item.created_at for item in records))
+            self._board.invalidate(self._board.index.list_nearby_in_time(first_s, float("inf")))
             self._board.invalidate(self._board.open_incidents)
+            seen_keys = (key for item in records if item.seen for key in item.seen.sequences)
+            self._board.invalidate(key.rpartition("@")[0] for key in seen_keys)
+        if not kinds.isdisjoint(("acceptance", "revocation")):
+            self._index_acceptances()
         self._refresh_board()
         self.changed.notify()
 
-    def _refresh_board(self) -> None:
-        incidents = self._board.refresh(self.known_sources, time.time())
-        self._unannounced_ids.update(incident.incident for incident in incidents)
+    def _index_known_sources(self) -> None:
+        by_kind = self._log.by_kind
+        self.known_sources = KnownSourceRegistry(
+            by_kind["known_source"], by_kind["revocation"], self._clock
+        )
+
+    def _index_acceptances(self) -> None:
+        by_kind = self._log.by_kind
+        self._indexed_acceptances = dict(self._logged_acceptances)
+        self.acceptances = AcceptanceRegistry(
+            by_kind["acceptance"],
+            by_kind["revocation"],
+            self._logged_acceptances,
+            self._places,
+            self._clock,
+        )
+        self._board.invalidate(item.subject for item in self.acceptances.backgrounds.values())
+        entries = self._board.entries
+        self._board.invalidate(key for key, entry in entries.items() if entry.incident.acceptance)
+
+    def _refresh_board(self) -> bool:
+        changed_ids = self._board.refresh(self.known_sources, self.acceptances, time.time())
+        self._unannounced_ids.update(changed_ids)
+        for incident_id in changed_ids:
+            if not self._board.entries[incident_id].incident.needs_attention:
+                self._deadlines.pop(incident_id, None)
+        return bool(changed_ids)
 
     async def run(self) -> None:
         while True:
             revision = self.changed.revision
-            self._refresh_board()
-            try:
-                await self.announce_changes()
-                await self._escalate_overdue()
-            except StorageError as error:
-                log_event("notice_write_failed", error=str(error))
+            await self.update_incidents()
             await self.changed.wait_for_change(revision, TICK_INTERVAL_S)
 
-    async def announce_changes(self) -> None:
-        for incident_id in sorted(self._unannounced_ids):
-            incident = self._board.incidents.get(incident_id)
-            if incident is not None:
-                if self._may_be_in_handover(incident):
-                    continue
-                async with self._outbox_lock:
-                    await self._outbox.announce_changes(incident)
-            if incident is self._board.incidents.get(incident_id):
-                self._unannounced_ids.discard(incident_id)
+    async def update_incidents(self) -> None:
+        """Apply what time alone changes: escalations, expiries and the renewal of notices."""
+        self._escalate_overdue()
+        if self._refresh_board():
+            self.changed.notify()
+        if time.monotonic() >= self._renewal_time:
+            self._renewal_time = time.monotonic() + RENEWAL_CHECK_INTERVAL_S
+            self._unannounced_ids.update(self._board.open_incidents)
+        await self.announce_changes()
 
-    def _may_be_in_handover(self, incident: Incident) -> bool:
-        previous = self._outbox.find_latest_notice(incident.incident)
+    async def announce_changes(self) -> None:
+        async with self._outbox_lock:
+            for incident_id in sorted(self._unannounced_ids):
+                entry = self._board.entries.get(incident_id)
+                if entry is not None and self._may_change_soon(entry):
+                    continue
+                self._unannounced_ids.discard(incident_id)
+                if entry is not None and not self._is_closed_history(entry):
+                    await self._outbox.announce_changes(entry)
+
+    def _may_change_soon(self, entry: Entry) -> bool:
+        """Return true during a possible handover between regions, or the replay of an old log."""
+        incident = entry.incident
+        if self._is_history(entry) and any(map(self._is_catching_up, incident.regions)):
+            return True
         return (
-            (incident.state, incident.disposition) == ("signal_lost", None)
-            and previous is not None
-            and 0 <= time.time() - incident.updated_at < self._handover_s
+            not entry.evidence.is_active
+            and self._outbox.is_only_loss_due(entry)
+            and 0 <= time.time() - incident.updated_at < REGION_HANDOVER_S / self._clock.speed
         )
 
-    async def _escalate_overdue(self) -> None:
-        """Deadlines are monotonic. Only the wait before a restart is taken from the wall clock."""
+    def _is_closed_history(self, entry: Entry) -> bool:
+        """Return true if another desk, or this one before a migration, has announced its end."""
+        previous = self._outbox.find_latest_notice(entry.incident.incident)
+        is_unannounced = previous is None and self._is_history(entry)
+        is_migrated = previous is not None and previous.summary is None
+        is_recent = any(self._is_recent(item.created_at) for item in entry.incident.records)
+        return (
+            entry.incident.state == "closed" and (is_unannounced or is_migrated) and not is_recent
+        )
+
+    def _is_history(self, entry: Entry) -> bool:
+        return not self._is_recent(self._clock.convert_site_time(entry.incident.last_s))
+
+    def _is_recent(self, unix_time: float) -> bool:
+        return time.time() - unix_time < HISTORY_AGE_S
+
+    def _escalate_overdue(self) -> None:
         now = time.monotonic()
-        waiting = [item for item in self._board.open_incidents.values() if item.needs_attention]
         self._deadlines = {
-            incident.incident: self._deadlines.get(incident.incident)
-            or now + self._escalation_s - max(0.0, self._started_at - incident.opened_at)
-            for incident in waiting
+            item.incident: self._deadlines.get(item.incident, now + self._escalation_s)
+            for item in self._board.open_incidents.values()
+            if item.attention == "alarm"
         }
-        for incident in waiting:
-            if self._deadlines[incident.incident] <= now:
-                async with self._outbox_lock:
-                    await self._outbox.announce_escalation(incident)
-                self._board.mark_escalated([incident.incident])
+        for incident_id, deadline in self._deadlines.items():
+            if deadline <= now:
+                self._board.mark_escalated(incident_id)

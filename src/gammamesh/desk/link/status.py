@@ -49,7 +49,8 @@ class RegionStatus(Struct, frozen=True, kw_only=True, gc=False):
 
     `health` is the last that a leader sent, however old. `repair_backlogs` lists only replicas
     whose archives are incomplete. `excluded_strength_cps` is None unless the leader confirmed it.
-    `cause` is None unless the verdict is undecided.
+    `cause` is None unless the verdict is undecided. `answering_ranks` have reported lately; all
+    replicas are polled only while the status is unconfirmed.
     """
 
     verdict: Verdict
@@ -62,6 +63,7 @@ class RegionStatus(Struct, frozen=True, kw_only=True, gc=False):
     repair_backlogs: tuple[RepairBacklog, ...]
     excluded_strength_cps: float | None = None
     cause: Cause | None = None
+    answering_ranks: tuple[int, ...] = ()
 
 
 class Waiter(NamedTuple):
@@ -87,6 +89,7 @@ class StatusTracker:
         self._is_leader_reachable = False
         self._poll_id = self.confirmed_poll_id = 0
         self._poll_times: dict[int, float] = {}
+        self._report_times: dict[int, float] = {}
         self._polled_at = self._confirmed_at = self._heard_at = self._evidence_at = -math.inf
         self._lossy_until = -math.inf
         self._has_fresh_evidence = False
@@ -124,6 +127,9 @@ class StatusTracker:
             repair_backlogs=self.repair_backlogs,
             excluded_strength_cps=excluded_strength_cps,
             cause=cause,
+            answering_ranks=tuple(
+                rank for rank, at in self._report_times.items() if now - at < REACHABLE_TIMEOUT_S
+            ),
         )
 
     def observe_decision(self, decision: Decision, now: float) -> None:
@@ -144,7 +150,7 @@ class StatusTracker:
     def receive_report(self, rank: int, report: Report, now: float) -> None:
         verdict, reason = get_member(VERDICTS, report.verdict), get_member(REASONS, report.reason)
         excluded_strength_cps, cause = decode_limit(report.limit), get_member(CAUSES, report.cause)
-        self._heard_at = now
+        self._heard_at = self._report_times[rank] = now
         self.newest_sequence = max(self.newest_sequence, report.sequence)
         age_s = math.inf if report.evidence_age_ds is None else report.evidence_age_ds / 10
         polled_at = self._poll_times.get(report.confirmed_poll_id)

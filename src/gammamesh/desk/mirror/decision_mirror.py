@@ -1,4 +1,8 @@
-"""The desk's copy of every decision log. Readers see a decision only after its fsync."""
+"""The desk's copy of every decision log. Readers see a decision only after its fsync.
+
+If the disk fails, they see it all the same: its region has committed it, and sends it again to a
+desk that restarts without it.
+"""
 
 import asyncio
 import contextlib
@@ -17,17 +21,17 @@ from gammamesh.desk.mirror.store import DeskStore
 from gammamesh.model.decision import Decision
 from gammamesh.model.reading import LogPosition
 from gammamesh.model.record import build_decision_record
-from gammamesh.runtime.logs import log_event
-from gammamesh.storage.errors import StorageError
 
 RECENT_DECISION_COUNT = 4
 PAGE_SIZE = 200
 WITNESS_FLUSH_INTERVAL_S = 1.0
-RETRY_INTERVAL_S = 1.0
 
 
 class Mirror:
-    """The DeskLink's listener. `handle_sightings` runs as their decisions are published."""
+    """The DeskLink's listener. `handle_sightings` runs as decisions are published.
+
+    `acceptances` holds the last logged state of each (region, key).
+    """
 
     def __init__(
         self,
@@ -43,7 +47,7 @@ class Mirror:
         regions = range(len(geography.layouts))
         self.sequences = create_cursor(len(regions))
         self.changed = ChangeSignal()
-        self.storage_error: str | None = None
+        self.acceptances = dict(store.initial.acceptances)
         self._recent = [deque[Receipt](maxlen=RECENT_DECISION_COUNT) for _ in regions]
         self._recent_json: list[dict[int, bytes]] = [{} for _ in regions]
         self._sightings: list[dict[str, Sighting]] = [{} for _ in regions]
@@ -52,7 +56,7 @@ class Mirror:
         self._has_receipts = asyncio.Event()
         self._received_count = 0
         self._published_count = 0
-        self._publish(store.initial.latest_receipts, store.initial.sightings)
+        self._index(store.initial.latest_receipts, store.initial.sightings)
 
     def handle_decision(self, decision: Decision, now: float) -> None:
         self._pending_receipts.append(Receipt(decision, round(self._read_clock(), 3), time.time()))
@@ -69,12 +73,7 @@ class Mirror:
                 async with asyncio.timeout(WITNESS_FLUSH_INTERVAL_S):
                     await self._has_receipts.wait()
             self._has_receipts.clear()
-            try:
-                await self._commit_pending()
-            except StorageError as error:
-                log_event("mirror_write_failed", error=str(error))
-                self.storage_error = str(error)
-                await asyncio.sleep(RETRY_INTERVAL_S)
+            await self._commit_pending()
 
     async def _commit_pending(self) -> None:
         receipts, witnesses = list(self._pending_receipts), dict(self._pending_witnesses)
@@ -88,31 +87,29 @@ class Mirror:
                 changed[sighting.source.incident] = sighting
         sightings = [sighting for changed in changes.values() for sighting in changed.values()]
         await self._store.append_decisions(receipts, sightings, witnesses)
-        self.storage_error = None
         del self._pending_receipts[: len(receipts)]
         self._pending_witnesses = dict(self._pending_witnesses.items() - witnesses.items())
         if receipts:
             self._published_count += len(receipts)
-            self._publish(receipts, sightings)
+            self._index(receipts, sightings)
+            self._handle_sightings(sightings)
+            self.changed.notify()
 
-    def _publish(self, receipts: list[Receipt], sightings: list[Sighting]) -> None:
+    def _index(self, receipts: list[Receipt], sightings: list[Sighting]) -> None:
         for receipt in receipts:
             region, sequence = receipt.decision.region, receipt.decision.sequence
             self.sequences[region] = sequence
             self._recent[region].append(receipt)
+            if (acceptance := receipt.decision.acceptance) is not None:
+                self.acceptances[region, acceptance.key] = acceptance
             self._recent_json[region].pop(sequence - RECENT_DECISION_COUNT, None)
         for sighting in sightings:
             self._sightings[sighting.region][sighting.source.incident] = sighting
-        self._handle_sightings(sightings)
-        self.changed.notify()
 
     async def wait_for_commit(self, timeout_s: float = 0.5) -> None:
         """Return once every decision received so far is published, or after `timeout_s`."""
-        received_count, deadline = self._received_count, time.monotonic() + timeout_s
-        while self._published_count < received_count and self.storage_error is None:
-            if (remaining_s := deadline - time.monotonic()) <= 0:
-                return
-            await self.changed.wait_for_change(self.changed.revision, remaining_s)
+        received_count = self._received_count
+        await self.changed.wait_until(lambda: self._published_count >= received_count, timeout_s)
 
     def get_latest_decision(self, region: int) -> Decision | None:
         recent = self._recent[region]

@@ -16,14 +16,22 @@ from gammamesh.desk.link.station import DeskLink
 from gammamesh.desk.link.status import CONFIRMATION_LIFETIME_S, RegionStatus
 from gammamesh.desk.mirror.cursor import Cursor
 from gammamesh.desk.mirror.decision_mirror import Mirror
+from gammamesh.desk.mirror.outages import (
+    UNCONFIRMED_REASONS,
+    OutageTracker,
+    is_gap_over,
+    select_cause,
+)
 from gammamesh.desk.schema import RegionStatusRecord
-from gammamesh.model.decision import Decision, Reason, Verdict
+from gammamesh.model.decision import Cause, Decision, Reason, Verdict
+from gammamesh.model.limit import round_limit
 from gammamesh.model.plan import DeskPlan
 from gammamesh.model.status import EngineHealth
 from gammamesh.runtime.clock import SiteClock
 
 SNAPSHOT_LIFETIME_S = 0.2
-STATE_CODES = {state: code for code, state in enumerate(itertools.product(Verdict, Reason))}
+STATES = itertools.product(Verdict, Reason, (None, *Cause), (False, True))
+STATE_CODES = {state: code for code, state in enumerate(STATES)}
 
 
 @dataclass(eq=False)
@@ -41,7 +49,8 @@ class StatusSnapshot:
 
     @functools.cached_property
     def state_codes(self) -> NDArray[np.int64]:
-        return np.array([STATE_CODES[item.verdict, item.reason] for item in self.statuses])
+        states = ((s.verdict, s.reason, s.cause, s.is_unwatched) for s in self.statuses)
+        return np.array([STATE_CODES[state] for state in states])
 
 
 class StatusBoard:
@@ -58,6 +67,7 @@ class StatusBoard:
         self._mirror = mirror
         self._clock = clock
         self._wake_link = wake_link
+        self.outages = OutageTracker(clock.get_now())
         self._snapshot = StatusSnapshot([], mirror.sequences.copy(), -math.inf)
 
     async def read_status(self, region: int) -> RegionStatusRecord:
@@ -76,7 +86,13 @@ class StatusBoard:
         status = await future
         record = await self.read_status(region)
         if status.verdict is Verdict.UNDECIDED and record.verdict is not Verdict.UNDECIDED:
-            return msgspec.structs.replace(record, verdict=status.verdict, reason=status.reason)
+            return msgspec.structs.replace(
+                record,
+                verdict=status.verdict,
+                reason=status.reason,
+                cause=select_cause(status, status.reason),
+                excluded_strength_cps=round_limit(status.excluded_strength_cps),
+            )
         return record
 
     async def read_snapshot(self) -> StatusSnapshot:
@@ -110,16 +126,23 @@ class StatusBoard:
         decision = self._mirror.get_latest_decision(region)
         sequence = decision.sequence if decision else 0
         verdict, reason = status.verdict, status.reason
-        if status.sequence != sequence:
+        decision_age_s = self._clock.read_site_time() - decision.time_s if decision else 0.0
+        is_unwatched = self.outages.observe_status(region, status, decision, decision_age_s, now)
+        is_current = status.sequence == sequence
+        if not is_current:
             verdict, reason = Verdict.UNDECIDED, Reason.CATCHING_UP
+        elif is_gap_over(status, decision, decision_age_s):
+            reason = Reason.GATHERING_EVIDENCE
         evidence_age_s = status.evidence_age_s
         if evidence_age_s is None and decision is not None:
             # No report since this desk started: the last decision bounds the age from above.
-            evidence_age_s = max(0.0, self._clock.read_site_time() - decision.time_s - 1)
+            evidence_age_s = max(0.0, decision_age_s - 1)
         sources = decision.sources if decision else ()
         leader_rank = status.leader_rank
         coverage: Decision | EngineHealth = decision or EngineHealth()
-        if status.health is not None and leader_rank is not None:
+        if is_unwatched or status.reason in UNCONFIRMED_REASONS:
+            coverage = EngineHealth()
+        elif status.health is not None and leader_rank is not None:
             # A clear status never claims more area than its decision spoke for.
             engine = status.health.engine
             if verdict is not Verdict.CLEAR or engine.covered_fraction < coverage.covered_fraction:
@@ -138,6 +161,9 @@ class StatusBoard:
             leader=None if leader_rank is None else self._plan.node_names[region][leader_rank],
             bounds_m=self._plan.layouts[region].bounds_m,
             suspect_m=decision.suspect_m if decision else None,
+            cause=select_cause(status, reason) if verdict is Verdict.UNDECIDED else None,
+            excluded_strength_cps=round_limit(status.excluded_strength_cps) if is_current else None,
+            is_unwatched=is_unwatched,
         )
 
 

@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import sqlite3
 import zlib
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -11,43 +13,41 @@ from typing import Any, NamedTuple, TypeVar
 import msgspec
 
 from gammamesh.desk.incidents.records import Record
-from gammamesh.desk.incidents.sightings import Receipt, Sighting
+from gammamesh.desk.incidents.sightings import Receipt, Sighting, update_sightings
+from gammamesh.desk.outputs.summary import Notice
+from gammamesh.model.decision import Acceptance
 from gammamesh.model.reading import LogPosition
 from gammamesh.runtime.logs import log_event
 from gammamesh.storage.errors import CorruptStorageError, StorageError
 from gammamesh.storage.sqlite_file import FileFormat, SqliteFile
 
 FILE_NAME = "desk.sqlite"
-SCHEMA = """
+VERSION_2_TABLES = (
+    "CREATE TABLE acceptances (region INTEGER, key INTEGER, body BLOB, UNIQUE (region, key))",
+    "CREATE TABLE counters (name TEXT PRIMARY KEY, value INTEGER)",
+)
+SCHEMA = f"""
 CREATE TABLE decisions (region INTEGER, sequence INTEGER, body BLOB, UNIQUE (region, sequence));
 CREATE TABLE witnesses (region INTEGER PRIMARY KEY, body BLOB);
 CREATE TABLE sightings (incident TEXT, region INTEGER, body BLOB, UNIQUE (incident, region));
 CREATE TABLE records (id TEXT UNIQUE, body BLOB);
 CREATE TABLE notices (key TEXT UNIQUE, is_pending INTEGER, body BLOB, payload BLOB);
+{";".join(VERSION_2_TABLES)};
 """
-FILE_FORMAT = FileFormat(1, SCHEMA)
+PUT_DECISION = "INSERT OR REPLACE INTO decisions VALUES (?, ?, ?)"
+PUT_SIGHTING = "INSERT OR REPLACE INTO sightings VALUES (?, ?, ?)"
+PUT_WITNESS = "INSERT OR REPLACE INTO witnesses VALUES (?, ?)"
+PUT_ACCEPTANCE = "INSERT OR REPLACE INTO acceptances VALUES (?, ?, ?)"
+PUT_RECORD = "INSERT OR IGNORE INTO records VALUES (?, ?)"
+REPLACE_RECORD = "UPDATE records SET body = ?2 WHERE id = ?1"
+PUT_NOTICE = "INSERT OR IGNORE INTO notices (key, body, payload, is_pending) VALUES (?, ?, ?, ?)"
+MARK_DELIVERED = "UPDATE notices SET is_pending = 0 WHERE key = ?"
+PUT_REPLICATED_COUNT = "INSERT OR REPLACE INTO counters VALUES ('replicated', ?)"
 CHECKSUM_SIZE = 4
 
 Value = TypeVar("Value")
-Statement = tuple[str, list[tuple[Any, ...]]]
-
-
-class Notice(msgspec.Struct, frozen=True, kw_only=True):
-    """An outgoing message about an incident, with the state that it announced.
-
-    `key` is the same on every desk that announces the same change.
-    """
-
-    key: str
-    incident: str
-    event: str
-    created_at: float
-    cap_reference: str
-    state: str
-    x_m: float
-    y_m: float
-    strength_cps: float
-    merged_count: int
+Rows = dict[tuple[Any, ...], tuple[Any, ...]]
+"""Maps (statement, *key columns) to the other columns, so a later write replaces an earlier one."""
 
 
 class StoredDesk(NamedTuple):
@@ -56,7 +56,9 @@ class StoredDesk(NamedTuple):
     latest_receipts: list[Receipt]
     witnesses: dict[int, LogPosition]
     sightings: list[Sighting]
+    acceptances: dict[tuple[int, int], Acceptance]
     records: list[Record]
+    replicated_count: int
     notices: list[Notice]
     pending_notice_keys: list[str]
 
@@ -75,16 +77,40 @@ def _decode_row(body: object, value_type: type[Value]) -> Value:
     return msgspec.msgpack.decode(data, type=value_type)
 
 
+def _migrate_version_1(connection: sqlite3.Connection) -> None:
+    """Rebuild the sightings from the decisions, since version 1 kept no history of strengths."""
+    for statement in (*VERSION_2_TABLES, "DELETE FROM sightings"):
+        connection.execute(statement)
+    sightings: defaultdict[int, dict[str, Sighting]] = defaultdict(dict)
+    for (body,) in connection.execute("SELECT body FROM decisions ORDER BY region, sequence"):
+        receipt = _decode_row(body, Receipt)
+        by_incident = sightings[receipt.decision.region]
+        for sighting in list(update_sightings(by_incident, receipt)):
+            by_incident[sighting.source.incident] = sighting
+    for region, by_incident in sightings.items():
+        rows = [(incident, region, _encode_row(item)) for incident, item in by_incident.items()]
+        connection.executemany(PUT_SIGHTING, rows)
+
+
+FILE_FORMAT = FileFormat(2, SCHEMA, (_migrate_version_1,))
+
+
 class DeskStore:
-    """Methods raise StorageError. `initial` is the content at opening."""
+    """`initial` is the content at opening. Reads raise StorageError; writes only on corruption.
+
+    A write that fails, as on a full disk, sets `write_error` and waits in memory, where reads find
+    it, for `retry_writes`. So the desk keeps alarming.
+    """
 
     def __init__(self, file: SqliteFile, region_count: int) -> None:
         self._file = file
         self._write_executor = ThreadPoolExecutor(1, "desk-write")
         self._read_executor = ThreadPoolExecutor(1, "desk-read")
+        self._unwritten: Rows = {}
+        self.write_error: str | None = None
         with file.close_on_error():
             if file.path is not None:
-                self._commit([_build_record_insert(_salvage_records(file.path))])
+                self._commit(_build_record_rows(PUT_RECORD, _salvage_records(file.path)))
             self.initial = self._load_state(region_count)
 
     def _load_state(self, region_count: int) -> StoredDesk:
@@ -101,7 +127,14 @@ class DeskStore:
                 for region, body in execute("SELECT region, body FROM witnesses")
             },
             sightings=self._select(Sighting, "SELECT body FROM sightings"),
+            acceptances={
+                (region, key): _decode_row(body, Acceptance)
+                for region, key, body in execute("SELECT region, key, body FROM acceptances")
+            },
             records=self._select(Record, "SELECT body FROM records ORDER BY rowid"),
+            replicated_count=execute(
+                "SELECT coalesce(max(value), 0) FROM counters WHERE name = 'replicated'"
+            ).fetchone()[0],
             notices=self._select(Notice, "SELECT body FROM notices ORDER BY rowid"),
             pending_notice_keys=[
                 key for (key,) in execute("SELECT key FROM notices WHERE is_pending ORDER BY rowid")
@@ -124,66 +157,106 @@ class DeskStore:
         sightings: Iterable[Sighting],
         witnesses: Mapping[int, LogPosition],
     ) -> None:
-        decision_rows = [
-            (receipt.decision.region, receipt.decision.sequence, _encode_row(receipt))
-            for receipt in receipts
-        ]
-        sighting_rows = [
-            (sighting.source.incident, sighting.region, _encode_row(sighting))
-            for sighting in sightings
-        ]
-        witness_rows = [(region, _encode_row(position)) for region, position in witnesses.items()]
-        await self._write(
-            ("INSERT OR REPLACE INTO decisions VALUES (?, ?, ?)", decision_rows),
-            ("INSERT OR REPLACE INTO sightings VALUES (?, ?, ?)", sighting_rows),
-            ("INSERT OR REPLACE INTO witnesses VALUES (?, ?)", witness_rows),
-        )
+        values: dict[tuple[Any, ...], object] = {}
+        for receipt in receipts:
+            decision = receipt.decision
+            values[PUT_DECISION, decision.region, decision.sequence] = receipt
+            if (acceptance := decision.acceptance) is not None:
+                values[PUT_ACCEPTANCE, decision.region, acceptance.key] = acceptance
+        values |= {(PUT_SIGHTING, item.source.incident, item.region): item for item in sightings}
+        values |= {(PUT_WITNESS, region): position for region, position in witnesses.items()}
+        await self._write({key: (_encode_row(value),) for key, value in values.items()})
 
     async def append_records(self, records: Iterable[Record]) -> None:
-        await self._write(_build_record_insert(records))
+        await self._write(_build_record_rows(PUT_RECORD, records))
 
-    async def append_notice(self, notice: Notice, payload: bytes, is_pending: bool) -> None:
-        row = (notice.key, is_pending, _encode_row(notice), _encode_row(payload))
-        await self._write(("INSERT OR IGNORE INTO notices VALUES (?, ?, ?, ?)", [row]))
+    def replace_records(self, records: Iterable[Record]) -> None:
+        """Blocks, for use before the event loop starts."""
+        self._commit_or_keep(_build_record_rows(REPLACE_RECORD, records))
+
+    async def write_replicated_count(self, count: int) -> None:
+        await self._write({(PUT_REPLICATED_COUNT,): (count,)})
+
+    async def append_notices(self, notices: Iterable[tuple[Notice, bytes]]) -> None:
+        """Store (notice, payload) pairs in one transaction."""
+        await self._write(
+            {
+                (PUT_NOTICE, item.key): (_encode_row(item), _encode_row(payload), item.is_sent)
+                for item, payload in notices
+            }
+        )
 
     async def mark_delivered(self, key: str) -> None:
-        await self._write(("UPDATE notices SET is_pending = 0 WHERE key = ?", [(key,)]))
+        await self._write({(MARK_DELIVERED, key): ()})
+
+    async def retry_writes(self) -> None:
+        if self.write_error is not None:
+            await asyncio.wrap_future(self._write_executor.submit(self._flush))
 
     async def read_notice_payload(self, key: str) -> bytes | None:
+        if row := self._unwritten.get((PUT_NOTICE, key)):
+            return _decode_row(row[1], bytes)
         query = "SELECT payload FROM notices WHERE key = ?"
         return next(iter(await self._read(lambda: self._select(bytes, query, key))), None)
 
     async def read_receipts(self, ranges: Sequence[tuple[int, int, int]]) -> list[Receipt]:
         """Return the decisions of each inclusive (region, first_sequence, last_sequence)."""
+        return await self._read(
+            lambda: [receipt for bounds in ranges for receipt in self._select_receipts(*bounds)]
+        )
+
+    def _select_receipts(self, region: int, first: int, last: int) -> list[Receipt]:
+        """Memory is read first: a row leaves it only after its commit."""
+        unwritten = self._unwritten
+        rows: list[tuple[Any, ...]] = []
+        while last >= first and (row := unwritten.get((PUT_DECISION, region, last))):
+            rows.append(row)
+            last -= 1
         query = (
             "SELECT body FROM decisions WHERE region = ? AND sequence BETWEEN ? AND ? "
             "ORDER BY sequence"
         )
-        return await self._read(
-            lambda: [row for bounds in ranges for row in self._select(Receipt, query, *bounds)]
-        )
+        stored = self._select(Receipt, query, region, first, last)
+        return stored + [_decode_row(body, Receipt) for (body,) in reversed(rows)]
 
     def _select(self, value_type: type[Value], query: str, *parameters: object) -> list[Value]:
         with self._file.convert_errors():
             rows = self._file.reader.execute(query, parameters).fetchall()
             return [_decode_row(body, value_type) for (body,) in rows]
 
-    def _commit(self, statements: Iterable[Statement]) -> None:
+    def _commit(self, rows: Rows) -> None:
         with self._file.convert_errors(), self._file.writer as writer:
             writer.execute("BEGIN")
-            for query, rows in statements:
-                writer.executemany(query, rows)
+            for (statement, *key), columns in rows.items():
+                writer.execute(statement, (*key, *columns))
 
-    async def _write(self, *statements: Statement) -> None:
-        await asyncio.wrap_future(self._write_executor.submit(self._commit, statements))
+    def _commit_or_keep(self, rows: Rows) -> None:
+        self._unwritten.update(rows)
+        if self.write_error is None:
+            self._flush()
+
+    def _flush(self) -> None:
+        try:
+            self._commit(self._unwritten)
+        except CorruptStorageError as error:
+            self._file.failure = error
+            raise
+        except StorageError as error:
+            if self.write_error is None:
+                log_event("desk_write_failed", error=str(error))
+            self.write_error = str(error)
+        else:
+            self._unwritten, self.write_error = {}, None
+
+    async def _write(self, rows: Rows) -> None:
+        await asyncio.wrap_future(self._write_executor.submit(self._commit_or_keep, rows))
 
     async def _read(self, function: Callable[[], Value]) -> Value:
         return await asyncio.wrap_future(self._read_executor.submit(function))
 
 
-def _build_record_insert(records: Iterable[Record]) -> Statement:
-    rows = [(record.id, _encode_row(record)) for record in records]
-    return "INSERT OR IGNORE INTO records VALUES (?, ?)", rows
+def _build_record_rows(statement: str, records: Iterable[Record]) -> Rows:
+    return {(statement, record.id): (_encode_row(record),) for record in records}
 
 
 def _salvage_records(path: Path) -> list[Record]:

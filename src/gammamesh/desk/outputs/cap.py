@@ -2,9 +2,10 @@
 
 from collections.abc import Iterable, Sequence
 from datetime import UTC, datetime
+from decimal import Decimal
 from xml.etree import ElementTree
 
-from gammamesh.desk.mirror.store import Notice
+from gammamesh.desk.outputs.summary import Notice
 from gammamesh.desk.schema import Incident
 from gammamesh.desk.wording import STRENGTH_CAVEAT
 from gammamesh.model.config.desk import DeskConfig
@@ -12,12 +13,9 @@ from gammamesh.model.config.desk import DeskConfig
 CAP_NAMESPACE = "urn:oasis:names:tc:emergency:cap:1.2"
 ATOM_NAMESPACE = "http://www.w3.org/2005/Atom"
 CAP_MEDIA_TYPE = "application/cap+xml"
-DISPOSITION_HEADLINES = {
-    "false": "All clear: false alarm",
-    "innocent": "All clear: innocent source",
-    "resolved": "All clear: threat resolved",
-    "threat": "Threat confirmed",
-}
+RENEWAL_INTERVAL_S = 12 * 3600
+LIFETIME_S = 2 * RENEWAL_INTERVAL_S
+MAX_HEADLINE_LENGTH = 160
 
 
 def format_time(unix_time: float) -> str:
@@ -25,30 +23,23 @@ def format_time(unix_time: float) -> str:
     return datetime.fromtimestamp(unix_time, UTC).strftime("%Y-%m-%dT%H:%M:%S-00:00")
 
 
-def describe_headline(incident: Incident) -> str:
-    if incident.disposition is not None:
-        headline = DISPOSITION_HEADLINES[incident.disposition]
-    elif incident.state == "signal_lost":
-        headline = "Signal lost, source not accounted for"
-    elif incident.known_source is not None:
-        headline = f"Known source {incident.known_source} detected"
-    else:
-        headline = "Gamma source detected"
-    return f"{headline}, {incident.location_text}"
+def format_decimal(value: float) -> str:
+    """CAP has no exponents, which `str` uses near the equator and the Greenwich meridian."""
+    return format(Decimal(repr(value)), "f")
 
 
 def build_cap_message(
     incident: Incident,
-    reference: str,
+    notice: Notice,
     superseded_references: Sequence[str],
     config: DeskConfig,
     is_exercise: bool,
 ) -> str:
     """Return an Alert, or an Update if it supersedes messages. References are "sender,id,sent".
 
-    The response type is AllClear only after an operator's disposition, never on signal loss.
+    The response type is AllClear only after a disposition or an acceptance, never on signal loss.
     """
-    sender, identifier, sent = reference.split(",")
+    sender, identifier, sent = notice.cap_reference.split(",")
     alert = ElementTree.Element("alert", xmlns=CAP_NAMESPACE)
     _add_children(
         alert,
@@ -62,15 +53,17 @@ def build_cap_message(
         references=" ".join(superseded_references),
         incidents=" ".join([incident.incident, *incident.merged_incidents]),
     )
-    _add_info(ElementTree.SubElement(alert, "info"), incident, config)
+    _add_info(ElementTree.SubElement(alert, "info"), incident, notice, config)
     return _serialize(alert)
 
 
-def _add_info(info: ElementTree.Element, incident: Incident, config: DeskConfig) -> None:
+def _add_info(
+    info: ElementTree.Element, incident: Incident, notice: Notice, config: DeskConfig
+) -> None:
     response_type, urgency, severity, certainty = "Assess", "Immediate", "Unknown", "Likely"
     if incident.disposition == "threat":
         response_type, severity, certainty = "Execute", "Severe", "Observed"
-    elif incident.disposition is not None:
+    elif notice.summary is not None and notice.summary.is_all_clear:
         response_type, urgency, severity, certainty = "AllClear", "Past", "Minor", "Observed"
     elif incident.known_source is not None:
         response_type, urgency, severity = "Monitor", "Expected", "Minor"
@@ -79,8 +72,8 @@ def _add_info(info: ElementTree.Element, incident: Incident, config: DeskConfig)
         for record in incident.records
         if record.disposition is not None
     ]
-    if incident.violation is not None:
-        remarks.append(f"{incident.violation}.")
+    causes = dict.fromkeys([incident.violation, *incident.changes])
+    remarks += [f"{cause}." for cause in causes if cause is not None]
     _add_children(
         info,
         category="CBRNE",
@@ -89,19 +82,23 @@ def _add_info(info: ElementTree.Element, incident: Incident, config: DeskConfig)
         urgency=urgency,
         severity=severity,
         certainty=certainty,
+        expires=format_time(max(notice.sent_at, notice.created_at) + LIFETIME_S),
         senderName=config.site_name,
-        headline=describe_headline(incident),
+        headline=incident.headline[:MAX_HEADLINE_LENGTH],
         description="\n".join([f"{incident.strength_text}.", STRENGTH_CAVEAT, *remarks]),
         instruction=config.instruction if urgency == "Immediate" else "",
     )
     for name in ("state", "x_m", "y_m", "radius_m", "strength_cps", "first_s", "last_s"):
         parameter = ElementTree.SubElement(info, "parameter")
         _add_children(parameter, valueName=name, value=str(getattr(incident, name)))
-    circle = f"{incident.latitude},{incident.longitude} {incident.radius_m / 1000:.4f}"
+    circle = ""
+    if incident.latitude is not None and incident.longitude is not None:
+        center = f"{format_decimal(incident.latitude)},{format_decimal(incident.longitude)}"
+        circle = f"{center} {incident.radius_m / 1000:.4f}"
     _add_children(
         ElementTree.SubElement(info, "area"),
-        areaDesc=f"Within {incident.radius_m:.0f} m (95%) of the point {incident.location_text}",
-        circle="" if incident.latitude is None else circle,
+        areaDesc=f"Within {incident.radius_m:.0f} m (95%) of: {incident.location_text}",
+        circle=circle,
     )
 
 

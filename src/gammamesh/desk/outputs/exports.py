@@ -45,11 +45,16 @@ def build_csv(incidents: Iterable[Incident]) -> bytes:
     """Return UTF-8 with a byte order mark, which spreadsheets need to detect the encoding."""
     output = io.StringIO()
     writer = csv.writer(output, quoting=csv.QUOTE_NONNUMERIC)
-    writer.writerow([*CSV_FIELDS, "opened_utc", "notes"])
+    writer.writerow([*CSV_FIELDS, "opened_utc", "notes", "place"])
     for incident in incidents:
         opened = datetime.fromtimestamp(incident.opened_at, UTC).isoformat(timespec="seconds")
         notes = "\n".join(f"{item.operator}: {item.text}" for item in incident.records if item.text)
-        values = [*(getattr(incident, field) for field in CSV_FIELDS), opened, notes]
+        values = [
+            *(getattr(incident, field) for field in CSV_FIELDS),
+            opened,
+            notes,
+            incident.place,
+        ]
         writer.writerow([_escape_formula(value) for value in values])
     return output.getvalue().encode("utf-8-sig")
 

@@ -8,15 +8,17 @@ from prometheus_client import CollectorRegistry, ProcessCollector, generate_late
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from gammamesh.desk.health import build_desk_health
+from gammamesh.desk.health import IMPAIRED_STATES, build_desk_health
 from gammamesh.desk.schema import RegionHealthRecord, RegionStatusRecord
 from gammamesh.desk.service import Desk
-from gammamesh.model.decision import Verdict
-from gammamesh.model.status import ReplicaState
+from gammamesh.model.decision import Reason, Verdict
 
 REGION_GAUGES: dict[
     str, tuple[str, Callable[[RegionStatusRecord, RegionHealthRecord], float | None]]
 ] = {
+    "unwatched": ("1 during an outage that outlasts a failover.", lambda s, _: s.is_unwatched),
+    "scoring_failed": ("1 while the engine fails.", lambda s, _: s.reason is Reason.SCORING_FAULT),
+    "excluded_strength_cps": ("Weakest excluded strength.", lambda s, _: s.excluded_strength_cps),
     "evidence_age_seconds": ("Age of the newest evidence.", lambda s, _: s.evidence_age_s),
     "confirmed_age_seconds": ("Age of the quorum's confirmation.", lambda s, _: s.confirmed_age_s),
     "covered_ratio": ("Covered share of the area.", lambda s, _: s.covered_fraction),
@@ -36,10 +38,8 @@ REGION_GAUGES: dict[
         lambda _, h: len(h.dropped_halo_regions),
     ),
     "impaired_nodes": (
-        "Fusion nodes that are down, catching up or in an unknown state.",
-        lambda _, h: sum(
-            node.state not in (ReplicaState.LEADER, ReplicaState.FOLLOWER) for node in h.nodes
-        ),
+        "Fusion nodes that are down or catching up.",
+        lambda _, h: sum(node.state in IMPAIRED_STATES for node in h.nodes),
     ),
     "link_bytes_per_second": (
         "Load of the leader's busiest link.",
@@ -86,7 +86,7 @@ class Snapshot(Collector):
 
 def _collect_desk_metrics(desk: Desk, statuses: Sequence[RegionStatusRecord]) -> Iterator[Metric]:
     incidents = desk.incidents.open_incidents.values()
-    waits_s = [time.time() - item.opened_at for item in incidents if item.needs_attention]
+    waits_s = [time.time() - item.attention_at for item in incidents if item.attention_at]
     yield CounterMetricFamily(
         "gammamesh_decisions", "Decisions in the mirror.", sum(item.sequence for item in statuses)
     )
@@ -98,10 +98,11 @@ def _collect_desk_metrics(desk: Desk, statuses: Sequence[RegionStatusRecord]) ->
     for name, description, value in (
         ("unacknowledged_incidents", "Incidents that need attention.", len(waits_s)),
         ("unacknowledged_age_seconds", "Age of the oldest of those.", max(waits_s, default=0)),
+        ("escalated_incidents", "Those that are overdue.", sum(i.escalated for i in incidents)),
         ("open_inspections", "Open inspection items.", len(desk.inspections.list_items())),
         ("webhook_pending", "Notices not yet delivered.", len(desk.outbox.pending_keys)),
         ("unreachable_peers", "Other desks down.", sum(bool(p.last_error) for p in desk.peers)),
-        ("storage_failed", "1 while writes fail.", desk.mirror.storage_error is not None),
+        ("storage_failed", "1 while writes fail.", desk.store.write_error is not None),
         ("link_limit_bytes_per_second", "Each link's budget.", desk.config.radio.bytes_per_s),
     ):
         yield GaugeMetricFamily(f"gammamesh_{name}", description, value)

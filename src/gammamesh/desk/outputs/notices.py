@@ -1,26 +1,37 @@
-"""The outbox: one durable notice, with its CAP message, for each change worth announcing.
+"""The outbox: one stored notice, with its CAP message, for each change worth announcing.
 
 Due notices are computed from the incident's state and its stored notices, not from events, so a
 crash between a decision and its notice loses nothing.
+
+Every desk sends its own copies, and the receiver drops repeated keys. A key is a digest of the
+state and the time of its newest fact. If this desk's previous notice was not delivered before that
+time, it may have reached the receiver after another desk's copy of this one. The digest then
+includes the previous key, so this notice is dropped only if that one was too. So the last notice
+that a receiver keeps has the final state. See journal/notice-keys.md.
 """
 
+import hashlib
 import math
 import time
 from collections import defaultdict, deque
-from collections.abc import Iterator
+from typing import NamedTuple
 
 import msgspec
 
 from gammamesh.desk.change_signal import ChangeSignal
-from gammamesh.desk.incidents.records import find_effective_disposition
-from gammamesh.desk.mirror.store import DeskStore, Notice
-from gammamesh.desk.outputs.cap import build_cap_message, describe_headline, format_time
+from gammamesh.desk.incidents.board import Entry
+from gammamesh.desk.incidents.sighting_index import select_best_sighting
+from gammamesh.desk.incidents.transitions import Response
+from gammamesh.desk.mirror.store import DeskStore
+from gammamesh.desk.outputs.cap import RENEWAL_INTERVAL_S, build_cap_message, format_time
+from gammamesh.desk.outputs.summary import Notice, Summary
 from gammamesh.desk.schema import Incident
 from gammamesh.model.config.desk import DeskConfig, NoticeEvent
+from gammamesh.runtime.clock import SiteClock
 from gammamesh.runtime.logs import log_event
 
-UPDATE_DISTANCE_M = 25.0
-UPDATE_STRENGTH_FACTOR = 2.0
+CLOCK_TOLERANCE_S = 1.0
+DIGEST_LENGTH = 16
 
 
 class NoticePayload(msgspec.Struct, kw_only=True):
@@ -35,6 +46,15 @@ class NoticePayload(msgspec.Struct, kw_only=True):
     cap: str
 
 
+class Announcement(NamedTuple):
+    """No desk can have announced `summary` before `fact_time`, which is Unix time."""
+
+    incident: Incident
+    summary: Summary
+    alarm_id: str | None
+    fact_time: float
+
+
 class Outbox:
     def __init__(
         self,
@@ -43,14 +63,20 @@ class Outbox:
         deployment_id: str,
         desk_index: int,
         is_exercise: bool,
+        clock: SiteClock,
     ) -> None:
         self._store = store
         self._config = config
-        self._deployment_id = deployment_id
+        # A receiver must never drop a real notice as the duplicate of an exercise.
+        self._key_prefix = "exercise." * is_exercise + deployment_id
         self._desk_index = desk_index
         self._is_exercise = is_exercise
-        self.notices: dict[str, Notice] = {}
+        self._clock = clock
+        self._started_at = time.time()
         self._by_incident: defaultdict[str, list[Notice]] = defaultdict(list)
+        self._delivery_times: dict[str, float] = {}
+        self.escalation_s = config.escalation_s / clock.speed
+        self.notices: dict[str, Notice] = {}
         self.pending_keys = deque(store.initial.pending_notice_keys)
         self.changed = ChangeSignal()
         for notice in store.initial.notices:
@@ -64,87 +90,167 @@ class Outbox:
         payload = await self._store.read_notice_payload(key)
         return None if payload is None else str(msgspec.json.decode(payload)["cap"])
 
-    async def announce_changes(self, incident: Incident) -> None:
-        for event, suffix in self._list_due_events(incident):
-            await self._append_notice(incident, event, suffix)
+    async def mark_delivered(self, key: str) -> None:
+        self._delivery_times[self.notices[key].incident] = time.time()
+        await self._store.mark_delivered(key)
+        self.pending_keys.remove(key)
 
-    async def announce_escalation(self, incident: Incident) -> None:
-        """Escalate once, and again each time that the operators' responses lapse."""
-        await self._append_notice(incident, "escalated", f".{_count_responses(incident)}")
+    def is_only_loss_due(self, entry: Entry) -> bool:
+        return self._list_due_events(_build_announcement(entry, self._clock)) == ["signal_lost"]
 
-    def _list_due_events(self, incident: Incident) -> Iterator[tuple[NoticeEvent, str]]:
-        """Yield (event, key suffix). The caller stores each notice before it asks for the next."""
-        version = f".{incident.region}-{incident.sequence}"
-        if incident.incident not in self._by_incident:
-            yield "opened", ""
-        previous = self._by_incident[incident.incident][-1]
-        if incident.state == "active" and _has_changed_materially(previous, incident):
-            yield "updated", f"{version}.{len(incident.merged_incidents)}"
-        if incident.needs_attention and incident.violation is not None:
-            yield "updated", f".violation.{_count_responses(incident)}"
-        if incident.state == "signal_lost":
-            yield "signal_lost", version
-        if incident.disposition and (record := find_effective_disposition(incident.records)):
-            yield "disposition", f".{record.id}"
-
-    async def _append_notice(self, incident: Incident, event: NoticeEvent, suffix: str) -> None:
-        config, created_at = self._config, time.time()
-        key = f"{self._deployment_id}.{incident.incident}.{event}{suffix}"
-        # A receiver must never drop a real notice as the duplicate of an exercise.
-        key = f"exercise.{key}" if self._is_exercise else key
-        if key in self.notices:
+    async def announce_changes(self, entry: Entry) -> None:
+        announcement = _build_announcement(entry, self._clock)
+        history = list(self._by_incident.get(entry.incident.incident, ()))
+        built: list[tuple[Notice, NoticePayload]] = []
+        for event in self._list_due_events(announcement):
+            built.append(self._build_notice(announcement, event, history, is_first=not built))
+            history.append(built[-1][0])
+        if not built:
             return
+        await self._store.append_notices((item, msgspec.json.encode(body)) for item, body in built)
+        for notice, payload in built:
+            log_event("incident_" + notice.event, incident=notice.incident, text=payload.text)
+            self._index_notice(notice)
+            if notice.is_sent:
+                self.pending_keys.append(notice.key)
+        self._delivery_times[entry.incident.incident] = time.time()
+        self.changed.notify()
+
+    def _list_due_events(self, announcement: Announcement) -> list[NoticeEvent]:
+        incident, summary, alarm_id, _ = announcement
+        history = self._by_incident.get(incident.incident, [])
+        previous = history[-1].summary if history else None
+        events: list[NoticeEvent] = [] if history else ["opened"]
+        if summary.is_lost and not (previous and previous.is_lost):
+            events.append("signal_lost")
+        if summary.outcome is not None and (
+            previous is None
+            or (previous.outcome, previous.dispositions) != (summary.outcome, summary.dispositions)
+        ):
+            events.append("disposition")
+        if not events and (summary != previous or alarm_id not in (None, history[-1].alarm_id)):
+            events.append("updated")
+        if incident.escalated and not any(
+            (notice.event, notice.alarm_id) == ("escalated", alarm_id) for notice in history
+        ):
+            events.append("escalated")
+        return events
+
+    def _build_notice(
+        self, announcement: Announcement, event: NoticeEvent, history: list[Notice], is_first: bool
+    ) -> tuple[Notice, NoticePayload]:
+        """`history` is the incident's notices. `is_first`: all of them are already stored."""
+        incident, summary, alarm_id, _ = announcement
+        key, sent_at = self._derive_key(announcement, event, history, is_first)
         notice = Notice(
             key=key,
             incident=incident.incident,
             event=event,
-            created_at=created_at,
-            cap_reference=f"{config.sender},{key}.desk{self._desk_index},{format_time(created_at)}",
-            state=incident.state,
-            x_m=incident.x_m,
-            y_m=incident.y_m,
-            strength_cps=incident.strength_cps,
-            merged_count=len(incident.merged_incidents),
+            created_at=time.time(),
+            cap_reference=f"{self._config.sender},{key},{format_time(sent_at)}",
+            summary=summary,
+            alarm_id=alarm_id or (history[-1].alarm_id if history else None),
+            sent_at=sent_at,
+            is_sent=self._is_subscribed(announcement, event, history),
         )
-        superseded = [
-            previous.cap_reference
-            for member in (incident.incident, *incident.merged_incidents)
-            if (previous := self.find_latest_notice(member))
-        ]
+        merged = (self._by_incident.get(member, []) for member in incident.merged_incidents)
+        references = [item for notices in (history, *merged) for item in _list_references(notices)]
         prefix = "EXERCISE: " * self._is_exercise + "UNACKNOWLEDGED: " * (event == "escalated")
-        payload = NoticePayload(
+        text = f"{prefix}{incident.headline} (incident {incident.incident})"
+        return notice, NoticePayload(
             key=key,
             event=event,
             exercise=self._is_exercise,
             desk=self._desk_index,
-            text=f"{prefix}{describe_headline(incident)} (incident {incident.incident})",
+            text=". ".join([text, *incident.changes]),
             incident=incident,
-            cap=build_cap_message(
-                incident, notice.cap_reference, superseded, config, self._is_exercise
-            ),
+            cap=build_cap_message(incident, notice, references, self._config, self._is_exercise),
         )
-        is_pending = config.webhook_url is not None and event in config.webhook_events
-        await self._store.append_notice(notice, msgspec.json.encode(payload), is_pending)
-        log_event("incident_" + event, incident=incident.incident, text=payload.text)
-        self._index_notice(notice)
-        if is_pending:
-            self.pending_keys.append(key)
-        self.changed.notify()
+
+    def _derive_key(
+        self, announcement: Announcement, event: NoticeEvent, history: list[Notice], is_first: bool
+    ) -> tuple[str, int]:
+        """Return the key and the CAP time."""
+        incident, summary, alarm_id, fact_time = announcement
+        prefix = f"{self._key_prefix}.{incident.incident}.{event}."
+        if not history:
+            return prefix + _compute_digest(summary, int(fact_time)), int(fact_time)
+        previous = history[-1]
+        if event == "escalated":
+            fact_time = max(fact_time, history[0].sent_at + self.escalation_s)
+        sent_at = max(int(fact_time), previous.sent_at + 1)
+        key = prefix + _compute_digest(summary, alarm_id, sent_at)
+        delivered_at = self._delivery_times.get(incident.incident, self._started_at)
+        is_in_order = (
+            is_first
+            and delivered_at + CLOCK_TOLERANCE_S < fact_time
+            and sent_at == int(fact_time)
+            and all(self.notices[item].incident != incident.incident for item in self.pending_keys)
+        )
+        return key if is_in_order else prefix + _compute_digest(key, previous.key), sent_at
+
+    def _is_subscribed(
+        self, announcement: Announcement, event: NoticeEvent, history: list[Notice]
+    ) -> bool:
+        """A new alarm counts as `opened`, and the end of an all-clear as `disposition`."""
+        events = {event}
+        if history and announcement.alarm_id not in (None, history[-1].alarm_id):
+            events.add("opened")
+        last_sent = next((item.summary for item in reversed(history) if item.is_sent), None)
+        is_withdrawal = bool(
+            last_sent and last_sent.is_all_clear and not announcement.summary.is_all_clear
+        )
+        config = self._config
+        return config.webhook_url is not None and (
+            is_withdrawal or not events.isdisjoint(config.webhook_events)
+        )
 
     def _index_notice(self, notice: Notice) -> None:
         self.notices[notice.key] = notice
         self._by_incident[notice.incident].append(notice)
 
 
-def _count_responses(incident: Incident) -> int:
-    return sum(record.kind != "note" for record in incident.records)
+def _compute_digest(*values: object) -> str:
+    return hashlib.sha256(msgspec.json.encode(values)).hexdigest()[:DIGEST_LENGTH]
 
 
-def _has_changed_materially(previous: Notice, incident: Incident) -> bool:
-    weaker_cps, stronger_cps = sorted((previous.strength_cps, incident.strength_cps))
-    return (
-        previous.state != incident.state
-        or previous.merged_count != len(incident.merged_incidents)
-        or math.hypot(incident.x_m - previous.x_m, incident.y_m - previous.y_m) > UPDATE_DISTANCE_M
-        or stronger_cps > UPDATE_STRENGTH_FACTOR * weaker_cps
+def _list_references(notices: list[Notice]) -> list[str]:
+    """Return the last message, and the last that went to the webhook if that is another."""
+    last = [*[notice for notice in notices if notice.is_sent][-1:], *notices[-1:]]
+    return list(dict.fromkeys(notice.cap_reference for notice in last))
+
+
+def _build_announcement(entry: Entry, clock: SiteClock) -> Announcement:
+    incident, revision, evidence, assessment = entry
+    best = select_best_sighting(evidence.sightings)
+    is_accepted = assessment.response is Response.ACCEPTED
+    is_all_clear = is_accepted or assessment.response is Response.CLEARED
+    is_lost = not evidence.is_active and not is_all_clear
+    start_times_s = [item.presences[0].start_s for item in evidence.sightings]
+    opened_at = clock.convert_site_time(min(start_times_s))
+    renewal_count = 0
+    if not is_all_clear and incident.state != "closed":
+        renewal_count = max(0, math.floor((time.time() - opened_at) / RENEWAL_INTERVAL_S))
+    times_s: list[float] = [best.announced.time_s, best.presences[-1].start_s]
+    times_s += [change.time_s for change in assessment.changes]
+    times_s += [evidence.build_loss().time_s] if is_lost else []
+    outcomes = [record for record in incident.records if record.disposition or record.acceptance]
+    fact_time = max(
+        clock.convert_site_time(max(times_s)),
+        opened_at + renewal_count * RENEWAL_INTERVAL_S,
+        *(record.created_at for record in outcomes),
     )
+    summary = Summary(
+        outcome="accepted" if is_accepted else incident.disposition,
+        dispositions=revision.dispositions,
+        known_source=incident.known_source,
+        is_lost=is_lost,
+        estimate=(best.key, best.announced.sequence),
+        merged_incidents=tuple(incident.merged_incidents),
+        renewal_count=renewal_count,
+    )
+    alarm_id = None
+    if incident.needs_attention:
+        response_ids = [record.id for record in incident.records if record.seen is not None]
+        alarm_id = _compute_digest(response_ids, revision.violations)
+    return Announcement(incident, summary, alarm_id, fact_time)

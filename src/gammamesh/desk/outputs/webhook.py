@@ -85,5 +85,4 @@ class WebhookSender:
         await client.send_request(
             "POST", self._url, read_body=False, content=payload, headers=headers
         )
-        await self._store.mark_delivered(key)
-        self._outbox.pending_keys.remove(key)
+        await self._outbox.mark_delivered(key)

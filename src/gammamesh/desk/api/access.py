@@ -1,0 +1,53 @@
+"""Bearer tokens and roles, as FastAPI dependencies."""
+
+from collections.abc import AsyncIterator
+from typing import Annotated
+
+from fastapi import Depends, HTTPException, Request
+from fastapi.security import HTTPAuthorizationCredentials, HTTPBearer
+
+from gammamesh.desk.incidents.records import Role
+from gammamesh.desk.logins import Identity
+from gammamesh.desk.service import Desk
+
+BearerToken = Annotated[HTTPAuthorizationCredentials | None, Depends(HTTPBearer(auto_error=False))]
+
+
+def require_role(desk: Desk, authorization: BearerToken, role: Role) -> Identity:
+    identity = desk.logins.find_identity(authorization.credentials if authorization else "")
+    if identity is None:
+        message = "The token is missing, wrong or revoked."
+        raise HTTPException(401, message, {"WWW-Authenticate": "Bearer"})
+    if not identity.has_role(role):
+        raise HTTPException(403, f"This request needs the operator token or an {role} login.")
+    return identity
+
+
+async def identify_viewer(request: Request, authorization: BearerToken) -> Identity:
+    return require_role(request.app.state.desk, authorization, "viewer")
+
+
+async def authorize_viewer(request: Request, authorization: BearerToken) -> Desk:
+    desk: Desk = request.app.state.desk
+    require_role(desk, authorization, "viewer")
+    return desk
+
+
+async def authorize_operator(request: Request, authorization: BearerToken) -> Desk:
+    desk: Desk = request.app.state.desk
+    require_role(desk, authorization, "operator")
+    return desk
+
+
+async def stop_at_revocation(
+    desk: Desk, authorization: BearerToken, chunks: AsyncIterator[bytes]
+) -> AsyncIterator[bytes]:
+    async for chunk in chunks:
+        if authorization is None or desk.logins.find_identity(authorization.credentials) is None:
+            return
+        yield chunk
+
+
+Viewer = Annotated[Identity, Depends(identify_viewer)]
+ViewerDesk = Annotated[Desk, Depends(authorize_viewer)]
+OperatorDesk = Annotated[Desk, Depends(authorize_operator)]

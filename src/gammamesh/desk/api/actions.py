@@ -1,0 +1,129 @@
+"""What all operator actions share: the author, idempotency, revisions and the peer's copy."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Annotated, Any
+
+from fastapi import Depends, Header, HTTPException, Request, Response
+from msgspec import Meta, Struct
+
+from gammamesh.desk.api.access import BearerToken, require_role
+from gammamesh.desk.api.errors import IDEMPOTENCY_KEY_PATTERN, StaleRevisionError
+from gammamesh.desk.api.support import build_json_response, describe_route
+from gammamesh.desk.incidents.board import Entry
+from gammamesh.desk.incidents.records import Record, RecordKind
+from gammamesh.desk.incidents.revisions import Revision, decode_revision
+from gammamesh.desk.incidents.text import Name, Text
+from gammamesh.desk.incidents.transitions import list_stale_causes
+from gammamesh.desk.logins import Identity
+from gammamesh.desk.service import Desk
+
+REPLICATION_TIMEOUT_S = 2.0
+
+IdempotencyKey = Annotated[
+    str | None,
+    Header(pattern=IDEMPOTENCY_KEY_PATTERN, description="A repeated request stores one record."),
+]
+RevisionText = Annotated[str, Meta(description="As the operator saw it. Default: the current one.")]
+Check = Callable[[], dict[str, Any] | Record]
+"""Raises if the action is not allowed now. Returns further fields, or an equivalent record."""
+
+
+class Action(Struct, kw_only=True, forbid_unknown_fields=True):
+    """`operator` is the person's name. A personal login supplies its own."""
+
+    operator: Name | None = None
+    text: Text = ""
+
+
+class IncidentAction(Action, kw_only=True):
+    revision: RevisionText | None = None
+
+
+@dataclass(frozen=True)
+class Author:
+    desk: Desk
+    identity: Identity
+    idempotency_key: str | None
+
+    def get_name(self, action: Action) -> str:
+        if self.identity.login is not None:
+            return self.identity.login.name
+        if action.operator is None:
+            raise HTTPException(422, "With the shared token, give your name in the field operator.")
+        return action.operator
+
+    async def append_record(
+        self, kind: RecordKind, subject: str, action: Action, check: Check = dict, **fields: Any
+    ) -> Record:
+        """A repeated request skips `check`, which its own first record could now fail."""
+        log, name, key = self.desk.log, self.get_name(action), self.idempotency_key
+        fields["text"] = action.text
+        async with log.lock:
+            if key is not None and (record := log.by_id.get(key)):
+                expected = {"kind": kind, "subject": subject, "operator": name, **fields}
+                if any(getattr(record, field) != value for field, value in expected.items()):
+                    raise HTTPException(409, f"Idempotency-Key {key} was used for another request.")
+                return record
+            if isinstance(result := check(), Record):
+                return result
+            login_id = self.identity.login.id if self.identity.login else None
+            return await log.append(kind, subject, name, key, login=login_id, **fields, **result)
+
+    async def confirm_record(self, record: Record, body: object = None) -> Response:
+        """Answer 200 once another desk has stored `record`, and otherwise 202."""
+        log = self.desk.log
+        if log.has_recent_reader or any(peer.is_reachable for peer in self.desk.list_peers()):
+            await log.wait_for_replication(record, REPLICATION_TIMEOUT_S)
+        return build_json_response(body or record, None, 200 if log.is_replicated(record) else 202)
+
+    async def submit_record(
+        self, kind: RecordKind, subject: str, action: Action, check: Check = dict, **fields: Any
+    ) -> Response:
+        record = await self.append_record(kind, subject, action, check, **fields)
+        return await self.confirm_record(record)
+
+    async def submit_revocation(self, subject: str, action: Action) -> Response:
+        return await self.submit_record(
+            "revocation",
+            subject,
+            action,
+            lambda: self.desk.log.find_record(subject, "revocation") or {},
+        )
+
+
+async def authorize_author(
+    request: Request, authorization: BearerToken, idempotency_key: IdempotencyKey = None
+) -> Author:
+    desk: Desk = request.app.state.desk
+    return Author(desk, require_role(desk, authorization, "operator"), idempotency_key)
+
+
+Operator = Annotated[Author, Depends(authorize_author)]
+
+
+def describe_action(body_type: Any, response_type: Any = Record) -> dict[str, Any]:
+    options = describe_route(response_type, body_type)
+    responses = options["responses"]
+    responses[202] = {**responses[200], "description": "Only this desk holds the record"}
+    return options
+
+
+def resolve_revision(entry: Entry, text: str | None) -> Revision:
+    """Return the revision that `text` names. Raise unless it still covers the incident."""
+    if text is None:
+        return entry.revision
+    incident_id = entry.incident.incident
+    try:
+        revision = decode_revision(text)
+    except ValueError:
+        raise HTTPException(422, "The field revision is not an incident's revision.") from None
+    sequences = entry.revision.sequences
+    if sequences.keys().isdisjoint(revision.sequences):
+        raise HTTPException(422, f"The field revision is not a revision of incident {incident_id}.")
+    if any(sequence > sequences.get(key, 0) for key, sequence in revision.sequences.items()):
+        message = f"This desk is behind that revision of incident {incident_id}. Try again."
+        raise HTTPException(503, message, {"Retry-After": "1"})
+    if changes := list_stale_causes(revision, entry.evidence, entry.incident.records):
+        raise StaleRevisionError(changes, entry.incident)
+    return revision

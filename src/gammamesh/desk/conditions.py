@@ -1,0 +1,171 @@
+"""The site's attention state: every condition, most dangerous first, and the one sound."""
+
+import math
+from collections import defaultdict
+from collections.abc import Collection, Iterator, Sequence
+from typing import get_args
+
+from gammamesh.desk.schema import (
+    Condition,
+    Incident,
+    RegionCounts,
+    RegionStatusRecord,
+    SiteAttention,
+    Sound,
+)
+from gammamesh.desk.wording import CAUSE_TEXTS, REASON_TEXTS
+from gammamesh.model.decision import Cause, Reason, Verdict
+
+CAUSE_ORDER = (
+    Cause.POSSIBLE_SOURCE,
+    Cause.OUTAGE,
+    Cause.DETECTOR,
+    Cause.OBSTRUCTION,
+    Cause.STRONG_NEIGHBOR,
+    Cause.RAIN,
+    Cause.STARTUP,
+)
+CAUSE_TITLES = {
+    Cause.POSSIBLE_SOURCE: "possible source",
+    Cause.OUTAGE: "interruption",
+    Cause.DETECTOR: "detector faults",
+    Cause.OBSTRUCTION: "obstruction",
+    Cause.STRONG_NEIGHBOR: "strong source nearby",
+    Cause.RAIN: "rain",
+    Cause.STARTUP: "starting",
+}
+MIN_SHOWN_SLOW_FRACTION = 0.005
+
+
+def build_site_attention(
+    incidents: Sequence[Incident],
+    statuses: Sequence[RegionStatusRecord],
+    problems: Sequence[str],
+    acknowledged_regions: Collection[int],
+    instruction: str,
+) -> SiteAttention:
+    """`incidents` are the open ones in order of danger. `problems` are the desk's own."""
+    covered, slow, blind = _average_fractions(statuses)
+    conditions = [
+        *(_describe_incident(item, instruction) for item in incidents if not _is_explained(item)),
+        *_describe_unwatched(
+            [item for item in statuses if item.is_unwatched], acknowledged_regions
+        ),
+        *(Condition(kind="desk_fault", title="Desk fault", detail=text) for text in problems),
+        *_describe_undecided(statuses),
+    ]
+    if any(_is_explained(item) and item.state == "active" for item in incidents):
+        detail = "A known source or an all-clear accounts for each source in view."
+        if conditions:
+            detail = "A known source or an all-clear accounts for some sources."
+        conditions.append(Condition(kind="explained", title="Explained sources", detail=detail))
+    counts = RegionCounts()
+    for status in statuses:
+        name = "unwatched" if status.is_unwatched else status.verdict.value
+        setattr(counts, name, getattr(counts, name) + 1)
+    sounds = {condition.sound for condition in conditions}
+    return SiteAttention(
+        sound=next((sound for sound in get_args(Sound) if sound in sounds), None),
+        conditions=conditions or [_describe_clear(slow, blind)],
+        counts=counts,
+        covered_fraction=covered,
+        slow_fraction=slow,
+        blind_fraction=blind,
+    )
+
+
+def _is_explained(incident: Incident) -> bool:
+    return incident.attention == "explained"
+
+
+def _average_fractions(statuses: Sequence[RegionStatusRecord]) -> tuple[float, float, float]:
+    total_m2 = covered_m2 = slow_m2 = blind_m2 = 0.0
+    for status in statuses:
+        west, south, east, north = status.bounds_m
+        area_m2 = (east - west) * (north - south) or 1.0
+        total_m2 += area_m2
+        covered_m2 += area_m2 * status.covered_fraction
+        slow_m2 += area_m2 * status.slow_fraction
+        blind_m2 += area_m2 * status.blind_fraction
+    return covered_m2 / total_m2, slow_m2 / total_m2, blind_m2 / total_m2
+
+
+def _describe_incident(incident: Incident, instruction: str) -> Condition:
+    if incident.state == "signal_lost":
+        instruction = "The source is not accounted for. Search from its last position."
+    if incident.disposition == "threat":
+        instruction += " It stays open until an operator records it as resolved."
+    bound = "at least " if incident.saturated else ""
+    facts = (
+        f"Incident {incident.incident}, within {incident.radius_m:.0f} m, "
+        f"{bound}{incident.strength_cps:,.1f} cps"
+    )
+    sound: Sound = "escalated" if incident.escalated else "alarm"
+    return Condition(
+        kind="incident",
+        title="Escalated. " * incident.escalated + incident.headline,
+        detail=". ".join([facts, *incident.changes, instruction]),
+        sound=sound if incident.needs_attention else None,
+        incident=incident.incident,
+        regions=(incident.region,),
+    )
+
+
+def _name_regions(statuses: Sequence[RegionStatusRecord]) -> str:
+    return f"Region {statuses[0].region}" if len(statuses) == 1 else f"{len(statuses):,} regions"
+
+
+def _describe_unwatched(
+    statuses: Sequence[RegionStatusRecord], acknowledged_regions: Collection[int]
+) -> Iterator[Condition]:
+    if not statuses:
+        return
+    causes = dict.fromkeys(
+        REASON_TEXTS[item.reason]
+        if item.cause in (Cause.OUTAGE, Cause.DETECTOR) and item.reason is not Reason.EVIDENCE_GAP
+        else "No readings arrive"
+        for item in statuses
+    )
+    needs_maintenance = any(item.reason is not Reason.CATCHING_UP for item in statuses)
+    advice = (
+        "Call maintenance, and check the other desk" if needs_maintenance else "Use the other desk"
+    )
+    yield Condition(
+        kind="unwatched",
+        title=f"{_name_regions(statuses)} unwatched",
+        detail=f"{'. '.join(causes)}. A source there may raise no alarm here. {advice}.",
+        sound=None if all(item.region in acknowledged_regions for item in statuses) else "outage",
+        regions=tuple(item.region for item in statuses),
+        cause=Cause.OUTAGE,
+        needs_maintenance=needs_maintenance,
+    )
+
+
+def _describe_undecided(statuses: Sequence[RegionStatusRecord]) -> Iterator[Condition]:
+    groups: defaultdict[Cause | None, list[RegionStatusRecord]] = defaultdict(list)
+    for status in statuses:
+        if status.verdict is Verdict.UNDECIDED and not status.is_unwatched:
+            groups[status.cause].append(status)
+    for cause in CAUSE_ORDER:
+        if not (members := groups[cause]):
+            continue
+        limit_cps = max(item.excluded_strength_cps or math.inf for item in members)
+        limit_text = f"Sources of {limit_cps:g} cps or more are excluded, except in blind cells."
+        if limit_cps == math.inf:
+            limit_text = "No strength is excluded " + "everywhere " * (len(members) > 1) + "yet."
+        yield Condition(
+            kind="undecided",
+            title=f"{_name_regions(members)} not yet decided: {CAUSE_TITLES[cause]}",
+            detail=f"{CAUSE_TEXTS[cause]}. {limit_text}",
+            regions=tuple(item.region for item in members),
+            cause=cause,
+        )
+
+
+def _describe_clear(slow_fraction: float, blind_fraction: float) -> Condition:
+    parts = ["No source of the target strength"]
+    if slow_fraction >= MIN_SHOWN_SLOW_FRACTION:
+        parts.append(f"in {slow_fraction:.0%} of the area a new one may take 15 minutes to find")
+    if blind_fraction > 0:
+        parts.append(f"{math.ceil(round(100 * blind_fraction, 6))}% of the area is blind")
+    return Condition(kind="clear", title="All regions clear", detail="; ".join(parts) + ".")

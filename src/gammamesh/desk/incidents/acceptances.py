@@ -1,0 +1,109 @@
+"""Accepted backgrounds: what operators have asked for, beside what the regions have logged."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping
+
+from msgspec import structs
+
+from gammamesh.desk.incidents.records import Record
+from gammamesh.desk.places import Places
+from gammamesh.desk.schema import AcceptanceState, AcceptedBackground, UnverifiedRecord
+from gammamesh.model.decision import Acceptance, Decision
+from gammamesh.runtime.clock import SiteClock
+
+
+def format_acceptance_id(key: int) -> str:
+    return f"acceptance-{key}"
+
+
+class AcceptanceRegistry:
+    """`logged` maps (region, key) to its last logged state.
+
+    `requests` lists each (region, acceptance) that its region has yet to log.
+    """
+
+    def __init__(
+        self,
+        records: Iterable[Record],
+        revocations: Iterable[Record],
+        logged: Mapping[tuple[int, int], Acceptance],
+        places: Places,
+        clock: SiteClock,
+    ) -> None:
+        self.backgrounds: dict[str, AcceptedBackground] = {}
+        self.requests: list[tuple[int, Acceptance]] = []
+        revoked_ids = {record.subject for record in revocations}
+        acceptances = {key: acceptance for (_, key), acceptance in logged.items()}
+        regions: defaultdict[int, set[int]] = defaultdict(set)
+        for region, key in logged:
+            regions[key].add(region)
+        records_by_key = {item.acceptance.key: item for item in records if item.acceptance}
+        for key, item in records_by_key.items():
+            assert item.acceptance is not None
+            acceptances[key] = item.acceptance
+            # A peer with a newer plan revision may name regions that this desk lacks.
+            regions[key].update(one for one in item.regions if one < len(places.geography.layouts))
+        for key, acceptance in acceptances.items():
+            if not regions[key]:
+                continue
+            background_id, record = format_acceptance_id(key), records_by_key.get(key)
+            states = {region: logged.get((region, key)) for region in sorted(regions[key])}
+            is_revoked = background_id in revoked_ids or any(
+                state and state.is_revoked for state in states.values()
+            )
+            requests = [
+                (region, structs.replace(acceptance, is_revoked=is_revoked))
+                for region, state in states.items()
+                if state is None or state.is_revoked != is_revoked
+            ]
+            self.requests += requests
+            self.backgrounds[background_id] = AcceptedBackground(
+                id=background_id,
+                state=_get_state(is_revoked, is_logged=not requests),
+                regions=list(states),
+                x_m=acceptance.x_m,
+                y_m=acceptance.y_m,
+                radius_m=acceptance.radius_m,
+                location_text=places.describe_position(min(states), acceptance.x_m, acceptance.y_m),
+                subject=record.subject if record else "",
+                operator=record.operator if record else "",
+                text=record.text if record else "",
+                created_at=clock.convert_site_time(acceptance.time_s),
+            )
+
+    def list_current(self) -> list[AcceptedBackground]:
+        return [item for item in self.backgrounds.values() if item.state != "revoked"]
+
+    def find_in_force(self, keys: Iterable[int | None]) -> AcceptedBackground | None:
+        """Return the first of `keys` that is pending or accepted."""
+        ids = (format_acceptance_id(key) for key in keys if key is not None)
+        backgrounds = (self.backgrounds.get(background_id) for background_id in ids)
+        return next(
+            (item for item in backgrounds if item and item.state in ("pending", "accepted")), None
+        )
+
+    def list_unverified(self, decision: Decision, places: Places) -> Iterator[UnverifiedRecord]:
+        region = decision.region
+        for item in decision.unverified:
+            item_id = f"{region}_{item.since_s}_{item.x_m:.0f}_{item.y_m:.0f}_{item.radius_m:.0f}"
+            latitude, longitude = places.geography.convert_to_degrees(item.x_m, item.y_m)
+            pending_ids = (
+                background.id
+                for background in self.backgrounds.values()
+                if (background.subject, background.state) == (item_id, "pending")
+            )
+            yield UnverifiedRecord(
+                **structs.asdict(item),
+                id=item_id,
+                region=region,
+                latitude=latitude,
+                longitude=longitude,
+                location_text=places.describe_position(region, item.x_m, item.y_m),
+                acceptance=next(pending_ids, None),
+            )
+
+
+def _get_state(is_revoked: bool, is_logged: bool) -> AcceptanceState:
+    if is_revoked:
+        return "revoked" if is_logged else "revoking"
+    return "accepted" if is_logged else "pending"

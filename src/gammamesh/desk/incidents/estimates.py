@@ -1,0 +1,99 @@
+"""Estimates of one source, and the tests of whether two differ by more than their errors.
+
+See journal/incident-revisions.md for the thresholds.
+"""
+
+import math
+from collections.abc import Sequence
+
+from msgspec import Struct
+
+from gammamesh.model.decision import Source
+
+MIN_DISPLACEMENT_M = 15.0
+MIN_STRENGTH_FACTOR = 1.3
+CERTAIN_STRENGTH_FACTOR = 2.0
+MAX_SPEED_M_S = 20.0
+MOTION_TIMEOUT_S = 60
+"""A source that has not been displaced for this long is stationary."""
+
+METRES_PER_LOG_STRENGTH = 40.0
+"""Makes a significant change of strength as long as a significant displacement, for thinning."""
+
+
+class Estimate(Struct, frozen=True, kw_only=True, gc=False):
+    """A source as decision `sequence` gave it. `time_s` is the end of its evidence."""
+
+    sequence: int
+    time_s: int
+    received_at: float
+    x_m: float
+    y_m: float
+    radius_m: float
+    strength_cps: float
+    strength_low_cps: float
+    strength_high_cps: float
+    saturated: bool
+
+    @classmethod
+    def from_source(cls, source: Source, sequence: int, received_at: float) -> "Estimate":
+        return cls(
+            sequence=sequence,
+            time_s=source.last_s,
+            received_at=received_at,
+            x_m=source.x_m,
+            y_m=source.y_m,
+            radius_m=source.radius_m,
+            strength_cps=source.strength_cps,
+            strength_low_cps=source.strength_low_cps,
+            strength_high_cps=source.strength_high_cps,
+            saturated=source.saturated,
+        )
+
+
+def compute_distance_m(first: Estimate, second: Estimate) -> float:
+    return math.hypot(first.x_m - second.x_m, first.y_m - second.y_m)
+
+
+def is_displaced(before: Estimate, after: Estimate) -> bool:
+    """Test the distance against both 95% radii, added in quadrature."""
+    tolerance_m = max(MIN_DISPLACEMENT_M, math.hypot(before.radius_m, after.radius_m))
+    return compute_distance_m(before, after) > tolerance_m
+
+
+def is_stronger(before: Estimate, after: Estimate) -> bool:
+    """Return true for a doubling, new saturation, or a rise that both 95% intervals support."""
+    return (
+        after.strength_cps > CERTAIN_STRENGTH_FACTOR * before.strength_cps
+        or (after.saturated and not before.saturated)
+        or (
+            after.strength_cps > MIN_STRENGTH_FACTOR * before.strength_cps
+            and after.strength_cps > before.strength_high_cps
+            and after.strength_low_cps > before.strength_cps
+        )
+    )
+
+
+def is_reachable(first: Estimate, second: Estimate) -> bool:
+    """Return whether one moving source can account for both estimates."""
+    duration_s = abs(second.time_s - first.time_s)
+    range_m = MAX_SPEED_M_S * duration_s + first.radius_m + second.radius_m
+    return duration_s <= MOTION_TIMEOUT_S and compute_distance_m(first, second) <= range_m
+
+
+def remove_least_detour(estimates: Sequence[Estimate]) -> tuple[Estimate, ...]:
+    """Drop the interior estimate that adds least to the path through position and log strength."""
+    points = [
+        (
+            item.x_m,
+            item.y_m,
+            METRES_PER_LOG_STRENGTH * (math.log(max(item.strength_cps, 1e-6)) + item.saturated),
+        )
+        for item in estimates
+    ]
+    detours_m = [
+        math.dist(before, middle) + math.dist(middle, after) - math.dist(before, after)
+        for before, middle, after in zip(points, points[1:], points[2:], strict=False)
+    ]
+    index = 1 + detours_m.index(min(detours_m))
+    return (*estimates[:index], *estimates[index + 1 :])

@@ -1,0 +1,178 @@
+"""What an operator saw of an incident, and the evidence that has gone beyond it since.
+
+A revision is self-contained, so every desk reaches the same answer from the same decisions.
+"""
+
+import base64
+from collections.abc import Iterable, Iterator, Sequence
+from typing import NamedTuple
+
+import msgspec
+from msgspec import Struct, structs
+
+from gammamesh.desk.incidents.estimates import (
+    MOTION_TIMEOUT_S,
+    Estimate,
+    compute_distance_m,
+    is_displaced,
+    is_reachable,
+    is_stronger,
+)
+from gammamesh.desk.incidents.sighting_index import select_best_sighting
+from gammamesh.desk.incidents.sightings import Presence, Sighting
+
+REGION_HANDOVER_S = 5.0
+"""A moving source may reach its next region's log this long after it left the last one's."""
+
+MOVING_STEP_COUNT = 2
+
+
+class Revision(Struct, frozen=True, kw_only=True):
+    """`sequences` maps each sighting's key to its newest decision. `estimate` is the one shown.
+
+    `dispositions` are record ids, and `violations` the keys of exceeded known-source limits.
+    """
+
+    sequences: dict[str, int]
+    estimate: Estimate
+    is_active: bool
+    is_moving: bool
+    dispositions: tuple[str, ...] = ()
+    violations: tuple[str, ...] = ()
+
+
+class Change(NamedTuple):
+    """Evidence beyond a revision, with its site time and its Unix time of arrival."""
+
+    time_s: float
+    received_at: float
+    text: str
+
+
+def build_revision(
+    sightings: Sequence[Sighting], dispositions: Iterable[str] = (), violations: Iterable[str] = ()
+) -> Revision:
+    estimate = select_best_sighting(sightings).estimates[-1]
+    return Revision(
+        sequences={item.key: item.newest_sequence for item in sightings},
+        estimate=structs.replace(estimate, received_at=0.0),
+        is_active=any(item.is_active for item in sightings),
+        is_moving=any(
+            item.motion.step_count >= MOVING_STEP_COUNT
+            and estimate.time_s - item.motion.anchor.time_s <= MOTION_TIMEOUT_S
+            for item in sightings
+        ),
+        dispositions=tuple(sorted(dispositions)),
+        violations=tuple(sorted(violations)),
+    )
+
+
+def encode_revision(revision: Revision) -> str:
+    return base64.urlsafe_b64encode(msgspec.json.encode(revision)).decode().rstrip("=")
+
+
+def decode_revision(text: str) -> Revision:
+    """Raise ValueError unless `text` is from `encode_revision`."""
+    return msgspec.json.decode(base64.urlsafe_b64decode(text + "=="), type=Revision)
+
+
+def list_unseen_estimates(revision: Revision, sighting: Sighting) -> list[Estimate]:
+    seen_sequence = revision.sequences.get(sighting.key, 0)
+    return [item for item in sighting.estimates if item.sequence > seen_sequence]
+
+
+def list_changes(
+    revision: Revision, sighting: Sighting, sightings: Sequence[Sighting]
+) -> list[Change]:
+    """Return how `sighting`, one of the incident's `sightings`, exceeds `revision`, oldest first.
+
+    Every estimate since the revision counts, so a change stays listed after it has reverted.
+    """
+    seen_sequence = revision.sequences.get(sighting.key, 0)
+    if sighting.last_sequence <= seen_sequence:
+        return []
+    estimates = list_unseen_estimates(revision, sighting)
+    presences = [item for item in sighting.presences if item.first.sequence > seen_sequence]
+    if revision.is_moving:
+        displacements = _list_jumps(seen_sequence, presences, sighting, sightings)
+    else:
+        displacements = _list_displacements(revision.estimate, estimates)
+    kinds = (
+        _list_returns(revision, presences, sightings),
+        _list_strength_rises(revision.estimate, estimates),
+        displacements,
+    )
+    return sorted(change for changes in kinds if (change := next(changes, None)))
+
+
+def _build_change(estimate: Estimate, text: str) -> Change:
+    return Change(estimate.time_s, estimate.received_at, text)
+
+
+def _list_returns(
+    revision: Revision, presences: Sequence[Presence], sightings: Sequence[Sighting]
+) -> Iterator[Change]:
+    """Yield the `presences` that no chain of handovers links to one that `revision` saw open."""
+    linked: list[tuple[str, Presence]] = []
+    unlinked: list[tuple[str, Presence]] = []
+    for sighting in sightings if presences else ():
+        seen_sequence = revision.sequences.get(sighting.key, 0)
+        for item in sighting.presences:
+            is_ended = item.end_sequence is not None and item.end_sequence <= seen_sequence
+            if not is_ended:
+                is_seen = item.first.sequence <= seen_sequence
+                (linked if is_seen else unlinked).append((sighting.key, item))
+    for key, presence in linked:  # The list grows during the iteration.
+        for other_key, other in list(unlinked):
+            gap_s = max(other.start_s - presence.end_s, presence.start_s - other.end_s)
+            if other_key != key and gap_s <= REGION_HANDOVER_S:
+                unlinked.remove((other_key, other))
+                linked.append((other_key, other))
+    for presence in presences:
+        if any(presence is other for _, other in unlinked):
+            yield _build_change(presence.first, "The signal has returned")
+
+
+def _list_strength_rises(seen: Estimate, estimates: Iterable[Estimate]) -> Iterator[Change]:
+    """A rise from a later, weaker estimate counts too, if the two intervals are disjoint."""
+    weakest = seen
+    for item in estimates:
+        is_disjoint = item.strength_low_cps > weakest.strength_high_cps
+        for before in (seen, weakest) if is_disjoint else (seen,):
+            if is_stronger(before, item):
+                bound = "at least " if item.saturated else ""
+                text = f"{before.strength_cps:,.1f} to {bound}{item.strength_cps:,.1f} cps"
+                yield _build_change(item, f"The strength rose from {text}")
+        weakest = min(weakest, item, key=lambda estimate: estimate.strength_high_cps)
+
+
+def _list_displacements(seen: Estimate, estimates: Iterable[Estimate]) -> Iterator[Change]:
+    """A displacement from a later, more precise estimate counts too."""
+    most_precise = seen
+    for item in estimates:
+        for before in (seen, most_precise):
+            if is_displaced(before, item):
+                distance_m = compute_distance_m(before, item)
+                yield _build_change(item, f"The position moved by {distance_m:.0f} m")
+        most_precise = min(most_precise, item, key=lambda estimate: estimate.radius_m)
+
+
+def _list_jumps(
+    seen_sequence: int,
+    presences: Iterable[Presence],
+    sighting: Sighting,
+    sightings: Sequence[Sighting],
+) -> Iterator[Change]:
+    """Yield the breaks in a moving source's track, within `sighting` and at its handovers."""
+    text = "The source has left its continuous track"
+    others = [item for item in sightings if item is not sighting]
+    for first in (presence.first for presence in presences):
+        is_continuous = any(
+            not is_displaced(other.estimates[-1], first)
+            or any(is_reachable(estimate, first) for estimate in other.estimates)
+            for other in others
+        )
+        if others and not is_continuous:
+            yield _build_change(first, text)
+    if (jump := sighting.motion.jump) is not None and jump.sequence > seen_sequence:
+        yield _build_change(jump, text)

@@ -1,0 +1,103 @@
+"""Sightings grouped into incidents across regions and merges."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+
+from gammamesh.desk.incidents.sightings import Sighting
+
+BUCKET_S = 3600
+RECENT_S = 10
+MIN_ESTABLISHED_S = 5
+MIN_EVIDENCE_RATE_RATIO = 0.25
+
+
+class SightingIndex:
+    """Merges are connected components, so a mutual merge has one survivor."""
+
+    def __init__(self, sightings: Iterable[Sighting] = ()) -> None:
+        self._sightings: defaultdict[str, dict[int, Sighting]] = defaultdict(dict)
+        self._merge_links: defaultdict[str, set[str]] = defaultdict(set)
+        self._absorbed_ids: set[str] = set()
+        self._active_ids: set[str] = set()
+        self._ended_ids_by_bucket: defaultdict[int, set[str]] = defaultdict(set)
+        for sighting in sightings:
+            self.add_sighting(sighting)
+
+    def __contains__(self, incident_id: str) -> bool:
+        return incident_id in self._sightings
+
+    def add_sighting(self, sighting: Sighting) -> None:
+        incident_id, survivor_id = sighting.source.incident, sighting.source.merged_into
+        self._sightings[incident_id][sighting.region] = sighting
+        if survivor_id is not None and survivor_id != incident_id:
+            self._absorbed_ids.add(incident_id)
+            self._merge_links[incident_id].add(survivor_id)
+            self._merge_links[survivor_id].add(incident_id)
+        self._active_ids.discard(incident_id)
+        for item in self._sightings[incident_id].values():
+            if item.is_active:
+                self._active_ids.add(incident_id)
+            else:
+                for bucket in range(item.first_s // BUCKET_S, int(item.end_s) // BUCKET_S + 1):
+                    self._ended_ids_by_bucket[bucket].add(incident_id)
+
+    def list_members(self, incident_id: str) -> list[str]:
+        """Return every id that is merged with `incident_id`, the survivor first."""
+        members, frontier = {incident_id}, [incident_id]
+        while frontier:
+            linked = self._merge_links.get(frontier.pop(), set()) - members
+            members |= linked
+            frontier += linked
+        return sorted(members, key=lambda member: (member in self._absorbed_ids, member))
+
+    def list_sightings(self, incident_id: str) -> list[Sighting]:
+        return [
+            sighting
+            for member in self.list_members(incident_id)
+            for _, sighting in sorted(self._sightings.get(member, {}).items())
+        ]
+
+    def list_nearby_in_time(self, first_s: float, last_s: float) -> set[str]:
+        """Return a superset of the survivors that have a sighting in the interval."""
+        buckets = self._ended_ids_by_bucket
+        last_bucket = max(buckets, default=0) if last_s == math.inf else int(last_s) // BUCKET_S
+        incident_ids = set(self._active_ids)
+        for bucket in range(int(first_s) // BUCKET_S, last_bucket + 1):
+            incident_ids |= buckets.get(bucket, set())
+        return {self.list_members(incident_id)[0] for incident_id in incident_ids}
+
+
+def select_best_sighting(sightings: Sequence[Sighting]) -> Sighting:
+    """Return the sighting whose estimate a patrol should follow.
+
+    Of the regions that reported the source last, it is the newest estimate, unless another region
+    gathers evidence (nats a second) much faster: a neighbor sees a source only from one side.
+    An estimate that an established one has outdated does not compete, since its region may be down.
+    """
+    last_end_s = max(item.end_s for item in sightings)
+    candidates = [item for item in sightings if item.end_s >= last_end_s - RECENT_S]
+    established_s = max(
+        (
+            source.last_s
+            for source in (item.source for item in candidates)
+            if source.merged_into is None and source.last_s - source.first_s >= MIN_ESTABLISHED_S
+        ),
+        default=-math.inf,
+    )
+    candidates = [item for item in candidates if item.source.last_s >= established_s - RECENT_S]
+    min_rate = MIN_EVIDENCE_RATE_RATIO * max(map(_compute_evidence_rate, candidates))
+    return max(
+        (item for item in candidates if _compute_evidence_rate(item) >= min_rate),
+        key=lambda item: (
+            item.source.merged_into is None,
+            item.source.last_s,
+            item.source.statistic,
+            item.key,
+        ),
+    )
+
+
+def _compute_evidence_rate(sighting: Sighting) -> float:
+    source = sighting.source
+    return max(source.statistic, 0.0) / max(1, source.last_s - source.first_s + 1)

@@ -1,0 +1,158 @@
+"""The incident state machine. Its one rule: a response covers only the revision that was seen.
+
+Desks receive decisions and records in different orders, so the state is a function of the two
+sets, not of a sequence of events. It is one cell of TRANSITIONS. Evidence moves an incident
+between the columns, and back to an unanswered row when it exceeds every response. A response or a
+registration moves it to that response's row.
+"""
+
+from collections.abc import Sequence
+from enum import Enum, auto
+from typing import NamedTuple
+
+from gammamesh.desk.incidents.known_sources import Match
+from gammamesh.desk.incidents.records import Record, find_most_severe, list_current_records
+from gammamesh.desk.incidents.revisions import Change, Revision, list_changes
+from gammamesh.desk.incidents.sightings import Sighting
+from gammamesh.desk.schema import Attention, IncidentState
+
+
+class Response(Enum):
+    """The strongest response that covers all the evidence."""
+
+    NONE = auto()
+    ACKNOWLEDGED = auto()
+    THREAT_UNANSWERED = auto()
+    THREAT_SEEN_ACTIVE = auto()
+    THREAT_SEEN_LOST = auto()
+    KNOWN = auto()
+    RECURRING = auto()
+    CLEARED = auto()
+    ACCEPTED = auto()
+
+
+class Row(NamedTuple):
+    """The state and attention while a region reports the source, and once none does."""
+
+    present: tuple[IncidentState, Attention]
+    gone: tuple[IncidentState, Attention]
+
+
+TRANSITIONS = {
+    Response.NONE: Row(("active", "alarm"), ("signal_lost", "alarm")),
+    Response.ACKNOWLEDGED: Row(("active", "acknowledged"), ("signal_lost", "acknowledged")),
+    Response.THREAT_UNANSWERED: Row(("active", "alarm"), ("signal_lost", "alarm")),
+    Response.THREAT_SEEN_ACTIVE: Row(("active", "threat"), ("signal_lost", "alarm")),
+    Response.THREAT_SEEN_LOST: Row(("active", "threat"), ("signal_lost", "threat")),
+    Response.KNOWN: Row(("active", "explained"), ("signal_lost", "explained")),
+    Response.RECURRING: Row(("active", "explained"), ("closed", "closed")),
+    Response.CLEARED: Row(("active", "explained"), ("closed", "closed")),
+    Response.ACCEPTED: Row(("active", "acknowledged"), ("closed", "closed")),
+}
+"""`alarm` sounds, and becomes `escalated` after the escalation timeout."""
+
+
+class Assessment(NamedTuple):
+    """`changes` say why earlier responses do not cover an incident that needs attention."""
+
+    response: Response
+    state: IncidentState
+    attention: Attention
+    disposition: Record | None
+    acknowledgement: Record | None
+    changes: list[Change]
+
+
+class Evidence(NamedTuple):
+    """All that an incident's responses have to cover."""
+
+    sightings: Sequence[Sighting]
+    match: Match
+
+    @property
+    def is_active(self) -> bool:
+        return any(item.is_active for item in self.sightings)
+
+    def list_uncovered(self, records: Sequence[Record]) -> list[Change]:
+        return self.list_unseen([record.seen for record in records if record.seen is not None])
+
+    def list_unseen(self, revisions: Sequence[Revision]) -> list[Change]:
+        """Return what none of `revisions` covers. After a merge, each may cover its own part."""
+        changes = [
+            change
+            for key, change in self.match.violations.items()
+            if not any(key in revision.violations for revision in revisions)
+        ]
+        for sighting in self.sightings:
+            candidates = [list_changes(item, sighting, self.sightings) for item in revisions]
+            if candidates and all(candidates):
+                newest = max(reversed(candidates), key=lambda found: found[0].time_s)
+                changes += newest
+        return sorted(changes)
+
+    def is_covered(self, records: Sequence[Record]) -> bool:
+        return any(record.seen for record in records) and not self.list_uncovered(records)
+
+    def build_loss(self) -> Change:
+        last = max(self.sightings, key=lambda item: item.end_s)
+        return Change(last.end_s, last.updated_at, "The signal has been lost")
+
+
+def assess_incident(evidence: Evidence, records: Sequence[Record], is_accepted: bool) -> Assessment:
+    """`records` are oldest first. `is_accepted`: a region has logged it as background."""
+    dispositions = list_current_records(item for item in records if item.disposition is not None)
+    response = _select_response(evidence, records, dispositions, is_accepted)
+    row = TRANSITIONS[response]
+    state, attention = row.present if evidence.is_active else row.gone
+    disposition = find_most_severe(dispositions)
+    if disposition and disposition.disposition != "threat" and response is not Response.CLEARED:
+        disposition = None
+    if attention != "alarm":
+        responses = [record for record in records if record.seen is not None]
+        covering = (record for record in responses if evidence.is_covered([record]))
+        acknowledgement = next(covering, responses[0] if evidence.is_covered(records) else None)
+        return Assessment(response, state, attention, disposition, acknowledgement, [])
+    changes = evidence.list_uncovered(records)
+    if disposition is not None and not evidence.is_active:
+        changes.append(evidence.build_loss())
+    return Assessment(response, state, attention, disposition, None, changes)
+
+
+def _select_response(
+    evidence: Evidence, records: Sequence[Record], dispositions: Sequence[Record], is_accepted: bool
+) -> Response:
+    if threat_ids := {record.id for record in dispositions if record.disposition == "threat"}:
+        saw_loss = [
+            record
+            for record in records
+            if record.seen is not None
+            and not record.seen.is_active
+            and not threat_ids.isdisjoint((record.id, *record.seen.dispositions))
+        ]
+        if evidence.is_covered(saw_loss):
+            return Response.THREAT_SEEN_LOST
+        is_answered = evidence.is_covered(records)
+        return Response.THREAT_SEEN_ACTIVE if is_answered else Response.THREAT_UNANSWERED
+    if evidence.is_covered(dispositions):
+        return Response.CLEARED
+    acceptances = [record for record in records if record.acceptance is not None]
+    if is_accepted and (evidence.is_covered(acceptances) or not acceptances):
+        return Response.ACCEPTED
+    if (limits := evidence.match.limits) is not None:
+        return Response.RECURRING if limits.is_recurring else Response.KNOWN
+    return Response.ACKNOWLEDGED if evidence.is_covered(records) else Response.NONE
+
+
+def list_stale_causes(
+    revision: Revision, evidence: Evidence, records: Sequence[Record]
+) -> list[str]:
+    """Return what an operator who acts on `revision` has not seen. Empty means that it holds."""
+    causes = [change.text for change in evidence.list_unseen([revision])]
+    if revision.is_active and not evidence.is_active:
+        causes.append(evidence.build_loss().text)
+    causes += [
+        f"{record.operator} recorded it as {record.disposition}"
+        for record in records
+        if record.disposition is not None and record.id not in revision.dispositions
+    ]
+    return list(dict.fromkeys(causes))

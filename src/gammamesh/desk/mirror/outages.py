@@ -1,0 +1,96 @@
+"""Tells an outage from a start or a failover, and names the cause of an undecided status."""
+
+from gammamesh.desk.link.status import RegionStatus
+from gammamesh.model.decision import Cause, Decision, Reason
+
+UNCONFIRMED_TIMEOUT_S = 20.0
+"""Longer than a failover, so that one node's death is no outage."""
+
+EVIDENCE_TIMEOUT_S = 30.0
+START_TIMEOUT_S = 60.0
+"""For the first contact with a region, and for catching up with its log."""
+
+MIN_RAIN_FRACTION = 0.05
+UNCONFIRMED_REASONS = (Reason.NO_QUORUM, Reason.UNREACHABLE)
+DEFAULT_CAUSES = {
+    Reason.CALIBRATING: Cause.STARTUP,
+    Reason.GATHERING_EVIDENCE: Cause.STARTUP,
+    Reason.SUSPECT: Cause.POSSIBLE_SOURCE,
+    Reason.SIGNAL_LOST: Cause.POSSIBLE_SOURCE,
+    Reason.UNVERIFIED: Cause.POSSIBLE_SOURCE,
+    Reason.BACKGROUND_ACCEPTED: Cause.STARTUP,
+    Reason.ACCEPTANCE_REVOKED: Cause.POSSIBLE_SOURCE,
+    Reason.COVERAGE_LOST: Cause.DETECTOR,
+    Reason.DETECTORS_SILENT: Cause.DETECTOR,
+    Reason.NEIGHBOR_SOURCE: Cause.STRONG_NEIGHBOR,
+}
+"""For a region that names no cause. All other reasons are outages."""
+
+
+def select_cause(status: RegionStatus, reason: Reason) -> Cause:
+    if reason not in DEFAULT_CAUSES:
+        return Cause.OUTAGE
+    if status.cause is not None:
+        return status.cause
+    is_raining = status.health and status.health.engine.rain_fraction >= MIN_RAIN_FRACTION
+    if is_raining and reason in (Reason.GATHERING_EVIDENCE, Reason.COVERAGE_LOST):
+        return Cause.RAIN
+    return DEFAULT_CAUSES[reason]
+
+
+def is_gap_over(status: RegionStatus, decision: Decision | None, decision_age_s: float) -> bool:
+    """Return whether the reason is a logged gap, about an outage that has ended."""
+    return (
+        decision is not None
+        and decision.reason is status.reason in (Reason.EVIDENCE_GAP, Reason.LOG_GAP)
+        and decision_age_s > EVIDENCE_TIMEOUT_S
+        and status.evidence_age_s is not None
+        and status.evidence_age_s <= EVIDENCE_TIMEOUT_S
+    )
+
+
+class OutageTracker:
+    """Call `observe_status` for each region every few seconds."""
+
+    def __init__(self, now: float) -> None:
+        self._started_at = now
+        self._reason_times: dict[int, tuple[Reason, float]] = {}
+        self.unwatched_regions: set[int] = set()
+        self.acknowledged_regions: set[int] = set()
+
+    def observe_status(
+        self,
+        region: int,
+        status: RegionStatus,
+        decision: Decision | None,
+        decision_age_s: float,
+        now: float,
+    ) -> bool:
+        """Return whether `region` is unwatched. Recovery ends its acknowledgement."""
+        reason = status.reason
+        is_logged = decision is not None and decision.reason is reason
+        if self._reason_times.get(region, (None,))[0] is not reason:
+            self._reason_times[region] = reason, now - is_logged * decision_age_s
+        duration_s = now - self._reason_times[region][1]
+        is_started = now - self._started_at > START_TIMEOUT_S
+        if reason in UNCONFIRMED_REASONS:
+            age_s = status.confirmed_age_s
+            is_unwatched = is_started if age_s is None else age_s > UNCONFIRMED_TIMEOUT_S
+        else:
+            age_s = status.evidence_age_s
+            is_unwatched = (
+                (is_started if age_s is None else age_s > EVIDENCE_TIMEOUT_S)
+                or reason is Reason.SCORING_FAULT
+                or (reason is Reason.LOG_GAP and (not is_logged or status.leader_rank is None))
+                or (reason is Reason.DETECTORS_SILENT and duration_s > UNCONFIRMED_TIMEOUT_S)
+                or (reason is Reason.CATCHING_UP and duration_s > START_TIMEOUT_S)
+            )
+        if is_unwatched:
+            self.unwatched_regions.add(region)
+        else:
+            self.unwatched_regions.discard(region)
+            self.acknowledged_regions.discard(region)
+        return is_unwatched
+
+    def acknowledge_regions(self, regions: set[int]) -> None:
+        self.acknowledged_regions |= regions & self.unwatched_regions

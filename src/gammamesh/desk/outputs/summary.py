@@ -1,0 +1,43 @@
+"""What a notice says about an incident, reduced to what is worth another notice when it changes.
+
+A summary is a function of decisions and records only, so desks that hold the same ones agree.
+"""
+
+import msgspec
+
+
+class Summary(msgspec.Struct, frozen=True, kw_only=True):
+    """`outcome` is a disposition, `accepted`, or null. `estimate` is (sighting key, sequence).
+
+    `renewal_count` rises while an alert stands, so that its CAP message never expires.
+    """
+
+    outcome: str | None
+    dispositions: tuple[str, ...]
+    known_source: str | None
+    is_lost: bool
+    estimate: tuple[str, int]
+    merged_incidents: tuple[str, ...]
+    renewal_count: int
+
+    @property
+    def is_all_clear(self) -> bool:
+        return self.outcome not in (None, "threat")
+
+
+class Notice(msgspec.Struct, frozen=True, kw_only=True):
+    """An outgoing message about an incident. Those of release 0.1.0 have no `summary`.
+
+    `alarm_id` names the incident's last period of needing attention. `sent_at` is the CAP time,
+    which is the same on every desk that uses `key`. `is_sent`: it goes to the webhook.
+    """
+
+    key: str
+    incident: str
+    event: str
+    created_at: float
+    cap_reference: str
+    summary: Summary | None = None
+    alarm_id: str | None = None
+    sent_at: int = 0
+    is_sent: bool = False

@@ -1,0 +1,141 @@
+"""A desk's incident logic and outbox on a virtual clock, without storage, radio or HTTP."""
+
+import collections
+import json
+from types import SimpleNamespace
+
+from gammamesh.desk.geography import Geography
+from gammamesh.desk.incidents.board import IncidentBoard
+from gammamesh.desk.incidents.operator_log import OperatorLog
+from gammamesh.desk.incidents.sightings import Receipt, update_sightings
+from gammamesh.desk.incidents.supervisor import IncidentSupervisor
+from gammamesh.desk.outputs.notices import Outbox
+from gammamesh.desk.places import Places
+from gammamesh.model.config.desk import DeskConfig
+from gammamesh.runtime.clock import SiteClock
+from tests.desk.scripted_desk import build_decision, build_plan, build_source
+
+CONFIG = DeskConfig(webhook_url="http://127.0.0.1/never-contacted")
+PLACES = Places(Geography(build_plan().layouts, None), [])
+
+
+class VirtualClock:
+    """Replaces `time.time` in the desk's modules. Site time is Unix time."""
+
+    def __init__(self, patch) -> None:
+        self.time_s = 10_000
+        module = SimpleNamespace(time=lambda: float(self.time_s), monotonic=lambda: self.time_s)
+        for name in ("incidents.supervisor", "incidents.operator_log", "outputs.notices"):
+            patch.setattr(f"gammamesh.desk.{name}.time", module)
+            patch.setattr(f"gammamesh.desk.{name}.log_event", lambda *_, **__: None, raising=False)
+
+
+class MemoryStore:
+    write_error = None
+
+    def __init__(self) -> None:
+        self.initial = SimpleNamespace(replicated_count=0, pending_notice_keys=[], notices=[])
+        self.payloads = {}
+
+    async def append_records(self, records) -> None:
+        pass
+
+    async def mark_delivered(self, key) -> None:
+        pass
+
+    async def append_notices(self, notices) -> None:
+        self.payloads.update((notice.key, json.loads(payload)) for notice, payload in notices)
+
+
+def run_coroutine(coroutine):
+    """Return the result of a coroutine that never suspends."""
+    try:
+        coroutine.send(None)
+    except StopIteration as stop:
+        return stop.value
+    raise AssertionError("the coroutine suspended")
+
+
+def build_estimate(incident, time_s, strength_cps=4.0, **fields):
+    """Return a source whose 95% interval is 30% wide on each side."""
+    defaults = {
+        "strength_low_cps": 0.7 * strength_cps,
+        "strength_high_cps": 1.3 * strength_cps,
+        "radius_m": 10.0,
+        "first_s": time_s - 30,
+        "last_s": time_s,
+    }
+    return build_source(incident, strength_cps=strength_cps, **(defaults | fields))
+
+
+class VirtualDesk:
+    def __init__(self, clock: VirtualClock, index=0, config=CONFIG, sightings=(), records=()):
+        self.clock, self.index, self.store = clock, index, MemoryStore()
+        self.sightings = collections.defaultdict(dict)
+        self.sequences = collections.Counter()
+        self.acceptances = {}
+        self.log = OperatorLog(self.store, index, records)
+        self.outbox = Outbox(self.store, config, "test", index, False, SiteClock())
+        self.board = IncidentBoard(PLACES, 3.5, self.log.by_subject)
+        self.board.add_sightings(sightings)
+        self.supervisor = IncidentSupervisor(
+            self.board,
+            self.log,
+            self.outbox,
+            self.acceptances,
+            PLACES,
+            SiteClock(),
+            lambda _: False,
+        )
+
+    def build_restarted(self) -> "VirtualDesk":
+        sightings = [item for region in self.sightings.values() for item in region.values()]
+        return VirtualDesk(self.clock, self.index, CONFIG, sightings, self.log.records)
+
+    def receive(self, decision) -> None:
+        region, now = decision.region, self.clock.time_s
+        self.sequences[region] = decision.sequence
+        changed = list(update_sightings(self.sightings[region], Receipt(decision, now, now)))
+        self.sightings[region].update((item.source.incident, item) for item in changed)
+        if decision.acceptance is not None:
+            self.acceptances[region, decision.acceptance.key] = decision.acceptance
+        self.supervisor.handle_sightings(changed)
+
+    def publish(self, region, *sources, **fields) -> None:
+        fields.setdefault("time_s", self.clock.time_s)
+        self.receive(build_decision(region, self.sequences[region] + 1, *sources, **fields))
+
+    def report(self, incident="a", after_s=5, region=0, **fields) -> None:
+        """Advance the clock, and publish one estimate."""
+        self.clock.time_s += after_s
+        self.publish(region, build_estimate(incident, self.clock.time_s, **fields))
+
+    def drop_all(self, region=0, after_s=5, **fields) -> None:
+        self.clock.time_s += after_s
+        self.publish(region, **fields)
+
+    def append_record(self, kind, subject="", **fields):
+        record_id = f"{self.index}.{len(self.log.records):04}"
+        return run_coroutine(self.log.append(kind, subject, "Operator 1", record_id, **fields))
+
+    def respond(self, incident="a", disposition=None, seen=None):
+        seen = seen or self.board.find_entry(incident).revision
+        if disposition is None:
+            return self.append_record("acknowledgement", incident, seen=seen)
+        fields = {"seen": seen, "disposition": disposition, "supersedes": seen.dispositions}
+        return self.append_record("disposition", incident, **fields)
+
+    def copy_records(self, other: "VirtualDesk") -> None:
+        run_coroutine(self.log.merge(other.log.records))
+
+    def update(self) -> None:
+        run_coroutine(self.supervisor.update_incidents())
+
+    def deliver_notices(self, receiver, count=None) -> None:
+        for key in list(self.outbox.pending_keys)[:count]:
+            receiver.setdefault(key, self.store.payloads[key])
+            run_coroutine(self.outbox.mark_delivered(key))
+
+    def __getitem__(self, incident):
+        self.update()
+        return self.board.find_entry(incident).incident
