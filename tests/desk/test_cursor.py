@@ -37,3 +37,7 @@ def test_refuses_truncated_oversized_and_unknown_cursors():
 def test_arbitrary_text_raises_only_value_error(text):
     with contextlib.suppress(ValueError):
         assert len(decode_cursor("1" + text, 4)) == 4
+
+
+def test_cursor_of_a_later_revision_is_valid_until_it_has_seen_an_added_region():
+    assert decode_cursor(encode_cursor(np.array([4, 7, 0], "<u4")), 2).tolist() == [4, 7]

@@ -1,109 +1,56 @@
-"""A planned deployment of real processes goes through a rolling revision and a node replacement."""
+"""Running deployments of real processes go through rolling revisions."""
 
+import math
 import shutil
-import socket
-import subprocess
-import time
-from contextlib import closing, suppress
+from contextlib import closing
 
+import httpx
+import msgspec
+import numpy as np
 import pytest
 
-from gammamesh.cli.desk_access import connect_desk
-from gammamesh.model.errors import InputError
+from gammamesh.desk.client import parse_events
+from gammamesh.desk.credentials import load_credentials
+from gammamesh.planning.deployment.master import read_master
 from gammamesh.planning.files.site_file import write_site
-from gammamesh.runtime.resources import PortAllocator
-from gammamesh.simulator.processes import GAMMAMESH_COMMAND
-from tests.planning.sites import build_lattice, build_site
+from gammamesh.simulator.ground_truth.scenario import Scenario, SourceTruth
+from gammamesh.simulator.ground_truth.world import World
+from tests.planning.installation import Installation
+from tests.planning.sites import build_lattice, build_site, edit_site
 
 pytestmark = pytest.mark.live
 
 ROLES = {"desk": "desk", "n0": "node", "n1": "node", "n2": "node", "simulator": "detectors"}
-ROLE_OPTIONS = {"desk": ["--port", "0"], "node": [], "detectors": ["--site", "site.csv"]}
-TIMEOUT_S = 120
-
-
-class Installation:
-    def __init__(self, directory):
-        self.directory = directory
-        self.processes = {}
-
-    def run_plan(self, *options):
-        command = [*GAMMAMESH_COMMAND, "plan", "site.csv", "plan", *options]
-        subprocess.run(command, cwd=self.directory, check=True)
-
-    def restart_process(self, name, erase_disk=False):
-        self.stop_process(name)
-        if erase_disk:
-            shutil.rmtree(self.directory / name)
-        options = ["--plan", "plan", "--name", name, "--data", name, *ROLE_OPTIONS[ROLES[name]]]
-        command = [*GAMMAMESH_COMMAND, ROLES[name], *options]
-        self.processes[name] = subprocess.Popen(command, cwd=self.directory)
-
-    def stop_process(self, name):
-        if process := self.processes.pop(name, None):
-            process.terminate()
-            process.wait()
-
-    def query_desk(self, path, **parameters):
-        desk = connect_desk(self.directory / "desk", None, None)
-        with closing(desk):
-            return desk.get_json(path, **parameters)
-
-    def read_counts(self, first_s):
-        """Return region 0's counts of 3 seconds by (id, x_m), without detectors that have none."""
-        records = self.query_desk("/api/regions/0/readings", first_s=first_s, last_s=first_s + 2)
-        return {
-            (record["detector"], record["x_m"]): record["counts"]
-            for record in records
-            if max(record["counts"]) >= 0
-        }
-
-    def has_all_replicas(self, region):
-        nodes = self.query_desk(f"/api/regions/{region}/health")["nodes"]
-        return all(node["state"] in ("leader", "follower") for node in nodes)
-
-    def wait_until(self, condition):
-        deadline = time.monotonic() + TIMEOUT_S
-        while time.monotonic() < deadline:
-            assert all(process.poll() is None for process in self.processes.values())
-            with suppress(InputError):  # The desk is starting, or the region has no leader.
-                if result := condition():
-                    return result
-            time.sleep(0.5)
-        pytest.fail(f"the condition is still false after {TIMEOUT_S} s")
-
-    def wait_for_readings(self, detector_count=1):
-        """Return (first_s, counts) of seconds after this call, once all replicas have rejoined."""
-        start_s = int(time.time())
-
-        def read_new_counts():
-            first_s = max(start_s, int(time.time()) - 6)
-            counts = self.read_counts(first_s)
-            return len(counts) >= detector_count and (first_s, counts)
-
-        result = self.wait_until(read_new_counts)
-        self.wait_until(lambda: self.has_all_replicas(0) and self.has_all_replicas(1))
-        return result
+SPEED = 4
 
 
 @pytest.fixture
 def installation(tmp_path):
-    ports = PortAllocator()
-    rows = [
-        f"{name},{role},127.0.0.1,{ports.allocate_port(socket.SOCK_DGRAM)},{name}\n"
-        for name, role in ROLES.items()
-    ]
-    (tmp_path / "hosts.csv").write_text("name,role,host,udp_port,failure_domain\n" + "".join(rows))
-    (tmp_path / "config.toml").write_text("planner.detectors_per_region = 9")
-    write_site(tmp_path / "site.csv", build_site(build_lattice(6, 3)))
-    installation = Installation(tmp_path)
-    yield installation
-    for name in ROLES:
-        installation.stop_process(name)
+    with closing(Installation(tmp_path, SPEED)) as installation:
+        yield installation
+
+
+def read_events(installation, desk_name, cursor, decision_count):
+    """Return the stream's first `decision_count` decisions after `cursor`, and its last id."""
+    token = load_credentials(installation.directory).viewer_token
+    headers = {"Authorization": f"Bearer {token}"} | ({"Last-Event-ID": cursor} if cursor else {})
+    decisions = []
+    with (
+        installation.connect_desk(desk_name) as desk,
+        httpx.Client(headers=headers, trust_env=False) as client,
+        client.stream("GET", f"{desk.url}/api/events?start=beginning") as response,
+    ):
+        for fields in parse_events(response.raise_for_status().iter_bytes()):
+            decisions += [msgspec.json.decode(fields["data"])] if "data" in fields else []
+            if len(decisions) == decision_count:
+                return decisions, fields["id"]
 
 
 def test_history_survives_a_revision_and_a_node_replacement(installation, tmp_path):
-    installation.run_plan("--hosts", "hosts.csv", "--config", "config.toml")
+    installation.add_hosts(ROLES)
+    (tmp_path / "config.toml").write_text("planner.detectors_per_region = 9")
+    write_site(tmp_path / "site.csv", build_site(build_lattice(6, 3)))
+    installation.run_plan("--config", "config.toml")
     for name in ROLES:
         installation.restart_process(name)
     first_s, history = installation.wait_for_readings(9)
@@ -115,6 +62,7 @@ def test_history_survives_a_revision_and_a_node_replacement(installation, tmp_pa
     for name in ROLES:
         installation.restart_process(name)
         installation.wait_for_readings()
+        installation.wait_until(lambda: installation.has_all_replicas(1))
     expected_keys = history.keys() - {("d0", 0), ("d1", 39)} | {("d1", 50), ("gate", 90)}
     assert installation.wait_for_readings(9)[1].keys() == expected_keys
 
@@ -126,3 +74,87 @@ def test_history_survives_a_revision_and_a_node_replacement(installation, tmp_pa
     assert archived.keys() == history.keys()
     for key, counts in history.items():
         assert all(count in (-1, kept) for count, kept in zip(counts, archived[key], strict=True))
+
+
+def test_added_detector_joins_through_relays_that_keep_running(installation, tmp_path):
+    installation.add_hosts(ROLES)
+    site = build_site(build_lattice(8, 4))
+    write_site(tmp_path / "site.csv", site)
+    installation.run_plan()
+    for name in ROLES:
+        installation.restart_process(name)
+    installation.wait_for_readings(32)
+
+    write_site(tmp_path / "site.csv", edit_site(site, gate=(20, 20)))
+    installation.add_hosts({"gate": "detectors"})
+    restarted_names = installation.run_plan("--revise")
+    assert restarted_names == ["desk", "n0", "n1", "n2", "gate"]
+    assert min(read_master(tmp_path / "plan").network.topologies[0].parents[-1]) >= 0
+    for name in restarted_names:
+        installation.restart_process(name)
+    assert ("gate", 20) in installation.wait_for_readings(33)[1]
+    installation.restart_process("simulator")
+    assert ("gate", 20) in installation.wait_for_readings(33)[1]
+
+
+def test_split_keeps_history_cursors_and_an_incident_that_opens_during_it(installation, tmp_path):
+    installation.add_hosts(ROLES | {"backup": "desk"})
+    site = build_site(build_lattice(10, 5))
+    write_site(tmp_path / "site.csv", site)
+    first_s = int(installation.clock.read_site_time()) - 1800
+    np.save(tmp_path / "quiet.npy", World(site, Scenario()).draw_counts(first_s, 1800))
+    (tmp_path / "truth.json").write_bytes(msgspec.json.encode(Scenario()))
+    installation.options["detectors"] += ["--scenario", "truth.json"]
+    installation.run_plan("--counts", "quiet.npy")
+    for name in installation.roles:
+        installation.restart_process(name)
+    archived_s, archived_counts = installation.wait_for_readings(48)
+
+    shutil.copytree(tmp_path / "plan", tmp_path / "old-plan")
+    restarted_names = installation.run_plan("--revise", "--split", 0, "--nodes", "n1")
+    parent, child = read_master(tmp_path / "plan").network.layouts
+    position_m = tuple(np.mean([child.bounds_m[:2], child.bounds_m[2:]], axis=0).tolist())
+    start_s = int(installation.clock.read_site_time())
+    source = SourceTruth(x_m=position_m[0], y_m=position_m[1], strength_cps=10, start_s=start_s)
+    (tmp_path / "next.json").write_bytes(msgspec.json.encode(Scenario(sources=(source,))))
+    (tmp_path / "next.json").replace(tmp_path / "truth.json")
+    (incident,) = installation.wait_until(lambda: installation.query_desk("/api/incidents"))
+    options = ["old-plan", "--revise", "--split", 0, "--nodes", "."]
+    refusal = installation.run_gammamesh("plan", "site.csv", *options, expected_status=2)
+    assert f"has the open incident {incident['incident']}" in refusal
+    earlier = installation.query_desk("/api/regions/0/decisions", after=0)
+    _, cursor = read_events(installation, "desk", None, len(earlier))
+
+    for name in restarted_names:
+        if name != "backup":  # It keeps the plan in which region 0 has the whole rectangle.
+            installation.restart_process(name)
+            installation.wait_for_readings()
+    installation.wait_until(lambda: installation.query_desk("/api/regions/1")["open_incidents"])
+    logs = [installation.query_desk(f"/api/regions/{index}/decisions", after=0) for index in (0, 1)]
+    assert logs[0][: len(earlier)] == earlier
+    assert logs[0][-1]["bounds_m"] == list(parent.bounds_m) != earlier[0]["bounds_m"]
+    assert "clear" not in {decision["verdict"] for decision in logs[1]}
+    found = logs[1][-1]["sources"][0]
+    assert math.dist((found["x_m"], found["y_m"]), position_m) < 25
+    open_incidents = installation.query_desk("/api/incidents")
+    assert incident["incident"] in {
+        name for item in open_incidents for name in (item["incident"], *item["merged_incidents"])
+    }
+    resized = next(item for item in logs[0] if item["bounds_m"] == list(parent.bounds_m))
+    stale_status = installation.query_desk("/api/regions/0", "backup", confirm="true")
+    assert stale_status["verdict"] == "undecided"
+    assert stale_status["sequence"] < resized["sequence"]
+
+    later = logs[0][len(earlier) :] + logs[1]
+    resumed, _ = read_events(installation, "desk", cursor, len(later))
+    for region, first_sequence in ((0, len(earlier) + 1), (1, 1)):
+        sequences = [item["sequence"] for item in resumed if item["region"] == region]
+        assert sequences == list(range(first_sequence, first_sequence + len(sequences)))
+    assert {item["region"] for item in resumed} == {0, 1}
+    kept_counts = installation.read_counts(archived_s)
+    for key, counts in archived_counts.items():
+        assert all(
+            count in (-1, kept) for count, kept in zip(counts, kept_counts[key], strict=True)
+        )
+    alarm = next(decision for decision in earlier if decision["sources"])
+    installation.run_gammamesh("audit", 0, alarm["sequence"], "--nodes", ".", "--no-recompute")

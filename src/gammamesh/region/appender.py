@@ -11,6 +11,7 @@ from gammamesh.consensus.node import RaftNode
 from gammamesh.consensus.types import Entry
 from gammamesh.model.decision import Acceptance, Decision
 from gammamesh.model.reading import LOG_START
+from gammamesh.model.site import RegionLayout
 from gammamesh.model.status import ReplicaState
 from gammamesh.protocol.codec.packed import NO_READINGS, PackedReadings, join_readings
 from gammamesh.protocol.link.port import Priority, Radio
@@ -43,7 +44,7 @@ class Appender:
 
     def __init__(
         self,
-        region: int,
+        layout: RegionLayout,
         peer_addresses: dict[int, int],
         radio: Radio,
         raft: RaftNode,
@@ -54,7 +55,8 @@ class Appender:
     ) -> None:
         self.tail: Ledger | None = None
         self.first_scored_position = LOG_START
-        self._region = region
+        self._region = layout.region
+        self._split_count = self._logged_split_count = len(layout.earlier_bounds_m)
         self._peer_addresses = peer_addresses
         self._radio = radio
         self._raft = raft
@@ -76,11 +78,14 @@ class Appender:
         if is_applying or self._unapplied:
             return None
         tail = self.tail = Ledger.from_state(self._state.ledger.export_state())
+        decision = self._state.last_decision
         for entry in log.read_entries(log.applied_index + 1, sys.maxsize):
             readings = tail.apply_packed(entry.data)
             self._unapplied[entry.log_index] = _ScoredEntry(entry.term, len(entry.data), readings)
             if is_decision_entry(entry.data):
-                self._scorer.follow_decision(decode_decision_entry(entry.data, self._region))
+                decision = decode_decision_entry(entry.data, self._region)
+                self._scorer.follow_decision(decision)
+        self._logged_split_count = decision.split_count if decision else self._split_count
         self._acceptance_index = self._raft.last_position.log_index
         self._scorer.take_over(self._list_unapplied_readings(), tail.time_s)
         return tail
@@ -96,8 +101,10 @@ class Appender:
         unapplied_fraction = unapplied_bytes / budget.link_bytes_per_s
         if unapplied_fraction > MAX_UNAPPLIED_LINK_FRACTION or time_s < tail.time_s:
             return
-        if tail.time_s >= 0 and time_s - tail.time_s > MIN_GAP_S:
-            gap = self._scorer.declare_gap(tail.time_s + 1, time_s - 1)
+        # A verdict for the rectangle before a split must not stand for the one after it.
+        is_resized = self._logged_split_count != self._split_count
+        if is_resized or (tail.time_s >= 0 and time_s - tail.time_s > MIN_GAP_S):
+            gap = self._scorer.declare_gap(min(tail.time_s + 1, time_s - 1), time_s - 1)
             self._propose_decision(gap, tail, now)
         readings = budget.take_fresh(time_s, FRESH_LINK_FRACTION)
         if budget.pending.has_backfill and unapplied_fraction <= BACKFILL_UNAPPLIED_LINK_FRACTION:
@@ -156,8 +163,12 @@ class Appender:
 
     def _propose_decision(self, decision: Decision, tail: Ledger, now: float) -> None:
         decision = msgspec.structs.replace(
-            decision, log_index=self._raft.last_position.log_index, reading_total=tail.reading_total
+            decision,
+            log_index=self._raft.last_position.log_index,
+            reading_total=tail.reading_total,
+            split_count=self._split_count,
         )
+        self._logged_split_count = self._split_count
         self._propose(encode_decision_entry(decision), now)
         self._preview_decision(decision, now)
 

@@ -75,7 +75,7 @@ class Replica:
         detector_count = len(plan.layout.list_owned_slots(region))
         budget = ReadingBudget(self._pending, config.radio.bytes_per_s, detector_count)
         self._appender = Appender(
-            region,
+            plan.layout,
             peers,
             radio,
             self.raft,

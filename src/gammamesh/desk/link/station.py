@@ -167,6 +167,8 @@ class RegionLink:
     def _decode_decisions(self, encoded: Iterable[bytes]) -> list[Decision]:
         decisions = [decode_decision(data, self._layout.region) for data in encoded]
         self._check_slots(batch.slot for decision in decisions for batch in decision.batches)
+        if any(decision.split_count > len(self._layout.earlier_bounds_m) for decision in decisions):
+            raise ProtocolError(f"region {self._layout.region} names a split that the plan lacks")
         return decisions
 
     def _deliver_decisions(self, decisions: list[Decision], now: float) -> None:

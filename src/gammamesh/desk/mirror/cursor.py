@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 Cursor = NDArray[np.uint32]
 
 VERSION = "1"
+MAX_REGION_COUNT = 1 << 14
 SEQUENCE_TYPE = np.dtype("<u4")
 
 
@@ -38,21 +39,27 @@ def _encode_sequences(data: bytes) -> str:
 
 
 def decode_cursor(text: str, region_count: int) -> Cursor:
-    """Raise ValueError unless `text` is a cursor of at most `region_count` regions."""
+    """Raise ValueError unless `text` is a cursor that has seen only `region_count` regions.
+
+    It may be from a desk with an earlier plan revision, or with a later one that adds regions.
+    """
     if not text.startswith(VERSION):
         raise ValueError("the cursor has an unknown version")
     decompressor = zlib.decompressobj()
-    max_size = region_count * SEQUENCE_TYPE.itemsize
+    max_size = max(region_count, MAX_REGION_COUNT) * SEQUENCE_TYPE.itemsize
     try:
         planes = decompressor.decompress(base64.urlsafe_b64decode(text[1:] + "=="), max_size + 1)
     except (ValueError, zlib.error) as error:
         raise ValueError("the cursor is malformed") from error
+    size_error = ValueError(f"the cursor has more than this site's {region_count} regions")
     if len(planes) > max_size:
-        raise ValueError(f"the cursor has more than this site's {region_count} regions")
+        raise size_error
     if not decompressor.eof or len(planes) % SEQUENCE_TYPE.itemsize:
         raise ValueError("the cursor is truncated")
     data = np.frombuffer(planes, np.uint8).reshape(SEQUENCE_TYPE.itemsize, -1).T.tobytes()
     sequences = np.frombuffer(data, SEQUENCE_TYPE)
+    if sequences[region_count:].any():
+        raise size_error
     cursor = create_cursor(region_count)
-    cursor[: len(sequences)] = sequences
+    cursor[: len(sequences)] = sequences[:region_count]
     return cursor
