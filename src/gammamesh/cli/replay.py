@@ -1,5 +1,6 @@
 """`gammamesh replay`: the detection engine on a count file, without a cluster."""
 
+import os
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -7,14 +8,23 @@ from typing import Annotated
 
 import msgspec
 import typer
+from rich.console import Console
+from rich.progress import Progress
 
 from gammamesh.cli import inputs
+from gammamesh.desk.geography import Geography
 from gammamesh.engine.monitor import calibrate_region
 from gammamesh.engine.offline import CHUNK_S, OfflineNetwork
+from gammamesh.model.errors import InputError
 from gammamesh.model.record import build_decision_record
 from gammamesh.model.site import RegionLayout
 from gammamesh.planning.files.config_file import read_config
 from gammamesh.planning.topology.regions import list_unreachable_ids, plan_regions
+from gammamesh.report.summary import ReplaySummary
+from gammamesh.report.text import list_summary_lines
+
+HEALTH_SAMPLE_COUNT, MIN_CHUNK_S = 128, 32
+"""Health is sampled after each chunk, so a short replay takes shorter chunks."""
 
 
 def run_command(
@@ -29,18 +39,26 @@ def run_command(
         Path | None, typer.Option("--config", help="A TOML configuration file.")
     ] = None,
     workers: Annotated[int, typer.Option(min=1, help="Threads that score regions.")] = 4,
+    report_path: Annotated[
+        Path | None,
+        typer.Option("--report", metavar="FILE.html", help="Also write a self-contained report."),
+    ] = None,
     crs: inputs.CrsOption = None,
     columns: inputs.ColumnsOption = None,
     interval_s: inputs.IntervalOption = None,
     count_unit: inputs.UnitOption = None,
 ) -> None:
     """Run the detection engine offline on count files. Decisions go to stdout."""
+    if report_path is not None:
+        _check_report_path(report_path)
     config, site = read_config(config_path), inputs.load_site(site_path, crs, columns)
     log = inputs.load_counts(counts_paths, site, columns, interval_s, count_unit)
     start_s = inputs.find_start_time(log, counts_paths, calibration_s, "test")
     layouts = plan_regions(site, config.planner)
+    notes = list(log.notes)
     if unreachable_ids := list_unreachable_ids(site, layouts):
-        print(f"Out of radio range, not scored: {', '.join(unreachable_ids)}", file=sys.stderr)
+        notes.append(f"Out of radio range, not scored: {', '.join(unreachable_ids)}")
+        inputs.print_note(notes[-1])
 
     def calibrate(layout: RegionLayout) -> bytes | None:
         counts = log.read_seconds(log.first_s, start_s, [spec.index for spec in layout.detectors])
@@ -50,16 +68,55 @@ def run_command(
             else None
         )
 
-    with ThreadPoolExecutor(workers) as executor:
-        states = list(executor.map(calibrate, layouts))
+    summary = ReplaySummary(layouts, start_s, log.end_s)
+    with ThreadPoolExecutor(workers) as executor, _create_progress_bar() as progress:
+        states = list(
+            progress.track(
+                executor.map(calibrate, layouts), len(layouts), description="Calibrating"
+            )
+        )
         network = OfflineNetwork(layouts, config.detection, states, executor.map)
-        for first_s in range(start_s, log.end_s, CHUNK_S):
-            for scored in network.process_counts(
-                first_s, log.read_seconds(first_s, first_s + CHUNK_S)
-            ):
+        chunk_s = min(max((log.end_s - start_s) // HEALTH_SAMPLE_COUNT, MIN_CHUNK_S), CHUNK_S)
+        for first_s in progress.track(range(start_s, log.end_s, chunk_s), description="Scoring"):
+            counts = log.read_seconds(first_s, first_s + chunk_s)
+            for scored in network.process_counts(first_s, counts):
                 decision = msgspec.structs.replace(
                     scored, time_s=log.get_available_s(scored.time_s)
                 )
+                summary.add_decision(decision)
                 record = build_decision_record(decision, layouts[decision.region])
                 sys.stdout.write(msgspec.json.encode(record).decode() + "\n")
             sys.stdout.flush()
+            for region, monitor in network.monitors.items():
+                summary.add_health(region, first_s + len(counts) - 1, monitor.get_health())
+    summary.finish()
+    geography = Geography(layouts, site.crs)
+    for line in list_summary_lines(summary, geography):
+        inputs.print_note(line)
+    if report_path is not None:
+        from gammamesh.report.page import ReplayInput, write_page  # Matplotlib is slow to import.
+
+        file_names = [path.name for path in (site_path, *counts_paths)]
+        replay_input = ReplayInput(
+            file_names, notes, len(site.ids), log.first_s, log.read_seconds, config.detection
+        )
+        write_page(report_path, summary, geography, replay_input)
+        inputs.print_note(f"Wrote {report_path}.")
+
+
+def _check_report_path(path: Path) -> None:
+    """Refuse before the replay a `path` that cannot be written, or that may be an input file."""
+    if path.suffix.lower() not in (".html", ".htm"):
+        raise InputError(f"--report {path}: expected a name that ends in .html")
+    if not path.parent.is_dir() or not os.access(path if path.exists() else path.parent, os.W_OK):
+        raise InputError(f"--report {path}: the directory is missing or the path is not writable")
+
+
+def _create_progress_bar() -> Progress:
+    """Return a bar on stderr, which is drawn only on a terminal."""
+    return Progress(
+        console=Console(stderr=True),
+        transient=True,
+        redirect_stdout=sys.stdout.isatty(),
+        disable=not sys.stderr.isatty(),
+    )

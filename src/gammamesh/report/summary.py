@@ -1,0 +1,143 @@
+"""Accumulates a replay's decisions and health. Memory does not grow with its duration."""
+
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import Literal, NamedTuple
+
+import numpy as np
+
+from gammamesh.model.decision import Decision, Source, UnverifiedItem, Verdict
+from gammamesh.model.site import DetectorSpec, RegionLayout
+from gammamesh.model.status import DetectorFault, EngineHealth
+
+MAX_BIN_COUNT = 900
+MAX_TRACK_POINT_COUNT = 256
+SEVERITIES = (Verdict.CLEAR, Verdict.UNDECIDED, Verdict.ALARM)
+
+DetectorCondition = DetectorFault | Literal["silent", "hot_spot"]
+
+
+class TrackPoint(NamedTuple):
+    time_s: int
+    source: Source
+
+
+@dataclass(slots=True)
+class Incident:
+    """`end_s` is None while a region lists it. `points` is thinned, and ends with the newest."""
+
+    alarm_s: int
+    region: int
+    points: list[TrackPoint]
+    end_s: int | None = None
+    regions: set[int] = field(default_factory=set)
+    min_step_s: int = 1
+
+    @property
+    def source(self) -> Source:
+        return self.points[-1].source
+
+    def add_point(self, point: TrackPoint) -> None:
+        points = self.points
+        if len(points) > 1 and points[-1].time_s - points[-2].time_s < self.min_step_s:
+            points.pop()
+        points.append(point)
+        if len(points) > MAX_TRACK_POINT_COUNT:
+            points[:-1] = points[:-1:2]
+            self.min_step_s = (point.time_s - self.alarm_s) // len(points)
+
+
+@dataclass(slots=True)
+class ConditionSpan:
+    """The first and last health sample in which a detector had a condition."""
+
+    detector: DetectorSpec
+    first_s: int
+    last_s: int
+
+
+class ReplaySummary:
+    """Covers the seconds [`start_s`, `end_s`). Call `finish` after the last decision.
+
+    `severities` [regions, bins] holds the highest index in SEVERITIES that stood in each bin, and
+    `rain_fractions` the highest sampled rise of any region, or NaN. `verdict_seconds` and
+    `undecided_seconds` (by cause, or else reason) sum over regions.
+    """
+
+    def __init__(self, layouts: Sequence[RegionLayout], start_s: int, end_s: int) -> None:
+        self.layouts = layouts
+        self.start_s, self.end_s = start_s, end_s
+        bin_count = min(MAX_BIN_COUNT, end_s - start_s)
+        self.severities = np.zeros((len(layouts), bin_count), np.int8)
+        self.rain_fractions = np.full(bin_count, np.nan)
+        self.verdict_seconds: Counter[Verdict] = Counter()
+        self.undecided_seconds: Counter[str] = Counter()
+        self.incidents: dict[str, Incident] = {}
+        self.conditions: dict[DetectorCondition, dict[int, ConditionSpan]] = {}
+        self.last_decisions: dict[int, Decision] = {}
+        self.last_health: dict[int, EngineHealth] = {}
+
+    def add_decision(self, decision: Decision) -> None:
+        region, time_s = decision.region, decision.time_s
+        self._close_verdict(region, time_s)
+        previous = self.last_decisions.get(region)
+        self.last_decisions[region] = decision
+        if decision.sources:  # An alarm that is superseded within its second still shows.
+            self.severities[region, self._get_bin(time_s)] = SEVERITIES.index(Verdict.ALARM)
+        for source in decision.sources:
+            incident = self.incidents.setdefault(source.incident, Incident(time_s, region, []))
+            incident.add_point(TrackPoint(time_s, source))
+            incident.regions.add(region)
+            incident.region, incident.end_s = region, None
+        listed = {source.incident for source in decision.sources}
+        for source in previous.sources if previous else ():
+            if source.incident not in listed:
+                incident = self.incidents[source.incident]
+                incident.regions.discard(region)
+                incident.end_s = None if incident.regions else time_s
+
+    def add_health(self, region: int, time_s: int, health: EngineHealth) -> None:
+        """A detector counts as silent only if the region's previous sample lists it too."""
+        previous = self.last_health.get(region, EngineHealth())
+        self.last_health[region] = health
+        silent_slots = set(previous.silent_slots).intersection(health.silent_slots)
+        index = self._get_bin(time_s)
+        self.rain_fractions[index] = np.fmax(self.rain_fractions[index], health.rain_fraction)
+        conditions: list[tuple[int, DetectorCondition]] = [*health.detector_faults]
+        conditions += [(slot, "silent") for slot in silent_slots]
+        conditions += [(slot, "hot_spot") for slot in health.hot_spot_slots]
+        for slot, condition in conditions:
+            detector = self.layouts[region].detectors[slot]
+            if detector.region == region:
+                spans = self.conditions.setdefault(condition, {})
+                span = spans.setdefault(detector.index, ConditionSpan(detector, time_s, time_s))
+                span.last_s = time_s
+
+    def finish(self) -> None:
+        for layout in self.layouts:
+            self._close_verdict(layout.region, self.end_s)
+
+    def list_unverified_items(self) -> list[tuple[int, UnverifiedItem]]:
+        """Return (region, item) for the items that stand at the end."""
+        decisions = sorted(self.last_decisions.items())
+        return [(region, item) for region, decision in decisions for item in decision.unverified]
+
+    def _close_verdict(self, region: int, end_s: int) -> None:
+        """Count the region's standing verdict, which is undecided before its first decision."""
+        last = self.last_decisions.get(region)
+        first_s = max(last.time_s if last else 0, self.start_s)
+        duration_s = min(end_s, self.end_s) - first_s
+        if duration_s <= 0:
+            return
+        verdict = last.verdict if last else Verdict.UNDECIDED
+        self.verdict_seconds[verdict] += duration_s
+        if verdict is Verdict.UNDECIDED:
+            self.undecided_seconds[(last.cause or last.reason) if last else "startup"] += duration_s
+        bins = self.severities[region, self._get_bin(first_s) : self._get_bin(end_s - 1) + 1]
+        np.maximum(bins, SEVERITIES.index(verdict), out=bins)
+
+    def _get_bin(self, time_s: int) -> int:
+        bin_count = len(self.rain_fractions)
+        index = (time_s - self.start_s) * bin_count // (self.end_s - self.start_s)
+        return min(max(index, 0), bin_count - 1)

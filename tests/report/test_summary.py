@@ -1,0 +1,114 @@
+import numpy as np
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from gammamesh.desk.geography import Geography
+from gammamesh.model.decision import Decision, Reason, Source, Verdict
+from gammamesh.model.site import DetectorSpec, RegionLayout
+from gammamesh.model.status import FAULT_DESCRIPTIONS, DetectorFault, EngineHealth
+from gammamesh.report.figures import compute_mean_rates
+from gammamesh.report.summary import MAX_TRACK_POINT_COUNT, SEVERITIES, ReplaySummary
+from gammamesh.report.text import format_share, list_summary_lines
+
+DETECTORS = tuple(DetectorSpec(slot, f"d{slot}", 10 * slot, 0, 4, slot // 50) for slot in range(60))
+LAYOUTS = [RegionLayout(region, (0, 0, 600, 10), DETECTORS, (), 10.0, 0.5) for region in (0, 1)]
+SOURCE = Source(
+    incident="0-1",
+    x_m=30.0,
+    y_m=8.0,
+    radius_m=10.0,
+    strength_cps=5.0,
+    strength_low_cps=4.0,
+    strength_high_cps=6.0,
+    first_s=0,
+    last_s=0,
+    statistic=30.0,
+)
+
+
+def build_decision(time_s, verdict, region=0, source=SOURCE):
+    return Decision(
+        region=region,
+        sequence=1,
+        time_s=time_s,
+        verdict=verdict,
+        reason=Reason.SUSPECT,
+        covered_fraction=1.0,
+        slow_fraction=0.0,
+        blind_fraction=0.0,
+        sources=(source,) if verdict is Verdict.ALARM else (),
+    )
+
+
+def list_lines(summary):
+    summary.finish()
+    return list(list_summary_lines(summary, Geography(LAYOUTS, None)))
+
+
+@given(st.dictionaries(st.integers(100, 2799), st.sampled_from(Verdict), max_size=20))
+def test_totals_and_bins_equal_those_of_each_seconds_verdict(verdicts):
+    summary = ReplaySummary(LAYOUTS[:1], 100, 2800)
+    expected = np.full(2700, SEVERITIES.index(Verdict.UNDECIDED))
+    for time_s, verdict in sorted(verdicts.items()):
+        summary.add_decision(build_decision(time_s, verdict))
+        expected[time_s - 100 :] = SEVERITIES.index(verdict)
+    summary.finish()
+    totals = [summary.verdict_seconds[verdict] for verdict in SEVERITIES]
+    assert totals == np.bincount(expected, minlength=3).tolist()
+    assert summary.severities[0].tolist() == expected.reshape(-1, 3).max(axis=1).tolist()
+
+
+def test_an_incident_ends_when_no_region_lists_it():
+    summary = ReplaySummary(LAYOUTS, 0, 100)
+    summary.add_decision(build_decision(10, Verdict.ALARM))
+    summary.add_decision(build_decision(20, Verdict.ALARM, region=1))
+    summary.add_decision(build_decision(21, Verdict.UNDECIDED))
+    assert summary.incidents["0-1"].end_s is None
+    summary.add_decision(build_decision(30, Verdict.UNDECIDED, region=1))
+    assert list_lines(summary)[1:] == [
+        "Incident 0-1 at 10 s: 5.0 cps, 8 m N of detector d3; signal lost at 30 s."
+    ]
+
+
+def test_a_long_incident_keeps_a_bounded_track_of_its_whole_duration():
+    summary = ReplaySummary(LAYOUTS, 0, 50_000)
+    for time_s in range(0, 50_000, 5):
+        summary.add_decision(
+            build_decision(time_s, Verdict.ALARM, source=replace(SOURCE, x_m=time_s))
+        )
+    incident = summary.incidents["0-1"]
+    times_s = [point.time_s for point in incident.points]
+    assert len(times_s) <= MAX_TRACK_POINT_COUNT
+    assert (times_s[0], incident.source.x_m) == (0, 49_995)
+    assert np.diff(times_s).max() < 2500
+
+
+def test_messages_name_each_fault_once_and_group_a_common_one():
+    summary = ReplaySummary(LAYOUTS, 0, 100)
+    common = [(slot, DetectorFault.COUNTS_PER_MINUTE) for slot in range(25)]
+    halo_fault = (55, DetectorFault.HIGH)
+    faults = ((30, DetectorFault.STUCK), halo_fault, *common)
+    for time_s, silent_slots in [(10, (40, 41)), (50, (41,)), (90, (41, 42))]:
+        health = EngineHealth(detector_faults=faults, silent_slots=silent_slots)
+        summary.add_health(0, time_s, health)
+    stuck, group, silent = list_lines(summary)[1:]
+    assert stuck == "Detector d30 repeats one count (seen from 10 s to 90 s)."
+    assert group.startswith(f"Each of 25 detectors {FAULT_DESCRIPTIONS[common[0][1]]}")
+    assert group.endswith("d18, d19 and 5 more (--report lists all).")
+    assert silent == "Detector d41 sends no readings (seen from 50 s to 90 s)."
+
+
+@pytest.mark.parametrize(
+    ("part", "expected"), [(0, "0%"), (1, "0.1%"), (99_999, "99.9%"), (100_000, "100%")]
+)
+def test_a_share_is_not_rounded_to_none_or_all(part, expected):
+    assert format_share(part, 100_000) == expected
+
+
+def test_mean_rates_skip_missing_readings():
+    counts = np.array([[10, -1], [-1, -1], [20, 4], [40, 8], [7, -1]], np.int32)
+    np.testing.assert_array_equal(
+        compute_mean_rates(counts, 2), [[10, np.nan], [30, 6], [7, np.nan]]
+    )
