@@ -135,7 +135,7 @@ class ReportingReplica:
     evidence_time_s = property(lambda self: int(time.time()) - 2)
     applied_position = property(lambda self: LogPosition(1, self.evidence_time_s % 10**7))
 
-    def get_site_time(self, now):
+    def get_log_time(self, now):
         return time.time()
 
     def get_health(self, now):

@@ -75,7 +75,7 @@ class ScriptedReplica:
     def last_decision(self):
         return (self.cluster.history.decisions or [None])[-1]
 
-    def get_site_time(self, now):
+    def get_log_time(self, now):
         return now
 
     def get_health(self, now):

@@ -109,7 +109,7 @@ def test_simulated_site_follows_the_faults_file(tmp_path):
         return [SimulatedRunner(plan, CLOCK, ControlDirectory(tmp_path)) for plan in plans]
 
     runners = create_runners()
-    assert runners[0].create_clock_reader(0)() > CLOCK.read_site_time() + 1e8
+    assert runners[0].create_clock_reader(0)(CLOCK.get_now()) > CLOCK.read_site_time() + 1e8
     assert not exchange_message(runners, 1)
     runners = create_runners()
     control.reset()

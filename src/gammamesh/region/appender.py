@@ -16,10 +16,16 @@ from gammamesh.model.status import ReplicaState
 from gammamesh.protocol.codec.packed import NO_READINGS, PackedReadings, join_readings
 from gammamesh.protocol.link.port import Priority, Radio
 from gammamesh.region.budget import ReadingBudget
-from gammamesh.region.entries import decode_decision_entry, encode_decision_entry, is_decision_entry
+from gammamesh.region.entries import (
+    decode_decision_entry,
+    encode_correction_entry,
+    encode_decision_entry,
+    is_decision_entry,
+)
 from gammamesh.region.ledger import Ledger
 from gammamesh.region.scoring import Scorer
 from gammamesh.region.state import AppliedState
+from gammamesh.region.timeline import correct_decision
 
 MIN_GAP_S = 10
 FRESH_LINK_FRACTION = 0.85
@@ -120,6 +126,14 @@ class Appender:
         if self.first_scored_position.term != self._raft.term:
             self.first_scored_position = self._raft.last_position
 
+    def step_time(self, tail: Ledger, step_s: float, now: float) -> float:
+        """Log what a step of site time needs, and return how far log time has to jump."""
+        correction, jump_s = tail.timeline.plan_step(step_s, tail.time_s + 1)
+        if correction is not None:
+            data = encode_correction_entry(correction)
+            self._propose(data, now, tail.apply_packed(data))
+        return jump_s
+
     def is_overwritten_by(self, entry: Entry) -> bool:
         """Return whether the committed `entry` replaces entries that the engine has scored."""
         return bool(self._unapplied) and entry.term != next(iter(self._unapplied.values())).term
@@ -139,6 +153,8 @@ class Appender:
         """Append one at a time, so that the applied state shows every earlier one."""
         while self._acceptances and self._acceptance_index <= self._state.position.log_index:
             acceptance = self._acceptances.popleft()
+            log_s = acceptance.time_s + tail.timeline.correction_s
+            acceptance = msgspec.structs.replace(acceptance, time_s=log_s)
             if not self._state.is_acceptance_logged(acceptance) and (
                 decision := self._scorer.accept_background(acceptance)
             ):
@@ -169,6 +185,7 @@ class Appender:
             split_count=self._split_count,
         )
         self._logged_split_count = self._split_count
+        decision = correct_decision(decision, tail.timeline.correction_s)
         self._propose(encode_decision_entry(decision), now)
         self._preview_decision(decision, now)
 

@@ -1,4 +1,4 @@
-"""Readings out of archived log entries."""
+"""Readings out of archived log entries. Seconds are log time, unless stated."""
 
 from collections.abc import Iterable, Sequence
 from itertools import groupby
@@ -15,8 +15,10 @@ from gammamesh.protocol.codec.packed import (
     join_readings,
     unpack_readings,
 )
+from gammamesh.region.entries import is_correction_entry
 from gammamesh.region.ledger import Ledger
 from gammamesh.region.store import RegionStore, decode_segment
+from gammamesh.region.timeline import Timeline
 
 
 def _decode_packed(
@@ -36,16 +38,30 @@ def decode_entries(
 
 
 def read_stored_readings(store: RegionStore, first_s: int, last_s: int) -> PackedReadings:
-    """Return the readings in the archive and in the log after it, unsorted and maybe repeated."""
-    parts = [decode_segment(segment.data) for segment in store.read_segments(first_s, last_s)]
-    parts.append(_read_log_tail(store))
-    return join_readings([_decode_packed(*part, first_s, last_s) for part in parts])
+    """Return the archived and logged readings of those site seconds, unsorted, maybe repeated."""
+
+    def read_readings(first_log_s: int, last_log_s: int) -> PackedReadings:
+        parts = [decode_segment(item.data) for item in store.read_segments(first_log_s, last_log_s)]
+        parts.append(_read_log_tail(store))
+        return join_readings([_decode_packed(*part, first_log_s, last_log_s) for part in parts])
+
+    return _read_timeline(store).read_site_readings(read_readings, first_s, last_s)
 
 
 def list_stored_spans(store: RegionStore) -> list[Interval]:
     """Return intervals that hold the second of every reading of `read_stored_readings`."""
     tail = _decode_packed(*_read_log_tail(store), 0, TIME_MASK)
-    return store.list_segment_spans() + ([extend_span(tail, TIME_MASK, 0)] if tail.size else [])
+    spans = store.list_segment_spans() + ([extend_span(tail, TIME_MASK, 0)] if tail.size else [])
+    timeline = _read_timeline(store)
+    return [interval for span in spans for interval in timeline.list_site_intervals(*span)]
+
+
+def _read_timeline(store: RegionStore) -> Timeline:
+    ledger_state, entries = _read_log_tail(store)
+    ledger = Ledger.from_state(ledger_state)
+    for data in filter(is_correction_entry, entries):
+        ledger.apply_packed(data)
+    return ledger.timeline
 
 
 def _read_log_tail(store: RegionStore) -> tuple[bytes | None, list[bytes]]:

@@ -1,80 +1,185 @@
-"""Region time, agreed among the replicas without trusting any one machine's clock.
+"""A replica's log time, which depends on no single machine's clock.
 
-Replicas exchange their wall clocks and region times. A replica's region time is the median wall
-clock, or a peer's region time if that is later. It runs on the monotonic clock and never steps back
-by more than `TOLERANCE_S`, because seconds that the log already holds cannot be stamped again.
-Only the labels of readings depend on it; safety does not.
+Followers take it from the leader. The leader slews it towards the median of the replicas' wall
+clocks, and steps it only after a lasting disagreement. Every clock is kept as its offset from the
+monotonic `now`, and wall clocks are converted to log time. Safety depends on none of them.
 """
 
 import math
-from collections import Counter
 from collections.abc import Callable
 from statistics import median_low
+from typing import NamedTuple
 
-TOLERANCE_S = 2.0
-DISAGREEMENT_TIMEOUT_S = 20.0
-MIN_REPORT_COUNT = 3
-"""A delayed report makes a peer look slow, so one report does not overrule the own clock."""
+from gammamesh.region.timeline import MAX_SLEW_RATE, TOLERANCE_S
+
+MAJORITY_STEP_DELAY_S = 600.0
+UNANIMOUS_STEP_DELAY_S = 60.0
+"""How long the median, or every reachable wall clock, must disagree before the leader steps."""
+
+START_TIMEOUT_S = 20.0
+"""A leader without a time waits this long for a further clock, if those it has disagree."""
+
+SAMPLE_LIFETIME_S = 150.0
+CONFIRMATION_TOLERANCE_S = 1.0
 
 
-class RegionClock:
-    """Every clock is kept as its offset from the monotonic `now`."""
+class ClockSample(NamedTuple):
+    """A peer's clocks, each to within `error_s`. `log_offset_s` is None unless it is committed."""
+
+    wall_offset_s: float
+    log_offset_s: float | None
+    error_s: float
+    taken_at: float
+
+
+class ReplicaClock:
+    """`offset_s` is log time less `now`, or None while unknown.
+
+    A time that the leader has started or stepped is not `is_committed` until the log holds an entry
+    at that time. Nobody else may use it before: a later leader would know nothing of it.
+    """
 
     def __init__(
-        self, rank: int, replica_count: int, read_clock: Callable[[], float], now: float
+        self, replica_count: int, read_clock: Callable[[float], float], now: float
     ) -> None:
-        self._rank = rank
+        self.offset_s: float | None = None
+        self.is_committed = False
+        self.is_disputed = False
+        """Whether the median of the wall clocks disagrees with this time."""
         self._replica_count = replica_count
         self._read_clock = read_clock
-        self._started_at = now
-        self._wall_offsets: dict[int, float] = {}
-        self._report_counts: Counter[int] = Counter()
-        self._peer_offset = -math.inf
-        self.offset: float | None = None
+        self._started_at = self._updated_at = now
+        self._correction_s = 0
+        self._logged_s = self._uncommitted_s = -1
+        self._is_guessed = False
+        """Whether no majority of the wall clocks has agreed with the time that this one started."""
+        self._samples: dict[int, ClockSample] = {}
+        self._unconfirmed_samples: dict[int, ClockSample] = {}
+        self._majority_agreed_at = self._any_agreed_at = now
 
     def get_time(self, now: float) -> float | None:
-        return None if self.offset is None else now + self.offset
+        return None if self.offset_s is None else now + self.offset_s
 
-    def observe_peer(
-        self, rank: int, wall_time: float, region_time: float | None, now: float
-    ) -> None:
-        self._report_counts[rank] += 1
-        offset = wall_time - now
-        if self.offset is None:
-            offset = max(offset, self._wall_offsets.get(rank, offset))
-        self._wall_offsets[rank] = offset
-        if region_time is not None:
-            self._peer_offset = max(self._peer_offset, region_time - now)
+    def get_committed_time(self, now: float) -> float | None:
+        return self.get_time(now) if self.is_committed else None
 
-    def update(self, logged_s: int, now: float) -> None:
-        """Read the wall clock and revise the offset. `logged_s` is the log's newest second."""
-        own_offset = self._wall_offsets[self._rank] = self._read_clock() - now
-        candidate = max(self._peer_offset, self._get_median_offset(now))
-        if candidate == -math.inf:
-            return
-        candidate = max(candidate, logged_s + 1 - now)
-        if self.offset is not None:
-            candidate = max(candidate, self.offset)
-        elif candidate < own_offset - TOLERANCE_S and not self._has_enough_reports(now):
-            return
-        # The wall clock is the more precise one: a peer's time arrives late by the link's delay.
-        self.offset = own_offset if abs(candidate - own_offset) <= TOLERANCE_S else candidate
-        self._peer_offset = -math.inf
+    def is_wall_clock_wrong(self, now: float) -> bool:
+        offset_s = self.offset_s
+        return offset_s is not None and abs(self._read_own_offset(now) - offset_s) > TOLERANCE_S
 
-    def is_wall_clock_wrong(self) -> bool:
-        return self.offset is not None and self.offset != self._wall_offsets[self._rank]
+    def observe_sample(self, rank: int, sample: ClockSample, leader_rank: int | None) -> bool:
+        """Return False if `sample` is unexpected, and counts only once another confirms it."""
+        own_offset_s = self._read_own_offset(sample.taken_at)
+        wall_offsets_s, log_offsets_s = [own_offset_s - self._correction_s], [own_offset_s]
+        if previous := self._unconfirmed_samples.pop(rank, self._samples.get(rank)):
+            wall_offsets_s.append(previous.wall_offset_s)
+            log_offsets_s += filter(None, [previous.log_offset_s, self.offset_s])
+        if not (
+            _is_expected(sample.wall_offset_s, wall_offsets_s, sample.error_s)
+            and _is_expected(sample.log_offset_s, log_offsets_s, sample.error_s)
+        ):
+            self._unconfirmed_samples[rank] = sample
+            return False
+        self._samples[rank] = sample
+        if rank == leader_rank and (offset_s := self._get_log_offset(sample)) is not None:
+            self.offset_s, self.is_committed = offset_s, True
+        return True
 
-    def _has_enough_reports(self, now: float) -> bool:
-        fewest_count = min(self._report_counts.values(), default=0)
-        return fewest_count >= MIN_REPORT_COUNT or now - self._started_at >= DISAGREEMENT_TIMEOUT_S
+    def observe_log(self, logged_s: int, correction_s: int, now: float) -> None:
+        """Take the applied log's newest second and correction."""
+        self._logged_s, self._correction_s = logged_s, correction_s
+        if self.offset_s is not None and not self._follows_log(self.offset_s, now):
+            self.offset_s, self.is_committed = None, False
+        elif self.offset_s is not None and logged_s >= self._uncommitted_s:
+            self.is_committed = True
 
-    def _get_median_offset(self, now: float) -> float:
-        """Return -inf until a majority agrees, all have reported, or a majority has timed out."""
-        offsets = list(self._wall_offsets.values())
-        median = median_low(offsets)
-        quorum = self._replica_count // 2 + 1
-        agreeing_count = sum(abs(offset - median) <= TOLERANCE_S for offset in offsets)
-        has_timed_out = len(offsets) >= quorum and now - self._started_at >= DISAGREEMENT_TIMEOUT_S
-        if agreeing_count >= quorum or len(offsets) == self._replica_count or has_timed_out:
-            return median
-        return -math.inf
+    def update(self, is_leader: bool, now: float) -> float:
+        """Return the step of site time that the leader has to make, or 0."""
+        elapsed_s, self._updated_at = now - self._updated_at, now
+        samples = [s for s in self._samples.values() if now - s.taken_at < SAMPLE_LIFETIME_S]
+        if not (is_leader or self.is_committed):
+            self.offset_s = None
+        offsets_s = self._list_wall_offsets(samples, now)
+        if self.offset_s is None:
+            self._start(samples, offsets_s if is_leader else [], now)
+        offset_s, bounds_s = self.offset_s, self._get_median_bounds(offsets_s)
+        error_s = 0.0
+        if offset_s is not None and bounds_s is not None:
+            error_s = min(max(offset_s, bounds_s[0]), bounds_s[1]) - offset_s
+        agreeing_count = sum(abs(s - (offset_s or 0)) <= TOLERANCE_S for s in offsets_s)
+        self._is_guessed &= agreeing_count <= self._replica_count // 2
+        self.is_disputed = abs(error_s) > TOLERANCE_S
+        if offset_s is None or not self.is_disputed:
+            self._majority_agreed_at = self._any_agreed_at = now
+            if is_leader and offset_s is not None:
+                limit_s = MAX_SLEW_RATE * elapsed_s
+                self.offset_s = offset_s + min(max(error_s, -limit_s), limit_s)
+            return 0.0
+        if agreeing_count and not self._is_guessed:
+            self._any_agreed_at = now
+        is_due = (
+            now - self._any_agreed_at >= UNANIMOUS_STEP_DELAY_S
+            or now - self._majority_agreed_at >= MAJORITY_STEP_DELAY_S
+        )
+        return error_s if is_due and is_leader else 0.0
+
+    def finish_step(self, jump_s: float, now: float) -> None:
+        """Note that the leader has made a step, of which log time takes `jump_s`."""
+        self._majority_agreed_at = self._any_agreed_at = now
+        if jump_s and self.offset_s is not None:
+            self._propose_offset(self.offset_s + jump_s, now)
+
+    def _start(self, samples: list[ClockSample], offsets_s: list[float], now: float) -> None:
+        """Continue the peers' log time if they have one. Otherwise derive it from `offsets_s`."""
+        peer_offsets_s = [self._get_log_offset(sample, now) for sample in samples]
+        if known_offsets_s := [item_s for item_s in peer_offsets_s if item_s is not None]:
+            self.offset_s, self.is_committed = median_low(known_offsets_s), True
+        elif (bounds_s := self._get_median_bounds(offsets_s)) is not None:
+            low_s, high_s = bounds_s
+            if high_s - low_s <= TOLERANCE_S or now - self._started_at >= START_TIMEOUT_S:
+                # The earlier clock is the safer guess, since a forward step loses no reading.
+                offset_s = low_s if self._follows_log(low_s, now) else high_s
+                self._propose_offset(max(offset_s, self._logged_s + 1 - now), now)
+                self._is_guessed = True
+
+    def _propose_offset(self, offset_s: float, now: float) -> None:
+        self.offset_s, self.is_committed = offset_s, False
+        self._uncommitted_s = math.floor(now + offset_s) - 2
+
+    def _read_own_offset(self, now: float) -> float:
+        return self._read_clock(now) + self._correction_s - now
+
+    def _follows_log(self, offset_s: float, now: float) -> bool:
+        return now + offset_s >= self._logged_s + 1 - TOLERANCE_S
+
+    def _get_log_offset(self, sample: ClockSample, now: float | None = None) -> float | None:
+        now = sample.taken_at if now is None else now
+        if sample.log_offset_s is None or not self._follows_log(sample.log_offset_s, now):
+            return None
+        return self._refine_offset(sample.log_offset_s, sample.error_s, now)
+
+    def _refine_offset(self, offset_s: float, error_s: float, now: float) -> float:
+        """Return the own wall clock if the sample admits it: that has no transmission error."""
+        own_offset_s = self._read_own_offset(now)
+        return own_offset_s if abs(own_offset_s - offset_s) <= error_s else offset_s
+
+    def _list_wall_offsets(self, samples: list[ClockSample], now: float) -> list[float]:
+        """Return the known wall clocks, ascending, without those that show a negative time."""
+        offsets_s = [
+            self._refine_offset(sample.wall_offset_s + self._correction_s, sample.error_s, now)
+            for sample in samples
+        ]
+        offsets_s.append(self._read_own_offset(now))
+        return sorted(item_s for item_s in offsets_s if now + item_s >= self._correction_s - 1)
+
+    def _get_median_bounds(self, offsets_s: list[float]) -> tuple[float, float] | None:
+        """Return the range of the median of all wall clocks, whatever the unknown ones show."""
+        quorum_size = self._replica_count // 2 + 1
+        if len(offsets_s) < quorum_size:
+            return None
+        return offsets_s[-quorum_size], offsets_s[quorum_size - 1]
+
+
+def _is_expected(offset_s: float | None, expected_offsets_s: list[float], error_s: float) -> bool:
+    tolerance_s = error_s + CONFIRMATION_TOLERANCE_S
+    return offset_s is None or any(abs(offset_s - s) <= tolerance_s for s in expected_offsets_s)

@@ -1,4 +1,7 @@
-"""Sends committed readings of border detectors, and open incidents, to adjacent regions."""
+"""Sends committed readings of border detectors, and open incidents, to adjacent regions.
+
+Each region has its own log time, so the messages are in site time.
+"""
 
 from collections import deque
 from dataclasses import dataclass
@@ -22,6 +25,7 @@ from gammamesh.protocol.codec.packed import (
 from gammamesh.protocol.codec.reading_codec import encode_block
 from gammamesh.protocol.link.port import Priority, Radio
 from gammamesh.region import messages
+from gammamesh.region.timeline import Timeline, correct_decision
 
 HISTORY_ENTRY_COUNT = 64
 MAX_BACKLOG_BYTES = 300
@@ -83,7 +87,12 @@ class HaloPublisher:
         self._history.append(_AppliedEntry(log_index, readings, batches))
 
     def publish(
-        self, decision: Decision | None, leader_rank: int | None, site_time: float, now: float
+        self,
+        decision: Decision | None,
+        leader_rank: int | None,
+        log_time: float,
+        timeline: Timeline,
+        now: float,
     ) -> None:
         """Send new entries to each subscriber that is due. `decision` is the log's last."""
         if not self._history:
@@ -97,7 +106,7 @@ class HaloPublisher:
                 and log_index > subscriber.after_index
                 and self._radio.get_backlog_bytes(peer) <= MAX_BACKLOG_BYTES
             ):
-                halo = self._build_message(subscriber, decision, leader_rank, site_time)
+                halo = self._build_message(subscriber, decision, leader_rank, log_time, timeline)
                 payload = messages.HALO_DATA + msgspec.msgpack.encode(halo)
                 self._radio.send(peer, payload, Priority.FRESH, now, reliable=True)
                 subscriber.due_at = now + subscriber.period_s - 1
@@ -107,16 +116,20 @@ class HaloPublisher:
         subscriber: _Subscriber,
         decision: Decision | None,
         leader_rank: int | None,
-        site_time: float,
+        log_time: float,
+        timeline: Timeline,
     ) -> HaloData:
         entries = self._list_entries(subscriber.after_index)
         readings = join_readings([entry.readings for entry in entries])
+        readings = timeline.convert_to_site_readings(readings)
         block = encode_block(map_slots(readings, self._positions[subscriber.region], TIME_MASK))
         subscriber.after_index = entries[0].log_index
-        halo = HaloData(subscriber.after_index, max(int(site_time), 0), leader_rank, block)
+        sent_s = max(int(log_time) - timeline.correction_s, 0)
+        halo = HaloData(subscriber.after_index, sent_s, leader_rank, block)
         sequence = decision.sequence if decision else 0
         if sequence != subscriber.sent_sequence:
             subscriber.sent_sequence = sequence
+            decision = decision and correct_decision(decision, timeline.correction_s)
             halo.sources = encode_sources(decision.sources if decision else ())
             halo.cited_s = self._get_cited_interval(entries, subscriber.region)
         return halo
@@ -142,4 +155,5 @@ class HaloPublisher:
         ]
         if not batches:
             return None
-        return min(batch.first_s for batch in batches), max(batch.last_s for batch in batches)
+        first_s = min(batch.first_s for batch in batches)
+        return max(first_s, 0), max(0, *(batch.last_s for batch in batches))

@@ -23,31 +23,41 @@ from gammamesh.protocol.codec.reading_codec import decode_block
 from gammamesh.protocol.link.port import Priority, Radio
 from gammamesh.region import messages
 from gammamesh.region.scoring import FOLLOWER_PERIOD_S, Scorer
+from gammamesh.region.timeline import Timeline, shift_sources
 
 RENEWAL_INTERVAL_S = 60.0
 SILENCE_TIMEOUT_S = 5.0
-INCIDENT_TIMEOUT_S = 25.0
-MAX_SKEW_S = 30
+DROP_TIMEOUT_S = 25.0
+"""A halo counts as dropped once no message has been accepted for this long."""
+
+MAX_LAG_S = 30
+"""A message that looks older is from a region with an earlier time, not merely delayed."""
 
 
 @dataclass(slots=True)
 class _Neighbor:
     slots: Integers
     rank: int
+    accepted_at: float
     after_index: int = 0
     subscribed_at: float = -math.inf
     heard_at: float = -math.inf
     has_sources: bool = False
 
+    def is_dropped(self, now: float) -> bool:
+        return now - self.accepted_at > DROP_TIMEOUT_S
+
 
 class HaloSubscriber:
-    def __init__(self, plan: ReplicaPlan, radio: Radio, scorer: Scorer) -> None:
+    def __init__(self, plan: ReplicaPlan, radio: Radio, scorer: Scorer, now: float) -> None:
         self._replica_count = plan.replica_count
         self._radio = radio
         self._scorer = scorer
         self._period_s = FOLLOWER_PERIOD_S
         self._neighbors = {
-            region: _Neighbor(np.array(plan.layout.list_owned_slots(region), np.int64), plan.rank)
+            region: _Neighbor(
+                np.array(plan.layout.list_owned_slots(region), np.int64), plan.rank, now
+            )
             for region in plan.layout.neighbors
         }
 
@@ -56,8 +66,13 @@ class HaloSubscriber:
         for neighbor in self._neighbors.values():
             neighbor.after_index, neighbor.subscribed_at = 0, -math.inf
 
-    def receive(self, peer: int, payload: bytes, site_time: float, now: float) -> Interval | None:
-        """Pass halo data to the scorer. Return the interval that the neighbor cites, if any."""
+    def list_dropped_regions(self, now: float) -> tuple[int, ...]:
+        return tuple(sorted(r for r, item in self._neighbors.items() if item.is_dropped(now)))
+
+    def receive(
+        self, peer: int, payload: bytes, log_time: float, timeline: Timeline, now: float
+    ) -> Interval | None:
+        """Pass halo data to the scorer. Return the log seconds that the neighbor cites, if any."""
         region, rank = split_replica_address(peer)
         neighbor = self._neighbors.get(region)
         if neighbor is None:
@@ -70,18 +85,26 @@ class HaloSubscriber:
         else:
             self._send(peer, Subscription(0, 0), now)
         # Regions keep their own time. Readings of a region with another time would be misaligned.
-        if abs(site_time - halo.sent_s) > MAX_SKEW_S:
+        shift_s = timeline.correction_s
+        if not -MAX_FUTURE_S <= log_time - shift_s - halo.sent_s <= MAX_LAG_S:
+            neighbor.accepted_at = -math.inf
             return None
-        newest_s = int(site_time) + MAX_FUTURE_S
+        if neighbor.is_dropped(now):
+            neighbor.subscribed_at = -math.inf  # A new subscription repeats the incidents.
+        neighbor.accepted_at = now
+        readings, newest_s = (
+            timeline.convert_to_log_readings(readings),
+            int(log_time) + MAX_FUTURE_S,
+        )
         self._scorer.add_halo_readings(map_slots(readings, neighbor.slots, newest_s))
         if sources is not None and halo.log_index >= neighbor.after_index:
-            self._scorer.observe_neighbor(region, sources)
+            self._scorer.observe_neighbor(region, shift_sources(sources, shift_s))
             neighbor.has_sources = bool(sources)
         neighbor.after_index = max(neighbor.after_index, halo.log_index)
         leader_rank = halo.leader_rank
         if self._period_s == 1 and rank == neighbor.rank and leader_rank not in (None, rank):
             self._subscribe(region, (leader_rank or 0) % self._replica_count, now)
-        return halo.cited_s
+        return halo.cited_s and (halo.cited_s[0] + shift_s, halo.cited_s[1] + shift_s)
 
     def poll(self, is_leader: bool, now: float) -> None:
         period_s = 1 if is_leader else FOLLOWER_PERIOD_S
@@ -93,7 +116,7 @@ class HaloSubscriber:
             elif silent_s > period_s + SILENCE_TIMEOUT_S:
                 self._subscribe(region, (neighbor.rank + 1) % self._replica_count, now)
             # A neighbor that cannot commit cannot keep its incidents up to date either.
-            if neighbor.has_sources and now - neighbor.heard_at > INCIDENT_TIMEOUT_S:
+            if neighbor.has_sources and neighbor.is_dropped(now):
                 self._scorer.observe_neighbor(region, ())
                 neighbor.has_sources = False
 

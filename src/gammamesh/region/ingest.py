@@ -60,38 +60,38 @@ class Ingest:
         self._requeue_at = math.inf
         self._is_requeue_urgent = False
 
-    def receive_uplink(self, uplink: Uplink, site_time: float) -> None:
+    def receive_uplink(self, uplink: Uplink, log_time: float) -> None:
         """Mesh frames are many and small, so their readings are checked together, once a second."""
         self._received += uplink.readings
         if uplink.floors:
             self._pending.add_floors(
-                uplink.floors, self._state.ledger, int(site_time) + MAX_FUTURE_S
+                uplink.floors, self._state.ledger, int(log_time) + MAX_FUTURE_S
             )
 
     def receive_forward(
-        self, rank: int, payload: bytes, site_time: float | None, now: float
+        self, rank: int, payload: bytes, log_time: float | None, now: float
     ) -> None:
         forward = self._decoders[rank].decode(payload)
         self._forwards[rank] = (forward.time_s, now)
-        if site_time is not None:
-            newest_s, ledger = int(site_time) + MAX_FUTURE_S, self._state.ledger
+        if log_time is not None:
+            newest_s, ledger = int(log_time) + MAX_FUTURE_S, self._state.ledger
             self._pending.add_readings(forward.readings, ledger, newest_s)
             self._pending.add_floors(forward.floors, ledger, newest_s)
 
-    def receive_backfill(self, payload: bytes, site_time: float | None) -> None:
-        if site_time is not None:
-            self._pending.add_readings(decode_block(payload), self._state.ledger, int(site_time))
+    def receive_backfill(self, payload: bytes, log_time: float | None) -> None:
+        if log_time is not None:
+            self._pending.add_readings(decode_block(payload), self._state.ledger, int(log_time))
 
     def handle_session(self, rank: int) -> None:
         """A new session with the leader means that forwarded readings may have been lost."""
         self._is_requeue_urgent |= rank == self._raft.leader_rank
 
-    def poll(self, site_time: float, now: float) -> float:
+    def poll(self, log_time: float, now: float) -> float:
         """Forward or append the last second if it is due. Return the next deadline."""
         raft = self._raft
-        self._track_leadership(now)
-        time_s = math.floor(site_time) - 1
-        ended_at = now - site_time + time_s + 1
+        time_s = math.floor(log_time) - 1
+        self._track_leadership(time_s, now)
+        ended_at = now - log_time + time_s + 1
         deadline_s = APPEND_DEADLINE_S if raft.is_leader else FORWARD_DEADLINE_S
         if now < self._forward_from:
             return self._forward_from
@@ -105,19 +105,20 @@ class Ingest:
         self._handled_s = time_s
         self._requeue(time_s, now)
         received, self._received = pack_readings(self._received), []
-        self._pending.add_readings(received, self._state.ledger, int(site_time) + MAX_FUTURE_S)
+        self._pending.add_readings(received, self._state.ledger, int(log_time) + MAX_FUTURE_S)
         if self._appender.tail is not None:
             self._appender.append(self._appender.tail, time_s, now)
         elif not raft.is_leader and raft.leader_rank is not None:
             self._forwarder.forward(self._peer_addresses[raft.leader_rank], time_s, now)
         return ended_at + 1 + deadline_s
 
-    def _track_leadership(self, now: float) -> None:
+    def _track_leadership(self, time_s: int, now: float) -> None:
         raft = self._raft
         if self._leadership != (raft.term, raft.leader_rank):
             self._leadership = (raft.term, raft.leader_rank)
             self._appender.tail, self._is_requeue_urgent = None, True
-            self._handled_s -= 1
+            # A deposed leader may have jumped to a time that never committed.
+            self._handled_s = min(self._handled_s - 1, time_s)
             self._forward_from = -math.inf if raft.is_leader else now + NO_OP_TIMEOUT_S
         if now < self._forward_from and raft.last_position.term == raft.term:
             self._forward_from = min(self._forward_from, now + FIRST_FORWARD_DELAY_S)

@@ -40,7 +40,8 @@ from gammamesh.protocol.codec.packed import (
     unpack_readings,
 )
 from gammamesh.region import ledger_kernels
-from gammamesh.region.entries import is_reading_entry
+from gammamesh.region.entries import decode_correction_entry, is_correction_entry, is_reading_entry
+from gammamesh.region.timeline import Timeline
 
 Hole = tuple[int, int]
 
@@ -52,19 +53,21 @@ class _State(msgspec.Struct, array_like=True):
     heads: list[int]
     holes: list[Hole]
     count_models: list[list[int]]
+    timeline: Timeline = Timeline()
 
 
 class Ledger:
     """The state after some log prefix.
 
     `time_s` is the time of the last reading entry, `evidence_time_s` that of the newest count, and
-    `reading_total` the number of counts. Both times are -1 in an empty ledger.
+    `reading_total` the number of counts. Both are log times, and -1 in an empty ledger.
     """
 
     def __init__(self) -> None:
         self.time_s = -1
         self.evidence_time_s = -1
         self.reading_total = 0
+        self.timeline = Timeline()
         self._heads: Integers = np.empty(0, np.int64)
         self._holes: Integers = np.empty((0, 2), np.int64)
         self._count_models: Integers = np.empty((0, MODEL_SIZE), np.int64)
@@ -77,7 +80,7 @@ class Ledger:
         if state:
             fields = msgspec.msgpack.decode(zlib.decompress(state), type=_State)
             ledger.time_s, ledger.evidence_time_s = fields.time_s, fields.evidence_time_s
-            ledger.reading_total = fields.reading_total
+            ledger.reading_total, ledger.timeline = fields.reading_total, fields.timeline
             ledger._heads = np.array(fields.heads, np.int64)
             ledger._holes = np.array(fields.holes, np.int64).reshape(-1, 2)
             ledger._count_models = np.array(fields.count_models, np.int64).T.copy()
@@ -91,6 +94,7 @@ class Ledger:
             self._heads.tolist(),
             self._holes.tolist(),
             self._count_models.T.tolist(),
+            self.timeline,
         )
         return zlib.compress(msgspec.msgpack.encode(fields))
 
@@ -129,6 +133,8 @@ class Ledger:
     def apply_packed(self, data: bytes) -> PackedReadings:
         """Apply any log entry and return its readings, sorted."""
         if not is_reading_entry(data):
+            if is_correction_entry(data):
+                self.timeline = self.timeline.add_correction(decode_correction_entry(data))
             return NO_READINGS
         stream = open_reader(data)
         readings = self._code_entry(stream, self.time_s, NO_KEYS, NO_KEYS, NO_KEYS)
@@ -145,11 +151,14 @@ class Ledger:
     def _code_entry(
         self, stream: Stream, time_s: int, keys: Integers, counts: Integers, floors: Integers
     ) -> PackedReadings:
+        previous_s = self.time_s
         self.time_s, keys, floors, slot_count = ledger_kernels.code_entry_keys(
             stream, self._heads, self._holes, self.time_s, time_s, keys, floors
         )
         if stream[IS_INVALID]:
             raise ProtocolError(f"the entry of second {self.time_s} has an invalid slot or time")
+        if 0 <= previous_s < self.time_s - 1:
+            self.timeline = self.timeline.add_gap(previous_s + 1, self.time_s - 1)
         if (new_count := slot_count - len(self._heads)) > 0:
             self._heads = np.pad(self._heads, (0, new_count), constant_values=-1)
             padding = ((0, new_count), (0, 0))

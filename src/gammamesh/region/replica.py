@@ -19,12 +19,12 @@ from gammamesh.model.status import RegionHealth, ReplicaState
 from gammamesh.protocol.codec.decision_codec import decode_acceptance, encode_acceptance
 from gammamesh.protocol.codec.halo_messages import SUBSCRIPTION_DECODER
 from gammamesh.protocol.codec.msgpack import decode_message
+from gammamesh.protocol.codec.packed import pack_readings, sort_readings, unpack_readings
 from gammamesh.protocol.link.port import Priority, Radio
 from gammamesh.protocol.mesh.gateway import MeshGateway
 from gammamesh.region import messages
 from gammamesh.region.appender import Appender
 from gammamesh.region.budget import ReadingBudget
-from gammamesh.region.clock import RegionClock
 from gammamesh.region.entries import is_decision_entry, is_reading_entry
 from gammamesh.region.forwarder import Forwarder
 from gammamesh.region.halo_publisher import HaloPublisher
@@ -38,6 +38,7 @@ from gammamesh.region.reporter import DeskReporter
 from gammamesh.region.scoring import FaultHandler, Scorer
 from gammamesh.region.state import AppliedState
 from gammamesh.region.store import RegionStore, RegionWrite
+from gammamesh.region.timekeeper import Timekeeper
 
 MAINTENANCE_INTERVAL_S = 1.9
 LEADERLESS_TIMEOUT_S = 10.0
@@ -53,7 +54,7 @@ class Replica:
         radio: Radio,
         store: RegionStore,
         calibration: bytes | None,
-        read_clock: Callable[[], float],
+        read_clock: Callable[[float], float],
         handle_fault: FaultHandler,
         now: float,
     ) -> None:
@@ -68,8 +69,7 @@ class Replica:
         self.state = AppliedState(region, store, self._scorer, checkpoint, calibration)
         self.raft = RaftNode(plan.rank, plan.replica_count, stored, now, self.state.make_snapshot)
         self._gateway = MeshGateway(plan, radio, self, now)
-        self._clock = RegionClock(plan.rank, plan.replica_count, read_clock, now)
-        self._peers = PeerExchange(plan.rank, peers, radio, self._gateway, self._clock, read_clock)
+        self._peers = PeerExchange(plan.rank, peers, radio, self._gateway)
         self._reporter = DeskReporter(plan, radio, store, self)
         self._pending = PendingReadings()
         detector_count = len(plan.layout.list_owned_slots(region))
@@ -84,6 +84,10 @@ class Replica:
             budget,
             self._reporter.preview,
         )
+        self._timekeeper = Timekeeper(
+            peers, radio, self.raft, self.state, self._appender, read_clock, now
+        )
+        self._clock = self._timekeeper.clock
         self._ingest = Ingest(
             peers,
             self.raft,
@@ -94,7 +98,7 @@ class Replica:
             self._appender,
         )
         self._halo_publisher = HaloPublisher(plan, radio)
-        self._halo_subscriber = HaloSubscriber(plan, radio, self._scorer)
+        self._halo_subscriber = HaloSubscriber(plan, radio, self._scorer, now)
         self._repair = ArchiveRepair(plan, config, radio, store)
         self._unconfirmed: deque[RegionWrite] = deque()
         self._served_at = now
@@ -106,18 +110,18 @@ class Replica:
     # Station
 
     def receive(self, peer: int, payload: bytes, now: float) -> None:
-        site_time = self._clock.get_time(now)
+        log_time = self._clock.get_time(now)
         if is_detector(peer):
-            uplink = self._gateway.receive(peer, payload, now, site_time)
-            if site_time is not None:
-                self._ingest.receive_uplink(uplink, site_time)
+            uplink = self._gateway.receive(peer, payload, now, log_time)
+            if log_time is not None:
+                self._ingest.receive_uplink(uplink, log_time)
         elif is_desk(peer):
             self._reporter.receive(peer, payload, now)
             self._reporter_deadline = self._consensus_deadline = now
         elif peer in self._peer_ranks:
-            self._receive_from_peer(peer, payload, site_time, now)
+            self._receive_from_peer(peer, payload, log_time, now)
         else:
-            self._receive_from_neighbor(peer, payload, site_time, now)
+            self._receive_from_neighbor(peer, payload, log_time, now)
 
     def handle_session(self, peer: int, now: float) -> None:
         if is_detector(peer):
@@ -128,6 +132,7 @@ class Replica:
         elif peer in self._peer_ranks:
             self.raft.handle_session(self._peer_ranks[peer], now)
             self._peers.request_report(self._peer_ranks[peer])
+            self._timekeeper.exchange.request_sample(self._peer_ranks[peer])
             self._ingest.handle_session(self._peer_ranks[peer])
             self._consensus_deadline = self._maintenance_at = now
         else:
@@ -139,11 +144,11 @@ class Replica:
             self._run_maintenance(now)
         if now >= self._consensus_deadline:
             self._run_consensus(now)
-        site_time = self._clock.get_time(now)
+        log_time = self._clock.get_time(now)
         deadline = now + MAINTENANCE_INTERVAL_S
-        if site_time is not None:
+        if log_time is not None:
             last_position = self.raft.last_position
-            deadline = self._ingest.poll(site_time, now)
+            deadline = self._ingest.poll(log_time, now)
             if self.raft.last_position != last_position:
                 self._run_consensus(now)
         if now >= self._reporter_deadline:
@@ -152,9 +157,10 @@ class Replica:
             self._repair_deadline = self._repair.poll(now, self.is_caught_up, self.leader_rank)
         is_serving = now - self._served_at < LEADERLESS_TIMEOUT_S
         held_count = self._pending.held_count
+        beacon_time = self._clock.get_committed_time(now)
         return min(
             deadline,
-            self._gateway.poll(now, site_time, self.state.position, is_serving, held_count),
+            self._gateway.poll(now, beacon_time, self.state.position, is_serving, held_count),
             self._consensus_deadline,
             self._reporter_deadline,
             self._repair_deadline,
@@ -194,6 +200,9 @@ class Replica:
     def get_holes(self, slot: int) -> Sequence[Hole]:
         return self.state.ledger.get_holes(slot)
 
+    def get_time_correction_s(self) -> int:
+        return self.state.ledger.timeline.correction_s
+
     # ReplicaView
 
     @property
@@ -226,7 +235,7 @@ class Replica:
     def confirmed_round(self) -> int:
         return self.raft.confirmed_round
 
-    def get_site_time(self, now: float) -> float | None:
+    def get_log_time(self, now: float) -> float | None:
         return self._clock.get_time(now)
 
     def request_confirmation(self, now: float) -> int:
@@ -248,7 +257,11 @@ class Replica:
             self.radio.send(self._addresses[self.leader_rank], payload, Priority.FRESH, now)
 
     def read_readings(self, first_s: int, last_s: int) -> list[Reading]:
-        return self.state.read_readings(first_s, last_s)
+        """Return the sorted readings of those site seconds."""
+        readings = self.state.ledger.timeline.read_site_readings(
+            lambda *span_s: pack_readings(self.state.read_readings(*span_s)), first_s, last_s
+        )
+        return unpack_readings(sort_readings(readings))
 
     def get_health(self, now: float) -> RegionHealth:
         states = self.raft.get_replica_states(now)
@@ -269,24 +282,27 @@ class Replica:
             rejected_frame_count=sum(report.rejected_frame_count for report in reports.values()),
             pending_reading_count=self._pending.held_count,
             scoring_fault=self._scorer.fault,
+            dropped_halo_regions=self._halo_subscriber.list_dropped_regions(now),
         )
 
     # Messages
 
     def _receive_from_peer(
-        self, peer: int, payload: bytes, site_time: float | None, now: float
+        self, peer: int, payload: bytes, log_time: float | None, now: float
     ) -> None:
         rank, kind, body = self._peer_ranks[peer], payload[:1], payload[1:]
         if kind == messages.RAFT:
             self.raft.receive(rank, body, now)
             self._consensus_deadline = self._reporter_deadline = now
         elif kind == messages.FORWARD:
-            self._ingest.receive_forward(rank, body, site_time, now)
+            self._ingest.receive_forward(rank, body, log_time, now)
         elif kind == messages.BACKFILL:
-            self._ingest.receive_backfill(body, site_time)
+            self._ingest.receive_backfill(body, log_time)
         elif kind == messages.CLOCK:
-            self._peers.receive(rank, body, now)
+            self._timekeeper.exchange.receive(rank, body, self.leader_rank, now)
             self._maintenance_at = now
+        elif kind == messages.PEER_REPORT:
+            self._peers.receive(rank, body)
         elif kind == messages.REPAIR:
             self._repair.receive(peer, payload, now)
             self._repair_deadline = now
@@ -299,15 +315,16 @@ class Replica:
             raise ProtocolError(f"message kind {kind!r} is unknown within a region")
 
     def _receive_from_neighbor(
-        self, peer: int, payload: bytes, site_time: float | None, now: float
+        self, peer: int, payload: bytes, log_time: float | None, now: float
     ) -> None:
         kind, body = payload[:1], payload[1:]
         if kind == messages.HALO_SUBSCRIBE:
             self._halo_publisher.subscribe(peer, decode_message(SUBSCRIPTION_DECODER, body), now)
         elif kind != messages.HALO_DATA:
             raise ProtocolError(f"message kind {kind!r} is unknown between regions")
-        elif site_time is not None:
-            cited_s = self._halo_subscriber.receive(peer, body, site_time, now)
+        elif log_time is not None:
+            timeline = self.state.ledger.timeline
+            cited_s = self._halo_subscriber.receive(peer, body, log_time, timeline, now)
             if cited_s is not None:
                 self.state.get_write().pins.append(cited_s)
 
@@ -315,9 +332,9 @@ class Replica:
 
     def _run_maintenance(self, now: float) -> None:
         self._maintenance_at = now + MAINTENANCE_INTERVAL_S
-        self._clock.update(self.state.ledger.time_s, now)
-        self._peers.poll(now)
-        if self._clock.offset is not None:
+        self._timekeeper.poll(self._peers.list_bad_clock_ranks(), now)
+        self._peers.poll(self._clock.is_wall_clock_wrong(now), now)
+        if self._clock.offset_s is not None:
             self._halo_subscriber.poll(self.raft.is_leader, now)
         self.raft.observe_witness(self._gateway.witness, now)
         if self._reporter.has_polled_witnesses and self._gateway.has_polled_witnesses(now):
@@ -346,10 +363,13 @@ class Replica:
             for entry in entries:
                 self._apply_entry(entry, now)
             self._reporter_deadline = now
-            site_time = self._clock.get_time(now)
-            if site_time is not None and raft.is_caught_up:
-                decision = self.state.last_decision
-                self._halo_publisher.publish(decision, raft.leader_rank, site_time, now)
+            self._timekeeper.observe_log(now)
+            log_time = self._clock.get_committed_time(now)
+            if log_time is None:
+                self._run_maintenance(now)
+            elif raft.is_caught_up:
+                decision, timeline = self.state.last_decision, self.state.ledger.timeline
+                self._halo_publisher.publish(decision, raft.leader_rank, log_time, timeline, now)
 
     def _apply_entry(self, entry: Entry, now: float) -> None:
         state = self.state

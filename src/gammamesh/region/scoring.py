@@ -34,6 +34,7 @@ from gammamesh.protocol.codec.packed import (
 )
 from gammamesh.region.engine_checkpoint import EngineCheckpoint
 from gammamesh.region.restatement import mark_unscored, restate_decision
+from gammamesh.region.timeline import correct_decision
 
 FOLLOWER_PERIOD_S = 10
 # A follower stays behind by one halo block, so that the halo does not reach it as late data.
@@ -181,7 +182,7 @@ class Scorer:
                 self._catch_up(monitor, time_s - FOLLOWER_LAG_S)
 
     def follow_decision(self, decision: Decision) -> None:
-        self._decisions.append(decision)
+        self._decisions.append(correct_decision(decision, 0))  # The engine works in log time.
 
     # The leader
 

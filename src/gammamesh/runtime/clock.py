@@ -22,6 +22,10 @@ class SiteClock(Struct, frozen=True):
     def read_site_time(self) -> float:
         return self.convert_unix_time(time.time())
 
+    def convert_monotonic_time(self, now: float) -> float:
+        """Return the site time at `now`, which a busy process may have taken seconds ago."""
+        return self.read_site_time() - (self.get_now() - now)
+
     def sleep_until(self, site_time_s: float) -> None:
         time.sleep(max(site_time_s - self.read_site_time(), 0) / self.speed)
 

@@ -54,9 +54,9 @@ class UdpRunner:
     def create_radio(self, address: int, link_keys: LinkKeys) -> Radio:
         return Radio(address, link_keys, self._plan.config.radio, os.urandom)
 
-    def create_clock_reader(self, address: int) -> Callable[[], float]:
-        """Return the wall clock of the station `address`, as site time."""
-        return self.clock.read_site_time
+    def create_clock_reader(self, address: int) -> Callable[[float], float]:
+        """Return the wall clock of the station `address`: the site time at a monotonic time."""
+        return self.clock.convert_monotonic_time
 
     def add_station(self, station: Station) -> None:
         self.host.add_station(station, self.clock.get_now())

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import TextIO
 
 from gammamesh.model.plan import DetectorPlan, ProcessPlan
+from gammamesh.protocol.mesh.clock import BeaconClock
 from gammamesh.protocol.mesh.detector import DetectorStation
 from gammamesh.runtime.clock import SiteClock
 from gammamesh.runtime.udp import UdpRunner, run_process
@@ -20,7 +21,12 @@ DRAIN_POLL_INTERVAL_S = 0.5
 
 
 class HistoryRecorder:
-    """Writes `event,address,time_s,count,site_time_s` lines, where event is stamp or ack."""
+    """Writes `event,address,time_s,count,site_time_s` lines, where event is stamp or ack.
+
+    `time_s` is in site time, by the correction that `beacon_clock` has last heard.
+    """
+
+    beacon_clock: BeaconClock
 
     def __init__(self, file: TextIO, address: int, clock: SiteClock) -> None:
         self._file = file
@@ -35,6 +41,7 @@ class HistoryRecorder:
 
     def _write_line(self, event: str, time_s: int, count: int) -> None:
         site_time_s = self._clock.read_site_time()
+        time_s -= self.beacon_clock.time_correction_s
         self._file.write(f"{event},{self._address},{time_s},{count},{site_time_s:.2f}\n")
 
 
@@ -92,14 +99,17 @@ class DetectorHost:
 
     def _start_station(self, plan: DetectorPlan, is_first_start: bool) -> DetectorStation:
         runner, history = self._runner, self._history
+        observer = HistoryRecorder(history, plan.address, runner.clock) if history else None
         station = DetectorStation(
             plan,
             runner.create_radio(plan.address, plan.link_keys),
             runner.create_clock_reader(plan.address),
             runner.clock.get_now(),
-            observer=HistoryRecorder(history, plan.address, runner.clock) if history else None,
+            observer=observer,
             is_first_start=is_first_start,
         )
+        if observer is not None:
+            observer.beacon_clock = station.recorder.clock
         runner.add_station(station)
         return station
 

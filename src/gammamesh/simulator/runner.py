@@ -28,9 +28,9 @@ class SimulatedRunner(UdpRunner):
         self._control = control
         self._refresh_faults()
 
-    def create_clock_reader(self, address: int) -> Callable[[], float]:
-        read_site_time = self.clock.read_site_time
-        return lambda: read_site_time() + self.faults.clock_offsets_s.get(address, 0.0)
+    def create_clock_reader(self, address: int) -> Callable[[float], float]:
+        read_clock = super().create_clock_reader(address)
+        return lambda now: read_clock(now) + self.faults.clock_offsets_s.get(address, 0.0)
 
     async def _maintain(self) -> None:
         await asyncio.gather(super()._maintain(), self._follow_faults())

@@ -73,13 +73,14 @@ def test_status_and_witness_round_trip(status, witness):
         max_size=40,
         unique_by=lambda slot_ack: slot_ack.slot,
     ).map(sorted),
+    st.sampled_from([0, 3, 2**32]),
 )
-def test_ack_round_trip(epoch, age, route, slot_acks):
-    ack = control.Ack(epoch + age, epoch, *route, slot_acks)
+def test_ack_round_trip(epoch, age, route, slot_acks, correction_s):
+    ack = control.Ack(epoch + age, epoch, *route, slot_acks, correction_s)
     messages = control.encode_ack(ack)
     assert all(len(message) <= MAX_FRAME_PAYLOAD_BYTES for message in messages)
     parts = [control.decode_ack(message) for message in messages]
-    assert all(part[:-1] == ack[:-1] for part in parts)
+    assert all(part._replace(slot_acks=slot_acks) == ack for part in parts)
     assert [slot_ack for part in parts for slot_ack in part.slot_acks] == slot_acks
 
 

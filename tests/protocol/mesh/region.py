@@ -67,6 +67,9 @@ class LedgerModel:
     def get_holes(self, slot):
         return self._holes[slot]
 
+    def get_time_correction_s(self):
+        return 0
+
     def is_awaited(self, slot, time_s):
         holes = self._holes[slot]
         return time_s > self._heads[slot] or any(a <= time_s <= b for a, b in holes)
@@ -98,13 +101,13 @@ class ReplicaModel:
 
     def receive(self, peer, payload, now):
         region = self._region
-        uplink = self.gateway.receive(peer, payload, now, region.get_site_time())
+        uplink = self.gateway.receive(peer, payload, now, region.get_log_time())
         self.floors += uplink.floors
         region.received_count += len(uplink.readings)
         for slot, time_s, count in uplink.readings:
             if region.ledger.is_awaited(slot, time_s):
                 self.readings[slot, time_s] = count
-                region.arrival_times.setdefault((slot, time_s), region.get_site_time())
+                region.arrival_times.setdefault((slot, time_s), region.get_log_time())
 
     def handle_session(self, peer, now):
         self.gateway.handle_session(peer, now)
@@ -112,7 +115,7 @@ class ReplicaModel:
     def poll(self, now):
         region = self._region
         return self.gateway.poll(
-            now, region.get_site_time(), region.ledger.position, self.is_serving, len(self.readings)
+            now, region.get_log_time(), region.ledger.position, self.is_serving, len(self.readings)
         )
 
 
@@ -165,7 +168,7 @@ class Region:
         for address in self.detector_plans:
             self.start_detector(address, is_first_start=True)
 
-    def get_site_time(self):
+    def get_log_time(self):
         return self.site_origin_s + self.now
 
     def start_replica(self, rank):
@@ -184,7 +187,7 @@ class Region:
         self.detectors[address] = self.detector_class(
             plan,
             Radio(address, plan.link_keys, self.config, self.random.randbytes),
-            lambda: SITE_ORIGIN_S + self.now + self.clock_errors_s[address],
+            lambda _: SITE_ORIGIN_S + self.now + self.clock_errors_s[address],
             self.now,
             Observer(self, plan.slot) if self.is_checked else None,
             is_first_start=is_first_start,

@@ -207,7 +207,7 @@ def test_restarted_replica_learns_the_highest_commit_that_any_detector_saw():
     region.run_for(5)
     highest = max(station._downlink.witness for station in region.detectors.values())
     region.ledger.position = LOG_START
-    region.get_site_time = lambda: None
+    region.get_log_time = lambda: None
     region.start_replica(1)
     replica = region.replicas[1]
     replica.is_serving = False

@@ -12,7 +12,7 @@ from gammamesh.protocol.codec.mesh_control import MAX_REQUEST_COUNT, SlotAck, de
 from gammamesh.protocol.link.port import Radio
 from gammamesh.protocol.mesh import backfill
 from gammamesh.protocol.mesh.child import ChildLink
-from gammamesh.protocol.mesh.clock import RegionClock
+from gammamesh.protocol.mesh.clock import BeaconClock
 from gammamesh.protocol.mesh.queues import SendHistory
 from gammamesh.protocol.mesh.recorder import Recorder
 from tests.protocol.mesh.region import HARSH, LOSSLESS, SITE_ORIGIN_S, Region, plan_region
@@ -21,7 +21,7 @@ from tests.protocol.mesh.region import HARSH, LOSSLESS, SITE_ORIGIN_S, Region, p
 def start_recorder(count_times, *, head_s=-1):
     """Return a recorder that has counted `index` at each of `count_times`. `now` is site time."""
     wall = [0.0]
-    recorder = Recorder(lambda: wall[0], None, True, 0.0)
+    recorder = Recorder(lambda _: wall[0], None, True, 0.0)
     recorder.observe_beacon(0.0, 0.0)
     recorder.apply_ack(SlotAck(0, head_s), 0.0)
     for index, wall[0] in enumerate(count_times):
@@ -54,7 +54,7 @@ def test_seconds_that_the_log_already_holds_are_not_stamped():
 
 @pytest.mark.parametrize("offsets_s", [(-1.8, 0.0), (0.0, -1.8)])
 def test_delayed_beacon_that_matches_a_slow_clock_does_not_shorten_the_guard(offsets_s):
-    recorder = Recorder(lambda: 95.5, None, False, 90.0)
+    recorder = Recorder(lambda _: 95.5, None, False, 90.0)
     for offset_s in offsets_s:
         assert not recorder.is_stamping
         recorder.observe_beacon(offset_s, 97.0)
@@ -64,7 +64,7 @@ def test_delayed_beacon_that_matches_a_slow_clock_does_not_shorten_the_guard(off
 
 
 def test_delayed_beacons_do_not_move_the_clock():
-    clock = RegionClock(lambda: 1000.0)
+    clock = BeaconClock(lambda _: 1000.0)
     clock.observe_beacon(1000.0, 0.0)
     for age_s in (30, 27, 24, 21):
         clock.observe_beacon(1000.0 - age_s, 0.0)
@@ -165,7 +165,7 @@ def test_corrupt_messages_from_authentic_peers_never_crash_a_station(seed, monke
 
 def test_delayed_first_beacons_do_not_overrule_a_right_clock():
     now = 0.0
-    clock = RegionClock(lambda: 1000.0 + now)
+    clock = BeaconClock(lambda _: 1000.0 + now)
     for now in (0.0, 3.0, 6.0):
         clock.observe_beacon(996.5, now)
     assert clock.offset_s is None

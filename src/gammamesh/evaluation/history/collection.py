@@ -69,6 +69,8 @@ def read_replica_log(store: RegionStore, layout: RegionLayout) -> ReplicaLog:
             readings = np.array(ledger.apply(data), np.int64).reshape(-1, 3)
             entries[log_index] = np.column_stack([readings, np.full(len(readings), log_index)])
     slots, times_s, counts, log_indexes = np.vstack([np.empty((0, 4), int), *entries.values()]).T
+    first_times_s, corrections_s, _ = np.array(ledger.timeline.corrections).T
+    times_s = times_s - corrections_s[np.searchsorted(first_times_s, times_s, "right") - 1]
     keys = pack_keys(np.array([spec.index for spec in layout.detectors])[slots], times_s)
     order = np.argsort(keys, kind="stable")
     stored = store.load()[0]

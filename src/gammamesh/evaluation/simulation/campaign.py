@@ -87,6 +87,7 @@ class SeededRun:
             cluster.schedule(start_s + random.uniform(0, FAULT_PHASE_S), self._plant_source)
         cluster.schedule(0.5, self._read_desks)
         cluster.run_for(start_s + FAULT_PHASE_S + 1)
+        cluster.run_for(max((fault.min_duration_s for fault in self._active_faults), default=0))
         for fault in list(self._active_faults):
             self._end_fault(fault)
         return wait_for_recovery(cluster, self._source is not None)
@@ -99,7 +100,7 @@ class SeededRun:
             self._log_event(fault.description)
             self._active_faults.append(fault)
             duration_s = self._random.uniform(0, self._random.choice([1, 10, 60]))
-            self.cluster.schedule(duration_s, lambda: self._end_fault(fault))
+            self.cluster.schedule(fault.min_duration_s + duration_s, lambda: self._end_fault(fault))
 
     def _end_fault(self, fault: Fault) -> None:
         if fault in self._active_faults:

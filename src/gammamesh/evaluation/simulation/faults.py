@@ -4,18 +4,19 @@ from collections.abc import Callable
 from random import Random
 from typing import NamedTuple
 
+from gammamesh.evaluation.simulation.clock_faults import disturb_clocks
 from gammamesh.evaluation.simulation.cluster import Cluster
 from gammamesh.evaluation.simulation.node_process import NodeProcess
 from gammamesh.evaluation.simulation.process import Process
 from gammamesh.protocol.codec.frame import ADDRESSES, MAX_FRAME_BYTES
 
-MAX_CLOCK_ERROR_S = 600
 FORGED_FRAME_COUNT = 40
 
 
 class Fault(NamedTuple):
     description: str
     end: Callable[[], object] = lambda: None
+    min_duration_s: float = 0.0
 
 
 def start_if_dead(*processes: Process) -> None:
@@ -56,7 +57,7 @@ class FaultInjector:
     """Faults overlap freely, within the limits of the fault model.
 
     Only a minority of a region's disks is lost and not yet caught up, its last complete archive is
-    never lost, and only a minority of its nodes has a wrong clock.
+    never lost, and only a minority of its nodes keeps a wrong clock.
     """
 
     def __init__(self, cluster: Cluster, random: Random) -> None:
@@ -80,6 +81,7 @@ class FaultInjector:
             self.kill_desk,
             self.cut_off_desk,
             self.skew_clocks,
+            self.skew_majority_clocks,
             self.forge_frames,
         )
 
@@ -188,14 +190,20 @@ class FaultInjector:
         return self._cut(f"{desk.name} and {scope}", [desk.address], others)
 
     def skew_clocks(self) -> Fault:
-        random, errors_s = self._random, self._cluster.environment.clock_errors_s
-        nodes = random.choice(self._bad_clock_nodes)
-        addresses = random.choice([self._choose_detectors(), [node.address for node in nodes]])
-        scale_s = random.choice([3, MAX_CLOCK_ERROR_S])
-        errors = {address: round(random.uniform(-scale_s, scale_s), 2) for address in addresses}
-        errors_s.update(errors)
-        end = random.choice([lambda: None, lambda: errors_s.update(dict.fromkeys(errors, 0.0))])
-        return Fault(f"set clock errors {errors}", end)
+        """Disturb some detectors' clocks or a minority of a region's, half of the time for good."""
+        nodes = self._random.choice(self._bad_clock_nodes)
+        addresses = self._random.choice([self._choose_detectors(), [n.address for n in nodes]])
+        description, stop, correct = disturb_clocks(self._cluster, self._random, addresses)
+        return Fault(description, self._random.choice([stop, correct]))
+
+    def skew_majority_clocks(self) -> Fault:
+        """Disturb most or all clocks of a region alike, at times for longer than it resists."""
+        random, nodes = self._random, self._choose_region_nodes()
+        self._cluster.checker.regions[nodes[0].region].may_have_wrong_time = True
+        count = random.choice([len(nodes) // 2 + 1, len(nodes)])
+        addresses = [node.address for node in random.sample(nodes, count)]
+        description, _, correct = disturb_clocks(self._cluster, random, addresses, is_alike=True)
+        return Fault(description, correct, random.choice([0, 0, 100]))
 
     def forge_frames(self) -> Fault:
         inject_forged_frames(self._cluster, self._random, FORGED_FRAME_COUNT)

@@ -1,5 +1,6 @@
 """The safety invariants, checked at every step of a run."""
 
+import itertools
 from collections.abc import Sequence
 from weakref import WeakKeyDictionary
 
@@ -15,6 +16,7 @@ from gammamesh.protocol.codec.frame import MAX_FRAME_BYTES
 from gammamesh.region.replica import Replica
 
 STATUS_LIFETIME_S = 10.0
+MAX_TIME_ERROR_S = 2.0
 MAX_BURST_BYTES = 2 * MAX_FRAME_BYTES
 """Frames are counted on arrival, and a pause or restart can delay one that is on the air."""
 
@@ -55,6 +57,11 @@ class InvariantChecker:
             if log_index > len(record.entries):
                 record.append_entry(entry, self._environment.time_s)
 
+    def check_time(self, region: int, name: str, error_s: float) -> None:
+        """While a majority of a region's clocks has always been right, so is its time."""
+        if abs(error_s) > MAX_TIME_ERROR_S and not self.regions[region].may_have_wrong_time:
+            raise InvariantError(f"time: a minority of clocks has put {name} {error_s:.2f} s off")
+
     def check_published_decision(self, decision: Decision, previous_sequence: int) -> None:
         """A desk receives exactly the committed decisions, in order, citing only real readings."""
         record = self.regions[decision.region]
@@ -67,9 +74,14 @@ class InvariantChecker:
         for batch in decision.batches:
             spec = specs[batch.slot]
             owner_slot = self._layouts[spec.region].detectors.index(spec)
-            readings = self.regions[spec.region].readings
+            owner, shifts_s = self.regions[spec.region], {decision.time_correction_s}
+            if owner is not record:  # The halo crossed in site time, under the corrections of then.
+                pairs = itertools.product(record.corrections_s, owner.corrections_s)
+                shifts_s = {
+                    decision.time_correction_s - own_s + other_s for own_s, other_s in pairs
+                }
             for second in range(batch.first_s, batch.last_s + 1):
-                if (owner_slot, second) not in readings:
+                if not any((owner_slot, second + s) in owner.readings for s in shifts_s):
                     raise InvariantError(
                         f"P2: decision {decision.sequence} of region {decision.region} cites "
                         f"second {second} of {spec.id}, which no log holds"

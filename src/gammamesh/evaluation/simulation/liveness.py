@@ -4,6 +4,7 @@ import itertools
 from collections.abc import Callable, Iterator
 
 from gammamesh.evaluation.simulation.cluster import Cluster
+from gammamesh.evaluation.simulation.invariants import MAX_TIME_ERROR_S
 from gammamesh.evaluation.simulation.records import InvariantError
 from gammamesh.model.decision import Verdict
 
@@ -11,7 +12,10 @@ RECOVERY_TIMEOUT_S = 300.0
 REPAIR_TIMEOUT_S = 600.0
 """Archives are repaired after the recovery, from segments that close every 256 s."""
 
-MAX_STAMP_ERROR_S = 4
+TIME_RECOVERY_TIMEOUT_S = 700.0
+"""Corrected clocks may have to outvote a wrong one for 600 s."""
+
+MAX_STAMP_ERROR_S = 2
 MAX_STAMP_AGE_S = 2.0
 
 
@@ -33,14 +37,22 @@ def list_unmet_conditions(cluster: Cluster, healed_s: float, has_source: bool) -
     for address, detector in cluster.detectors.records.items():
         if detector.stamped_at_s < max(healed_s, cluster.time_s - MAX_STAMP_AGE_S):
             yield f"detector {address} stamps no readings"
-        elif abs(detector.stamp_error_s) > MAX_STAMP_ERROR_S:
-            yield f"detector {address} stamps readings {detector.stamp_error_s} s off"
-        elif (oldest_s := min(detector.unacknowledged, default=healed_s + 1)) <= healed_s:
-            yield f"detector {address} has no acknowledgement of second {oldest_s}"
+        for second, stamped_at_s in detector.unacknowledged.items():
+            if min(second, stamped_at_s) <= healed_s:
+                yield f"detector {address} has no acknowledgement of second {second}"
     for desk in cluster.desks if has_source else ():
         regions = range(len(cluster.layouts))
         if all(desk.read_status(region).verdict is not Verdict.ALARM for region in regions):
             yield f"{desk.name} shows no alarm for the source"
+
+
+def list_time_errors(cluster: Cluster) -> Iterator[str]:
+    for node in itertools.chain(*cluster.nodes):
+        if (error_s := node.get_time_error_s()) is None or abs(error_s) > MAX_TIME_ERROR_S:
+            yield f"the site time of {node.name} is {error_s} s off"
+    for address, detector in cluster.detectors.records.items():
+        if abs(detector.stamp_error_s) > MAX_STAMP_ERROR_S:
+            yield f"detector {address} stamps readings {detector.stamp_error_s} s off"
 
 
 def list_archive_gaps(cluster: Cluster) -> Iterator[str]:
@@ -64,6 +76,7 @@ def wait_for_recovery(cluster: Cluster, has_source: bool) -> float:
         cluster, lambda: list_unmet_conditions(cluster, healed_s, has_source), RECOVERY_TIMEOUT_S
     )
     recovery_s = cluster.time_s - healed_s
+    wait_until_met(cluster, lambda: list_time_errors(cluster), TIME_RECOVERY_TIMEOUT_S)
     wait_until_met(cluster, lambda: list_archive_gaps(cluster), REPAIR_TIMEOUT_S)
     check_archives(cluster)
     return recovery_s
@@ -81,7 +94,7 @@ def check_archives(cluster: Cluster) -> None:
                 for key, reading in record.readings.items()
                 if reading.log_index <= applied_index
             }
-            held = set(node.replica.read_readings(0, 2**31))
+            held = set(node.replica.state.read_readings(0, 2**39))
             if held != expected:
                 raise InvariantError(
                     f"P1: the archive of {node.name} lacks {len(expected - held)} readings and "

@@ -7,8 +7,9 @@ from random import Random
 from msgspec import structs
 
 from gammamesh.evaluation.simulation import measurements as measure
+from gammamesh.evaluation.simulation.clock_faults import MAX_CLOCK_ERROR_S
 from gammamesh.evaluation.simulation.cluster import Cluster
-from gammamesh.evaluation.simulation.faults import MAX_CLOCK_ERROR_S, inject_forged_frames
+from gammamesh.evaluation.simulation.faults import inject_forged_frames
 from gammamesh.evaluation.simulation.liveness import check_archives
 from gammamesh.evaluation.simulation.measurements import Samples, start_cluster
 

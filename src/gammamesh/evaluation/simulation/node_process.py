@@ -60,6 +60,12 @@ class NodeProcess(Process):
     def get_archive_gaps(self) -> ArchiveGaps:
         return self.database.get_store(self.region).get_gaps()
 
+    def get_time_error_s(self) -> float | None:
+        """Return the replica's site time less the true time, if it has one."""
+        if self.replica is None or (log_time := self.replica.get_log_time(self.now)) is None:
+            return None
+        return log_time - self.replica.get_time_correction_s() - self._environment.time_s
+
     def run(self) -> list[tuple[int, bytes]]:
         replica, host, tick = self.replica, self.host, self._environment.tick
         assert replica is not None and host is not None
@@ -75,6 +81,8 @@ class NodeProcess(Process):
             host.wake(replica, self.now)
         frames = super().run()
         self._checker.check_replica(self.region, replica)
+        if (error_s := self.get_time_error_s()) is not None:
+            self._checker.check_time(self.region, self.name, error_s)
         if (write := replica.take_write()) is not None:
             self._waiting_writes.append(write)
         if self._waiting_writes and not self._syncing_writes:

@@ -31,8 +31,8 @@ class Environment:
         """The true site time."""
         return START_S + self.tick / TICKS_PER_S
 
-    def create_clock_reader(self, address: int) -> Callable[[], float]:
-        return lambda: self.time_s + self.clock_errors_s[address]
+    def create_clock_reader(self, address: int) -> Callable[[float], float]:
+        return lambda _: self.time_s + self.clock_errors_s[address]
 
     def create_radio(self, address: int, link_keys: LinkKeys) -> Radio:
         return Radio(address, link_keys, self.config.radio, self.random.randbytes)
@@ -76,6 +76,11 @@ class Process:
 
     def resume(self) -> None:
         self.is_paused = False
+        self.wake()
+
+    def shift_monotonic_clock(self, tick_count: int) -> None:
+        """Let the clock gain or lose ticks. Losing one at a time never sets it back."""
+        self._origin_tick -= tick_count
         self.wake()
 
     def wake(self) -> None:

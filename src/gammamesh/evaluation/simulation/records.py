@@ -27,13 +27,15 @@ class RegionRecord:
 
     `commit_times_s` parallels `entries`. `stamped` holds each count that a detector gave a time.
     `exposed_index` is the highest index on which an acknowledgement or a desk's decision rests.
+    `corrections_s` holds each time correction that the log has had.
     """
 
     def __init__(self, region: int) -> None:
         self.region = region
         self.stamped: dict[ReadingKey, set[int]] = {}
         self.exposed_index = 0
-        self.has_lost_disk = False
+        self.has_lost_disk = self.may_have_wrong_time = False
+        self.corrections_s = {0}
         self._clear_log()
 
     def append_entry(self, entry: Entry, time_s: float) -> None:
@@ -51,6 +53,10 @@ class RegionRecord:
                 )
             self.readings[slot, second] = LoggedReading(count, entry.log_index)
             self._reading_total += count != NO_READING
+        self.corrections_s.add(self.get_correction_s())
+
+    def get_correction_s(self) -> int:
+        return self._ledger.timeline.correction_s
 
     def truncate(self, log_index: int) -> None:
         """Forget the entries from `log_index` on."""
@@ -97,12 +103,12 @@ class RegionRecord:
 class DetectorRecord:
     """The observer of one incarnation of a detector.
 
-    `unacknowledged` holds the seconds that it still has to deliver. `stamp_error_s` is the newest
-    stamp less the true second.
+    `unacknowledged` maps the seconds that it still has to deliver to the true time of their
+    stamps. `stamp_error_s` is the newest stamp, in site time, less the true second.
     """
 
     def __init__(self, region: RegionRecord, slot: int, get_time_s: Callable[[], float]) -> None:
-        self.unacknowledged: set[int] = set()
+        self.unacknowledged: dict[int, float] = {}
         self.stamp_error_s = 0
         self.stamped_at_s = 0.0
         self._region = region
@@ -111,10 +117,9 @@ class DetectorRecord:
 
     def handle_stamp(self, time_s: int, count: int) -> None:
         self._region.stamped.setdefault((self._slot, time_s), set()).add(count)
-        self.unacknowledged.add(time_s)
-        self.stamped_at_s = self._get_time_s()
-        self.stamp_error_s = time_s + 1 - int(self.stamped_at_s)
+        self.stamped_at_s = self.unacknowledged[time_s] = self._get_time_s()
+        self.stamp_error_s = time_s - self._region.get_correction_s() + 1 - int(self.stamped_at_s)
 
     def handle_acknowledgement(self, time_s: int, count: int) -> None:
         self._region.check_acknowledgement(self._slot, time_s, count)
-        self.unacknowledged.discard(time_s)
+        self.unacknowledged.pop(time_s, None)

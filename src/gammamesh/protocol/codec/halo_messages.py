@@ -19,7 +19,7 @@ class Subscription(Struct, array_like=True, gc=False):
 class HaloData(Struct, array_like=True, omit_defaults=True, gc=False):
     """Committed readings through `log_index`, as a block whose slots are export positions.
 
-    `sent_s` is the sender's region time. `sources` are its encoded open incidents, or None if
+    `sent_s` is the sender's site time. `sources` are its encoded open incidents, or None if
     unchanged. `cited_s` is the interval in which its decisions cite the receiver's readings.
     """
 

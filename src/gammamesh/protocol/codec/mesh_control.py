@@ -55,7 +55,8 @@ class Ack(NamedTuple):
     `beacon` is the region's time when transmission starts and `epoch` its time when a replica
     issued this route, both in ticks. `hop_count` is the sender's distance from that replica, at
     most 14, or `NO_ROUTE`. A busy route acknowledges only every second period.
-    `witness` is the highest commit that the sender knows.
+    `witness` is the highest commit that the sender knows. `time_correction_s` is the region's log
+    time less site time. Every other time in the mesh is log time.
     """
 
     beacon: int
@@ -65,6 +66,7 @@ class Ack(NamedTuple):
     is_busy: bool
     witness: LogPosition
     slot_acks: Sequence[SlotAck]
+    time_correction_s: int = 0
 
 
 class Solicit(NamedTuple):
@@ -75,7 +77,7 @@ class Solicit(NamedTuple):
 
 
 def _encode_ack_part(ack: Ack, slot_acks: Sequence[SlotAck]) -> bytes:
-    beacon, epoch, hop_count, is_serving, is_busy, witness, _ = ack
+    beacon, epoch, hop_count, is_serving, is_busy, witness, _, correction_s = ack
     age = min(max(beacon - epoch, 0), AGE_MASK)
     flags = (ACK | hop_count << 1 | is_serving) << 1 | is_busy
     writer = BitWriter()
@@ -93,6 +95,9 @@ def _encode_ack_part(ack: Ack, slot_acks: Sequence[SlotAck]) -> bytes:
             for first_s, last_s in requests if awaited is None else (awaited, *requests):
                 writer.write_signed(head_s - last_s, 4)
                 writer.write_unsigned(last_s - first_s, 3)
+    if correction_s:
+        writer.write_bits(1, 1)
+        write_integer(writer, correction_s)
     return writer.to_bytes()
 
 
@@ -128,7 +133,11 @@ def decode_ack(payload: bytes) -> Ack:
             raise ProtocolError(f"slot {slot} or its head {head_s} is out of range")
         slot_acks.append(_read_details(reader, slot, head_s) if code & 1 else SlotAck(slot, head_s))
     beacon, hop_count = epoch + (header & AGE_MASK), flags >> 2 & NO_ROUTE
-    return Ack(beacon, epoch, hop_count, flags & 2 > 0, flags & 1 > 0, witness, slot_acks)
+    correction_s = read_integer(reader) if reader.read_extension_flag() else 0
+    if not 0 <= correction_s <= MAX_TIME_S:
+        raise ProtocolError(f"time correction {correction_s} is outside 0 to {MAX_TIME_S}")
+    is_serving, is_busy = flags & 2 > 0, flags & 1 > 0
+    return Ack(beacon, epoch, hop_count, is_serving, is_busy, witness, slot_acks, correction_s)
 
 
 def encode_solicit(solicit: Solicit) -> bytes:

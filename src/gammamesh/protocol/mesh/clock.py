@@ -1,4 +1,4 @@
-"""A detector's estimate of its region's time."""
+"""A detector's estimate of its region's log time."""
 
 from collections.abc import Callable
 
@@ -15,35 +15,43 @@ BACKWARD_CONFIRMATION_S = 20.0
 """Longer, since a backlog somewhere on the route looks like a backward step."""
 
 
-class RegionClock:
+class BeaconClock:
     """Tracks beacons on the monotonic clock, so a step of the wall clock shows at once.
 
-    `offset_s` is region time minus `now`, or None until a beacon is confirmed by the wall clock
-    or by a later beacon. `correction_s` is what must be added to the wall clock.
+    `offset_s` is log time minus `now`, or None until a beacon is confirmed by the wall clock or
+    by a later beacon. `time_correction_s` is the region's log time less site time, and
+    `correction_s` what must be added to the wall clock beyond that.
     """
 
-    __slots__ = ("_read_clock", "_step_offset_s", "_step_seen_at", "correction_s", "offset_s")
+    __slots__ = (
+        "_read_clock",
+        "_step_offset_s",
+        "_step_seen_at",
+        "correction_s",
+        "offset_s",
+        "time_correction_s",
+    )
 
-    def __init__(self, read_clock: Callable[[], float]) -> None:
+    def __init__(self, read_clock: Callable[[float], float]) -> None:
         self._read_clock = read_clock
         self._step_offset_s: float | None = None
         self._step_seen_at = 0.0
         self.offset_s: float | None = None
-        self.correction_s = 0
+        self.correction_s = self.time_correction_s = 0
 
     def observe_beacon(self, offset_s: float, now: float) -> None:
         """Take in a beacon that gives the region's time as `now + offset_s`."""
         current_s = self.offset_s
         if current_s is not None and abs(offset_s - current_s) <= BEACON_TOLERANCE_S:
             offset_s = max(offset_s, current_s - MAX_SLEW_S)
-        elif abs(now + offset_s - self._read_clock()) > BEACON_TOLERANCE_S:
+        elif abs(now + offset_s - self._read_own_time(now)) > BEACON_TOLERANCE_S:
             step_s = self._step_offset_s
             if step_s is None or abs(offset_s - step_s) > STEP_TOLERANCE_S:
                 self._step_offset_s, self._step_seen_at = offset_s, now
                 return
             if current_s is None:
                 # A queue can explain a beacon that is a little behind the wall clock, but no more.
-                is_backward = 0 < self._read_clock() - now - offset_s < MAX_BEACON_DELAY_S
+                is_backward = 0 < self._read_own_time(now) - now - offset_s < MAX_BEACON_DELAY_S
             else:
                 is_backward = offset_s < current_s
             required_s = BACKWARD_CONFIRMATION_S if is_backward else FORWARD_CONFIRMATION_S
@@ -54,9 +62,12 @@ class RegionClock:
     def read_time(self, now: float) -> float:
         """Return the wall clock plus a whole-second correction. Requires `offset_s`."""
         assert self.offset_s is not None
-        own_time = self._read_clock()
+        own_time = self._read_own_time(now)
         error_s = now + self.offset_s - own_time
         tolerance_s = MAX_CORRECTED_ERROR_S if self.correction_s else MAX_CLOCK_ERROR_S
         if abs(error_s - self.correction_s) > tolerance_s:
             self.correction_s = round(error_s)
         return own_time + self.correction_s
+
+    def _read_own_time(self, now: float) -> float:
+        return self._read_clock(now) + self.time_correction_s

@@ -72,7 +72,7 @@ class DetectorStation:
         self,
         plan: DetectorPlan,
         radio: Radio,
-        read_clock: Callable[[], float],
+        read_clock: Callable[[float], float],
         now: float,
         observer: DetectorObserver | None = None,
         *,
@@ -199,6 +199,8 @@ class DetectorStation:
         if is_renewal:
             delay_s = (size + FRAME_OVERHEAD_BYTES) / self.radio.bytes_per_s + PROPAGATION_DELAY_S
             downlink.beacon_offset_s = ack.beacon / TICKS_PER_S + delay_s - now
+            downlink.time_correction_s = ack.time_correction_s
+            self.recorder.clock.time_correction_s = ack.time_correction_s
             self.recorder.observe_beacon(downlink.beacon_offset_s, now)
             if peer != old_parent:
                 self._transmitter.history.clear_messages()

@@ -32,6 +32,7 @@ class Downlink:
         "children",
         "deadline",
         "due_peers",
+        "time_correction_s",
         "witness",
     )
 
@@ -41,6 +42,7 @@ class Downlink:
         self.due_peers: dict[int, None] = {}
         self.witness = LOG_START
         self.beacon_offset_s = 0.0
+        self.time_correction_s = 0
         self.deadline = math.inf
         self._router = router
         self._is_busy = False
@@ -122,6 +124,7 @@ class Downlink:
                 self._is_busy,
                 self.witness,
                 [self._slot_acks[slot] for slot in slots],
+                self.time_correction_s,
             )
         )
         if len(messages[0]) > max_size:

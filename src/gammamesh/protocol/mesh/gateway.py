@@ -61,6 +61,9 @@ class AcknowledgementSource(Protocol):
     def get_holes(self, slot: int) -> Sequence[Interval]:
         """Return the inclusive ranges below the head that are still awaited, oldest first."""
 
+    def get_time_correction_s(self) -> int:
+        """Return log time less site time."""
+
 
 class Uplink(NamedTuple):
     readings: list[Reading]
@@ -99,10 +102,10 @@ class MeshGateway:
         self._started_at = now
         self._deadline = math.inf
 
-    def receive(self, peer: int, payload: bytes, now: float, site_time: float | None) -> Uplink:
+    def receive(self, peer: int, payload: bytes, now: float, log_time: float | None) -> Uplink:
         """Return the message's readings and floors, without foreign slots or future seconds.
 
-        Without `site_time` they are dropped, and requested again later.
+        Without `log_time` they are dropped, and requested again later.
         """
         link = self._links[peer]
         kind = payload[0] & KIND_MASK if payload else None
@@ -110,15 +113,15 @@ class MeshGateway:
         if kind == ROUND:
             block = decode_block(payload[1:])
             is_newest = link.record_sequence(payload[0] & SEQUENCE_MASK, now)
-            if site_time is not None:
-                time_s = self._add_block(link, block, site_time, uplink)
+            if log_time is not None:
+                time_s = self._add_block(link, block, log_time, uplink)
                 if is_newest:
-                    link.record_round(block[0], site_time - time_s - 1)
+                    link.record_round(block[0], log_time - time_s - 1)
         elif kind == RECORDS:
             records = decode_records(payload[1:])
             link.record_sequence(payload[0] & SEQUENCE_MASK, now)
             for record, _ in records:
-                self._add_record(link, record, now, site_time, uplink)
+                self._add_record(link, record, now, log_time, uplink)
         elif kind == SOLICIT:
             self.witness = max(self.witness, decode_solicit(payload).witness)
             link.is_solicited = True
@@ -135,7 +138,7 @@ class MeshGateway:
     def poll(
         self,
         now: float,
-        site_time: float | None,
+        log_time: float | None,
         commit: LogPosition,
         serving: bool,
         pending_count: int = 0,
@@ -145,13 +148,13 @@ class MeshGateway:
         `commit` must cover the ledger. `pending_count` is the number of readings that the replica
         holds uncommitted. Without `serving`, detectors look for another replica.
         """
-        if site_time is None:
+        if log_time is None:
             return math.inf
         if now >= self._deadline:
             self._backfill.add_credit(pending_count, serving, now)
             for peer, link in self._links.items():
                 if now >= link.ack_due_at:
-                    self._send_ack(peer, link, now, site_time, commit, serving)
+                    self._send_ack(peer, link, now, log_time, commit, serving)
             self._deadline = min(link.ack_due_at for link in self._links.values())
         return self._deadline
 
@@ -172,11 +175,11 @@ class MeshGateway:
     def list_bad_clock_slots(self, now: float) -> list[int]:
         return sorted(slot for slot, timeout in self._bad_clock_timeouts.items() if now < timeout)
 
-    def _add_block(self, link: _RootLink, block: Block, site_time: float, uplink: Uplink) -> int:
+    def _add_block(self, link: _RootLink, block: Block, log_time: float, uplink: Uplink) -> int:
         """Add the acceptable readings of `block` to `uplink`, and return its second."""
         time_code, slots, counts = block
-        offset_s = subtract_time_codes(time_code, int(site_time))
-        time_s = int(site_time) + offset_s
+        offset_s = subtract_time_codes(time_code, int(log_time))
+        time_s = int(log_time) + offset_s
         if link.add_slots(slots):
             self._schedule_ack(link)
         if -MAX_BLOCK_AGE_S <= offset_s < MAX_FUTURE_S and time_s >= 0:
@@ -188,35 +191,35 @@ class MeshGateway:
         return time_s
 
     def _add_record(
-        self, link: _RootLink, record: Record, now: float, site_time: float | None, uplink: Uplink
+        self, link: _RootLink, record: Record, now: float, log_time: float | None, uplink: Uplink
     ) -> None:
         if isinstance(record, LogPosition):
             self.witness = max(self.witness, record)
-        elif site_time is None:
+        elif log_time is None:
             return
         elif isinstance(record, Late):
             for slot, time_code, count in record.readings:
-                self._add_block(link, (time_code, [slot], [count]), site_time, uplink)
+                self._add_block(link, (time_code, [slot], [count]), log_time, uplink)
         elif record.slot not in self._own_slots:
             return
         elif isinstance(record, Run):
             slot, first_s, counts = record
-            if first_s >= 0 and first_s + len(counts) <= site_time + MAX_FUTURE_S:
+            if first_s >= 0 and first_s + len(counts) <= log_time + MAX_FUTURE_S:
                 uplink.readings.extend(
                     [(slot, time_s, count) for time_s, count in enumerate(counts, first_s)]
                 )
                 self._backfill.record_answer(slot, first_s, first_s + len(counts) - 1, now)
         else:
-            self._add_status(link, record, now, site_time, uplink)
+            self._add_status(link, record, now, log_time, uplink)
 
     def _add_status(
-        self, link: _RootLink, status: Status, now: float, site_time: float, uplink: Uplink
+        self, link: _RootLink, status: Status, now: float, log_time: float, uplink: Uplink
     ) -> None:
         slot, has_bad_clock, floor_s = status
         if link.add_slots([slot]):
             self._schedule_ack(link)
         self._bad_clock_timeouts[slot] = now + BAD_CLOCK_TIMEOUT_S if has_bad_clock else now
-        if floor_s is not None and 0 < floor_s <= site_time + MAX_FUTURE_S:
+        if floor_s is not None and 0 < floor_s <= log_time + MAX_FUTURE_S:
             uplink.floors.append((slot, floor_s))
             self._backfill.record_answer(slot, 0, floor_s - 1, now)
 
@@ -229,7 +232,7 @@ class MeshGateway:
         peer: int,
         link: _RootLink,
         now: float,
-        site_time: float,
+        log_time: float,
         commit: LogPosition,
         is_serving: bool,
     ) -> None:
@@ -242,9 +245,10 @@ class MeshGateway:
             link.acked_slots = set()
             return
         link.acked_at, link.is_solicited = now, False
-        ticks = max(round(site_time * TICKS_PER_S), 0) & EPOCH_MASK
-        slot_acks = self._list_slot_acks(link, int(site_time), now)
-        ack = Ack(ticks, ticks, 0, is_serving, False, max(commit, self.witness), slot_acks)
+        ticks = max(round(log_time * TICKS_PER_S), 0) & EPOCH_MASK
+        slot_acks = self._list_slot_acks(link, int(log_time), now)
+        witness, correction_s = max(commit, self.witness), self._ledger.get_time_correction_s()
+        ack = Ack(ticks, ticks, 0, is_serving, False, witness, slot_acks, correction_s)
         for message in encode_ack(ack):
             self._radio.send(peer, message, Priority.FRESH, now)
 

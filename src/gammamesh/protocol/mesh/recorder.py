@@ -12,7 +12,7 @@ from typing import Protocol
 
 from gammamesh.model.reading import NO_READING
 from gammamesh.protocol.codec.mesh_control import SlotAck
-from gammamesh.protocol.mesh.clock import MAX_CLOCK_ERROR_S, RegionClock
+from gammamesh.protocol.mesh.clock import MAX_CLOCK_ERROR_S, BeaconClock
 
 BUFFER_CAPACITY = 7200
 """Readings: two hours, in 86 kB."""
@@ -36,12 +36,12 @@ class Recorder:
 
     def __init__(
         self,
-        read_clock: Callable[[], float],
+        read_clock: Callable[[float], float],
         observer: DetectorObserver | None,
         is_first_start: bool,
         now: float,
     ) -> None:
-        self.clock = RegionClock(read_clock)
+        self.clock = BeaconClock(read_clock)
         self.is_stamping = False
         self.last_s = -1
         self.discarded_count = 0
