@@ -1,5 +1,6 @@
 """The listening socket, TLS, and uvicorn on the desk's own event loop."""
 
+import asyncio
 import contextlib
 import ipaddress
 import logging
@@ -10,14 +11,19 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import uvicorn
-from starlette.types import ASGIApp
+from starlette.types import ASGIApp, Scope
+from uvicorn.protocols.http.h11_impl import H11Protocol
 
+from gammamesh.desk.backpressure import BackpressureLimiter
 from gammamesh.model.errors import InputError
 from gammamesh.planning.files.hosts_file import is_loopback
 from gammamesh.runtime.logs import log_event
 
 KEEP_ALIVE_S = 75
 SOCKET_BACKLOG = 2048
+WRITE_BUFFER_BYTES = 4 << 10
+SEND_BUFFER_BYTES = 64 << 10
+"""Linux would otherwise queue up to 4 MB for each client that does not read."""
 
 
 @dataclass(frozen=True)
@@ -46,6 +52,7 @@ def open_listener(
         server_socket = socket.create_server((host, port), family=family, backlog=SOCKET_BACKLOG)
     except OSError as error:
         raise InputError(f"cannot listen on {host}:{port}: {error.strerror}") from None
+    server_socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, SEND_BUFFER_BYTES)
     address, port = server_socket.getsockname()[:2]
     if ipaddress.ip_address(address).is_unspecified:
         host = socket.getfqdn()
@@ -61,6 +68,17 @@ class StructuredHandler(logging.Handler):
             log_event("http_error", message=self.format(record))
 
 
+class UnbufferedProtocol(H11Protocol):
+    """Blocks a response as soon as the socket is full, so that BackpressureLimiter sees it.
+
+    It is based on h11, because httptools queues pipelined requests without a limit.
+    """
+
+    def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
+        super().connection_made(transport)
+        transport.set_write_buffer_limits(high=WRITE_BUFFER_BYTES)
+
+
 class EmbeddedServer(uvicorn.Server):
     @contextlib.contextmanager
     def capture_signals(self) -> Iterator[None]:
@@ -74,8 +92,16 @@ async def serve_http(
     """Serve until cancelled. The socket already listens, so no request after ready is refused."""
     logger = logging.getLogger("uvicorn.error")
     logger.handlers, logger.propagate = [StructuredHandler(logging.WARNING)], False
+
+    def abort_connection(scope: Scope) -> None:
+        for connection in server.server_state.connections:
+            if isinstance(connection, H11Protocol) and connection.client == scope["client"]:
+                connection.transport.abort()
+
+    limiter = BackpressureLimiter(application, abort_connection)
     config = uvicorn.Config(
-        application,
+        limiter,
+        http=UnbufferedProtocol,
         lifespan="off",
         ws="none",
         log_config=None,
@@ -89,9 +115,11 @@ async def serve_http(
     )
     server = EmbeddedServer(config)
     handle_ready()
+    limiter_task = asyncio.create_task(limiter.run())
     try:
         await server.serve([listener.socket])
     finally:
+        limiter_task.cancel()
         for socket_server in getattr(server, "servers", ()):
             socket_server.close()
         for connection in list(server.server_state.connections):

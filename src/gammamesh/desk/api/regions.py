@@ -92,7 +92,9 @@ async def encode_decisions(
     yield b"["
     for start in range(first, last + 1, PAGE_SIZE):
         receipts = await mirror.read_receipts([(region, start, min(last, start + PAGE_SIZE - 1))])
-        yield b"," * (start > first) + b",".join(map(mirror.encode_receipt, receipts))
+        page = b"," * (start > first) + b",".join(map(mirror.encode_receipt, receipts))
+        del receipts  # A client may never read the page.
+        yield page
     yield b"]"
 
 

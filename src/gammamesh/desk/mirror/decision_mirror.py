@@ -23,7 +23,9 @@ from gammamesh.model.reading import LogPosition
 from gammamesh.model.record import build_decision_record
 
 RECENT_DECISION_COUNT = 4
-PAGE_SIZE = 200
+PAGE_SIZE = 8
+"""A client that stops reading holds one page, and an alarm's record may have 20 kB."""
+MAX_STORED_READ_COUNT = 8
 WITNESS_FLUSH_INTERVAL_S = 1.0
 
 
@@ -54,6 +56,7 @@ class Mirror:
         self._pending_receipts: list[Receipt] = []
         self._pending_witnesses: dict[int, LogPosition] = {}
         self._has_receipts = asyncio.Event()
+        self._stored_reads = asyncio.Semaphore(MAX_STORED_READ_COUNT)
         self._received_count = 0
         self._published_count = 0
         self._index(store.initial.latest_receipts, store.initial.sightings)
@@ -125,7 +128,8 @@ class Mirror:
             elif first <= last:
                 stored_ranges.append((region, first, last))
         if stored_ranges:
-            receipts += await self._store.read_receipts(stored_ranges)
+            async with self._stored_reads:
+                receipts += await self._store.read_receipts(stored_ranges)
         return receipts
 
     async def read_page_after(self, cursor: Cursor) -> list[Receipt]:

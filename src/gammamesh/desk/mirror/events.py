@@ -27,16 +27,10 @@ async def stream_events(
     yield b"retry: 1000\nid: %s\n\n" % encode_cursor(cursor).encode()
     while True:
         revision = mirror.changed.revision
-        events = []
-        for receipt in await mirror.read_page_after(cursor):
-            cursor[receipt.decision.region] = receipt.decision.sequence
-            event_id, data = encode_cursor(cursor).encode(), mirror.encode_receipt(receipt)
-            events.append(b"id: %s\nevent: decision\ndata: %s\n\n" % (event_id, data))
-        if events:
-            yield b"".join(events)
-            await asyncio.sleep(
-                0
-            )  # Pages from memory never suspend, and must not starve the radio.
+        if page := await _encode_next_page(mirror, cursor):
+            yield page
+            # Pages from memory never suspend, and must not starve the radio.
+            await asyncio.sleep(0)
             continue
         if statuses is not None:
             snapshot = await statuses.read_snapshot()
@@ -46,6 +40,16 @@ async def stream_events(
         await mirror.changed.wait_for_change(revision, timeout_s)
         if mirror.changed.revision == revision:
             yield b": heartbeat\n\n"
+
+
+async def _encode_next_page(mirror: Mirror, cursor: Cursor) -> bytes:
+    """Return the events that follow `cursor`, and advance it."""
+    events = []
+    for receipt in await mirror.read_page_after(cursor):
+        cursor[receipt.decision.region] = receipt.decision.sequence
+        event_id, data = encode_cursor(cursor).encode(), mirror.encode_receipt(receipt)
+        events.append(b"id: %s\nevent: decision\ndata: %s\n\n" % (event_id, data))
+    return b"".join(events)
 
 
 def _format_changes(
