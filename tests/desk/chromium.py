@@ -6,11 +6,16 @@ import shutil
 from collections.abc import Iterator
 
 import matplotlib.image
+import numpy as np
 from playwright.sync_api import Browser, Page, expect, sync_playwright
 
 TIMEOUT_MS = 120_000
-COUNT_SOUNDS_SCRIPT = """
-window.playingCount = 0;
+TONES_HZ = {"escalated": 1320, "alarm": 880, "outage": 523, "disconnected": 392}
+"""One tone of each sound that no other sound has."""
+
+# Samples what reaches the audio output. `tonesHz` collects the loudest audible frequency.
+AUDIO_TAP_SCRIPT = """
+Object.assign(window, { playingCount: 0, tonesHz: [] });
 for (const [name, step] of [["start", 1], ["stop", -1]]) {
   const original = AudioBufferSourceNode.prototype[name];
   AudioBufferSourceNode.prototype[name] = function () {
@@ -18,6 +23,23 @@ for (const [name, step] of [["start", 1], ["stop", -1]]) {
     original.call(this);
   };
 }
+let analyser = null;
+const connect = AudioNode.prototype.connect;
+AudioNode.prototype.connect = function (target) {
+  if (target instanceof AudioDestinationNode) {
+    analyser ??= new AnalyserNode(this.context, { fftSize: 4096, smoothingTimeConstant: 0 });
+    connect.call(this, analyser);
+  }
+  return connect.call(this, target);
+};
+setInterval(() => {
+  if (analyser === null) return;
+  const levelsDb = new Float32Array(analyser.frequencyBinCount);
+  analyser.getFloatFrequencyData(levelsDb);
+  const peakDb = Math.max(...levelsDb);
+  const binWidthHz = analyser.context.sampleRate / analyser.fftSize;
+  if (peakDb > -30) tonesHz.push(levelsDb.indexOf(peakDb) * binWidthHz);
+}, 50);
 """
 
 
@@ -32,7 +54,7 @@ def launch_chromium() -> Iterator[Browser]:
 
 def open_console(page: Page, url: str, token: str) -> None:
     page.set_default_timeout(TIMEOUT_MS)
-    page.add_init_script(COUNT_SOUNDS_SCRIPT)
+    page.add_init_script(AUDIO_TAP_SCRIPT)
     page.goto(f"{url}/#token={token}")
     page.wait_for_selector("canvas[data-drawn]")
 
@@ -42,7 +64,28 @@ def enter_operator_name(page: Page, name: str) -> None:
     page.keyboard.press("Enter")
 
 
+def open_operator_console(page: Page, url: str, token: str, name="Operator 1") -> None:
+    """Open the console and enter a name. That click also permits sound."""
+    open_console(page, url, token)
+    page.get_by_role("button", name="Enter your name").click()
+    enter_operator_name(page, name)
+
+
+def expect_sound(page: Page, name: str) -> None:
+    page.evaluate("tonesHz.length = 0")
+    script = "(expectedHz) => tonesHz.some((toneHz) => Math.abs(toneHz - expectedHz) < 15)"
+    page.wait_for_function(script, arg=TONES_HZ[name])
+
+
+def expect_silence(page: Page) -> None:
+    page.wait_for_function("() => playingCount === 0")
+
+
+def capture_pixels(target) -> np.ndarray:
+    """Return the RGB values, 0 to 255, of a page or locator."""
+    return matplotlib.image.imread(io.BytesIO(target.screenshot()))[..., :3] * 255
+
+
 def count_green_pixels(page: Page) -> int:
-    pixels = matplotlib.image.imread(io.BytesIO(page.screenshot())) * 255
-    red, green, blue = (pixels[..., channel] for channel in range(3))
+    red, green, blue = np.moveaxis(capture_pixels(page), -1, 0)
     return int(((green > red + 10) & (green > blue + 0.5)).sum())

@@ -6,14 +6,19 @@ const RESOURCE_RETRY_MS = 10_000;
 const MAX_RESOURCE_COUNT = 100;
 
 export class RequestError extends Error {
-  constructor(message, status) {
+  constructor(message, status, body) {
     super(message);
     this.status = status;
+    this.body = body;
   }
 }
 
 export async function sendRequest(path, { body, timeoutMs = REQUEST_TIMEOUT_MS, key } = {}) {
-  const headers = { Authorization: `Bearer ${sessionStorage.getItem("token")}` };
+  const token = sessionStorage.getItem("token");
+  // fetch() rejects some other characters in a header with the same error as a network failure.
+  if (!/^[!-~]+$/.test(token))
+    throw new RequestError("A token has only unaccented letters, digits, - and _.", 401);
+  const headers = { Authorization: `Bearer ${token}` };
   if (key) headers["Idempotency-Key"] = key;
   const response = await fetch(path, {
     method: body ? "POST" : "GET",
@@ -23,7 +28,8 @@ export async function sendRequest(path, { body, timeoutMs = REQUEST_TIMEOUT_MS, 
   });
   if (response.ok) return response;
   const error = await response.json().catch(() => ({ detail: response.statusText }));
-  throw new RequestError(error.detail, response.status);
+  const changes = (error.changes ?? []).filter((change) => !error.detail.includes(change));
+  throw new RequestError([error.detail, ...changes].join(" "), response.status, error);
 }
 
 export async function requestJson(path, options) {
@@ -37,28 +43,31 @@ export class ResourceCache {
     this.handleChange = handleChange;
   }
 
-  /** Return `{ value, error }` as known now, and reload in the background if `version` is new. */
-  get(path, version = 0) {
-    const entry = this.#entries.get(path) ?? {};
-    this.#entries.delete(path);
-    this.#entries.set(path, entry);
+  /**
+   * Return `{ value, error }` as known now, and reload in the background if `version` is new.
+   * Paths that share a `key` replace each other, and the old value stays until the new one loads.
+   */
+  get(path, version = 0, key = path) {
+    const entry = this.#entries.get(key) ?? {};
+    this.#entries.delete(key);
+    this.#entries.set(key, entry);
     if (this.#entries.size > MAX_RESOURCE_COUNT) {
       this.#entries.delete(this.#entries.keys().next().value);
     }
     const isRetryDue = entry.error && performance.now() > entry.retryTime;
-    if (!entry.isLoading && (entry.version !== version || isRetryDue)) {
+    if (!entry.isLoading && (entry.version !== version || entry.path !== path || isRetryDue)) {
       this.#load(path, entry, version);
     }
     return entry;
   }
 
   async #load(path, entry, version) {
-    Object.assign(entry, { isLoading: true, version });
+    Object.assign(entry, { isLoading: true, path, version });
     try {
       entry.value = await requestJson(path, { timeoutMs: RESOURCE_TIMEOUT_MS });
       entry.error = null;
     } catch (error) {
-      entry.error = error.message;
+      entry.error = error instanceof RequestError ? error.message : "The desk did not answer.";
       entry.retryTime = performance.now() + RESOURCE_RETRY_MS;
     }
     entry.isLoading = false;

@@ -6,6 +6,13 @@ const strengthFormat = new Intl.NumberFormat("en", { maximumSignificantDigits: 2
 
 export const formatTime = (unixTime) => timeFormat.format(unixTime * 1000);
 export const formatDateTime = (unixTime) => dateTimeFormat.format(unixTime * 1000);
+
+/** Return local time as the value of a datetime-local input. */
+export function formatDateTimeInput(unixTime) {
+  const offsetS = 60 * new Date(unixTime * 1000).getTimezoneOffset();
+  return new Date((unixTime - offsetS) * 1000).toISOString().slice(0, 16);
+}
+
 export const formatInteger = (value) => Math.round(value).toLocaleString("en");
 export const formatCps = (value) => strengthFormat.format(value);
 export const formatMeters = (value) => `${value < 10 ? +value.toFixed(1) : formatInteger(value)} m`;

@@ -1,8 +1,12 @@
 // Start-up, routing, event delegation and rendering.
 
-import { actions, describeFailure, showToast } from "./actions.js";
+import { actions, describeFailure } from "./actions.js";
 import { requestJson } from "./api.js";
+import { getSound } from "./attention.js";
+import { showToast } from "./dialogs.js";
 import { updateChildren } from "./dom.js";
+import { clearDraftDefaults, deleteDraft, restoreDrafts, saveInput } from "./drafts.js";
+import { guardUpdate, lockControl, rejectUnintendedClick } from "./guard.js";
 import { MapView } from "./map/view.js";
 import { enableSound, setSound } from "./sound.js";
 import { changes, expireVerdicts, followOverview, notifyChange, sleep, state } from "./state.js";
@@ -10,11 +14,13 @@ import { renderBanner, summarizeSite } from "./views/banner.js";
 import { renderHandover } from "./views/handover.js";
 import { renderHealth } from "./views/health.js";
 import { renderHistory } from "./views/history.js";
-import { renderIncident, renderReport } from "./views/incident.js";
+import { renderIncident } from "./views/incident.js";
+import { renderKnownSourceEditor, renderRegistration } from "./views/known-source-form.js";
 import { renderKnownSources } from "./views/known-sources.js";
 import { renderMapControls } from "./views/map-controls.js";
 import { renderQueue } from "./views/queue.js";
 import { renderRegion } from "./views/region.js";
+import { renderReport } from "./views/report.js";
 import { renderTopBar } from "./views/top-bar.js";
 
 const PANELS = {
@@ -22,6 +28,8 @@ const PANELS = {
   incident: renderIncident,
   region: renderRegion,
   known: renderKnownSources,
+  register: renderRegistration,
+  edit: renderKnownSourceEditor,
 };
 const PAGES = {
   health: renderHealth,
@@ -33,10 +41,14 @@ const getElement = (id) => document.getElementById(id);
 let map = null;
 
 function render() {
+  setSound(getSound());
+  guardUpdate(updatePage);
+}
+
+function updatePage() {
   const summary = summarizeSite();
   document.title = `${summary.title} · ${state.site?.name ?? "gammamesh"}`;
   document.body.dataset.status = summary.status;
-  setSound(summary.sound);
   updateChildren(getElement("banner"), renderBanner(summary));
   if (state.overview === null) return;
   const { view, id } = state.route;
@@ -46,6 +58,7 @@ function render() {
   getElement("page").hidden = !(view in PAGES);
   getElement("map").inert = view in PAGES;
   updateChildren(getElement("map-controls"), renderMapControls());
+  restoreDrafts();
   map.update();
 }
 
@@ -56,21 +69,23 @@ function adoptRoute() {
     history.replaceState(null, "", "#/map");
     if (state.site || getElement("sign-in").open) location.reload();
   }
-  const [, view, id] = location.hash.match(/^#\/(\w+)(?:\/([\w.-]+))?$/) ?? [];
+  const [, view, id] = location.hash.match(/^#\/(\w+)(?:\/([\w.:-]+))?$/) ?? [];
   state.route = Object.hasOwn({ ...PANELS, ...PAGES }, view) ? { view, id } : { view: "map" };
-  state.pickedPosition = null;
-  getElement("panel").scrollTop = getElement("page").scrollTop = 0;
+  clearDraftDefaults();
+  for (const element of document.querySelectorAll("main, #panel, #page")) element.scrollTop = 0;
   notifyChange();
 }
 
-async function runAction(name, parameters) {
+/** `controls` ignore clicks while the action runs, and for a reaction time after it. */
+async function runAction(name, parameters, controls = [], handleSuccess = () => {}) {
+  for (const control of controls) lockControl(control, Infinity);
   try {
     await actions[name](parameters);
-    return true;
+    handleSuccess();
   } catch (error) {
     showToast(describeFailure(error), "error");
-    return false;
   } finally {
+    for (const control of controls) lockControl(control);
     notifyChange();
   }
 }
@@ -78,17 +93,27 @@ async function runAction(name, parameters) {
 function attachListeners() {
   changes.addEventListener("change", render);
   addEventListener("hashchange", adoptRoute);
-  for (const type of ["click", "keydown"]) addEventListener(type, () => enableSound(notifyChange));
-  addEventListener("click", ({ target }) => {
-    const dataset = target.closest("[data-action]")?.dataset;
-    if (dataset) runAction(dataset.action, { ...dataset });
+  for (const type of ["pointerup", "keydown"])
+    addEventListener(type, () => enableSound(notifyChange));
+  addEventListener("click", rejectUnintendedClick, { capture: true });
+  addEventListener("click", (event) => {
+    const control = event.target.closest("[data-action]");
+    if (!control) return;
+    if (control.target) event.preventDefault();
+    runAction(control.dataset.action, { ...control.dataset }, [control]);
   });
-  addEventListener("submit", async (event) => {
+  addEventListener("input", (event) => {
+    saveInput(event);
+    notifyChange();
+  });
+  addEventListener("submit", (event) => {
     const form = event.target;
-    if (!form.dataset.submit) return;
+    if (form.method === "dialog") return;
     event.preventDefault();
+    const { submit, draft } = form.dataset;
     const fields = Object.fromEntries(new FormData(form, event.submitter));
-    if (await runAction(form.dataset.submit, fields)) form.reset();
+    const controls = form.querySelectorAll("[data-guard]");
+    if (submit) runAction(submit, fields, controls, () => deleteDraft(draft));
   });
   addEventListener("keydown", ({ key }) => {
     if (key === "Escape") runAction("selectTool", { tool: null });
@@ -101,7 +126,7 @@ function attachListeners() {
   setInterval(expire, 1000);
 }
 
-/** Return false if the desk refuses the token. */
+/** Return false if there is no valid token. */
 async function loadSite() {
   while (sessionStorage.getItem("token")) {
     try {
@@ -109,30 +134,44 @@ async function loadSite() {
         ["api/site", "api/session"].map((path) => requestJson(path)),
       );
       Object.assign(state, { site, isOperator: session.role === "operator" });
+      if (session.name) Object.assign(state, { operator: session.name, hasPersonalLogin: true });
       return true;
     } catch (error) {
-      if (error.status === 401) break;
+      if (error.status === 401) {
+        showRefusal(error);
+        break;
+      }
       await sleep(1000);
     }
   }
   return false;
 }
 
+function showRefusal(error) {
+  const text = error.body ? "The desk refused the token." : error.message;
+  getElement("sign-in").querySelector(".error").textContent = text;
+}
+
 attachListeners();
 adoptRoute();
 if (await loadSite()) {
-  map = new MapView(getElement("map"), (position) => runAction("clickMap", position));
+  map = new MapView(getElement("viewport"), (position) => runAction("clickMap", position));
   Object.assign(actions, {
     zoomMap: ({ factor }) => map.zoomBy(Number(factor)),
     fitMap: () => map.fitSite(),
-    locate: ({ x, y }) => map.focusOn(Number(x), Number(y)),
+    locate({ x, y }) {
+      if (state.route.view in PAGES) {
+        history.pushState(null, "", "#/map");
+        adoptRoute();
+      }
+      map.focusOn(Number(x), Number(y));
+      document.querySelector("main").scrollTop = 0;
+    },
   });
   // Browsers count a click on the link that opened this page as permission to play sound.
   enableSound(notifyChange);
-  await followOverview();
+  showRefusal(await followOverview());
 }
 const signIn = getElement("sign-in");
-if (sessionStorage.getItem("token"))
-  signIn.querySelector(".error").textContent = "The desk refused the token.";
 signIn.addEventListener("cancel", (event) => event.preventDefault());
 signIn.showModal();

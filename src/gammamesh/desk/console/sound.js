@@ -3,6 +3,8 @@
 const SAMPLE_RATE = 22_050;
 const TONE_DURATION_S = 0.18;
 const PATTERNS = {
+  escalated: { periodS: 1.1, frequenciesHz: [1320, 990, 1320, 990, 1320, 990] },
+  outage: { periodS: 3, frequenciesHz: [523, 523, 523] },
   alarm: { periodS: 1.6, frequenciesHz: [880, 660, 880, 660] },
   disconnected: { periodS: 5, frequenciesHz: [392, 294] },
 };

@@ -1,6 +1,7 @@
 // The console's state, and the loop that keeps it current.
 
-import { requestJson, ResourceCache } from "./api.js";
+import { requestJson, RequestError, ResourceCache } from "./api.js";
+import { REACTION_TIME_MS } from "./guard.js";
 
 const CONNECTION_TIMEOUT_MS = 4000;
 const CONFIRMATION_LIFETIME_S = 10;
@@ -15,6 +16,9 @@ const REGION_FIELDS = [
   "slow_fraction",
   "blind_fraction",
   "suspect_m",
+  "cause",
+  "excluded_strength_cps",
+  "is_unwatched",
 ];
 
 export const state = {
@@ -22,7 +26,9 @@ export const state = {
   overview: null,
   regions: [],
   incidents: [],
+  conditions: [],
   isOperator: false,
+  hasPersonalLogin: false,
   operator: sessionStorage.getItem("operator"),
   isConnected: false,
   isDisconnectionSilenced: false,
@@ -30,9 +36,11 @@ export const state = {
   route: { view: "map", id: undefined },
   tool: null,
   exerciseStrengthCps: null,
-  pickedPosition: null,
   hiddenLayers: new Set(),
 };
+
+/** What was on screen during the last reaction time, oldest first: `{ time, incidents }`. */
+const screens = [];
 
 export const changes = new EventTarget();
 export const notifyChange = () => changes.dispatchEvent(new Event("change"));
@@ -50,7 +58,7 @@ export function convertSiteTime(timeS) {
 
 export const sleep = (delayMs) => new Promise((resolve) => setTimeout(resolve, delayMs));
 
-/** Poll until the token is refused. The desk answers at once on a change, otherwise after 1 s. */
+/** Poll until the token is refused; return that error. The desk answers on a change or after 1 s. */
 export async function followOverview() {
   for (;;) {
     const pause = document.hidden && state.isConnected ? null : sleep(MIN_POLL_INTERVAL_MS);
@@ -61,7 +69,7 @@ export async function followOverview() {
       adoptOverview(await requestJson(path, { timeoutMs: CONNECTION_TIMEOUT_MS }));
     } catch (error) {
       state.isConnected = false;
-      if (error.status === 401) return;
+      if (error.status === 401) return error;
     } finally {
       expireVerdicts();
       notifyChange();
@@ -84,13 +92,18 @@ function adoptOverview(overview) {
     const seen = state.regions[index];
     if (!seen || region.sequence >= seen.sequence) return { ...region, index };
     laggingRegions.add(index);
-    return { ...seen, verdict: "undecided", reason: "catching_up" };
+    return withdrawVerdict(seen, "catching_up");
   });
   const kept = state.incidents.filter((incident) => laggingRegions.has(incident.region));
-  const current = overview.incidents.filter(
-    (incident) => !kept.some((other) => other.incident === incident.incident),
-  );
-  state.incidents = [...kept, ...current].sort(compareUrgency);
+  const isKept = (item) => kept.some((incident) => incident.incident === item.incident);
+  const merge = (earlier, current) => [
+    ...earlier.filter(isKept),
+    ...current.filter((item) => !isKept(item)),
+  ];
+  state.conditions = merge(state.conditions, overview.attention.conditions);
+  state.incidents = merge(state.incidents, overview.incidents);
+  screens.push({ time: performance.now(), incidents: state.incidents });
+  discardOldScreens();
   Object.assign(state, {
     overview,
     updateTime: Date.now(),
@@ -99,28 +112,42 @@ function adoptOverview(overview) {
   });
 }
 
+function withdrawVerdict(region, reason) {
+  const fields = { verdict: "undecided", cause: null, excluded_strength_cps: null };
+  return Object.assign(region, fields, { reason, isWithdrawn: true });
+}
+
 /** Withdraw every verdict that is no longer backed by a connection and a fresh confirmation. */
 export function expireVerdicts() {
   const ageS = getOverviewAgeS();
   if (ageS * 1000 > CONNECTION_TIMEOUT_MS) state.isConnected = false;
   for (const region of state.regions) {
-    if (!state.isConnected) region.verdict = "unknown";
+    if (!state.isConnected) Object.assign(region, { verdict: "unknown", is_unwatched: false });
     else if (
       region.verdict === "clear" &&
       region.confirmed_age_s + ageS > CONFIRMATION_LIFETIME_S
     ) {
-      Object.assign(region, { verdict: "undecided", reason: "unreachable" });
+      withdrawVerdict(region, "unreachable");
     }
   }
 }
 
-/** True if a known source or a disposition other than `threat` accounts for `incident`. */
-export function isExplained(incident) {
-  return incident.disposition ? incident.disposition !== "threat" : incident.known_source != null;
+/** True if a known source or an all-clear accounts for `incident`. */
+export const isExplained = (incident) => ["explained", "closed"].includes(incident.attention);
+
+export const findIncident = (id, incidents = state.incidents) =>
+  incidents.find((item) => item.incident === id || item.merged_incidents.includes(id));
+
+function discardOldScreens() {
+  while (screens.length > 1 && screens[1].time <= performance.now() - REACTION_TIME_MS)
+    screens.shift();
 }
 
-function compareUrgency(first, second) {
-  const getRank = (incident) =>
-    incident.needs_attention ? 0 : isExplained(incident) ? 3 : incident.state === "active" ? 1 : 2;
-  return getRank(first) - getRank(second) || first.opened_at - second.opened_at;
+/** Return an incident as it was shown one reaction time ago: a click cannot answer a later one. */
+export function getSeenIncident(id) {
+  discardOldScreens();
+  const open = screens.map(({ incidents }) => findIncident(id, incidents)).find(Boolean);
+  const incident = open ?? resources.get(`api/incidents/${id}`, state.overview.revision).value;
+  if (!incident) throw new RequestError(`Incident ${id} is no longer on this screen.`);
+  return incident;
 }

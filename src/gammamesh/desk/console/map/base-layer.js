@@ -1,5 +1,9 @@
-// The background: optional map tiles, and the site's outlines.
+// The background: optional map tiles, and the site's outlines and their names.
 
+import { drawOutlinedText } from "./patterns.js";
+
+const PLACE_FONT = "italic 13px sans-serif";
+const MIN_PLACE_WIDTH_PX = 90;
 const BACKGROUND = "#0a0e14";
 const TILE_SIZE_PX = 256;
 const MAX_TILE_ZOOM = 19;
@@ -69,7 +73,7 @@ export class BaseLayer {
   }
 }
 
-function drawOutline(context, camera, { kind, name, is_polygon, paths }) {
+function drawOutline(context, camera, { kind, is_polygon, paths }) {
   const style = Object.hasOwn(OUTLINE_STYLES, kind) ? OUTLINE_STYLES[kind] : OUTLINE_STYLES.other;
   context.beginPath();
   for (const points of paths) {
@@ -81,14 +85,37 @@ function drawOutline(context, camera, { kind, name, is_polygon, paths }) {
   context.strokeStyle = style.stroke;
   if (is_polygon) context.fill("evenodd");
   context.stroke();
-  if (!name || paths.length === 0) return;
-  const [xM, yM] = [0, 1].map(
-    (axis) => paths[0].reduce((sum, point) => sum + point[axis], 0) / paths[0].length,
-  );
-  Object.assign(context, {
-    fillStyle: "#8494a8",
-    font: "italic 12px sans-serif",
-    textAlign: "center",
-  });
-  context.fillText(name, camera.toScreenX(xM), camera.toScreenY(yM));
+}
+
+/** The outlines' names, above the cells. A polygon is named only while its name fits inside it. */
+export class PlaceLayer {
+  constructor(site) {
+    this.places = site.outlines
+      .filter(({ name, paths }) => name && paths.length > 0)
+      .map(({ name, is_polygon, paths: [points] }) => {
+        const [xsM, ysM] = [0, 1].map((axis) => points.map((point) => point[axis]));
+        const [minX, maxX] = [Math.min(...xsM), Math.max(...xsM)];
+        const [xM, yM] = is_polygon
+          ? [(minX + maxX) / 2, (Math.min(...ysM) + Math.max(...ysM)) / 2]
+          : points[points.length >> 1];
+        return { name, xM, yM, widthM: is_polygon ? maxX - minX : Infinity };
+      });
+  }
+
+  draw(context, camera) {
+    context.font = PLACE_FONT;
+    for (const { name, xM, yM, widthM } of this.places) {
+      const fits =
+        widthM * camera.scale > Math.max(MIN_PLACE_WIDTH_PX, context.measureText(name).width);
+      if (fits)
+        drawOutlinedText(
+          context,
+          name,
+          camera.toScreenX(xM),
+          camera.toScreenY(yM),
+          "#dbe4f0",
+          PLACE_FONT,
+        );
+    }
+  }
 }

@@ -2,6 +2,9 @@
 
 const CLICK_TOLERANCE_PX = 4;
 const KEY_STEP_PX = 80;
+const FINE_KEY_STEP_PX = 8;
+const PAN_KEYS = { ArrowLeft: [1, 0], ArrowRight: [-1, 0], ArrowUp: [0, 1], ArrowDown: [0, -1] };
+const ZOOM_KEYS = { "+": 1.5, "=": 1.5, "-": 1 / 1.5 };
 
 export class Camera {
   x = 0;
@@ -45,8 +48,8 @@ export class Camera {
   }
 }
 
-/** Drag, pinch, wheel and keys move `camera`. A press that does not move is a click. */
-export function attachGestures(canvas, camera, handleMove, handleClick) {
+/** Drag, pinch, wheel and keys move `camera`. A press that does not move, or Enter, is a click. */
+export function attachGestures(canvas, camera, { handleMove, handleFit, handleClick }) {
   const pointers = new Map();
   let travelPx = 0;
   canvas.addEventListener("pointerdown", (event) => {
@@ -85,12 +88,19 @@ export function attachGestures(canvas, camera, handleMove, handleClick) {
     },
     { passive: false },
   );
-  canvas.addEventListener("keydown", ({ key }) => {
-    const step = { ArrowLeft: [1, 0], ArrowRight: [-1, 0], ArrowUp: [0, 1], ArrowDown: [0, -1] }[
-      key
-    ];
-    if (step) camera.panBy(step[0] * KEY_STEP_PX, step[1] * KEY_STEP_PX);
-    else camera.zoomBy({ "+": 1.5, "=": 1.5, "-": 1 / 1.5 }[key] ?? 1);
-    handleMove();
+  canvas.addEventListener("keydown", (event) => {
+    const { key, shiftKey } = event;
+    if (event.ctrlKey || event.altKey || event.metaKey) return;
+    if (key in PAN_KEYS) {
+      const stepPx = shiftKey ? FINE_KEY_STEP_PX : KEY_STEP_PX;
+      camera.panBy(...PAN_KEYS[key].map((sign) => sign * stepPx));
+      handleMove();
+    } else if (key in ZOOM_KEYS) {
+      camera.zoomBy(ZOOM_KEYS[key]);
+      handleMove();
+    } else if (key === "Home") handleFit();
+    else if (key === "Enter" || key === " ") handleClick(camera.x, camera.y);
+    else return;
+    event.preventDefault();
   });
 }

@@ -1,61 +1,87 @@
-// Slow and blind cells. Grids load one at a time, and only for regions in view.
+// Slow and blind cells. Only cells known to be covered are left dark.
 
 import { requestJson } from "../api.js";
 import { state } from "../state.js";
+import { createHatch } from "./patterns.js";
 
-const MIN_REGION_SIZE_PX = 30;
-const CELL_COLOR = [150, 130, 215];
-const CELL_OPACITIES = [100, 20, 0]; // Blind, slow, covered.
+const MAX_GRID_COUNT = 400;
+const BATCH_SIZE = 8;
+const RETRY_DELAY_MS = 2000;
+/** RGBA of blind, slow and covered cells. They differ in lightness, so hue is not needed. */
+const CELL_COLORS = [
+  [226, 218, 255, 240],
+  [122, 128, 160, 200],
+  [0, 0, 0, 0],
+];
 
 export class CoverageLayer {
   #grids = new Map();
   #isLoading = false;
 
-  constructor(site, handleLoad) {
+  constructor(site, context, handleLoad) {
     this.site = site;
     this.handleLoad = handleLoad;
+    this.unknownFill = createHatch(context, "#7d8898", "horizontal");
   }
 
   draw(context, camera) {
     if (!state.isConnected || state.hiddenLayers.has("coverage")) return;
     const versions = state.overview.health.coverage_versions;
+    const visible = state.regions
+      .map((region) => [region, camera.projectBounds(this.site.region_bounds_m[region.index])])
+      .filter(([region, rectangle]) => rectangle && !region.is_unwatched);
     const staleRegions = [];
-    this.site.region_bounds_m.forEach((bounds, region) => {
-      const rectangle = camera.projectBounds(bounds);
-      if (
-        !rectangle ||
-        !versions[region] ||
-        Math.max(rectangle[2], rectangle[3]) < MIN_REGION_SIZE_PX
-      )
-        return;
-      const grid = this.#grids.get(region);
-      if (grid?.version !== versions[region]) staleRegions.push(region);
-      if (!grid?.image) return;
-      context.imageSmoothingEnabled = rectangle[2] < 2 * grid.image.width;
-      context.drawImage(grid.image, ...rectangle);
-    });
-    if (!this.#isLoading && staleRegions.length > 0)
-      this.#loadGrids(staleRegions.slice(0, 8), versions);
+    for (const [region, rectangle] of visible) {
+      const version = versions[region.index];
+      const grid = this.#grids.get(region.index);
+      const isDetailed = version !== 0 && visible.length <= MAX_GRID_COUNT;
+      if (isDetailed && grid?.version !== version) staleRegions.push(region.index);
+      if (version !== 0 && !isDetailed) drawMeanColor(context, region, rectangle);
+      else if (isDetailed && grid) {
+        context.imageSmoothingEnabled = rectangle[2] < grid.image.width;
+        context.drawImage(grid.image, ...rectangle);
+      } else {
+        context.fillStyle = this.unknownFill;
+        context.fillRect(...rectangle);
+      }
+    }
+    if (!this.#isLoading && staleRegions.length > 0) this.#loadGrids(staleRegions, versions);
   }
 
+  /** A failed request drops the region's older grid, and is retried after the other regions'. */
   async #loadGrids(regions, versions) {
     this.#isLoading = true;
-    for (const region of regions) {
+    let hasFailed = false;
+    for (const [index, region] of regions.entries()) {
       const grid = await requestJson(`api/regions/${region}/coverage`).catch(() => null);
-      this.#grids.set(region, { version: versions[region], image: grid && paintGrid(grid.rows) });
+      if (grid) this.#grids.set(region, { version: versions[region], image: paintGrid(grid.rows) });
+      else this.#grids.delete(region);
+      hasFailed ||= !grid;
+      if (!grid || index % BATCH_SIZE === 0 || index === regions.length - 1) this.handleLoad();
     }
-    this.#isLoading = false;
-    this.handleLoad();
+    setTimeout(
+      () => {
+        this.#isLoading = false;
+        this.handleLoad();
+      },
+      hasFailed ? RETRY_DELAY_MS : 0,
+    );
   }
 }
 
-/** One pixel per cell. Blind cells are lighter than slow ones, so hue is not needed. */
+/** With too many regions in view to load their cells, each gets the mean color of its cells. */
+function drawMeanColor(context, { blind_fraction, slow_fraction }, rectangle) {
+  [blind_fraction, slow_fraction].forEach((fraction, cellClass) => {
+    const [red, green, blue, alpha] = CELL_COLORS[cellClass];
+    context.fillStyle = `rgb(${red} ${green} ${blue} / ${(fraction * alpha) / 255})`;
+    context.fillRect(...rectangle);
+  });
+}
+
+/** One pixel per cell. */
 function paintGrid(rows) {
   const image = new OffscreenCanvas(rows[0].length, rows.length);
-  const pixels = [...rows.toReversed().join("")].flatMap((cell) => [
-    ...CELL_COLOR,
-    CELL_OPACITIES[cell],
-  ]);
+  const pixels = [...rows.toReversed().join("")].flatMap((cell) => CELL_COLORS[cell]);
   image
     .getContext("2d")
     .putImageData(new ImageData(Uint8ClampedArray.from(pixels), image.width), 0, 0);

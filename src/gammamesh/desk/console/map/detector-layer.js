@@ -1,6 +1,7 @@
 // Detectors: dots, crosses for the silent ones, and ids once there is room.
 
 import { state } from "../state.js";
+import { drawOutlinedText } from "./patterns.js";
 
 const MIN_SPACING_PX = 2.5;
 const LABEL_SPACING_PX = 70;
@@ -37,7 +38,7 @@ export class DetectorLayer {
     const sizePx = Math.round(Math.min(4, Math.max(1, 0.5 + spacingPx / 14)));
     const [originX, originY, scale] = [camera.toScreenX(0), camera.toScreenY(0), camera.scale];
     Object.assign(context, {
-      fillStyle: spacingPx > 30 ? "#8194ab" : "#5d6f86",
+      fillStyle: spacingPx > 30 ? "#c3cfdf" : "#93a3b8",
       font: "11px sans-serif",
       textAlign: "center",
     });
@@ -60,5 +61,5 @@ function drawLabel(context, text, x, y, boxes) {
     Math.abs(box.y - y) < 13 && Math.abs(box.x - x) < box.halfWidth + halfWidth;
   if (boxes.some(overlaps)) return;
   boxes.push({ x, y, halfWidth });
-  context.fillText(text, x + 2, y + 16);
+  drawOutlinedText(context, text, x + 2, y + 16, "#c3cfdf", context.font);
 }

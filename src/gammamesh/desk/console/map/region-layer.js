@@ -1,25 +1,15 @@
 // Regions and rain. Each verdict has its own texture and symbol, so color is never needed.
 
-import { isExplained, state } from "../state.js";
+import { listRegionStatuses } from "../attention.js";
+import { state } from "../state.js";
 import { ICON_PATHS } from "../views/parts.js";
+import { createHatch } from "./patterns.js";
 
 const RAIN_COLOR = [70, 150, 255];
 const RAIN_IMAGE_SIZE_PX = 192;
 const MIN_RAIN_FRACTION = 0.04;
 const MIN_SYMBOL_SIZE_PX = 26;
 const LABEL_WIDTH_PX = 100;
-
-/** Return each region's verdict, or "explained" for an alarm that needs no response. */
-export function listRegionStyles() {
-  const names = state.regions.map((region) => region.verdict);
-  const listRegions = (incidents) => incidents.flatMap((incident) => incident.regions);
-  const active = state.incidents.filter((incident) => incident.state === "active");
-  const loudRegions = new Set(listRegions(active.filter((incident) => !isExplained(incident))));
-  for (const region of listRegions(active)) {
-    if (names[region] === "alarm" && !loudRegions.has(region)) names[region] = "explained";
-  }
-  return names;
-}
 
 export class RegionLayer {
   #rainImage = new OffscreenCanvas(RAIN_IMAGE_SIZE_PX, RAIN_IMAGE_SIZE_PX);
@@ -38,8 +28,19 @@ export class RegionLayer {
     });
     this.styles = {
       clear: createStyle("#4aa87e", "#3fb58010", "clear", 0),
-      unknown: createStyle("#8793a3", createHatch(context, "#8793a338", true), "offline", 0),
-      undecided: createStyle("#f2b544", createHatch(context, "#f2b54434", false), "undecided", 1.5),
+      unknown: createStyle("#8793a3", createHatch(context, "#8793a338", "crossed"), "offline", 0),
+      undecided: createStyle(
+        "#f2b544",
+        createHatch(context, "#f2b54450", "diagonal"),
+        "undecided",
+        1.5,
+      ),
+      unwatched: createStyle(
+        "#ff7bf0",
+        createHatch(context, "#ff7bf0a0", "crossed"),
+        "offline",
+        3.5,
+      ),
       explained: createStyle("#7cc4ff", "#7cc4ff12", "alarm", 2.5),
       alarm: createStyle("#ff5d5d", "#ff4d4d1c", "alarm", 3.5),
     };
@@ -49,7 +50,7 @@ export class RegionLayer {
     const hasRain = state.isConnected && !state.hiddenLayers.has("rain") && this.#updateRainImage();
     const siteRectangle = camera.projectBounds(this.siteBounds);
     if (hasRain && siteRectangle) context.drawImage(this.#rainImage, ...siteRectangle);
-    const styleNames = listRegionStyles();
+    const styleNames = listRegionStatuses();
     for (const [name, style] of Object.entries(this.styles)) {
       for (const region of state.regions) {
         const rectangle =
@@ -82,7 +83,7 @@ export class RegionLayer {
   /** Name each region that is large on screen, in the corner of its visible part. */
   drawLabels(context, camera) {
     Object.assign(context, { font: "600 12px sans-serif", textBaseline: "middle" });
-    for (const [index, name] of listRegionStyles().entries()) {
+    for (const [index, name] of listRegionStatuses().entries()) {
       const [left, top, width, height] = camera.projectBounds(this.site.region_bounds_m[index]) ?? [
         0, 0, 0, 0,
       ];
@@ -97,7 +98,9 @@ export class RegionLayer {
       )
         continue;
       const rainFraction = state.isConnected ? state.overview.health.rain_fractions[index] : 0;
-      const text = `Region ${index}${rainFraction >= MIN_RAIN_FRACTION ? ` · rain +${Math.round(rainFraction * 100)}%` : ""}`;
+      const rain =
+        rainFraction >= MIN_RAIN_FRACTION ? ` · rain +${Math.round(rainFraction * 100)}%` : "";
+      const text = `Region ${index}${name === "unwatched" ? " · unwatched" : rain}`;
       const textWidth = Math.min(context.measureText(text).width, left + width - x - 34);
       context.fillStyle = "#0a0e14d0";
       context.fillRect(x - 2, y - 2, textWidth + 30, 20);
@@ -142,13 +145,4 @@ function drawSymbol(context, style, x, y, sizePx) {
   });
   context.stroke(style.icon);
   context.restore();
-}
-
-function createHatch(context, color, isCrossed) {
-  const sizePx = 12;
-  const tile = new OffscreenCanvas(sizePx, sizePx).getContext("2d");
-  tile.strokeStyle = color;
-  tile.lineWidth = 1.5;
-  tile.stroke(new Path2D(`M0 ${sizePx}L${sizePx} 0${isCrossed ? `M0 0L${sizePx} ${sizePx}` : ""}`));
-  return context.createPattern(tile.canvas, "repeat");
 }

@@ -1,17 +1,21 @@
 // The map: owns the canvas and camera, and draws the layers in order.
 
+import { listRegionStatuses } from "../attention.js";
 import { html, updateChildren } from "../dom.js";
-import { state } from "../state.js";
-import { describeIncidentStatus, renderIcon } from "../views/parts.js";
+import { getKnownSourceDraftKey } from "../known-source-draft.js";
+import { findIncident, state } from "../state.js";
+import { describeIncidentStatus, getLocateAttributes, renderIcon } from "../views/parts.js";
 import { Backdrop } from "./backdrop.js";
-import { BaseLayer } from "./base-layer.js";
+import { BaseLayer, PlaceLayer } from "./base-layer.js";
 import { attachGestures, Camera } from "./camera.js";
 import { CoverageLayer } from "./coverage-layer.js";
 import { DetectorLayer } from "./detector-layer.js";
 import { drawOverlays } from "./overlay-layer.js";
-import { listRegionStyles, RegionLayer } from "./region-layer.js";
+import { RegionLayer } from "./region-layer.js";
 
 const FIT_MARGIN_PX = 64;
+const COMPACT_HEIGHT_PX = 420;
+const COMPACT_MARGIN_PX = 8;
 const MAX_PULSE_COUNT = 3;
 const LABEL_WIDTH_PX = 110;
 const FOCUS_SPACING_COUNT = 9;
@@ -40,9 +44,10 @@ export class MapView {
     this.backdrop = new Backdrop(
       [
         new BaseLayer(site, invalidate),
-        new CoverageLayer(site, invalidate),
+        new CoverageLayer(site, this.context, invalidate),
         this.regionLayer,
         this.detectorLayer,
+        new PlaceLayer(site),
       ],
       scheduleDraw,
     );
@@ -50,9 +55,13 @@ export class MapView {
       this.#isFitted = false;
       scheduleDraw();
     };
-    attachGestures(this.canvas, this.#camera, handleMove, (x_m, y_m) => {
-      const contains = ([a, b, c, d]) => a <= x_m && x_m < c && b <= y_m && y_m < d;
-      handleClick({ x_m, y_m, region: site.region_bounds_m.findIndex(contains) });
+    attachGestures(this.canvas, this.#camera, {
+      handleMove,
+      handleFit: () => this.fitSite(),
+      handleClick(x_m, y_m) {
+        const contains = ([a, b, c, d]) => a <= x_m && x_m < c && b <= y_m && y_m < d;
+        handleClick({ x_m, y_m, region: site.region_bounds_m.findIndex(contains) });
+      },
     });
     this.#resize();
     new ResizeObserver(() => this.#resize()).observe(container);
@@ -61,9 +70,9 @@ export class MapView {
   /** Redraw, and move to what the operator has just opened. */
   update() {
     const { route } = state;
-    this.canvas.classList.toggle("picking", state.tool !== null || route.view === "known");
+    this.canvas.classList.toggle("picking", Boolean(state.tool ?? getKnownSourceDraftKey()));
     if (route !== this.#focusedRoute) {
-      const incident = state.incidents.find((candidate) => candidate.incident === route.id);
+      const incident = findIncident(route.id);
       const regionBounds = route.view === "region" && state.site.region_bounds_m[route.id];
       if (incident) this.focusOn(incident.x_m, incident.y_m);
       else if (route.view === "map" || (regionBounds && !this.#camera.projectBounds(regionBounds)))
@@ -71,7 +80,7 @@ export class MapView {
       this.#focusedRoute = route;
     }
     this.#contentKey = JSON.stringify([
-      listRegionStyles(),
+      listRegionStatuses(),
       state.overview.health,
       [...state.hiddenLayers],
     ]);
@@ -79,7 +88,8 @@ export class MapView {
   }
 
   fitSite() {
-    this.#camera.fitBounds(this.bounds, FIT_MARGIN_PX);
+    const isCompact = this.#camera.height < COMPACT_HEIGHT_PX;
+    this.#camera.fitBounds(this.bounds, isCompact ? COMPACT_MARGIN_PX : FIT_MARGIN_PX);
     this.#camera.minScale = this.#camera.scale / 4;
     this.#camera.maxScale = 800 / this.spacingM;
     this.#isFitted = true;
@@ -128,13 +138,13 @@ export class MapView {
     context.restore();
     updateChildren(
       this.markers,
-      state.incidents.toReversed().map((item) => this.#renderMarker(item)),
+      state.incidents.map((item, rank) => this.#renderMarker(item, rank)),
     );
     this.canvas.dataset.drawn = "";
   }
 
   /** A marker that is out of view stays at the map's edge, so an alarm is never hidden. */
-  #renderMarker(incident) {
+  #renderMarker(incident, rank) {
     const camera = this.#camera;
     const clamp = (value, limit) => Math.min(limit - FIT_MARGIN_PX, Math.max(FIT_MARGIN_PX, value));
     const [x, y] = [camera.toScreenX(incident.x_m), camera.toScreenY(incident.y_m)];
@@ -145,7 +155,7 @@ export class MapView {
     const isDetectorEast = state.site.detector_x_m[detectorIndex] > incident.x_m;
     const { tone, icon } = describeIncidentStatus(incident);
     const classes = {
-      pulse: incident.needs_attention && state.incidents.indexOf(incident) < MAX_PULSE_COUNT,
+      pulse: incident.needs_attention && rank < MAX_PULSE_COUNT,
       outside,
       flipped: left > camera.width - LABEL_WIDTH_PX || (isDetectorEast && left > LABEL_WIDTH_PX),
     };
@@ -153,8 +163,9 @@ export class MapView {
       {
         "data-key": incident.incident,
         href: `#/incident/${incident.incident}`,
+        ...getLocateAttributes(incident),
         class: ["marker", tone, ...Object.keys(classes).filter((name) => classes[name])].join(" "),
-        style: `left: ${left}px; top: ${top}px`,
+        style: `left: ${left}px; top: ${top}px; z-index: ${state.incidents.length - rank}`,
       },
       html.span(renderIcon(icon), incident.incident, outside && " (off view)"),
     );

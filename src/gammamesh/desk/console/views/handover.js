@@ -1,13 +1,20 @@
 // The shift handover: everything that is still open, on one printable page.
 
+import { listConditions } from "../attention.js";
 import { html } from "../dom.js";
-import { formatDateTime, formatEvidenceAge, formatPosition } from "../format.js";
+import { formatDateTime, formatEvidenceAge } from "../format.js";
 import { resources, state } from "../state.js";
+import { describeUnverified } from "./background.js";
 import { renderIdList } from "./health.js";
-import { renderIncidentTable } from "./history.js";
-import { describeLimits } from "./known-sources.js";
 import {
-  describeReason,
+  renderAcceptanceTable,
+  renderIncidentTable,
+  renderInspectionTable,
+  renderKnownSourceTable,
+} from "./history.js";
+import {
+  REGION_STATUSES,
+  renderBadge,
   renderFacts,
   renderOperatorButton,
   renderRecord,
@@ -15,29 +22,16 @@ import {
   renderSection,
   renderTable,
 } from "./parts.js";
-import { describeInspection, groupUndecidedRegions } from "./queue.js";
+import { getOldestEvidenceAge } from "./queue.js";
 
-const { article, button, div, form, h1, p, textarea } = html;
+const { a, article, button, div, form, h1, p, textarea } = html;
 const MAX_ID_COUNT = 60;
 
 export function renderHandover() {
-  const { inspections, known_sources, problems, health, revision, unix_time } = state.overview;
-  const undecidedRows = groupUndecidedRegions().map(({ reason, regions, oldestAgeS }) => [
-    describeReason(reason),
-    regions.map((region) => region.index).join(", "),
-    formatEvidenceAge(oldestAgeS),
-  ]);
-  const inspectionRows = inspections.map((item) => [
-    item.detector,
-    formatPosition(item),
-    describeInspection(item),
-    formatDateTime(item.opened_at),
-  ]);
-  const knownRows = known_sources.map(({ limits, operator, valid_until }) => [
-    limits.name,
-    describeLimits(limits),
-    operator,
-    formatDateTime(valid_until),
+  const { inspections, known_sources, acceptances, problems, health, unix_time } = state.overview;
+  const unverifiedRows = state.overview.unverified.map((item) => [
+    item.location_text,
+    describeUnverified(item),
   ]);
   return article(
     { class: "document wide" },
@@ -51,22 +45,11 @@ export function renderHandover() {
       `${state.site.name}, desk ${state.site.desk}. As of ${formatDateTime(unix_time)}.`,
     ),
     renderSection("Open incidents", renderIncidentTable(state.incidents)),
-    renderSection(
-      "Regions not yet decided",
-      renderTable(
-        ["Reason", "Regions", "Oldest"],
-        undecidedRows,
-        state.isConnected ? "None." : "Unknown: no connection to the desk.",
-      ),
-    ),
-    renderSection(
-      "Detectors to inspect",
-      renderTable(["Detector", "Position", "Cause", "Since"], inspectionRows),
-    ),
-    renderSection(
-      "Known sources",
-      renderTable(["Name", "Limits", "Registered by", "Until"], knownRows),
-    ),
+    renderSection("Regions unwatched or not yet decided", renderRegionConditions()),
+    renderSection("Unverified", renderTable(["Location", "Cause"], unverifiedRows)),
+    renderSection("Detectors to inspect", renderInspectionTable(inspections)),
+    renderSection("Known sources", renderKnownSourceTable(known_sources)),
+    renderSection("Accepted backgrounds", renderAcceptanceTable(acceptances)),
     renderSection(
       "Equipment",
       renderFacts([
@@ -75,22 +58,37 @@ export function renderHandover() {
         ["Desk faults", renderIdList(problems)],
       ]),
     ),
-    renderSection(
-      "Signatures",
-      renderResource(resources.get("api/handover", revision), ({ recent_handovers }) =>
-        recent_handovers.map((record) => renderRecord(record, formatDateTime)),
-      ),
-      form(
-        { "data-submit": "signHandover" },
-        textarea({
-          name: "text",
-          rows: 2,
-          maxlength: 4000,
-          placeholder: "Message for the next shift",
-          "aria-label": "Message for the next shift",
-        }),
-        div({ class: "buttons" }, renderOperatorButton({ class: "primary" }, "Sign the handover")),
+    renderSection("Signatures", renderSignatures()),
+  );
+}
+
+function renderRegionConditions() {
+  if (!state.isConnected) return p({ class: "muted" }, "Unknown: no connection to the desk.");
+  const rows = listConditions()
+    .filter(({ kind }) => ["unwatched", "undecided"].includes(kind))
+    .map(({ kind, title, detail, regions }) => [
+      renderBadge(REGION_STATUSES[kind]),
+      [title, div({ class: "muted" }, detail)],
+      regions.join(", "),
+      formatEvidenceAge(getOldestEvidenceAge(regions)),
+    ]);
+  return renderTable(["Status", "Cause", "Regions", "Oldest"], rows);
+}
+
+function renderSignatures() {
+  const label = "Message for the next shift";
+  return [
+    form(
+      { "data-submit": "signHandover", "data-draft": "handover" },
+      textarea({ name: "text", rows: 2, maxlength: 4000, placeholder: label, "aria-label": label }),
+      div(
+        { class: "buttons heading" },
+        renderOperatorButton({ class: "primary", "data-guard": "handover" }, "Sign the handover"),
+        a({ class: "push muted", href: "#/history" }, "All handovers are in History"),
       ),
     ),
-  );
+    renderResource(resources.get("api/handover", state.overview.revision), (handover) =>
+      handover.recent_handovers.map((record) => renderRecord(record, formatDateTime)),
+    ),
+  ];
 }

@@ -1,35 +1,43 @@
-// The health page: the state of the network itself, with the regions in trouble first.
+// The health page: the state of the network itself, with its faults first.
 
+import { listConditions, listRegionStatuses } from "../attention.js";
 import { html } from "../dom.js";
-import { formatDuration, formatInteger, formatPercent } from "../format.js";
+import { formatCount, formatDuration, formatInteger, formatPercent } from "../format.js";
 import { resources, state } from "../state.js";
+import { renderInspection } from "./inspections.js";
 import {
-  describeReason,
+  describeExclusion,
+  describeRegion,
+  REGION_STATUSES,
   renderBadge,
+  renderFacts,
+  renderPeerLink,
   renderRegionLink,
   renderResource,
   renderSection,
   renderTable,
-  VERDICTS,
 } from "./parts.js";
-import { renderInspection } from "./queue.js";
+import { renderRegionCondition } from "./queue.js";
 
 const { div, h1, p, progress, span, strong } = html;
 const REFRESH_INTERVAL_S = 3;
-const MAX_ROW_COUNT = 200;
+const MAX_ROW_COUNT = 250;
 const MAX_ID_COUNT = 8;
 const BUSY_LINK_FRACTION = 0.9;
 const NODE_STATES = {
   leader: "leader",
   follower: "follower",
   catching_up: "catching up",
+  no_quorum: "up, without a majority",
   down: "down",
   unknown: "no answer",
 };
 
 export const getHealthVersion = () => Math.floor(state.overview.unix_time / REFRESH_INTERVAL_S);
 const isHealthy = (node) =>
-  ["leader", "follower"].includes(node.state) && !node.has_bad_clock && !node.missing_archive_count;
+  ["leader", "follower", "no_quorum"].includes(node.state) &&
+  !node.has_bad_clock &&
+  !node.missing_archive_count;
 
 export function renderNodeState(node) {
   const parts = [
@@ -41,10 +49,10 @@ export function renderNodeState(node) {
   return span({ class: !isHealthy(node) && "warning" }, parts.filter(Boolean).join(", "));
 }
 
-export function renderIdList(ids, maxCount = Infinity) {
+export function renderIdList(ids, maxCount = Infinity, tone = "warning") {
   if (ids.length === 0) return span({ class: "muted" }, "none");
   const rest = ids.length > maxCount ? ` and ${formatInteger(ids.length - maxCount)} more` : "";
-  return span({ class: "warning" }, ids.slice(0, maxCount).join(", "), rest);
+  return span({ class: tone }, ids.slice(0, maxCount).join(", "), rest);
 }
 
 export function renderLinkLoad(bytesPerS) {
@@ -68,17 +76,51 @@ export function renderHealth() {
     problems.map((problem) => p({ class: "notice warning" }, problem)),
     renderResource(resources.get("api/health", getHealthVersion()), (health) => [
       renderTotals(health),
+      listConditions()
+        .filter(({ kind }) => kind === "unwatched")
+        .map(renderRegionCondition),
+      renderEquipment(health),
       health.unreachable_detectors.length > 0 &&
         p(
           { class: "notice warning" },
           "Out of radio range, and so not in use: ",
           renderIdList(health.unreachable_detectors, 50),
         ),
+      renderDetectorFaults(health.regions),
       inspections.length > 0 &&
         renderSection("To inspect", div({ class: "card-grid" }, inspections.map(renderInspection))),
       renderSection("Regions", renderRegions(health.regions)),
     ]),
   ];
+}
+
+function renderEquipment({ peers, regions }) {
+  const haloGaps = regions.flatMap(({ region, dropped_halo_regions }) =>
+    dropped_halo_regions.map((neighbor) => `region ${region} from ${neighbor}`),
+  );
+  const describePeer = (peer) => [
+    renderPeerLink(peer, peer.url),
+    peer.is_reachable ? " answers" : span({ class: "warning" }, " does not answer"),
+  ];
+  return renderFacts([
+    ["Impaired nodes", renderIdList(state.overview.health.impaired_nodes, MAX_ROW_COUNT)],
+    haloGaps.length > 0 && ["No border readings", renderIdList(haloGaps, MAX_ID_COUNT)],
+    ...regions.map(({ region, scoring_fault }) => [`Scoring in region ${region}`, scoring_fault]),
+    ...peers.map((peer) => ["Other desk", describePeer(peer)]),
+    ["Only on this desk", formatCount(state.overview.unreplicated_record_ids.length, "record")],
+  ]);
+}
+
+export function renderDetectorFaults(regions) {
+  const rows = regions.flatMap(({ region, detector_faults }) =>
+    detector_faults.map(({ detector, description }) => [
+      detector,
+      renderRegionLink(region),
+      description,
+    ]),
+  );
+  if (rows.length === 0) return null;
+  return renderSection("Detector faults", renderTable(["Detector", "Region", "Fault"], rows));
 }
 
 function renderTotals({ regions, pending_webhook_count }) {
@@ -120,23 +162,28 @@ function renderTotals({ regions, pending_webhook_count }) {
   );
 }
 
+/** Rows are in region order. Only a site with too many for one page omits its healthy regions. */
 function renderRegions(regions) {
-  const getTrouble = (health) =>
-    1e4 * !health.is_current +
-    1e3 * !health.nodes.every(isHealthy) +
-    500 * (state.regions[health.region].verdict !== "clear") +
+  const statuses = listRegionStatuses();
+  const hasFault = (health) =>
+    !health.is_current ||
+    !health.nodes.every(isHealthy) ||
+    statuses[health.region] === "unwatched" ||
     health.silent_detectors.length +
-    health.quarantined_detectors.length +
-    health.bad_clock_detectors.length;
+      health.quarantined_detectors.length +
+      health.bad_clock_detectors.length >
+      0;
   const renderRow = (health) => {
-    const { verdict, reason, evidence_age_s } = state.regions[health.region];
+    const region = state.regions[health.region];
+    const { verdict, evidence_age_s } = region;
     const impaired = health.nodes.filter((node) => !isHealthy(node));
     return [
       renderRegionLink(health.region),
       [
-        renderBadge(VERDICTS[verdict]),
-        verdict === "undecided" && div({ class: "muted" }, describeReason(reason)),
+        renderBadge(REGION_STATUSES[statuses[health.region]]),
+        verdict === "undecided" && div({ class: "muted" }, describeRegion(region)),
       ],
+      describeExclusion(region),
       evidence_age_s == null ? "none" : formatDuration(evidence_age_s),
       span(
         { class: "gauge" },
@@ -152,12 +199,13 @@ function renderRegions(regions) {
       renderLinkLoad(health.busiest_link_bytes_per_s),
     ];
   };
-  const ranked = regions.toSorted((first, second) => getTrouble(second) - getTrouble(first));
+  const listed = regions.length > MAX_ROW_COUNT ? regions.filter(hasFault) : regions;
   return [
     renderTable(
       [
         "Region",
         "Status",
+        "Excluded",
         "Evidence age",
         "Calibration",
         "Fusion nodes",
@@ -166,12 +214,12 @@ function renderRegions(regions) {
         "Bad clocks",
         "Busiest link",
       ],
-      ranked.slice(0, MAX_ROW_COUNT).map(renderRow),
+      listed.map(renderRow),
     ),
-    ranked.length > MAX_ROW_COUNT &&
+    listed.length < regions.length &&
       p(
         { class: "muted" },
-        `The ${formatInteger(ranked.length - MAX_ROW_COUNT)} healthiest regions are not listed. Click one on the map to see it.`,
+        `${formatInteger(regions.length - listed.length)} regions without a fault are not listed. Click one on the map to see it.`,
       ),
   ];
 }

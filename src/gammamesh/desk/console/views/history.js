@@ -1,21 +1,27 @@
-// All incidents, closed ones included, and their exports.
+// Everything on record, closed and ended items included, under one search.
 
 import { html } from "../dom.js";
-import { formatDateTime, formatStrength } from "../format.js";
-import { resources, state } from "../state.js";
+import { getDraft } from "../drafts.js";
+import { formatDateTime, formatMeters, formatStrength } from "../format.js";
+import { getUnixTime, resources, state } from "../state.js";
+import { ACCEPTANCE_STATES } from "./background.js";
+import { describeHandling, renderIncidentNotices } from "./incident-card.js";
+import { describeLimits } from "./known-sources.js";
 import {
   describeIncidentStatus,
   renderBadge,
   renderDownloadButton,
   renderIncidentLink,
+  renderRecord,
   renderResource,
+  renderSection,
   renderTable,
 } from "./parts.js";
 
-const { div, h1, p } = html;
+const { div, form, h1, input, p } = html;
 const MAX_ROW_COUNT = 200;
 
-export function renderIncidentTable(incidents, emptyText) {
+export function renderIncidentTable(incidents) {
   const renderRow = (incident) => [
     renderIncidentLink(incident.incident),
     [
@@ -23,35 +29,96 @@ export function renderIncidentTable(incidents, emptyText) {
       incident.state === "closed" && div({ class: "muted" }, "closed"),
     ],
     formatDateTime(incident.opened_at),
-    incident.location_text,
+    [incident.location_text, renderIncidentNotices(incident)],
     formatStrength(incident),
-    incident.acknowledged_by ?? (incident.needs_attention ? html.strong("Not acknowledged") : ""),
+    describeHandling(incident),
     incident.records.findLast((record) => record.text)?.text ?? "",
   ];
   return renderTable(
-    ["Incident", "State", "Opened", "Location", "Strength", "Acknowledged by", "Last note"],
+    ["Incident", "State", "Opened", "Location", "Strength", "Response", "Last note"],
     incidents.map(renderRow),
-    emptyText,
+  );
+}
+
+export function renderInspectionTable(items) {
+  const renderRow = (item) => [
+    item.detector,
+    item.location_text,
+    item.description,
+    formatDateTime(item.opened_at),
+    item.closed_at
+      ? [
+          item.finding,
+          div({ class: "muted" }, item.closed_by, ", ", formatDateTime(item.closed_at)),
+        ]
+      : "Open",
+  ];
+  return renderTable(["Detector", "Location", "Cause", "Since", "Finding"], items.map(renderRow));
+}
+
+export function renderKnownSourceTable(items) {
+  const renderRow = ({ limits, operator, valid_until, revoked_by }) => [
+    div({ class: "wrap" }, limits.name),
+    describeLimits(limits),
+    operator,
+    formatDateTime(valid_until),
+    revoked_by ? `Revoked by ${revoked_by}` : valid_until > getUnixTime() ? "Valid" : "Expired",
+  ];
+  return renderTable(["Name", "Limits", "Registered by", "Until", "State"], items.map(renderRow));
+}
+
+export function renderAcceptanceTable(items) {
+  const renderRow = (item) => [
+    formatDateTime(item.created_at),
+    `${item.location_text}, within ${formatMeters(item.radius_m)}`,
+    item.operator,
+    item.text,
+    ACCEPTANCE_STATES[item.state],
+  ];
+  return renderTable(["Accepted", "Location", "By", "Finding", "State"], items.map(renderRow));
+}
+
+function renderHandovers(records) {
+  if (records.length === 0) return p({ class: "muted" }, "None.");
+  return records.map((record) => renderRecord(record, formatDateTime));
+}
+
+function renderSearchResults(title, collection, renderItems, parameters = {}) {
+  const query = new URLSearchParams({ all: true, q: getDraft("search").text ?? "", ...parameters });
+  const path = `api/${collection}?${query}`;
+  const getTime = (item) => item.opened_at ?? item.created_at;
+  return renderSection(
+    title,
+    renderResource(resources.get(path, state.overview.revision, collection), (items) => [
+      renderItems(items.toSorted((a, b) => getTime(b) - getTime(a)).slice(0, MAX_ROW_COUNT)),
+      items.length >= MAX_ROW_COUNT &&
+        p({ class: "muted" }, `These are the newest ${MAX_ROW_COUNT}. Search to find older ones.`),
+    ]),
   );
 }
 
 export function renderHistory() {
-  const incidents = resources.get(
-    `api/incidents?all=true&limit=${MAX_ROW_COUNT}`,
-    state.overview.revision,
-  );
   return [
     div(
       { class: "buttons" },
-      h1("Incident history"),
+      h1("History"),
+      form(
+        { class: "search", role: "search", "data-draft": "search" },
+        input({
+          type: "search",
+          name: "text",
+          placeholder: "Search places, names, notes and findings",
+          "aria-label": "Search",
+        }),
+      ),
       div({ class: "push" }),
       renderDownloadButton("Export CSV", "api/incidents.csv?all=true", "incidents.csv"),
       renderDownloadButton("Export GeoJSON", "api/incidents.geojson?all=true", "incidents.geojson"),
     ),
-    renderResource(incidents, (items) => [
-      renderIncidentTable(items.toReversed(), "No incident so far."),
-      items.length === MAX_ROW_COUNT &&
-        p({ class: "muted" }, `These are the newest ${MAX_ROW_COUNT}. The exports have all.`),
-    ]),
+    renderSearchResults("Incidents", "incidents", renderIncidentTable, { limit: MAX_ROW_COUNT }),
+    renderSearchResults("Inspections", "inspections", renderInspectionTable),
+    renderSearchResults("Known sources", "known-sources", renderKnownSourceTable),
+    renderSearchResults("Accepted backgrounds", "acceptances", renderAcceptanceTable),
+    renderSearchResults("Handovers", "handovers", renderHandovers),
   ];
 }

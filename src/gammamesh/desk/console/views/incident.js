@@ -1,4 +1,4 @@
-// One incident in full: the side panel, and the printable report.
+// One incident in full, in the side panel.
 
 import { html } from "../dom.js";
 import {
@@ -11,12 +11,27 @@ import {
   formatStrength,
   formatTime,
 } from "../format.js";
-import { convertSiteTime, getUnixTime, isExplained, resources, state } from "../state.js";
-import { renderCountChart, renderEvidenceChart, renderSketch } from "./charts.js";
+import {
+  convertSiteTime,
+  findIncident,
+  getUnixTime,
+  isExplained,
+  resources,
+  state,
+} from "../state.js";
+import { renderCountChart, renderEvidenceChart } from "./charts.js";
+import { renderIdList } from "./health.js";
+import {
+  describeHandling,
+  renderIncidentNotices,
+  renderRegistrationLink,
+} from "./incident-card.js";
 import {
   describeIncidentStatus,
   describeReason,
   formatAgo,
+  getGuardAttributes,
+  renderAcknowledgeButton,
   renderBackLink,
   renderBadge,
   renderDownloadButton,
@@ -28,24 +43,10 @@ import {
   renderSection,
   renderTable,
 } from "./parts.js";
-import { renderHandling, renderIncidentNotices } from "./queue.js";
 
-const {
-  a,
-  article,
-  button,
-  details,
-  div,
-  form,
-  h1,
-  h3,
-  header,
-  input,
-  p,
-  span,
-  summary,
-  textarea,
-} = html;
+const { a, article, button, details, div, form, h3, header, input, p, span, summary, textarea } =
+  html;
+const MAX_LISTED_COUNT = 6;
 const COUNT_RELOAD_AGES_S = [25, 65, 185];
 const DISPOSITION_BUTTONS = {
   false: ["False", "Nothing was there"],
@@ -54,21 +55,23 @@ const DISPOSITION_BUTTONS = {
   resolved: ["Resolved", "The threat has been dealt with"],
 };
 
-function findIncident(id) {
-  const value = state.incidents.find(
-    (item) => item.incident === id || item.merged_incidents.includes(id),
-  );
+export function loadIncident(id) {
+  const value = findIncident(id);
   return value ? { value } : resources.get(`api/incidents/${id}`, state.overview.revision);
 }
 
-function loadHistory(incident) {
+export function loadHistory(incident) {
   return resources.get(`api/incidents/${incident.incident}/history`, incident.updated_at);
+}
+
+export function loadDecision({ region, sequence }) {
+  return resources.get(`api/regions/${region}/decisions?after=${sequence - 1}&limit=1`);
 }
 
 export function renderIncident(id) {
   return [
     renderBackLink(),
-    renderResource(findIncident(id), (incident) => {
+    renderResource(loadIncident(id), (incident) => {
       const status = describeIncidentStatus(incident);
       return div(
         { "data-key": incident.incident },
@@ -86,7 +89,14 @@ export function renderIncident(id) {
           renderIncidentNotices(incident),
           renderIncidentFacts(incident, formatTime),
           p({ class: "caveat" }, state.site.strength_caveat),
-          div({ class: "buttons" }, renderHandling(incident)),
+          p({ class: "handling" }, describeHandling(incident)),
+          div(
+            { class: "buttons" },
+            incident.needs_attention && renderAcknowledgeButton(incident),
+            div({ class: "push" }),
+            renderRegistrationLink(incident),
+            a({ class: "button", href: `#/report/${incident.incident}` }, "Report"),
+          ),
         ),
         renderSection(
           "Response",
@@ -94,25 +104,27 @@ export function renderIncident(id) {
           renderResponseForm(incident),
         ),
         renderSection("Evidence", renderCharts(incident)),
-        renderSection("Decisions", renderHistory(incident)),
-        renderSection("Batches used", renderBatches(incident, false)),
+        renderSection(
+          "Decisions",
+          renderResource(loadHistory(incident), (history) =>
+            div({ class: "scroll" }, renderDecisionTable(history)),
+          ),
+        ),
+        renderSection("Batches used", renderResource(loadDecision(incident), renderBatches)),
         div(
           { class: "buttons" },
-          a({ class: "button", href: `#/report/${incident.incident}` }, "Report"),
           renderDownloadButton(
-            "CAP",
+            "Download CAP",
             `api/incidents/${incident.incident}/cap`,
             `incident-${incident.incident}.xml`,
           ),
-          incident.state === "active" &&
-            a({ class: "button", href: `#/known/${incident.incident}` }, "Register as known"),
         ),
       );
     }),
   ];
 }
 
-function renderIncidentFacts(incident, formatStamp) {
+export function renderIncidentFacts(incident, formatStamp) {
   const position = formatPosition(incident);
   const [, firstX, firstY, firstRadiusM] = incident.track[0];
   const movedM = Math.hypot(incident.x_m - firstX, incident.y_m - firstY);
@@ -141,9 +153,18 @@ function renderIncidentFacts(incident, formatStamp) {
     ],
     [
       "Seen by",
-      incident.regions.map((region, index) => [index > 0 && ", ", renderRegionLink(region)]),
+      [
+        incident.regions
+          .slice(0, MAX_LISTED_COUNT)
+          .map((region, index) => [index > 0 && ", ", renderRegionLink(region)]),
+        incident.regions.length > MAX_LISTED_COUNT &&
+          ` and ${incident.regions.length - MAX_LISTED_COUNT} more`,
+      ],
     ],
-    incident.merged_incidents.length > 0 && ["Merged", incident.merged_incidents.join(", ")],
+    incident.merged_incidents.length > 0 && [
+      "Merged",
+      renderIdList(incident.merged_incidents, MAX_LISTED_COUNT, ""),
+    ],
     ["Known source", incident.known_source],
   ]);
 }
@@ -156,17 +177,17 @@ function renderResponseForm(incident) {
   const renderChoice = (value) =>
     renderOperatorButton(
       {
-        name: "disposition",
+        name: "response",
         value,
         formnovalidate: true,
-        "data-key": value,
+        ...getGuardAttributes(value),
         class: value === "threat" && "danger",
         title: DISPOSITION_BUTTONS[value][1],
       },
       DISPOSITION_BUTTONS[value][0],
     );
   return form(
-    { "data-submit": "respond" },
+    { "data-submit": "respond", "data-draft": `respond:${incident.incident}` },
     input({ type: "hidden", name: "id", value: incident.incident }),
     textarea({
       name: "text",
@@ -178,10 +199,19 @@ function renderResponseForm(incident) {
     }),
     div(
       { class: "buttons dispositions" },
-      renderOperatorButton({}, "Add note"),
+      renderOperatorButton(getGuardAttributes("note"), "Add note"),
       div({ class: "push" }),
       choices.map(renderChoice),
     ),
+    incident.can_accept &&
+      div(
+        { class: "buttons" },
+        renderOperatorButton(
+          { name: "response", value: "accept", ...getGuardAttributes("accept") },
+          "Accept as background",
+        ),
+        span({ class: "muted" }, "Needs the survey's finding."),
+      ),
     incident.state === "active" &&
       incident.disposition &&
       isExplained(incident) &&
@@ -190,7 +220,7 @@ function renderResponseForm(incident) {
 }
 
 /** The counts cross the radio, so they reload only a few times, while their window still grows. */
-function renderCharts(incident) {
+export function renderCharts(incident) {
   const ageS = (getUnixTime() - incident.opened_at) * state.site.speed;
   const version = COUNT_RELOAD_AGES_S.filter((reloadAgeS) => ageS > reloadAgeS).length;
   const counts = resources.get(`api/incidents/${incident.incident}/counts`, version);
@@ -204,7 +234,7 @@ function renderCharts(incident) {
   ];
 }
 
-function renderHistory(incident) {
+export function renderDecisionTable(history) {
   const renderEntry = ({ region, sequence, received_at, reason, source }) => [
     formatTime(received_at),
     `${region}/${sequence}`,
@@ -212,84 +242,35 @@ function renderHistory(incident) {
       ? "No longer seen by this region"
       : [
           describeReason(reason),
-          div(
-            { class: "muted" },
-            `${formatStrength(source)}, within ${formatMeters(source.radius_m)}`,
+          span(
+            { class: "estimate muted" },
+            ` ${formatStrength(source)}, within ${formatMeters(source.radius_m)}`,
           ),
         ],
   ];
-  return renderResource(loadHistory(incident), (history) =>
-    div(
-      { class: "scroll" },
-      renderTable(["Received", "Log", "Decision"], history.toReversed().map(renderEntry)),
-    ),
+  return renderTable(["Received", "Log", "Decision"], history.toReversed().map(renderEntry));
+}
+
+export function describeBatches({ batches, region, sequence, log_index }) {
+  const readingCount = batches.reduce((sum, batch) => sum + batch.last_s - batch.first_s + 1, 0);
+  const detectorCount = new Set(batches.map((batch) => batch.detector)).size;
+  return `${formatCount(readingCount, "reading")} of ${formatCount(detectorCount, "detector")}, in decision ${region}/${sequence} at log index ${formatInteger(log_index)}`;
+}
+
+function renderBatches([decision]) {
+  const batchesByDetector = Map.groupBy(decision.batches, (batch) => batch.detector);
+  const detectorsByInterval = Map.groupBy(batchesByDetector.keys(), (detector) =>
+    batchesByDetector
+      .get(detector)
+      .map((batch) => `${batch.first_s} to ${batch.last_s}`)
+      .join(", "),
   );
-}
-
-function renderBatches({ region, sequence }, isExpanded) {
-  const path = `api/regions/${region}/decisions?after=${sequence - 1}&limit=1`;
-  return renderResource(resources.get(path), ([{ batches, log_index }]) => {
-    const readingCount = batches.reduce((sum, batch) => sum + batch.last_s - batch.first_s + 1, 0);
-    const batchesByDetector = Map.groupBy(batches, (batch) => batch.detector);
-    const detectorCount = batchesByDetector.size;
-    const detectorsByInterval = Map.groupBy(batchesByDetector.keys(), (detector) =>
-      batchesByDetector
-        .get(detector)
-        .map((batch) => `${batch.first_s} to ${batch.last_s}`)
-        .join(", "),
-    );
-    return details(
-      { open: isExpanded },
-      summary(
-        `${formatCount(readingCount, "reading")} of ${formatCount(detectorCount, "detector")}, in decision ${region}/${sequence} at log index ${formatInteger(log_index)}`,
-      ),
-      div(
-        { class: "scroll" },
-        renderTable(
-          ["Detectors", "Site seconds"],
-          [...detectorsByInterval].map(([interval, ids]) => [
-            div({ class: "wrap" }, ids.join(", ")),
-            interval,
-          ]),
-        ),
-      ),
-    );
-  });
-}
-
-export function renderReport(id) {
-  return renderResource(findIncident(id), (incident) =>
-    article(
-      { class: "document" },
-      div(
-        { class: "buttons" },
-        a({ href: `#/incident/${id}`, class: "back" }, "← Incident"),
-        button({ class: "push", "data-action": "print" }, "Print"),
-      ),
-      h1(state.site.is_exercise && "EXERCISE: ", `Incident report ${incident.incident}`),
-      p(
-        { class: "muted" },
-        `${state.site.name}, desk ${state.site.desk}. As of ${formatDateTime(state.overview.unix_time)}.`,
-      ),
-      div(
-        { class: "columns" },
-        div(
-          renderBadge(describeIncidentStatus(incident)),
-          h3(incident.location_text),
-          renderIncidentNotices(incident),
-          renderIncidentFacts(incident, formatDateTime),
-          p({ class: "caveat" }, state.site.strength_caveat),
-        ),
-        renderSketch(incident),
-      ),
-      renderSection(
-        "Response",
-        incident.records.map((record) => renderRecord(record, formatDateTime)),
-        incident.records.length === 0 && p("No operator has responded."),
-      ),
-      renderSection("Evidence", div({ class: "columns even" }, renderCharts(incident))),
-      renderSection("Decisions", renderHistory(incident)),
-      renderSection("Batches used", renderBatches(incident, true)),
-    ),
+  const rows = [...detectorsByInterval].map(([interval, ids]) => [
+    div({ class: "wrap" }, ids.join(", ")),
+    interval,
+  ]);
+  return details(
+    summary(describeBatches(decision)),
+    div({ class: "scroll" }, renderTable(["Detectors", "Site seconds"], rows)),
   );
 }

@@ -1,14 +1,17 @@
 // What floats above the map: zoom buttons, the legend and the exercise tools.
 
+import { listRegionStatuses } from "../attention.js";
 import { html } from "../dom.js";
 import { state } from "../state.js";
-import { renderIcon, renderOperatorButton, VERDICTS } from "./parts.js";
+import { renderExerciseTools } from "./exercise.js";
+import { REGION_STATUSES, renderIcon } from "./parts.js";
 
 const { button, div, i, span } = html;
 const LAYERS = {
   coverage: [
     ["slow", "Slow"],
     ["blind", "Blind"],
+    ["unknown", "Unknown"],
   ],
   rain: [["rain", "Rain"]],
   detectors: [
@@ -16,12 +19,6 @@ const LAYERS = {
     ["silent", "Silent"],
   ],
 };
-const TOOLS = {
-  plant_source: ["Plant source", "Click the map to plant a source."],
-  start_shower: ["Start shower", "Click the map to start a shower."],
-  kill_node: ["Kill node", "Click a region to kill its leader."],
-};
-const STRENGTH_FACTORS = [1, 6, 600];
 
 export function renderMapControls() {
   return [
@@ -45,13 +42,13 @@ export function renderMapControls() {
 }
 
 function renderLegend() {
-  const verdicts = state.isConnected ? ["alarm", "undecided", "clear"] : ["unknown"];
+  const names = state.isConnected ? ["alarm", "unwatched", "undecided", "clear"] : ["unknown"];
+  const statusesOnMap = new Set(listRegionStatuses());
   return div(
     { class: "legend floating" },
-    verdicts.map((verdict) => {
-      const { tone, icon, label } = VERDICTS[verdict];
-      const isOnMap = state.regions.some((region) => region.verdict === verdict);
-      return span({ class: isOnMap ? tone : "offline" }, renderIcon(icon), label);
+    names.map((name) => {
+      const { tone, icon, label } = REGION_STATUSES[name];
+      return span({ class: statusesOnMap.has(name) ? tone : "offline" }, renderIcon(icon), label);
     }),
     Object.entries(LAYERS).map(([layer, swatches]) =>
       button(
@@ -65,35 +62,5 @@ function renderLegend() {
         swatches.map(([name, label]) => [i({ class: `swatch ${name}` }), label]),
       ),
     ),
-  );
-}
-
-function renderExerciseTools() {
-  const targetCps = state.site.target_strength_cps;
-  const renderStrength = (strengthCps) =>
-    button(
-      {
-        "data-action": "selectStrength",
-        "data-strength": strengthCps,
-        "aria-pressed": String(strengthCps === (state.exerciseStrengthCps ?? targetCps)),
-      },
-      `${+strengthCps.toFixed(1)} cps`,
-    );
-  return div(
-    { class: "exercise-tools floating" },
-    span({ class: "exercise-mark" }, "Exercise"),
-    Object.entries(TOOLS).map(([tool, [label]]) =>
-      renderOperatorButton(
-        {
-          "data-action": "selectTool",
-          "data-tool": tool,
-          "aria-pressed": String(state.tool === tool),
-        },
-        label,
-      ),
-    ),
-    state.tool && span(TOOLS[state.tool][1]),
-    state.tool === "plant_source" &&
-      STRENGTH_FACTORS.map((factor) => renderStrength(factor * targetCps)),
   );
 }

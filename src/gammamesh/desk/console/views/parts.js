@@ -1,10 +1,11 @@
 // Small pieces that several views share.
 
 import { html, svg } from "../dom.js";
-import { formatDuration, formatTime } from "../format.js";
+import { formatCps, formatDuration, formatTime } from "../format.js";
 import { getUnixTime, isExplained, state } from "../state.js";
 
-const { a, button, dd, div, dl, dt, h2, p, section, span, table, tbody, td, th, thead, tr } = html;
+const { a, button, dd, div, dl, dt, form, h2, input, p, section, span } = html;
+const { table, tbody, td, th, thead, tr } = html;
 
 /** Stroked paths in a 24 by 24 box. */
 export const ICON_PATHS = {
@@ -20,31 +21,59 @@ export const ICON_PATHS = {
   fit: "M4 9V4h5M15 4h5v5M20 15v5h-5M9 20H4v-5",
 };
 
-export const VERDICTS = {
+export const REGION_STATUSES = {
   alarm: { label: "Alarm", tone: "alarm", icon: "alarm" },
+  explained: { label: "Explained", tone: "quiet", icon: "quiet" },
+  unwatched: { label: "Unwatched", tone: "outage", icon: "offline" },
   undecided: { label: "Not yet", tone: "warning", icon: "undecided" },
   clear: { label: "Clear", tone: "clear", icon: "clear" },
   unknown: { label: "Unknown", tone: "offline", icon: "offline" },
 };
 
-const DISPOSITION_LABELS = {
+export const DISPOSITION_LABELS = {
   false: "False alarm",
   innocent: "Innocent source",
   threat: "Threat",
   resolved: "Threat resolved",
 };
 
+const RECORD_VERBS = {
+  acknowledgement: "acknowledged",
+  note: "noted",
+  handover: "handed over",
+  acceptance: "accepted it as background",
+  known_source: "registered it as known",
+  revocation: "revoked it",
+};
+
 export function describeIncidentStatus(incident) {
   const disposition = DISPOSITION_LABELS[incident.disposition];
-  if (isExplained(incident))
-    return { label: disposition ?? "Known source", tone: "quiet", icon: "quiet" };
-  if (incident.state === "active") return { ...VERDICTS.alarm, label: disposition ?? "Alarm" };
-  if (disposition) return { label: "Threat, signal lost", tone: "alarm", icon: "lost" };
+  if (isExplained(incident)) {
+    const fallback = incident.acceptance ? "Accepted background" : "Known source";
+    return { label: disposition ?? fallback, tone: "quiet", icon: "quiet" };
+  }
+  const isThreat = incident.disposition === "threat";
+  if (incident.state === "active")
+    return { ...REGION_STATUSES.alarm, label: isThreat ? "Threat" : "Alarm" };
+  if (isThreat) return { label: "Threat, signal lost", tone: "alarm", icon: "lost" };
   return { label: "Signal lost", tone: "warning", icon: "lost" };
 }
 
 export const describeReason = (reason) => state.site.reason_texts[reason] ?? reason;
-export const formatAgo = (unixTime) => `${formatDuration(getUnixTime() - unixTime)} ago`;
+
+/** Why a region has its status now. A cause is current; the reason of a decision may be old. */
+export function describeRegion({ cause, reason, is_unwatched }) {
+  const text = (!is_unwatched && state.site.cause_texts[cause]) || describeReason(reason);
+  return text.replace(/\.$/, "");
+}
+
+export const describeExclusion = ({ excluded_strength_cps }) =>
+  excluded_strength_cps == null
+    ? "no strength yet"
+    : `${formatCps(excluded_strength_cps)} cps and stronger`;
+
+export const formatAgo = (unixTime, suffix = " ago") =>
+  `${formatDuration(getUnixTime() - unixTime)}${suffix}`;
 
 export function renderIcon(name) {
   return svg.svg(
@@ -73,16 +102,19 @@ export function renderFacts(rows) {
 
 export function renderTable(headings, rows, emptyText = "None.") {
   if (rows.length === 0) return p({ class: "muted" }, emptyText);
-  return table(
-    thead(tr(headings.map((heading) => th(heading)))),
-    tbody(rows.map((cells) => tr(cells.map((cell) => td(cell))))),
+  return div(
+    { class: "table" },
+    table(
+      thead(tr(headings.map((heading) => th(heading)))),
+      tbody(rows.map((cells) => tr(cells.map((cell) => td(cell))))),
+    ),
   );
 }
 
 /** A button that writes to the desk. Viewers see it disabled. */
 export function renderOperatorButton(attributes, ...children) {
   const obstacle = !state.isOperator
-    ? "Needs the operator token"
+    ? "Your login may only view"
     : !state.isConnected && "No connection";
   return button(
     { ...attributes, disabled: Boolean(obstacle), title: obstacle || attributes.title },
@@ -90,12 +122,66 @@ export function renderOperatorButton(attributes, ...children) {
   );
 }
 
-export function renderAcknowledgeButton(incidents, label = "Acknowledge") {
-  const ids = incidents.map((incident) => incident.incident).join(" ");
+export function renderAcknowledgeButton({ incident: id }, label = "Acknowledge") {
   return renderOperatorButton(
-    { class: "primary", "data-key": ids, "data-action": "acknowledge", "data-ids": ids },
+    { class: "primary", "data-action": "acknowledge", "data-id": id, ...getGuardAttributes(id) },
     label,
   );
+}
+
+export function renderOutageButton({ regions }) {
+  const json = JSON.stringify(regions);
+  return renderOperatorButton(
+    { "data-action": "acknowledgeOutage", "data-regions": json, ...getGuardAttributes(json) },
+    "Silence outage",
+  );
+}
+
+/** A new `subject` makes a new element, so that it does not inherit the keyboard focus. */
+export const getGuardAttributes = (subject) => ({ "data-key": subject, "data-guard": subject });
+
+export const getLocateAttributes = ({ x_m, y_m }) => ({
+  "data-action": "locate",
+  "data-x": x_m,
+  "data-y": y_m,
+});
+
+/** On a page that hides the map, it opens the map too. */
+export function renderLocateButton(position) {
+  return button({ type: "button", ...getLocateAttributes(position) }, "Locate");
+}
+
+/** A one-line form that sends what someone found at the located `item` to the action `submit`. */
+export function renderFindingForm(submit, item, label) {
+  const { id, location_text } = item;
+  return form(
+    { class: "buttons", "data-submit": submit, "data-draft": `${submit}:${id}` },
+    Object.entries({ id, location_text }).map(([name, value]) =>
+      input({ type: "hidden", name, value }),
+    ),
+    input({
+      name: "text",
+      placeholder: "Finding",
+      "aria-label": "Finding",
+      required: true,
+      maxlength: 4000,
+    }),
+    renderOperatorButton(getGuardAttributes(id), label),
+    renderLocateButton(item),
+  );
+}
+
+export function renderPeerLink({ url }, text, classes) {
+  return a(
+    { class: classes, href: url, target: "_blank", "data-action": "openPeer", "data-url": url },
+    text,
+  );
+}
+
+/** Mark records that no other desk has a copy of. */
+export function renderReplicationMark(...recordIds) {
+  if (!recordIds.some((id) => state.overview.unreplicated_record_ids.includes(id))) return null;
+  return span({ class: "mark warning" }, "Only on this desk");
 }
 
 export function renderDownloadButton(label, path, name) {
@@ -112,11 +198,15 @@ export function renderResource({ value, error }, renderValue, loadingText = "Loa
 }
 
 export function renderRecord(record, formatStamp = formatTime) {
-  const verbs = { acknowledgement: "acknowledged", note: "noted", handover: "handed over" };
-  const verb = verbs[record.kind] ?? `recorded: ${DISPOSITION_LABELS[record.disposition]}`;
+  const verb = RECORD_VERBS[record.kind] ?? `recorded: ${DISPOSITION_LABELS[record.disposition]}`;
   return div(
     { class: "record" },
     span({ class: "muted" }, formatStamp(record.created_at)),
-    div(html.strong(record.operator), ` ${verb}`, record.text ? p(record.text) : null),
+    div(
+      html.strong(record.operator),
+      ` ${verb}`,
+      renderReplicationMark(record.id),
+      record.text ? p(record.text) : null,
+    ),
   );
 }

@@ -1,11 +1,23 @@
 // One region's status and health.
 
+import { listRegionStatuses } from "../attention.js";
 import { html } from "../dom.js";
 import { formatDuration, formatEvidenceAge, formatPercent, formatTime } from "../format.js";
 import { resources, state } from "../state.js";
-import { getHealthVersion, renderIdList, renderLinkLoad, renderNodeState } from "./health.js";
+import { renderUnverified } from "./background.js";
 import {
+  getHealthVersion,
+  renderDetectorFaults,
+  renderIdList,
+  renderLinkLoad,
+  renderNodeState,
+} from "./health.js";
+import { renderIncidentCard } from "./incident-card.js";
+import {
+  describeExclusion,
   describeReason,
+  describeRegion,
+  REGION_STATUSES,
   renderBackLink,
   renderBadge,
   renderFacts,
@@ -13,9 +25,7 @@ import {
   renderResource,
   renderSection,
   renderTable,
-  VERDICTS,
 } from "./parts.js";
-import { renderIncidentCard } from "./queue.js";
 
 const { article, h3, header, p, span } = html;
 const RECENT_DECISION_COUNT = 10;
@@ -23,13 +33,15 @@ const RECENT_DECISION_COUNT = 10;
 export function renderRegion(id) {
   const region = state.regions[Number(id)];
   if (!region) return [renderBackLink(), p({ class: "empty" }, `There is no region ${id}.`)];
-  const verdict = VERDICTS[region.verdict];
+  const verdict = REGION_STATUSES[listRegionStatuses()[region.index]];
   const incidents = state.incidents.filter((incident) => incident.regions.includes(region.index));
+  const unverified = state.overview.unverified.filter((item) => item.region === region.index);
   const health = resources.get(`api/regions/${region.index}/health`, getHealthVersion());
   const after = Math.max(0, region.sequence - RECENT_DECISION_COUNT);
   const decisions = resources.get(
     `api/regions/${region.index}/decisions?after=${after}`,
     region.sequence,
+    `decisions:${region.index}`,
   );
   return [
     renderBackLink(),
@@ -41,7 +53,7 @@ export function renderRegion(id) {
         state.isConnected &&
           span({ class: "muted push" }, formatEvidenceAge(region.evidence_age_s)),
       ),
-      h3(state.isConnected ? describeReason(region.reason) : "No connection to the desk"),
+      h3(state.isConnected ? describeRegion(region) : "No connection to the desk"),
       state.isConnected &&
         renderFacts([
           [
@@ -50,6 +62,7 @@ export function renderRegion(id) {
               ? "never"
               : `by a majority ${formatDuration(region.confirmed_age_s)} ago`,
           ],
+          ["Excluded", describeExclusion(region)],
           [
             "Cells",
             `${formatPercent(region.covered_fraction)} covered, ${Math.round(region.slow_fraction * 100)}% slow, ${Math.ceil(region.blind_fraction * 100)}% blind`,
@@ -57,6 +70,7 @@ export function renderRegion(id) {
         ]),
     ),
     incidents.length > 0 && renderSection("Incidents", incidents.map(renderIncidentCard)),
+    unverified.length > 0 && renderSection("Unverified", unverified.map(renderUnverified)),
     state.isConnected && renderSection("Health", renderResource(health, renderRegionHealth)),
     renderSection("Recent decisions", renderResource(decisions, renderDecisions)),
   ];
@@ -77,6 +91,7 @@ function renderRegionHealth(health) {
     !health.is_current &&
       p({ class: "notice warning" }, "No leader answers. These figures are from its last report."),
     renderFacts([
+      ["Scoring fault", health.scoring_fault],
       ["Calibration", formatPercent(health.calibration_fraction)],
       [
         "Background",
@@ -86,7 +101,9 @@ function renderRegionHealth(health) {
       ["Silent", renderIdList(health.silent_detectors)],
       ["Quarantined", renderIdList(health.quarantined_detectors)],
       ["Bad clocks", renderIdList(health.bad_clock_detectors)],
+      ["Missing neighbors", renderIdList(health.dropped_halo_regions)],
     ]),
+    renderDetectorFaults([health]),
   ];
 }
 
@@ -94,7 +111,7 @@ function renderDecisions(decisions) {
   const renderDecision = ({ sequence, received_at, verdict, reason }) => [
     formatTime(received_at),
     sequence,
-    [html.strong(VERDICTS[verdict].label), `: ${describeReason(reason)}`],
+    [html.strong(REGION_STATUSES[verdict].label), `: ${describeReason(reason)}`],
   ];
   return renderTable(["Received", "No.", "Decision"], decisions.toReversed().map(renderDecision));
 }

@@ -4,7 +4,7 @@ import { html } from "../dom.js";
 import { formatTime } from "../format.js";
 import { isSoundEnabled } from "../sound.js";
 import { getUnixTime, state } from "../state.js";
-import { renderIcon } from "./parts.js";
+import { renderIcon, renderPeerLink } from "./parts.js";
 
 const { a, button, img, nav, span, strong, time } = html;
 const TABS = {
@@ -14,10 +14,11 @@ const TABS = {
   history: "History",
   handover: "Handover",
 };
+const PARENT_TABS = { register: "known", edit: "known" };
 
 export function renderTopBar() {
   const { site, overview, route } = state;
-  const currentTab = route.view in TABS ? route.view : "map";
+  const currentTab = route.view in TABS ? route.view : (PARENT_TABS[route.view] ?? "map");
   const faultCount =
     overview.problems.length + overview.inspections.length + overview.health.impaired_nodes.length;
   const renderTab = ([view, label]) =>
@@ -35,20 +36,35 @@ export function renderTopBar() {
     ),
     nav(Object.entries(TABS).map(renderTab)),
     site.is_exercise && span({ class: "exercise-mark", "data-key": "exercise" }, "Exercise"),
+    overview.peers.map((peer) =>
+      peer.is_reachable || !state.isConnected
+        ? renderPeerLink(peer, "Other desk", "peer muted")
+        : renderPeerLink(peer, "Other desk is down", "peer warning"),
+    ),
     isSoundEnabled()
-      ? span({ class: "sound muted", "data-key": "sound" }, renderIcon("sound"), "Sound on")
+      ? span(
+          { class: "sound muted", "data-key": "sound" },
+          renderIcon("sound"),
+          span({ class: "label" }, "Sound on"),
+        )
       : button(
           { class: "sound off", "data-key": "sound" },
           renderIcon("muted"),
           "Sound is off: click here",
         ),
-    state.isOperator
-      ? button(
-          { class: "plain", "data-action": "changeOperator", title: "Change the operator" },
-          state.operator ?? "Enter your name",
-        )
-      : span({ class: "muted" }, "View only"),
-    button({ class: "plain muted", "data-action": "signOut" }, "Sign out"),
+    renderOperator(),
+    button({ class: "plain muted", "data-action": "signOut", "data-key": "sign-out" }, "Sign out"),
     time(formatTime(getUnixTime())),
   ];
+}
+
+function renderOperator() {
+  const { isOperator, hasPersonalLogin, operator } = state;
+  if (isOperator && !hasPersonalLogin)
+    return button(
+      { class: "plain operator", "data-action": "changeOperator", title: "Change the operator" },
+      operator ?? "Enter your name",
+    );
+  const texts = [hasPersonalLogin && operator, !isOperator && "View only"];
+  return span({ class: "operator", "data-key": "operator" }, texts.filter(Boolean).join(" · "));
 }

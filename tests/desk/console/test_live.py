@@ -11,7 +11,12 @@ from gammamesh.desk.client import DeskClient
 from gammamesh.simulator.ground_truth.scenario import Scenario, SourceTruth
 from gammamesh.simulator.launched import LaunchedCluster
 from gammamesh.simulator.processes import GAMMAMESH_COMMAND
-from tests.desk.chromium import count_green_pixels, enter_operator_name, open_console
+from tests.desk.chromium import (
+    count_green_pixels,
+    enter_operator_name,
+    expect_silence,
+    open_console,
+)
 from tests.desk.scripted_desk import wait_until
 
 pytestmark = [pytest.mark.browser, pytest.mark.live]
@@ -42,7 +47,7 @@ def test_alarm_acknowledgement_reconnection_and_lost_majority(page, cluster):
 
     expect(headline).to_contain_text("Alarm: ")
     page.get_by_role("link", name="Details").click()
-    page.wait_for_function("() => playingCount === 1")
+    page.wait_for_function("() => tonesHz.length > 0")
     expect(card).to_contain_text("not a dose rate")
     expect(page.locator("svg.chart")).to_have_count(2)
     expect(page.locator("summary")).to_contain_text("readings of")
@@ -50,7 +55,7 @@ def test_alarm_acknowledgement_reconnection_and_lost_majority(page, cluster):
     page.locator("#banner").get_by_role("button", name="Acknowledge").click()
     enter_operator_name(page, "Operator 1")
     expect(card).to_contain_text("Acknowledged by Operator 1")
-    assert page.evaluate("playingCount") == 0
+    expect_silence(page)
     other_desk = DeskClient(cluster.processes["desk-1"].url, token)
     wait_until(
         lambda: [item for item in other_desk.get_json("/api/incidents") if item["acknowledged_by"]]
@@ -71,8 +76,9 @@ def test_alarm_acknowledgement_reconnection_and_lost_majority(page, cluster):
 
     for name in ("node-0", "node-1"):
         cluster.kill_process(name)
-    expect(page.locator(".card.undecided", has_text="2 regions")).to_contain_text("s old")
-    expect(page.locator(".card.undecided", has_text="majority")).to_be_visible()
+    expect(page.locator("#banner")).to_contain_text("2 regions unwatched")
+    expect(page.locator(".card.unwatched", has_text="majority")).to_contain_text("s old")
+    expect(page.locator("#panel")).to_contain_text("2 of 3 down")
     expect(card).to_contain_text("Not being updated")
     assert count_green_pixels(page) == 0
     cluster.restart_process("node-0")

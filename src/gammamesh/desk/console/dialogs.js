@@ -1,0 +1,32 @@
+// Modal questions and the toast. Unlike confirm(), they stop neither updates nor sound.
+
+import { RequestError } from "./api.js";
+
+const TOAST_DURATIONS_MS = { info: 5000, warning: 10_000, error: 20_000 };
+let toastTimer;
+
+export function showToast(text, kind = "info") {
+  const toast = document.getElementById("toast");
+  toast.textContent = text;
+  toast.className = kind;
+  clearTimeout(toastTimer);
+  toastTimer = setTimeout(() => (toast.textContent = ""), TOAST_DURATIONS_MS[kind]);
+}
+
+/** Return the value of the button that closed the dialog `id`. */
+export async function showDialog(id) {
+  const dialog = document.getElementById(id);
+  dialog.returnValue = "";
+  dialog.showModal();
+  await new Promise((resolve) => dialog.addEventListener("close", resolve, { once: true }));
+  return dialog.returnValue;
+}
+
+/** Throw unless the operator confirms `action`, which labels both the question and its button. */
+export async function requireConfirmation(action, consequence) {
+  const dialog = document.getElementById("confirmation-dialog");
+  dialog.querySelector("h1").textContent = `${action}?`;
+  dialog.querySelector("p").textContent = consequence;
+  dialog.querySelector("[value=confirm]").textContent = action;
+  if ((await showDialog(dialog.id)) !== "confirm") throw new RequestError("You cancelled it.");
+}

@@ -1,0 +1,91 @@
+// An incident's card in the queue, and the parts that its other views repeat.
+
+import { html } from "../dom.js";
+import {
+  formatDuration,
+  formatEvidenceAge,
+  formatMeters,
+  formatPosition,
+  formatStrength,
+  formatTime,
+} from "../format.js";
+import { getUnixTime, state } from "../state.js";
+import {
+  describeIncidentStatus,
+  describeRegion,
+  formatAgo,
+  renderAcknowledgeButton,
+  renderBadge,
+  renderReplicationMark,
+} from "./parts.js";
+
+const { a, article, div, h3, header, p, span, strong } = html;
+
+export function renderIncidentCard(incident) {
+  const status = describeIncidentStatus(incident);
+  const href = `#/incident/${incident.incident}`;
+  const classes = `card incident ${status.tone}${incident.needs_attention ? " unacknowledged" : ""}`;
+  return article(
+    { class: classes, "data-key": incident.incident },
+    header(
+      renderBadge(status),
+      span(incident.incident),
+      span(
+        { class: "muted push" },
+        `${formatTime(incident.opened_at)} · ${formatAgo(incident.opened_at)}`,
+      ),
+    ),
+    h3(a({ href }, incident.location_text)),
+    p(`${formatPosition(incident)} · within ${formatMeters(incident.radius_m)}`),
+    p(`${incident.strength_text.split(":")[0]}: ${formatStrength(incident)}`),
+    renderIncidentNotices(incident),
+    p({ class: "handling" }, describeHandling(incident)),
+    div(
+      { class: "buttons" },
+      incident.needs_attention && renderAcknowledgeButton(incident),
+      div({ class: "push" }),
+      renderRegistrationLink(incident),
+      a({ class: "button", href }, "Details"),
+    ),
+  );
+}
+
+export function renderRegistrationLink({ incident, state, known_source, disposition }) {
+  if (state !== "active" || known_source || disposition === "threat") return null;
+  return a({ class: "button", href: `#/register/${incident}` }, "Register as known");
+}
+
+/** Warnings that change how an incident's figures must be read. */
+export function renderIncidentNotices(incident) {
+  const region = state.regions[incident.region];
+  const texts = [
+    ...incident.changes,
+    incident.violation,
+    incident.state === "signal_lost" &&
+      `Not seen since ${formatTime(incident.updated_at)}. This is the last known position`,
+    incident.state === "active" &&
+      region.verdict === "undecided" &&
+      `Not being updated. ${describeRegion(region)} (${formatEvidenceAge(region.evidence_age_s)})`,
+    incident.acceptance && incident.state !== "closed" && "An acceptance as background is recorded",
+  ];
+  const sentences = new Set(texts.filter(Boolean).map((text) => text.replace(/\.?$/, ".")));
+  return [...sentences].map((text) => p({ class: "notice warning" }, text));
+}
+
+/** Who has responded, or how long until the incident escalates. */
+export function describeHandling(incident) {
+  if (incident.attention === "escalated")
+    return strong(`Escalated: no response for ${formatAgo(incident.attention_at, "")}`);
+  if (incident.needs_attention) {
+    const dueTime = incident.attention_at + state.site.escalation_s / state.site.speed;
+    return `Not acknowledged. Escalates in ${formatDuration(dueTime - getUnixTime())}`;
+  }
+  const texts = [
+    incident.acknowledged_by && `Acknowledged by ${incident.acknowledged_by}`,
+    incident.known_source && `Registered: ${incident.known_source}`,
+  ];
+  return [
+    span({ class: "muted" }, texts.filter(Boolean).join(" · ")),
+    renderReplicationMark(...incident.records.map((record) => record.id)),
+  ];
+}

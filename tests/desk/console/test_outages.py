@@ -1,0 +1,172 @@
+"""Outages, "not yet" and the health page: nothing broken is hidden, and nothing else is faulted."""
+
+import shutil
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from playwright.sync_api import expect
+
+from gammamesh.desk.incidents import inspections
+from gammamesh.model.decision import Cause, Reason, Verdict
+from gammamesh.model.status import DetectorFault, ReplicaState
+from tests.desk.chromium import (
+    capture_pixels,
+    count_green_pixels,
+    expect_silence,
+    expect_sound,
+    open_console,
+)
+from tests.desk.console.screen import PHONE_VIEWPORT, Screen, build_alarm_source
+from tests.desk.scripted_desk import CREDENTIALS, HEALTHY, build_decision, wait_until
+
+pytestmark = pytest.mark.browser
+
+GATHERING = {"verdict": Verdict.UNDECIDED, "reason": Reason.GATHERING_EVIDENCE}
+
+
+def count_unwatched_pixels(screen):
+    red, green, blue = np.moveaxis(capture_pixels(screen.page.locator("canvas")), -1, 0)
+    return int(((red > green + 30) & (blue > green + 30)).sum())
+
+
+def set_engine_health(screen, region, **fields):
+    screen.desk.link.health[region] = replace(HEALTHY, engine=replace(HEALTHY.engine, **fields))
+
+
+@pytest.mark.parametrize("is_phone", [False, True])
+def test_outage_under_an_open_alarm_is_in_the_banner_and_sounds(screen, is_phone):
+    if is_phone:
+        screen.page.set_viewport_size(PHONE_VIEWPORT)
+    screen.publish(build_alarm_source())
+    screen.acknowledge()
+    screen.desk.link.lost_regions.add(3)
+    strip = screen.banner.locator(".strip", has_text="Region 3 unwatched")
+    expect(strip).to_be_in_viewport(ratio=1)
+    expect(screen.headline).to_contain_text("Alarm")
+    expect_sound(screen.page, "outage")
+    strip.get_by_role("button", name="Silence outage").click()
+    expect_silence(screen.page)
+    expect(strip).to_be_visible()
+    screen.desk.link.lost_regions.add(2)
+    expect(screen.banner).to_contain_text("2 regions unwatched")
+    expect_sound(screen.page, "outage")
+
+
+def test_unwatched_region_has_its_own_look_and_claims_no_coverage(screen):
+    screen.publish(region=3, **GATHERING)
+    expect(screen.get_counter("undecided")).to_have_text("1")
+    expect(screen.get_counter("covered")).to_have_text("93%")
+    assert count_unwatched_pixels(screen) < 200
+    screen.desk.link.lost_regions.add(3)
+    expect(screen.get_counter("unwatched")).to_have_text("1")
+    expect(screen.get_counter("undecided")).to_have_text("0")
+    assert 65 <= int(screen.get_counter("covered").text_content().rstrip("%")) <= 75
+    wait_until(lambda: count_unwatched_pixels(screen) > 10_000)
+    expect(screen.banner).to_contain_text("Call maintenance")
+    screen.open_view("region/3")
+    expect(screen.panel).to_contain_text("0% covered, 0% slow, 100% blind")
+
+
+def test_explained_source_does_not_hide_undecided_regions_or_their_cause(screen):
+    screen.publish(build_alarm_source())
+    screen.record_disposition("0-2", "Innocent")
+    for region, strength_cps in ((1, 4.5), (2, 6.3), (3, 5.0)):
+        screen.publish(
+            region=region, cause=Cause.RAIN, excluded_strength_cps=strength_cps, **GATHERING
+        )
+    expect(screen.headline).to_have_text("3 regions not yet decided: rain")
+    expect(screen.banner).to_contain_text("6.3 cps or more are excluded")
+    expect(screen.get_counter("undecided")).to_have_text("3")
+    screen.open_view("region/1")
+    expect(screen.panel.locator(".card").first).to_contain_text("Rain")
+    expect(screen.panel.locator(".card").first).to_contain_text("4.5 cps and stronger")
+
+
+def test_start_and_failover_call_no_maintenance_and_make_no_sound(page, desk):
+    unheard = {"reason": Reason.UNREACHABLE, "confirmed_age_s": None, "evidence_age_s": None}
+    failover = {"reason": Reason.NO_QUORUM, "confirmed_age_s": 12.0}
+    desk.link.status_changes.update({0: unheard, 1: failover})
+    one_down = (ReplicaState.LEADER, ReplicaState.DOWN, ReplicaState.FOLLOWER)
+    desk.link.health[2] = replace(HEALTHY, replica_states=one_down)
+    desk.publish(build_decision(3, 1, verdict=Verdict.UNDECIDED, reason=Reason.COVERAGE_LOST))
+    screen = Screen(page, desk)
+    expect(screen.get_counter("undecided")).to_have_text("4")
+    expect(screen.panel).to_contain_text("1 of 12 down")
+    assert "maintenance" not in page.locator("body").inner_text().lower()
+    assert page.evaluate("playingCount") == 0
+
+
+def test_health_names_the_two_dead_nodes_and_keeps_its_row_order(screen):
+    screen.open_view("health")
+    names = screen.page.locator("[data-key=Regions] tbody td:first-child")
+    expected_names = [f"Region {region}" for region in range(4)]
+    expect(names).to_have_text(expected_names)
+    screen.desk.link.status_changes[2] = {"answering_ranks": (1,)}
+    screen.desk.link.lost_regions.add(2)
+    row = screen.page.locator("[data-key=Regions] tbody tr", has_text="Region 2")
+    expect(row.locator("td > div", has_text="node-")).to_have_text(["node-6: down", "node-8: down"])
+    expect(screen.page.locator("#page .facts dd").first).to_have_text("node-6, node-8")
+    expect(names).to_have_text(expected_names)
+
+
+def test_faulty_and_silent_detectors_become_located_items_whose_findings_stay(screen, monkeypatch):
+    monkeypatch.setattr(inspections, "SILENCE_TIMEOUT_S", 0.0)
+    layout = screen.desk.plan.layouts[0]
+    silent_slot, stuck_slot = layout.list_owned_slots(0)[:2]
+    faults = ((stuck_slot, DetectorFault.STUCK),)
+    set_engine_health(screen, 0, silent_slots=(silent_slot,), detector_faults=faults)
+    screen.open_view("health")
+    fault_row = screen.page.locator("[data-key='Detector faults'] tbody td")
+    expect(fault_row).to_have_text(
+        [layout.detectors[stuck_slot].id, "Region 0", "repeats one count"]
+    )
+    card = screen.page.locator(".card.inspection", has_text="sends no readings")
+    expect(card).to_contain_text("51.90")
+    card.get_by_label("Finding").fill("Cable cut by a forklift")
+    card.get_by_role("button", name="Locate").click()
+    expect(screen.page.locator("#page")).to_be_hidden()
+    card.get_by_role("button", name="Close").click()
+    expect(card).to_have_count(0)
+    screen.open_view("history")
+    screen.page.get_by_label("Search").fill("forklift")
+    expect(screen.page.locator("#page tbody tr")).to_have_count(1)
+    expect(screen.page.locator("#page tbody tr")).to_contain_text("Cable cut by a forklift")
+
+
+def test_each_desk_links_to_the_other_and_reports_its_death(paired_screen):
+    screen, peer = paired_screen
+    with screen.page.context.expect_page() as opened:
+        screen.page.get_by_role("link", name="Other desk").click()
+    other_page = opened.value
+    expect(other_page.locator(".brand")).to_contain_text("desk 1")
+    expect(other_page.locator(".peer")).to_have_attribute("href", screen.desk.url)
+    screen.publish(build_alarm_source())
+    peer.stop()
+    expect(screen.page.locator(".peer")).to_have_text("Other desk is down")
+    expect(screen.banner.locator(".strip")).to_contain_text("Desk fault")
+    link = other_page.locator("#banner").get_by_role("link", name="Open the other desk")
+    expect(link).to_have_attribute("href", screen.desk.url)
+
+
+def test_desk_that_returns_with_an_empty_disk_does_not_erase_an_alarm(screen):
+    desk = screen.desk
+    screen.publish(build_alarm_source())
+    expect_sound(screen.page, "alarm")
+    desk.stop()
+    expect(screen.headline).to_have_text("No connection to the desk")
+    expect_sound(screen.page, "disconnected")
+    wait_until(lambda: count_green_pixels(screen.page) == 0)
+    shutil.rmtree(desk.directory)
+    desk.start().publish(*(build_decision(region, 1) for region in range(4)))
+    expect(screen.get_counter("clear")).to_have_text("3")
+    expect(screen.panel.locator(".card.undecided")).to_contain_text("Catching up")
+    expect(screen.headline).to_contain_text("Alarm")
+    expect_sound(screen.page, "alarm")
+
+
+def test_console_follows_a_desk_that_restarts_for_a_drill(page, desk):
+    open_console(page, desk.url, CREDENTIALS.viewer_token)
+    desk.options["is_drill"] = True
+    desk.restart()
+    expect(page.locator("#top-bar .exercise-mark")).to_be_visible()
