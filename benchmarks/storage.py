@@ -17,6 +17,7 @@ import typer
 from gammamesh.consensus.types import Entry, Write
 from gammamesh.model.config.storage import StorageConfig
 from gammamesh.model.reading import LogPosition
+from gammamesh.protocol.codec.packed import pack_readings
 from gammamesh.region.archive import read_archived_readings
 from gammamesh.region.ledger import Ledger
 from gammamesh.region.store import SEGMENT_ENTRY_COUNT, Checkpoint, Keyframe, RegionWrite
@@ -35,7 +36,7 @@ def generate_writes(entry_count: int, seed: int) -> list[RegionWrite]:
         readings, late = late, []
         for slot, count in enumerate(generator.poisson(means).tolist()):
             (late if generator.random() < 0.02 else readings).append((slot, index, count))
-        entry = Entry(index, 1, ledger.append(index, sorted(readings), []))
+        entry = Entry(index, 1, ledger.append_packed(index, pack_readings(sorted(readings)), []))
         write = RegionWrite(0, Write(None, None, [entry]))
         if index % SEGMENT_ENTRY_COUNT == 0:
             state, engine_state = ledger.export_state(), generator.bytes(ENGINE_STATE_BYTES)

@@ -34,7 +34,7 @@ def test_ledger_matches_a_set_of_readings(step_list):
             if is_awaited(leader, slot, time_s - age_s)
         )
         new_floors = [(slot, time_s - age_s) for slot, age_s in floor_ages.items()]
-        entry = leader.append(time_s, readings, new_floors)
+        entry = leader.append_packed(time_s, pack_readings(readings), new_floors)
         follower = Ledger.from_state(follower.export_state())
         assert follower.apply(entry) == readings
         held |= {(slot, second): count for slot, second, count in readings}
@@ -57,5 +57,5 @@ def test_entry_size_is_near_the_entropy(rate_cps, silent_count, max_bits):
     for time_s in range(300):
         counts = generator.poisson(rates)[: 100 if time_s < 50 else 100 - silent_count]
         readings = [(slot, time_s, int(count)) for slot, count in enumerate(counts)]
-        sizes.append(len(ledger.append(time_s, readings, [])))
+        sizes.append(len(ledger.append_packed(time_s, pack_readings(readings), [])))
     assert 8 * np.mean(sizes[100:]) / (100 - silent_count) < max_bits

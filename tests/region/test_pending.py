@@ -24,7 +24,7 @@ def test_each_reading_is_taken_once_until_requeued(received, committed):
     pending.add_readings(pack_readings([(*key, 30) for key in received]), ledger, NOW_S)
     assert sorted(drain(pending)) == sorted((*key, 30) for key in set(received))
     committed_readings = sorted((*key, 30) for key in committed)
-    ledger.append(NOW_S, committed_readings, [])
+    ledger.append_packed(NOW_S, pack_readings(committed_readings), [])
     pending.remove_committed(pack_readings(committed_readings))
     pending.requeue(ledger)
     assert {reading[:2] for reading in drain(pending)} == set(received) - committed

@@ -6,6 +6,7 @@ from gammamesh.consensus.types import Entry, Snapshot, Write
 from gammamesh.model.decision import BatchReference, Decision, Reason, Verdict
 from gammamesh.model.reading import LogPosition
 from gammamesh.protocol.codec.decision_codec import encode_decision
+from gammamesh.protocol.codec.packed import pack_readings
 from gammamesh.region.ledger import Ledger
 from gammamesh.region.store import Checkpoint, Keyframe, RegionWrite
 
@@ -51,7 +52,7 @@ class History:
 
     def append_entry(self, readings, time_s=None):
         self.log_index += 1
-        data = self.ledger.append(time_s or self.log_index, readings, [])
+        data = self.ledger.append_packed(time_s or self.log_index, pack_readings(readings), [])
         self.readings += readings
         self._times_s += [reading[1] for reading in readings]
         write = RegionWrite(self.region, Write(1, None, [Entry(self.log_index, 1, data)]))

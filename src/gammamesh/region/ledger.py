@@ -34,7 +34,6 @@ from gammamesh.protocol.codec.packed import (
     Integers,
     PackedReadings,
     pack_floors,
-    pack_readings,
     sort_readings,
     unpack_floors,
     unpack_readings,
@@ -141,9 +140,6 @@ class Ledger:
         if not is_fully_read(stream):
             raise ProtocolError(f"the entry of second {self.time_s} does not match the ledger")
         return readings
-
-    def append(self, time_s: int, readings: list[Reading], floors: list[Floor]) -> bytes:
-        return self.append_packed(time_s, pack_readings(readings), floors)
 
     def apply(self, data: bytes) -> list[Reading]:
         return unpack_readings(self.apply_packed(data))
