@@ -109,7 +109,7 @@ class PendingReadings:
         return self._pack(fresh)
 
     def take_backfill(self, time_s: int, limit: int) -> PackedReadings:
-        """Take up to `limit` older readings, from the slots in turn."""
+        """Take up to `limit` older readings, round-robin over the slots."""
         urgent_s = time_s - URGENT_BACKFILL_AGE_S
         taken: list[int] = []
         while self._queued_backfill and len(taken) < limit:

@@ -345,8 +345,10 @@ class DeskReporter:
                 self._send_reliably(peer, reply, Priority.REPAIR, now)
 
     def _send_decision(self, peer: int, message: Message, now: float) -> bool:
-        has_room = self._radio.get_backlog_bytes(peer, Priority.CONTROL) < MAX_PUSH_BACKLOG_BYTES
-        return has_room and self._send_reliably(peer, message, Priority.CONTROL, now)
+        has_capacity = (
+            self._radio.get_backlog_bytes(peer, Priority.CONTROL) < MAX_PUSH_BACKLOG_BYTES
+        )
+        return has_capacity and self._send_reliably(peer, message, Priority.CONTROL, now)
 
     def _send_reliably(self, peer: int, message: Message, priority: Priority, now: float) -> bool:
         payload = encode_message(message)

@@ -64,29 +64,29 @@ class SendQueue:
         """Remove and return the contents of one frame. Empty if the send window is full."""
         items = self.items
         chunks: list[Chunk] = []
-        room = MAX_FRAME_PAYLOAD_BYTES
+        free_bytes = MAX_FRAME_PAYLOAD_BYTES
         frame_priority = items[0][0]
         while items and len(chunks) < MAX_CHUNKS_PER_FRAME:
             priority, descriptor, data = items[0]
             if descriptor == UNNUMBERED and self.is_window_full(priority):
                 break
-            if len(data) <= room:
+            if len(data) <= free_bytes:
                 del items[0]
                 if descriptor == UNNUMBERED:
                     descriptor = self._number_segment(priority) | FINAL
             # Padding an urgent frame with a bulk fragment would delay it by up to a second.
             elif (
                 descriptor == UNNUMBERED
-                and room >= MIN_FRAGMENT_BYTES
+                and free_bytes >= MIN_FRAGMENT_BYTES
                 and not frame_priority < FIRST_BULK_PRIORITY <= priority
             ):
-                items[0] = (priority, UNNUMBERED, data[room:])
-                descriptor, data = self._number_segment(priority), data[:room]
+                items[0] = (priority, UNNUMBERED, data[free_bytes:])
+                descriptor, data = self._number_segment(priority), data[:free_bytes]
             else:
                 break
             chunks.append((descriptor, data))
             self.backlog_bytes[priority] -= len(data)
-            room -= len(data) + CHUNK_OVERHEAD_BYTES
+            free_bytes -= len(data) + CHUNK_OVERHEAD_BYTES
         return chunks
 
     def _number_segment(self, priority: int) -> int:

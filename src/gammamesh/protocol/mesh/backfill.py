@@ -22,7 +22,7 @@ RECENT_RESERVE = 400.0
 LINK_WINDOW = 200
 """Readings that may be requested and unanswered on one link."""
 MAX_RUN_S = 48
-MAX_BRIDGED_S = 10
+MAX_MERGED_GAP_S = 10
 """A run's header and its request cost as much as this many counts."""
 RECENT_S = 90
 MIN_TIMEOUT_S = 5.0
@@ -36,7 +36,7 @@ def select_runs(intervals: Sequence[Interval]) -> list[Interval]:
     runs: list[Interval] = []
     remaining_s = MAX_RUN_S
     for first_s, last_s in intervals:
-        if runs and first_s - runs[-1][1] <= min(MAX_BRIDGED_S, remaining_s):
+        if runs and first_s - runs[-1][1] <= min(MAX_MERGED_GAP_S, remaining_s):
             first_s, previous_last_s = runs.pop()
             remaining_s += previous_last_s + 1 - first_s
         elif len(runs) == MAX_REQUEST_COUNT or not remaining_s:
@@ -62,8 +62,8 @@ class BackfillScheduler:
 
     def __init__(self, now: float) -> None:
         self._credit = MAX_CREDIT
-        self._credited_at = self._denied_until = now
-        self._denied_s = 0
+        self._credited_at = self._deferred_until = now
+        self._deferred_s = 0
         self._slots: defaultdict[int, _SlotState] = defaultdict(_SlotState)
 
     def add_credit(self, pending_count: int, is_serving: bool, now: float) -> None:
@@ -100,21 +100,25 @@ class BackfillScheduler:
                 candidates.append((not recent_intervals, runs, slot))
         requests = {}
         for is_old, runs, slot in sorted(candidates):
-            if window <= 0 or self._credit <= 0 or (is_old and not self._may_pull(runs[0][0], now)):
+            if (
+                window <= 0
+                or self._credit <= 0
+                or (is_old and not self._is_old_request_allowed(runs[0][0], now))
+            ):
                 break
             requests[slot] = runs
             window -= self._record_request(self._slots[slot], runs, now)
         return requests
 
-    def _may_pull(self, first_s: int, now: float) -> bool:
+    def _is_old_request_allowed(self, first_s: int, now: float) -> bool:
         """Old seconds go first to the link that is furthest behind, so that slots keep pace."""
-        is_contested = now < self._denied_until
-        if is_contested and first_s > self._denied_s + MAX_RUN_S:
+        has_deferred_request = now < self._deferred_until
+        if has_deferred_request and first_s > self._deferred_s + MAX_RUN_S:
             return False
         if self._credit > RECENT_RESERVE:
             return True
-        if not is_contested or first_s < self._denied_s:
-            self._denied_s, self._denied_until = first_s, now + MAX_ACK_PERIOD_S
+        if not has_deferred_request or first_s < self._deferred_s:
+            self._deferred_s, self._deferred_until = first_s, now + MAX_ACK_PERIOD_S
         return False
 
     def _record_request(self, state: _SlotState, runs: list[Interval], now: float) -> int:

@@ -10,15 +10,15 @@ MAX_NACK_ATTEMPTS = 3
 SEQUENCE_TIMEOUT_S = 12.0
 """After a longer silence, the sequence number may have wrapped or served another parent."""
 ROSTER_PERIOD_S = 2.5
-MAX_PUNCTUAL_DELAY_S = 0.75
+MAX_TIMELY_DELAY_S = 0.75
 """Nobody waits for a link whose rounds arrive later than this after their second ends."""
 MAX_MISSED_ROUNDS = 3
 
 
 class ChildLink:
-    """`roster` holds the slots recently heard on this link, to which acknowledgements return.
+    """`active_slots` holds the slots recently heard on this link, to which acknowledgements return.
 
-    `punctual_time_code` is that of the newest round that arrived in time, and `delay_s` a
+    `timely_time_code` is that of the newest round that arrived in time, and `delay_s` a
     decaying maximum of such rounds' delays.
     """
 
@@ -29,16 +29,16 @@ class ChildLink:
         "_recent_slots",
         "_roster_rotated_at",
         "_sequence",
+        "active_slots",
         "delay_s",
         "missing_mask",
-        "punctual_time_code",
-        "roster",
+        "timely_time_code",
     )
 
     def __init__(self, now: float) -> None:
-        self.roster: set[int] = set()
+        self.active_slots: set[int] = set()
         self.delay_s = 0.0
-        self.punctual_time_code: int | None = None
+        self.timely_time_code: int | None = None
         self._recent_slots: set[int] = set()
         self._roster_rotated_at = now
         self._heard_at = self._nack_allowed_at = -math.inf
@@ -72,21 +72,21 @@ class ChildLink:
         return nack
 
     def record_round(self, time_code: int, delay_s: float) -> None:
-        if delay_s <= MAX_PUNCTUAL_DELAY_S:
-            self.punctual_time_code = time_code
+        if delay_s <= MAX_TIMELY_DELAY_S:
+            self.timely_time_code = time_code
             excess_s = self.delay_s - delay_s
             self.delay_s = delay_s + 0.9 * excess_s if excess_s > 0 else delay_s
 
     def add_slots(self, slots: list[int]) -> bool:
-        """Return whether any of `slots` is new to the roster."""
+        """Return whether any of `slots` is new to `active_slots`."""
         self._recent_slots.update(slots)
-        if self.roster.issuperset(slots):
+        if self.active_slots.issuperset(slots):
             return False
-        self.roster.update(slots)
+        self.active_slots.update(slots)
         return True
 
     def expire_slots(self, now: float) -> None:
         """Drop the slots that have been silent for a whole period. Call it before each ack."""
         if now - self._roster_rotated_at >= ROSTER_PERIOD_S:
-            self.roster, self._recent_slots = self._recent_slots, set()
+            self.active_slots, self._recent_slots = self._recent_slots, set()
             self._roster_rotated_at = now

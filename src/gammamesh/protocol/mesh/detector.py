@@ -159,7 +159,9 @@ class DetectorStation:
             transmitter.send_round(router.parent, merger.time_code, merger.close_round(now), now)
         deadline = min(merger.deadline, router.deadline, downlink.deadline, self._keepalive_at)
         if transmitter.has_work():
-            return min(deadline, transmitter.use_gap(router.parent, merger.get_free_s(now), now))
+            return min(
+                deadline, transmitter.send_queued_frame(router.parent, merger.get_free_s(now), now)
+            )
         return deadline
 
     def _receive_round(self, peer: int, sequence: int, block: Block, now: float) -> None:
@@ -194,7 +196,7 @@ class DetectorStation:
     def _receive_ack(self, peer: int, ack: Ack, size: int, now: float) -> None:
         router, downlink = self.router, self._downlink
         old_parent, renewed_at = router.parent, router.renewed_at
-        was_healthy = router.has_route(now) and router.is_serving
+        had_serving_route = router.has_route(now) and router.is_serving
         is_renewal = router.handle_ack(peer, ack, now)
         if is_renewal:
             delay_s = (size + FRAME_OVERHEAD_BYTES) / self.radio.bytes_per_s + PROPAGATION_DELAY_S
@@ -204,7 +206,7 @@ class DetectorStation:
             self.recorder.observe_beacon(downlink.beacon_offset_s, now)
             if peer != old_parent:
                 self._transmitter.history.clear_messages()
-                if not was_healthy:
+                if not had_serving_route:
                     self._transmitter.resend_rounds(renewed_at - COMMIT_DELAY_S)
             if self._keepalive_at == INFINITY:
                 self._keepalive_at = now

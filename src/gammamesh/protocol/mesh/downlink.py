@@ -81,7 +81,7 @@ class Downlink:
             return
         requested = {slot for slot, slot_ack in self._slot_acks.items() if slot_ack.requests}
         for peer, child in self.children.items():
-            if not requested.isdisjoint(child.roster):
+            if not requested.isdisjoint(child.active_slots):
                 self.due_peers[peer] = None
 
     def schedule_children(self, now: float) -> None:
@@ -89,9 +89,9 @@ class Downlink:
         slot_count = 0
         for peer, child in list(self.children.items()):
             child.expire_slots(now)
-            if child.roster:
+            if child.active_slots:
                 self.due_peers[peer] = None
-                slot_count += len(child.roster)
+                slot_count += len(child.active_slots)
             else:
                 del self.children[peer]
         self._is_busy = (
@@ -114,7 +114,7 @@ class Downlink:
         router = self._router
         peer = next(iter(self.due_peers))
         child = self.children.get(peer)
-        slots = sorted(child.roster & self._slot_acks.keys()) if child else []
+        slots = sorted(child.active_slots & self._slot_acks.keys()) if child else []
         messages = encode_ack(
             Ack(
                 round((now + self.beacon_offset_s) * TICKS_PER_S),

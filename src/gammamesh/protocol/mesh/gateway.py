@@ -43,7 +43,7 @@ from gammamesh.protocol.mesh.router import MAX_ACK_PERIOD_S
 PERIOD_STEP_S = 0.04
 """Each link has its own period, so that each is regularly the one with the newest epoch."""
 MIN_ACK_INTERVAL_S = 0.4
-MAX_ROUTINE_ACK_COUNT = 16
+MAX_PERIODIC_ACK_COUNT = 16
 MAX_BLOCK_AGE_S = 600
 HOP_RECOVERY_S = 4
 """Newer holes are left to the hops' own recovery."""
@@ -71,7 +71,7 @@ class Uplink(NamedTuple):
 
 
 class _RootLink(ChildLink):
-    __slots__ = ("ack_due_at", "acked_at", "acked_slots", "is_solicited", "period_s", "turn")
+    __slots__ = ("ack_count", "ack_due_at", "acked_at", "acked_slots", "is_solicited", "period_s")
 
     def __init__(self, period_s: float, now: float) -> None:
         super().__init__(now)
@@ -80,7 +80,7 @@ class _RootLink(ChildLink):
         self.acked_at = -math.inf
         self.acked_slots: set[int] = set()
         self.is_solicited = False
-        self.turn = 0
+        self.ack_count = 0
 
 
 class MeshGateway:
@@ -159,9 +159,9 @@ class MeshGateway:
         return self._deadline
 
     def is_second_complete(self, time_s: int) -> bool:
-        """Return whether every live, punctual link has reported the second `time_s`."""
+        """Return whether every live, timely link has reported the second `time_s`."""
         for link in self._links.values():
-            time_code = link.punctual_time_code
+            time_code = link.timely_time_code
             if (
                 time_code is not None
                 and 0 < time_s - time_code & TIME_CODE_MASK <= MAX_MISSED_ROUNDS
@@ -240,8 +240,8 @@ class MeshGateway:
             link.ack_due_at = now + MIN_ACK_INTERVAL_S
             return
         link.expire_slots(now)
-        link.ack_due_at = now + link.period_s if link.roster else math.inf
-        if not link.roster and not link.is_solicited:
+        link.ack_due_at = now + link.period_s if link.active_slots else math.inf
+        if not link.active_slots and not link.is_solicited:
             link.acked_slots = set()
             return
         link.acked_at, link.is_solicited = now, False
@@ -253,8 +253,8 @@ class MeshGateway:
             self._radio.send(peer, message, Priority.FRESH, now)
 
     def _list_slot_acks(self, link: _RootLink, time_s: int, now: float) -> list[SlotAck]:
-        """In a large tree, the slots that are neither new nor asked for anything take turns."""
-        slots = link.roster & self._own_slots
+        """In a large tree, known slots without a request are acknowledged round-robin."""
+        slots = link.active_slots & self._own_slots
         new_slots, link.acked_slots = slots - link.acked_slots, slots
         slot_acks = []
         missing: dict[int, list[Interval]] = {}
@@ -264,14 +264,14 @@ class MeshGateway:
             if holes:
                 missing[slot] = subtract_intervals(holes, [(time_s - HOP_RECOVERY_S, MAX_TIME_S)])
         requests = self._backfill.plan_requests(missing, time_s, now) if missing else {}
-        turn_count = math.ceil(len(slots) / MAX_ROUTINE_ACK_COUNT)
-        if turn_count <= 1 and not requests:
+        group_count = math.ceil(len(slots) / MAX_PERIODIC_ACK_COUNT)
+        if group_count <= 1 and not requests:
             return slot_acks
-        link.turn += 1
+        link.ack_count += 1
         return [
             slot_ack._replace(requests=requests.get(slot_ack.slot, ()))
             for index, slot_ack in enumerate(slot_acks)
-            if index // MAX_ROUTINE_ACK_COUNT == link.turn % turn_count
+            if index // MAX_PERIODIC_ACK_COUNT == link.ack_count % group_count
             or slot_ack.slot in requests
             or slot_ack.slot in new_slots
         ]

@@ -10,7 +10,7 @@ MAX_ROUND_LATENESS_S = 0.5
 
 
 class RoundMerger:
-    """A round opens with the relay's own reading, and is due once each punctual child's is in.
+    """A round opens with the relay's own reading, and is due once each timely child's is in.
 
     A lost frame holds it back only until that child's usual delay has passed. `deadline` is when
     to call `close_round`; it is inf between rounds. `readings` maps slots to counts.
@@ -51,8 +51,8 @@ class RoundMerger:
         self._awaited = [
             child
             for child in children.values()
-            if child.punctual_time_code is not None
-            and 0 < time_code - child.punctual_time_code & TIME_CODE_MASK <= MAX_MISSED_ROUNDS
+            if child.timely_time_code is not None
+            and 0 < time_code - child.timely_time_code & TIME_CODE_MASK <= MAX_MISSED_ROUNDS
         ]
         self._update_deadline()
 

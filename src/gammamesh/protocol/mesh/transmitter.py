@@ -25,7 +25,7 @@ fill half of its budget could never send an acknowledgement."""
 
 
 class Transmitter:
-    """Callers add to the public queues, and call `use_gap` while `has_work` is true."""
+    """Callers add to the public queues, and call `send_queued_frame` while `has_work` is true."""
 
     __slots__ = (
         "_downlink",
@@ -88,7 +88,7 @@ class Transmitter:
                 self.late.add_second(time_code, readings)
         self._rounds.clear()
 
-    def use_gap(self, parent: int, free_s: float, now: float) -> float:
+    def send_queued_frame(self, parent: int, free_s: float, now: float) -> float:
         """Send one frame if it takes at most `free_s`. Return when to call again.
 
         That is inf if nothing fits before the next round.
