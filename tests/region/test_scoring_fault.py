@@ -9,7 +9,8 @@ from gammamesh.evaluation.simulation.measurements import (
     is_acknowledged_through,
     start_cluster,
 )
-from gammamesh.model.decision import Cause, Reason, Verdict
+from gammamesh.model.decision import BatchReference, Cause, Reason, Verdict
+from gammamesh.model.status import EngineHealth
 from gammamesh.region.scoring import MAX_REPLAY_SEGMENT_COUNT
 from gammamesh.region.state import AppliedState
 from gammamesh.simulator.ground_truth.scenario import SourceTruth
@@ -160,10 +161,16 @@ def test_open_incidents_stay_listed_through_a_fault(cluster, monkeypatch):
         assert [source.incident for source in decision.sources] == [incident]
 
 
-def test_a_decision_that_cannot_be_encoded_is_a_fault(cluster, monkeypatch):
+@pytest.mark.parametrize("value", ["sequence", "slot", "health"])
+def test_a_value_that_the_codecs_refuse_is_a_fault(cluster, monkeypatch, value):
     last = cluster.checker.regions[0].decisions[-1]
-    monkeypatch.setattr(RegionMonitor, "advance", lambda *_: [replace(last, sequence=-1)])
-    assert cluster.run_until(lambda: get_status(cluster).reason is Reason.SCORING_FAULT, 10)
+    method_name, result = {
+        "sequence": ("advance", [replace(last, sequence=-1)]),
+        "slot": ("advance", [replace(last, batches=(BatchReference(-1, 0, 0),))]),
+        "health": ("get_health", EngineHealth(detector_faults=((0, "unknown"),))),
+    }[value]
+    monkeypatch.setattr(RegionMonitor, method_name, lambda *_: result)
+    assert cluster.run_until(lambda: get_status(cluster).reason is Reason.SCORING_FAULT, 20)
 
 
 def test_a_followers_fault_leaves_the_region_clear(cluster, monkeypatch):

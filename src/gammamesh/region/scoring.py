@@ -22,8 +22,9 @@ from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.decision import Acceptance, Decision, Reason, Source, Verdict
 from gammamesh.model.reading import MAX_FUTURE_S, Reading
 from gammamesh.model.site import RegionLayout
-from gammamesh.model.status import EngineHealth
+from gammamesh.model.status import EngineHealth, RegionHealth
 from gammamesh.protocol.codec.decision_codec import decode_decision, encode_decision
+from gammamesh.protocol.codec.health_codec import encode_health
 from gammamesh.protocol.codec.packed import (
     TIME_BITS,
     TIME_MASK,
@@ -157,7 +158,9 @@ class Scorer:
     def get_health(self) -> EngineHealth:
         if monitor := self._get_current_monitor():
             with self._catch_fault("health"):
-                return monitor.get_health()
+                health = monitor.get_health()
+                encode_health(RegionHealth(engine=health))  # An invalid value raises here.
+                return health
         return EngineHealth(calibration_fraction=1.0 if self._checkpoint.state else 0.0)
 
     def add_halo_readings(self, readings: PackedReadings) -> None:
@@ -386,8 +389,8 @@ class Scorer:
             self._adopt_next(monitor)
 
     def _record_adopted(self, decisions: list[Decision]) -> None:
-        for decision in decisions:
-            encode_decision(decision)  # A value that the log cannot hold is the engine's fault.
+        for decision in decisions:  # A value that the log cannot hold is the engine's fault.
+            decode_decision(encode_decision(decision), decision.region)
         self._decisions += decisions
         self._adopted_count = len(self._decisions)
 
