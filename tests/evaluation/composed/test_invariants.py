@@ -11,7 +11,7 @@ from gammamesh.evaluation.composed.runner import Trace
 from gammamesh.evaluation.composed.timeline import Timeline
 from gammamesh.model.decision import Decision, Reason, Source, Verdict
 from gammamesh.simulator.composed.composer import FOREVER_S, Composer
-from gammamesh.simulator.composed.events import Backlog, Emitter, Failover, Outage
+from gammamesh.simulator.composed.events import Backlog, Emitter, Failover, Outage, Shower
 from gammamesh.simulator.composed.sites import SiteLayout
 
 CLEAR, UNDECIDED = Verdict.CLEAR, Verdict.UNDECIDED
@@ -221,3 +221,13 @@ def test_missed_source_has_infinite_delay():
     findings = run_check(measurements.measure_delays, timeline)
     assert findings.samples == {"delay (s): dry": [30, None]}
     assert findings.tallies["alarm within 90 s: dry"] == (1, 2)
+
+
+def test_dry_time_omits_startup_rain_and_sources():
+    events = [Shower(first_s=4000, end_s=5000, peak_rise=0.3), replace(EMITTER, first_s=17_000)]
+    log = [(2000, CLEAR), (4000, UNDECIDED), (16_000, CLEAR), (17_020, ALARM)]
+    timeline = build_timeline(events, log, end_s=18_000)
+    dry_s = (4000 - 2700) + (17_000 - 15_800)
+    # The other three regions never read clear.
+    expected = {"dry time not clear": (200 + 3 * dry_s, 4 * dry_s)}
+    assert run_check(measurements.measure_dry_clear_time, timeline).tallies == expected

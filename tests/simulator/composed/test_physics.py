@@ -4,11 +4,13 @@ import dataclasses
 
 import numpy as np
 import pytest
+from scipy import stats
 
 from gammamesh.simulator.composed.composer import Composer
 from gammamesh.simulator.composed.counters import ReportedCounts
 from gammamesh.simulator.composed.events import FaultKind, Shower
 from gammamesh.simulator.composed.physics import RandomPhysics
+from gammamesh.simulator.composed.poisson import draw_poisson
 from gammamesh.simulator.composed.sites import SiteLayout, measure_water_distances
 
 
@@ -103,3 +105,12 @@ def test_regions_declare_sizes_masts_and_a_city_budget(seed):
             assert spec.efficiency == (
                 1 if site.efficiency is None else site.efficiency[spec.index]
             )
+
+
+@pytest.mark.parametrize("rate", [0, 0.12, 3.7, 30, 30.124, 127.99, 128, 5000.5])
+def test_sampler_follows_the_poisson_distribution_into_its_tails(rate):
+    counts = draw_poisson(np.random.default_rng(0), np.full(2_000_000, float(rate)))
+    for quantile in (1e-4, 0.01, 0.5, 0.99, 1 - 1e-4):
+        limit = stats.poisson.ppf(quantile, rate)
+        low, high = stats.binom.interval(0.9999, len(counts), stats.poisson.cdf(limit, rate))
+        assert low <= (counts <= limit).sum() <= high

@@ -50,7 +50,10 @@ CAMPAIGNS = {
         scenarios.compose_removals, (invariants.check_stale_alarms, measurements.measure_removals)
     ),
     "standing": Campaign(scenarios.compose_standing_sources, (invariants.check_standing_sources,)),
-    "false-alarm": Campaign(scenarios.compose_quiet_week, (invariants.check_false_alarms,)),
+    "false-alarm": Campaign(
+        scenarios.compose_quiet_week,
+        (invariants.check_false_alarms, measurements.measure_dry_clear_time),
+    ),
     "stacks": Campaign(scenarios.compose_yard, (invariants.check_stack_departures,)),
     "dry": Campaign(
         scenarios.compose_dry_sources,

@@ -2,6 +2,8 @@
 
 import math
 
+import numpy as np
+
 from gammamesh.evaluation.composed.results import Findings
 from gammamesh.evaluation.composed.timeline import (
     MIN_MATCH_DISTANCE_M,
@@ -14,6 +16,8 @@ from gammamesh.simulator.composed.scenarios import READY_S
 
 ALARM_DEADLINE_S = 90
 RAIN_TAIL_S = 3600
+DRYING_S = 3 * 3600
+"""A shower's rise has decayed to a few percent of its peak after this long."""
 
 
 def measure_delays(timeline: Timeline, findings: Findings) -> None:
@@ -37,8 +41,14 @@ def measure_delays(timeline: Timeline, findings: Findings) -> None:
 
 
 def measure_dry_clear_time(timeline: Timeline, findings: Findings) -> None:
-    """Measure the time without `clear` from the end of startup until the first source."""
-    is_clear = timeline.is_clear[:, READY_S : timeline.emitters[0].first_s]
+    """Measure the dry time without `clear`, from the end of startup until the first source."""
+    is_dry = np.ones(timeline.scenario.end_s, bool)
+    is_dry[:READY_S] = False
+    for emitter in timeline.emitters:
+        is_dry[emitter.first_s :] = False
+    for shower in timeline.scenario.list_events(Shower):
+        is_dry[shower.first_s : shower.end_s + DRYING_S] = False
+    is_clear = timeline.is_clear[:, is_dry]
     findings.add_tally("dry time not clear", (~is_clear).sum(), is_clear.size)
 
 

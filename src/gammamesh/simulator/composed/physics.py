@@ -15,6 +15,7 @@ from gammamesh.simulator.composed.events import (
     Shower,
 )
 from gammamesh.simulator.composed.fields import draw_factors, draw_field, draw_log_uniform
+from gammamesh.simulator.composed.poisson import draw_poisson
 from gammamesh.simulator.composed.rain import RainClimate, RainDeposit
 from gammamesh.simulator.composed.sites import measure_water_distances
 
@@ -117,7 +118,7 @@ class RandomPhysics:
         rates_cps = self.compute_rates(first_s, end_s)
         self._add_vehicles(rates_cps)
         rates_cps /= 1 + self._dead_time_s * rates_cps
-        return self._generator.poisson(rates_cps).astype(np.int32)
+        return draw_poisson(self._generator, rates_cps)
 
     def compute_rates(self, first_s: int, end_s: int) -> Floats:
         """Return the mean cps [seconds, detectors] without vehicles and dead time."""
