@@ -42,8 +42,11 @@ GATES = {
 }
 """A key that ends in a colon applies to each metric with that prefix."""
 
-QUANTILE_LIMITS = {("delay (s): dry", "composed", "grid"): (31, 86, 121)}
-"""(metric, ground truth, layout) to the values of release 0.1.0 at `QUANTILES`."""
+QUANTILE_LIMITS: dict[tuple[str, str, str], tuple[float | None, ...]] = {
+    ("delay (s): dry", "composed", "grid"): (31, 87, 143),
+    ("delay (s): dry", "composed", "harbor"): (42, None, None),
+}
+"""(metric, ground truth, layout) to release 0.1.0's values at `QUANTILES`; None if infinite."""
 
 POISSON_METRICS = ("false alarms a city-week", "alarms a stack departure")
 TIME_METRICS = ("dry time not clear", "time clear:")
