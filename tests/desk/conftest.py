@@ -1,10 +1,12 @@
 import itertools
 import shutil
+import threading
 
 import pytest
 
 from tests.desk.scripted_desk import ScriptedDesk, build_plan, start_clock, wait_until
 from tests.desk.virtual_desk import VirtualClock, VirtualDesk
+from tests.desk.webhook_receiver import WebhookReceiver
 
 
 @pytest.fixture
@@ -69,3 +71,11 @@ def clock(monkeypatch) -> VirtualClock:
 @pytest.fixture
 def virtual_desk(clock) -> VirtualDesk:
     return VirtualDesk(clock)
+
+
+@pytest.fixture
+def receiver():
+    with WebhookReceiver() as server:
+        threading.Thread(target=server.serve_forever, args=(0.05,)).start()
+        yield server
+        server.shutdown()

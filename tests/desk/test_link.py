@@ -199,6 +199,13 @@ def test_clear_expires_within_10_s_and_returns(cluster, reason):
     assert cluster.get_status().verdict is Verdict.CLEAR
 
 
+def test_status_without_a_quorum_names_the_replicas_that_answer(cluster):
+    cluster.has_quorum = False
+    cluster.cut_links(0, 2)
+    cluster.run_for(10)
+    assert {status.answering_ranks for status in cluster.sample_statuses(20)} == {(1,)}
+
+
 def test_followers_confirm_while_the_desk_cannot_reach_the_leader(cluster):
     cluster.cut_links(0)
     statuses = cluster.sample_statuses(60)

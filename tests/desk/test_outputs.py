@@ -4,17 +4,17 @@ import base64
 import csv
 import hashlib
 import hmac
-import http.server
 import io
-import json
 import re
-import threading
+import time
+from datetime import datetime
 from pathlib import Path
 
 import pytest
 from lxml import etree
 from prometheus_client.parser import text_string_to_metric_families
 
+from gammamesh.desk.site_map import Outline
 from gammamesh.model.config import Config
 from gammamesh.model.config.desk import DeskConfig
 from tests.desk.scripted_desk import (
@@ -29,35 +29,6 @@ REPOSITORY = Path(__file__).parents[2]
 CAP_SCHEMA_PATH = REPOSITORY.parent / "shared" / "data" / "CAP-v1.2.xsd"
 ALARM = build_decision(0, 1, build_source("0-1", x_m=0.0, y_m=0.0))
 MARKUP = '</description><b a="1">&amp; ]]>'
-
-
-class WebhookHandler(http.server.BaseHTTPRequestHandler):
-    def do_POST(self):
-        body = self.rfile.read(int(self.headers["Content-Length"]))
-        status_code = self.server.choose_status(json.loads(body))
-        self.server.requests.append((status_code, self.headers, body))
-        self.send_response(status_code)
-        self.end_headers()
-
-
-class WebhookReceiver(http.server.HTTPServer):
-    def __init__(self):
-        super().__init__(("127.0.0.1", 0), WebhookHandler)
-        self.url = f"http://127.0.0.1:{self.server_port}/hook"
-        self.requests = []
-        self.choose_status = lambda payload: 204
-
-    def list_events(self):
-        payloads = [json.loads(body) for status, _, body in self.requests if status == 204]
-        return [(payload["incident"]["incident"], payload["event"]) for payload in payloads]
-
-
-@pytest.fixture
-def receiver():
-    with WebhookReceiver() as server:
-        threading.Thread(target=server.serve_forever, args=(0.05,)).start()
-        yield server
-        server.shutdown()
 
 
 def test_webhook_is_signed_and_retried_across_a_restart(create_desk, receiver):
@@ -146,6 +117,18 @@ def test_cap_messages_are_valid_against_the_schema(create_desk, plan):
     schema = etree.XMLSchema(file=str(CAP_SCHEMA_PATH))
     messages = collect_cap_messages(create_desk(plan=plan).start())
     assert [schema.validate(message) for message in messages] == [True] * 4
+
+
+def test_cap_names_the_place_expires_and_has_plain_decimals_near_greenwich(create_desk):
+    plan = build_plan(crs="+proj=tmerc +lat_0=51.5 +lon_0=0 +datum=WGS84 +units=m")
+    dock = Outline("pier", "Dock\x01 <1>", True, [[(-9, -9), (9, -9), (9, 9), (-9, 9), (-9, -9)]])
+    desk = create_desk(plan=plan, outlines=[dock]).start()
+    desk.publish(build_decision(0, 1, build_source("0-1", x_m=-2.0, y_m=0.0)))
+    find_text = etree.fromstring(desk.http.get("/api/incidents/0-1/cap").content).findtext
+    assert find_text(".//{*}circle") == "51.5,-0.0000288 0.0140"
+    assert all("Dock <1>" in find_text(f".//{{*}}{tag}") for tag in ("headline", "areaDesc"))
+    expires_at = datetime.fromisoformat(find_text(".//{*}expires")).timestamp()
+    assert expires_at - time.time() == pytest.approx(24 * 3600, abs=600)
 
 
 def test_geojson_is_longitude_first_and_has_no_geometry_without_a_crs(create_desk):

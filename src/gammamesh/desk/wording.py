@@ -31,6 +31,7 @@ REASON_TEXTS = {
     Reason.NO_QUORUM: "A majority of the fusion nodes is down or cut off",
     Reason.UNREACHABLE: "No fusion node answers this desk",
     Reason.CATCHING_UP: "Catching up with the decision log",
+    Reason.SCORING_FAULT: "The detection engine has failed",
     Reason.UNVERIFIED: "The counts cannot exclude a source at a marked position",
     Reason.BACKGROUND_ACCEPTED: "An operator accepted a position as background",
     Reason.ACCEPTANCE_REVOKED: "An operator revoked an accepted background",

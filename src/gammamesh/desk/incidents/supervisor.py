@@ -155,13 +155,13 @@ class IncidentSupervisor:
 
     def _is_closed_history(self, entry: Entry) -> bool:
         """Return true if another desk, or this one before a migration, has announced its end."""
-        previous = self._outbox.find_latest_notice(entry.incident.incident)
-        is_unannounced = previous is None and self._is_history(entry)
-        is_migrated = previous is not None and previous.summary is None
-        is_recent = any(self._is_recent(item.created_at) for item in entry.incident.records)
-        return (
-            entry.incident.state == "closed" and (is_unannounced or is_migrated) and not is_recent
-        )
+        incident = entry.incident
+        if incident.state != "closed":
+            return False
+        if (previous := self._outbox.find_latest_notice(incident.incident)) is not None:
+            return previous.summary is None
+        is_answered_now = any(self._is_recent(item.created_at) for item in incident.records)
+        return self._is_history(entry) and not is_answered_now
 
     def _is_history(self, entry: Entry) -> bool:
         return not self._is_recent(self._clock.convert_site_time(entry.incident.last_s))

@@ -1,0 +1,65 @@
+"""Inspection items for quarantined, faulty and silent detectors."""
+
+import pytest
+from msgspec.structs import replace
+
+from gammamesh.desk.incidents.inspections import InspectionBoard
+from gammamesh.model.status import DetectorFault, EngineHealth
+from tests.desk.scripted_desk import HEALTHY, wait_until
+from tests.desk.virtual_desk import PLACES, run_coroutine
+
+PATH = "/api/inspections"
+
+
+def set_health(desk, **fields):
+    desk.link.health[1] = replace(HEALTHY, engine=replace(HEALTHY.engine, **fields))
+
+
+@pytest.fixture(autouse=True)
+def shorten_interval(monkeypatch):
+    monkeypatch.setattr("gammamesh.desk.service.INSPECTION_INTERVAL_S", 0.02)
+
+
+def test_quarantine_opens_one_item_per_episode_and_its_finding_stays_searchable(desk):
+    set_health(desk, quarantined_slots=(7,))
+    (item,) = wait_until(lambda: desk.get_json(PATH))
+    detector = desk.plan.layouts[1].detectors[7]
+    assert (item["detector"], item["x_m"]) == (detector.id, detector.x_m)
+    desk.restart()
+    assert desk.get_json("/api/handover")["inspections"] == [item]
+    for text in ("Loose cable", ""):
+        desk.post_action(f"{PATH}/{item['id']}/close", text=text)
+    assert desk.get_json(PATH) == []
+    wait_until(lambda: desk.desk.log.by_kind["inspection_rearmed"])
+    assert len(desk.get_json("/api/records")["records"]) == 3
+    set_health(desk, quarantined_slots=(7,))
+    (next_item,) = wait_until(lambda: desk.get_json(PATH))
+    assert next_item["id"] != item["id"]
+    (closed,) = desk.get_json(PATH, all=True, q="cable")
+    assert (closed["finding"], closed["closed_by"]) == ("Loose cable", "Operator 1")
+
+
+def test_items_and_health_name_each_fault(desk):
+    faults = ((7, DetectorFault.RUNNING_TOTAL), (8, DetectorFault.CORRUPT_READINGS))
+    set_health(desk, quarantined_slots=(7,), detector_faults=faults)
+    items = {item["cause"]: item for item in wait_until(lambda: desk.get_json(PATH))}
+    assert "running total" in items["quarantined"]["description"]
+    assert "impossible readings" in items["fault"]["description"]
+    listed = desk.get_json("/api/regions/1/health")["detector_faults"]
+    assert [item["fault"] for item in listed] == ["running_total", "corrupt_readings"]
+
+
+def test_silent_detector_is_a_located_item_from_a_minute_on_until_it_returns(virtual_desk):
+    def list_items(now, *slots):
+        run_coroutine(board.observe_health(1, EngineHealth(silent_slots=slots), now))
+        return [(item.cause, item.x_m, item.y_m) for item in board.list_items()]
+
+    board = InspectionBoard(PLACES, virtual_desk.log)
+    detector = PLACES.geography.layouts[1].detectors[7]
+    assert list_items(0, 7, 8) == list_items(59, 7) == []
+    assert list_items(60, 7, 8) == [("silent", detector.x_m, detector.y_m)]
+    board = InspectionBoard(PLACES, virtual_desk.log)
+    assert len(list_items(61, 7)) == 1
+    assert list_items(70) == list_items(80, 7) == []
+    assert board.list_items(include_closed=True)[0].finding == "It sends readings again."
+    assert len(list_items(140, 7)) == 1

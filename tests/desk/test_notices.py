@@ -1,0 +1,128 @@
+"""Which notices a receiver keeps if it drops repeated keys."""
+
+from xml.etree import ElementTree
+
+from msgspec.structs import replace
+
+from gammamesh.desk.outputs.cap import RENEWAL_INTERVAL_S
+from gammamesh.model.config import Config
+from gammamesh.model.config.desk import DeskConfig
+from tests.desk.scripted_desk import build_decision, build_plan, build_source, wait_until
+from tests.desk.virtual_desk import CONFIG, VirtualDesk, build_estimate
+
+
+def deliver_all(receiver, *desks):
+    for desk in desks:
+        desk.update()
+        desk.deliver_notices(receiver)
+    return [payload["event"] for payload in receiver.values()]
+
+
+def test_receiver_ends_on_the_threat_after_two_cut_off_desks_merge(create_desk, receiver):
+    def wait_for_delivery(desk, disposition):
+        wait_until(lambda: desk.get_json("/api/incidents/0-1")["disposition"] == disposition)
+        desk.http.get("/api/incidents/0-1/cap").raise_for_status()
+        wait_until(lambda: not desk.desk.outbox.pending_keys)
+
+    config = Config(desk=DeskConfig(webhook_url=receiver.url, escalation_s=1e6))
+    desks = [create_desk(config=config, plan=build_plan(desk_index=i)).start() for i in range(2)]
+    for desk, disposition in zip(desks, ("threat", "false"), strict=True):
+        desk.publish(build_decision(0, 1, build_source("0-1")))
+        wait_for_delivery(desk, None)
+        desk.post_action("/api/incidents/0-1/disposition", disposition=disposition)
+        wait_for_delivery(desk, disposition)
+    assert [payload["text"][:6] for payload in receiver.list_kept_payloads()] == [
+        "Alarm:",
+        "Threat",
+        "All cl",
+    ]
+    for desk, other in (desks, desks[::-1]):
+        desk.options["peer_urls"] = (other.url,)
+        desk.restart()
+        wait_for_delivery(desk, "threat")
+    payloads = receiver.list_kept_payloads()
+    assert payloads[-1]["text"].startswith("Threat: ")
+    names = set()
+    for find_text in (ElementTree.fromstring(payload["cap"]).findtext for payload in payloads):
+        assert set(find_text("{*}references", "").split()) <= names
+        names.add(",".join(find_text("{*}" + tag) for tag in ("sender", "identifier", "sent")))
+
+
+def test_healthy_desks_page_once_for_each_change_even_after_they_diverged(clock):
+    def publish(*sources, after_s=10):
+        clock.time_s += after_s
+        for desk in desks:
+            desk.publish(0, *(build_estimate("a", clock.time_s, cps) for cps in sources))
+        return deliver_all(receiver, *desks)
+
+    desks, receiver = [VirtualDesk(clock, index) for index in range(2)], {}
+    assert publish(4.0) == publish(4.4) == ["opened"]
+    desks[0].report(strength_cps=20.0)
+    deliver_all(receiver, desks[0])
+    desks[1].report(strength_cps=20.0, after_s=0)
+    assert publish(90.0) == ["opened", "updated", "updated"]
+    assert publish(90.0, after_s=60)[3:] == ["escalated"]
+    publish()
+    clock.time_s += 10
+    deliver_all(receiver, *desks)
+    desks[0].respond("a", "resolved")
+    desks[1].copy_records(desks[0])
+    assert deliver_all(receiver, *desks)[4:] == ["signal_lost", "disposition"]
+
+
+def test_lagging_desks_late_all_clear_is_corrected(clock):
+    first, second, receiver = VirtualDesk(clock, 0), VirtualDesk(clock, 1), {}
+    first.report()
+    second.report(after_s=0)
+    deliver_all(receiver, first, second)
+    first.report(strength_cps=2000.0)
+    deliver_all(receiver, first)
+    second.respond("a", "false")
+    deliver_all(receiver, second)
+    second.report(after_s=0, strength_cps=2000.0)
+    deliver_all(receiver, second)
+    assert list(receiver.values())[-1]["text"].startswith("Alarm: ")
+
+
+def test_better_estimate_at_a_border_is_sent_as_a_correction(virtual_desk, clock):
+    receiver = {}
+    virtual_desk.report(region=1, x_m=456.0, strength_cps=81.0, first_s=clock.time_s + 5)
+    deliver_all(receiver, virtual_desk)
+    virtual_desk.report(after_s=0, x_m=380.0, strength_cps=2000.0, statistic=9e4)
+    assert deliver_all(receiver, virtual_desk) == ["opened", "updated"]
+    assert "<value>2000.0</value>" in list(receiver.values())[-1]["cap"]
+
+
+def test_event_filter_drops_neither_a_new_alarm_nor_the_end_of_an_all_clear(clock):
+    for events, expected in (
+        (("opened",), ["opened", "updated"]),
+        (("disposition",), ["disposition", "updated"]),
+    ):
+        desk, receiver = VirtualDesk(clock, config=replace(CONFIG, webhook_events=events)), {}
+        desk.report()
+        desk.update()
+        desk.respond("a", "false")
+        desk.update()
+        desk.report(strength_cps=3100.0)
+        assert deliver_all(receiver, desk) == expected
+
+
+def test_standing_threat_is_renewed_before_its_message_expires(virtual_desk, clock):
+    receiver = {}
+    virtual_desk.report()
+    virtual_desk.respond("a", "threat")
+    deliver_all(receiver, virtual_desk)
+    for count in (1, 2):
+        clock.time_s += RENEWAL_INTERVAL_S
+        assert deliver_all(receiver, virtual_desk)[2:] == ["updated"] * count
+
+
+def test_desk_that_refills_an_empty_disk_does_not_page_about_closed_history(clock):
+    first, second, receiver = VirtualDesk(clock, 0), VirtualDesk(clock, 1), {}
+    first.report()
+    first.respond("a", "false")
+    second.copy_records(first)
+    second.report(after_s=0)
+    second.drop_all()
+    clock.time_s += 3600
+    assert deliver_all(receiver, second) == []

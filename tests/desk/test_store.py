@@ -1,0 +1,117 @@
+"""The desk's file: a full disk, and the migration from release 0.1.0."""
+
+import contextlib
+import lzma
+import sqlite3
+from pathlib import Path
+
+import pytest
+
+from gammamesh.desk.mirror.decision_mirror import RECENT_DECISION_COUNT
+from gammamesh.desk.mirror.store import FILE_NAME
+from gammamesh.model.config import Config
+from gammamesh.model.config.desk import DeskConfig
+from gammamesh.runtime.clock import SiteClock
+from tests.desk.scripted_desk import build_decision, build_source, wait_until
+
+RELEASED_PATH = Path(__file__).parent / "data" / "desk-0.1.0.sqlite.xz"
+
+
+@contextlib.contextmanager
+def fill_disk(desk):
+    """SQLite reports a file at its page limit as it does a full disk."""
+    store = desk.desk.store
+
+    def execute(script):
+        store._write_executor.submit(store._file.writer.executescript, script).result()
+
+    execute("PRAGMA max_page_count = 1")
+    yield
+    execute("PRAGMA max_page_count = 1000000")
+
+
+def test_full_disk_hides_no_alarm_and_loses_nothing(create_desk, receiver):
+    config = Config(desk=DeskConfig(webhook_url=receiver.url, escalation_s=1e6))
+    desk = create_desk(config=config).start()
+    desk.publish(build_decision(0, 1))
+    count = 20 * RECENT_DECISION_COUNT
+    with fill_disk(desk):
+        desk.publish(*(build_decision(0, sequence) for sequence in range(2, count)))
+        desk.publish(build_decision(0, count, build_source("0-1")))
+        attention = desk.get_json("/api/overview")["attention"]
+        assert attention["sound"] == "alarm"
+        assert "disk is full" in attention["conditions"][1]["detail"]
+        assert desk.get_json("/api/regions/0")["verdict"] == "alarm"
+        decisions = desk.get_json("/api/regions/0/decisions")
+        assert [item["sequence"] for item in decisions] == list(range(1, count + 1))
+        assert wait_until(receiver.list_events) == [("0-1", "opened")]
+        response = desk.http.post("/api/incidents/0-1/acknowledge", json={"operator": "Operator 1"})
+        assert (response.status_code, desk.get_json("/api/incidents/0-1")["attention"]) == (
+            202,
+            "acknowledged",
+        )
+        wait_until(lambda: not desk.desk.outbox.pending_keys)
+    wait_until(lambda: desk.get_json("/api/health")["problems"] == [])
+    desk.restart()
+    assert desk.get_json("/api/regions/0/decisions") == decisions
+    assert desk.get_json("/api/incidents/0-1")["acknowledged_by"] == "Operator 1"
+    assert desk.desk.store.initial.pending_notice_keys == []
+
+
+def test_peer_with_a_full_disk_confirms_no_record(desk_pair):
+    first, second = desk_pair
+    with fill_disk(second):
+        body = {"operator": "Operator 1", "text": "a" * 4000}
+        assert first.http.post("/api/handover", json=body).status_code == 202
+        assert len(second.get_json("/api/handovers")) == 1
+    wait_until(lambda: first.get_json("/api/overview")["unreplicated_record_ids"] == [])
+
+
+@pytest.fixture
+def released_desk(create_desk, receiver):
+    """A desk on the file of data/record_desk.py, whose notices were all undelivered."""
+    desk = create_desk(config=Config(desk=DeskConfig(webhook_url=receiver.url, escalation_s=1e12)))
+    desk.directory.mkdir()
+    (desk.directory / FILE_NAME).write_bytes(lzma.decompress(RELEASED_PATH.read_bytes()))
+    return desk
+
+
+def test_released_file_opens_whole_and_only_a_silenced_source_sounds(released_desk, receiver):
+    def read_state():
+        incidents = desk.get_json("/api/incidents", all=True)
+        cells = {item["incident"]: (item["attention"], item["disposition"]) for item in incidents}
+        return cells, desk.get_json("/api/records")["records"]
+
+    desk = released_desk
+    with contextlib.closing(sqlite3.connect(desk.directory / FILE_NAME)) as connection:
+        keys = [key for (key,) in connection.execute("SELECT key FROM notices ORDER BY rowid")]
+    desk.clock = SiteClock(site_origin_s=1e6, unix_origin_s=desk.clock.unix_origin_s)
+    desk.start()
+    cells, records = read_state()
+    assert cells == {
+        "closed": ("closed", "innocent"),
+        "lost-threat": ("threat", "threat"),
+        "innocent": ("explained", "innocent"),
+        "wrongly-quiet": ("alarm", None),
+        "known": ("explained", None),
+    }
+    texts = [record.get("text", "") for record in records]
+    assert texts == [*["Caf\u00e9"] * 3, "", "", "One threat is open"]
+    assert len(desk.get_json("/api/regions/0/decisions")) == 10
+    desk.http.get("/api/incidents/closed/cap").raise_for_status()
+    wait_until(lambda: not desk.desk.outbox.pending_keys)
+    payloads = receiver.list_kept_payloads()
+    assert [payload["key"] for payload in payloads[: len(keys)]] == keys
+    new_ids = {payload["incident"]["incident"] for payload in payloads[len(keys) :]}
+    assert new_ids == cells.keys() - {"closed"}
+    desk.restart()
+    assert read_state() == (cells, records)
+    desk.publish(build_decision(0, 11, build_source("closed", x_m=60.0, y_m=300.0)))
+    assert desk.get_json("/api/incidents/closed")["needs_attention"]
+
+
+def test_records_of_a_corrupt_released_file_are_salvaged(released_desk):
+    with contextlib.closing(sqlite3.connect(released_desk.directory / FILE_NAME)) as connection:
+        connection.execute("UPDATE decisions SET body = zeroblob(40) WHERE sequence = 1")
+        connection.commit()
+    assert len(released_desk.start().get_json("/api/records")["records"]) == 6
