@@ -8,13 +8,14 @@
 #       static_configs: [{targets: ["desk-0.example:8600", "desk-1.example:8600"]}]
 #
 # Rules about regions take the best desk's view, so one cut-off desk raises one alert.
+# No rule that pages depends on a series that a running desk may omit, such as an unknown age.
 groups:
   - name: gammamesh-incidents
     rules:
       - alert: IncidentUnacknowledged
-        expr: max(gammamesh_unacknowledged_age_seconds) > 60
+        expr: max(gammamesh_escalated_incidents) > 0
         labels: {severity: page}
-        annotations: {summary: No operator has acknowledged an alarm for over a minute.}
+        annotations: {summary: No operator has acknowledged an alarm within the escalation timeout.}
       - alert: SignalLostUnresolved
         expr: max(gammamesh_incidents{state="signal_lost"}) > 0
         for: 1h
@@ -24,9 +25,27 @@ groups:
   - name: gammamesh-regions
     rules:
       - alert: RegionUnwatched
-        expr: min by (region) (gammamesh_region_evidence_age_seconds) > 60
+        expr: min by (region) (gammamesh_region_unwatched) == 1
+        for: 30s
         labels: {severity: page}
-        annotations: {summary: "Region {{ $labels.region }} has no evidence from the last minute."}
+        annotations: {summary: "Region {{ $labels.region }} cannot raise an alarm at any desk."}
+      - alert: RegionMissing
+        expr: >-
+          (max by (region) (max_over_time(gammamesh_region_unwatched[1h]))
+          unless max by (region) (gammamesh_region_unwatched))
+          and on () count(gammamesh_region_unwatched)
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "No desk reports region {{ $labels.region }} any more."}
+      - alert: ScoringFailed
+        expr: max by (region) (gammamesh_region_scoring_failed) == 1
+        labels: {severity: ticket}
+        annotations: {summary: "The engine of region {{ $labels.region }} fails. See Health."}
+      - alert: HaloDropped
+        expr: min by (region) (gammamesh_region_dropped_halos) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Region {{ $labels.region }} lacks a neighbor's border readings."}
       - alert: RegionUndecided
         expr: min by (region) (gammamesh_region_status{verdict="undecided"}) == 1
         for: 30m
@@ -66,14 +85,22 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "Desk {{ $labels.instance }} does not answer."}
-      - alert: DeskCutOff
-        expr: min by (instance) (gammamesh_region_confirmed_age_seconds) > 30
+      - alert: DeskMetricsMissing
+        expr: >-
+          up{job="gammamesh"} == 1 unless on (instance)
+          (gammamesh_region_unwatched and on (instance) gammamesh_escalated_incidents)
+        for: 1m
         labels: {severity: page}
-        annotations: {summary: "Desk {{ $labels.instance }} hears from no region."}
+        annotations: {summary: "Desk {{ $labels.instance }} answers without the series that page."}
+      - alert: DeskCutOff
+        expr: min by (instance) (gammamesh_region_unwatched) == 1
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "Desk {{ $labels.instance }} watches no region."}
       - alert: DeskStorageFailed
         expr: gammamesh_storage_failed == 1
         labels: {severity: page}
-        annotations: {summary: "Desk {{ $labels.instance }} cannot store, and so show, decisions."}
+        annotations: {summary: "Desk {{ $labels.instance }} cannot write to its disk."}
       - alert: WebhookFailing
         expr: gammamesh_webhook_pending > 0
         for: 2m
