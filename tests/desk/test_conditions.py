@@ -178,7 +178,7 @@ def test_handover_shows_lost_signals_violations_and_outages(desk):
     desk.publish(build_decision(0, 3, build_source("0-2", strength_cps=40.0)))
     desk.link.lost_regions.add(3)
     text = json.dumps(desk.get_json("/api/handover")["conditions"])
-    assert all(part in text for part in ("Signal lost", "rose from 3.6 to 40.0", "3 unwatched"))
+    assert all(part in text for part in ("Signal lost", "rose from 3.6 to 40", "3 unwatched"))
 
 
 def build_square(name, size_m):

@@ -62,9 +62,9 @@ def test_any_return_sounds(desk, disposition, is_answered_after_loss, region, af
 @pytest.mark.parametrize(
     ("fields", "change"),
     [
-        ({"strength_cps": 9.0}, "rose from 4.0 to 9.0 cps"),
-        ({"strength_cps": 6.5, "x_m": 112.0}, "rose from 4.0 to 6.5 cps"),
-        ({"strength_cps": 2000.0}, "rose from 4.0 to 2,000.0 cps"),
+        ({"strength_cps": 9.0}, "rose from 4 to 9 cps"),
+        ({"strength_cps": 6.5, "x_m": 112.0}, "rose from 4 to 6.5 cps"),
+        ({"strength_cps": 2000.0}, "rose from 4 to 2,000 cps"),
         ({"saturated": True}, "at least"),
         ({"x_m": 120.0}, "moved by 20 m"),
     ],
@@ -108,7 +108,7 @@ def test_step_up_after_a_decline_sounds(virtual_desk):
     virtual_desk.report(strength_cps=4.0)
     assert not virtual_desk["a"].needs_attention
     virtual_desk.report(strength_cps=1500.0)
-    assert virtual_desk["a"].changes == ["The strength rose from 4.0 to 1,500.0 cps"]
+    assert virtual_desk["a"].changes == ["The strength rose from 4 to 1,500 cps"]
 
 
 def test_displacement_inside_a_wide_first_circle_sounds(virtual_desk):

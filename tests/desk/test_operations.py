@@ -172,7 +172,7 @@ def test_all_clear_is_refused_after_a_stronger_source_arrives(desk):
     desk.publish(build_decision(0, 2, build_source("0-1", strength_cps=2100.0)))
     response = post_all_clear(desk, revision)
     assert response.status_code == 409
-    assert "The strength rose from 3.6 to 2,100.0 cps." in response.json()["detail"]
+    assert "The strength rose from 3.6 to 2,100 cps." in response.json()["detail"]
     assert (desk.get_json(INCIDENT)["needs_attention"], list_texts(desk)) == (True, [])
 
 

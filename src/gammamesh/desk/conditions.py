@@ -13,7 +13,7 @@ from gammamesh.desk.schema import (
     SiteAttention,
     Sound,
 )
-from gammamesh.desk.wording import CAUSE_TEXTS, REASON_TEXTS
+from gammamesh.desk.wording import CAUSE_TEXTS, REASON_TEXTS, format_strength
 from gammamesh.model.decision import Cause, Reason, Verdict
 
 CAUSE_ORDER = (
@@ -98,7 +98,7 @@ def _describe_incident(incident: Incident, instruction: str) -> Condition:
     bound = "at least " if incident.saturated else ""
     facts = (
         f"Incident {incident.incident}, within {incident.radius_m:.0f} m, "
-        f"{bound}{incident.strength_cps:,.1f} cps"
+        f"{bound}{format_strength(incident.strength_cps)} cps"
     )
     sound: Sound = "escalated" if incident.escalated else "alarm"
     return Condition(

@@ -52,6 +52,11 @@ DISPOSITION_HEADLINES = {
 }
 
 
+def format_strength(strength_cps: float) -> str:
+    """Return two significant digits, without an exponent."""
+    return f"{float(f'{strength_cps:.2g}'):,.10g}"
+
+
 def describe_strength(source: Source, target_strength_cps: float) -> str:
     ratio = source.strength_cps / target_strength_cps
     name = next(name for bound, name in STRENGTH_CLASSES if ratio < bound)

@@ -20,6 +20,7 @@ from gammamesh.desk.incidents.estimates import (
 )
 from gammamesh.desk.incidents.sighting_index import select_best_sighting
 from gammamesh.desk.incidents.sightings import Presence, Sighting
+from gammamesh.desk.wording import format_strength
 
 REGION_HANDOVER_S = 5.0
 """A moving source may reach its next region's log this long after it left the last one's."""
@@ -141,8 +142,8 @@ def _list_strength_rises(seen: Estimate, estimates: Iterable[Estimate]) -> Itera
         for before in (seen, weakest) if is_disjoint else (seen,):
             if is_stronger(before, item):
                 bound = "at least " if item.saturated else ""
-                text = f"{before.strength_cps:,.1f} to {bound}{item.strength_cps:,.1f} cps"
-                yield _build_change(item, f"The strength rose from {text}")
+                old, new = format_strength(before.strength_cps), format_strength(item.strength_cps)
+                yield _build_change(item, f"The strength rose from {old} to {bound}{new} cps")
         weakest = min(weakest, item, key=lambda estimate: estimate.strength_high_cps)
 
 
