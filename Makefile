@@ -1,10 +1,13 @@
 PYTHON ?= python3
 BIN := .venv/bin
+RUNNABLE := .venv/runnable
 INSTALLED := .venv/installed
+# Python compiles only the modules that it imports, which are few of those installed.
+PIP_INSTALL := $(BIN)/pip install --quiet --no-compile
 
 .PHONY: demo test lint lock
 
-demo: $(INSTALLED)
+demo: $(RUNNABLE)
 	$(BIN)/gammamesh demo $(DEMO_OPTIONS)
 
 # Live tests run in real time, so they do not share the cores with the CPU-bound tests.
@@ -22,9 +25,17 @@ lock:
 	uv pip compile pyproject.toml --extra dev --universal --python-version 3.11 \
 		--no-header --no-annotate --quiet -o requirements.lock
 
-$(INSTALLED): requirements.lock pyproject.toml
+$(RUNNABLE): requirements.lock pyproject.toml
+	@echo "Setting up .venv, once. Step 1 of 2: installing the libraries."
 	$(PYTHON) -m venv .venv
-	$(BIN)/pip install --quiet -r requirements.lock
-	$(BIN)/pip install --quiet --no-deps -e .
-	$(BIN)/python -c "from gammamesh.region.warmup import compile_kernels; compile_kernels()"
+	$(PIP_INSTALL) --constraint requirements.lock --editable .
+	@echo "Step 2 of 2: compiling the numerical kernels."
+	$(BIN)/python -c "from gammamesh.engine.monitor import compile_kernels as run; run()" & \
+	$(BIN)/python -c "from gammamesh.region.warmup import compile_log_kernels as run; run()" && \
+	$(BIN)/python -c "import gammamesh.cli.demo, gammamesh.cli.desk" && wait $$!
+	touch $@
+
+$(INSTALLED): $(RUNNABLE)
+	@echo "Installing the development tools."
+	$(PIP_INSTALL) --no-deps --requirement requirements.lock
 	touch $@

@@ -9,9 +9,27 @@ import mmap
 import sys
 from pathlib import Path
 
+from numba.core import event
+
 from gammamesh.region.warmup import compile_kernels
+from gammamesh.runtime.logs import log_event
 
 BLAS_MODULE_NAME = "scipy.linalg.cython_blas"
+
+
+class _FirstCompilationListener(event.Listener):
+    def __init__(self) -> None:
+        self._has_logged = False
+
+    def on_start(self, _: event.Event) -> None:
+        if not self._has_logged:
+            log_event(
+                "compiling_kernels", message="Only the first start compiles them. Please wait."
+            )
+        self._has_logged = True
+
+    def on_end(self, _: event.Event) -> None:
+        pass
 
 
 @functools.cache
@@ -20,7 +38,8 @@ def load_kernels() -> None:
     # Numba imports SciPy's BLAS to see whether it exists. That costs 8 MB, and no kernel uses it.
     is_blas_hidden = sys.modules.setdefault(BLAS_MODULE_NAME, None) is None  # type: ignore[arg-type]
     try:
-        compile_kernels()
+        with event.install_listener("numba:compile", _FirstCompilationListener()):
+            compile_kernels()
     finally:
         if is_blas_hidden:
             del sys.modules[BLAS_MODULE_NAME]
