@@ -41,7 +41,7 @@ def test_calibration_ends_although_workers_start_slowly(tmp_path, monkeypatch, d
 
 
 def test_resume_time_follows_the_last_write(tmp_path):
-    (tmp_path / "node.sqlite").touch()
+    (tmp_path / "node.sqlite").write_bytes(b"page")
     os.utime(tmp_path / "node.sqlite", (1010, 1010))
     clock = SiteClock(speed=4, site_origin_s=600, unix_origin_s=1000)
     resume_s = preparation.find_resume_time([tmp_path, tmp_path / "absent"], clock)
