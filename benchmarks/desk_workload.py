@@ -120,6 +120,7 @@ class ReportingReplica:
 
     leader_rank = 0
     is_caught_up = True
+    has_log_gap = False
     confirmed_round = 0
 
     def __init__(self, plan: ReplicaPlan, radio, log: list[Decision]) -> None:

@@ -22,7 +22,7 @@ class Disk:
     stored: StoredState = field(default_factory=create_empty_state)
 
     def apply(self, write: Write) -> None:
-        term, position, entries, _ = self.stored
+        term, position, entries, *_ = self.stored
         if write.snapshot is not None:
             position, entries = write.snapshot.position, []
         if write.entries:

@@ -146,6 +146,9 @@ class ScriptedLink:
     def request_acceptance(self, region, acceptance, now, callback) -> None:
         self.acceptance_requests.append((region, acceptance))
 
+    def request_resume(self, region, now) -> None:
+        self.status_changes.pop(region, None)
+
     def request_confirmation(self, region, now, callback) -> None:
         self.request_count += 1
         callback(self.get_status(region, now))

@@ -12,6 +12,7 @@ from gammamesh.desk.credentials import CREDENTIALS_FILE_NAME, load_credentials
 from gammamesh.desk.geography import Geography
 from gammamesh.desk.server import open_listener
 from gammamesh.desk.site_map import read_outlines
+from gammamesh.model.decision import Reason
 from gammamesh.model.errors import InputError
 from tests.desk.scripted_desk import (
     CREDENTIALS,
@@ -58,6 +59,19 @@ def test_watch_prints_decisions_and_reports_outages(desk):
             assert json.loads(process.stdout.readline())["sequence"] == 2
         finally:
             process.terminate()
+
+
+def test_resume_needs_an_operator_and_a_waiting_region_and_is_recorded(desk):
+    arguments = ("resume", "1", "--operator", "Operator 1", "--text", "node-3 burnt")
+    refused = run_command(desk, *arguments, token=CREDENTIALS.operator_token)
+    assert (refused.returncode, "does not wait at a log gap" in refused.stderr) == (2, True)
+    desk.link.status_changes[1] = {"reason": Reason.LOG_GAP, "leader_rank": None}
+    assert "HTTP 403" in run_command(desk, *arguments).stderr
+    assert desk.get_json("/api/regions/1")["reason"] == "log_gap"
+    result = run_command(desk, *arguments, token=CREDENTIALS.operator_token)
+    assert (result.returncode, "region 1 has resumed" in result.stdout) == (0, True)
+    (record,) = desk.desk.log.by_kind["resume"]
+    assert (record.operator, record.text, record.regions) == ("Operator 1", "node-3 burnt", (1,))
 
 
 def test_wrong_token_and_stopped_desk_exit_with_one_message(desk):

@@ -47,7 +47,7 @@ class ScriptedReplica:
         self.reporter = DeskReporter(
             SimpleNamespace(layout=LAYOUT, rank=rank, link_keys=keys), self.radio, self.store, self
         )
-        self.is_caught_up = True
+        self.is_caught_up, self.has_log_gap = True, False
         self.confirmed_round = 0
         self.witnesses = []
         network.host.add_station(self, network.now)

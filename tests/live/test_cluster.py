@@ -16,7 +16,9 @@ import psutil
 import pytest
 
 from gammamesh.desk.client import DeskClient
+from gammamesh.model.address import get_replica_address
 from gammamesh.runtime.preparation import find_resume_time
+from gammamesh.simulator.control import ControlDirectory, Faults
 from gammamesh.simulator.ground_truth.scenario import Scenario, SourceTruth
 from gammamesh.simulator.launched import LaunchedCluster
 from gammamesh.simulator.processes import GAMMAMESH_COMMAND
@@ -114,6 +116,37 @@ def test_region_is_undecided_without_a_majority_and_resumes_after_restarts(tmp_p
         cluster.restart_process("node-0")
         wait_for_status(cluster, lambda s: s["verdict"] == "alarm" and s["evidence_age_s"] < 10)
         assert node.status() != psutil.STATUS_ZOMBIE
+
+
+def test_region_waits_at_a_log_gap_and_its_time_recovers_from_wrong_clocks(tmp_path, up_arguments):
+    with LaunchedCluster(tmp_path, [*up_arguments, "--record-history"]) as cluster:
+        wait_for_status(cluster, lambda status: status["verdict"] == "alarm")
+        for name in ("node-0", "node-1", "node-2"):
+            cluster.kill_process(name)
+        shutil.rmtree(cluster.processes["node-1"].data_directory)
+        control = ControlDirectory(tmp_path / "control")
+        offsets_s = {get_replica_address(0, rank): 3600.0 for rank in range(3)}
+        control.write_faults(Faults(clock_offsets_s=offsets_s))
+        for name in ("node-1", "node-2"):
+            cluster.restart_process(name)
+        status = wait_for_status(cluster, lambda status: status["reason"] == "log_gap")
+        assert (status["verdict"], status["cause"]) == ("undecided", "outage")
+        assert status["open_incidents"]
+
+        run_gammamesh("resume", 0, "--data", tmp_path, "--operator", "Test").check_returncode()
+        gap = wait_until(lambda: [d for d in cluster.decisions if d["reason"] == "log_gap"])[-1]
+        assert gap["gap_s"][1] > cluster.clock.read_site_time() + 3000
+        control.write_faults(Faults())
+        corrected_s = cluster.clock.read_site_time()
+
+        def list_late_acknowledgements():
+            now_s = cluster.clock.read_site_time()
+            rows = read_history(cluster, "ack")[-50:]
+            return [row for row in rows if corrected_s + 75 < row[1] < now_s]
+
+        address, time_s, count = wait_until(list_late_acknowledgements)[-1]
+        counts = np.load(up_arguments[3])
+        assert count == counts[time_s, address]
 
 
 def test_killed_launcher_leaves_no_process_and_its_directory_resumes(tmp_path, up_arguments):

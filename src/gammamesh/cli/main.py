@@ -28,6 +28,7 @@ COMMANDS = {
     "watch": "Print decisions as the desk receives them.",
     "decisions": "Print a region's decision log.",
     "login": "Add, list or revoke personal logins.",
+    "resume": "Have a region that waits at a log gap go on without the missing entries.",
     "audit": "Recompute an alarm from its archived readings.",
     "export": "Write archived counts in a form that `replay` reads.",
     "simulate": "Run seeded fault simulations of whole clusters on a virtual clock.",

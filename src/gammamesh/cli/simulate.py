@@ -95,4 +95,4 @@ def print_summary(results: list[SeedResult]) -> None:
         median_s = recovery_times_s[len(recovery_times_s) // 2]
         print(f"recovery: median {median_s:.0f} s, maximum {recovery_times_s[-1]:.0f} s")
     discarding_count = sum(result.discarded_entry_count > 0 for result in results)
-    print(f"{discarding_count} seeds lost unacknowledged entries to a double fault")
+    print(f"{discarding_count} seeds lost entries to an accepted log gap or a hidden rollback")

@@ -18,7 +18,7 @@ from gammamesh.cli.desk_access import (
 )
 from gammamesh.model.decision import Reason
 
-OUTAGE_REASONS = (Reason.NO_QUORUM, Reason.UNREACHABLE)
+OUTAGE_REASONS = (Reason.NO_QUORUM, Reason.UNREACHABLE, Reason.LOG_GAP)
 
 
 def run_command(

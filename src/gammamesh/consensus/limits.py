@@ -52,6 +52,9 @@ WITNESS_RECOVERY_AFTER_S = 6.0
 WITNESS_TERM_JUMP = 4096
 """Such a recovery skips this many terms, to pass any term that only the silent peers know."""
 
+LOG_GAP_TERM_JUMP = 1 << 24
+"""An operator's acceptance of lost commits skips this many terms, which is its only record."""
+
 BACKLOG_POLL_INTERVAL_S = 0.25
 
 MAX_LAG_ENTRY_COUNT = 16

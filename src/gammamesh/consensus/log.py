@@ -2,6 +2,7 @@
 
 from bisect import bisect_left, bisect_right
 
+from gammamesh.consensus.limits import LOG_GAP_TERM_JUMP
 from gammamesh.consensus.types import Entry, Snapshot, StoredState, Write
 from gammamesh.model.reading import LogPosition
 
@@ -17,6 +18,7 @@ class RaftLog:
 
     def __init__(self, stored: StoredState) -> None:
         self.term = stored.term
+        self.is_incomplete = self._written_is_incomplete = stored.is_incomplete
         self.base = self.last = stored.snapshot_position
         self._entries: list[Entry] = []
         self._end_offsets = [0]
@@ -45,6 +47,10 @@ class RaftLog:
             return position.term <= self.base.term
         log_index = position.log_index
         return log_index <= self.last.log_index and self.get_position(log_index) == position
+
+    def is_past_gap(self, position: LogPosition) -> bool:
+        """Return whether an operator has accepted the loss of commits since `position`."""
+        return self.term - position.term >= LOG_GAP_TERM_JUMP
 
     def find_match_bound(self, position: LogPosition) -> int:
         """Return the highest index at which a log that holds `position` can match this one."""
@@ -106,7 +112,9 @@ class RaftLog:
             self._unwritten_snapshot,
             self._entries[self._written_index - self.base.log_index :],
             self.commit_index,
+            self.is_incomplete,
         )
+        self._written_is_incomplete = self.is_incomplete
         self._written_term, self._written_index = self.term, self.last.log_index
         self._unwritten_snapshot = None
         self._unconfirmed_indexes.append(self._written_index)
@@ -146,5 +154,6 @@ class RaftLog:
         return (
             self._written_index < self.last.log_index
             or self._written_term != self.term
+            or self._written_is_incomplete != self.is_incomplete
             or self._unwritten_snapshot is not None
         )

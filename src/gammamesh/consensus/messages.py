@@ -43,6 +43,7 @@ class Status(Struct, frozen=True):
     is_voter: bool
     has_leader: bool
     would_vote: bool
+    is_incomplete: bool = False
 
 
 class VoteRequest(Struct, frozen=True):

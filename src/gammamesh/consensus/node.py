@@ -21,7 +21,7 @@ from gammamesh.consensus.messages import Ack, Append, Probe, Reject, Status, Vot
 from gammamesh.consensus.peers import Outbox, PeerContacts
 from gammamesh.consensus.recovery import Recovery
 from gammamesh.consensus.types import Entry, Outgoing, Snapshot, StoredState, Write
-from gammamesh.model.reading import LogPosition
+from gammamesh.model.reading import LOG_START, LogPosition
 from gammamesh.model.status import ReplicaState
 
 ElectionMessage = Probe | Status | VoteRequest | Vote
@@ -112,7 +112,7 @@ class RaftNode:
 
     def observe_witness(self, position: LogPosition, now: float) -> None:
         """Note that `position` was committed. No log without it may lead."""
-        if position > self.recovery.witness:
+        if position > self.recovery.witness and not self.log.is_past_gap(position):
             self.recovery.witness = position
             if self.role is not Role.FOLLOWER and not self.log.contains(position):
                 self.resign(now)
@@ -120,6 +120,13 @@ class RaftNode:
     def mark_witnesses_polled(self, now: float) -> None:
         """Note that every desk and the mesh have reported to `observe_witness` since the start."""
         self.recovery.has_polled_witnesses = True
+
+    def accept_log_gap(self, now: float) -> None:
+        """Go on without the commits that may be missing. The peers learn of it from the term."""
+        if self.recovery.has_log_gap:
+            self.recovery.has_log_gap = False
+            term = max(self.term, self.recovery.witness.term)
+            self._observe_term(term + limits.LOG_GAP_TERM_JUMP, now)
 
     def propose(self, data: bytes, now: float) -> int:
         """Append an entry on the leader, and return its index."""
@@ -144,6 +151,8 @@ class RaftNode:
         `get_last_heard(rank)` is the time of the last link-level frame from that peer.
         """
         self._contacts.record_frames(get_last_heard)
+        if self.log.is_incomplete and self.recovery.is_voter:
+            self.log.is_incomplete = self.log.last < self.recovery.floor
         if self.leadership is not None:
             if (deadline := self.leadership.tick(now)) is not None:
                 return deadline
@@ -227,7 +236,7 @@ class RaftNode:
 
     def evaluate_poll(self, now: float) -> None:
         was_voter = self.recovery.is_voter
-        term_jump = self.recovery.evaluate_poll(now, self._has_leader(now))
+        term_jump = self.recovery.evaluate_poll(now, self._has_leader(now), self.log)
         if term_jump is not None and not was_voter:
             self._observe_term(max(self.term, self.recovery.witness.term) + term_jump, now)
             self._election_deadline = now + self._get_rank_delay_s()
@@ -235,9 +244,9 @@ class RaftNode:
     def start_pre_vote(self, now: float) -> None:
         self._become_follower(now)
         if self._admits_log(self.log.last) and self.log.contains(self.recovery.witness):
-            self.recovery.is_polling = False
+            self.recovery.is_polling = self.recovery.has_log_gap = False
             self._start_campaign(Role.PRE_CANDIDATE, now)
-        elif not self.recovery.is_polling and self.log.last < self.recovery.floor:
+        elif not self.recovery.is_polling:
             self.recovery.restart_poll(now)
 
     def send_requests(self, now: float) -> None:
@@ -264,8 +273,8 @@ class RaftNode:
             self._lose_leader(now)
         has_leader = self._has_leader(now)
         would_vote = not has_leader and self._admits_log(probe.last)
-        is_voter = self.recovery.is_voter
-        status = Status(probe.poll_id, self.term, self.log.last, is_voter, has_leader, would_vote)
+        flags = self.recovery.is_voter, has_leader, would_vote, self.log.is_incomplete
+        status = Status(probe.poll_id, self.term, self.log.last, *flags)
         self._outbox.send_now(peer_rank, status)
 
     def _receive_status(self, peer_rank: int, status: Status, now: float) -> None:
@@ -354,6 +363,8 @@ class RaftNode:
     def _observe_term(self, term: int, now: float) -> None:
         if term > self.term:
             self.log.term = term
+            if self.log.is_past_gap(self.recovery.witness):
+                self.recovery.witness = LOG_START
             self._receiver = LogReceiver(self.log)
             self._become_follower(now)
 

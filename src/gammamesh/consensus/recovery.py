@@ -1,7 +1,7 @@
 """Recovery after a start, when the disk may be old or empty.
 
-A replica cannot tell whether its disk was rolled back, so it may have forgotten a term that it
-promised and entries that it acknowledged. Until one of these holds it neither votes nor
+A replica cannot always tell whether its disk was rolled back, so it may have forgotten a term that
+it promised and entries that it acknowledged. Until one of these holds it neither votes nor
 campaigns, and its acknowledgements do not count:
 
 1. Every peer has answered its poll.
@@ -12,10 +12,16 @@ campaigns, and its acknowledgements do not count:
 It then adopts the highest term reported, and treats the highest position reported as its `floor`:
 no log behind that gets its vote. Rules 1 and 2 preserve every committed entry while a minority of
 disks is rolled back. Rule 3 preserves them all if this disk is intact, and otherwise those that a
-witness has seen. journal/consensus-recovery.md has the argument.
+witness has seen.
+
+Without a leader, rules 1 and 3 do not apply where a commit is known or suspected to be missing: no
+reachable log holds a witnessed one, or this log is known to be incomplete and the complete ones are
+no quorum. That is a log gap. It ends when the missing log returns or an operator accepts the loss.
+journal/consensus-recovery.md has the argument.
 """
 
 from gammamesh.consensus import limits
+from gammamesh.consensus.log import RaftLog
 from gammamesh.consensus.messages import Status
 from gammamesh.model.reading import LOG_START, LogPosition
 
@@ -26,6 +32,7 @@ class Recovery:
     def __init__(self, replica_count: int, now: float) -> None:
         self.is_voter = False
         self.is_polling = True
+        self.has_log_gap = False
         self.floor = LOG_START
         self.witness = LOG_START
         self.has_polled_witnesses = False
@@ -37,7 +44,7 @@ class Recovery:
         self._leader_target: LogPosition | None = None
 
     def restart_poll(self, now: float) -> None:
-        """Poll again, because the only logs that reach `floor` may be gone."""
+        """Poll again, because the only logs that reach `floor` or `witness` may be gone."""
         self.is_polling = True
         self._poll_start = now
         self.discard_statuses()
@@ -51,19 +58,19 @@ class Recovery:
         if not self.is_polling or status.poll_id != self.poll_id:
             return
         self._statuses[peer_rank] = status
-        is_from_leader = status.has_leader and status.term % self._replica_count == peer_rank
+        is_from_leader = self._is_from_leader(peer_rank, status)
         if is_from_leader and (self._leader_target or LOG_START).term < status.term:
             self._leader_target = LogPosition(status.term, status.last.log_index + 1)
 
     def observe_leader(self, term: int, commit_index: int) -> None:
         """Apply rule 2 to an append. A voter has no more need to poll once a leader exists."""
-        target = self._leader_target
+        target, self.has_log_gap = self._leader_target, False
         if self.is_voter:
             self.is_polling = False
         elif target is not None and term == target.term and commit_index >= target.log_index:
             self._complete_poll(target)
 
-    def evaluate_poll(self, now: float, has_leader: bool) -> int | None:
+    def evaluate_poll(self, now: float, has_leader: bool, log: RaftLog) -> int | None:
         """Apply rules 1 and 3. If the poll completes, return the number of terms to skip."""
         statuses = self._statuses.values()
         quorum_size = self._replica_count // 2 + 1
@@ -82,12 +89,28 @@ class Recovery:
             term_jump = 0 if self.is_voter else limits.WITNESS_TERM_JUMP
         else:
             return None
-        self._complete_poll(max((status.last for status in statuses), default=LOG_START))
+        floor = max((status.last for status in statuses), default=LOG_START)
+        self.has_log_gap = self._may_lack_commits(max(floor, log.last), log)
+        if self.has_log_gap:
+            return None
+        self._complete_poll(floor)
         return term_jump
 
     def admits_log(self, last: LogPosition) -> bool:
         """Return whether a log that ends at `last` may get this replica's vote."""
         return self.is_voter and last >= self.floor and last >= self.witness
+
+    def _is_from_leader(self, peer_rank: int, status: Status) -> bool:
+        return status.has_leader and status.term % self._replica_count == peer_rank
+
+    def _may_lack_commits(self, best: LogPosition, log: RaftLog) -> bool:
+        """`best` ends the best reachable log. A region that has never had an entry lacks none."""
+        newest = max(best, self.witness)
+        has_leader = any(self._is_from_leader(*item) for item in self._statuses.items())
+        if has_leader or newest == LOG_START or log.is_past_gap(newest):
+            return False
+        complete_count = sum(not status.is_incomplete for status in self._statuses.values())
+        return newest > best or (log.is_incomplete and complete_count <= self._replica_count // 2)
 
     def _complete_poll(self, floor: LogPosition) -> None:
         self.is_voter, self.is_polling, self.floor = True, False, floor

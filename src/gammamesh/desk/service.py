@@ -172,6 +172,10 @@ class Desk:
                     self._wake_link()
             await self.supervisor.changed.wait_for_change(revision, IDLE_TIMEOUT_S)
 
+    def resume_region(self, region: int) -> None:
+        self.link.request_resume(region, self.clock.get_now())
+        self._wake_link()
+
     def get_link_status(self, region: int) -> RegionStatus:
         return self.link.get_status(region, self.clock.get_now())
 

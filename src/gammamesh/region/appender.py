@@ -2,7 +2,6 @@
 
 import sys
 from collections import deque
-from collections.abc import Callable
 from typing import NamedTuple
 
 import msgspec
@@ -10,7 +9,7 @@ import msgspec
 from gammamesh.consensus.node import RaftNode
 from gammamesh.consensus.types import Entry
 from gammamesh.model.decision import Acceptance, Decision
-from gammamesh.model.reading import LOG_START
+from gammamesh.model.reading import LOG_START, LogPosition
 from gammamesh.model.site import RegionLayout
 from gammamesh.model.status import ReplicaState
 from gammamesh.protocol.codec.packed import NO_READINGS, PackedReadings, join_readings
@@ -21,8 +20,10 @@ from gammamesh.region.entries import (
     encode_correction_entry,
     encode_decision_entry,
     is_decision_entry,
+    is_reading_entry,
 )
 from gammamesh.region.ledger import Ledger
+from gammamesh.region.reporter import DeskReporter
 from gammamesh.region.scoring import Scorer
 from gammamesh.region.state import AppliedState
 from gammamesh.region.timeline import correct_decision
@@ -34,6 +35,8 @@ CATCH_UP_LINK_FRACTION = 0.42
 MAX_UNAPPLIED_LINK_FRACTION = 4.0
 BACKFILL_UNAPPLIED_LINK_FRACTION = 2.0
 MAX_QUEUED_ACCEPTANCE_COUNT = 8
+MAX_LOG_GAP_DECISION_COUNT = 4
+"""In one second."""
 
 
 class _ScoredEntry(NamedTuple):
@@ -57,7 +60,7 @@ class Appender:
         state: AppliedState,
         scorer: Scorer,
         budget: ReadingBudget,
-        preview_decision: Callable[[Decision, float], None],
+        reporter: DeskReporter,
     ) -> None:
         self.tail: Ledger | None = None
         self.first_scored_position = LOG_START
@@ -69,7 +72,8 @@ class Appender:
         self._state = state
         self._scorer = scorer
         self._budget = budget
-        self._preview_decision = preview_decision
+        self._reporter = reporter
+        self._has_log_gap = False
         self._unapplied: dict[int, _ScoredEntry] = {}
         self._acceptances: deque[Acceptance] = deque(maxlen=MAX_QUEUED_ACCEPTANCE_COUNT)
         self._acceptance_index = 0
@@ -92,6 +96,7 @@ class Appender:
                 decision = decode_decision_entry(entry.data, self._region)
                 self._scorer.follow_decision(decision)
         self._logged_split_count = decision.split_count if decision else self._split_count
+        self._has_log_gap = log.is_past_gap(self._find_last_reading_position())
         self._acceptance_index = self._raft.last_position.log_index
         self._scorer.take_over(self._list_unapplied_readings(), tail.time_s)
         return tail
@@ -106,6 +111,9 @@ class Appender:
         unapplied_bytes = sum(entry.byte_count for entry in self._unapplied.values())
         unapplied_fraction = unapplied_bytes / budget.link_bytes_per_s
         if unapplied_fraction > MAX_UNAPPLIED_LINK_FRACTION or time_s < tail.time_s:
+            return
+        if self._has_log_gap:
+            self._append_log_gap(tail, time_s, now)
             return
         # A verdict for the rectangle before a split must not stand for the one after it.
         is_resized = self._logged_split_count != self._split_count
@@ -149,6 +157,24 @@ class Appender:
     def _list_unapplied_readings(self) -> list[PackedReadings]:
         return [entry.readings for entry in self._unapplied.values()]
 
+    def _find_last_reading_position(self) -> LogPosition:
+        log = self._raft.log
+        log_index = log.last.log_index
+        while log_index > log.base.log_index:
+            if is_reading_entry(log.read_entries(log_index, 0)[0].data):
+                break
+            log_index -= 1
+        return log.get_position(log_index)
+
+    def _append_log_gap(self, tail: Ledger, time_s: int, now: float) -> None:
+        """Log the gap, first under each sequence that a desk knows and the log has lost."""
+        for _ in range(MAX_LOG_GAP_DECISION_COUNT):
+            decision = self._scorer.declare_log_gap(min(tail.time_s + 1, time_s), time_s)
+            self._propose_decision(decision, tail, now)
+            if decision.sequence > self._reporter.desk_sequence:
+                self._has_log_gap = False
+                return
+
     def _append_acceptance(self, tail: Ledger, now: float) -> None:
         """Append one at a time, so that the applied state shows every earlier one."""
         while self._acceptances and self._acceptance_index <= self._state.position.log_index:
@@ -187,7 +213,7 @@ class Appender:
         self._logged_split_count = self._split_count
         decision = correct_decision(decision, tail.timeline.correction_s)
         self._propose(encode_decision_entry(decision), now)
-        self._preview_decision(decision, now)
+        self._reporter.preview(decision, now)
 
     def _propose(self, data: bytes, now: float, readings: PackedReadings = NO_READINGS) -> None:
         entry = _ScoredEntry(self._raft.term, len(data), readings)

@@ -123,6 +123,8 @@ class HaloSubscriber:
     def _subscribe(self, region: int, rank: int, now: float) -> None:
         neighbor = self._neighbors[region]
         neighbor.rank, neighbor.subscribed_at = rank, now
+        if neighbor.is_dropped(now):
+            neighbor.after_index = 0  # After a log gap, the neighbor's indexes start lower.
         subscription = Subscription(self._period_s, neighbor.after_index)
         self._send(get_replica_address(region, rank), subscription, now)
 

@@ -40,6 +40,7 @@ from gammamesh.protocol.codec.packed import (
 )
 from gammamesh.region import ledger_kernels
 from gammamesh.region.entries import decode_correction_entry, is_correction_entry, is_reading_entry
+from gammamesh.region.forks import Fork
 from gammamesh.region.timeline import Timeline
 
 Hole = tuple[int, int]
@@ -53,6 +54,7 @@ class _State(msgspec.Struct, array_like=True):
     holes: list[Hole]
     count_models: list[list[int]]
     timeline: Timeline = Timeline()
+    forks: tuple[Fork, ...] = ()
 
 
 class Ledger:
@@ -67,6 +69,7 @@ class Ledger:
         self.evidence_time_s = -1
         self.reading_total = 0
         self.timeline = Timeline()
+        self.forks: tuple[Fork, ...] = ()
         self._heads: Integers = np.empty(0, np.int64)
         self._holes: Integers = np.empty((0, 2), np.int64)
         self._count_models: Integers = np.empty((0, MODEL_SIZE), np.int64)
@@ -79,7 +82,8 @@ class Ledger:
         if state:
             fields = msgspec.msgpack.decode(zlib.decompress(state), type=_State)
             ledger.time_s, ledger.evidence_time_s = fields.time_s, fields.evidence_time_s
-            ledger.reading_total, ledger.timeline = fields.reading_total, fields.timeline
+            ledger.reading_total = fields.reading_total
+            ledger.timeline, ledger.forks = fields.timeline, fields.forks
             ledger._heads = np.array(fields.heads, np.int64)
             ledger._holes = np.array(fields.holes, np.int64).reshape(-1, 2)
             ledger._count_models = np.array(fields.count_models, np.int64).T.copy()
@@ -94,6 +98,7 @@ class Ledger:
             self._holes.tolist(),
             self._count_models.T.tolist(),
             self.timeline,
+            self.forks,
         )
         return zlib.compress(msgspec.msgpack.encode(fields))
 

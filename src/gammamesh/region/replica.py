@@ -82,7 +82,7 @@ class Replica:
             self.state,
             self._scorer,
             budget,
-            self._reporter.preview,
+            self._reporter,
         )
         self._timekeeper = Timekeeper(
             peers, radio, self.raft, self.state, self._appender, read_clock, now
@@ -234,6 +234,13 @@ class Replica:
     @property
     def confirmed_round(self) -> int:
         return self.raft.confirmed_round
+
+    @property
+    def has_log_gap(self) -> bool:
+        return self.raft.recovery.has_log_gap
+
+    def accept_log_gap(self, now: float) -> None:
+        self.raft.accept_log_gap(now)
 
     def get_log_time(self, now: float) -> float | None:
         return self._clock.get_time(now)

@@ -32,12 +32,14 @@ from gammamesh.protocol.codec.desk_messages import (
     DecisionReply,
     DecisionRequest,
     HealthUpdate,
+    LogGapNotice,
     Message,
     Poll,
     ReadingReply,
     ReadingRequest,
     RepairUpdate,
     Report,
+    ResumeRequest,
     Witness,
     compute_preview_digest,
     encode_message,
@@ -80,6 +82,9 @@ class ReplicaView(Protocol):
     def evidence_time_s(self) -> int: ...
     @property
     def confirmed_round(self) -> int: ...
+    @property
+    def has_log_gap(self) -> bool: ...
+    def accept_log_gap(self, now: float) -> None: ...
     def get_log_time(self, now: float) -> float | None: ...
     def get_health(self, now: float) -> RegionHealth: ...
     def read_readings(self, first_s: int, last_s: int) -> list[Reading]: ...
@@ -129,6 +134,8 @@ class DeskReporter:
         self, plan: ReplicaPlan, radio: Radio, store: RegionStore, view: ReplicaView
     ) -> None:
         self.follower_reads = FollowerReads(radio, self._start_follower_round)
+        self.desk_sequence = 0
+        """The newest decision that any desk has reported."""
         self._region = plan.layout.region
         self._rank = plan.rank
         self._radio = radio
@@ -158,6 +165,11 @@ class DeskReporter:
             case Poll():
                 self._view.observe_witness(LogPosition(*message.witness), now)
                 self._receive_poll(peer, message, now)
+                self.desk_sequence = max(self.desk_sequence, message.sequence)
+                if self._view.has_log_gap:
+                    self._radio.send(peer, encode_message(LogGapNotice()), Priority.CONTROL, now)
+            case ResumeRequest():
+                self._view.accept_log_gap(now)
             case Witness():
                 self._view.observe_witness(LogPosition(*message.position), now)
                 self._unpolled_desks.discard(peer)

@@ -229,6 +229,14 @@ class Scorer:
         self._decisions.append(decision)
         return decision
 
+    def declare_log_gap(self, first_s: int, last_s: int) -> Decision:
+        """Return the decision that records an interval whose commits may have been lost."""
+        decision = mark_unscored(
+            self._restate(Reason.LOG_GAP, 0 if self._is_log_unscored() else last_s)
+        )
+        self._decisions.append(replace(decision, reason=Reason.LOG_GAP, gap_s=(first_s, last_s)))
+        return self._decisions[-1]
+
     def accept_background(self, acceptance: Acceptance) -> Decision | None:
         """Return the decision that logs `acceptance`, which the log lacks, or None in a fault."""
         monitor = self._get_current_monitor()

@@ -25,6 +25,7 @@ from gammamesh.region.engine_checkpoint import (
     encode_engine_checkpoint,
 )
 from gammamesh.region.entries import decode_decision_entry, is_decision_entry
+from gammamesh.region.forks import Fork, add_fork, find_shared_prefix
 from gammamesh.region.ledger import Ledger
 from gammamesh.region.scoring import LogSegment, Scorer
 from gammamesh.region.store import (
@@ -77,6 +78,9 @@ class AppliedState:
 
     def apply_entry(self, entry: Entry) -> PackedReadings:
         """Apply a committed entry and return its readings."""
+        if entry.term != self.position.term:
+            fork = Fork(self.position, entry.term, self._get_sequence())
+            self.ledger.forks = add_fork(self.ledger.forks, fork)
         self.position = LogPosition(entry.term, entry.log_index)
         if is_decision_entry(entry.data):
             self.last_decision = decode_decision_entry(entry.data, self._region)
@@ -110,7 +114,9 @@ class AppliedState:
         fields = msgspec.msgpack.decode(zlib.decompress(snapshot.data), type=SnapshotFields)
         if self._checkpoint.position.log_index < self.position.log_index:
             self._write_keyframe(self.ledger.export_state())
+        applied_position = self.position
         self._load(Checkpoint(snapshot.position, *fields))
+        self.get_write().shared_prefix = find_shared_prefix(self.ledger.forks, applied_position)
         self._write_checkpoint(self._checkpoint)
 
     def restore_engine(self) -> None:

@@ -76,7 +76,8 @@ class RegionWrite:
     keyframes carries a `checkpoint` at the last of them, which compacts the log. With
     `raft.snapshot`, the checkpoint replaces the log; a keyframe at the applied position before it
     keeps the committed part of the old log. Readings within `pins` (in seconds) and those that
-    `decisions` cite never expire. `segments` are repaired archive data.
+    `decisions` cite never expire. `segments` are repaired archive data. `shared_prefix` is the last
+    (log_index, sequence) of the archive that is valid, if the snapshot's log has lost later ones.
     """
 
     region: int
@@ -86,6 +87,7 @@ class RegionWrite:
     decisions: list[Decision] = field(default_factory=list)
     segments: list[Segment] = field(default_factory=list)
     pins: list[Interval] = field(default_factory=list)
+    shared_prefix: tuple[int, int] | None = None
 
 
 class RegionStore(Protocol):

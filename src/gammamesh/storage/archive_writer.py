@@ -6,7 +6,7 @@ from typing import Any
 from gammamesh.model.decision import Decision
 from gammamesh.model.intervals import Interval
 from gammamesh.protocol.codec.decision_codec import encode_decision
-from gammamesh.region.store import Segment, create_expired_segment
+from gammamesh.region.store import Segment, create_expired_segment, decode_segment, encode_segment
 from gammamesh.storage.sqlite_file import compute_checksum
 
 CONTEXT_S = 900
@@ -68,7 +68,17 @@ class ArchiveWriter:
         self._insert_row(segment)
 
     def delete_after(self, log_index: int, sequence: int) -> None:
-        """Delete what follows a snapshot, which after a double fault may be of a lost log."""
+        """Delete the entries and decisions after these, which belong to a lost log."""
+        for checksum, *values in self._delete_rows(
+            "checksum, first_index, last_index, first_s, last_s, data",
+            "segments WHERE region = ?1 AND first_index <= ?2 AND last_index > ?2",
+            log_index,
+        ):
+            segment = Segment(*values)
+            if segment.data and checksum == compute_checksum(self._region, *segment):
+                ledger_state, entries = decode_segment(segment.data)
+                data = encode_segment(ledger_state, entries[: log_index + 1 - segment.first_index])
+                self._insert_row(segment._replace(last_index=log_index, data=data))
         for table, key, limit in (
             ("segments", "first_index", log_index),
             ("decisions", "sequence", sequence),

@@ -151,21 +151,25 @@ class NodeDatabase:
     def _write_archive(self, write: RegionWrite) -> None:
         store = self.get_store(write.region)
         archive = ArchiveWriter(self.file.writer, write.region)
-        decisions, segments = list(write.decisions), list(write.segments)
+        segments = list(write.segments)
         if write.checkpoint:
             segments += store.log.apply_checkpoint(write, write.checkpoint)
             self._save_log(write.region)
-            if write.checkpoint.decision:
-                decisions.append(decode_decision(write.checkpoint.decision, write.region))
-        for decision in decisions:
+        for decision in write.decisions:
             archive.insert_decision(decision)
         for interval_s in write.pins:
             archive.insert_pin(interval_s)
         for segment in segments:
             archive.insert_segment(segment)
-        if write.checkpoint and write.raft and write.raft.snapshot:
-            sequence = decisions[-1].sequence if write.checkpoint.decision else 0
-            archive.delete_after(write.checkpoint.position.log_index, sequence)
+        if write.checkpoint:
+            data = write.checkpoint.decision
+            last_decision = None if data is None else decode_decision(data, write.region)
+            if write.raft and write.raft.snapshot:
+                sequence = last_decision.sequence if last_decision else 0
+                snapshot_end = write.checkpoint.position.log_index, sequence
+                archive.delete_after(*write.shared_prefix or snapshot_end)
+            if last_decision:
+                archive.insert_decision(last_decision)
         if write.keyframes:
             # The log gains an entry a second, so the index limit keeps a clock that jumps ahead
             # from expiring the archive.

@@ -27,7 +27,7 @@ from gammamesh.desk.api.support import (
 from gammamesh.desk.incidents.records import SYSTEM_OPERATOR, Disposition, Record, sort_records
 from gammamesh.desk.schema import Handover, InspectionItem, RecordPage
 from gammamesh.desk.service import Desk
-from gammamesh.model.decision import Verdict
+from gammamesh.model.decision import Reason, Verdict
 
 RECORD_PAGE_SIZE = 1000
 RECENT_HANDOVER_COUNT = 3
@@ -80,6 +80,23 @@ async def record_disposition(author: Operator, incident_id: str, request: Reques
     return await author.submit_record(
         "disposition", incident_id, action, check_revision, disposition=action.disposition
     )
+
+
+@router.post("/regions/{region}/resume", **describe_action(Action))
+async def resume_region(author: Operator, region: int, request: Request) -> Response:
+    """Have a region that waits with the reason log_gap go on without the missing commits."""
+    action, desk = await read_body(request, Action), author.desk
+    check_region(desk, region)
+
+    def resume_at_log_gap() -> dict[str, Any]:
+        status = desk.get_link_status(region)
+        if status.reason is not Reason.LOG_GAP or status.leader_rank is not None:
+            message = f"Region {region} does not wait at a log gap. Its reason is {status.reason}."
+            raise HTTPException(409, message)
+        desk.resume_region(region)
+        return {}
+
+    return await author.submit_record("resume", "", action, resume_at_log_gap, regions=(region,))
 
 
 @router.post("/outages/acknowledge", **describe_action(OutageAction))

@@ -23,6 +23,7 @@ RecordKind = Literal[
     "acceptance",
     "outage_acknowledgement",
     "login",
+    "resume",
 ]
 Disposition = Literal["false", "innocent", "resolved", "threat"]
 """In order of severity. `resolved` is a threat that has been dealt with."""

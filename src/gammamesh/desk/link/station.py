@@ -24,10 +24,12 @@ from gammamesh.protocol.codec.desk_messages import (
     DecisionPush,
     DecisionReply,
     HealthUpdate,
+    LogGapNotice,
     Poll,
     ReadingReply,
     RepairUpdate,
     Report,
+    ResumeRequest,
     Witness,
     encode_message,
 )
@@ -93,6 +95,10 @@ class RegionLink:
                 if message.needs_witness:
                     answer = encode_message(Witness(self._witness))
                     self._radio.send(self._addresses[rank], answer, Priority.CONTROL, now)
+            case LogGapNotice():
+                if self.tracker.observe_log_gap(now):
+                    answer = encode_message(ResumeRequest())
+                    self._radio.send(self._addresses[rank], answer, Priority.CONTROL, now)
             case DecisionPreview():
                 self._decisions.add_preview(rank, message.data)
             case DecisionPush():
@@ -127,7 +133,9 @@ class RegionLink:
         tracker = self.tracker
         tracker.resolve_waiters(now)
         if poll := tracker.take_poll(now):
-            payload = encode_message(Poll(poll[0], tracker.confirmed_poll_id, self._witness))
+            sequence = tracker.newest_sequence if poll[1] is None else 0
+            message = Poll(poll[0], tracker.confirmed_poll_id, self._witness, sequence)
+            payload = encode_message(message)
             for address in self._addresses if poll[1] is None else [self._addresses[poll[1]]]:
                 if not self._radio.get_backlog_bytes(address, Priority.CONTROL):
                     self._radio.send(address, payload, Priority.CONTROL, now)
@@ -221,6 +229,11 @@ class DeskLink:
     ) -> None:
         """Call back once, with a status that a quorum confirmed after this call, or undecided."""
         self._regions[region].tracker.add_waiter(now, callback)
+        self._due_regions.add(region)
+
+    def request_resume(self, region: int, now: float) -> None:
+        """Have a region whose status has the reason `log_gap` go on without the missing commits."""
+        self._regions[region].tracker.request_resume(now)
         self._due_regions.add(region)
 
     def request_acceptance(

@@ -32,6 +32,9 @@ OUTAGE_INTERVAL_S = 2.0
 MIN_POLL_INTERVAL_S = 0.5
 WAITER_TIMEOUT_S = 8.0
 REACHABLE_TIMEOUT_S = 7.0
+RESUME_LIFETIME_S = 30.0
+"""An operator's command to resume is repeated for this long, and never meets a later gap."""
+
 MAX_CLEAR_EVIDENCE_AGE_S = 20.0
 """A logged `clear` does not stand for a region whose newest reading is older than this."""
 
@@ -91,7 +94,7 @@ class StatusTracker:
         self._poll_times: dict[int, float] = {}
         self._report_times: dict[int, float] = {}
         self._polled_at = self._confirmed_at = self._heard_at = self._evidence_at = -math.inf
-        self._lossy_until = -math.inf
+        self._lossy_until = self._log_gap_at = self._resume_until = -math.inf
         self._has_fresh_evidence = False
         self._first_poll_time = first_poll_time
         self._is_poll_urgent = False
@@ -106,6 +109,8 @@ class StatusTracker:
         if not is_confirmed:
             is_reachable = now - self._heard_at < REACHABLE_TIMEOUT_S
             reason = Reason.NO_QUORUM if is_reachable else Reason.UNREACHABLE
+            if now - self._log_gap_at < REACHABLE_TIMEOUT_S:
+                reason = Reason.LOG_GAP
         elif not self.sequence == self.newest_sequence == self._verdict_sequence:
             reason = Reason.CATCHING_UP
         elif self._verdict is Verdict.CLEAR and not self._has_fresh_evidence:
@@ -165,6 +170,7 @@ class StatusTracker:
             and now - self._confirmed_at >= LOSSY_AGE_S
         ):
             self._lossy_until = now + LOSSY_DURATION_S
+        self._log_gap_at = self._resume_until = -math.inf
         self.confirmed_poll_id, self._confirmed_at = report.confirmed_poll_id, polled_at
         self._leader_rank = self._confirmed_leader_rank = report.leader_rank
         self._is_leader_reachable = rank == report.leader_rank
@@ -176,6 +182,14 @@ class StatusTracker:
             sequence, logged_cause = self._decision_cause
             self._cause = cause or (logged_cause if sequence == report.sequence else None)
             self._excluded_strength_cps = excluded_strength_cps
+
+    def observe_log_gap(self, now: float) -> bool:
+        """Note a replica's notice, and return whether an operator has just accepted the gap."""
+        self._log_gap_at = now
+        return now < self._resume_until
+
+    def request_resume(self, now: float) -> None:
+        self._resume_until, self._is_poll_urgent = now + RESUME_LIFETIME_S, True
 
     def add_waiter(self, now: float, callback: Callable[[RegionStatus], None]) -> None:
         self._waiters.append(Waiter(self._poll_id + 1, now + WAITER_TIMEOUT_S, callback))

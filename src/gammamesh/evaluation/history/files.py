@@ -12,6 +12,7 @@ The checksums of the .npz files are those of the ZIP format.
 import re
 import threading
 import zipfile
+import zlib
 from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import Path
@@ -109,7 +110,7 @@ def _read_arrays(path: Path) -> list[Integers]:
     try:
         with np.load(path) as file:
             columns = {name: file[name] for name in file.files}
-    except (OSError, ValueError, zipfile.BadZipFile) as error:
+    except (OSError, ValueError, zipfile.BadZipFile, zlib.error) as error:
         raise InputError(f"{path}: {error}") from None
     # A difference may have wrapped around in 32 bits, so its sum must too.
     return [

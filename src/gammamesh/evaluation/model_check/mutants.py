@@ -4,6 +4,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from gammamesh.consensus.follower import LogReceiver
+from gammamesh.consensus.log import RaftLog
 from gammamesh.consensus.messages import Ack, Append, Reject
 from gammamesh.consensus.node import RaftNode
 from gammamesh.consensus.recovery import Recovery
@@ -17,8 +18,8 @@ class RecoveryWithoutFloor(Recovery):
 
 
 class RecoveryWithoutTermJump(Recovery):
-    def evaluate_poll(self, now: float, has_leader: bool) -> int | None:
-        return None if super().evaluate_poll(now, has_leader) is None else 0
+    def evaluate_poll(self, now: float, has_leader: bool, log: RaftLog) -> int | None:
+        return None if super().evaluate_poll(now, has_leader, log) is None else 0
 
 
 class NodeWithoutWitnesses(RaftNode):

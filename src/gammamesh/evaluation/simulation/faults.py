@@ -71,6 +71,7 @@ class FaultInjector:
             self.pause_process,
             self.cut_power,
             self.lose_disk,
+            self.lose_committed_copies,
             self.fill_disk,
             self.slow_disk,
             self.isolate_node,
@@ -108,14 +109,17 @@ class FaultInjector:
         names = ", ".join(node.name for node in nodes)
         return Fault(f"cut the power of {names}", lambda: start_if_dead(*nodes))
 
-    def lose_disk(self) -> Fault | None:
-        node = self._choose_node()
+    def lose_disk(self, node: NodeProcess | None = None) -> Fault | None:
+        node = node or self._choose_node()
         self._lost_disks = [
             other
             for other in self._lost_disks
             if not (other.replica and other.replica.is_caught_up)
         ]
-        lost_count = sum(other.region == node.region for other in set(self._lost_disks) | {node})
+        lost_count = sum(
+            other is node or other in self._lost_disks or other.is_log_incomplete()
+            for other in self._cluster.nodes[node.region]
+        )
         if lost_count > node.plan.replica_count // 2 or not self._has_other_archive(node):
             return None
         self._lost_disks.append(node)
@@ -127,6 +131,37 @@ class FaultInjector:
         kind = self._random.choice(list(images))
         node.replace_disk(images[kind])
         return Fault(f"give {node.name} a disk that is {kind}", lambda: start_if_dead(node))
+
+    def lose_committed_copies(self) -> Fault:
+        """Let a bare quorum commit alone, then lose one of its disks and kill its other nodes."""
+        cluster, random = self._cluster, self._random
+        nodes = self._choose_region_nodes()
+        lost, *killed = quorum = random.sample(nodes, len(nodes) // 2 + 1)
+        others = [node.address for node in nodes if node not in quorum]
+        links = cluster.cut_links(others, [node.address for node in quorum])
+        is_active = True
+
+        def lose_copies() -> None:
+            cluster.environment.cut_links -= links
+            if is_active and self.lose_disk(lost):
+                lost.start()
+                for node in killed:
+                    node.kill()
+
+        def resume_region() -> None:
+            desk = random.choice(cluster.desks)
+            if is_active and desk.is_running:
+                desk.resume_region(lost.region)
+
+        def end() -> None:
+            nonlocal is_active
+            is_active = False
+            start_if_dead(*killed)
+
+        cluster.schedule(random.uniform(0, 15), lose_copies)
+        cluster.schedule(random.uniform(30, 90), resume_region)
+        names = ", ".join(node.name for node in quorum)
+        return Fault(f"commit on {names} alone, lose the first's disk, kill the others", end, 60)
 
     def fill_disk(self) -> Fault:
         node = self._choose_node()

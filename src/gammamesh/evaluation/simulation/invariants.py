@@ -4,7 +4,7 @@ import itertools
 from collections.abc import Sequence
 from weakref import WeakKeyDictionary
 
-from gammamesh.consensus.limits import WITNESS_TERM_JUMP
+from gammamesh.consensus.limits import LOG_GAP_TERM_JUMP, WITNESS_TERM_JUMP
 from gammamesh.consensus.types import Entry
 from gammamesh.desk.link.status import RegionStatus
 from gammamesh.evaluation.simulation.process import Environment
@@ -38,8 +38,8 @@ class InvariantChecker:
             self.regions[plan.region], plan.slot, lambda: self._environment.time_s
         )
 
-    def handle_disk_loss(self, region: int) -> None:
-        self.regions[region].has_lost_disk = True
+    def handle_disk_loss(self, region: int, is_detected: bool) -> None:
+        self.regions[region].has_hidden_rollback |= not is_detected
 
     def check_replica(self, region: int, replica: Replica) -> None:
         """All replicas apply the same entry at each index."""
@@ -53,7 +53,7 @@ class InvariantChecker:
             if entry in self._discarded_entries:
                 continue
             if log_index <= len(record.entries) and record.entries[log_index - 1] != entry:
-                self._discard_unexposed_entries(record, entry, replica.raft.term)
+                self._discard_lost_entries(record, entry, replica.raft.term)
             if log_index > len(record.entries):
                 record.append_entry(entry, self._environment.time_s)
 
@@ -117,14 +117,17 @@ class InvariantChecker:
                 f"radio budget: {transmitter} is {excess_bytes:.0f} B over its rate"
             )
 
-    def _discard_unexposed_entries(self, record: RegionRecord, entry: Entry, term: int) -> None:
-        """Allow the one documented loss: entries that no detector or desk has heard of.
+    def _discard_lost_entries(self, record: RegionRecord, entry: Entry, term: int) -> None:
+        """Allow the two documented losses, each shown by its jump of `term`.
 
-        It takes a lost disk and a recovery through the witnesses, shown by the jump of `term`.
+        An operator has accepted a log gap, or a recovery through the witnesses has met a rollback
+        that its node could not detect, and no detector or desk has heard of the entries.
         """
         replaced = record.entries[entry.log_index - 1]
-        has_recovered = record.has_lost_disk and term - replaced.term >= WITNESS_TERM_JUMP
-        if not has_recovered or entry.log_index <= record.exposed_index:
+        term_jump = term - replaced.term
+        is_accepted = record.has_accepted_gap and term_jump >= LOG_GAP_TERM_JUMP
+        is_hidden = record.has_hidden_rollback and term_jump >= WITNESS_TERM_JUMP
+        if not (is_accepted or (is_hidden and entry.log_index > record.exposed_index)):
             raise InvariantError(
                 f"P1: entry {entry.log_index} of region {record.region} was committed in term "
                 f"{replaced.term} and again in term {entry.term}; "
@@ -133,3 +136,4 @@ class InvariantChecker:
         self._discarded_entries.update(record.entries[entry.log_index - 1 :])
         self.discarded_entry_count = len(self._discarded_entries)
         record.truncate(entry.log_index)
+        record.exposed_index = min(record.exposed_index, entry.log_index - 1)

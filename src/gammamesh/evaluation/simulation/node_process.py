@@ -54,8 +54,11 @@ class NodeProcess(Process):
     def replace_disk(self, image: bytes | None) -> None:
         """Kill the process and give it an old, damaged or (for None) empty disk."""
         self.kill()
-        self._checker.handle_disk_loss(self.region)
         self._open_database(image)
+        self._checker.handle_disk_loss(self.region, self.is_log_incomplete())
+
+    def is_log_incomplete(self) -> bool:
+        return self.database.get_store(self.region).load()[0].is_incomplete
 
     def get_archive_gaps(self) -> ArchiveGaps:
         return self.database.get_store(self.region).get_gaps()
@@ -93,6 +96,9 @@ class NodeProcess(Process):
         return frames
 
     def _handle_scoring_fault(self, fault: str, error: Exception) -> None:
+        is_archive_damaged = self.database.has_damaged_rows() or self.database.file.failure
+        if isinstance(error, LookupError) and is_archive_damaged:
+            return  # The engine is rebuilt once the repair has fetched the segment.
         if self.scoring_faults is None:
             raise error
         self.scoring_faults.append(fault)
@@ -103,7 +109,6 @@ class NodeProcess(Process):
         try:
             self.database.commit(writes)
         except CorruptStorageError:
-            self._checker.handle_disk_loss(self.region)
             self._open_database(None)
             return False
         return True

@@ -34,7 +34,7 @@ class RegionRecord:
         self.region = region
         self.stamped: dict[ReadingKey, set[int]] = {}
         self.exposed_index = 0
-        self.has_lost_disk = self.may_have_wrong_time = False
+        self.has_hidden_rollback = self.has_accepted_gap = self.may_have_wrong_time = False
         self.corrections_s = {0}
         self._clear_log()
 

@@ -22,15 +22,17 @@ class Message(Struct, array_like=True, frozen=True, gc=False):
     """The first array element is the subclass's tag."""
 
 
-class Poll(Message, tag=0, frozen=True):
+class Poll(Message, tag=0, frozen=True, omit_defaults=True):
     """Desk to replica: confirm the state with a quorum. `poll_id` ascends from 1.
 
-    `confirmed_poll_id` is the last poll whose confirmation the desk has received.
+    `confirmed_poll_id` is the last poll whose confirmation the desk has received. `sequence` is
+    the newest that the desk knows of, and is sent only in polls that go to every replica.
     """
 
     poll_id: Unsigned
     confirmed_poll_id: Unsigned
     witness: Position
+    sequence: Unsigned = 0
 
 
 class Witness(Message, tag=1, frozen=True):
@@ -142,14 +144,23 @@ class AcceptanceReply(Message, tag=14, frozen=True):
     is_revoked: bool
 
 
+class LogGapNotice(Message, tag=20, frozen=True):
+    """Replica to desk, in answer to a poll: a commit may be missing, so no leader is elected."""
+
+
+class ResumeRequest(Message, tag=21, frozen=True):
+    """Desk to replica: an operator accepts the log gap."""
+
+
 def compute_preview_digest(data: bytes) -> int:
     return int.from_bytes(blake2s(data, digest_size=7).digest())
 
 
 ReadIndexMessage = ReadIndexRequest | ReadIndexReply
-DeskMessage = Poll | Witness | DecisionRequest | ReadingRequest | AcceptanceRequest
+DeskMessage = Poll | ResumeRequest | Witness | DecisionRequest | ReadingRequest | AcceptanceRequest
 ReplicaMessage = (
     Report
+    | LogGapNotice
     | DecisionPreview
     | DecisionPush
     | DecisionReply

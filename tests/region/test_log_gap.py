@@ -1,0 +1,185 @@
+"""Lost disks that may have held commits, in whole simulated clusters."""
+
+from random import Random
+
+import pytest
+
+from gammamesh.evaluation.simulation.cluster import Cluster
+from gammamesh.evaluation.simulation.liveness import wait_for_recovery
+from gammamesh.evaluation.simulation.measurements import plant_source
+from gammamesh.evaluation.simulation.site import SiteSpec
+from gammamesh.model.config.radio import RadioConfig
+from gammamesh.model.decision import Cause, Reason, Verdict
+
+LOG_GAP = (Verdict.UNDECIDED, Reason.LOG_GAP, Cause.OUTAGE)
+LOST_IMAGES = {"empty": None, "corrupt": b"SQLite format 3\0" + bytes(4080)}
+
+
+def start_cluster(replica_count=3):
+    spec = SiteSpec(9, 9, replica_count, node_link_count=1 if replica_count > 1 else 3)
+    cluster = Cluster(spec, 0, RadioConfig(loss_fraction=0))
+    cluster.run_for(20)
+    return cluster
+
+
+def read_condition(cluster, desk_index=0):
+    status = cluster.desks[desk_index].read_status(0)
+    return status.verdict, status.reason, status.cause
+
+
+def has_leader(cluster):
+    return all(desk.read_status(0).leader_rank is not None for desk in cluster.desks)
+
+
+def list_gap_decisions(desk):
+    return [decision for _, decision in desk.decisions[0] if decision.reason is Reason.LOG_GAP]
+
+
+def commit_on_two_nodes(cluster):
+    """Cut off one follower. Return the leader and the other follower."""
+    leader = cluster.find_leader(0)
+    follower, lagging = (node for node in cluster.nodes[0] if node is not leader)
+    cluster.cut_links([lagging.address], cluster.list_addresses())
+    return leader, follower
+
+
+def lose_copies(cluster, dead, lost, image=None):
+    dead.kill()
+    lost.replace_disk(image)
+    lost.start()
+    cluster.environment.cut_links.clear()
+
+
+def inject_triple_fault(cluster, image=None):
+    """Lose acknowledged entries that no desk saw and no detector remembers."""
+    leader, follower = commit_on_two_nodes(cluster)
+    cluster.cut_links([desk.address for desk in cluster.desks], cluster.list_addresses())
+    exposed_index = cluster.checker.regions[0].exposed_index
+    cluster.run_for(15)
+    assert cluster.checker.regions[0].exposed_index > exposed_index + 5
+    lose_copies(cluster, leader, follower, image)
+    for address in cluster.detectors.plans:
+        cluster.detectors.start_detector(address)
+    return leader, follower
+
+
+@pytest.mark.parametrize("kind", LOST_IMAGES)
+def test_the_triple_fault_waits_through_restarts_and_loses_nothing_when_the_node_returns(kind):
+    cluster = start_cluster()
+    dead, _ = inject_triple_fault(cluster, LOST_IMAGES[kind])
+    entry_count = len(cluster.checker.regions[0].entries)
+    for _ in range(2):
+        cluster.run_for(60)
+        assert read_condition(cluster, 0) == read_condition(cluster, 1) == LOG_GAP
+        assert len(cluster.checker.regions[0].entries) == entry_count
+        for node in cluster.nodes[0]:
+            if node is not dead:
+                node.start()
+    dead.start()
+    wait_for_recovery(cluster, has_source=False)
+    assert cluster.checker.discarded_entry_count == 0
+    assert not list_gap_decisions(cluster.desks[0])
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_an_operator_resumes_the_region_and_the_gap_is_logged(is_interrupted):
+    cluster = start_cluster()
+    lost_s = cluster.time_s + 8
+    dead, lost = inject_triple_fault(cluster)
+    cluster.run_for(45)
+    assert cluster.desks[1].resume_region(0)
+    if is_interrupted:
+        assert cluster.run_until(lambda: cluster.find_leader(0), 30)
+        cluster.find_leader(0).start()
+    assert cluster.run_until(lambda: has_leader(cluster) and lost.replica.is_caught_up, 90)
+    cluster.run_for(10)
+    assert cluster.checker.discarded_entry_count > 5
+    for desk in cluster.desks:
+        gap, *repeats = list_gap_decisions(desk)
+        assert is_interrupted or not repeats
+        assert (gap.verdict, gap.reason, gap.cause) == LOG_GAP
+        assert gap.gap_s[0] < lost_s < lost_s + 45 < gap.gap_s[1]
+    dead.start()
+    wait_for_recovery(cluster, has_source=False)
+    cluster.find_leader(0).start()
+    wait_for_recovery(cluster, has_source=False)
+    assert len(list_gap_decisions(cluster.desks[0])) == 1 + len(repeats)
+
+
+@pytest.mark.parametrize("is_old_disk", [False, True])
+def test_resuming_past_decisions_that_a_desk_holds_reuses_none_of_their_sequences(is_old_disk):
+    cluster = start_cluster()
+    leader, follower = commit_on_two_nodes(cluster)
+    image = follower.database.export_image() if is_old_disk else None
+    desk = cluster.desks[0]
+    plant_source(cluster, Random(0), 0, 100.0)
+    assert cluster.run_until(lambda: desk.read_status(0).verdict is Verdict.ALARM, 60)
+    cluster.run_for(5)
+    lose_copies(cluster, leader, follower, image)
+    cluster.run_for(45)
+    published = [decision for _, decision in desk.decisions[0]]
+    assert read_condition(cluster) == LOG_GAP
+    assert desk.resume_region(0)
+    assert cluster.run_until(lambda: desk.read_status(0).verdict is Verdict.ALARM, 200)
+    assert desk.decisions[0][len(published)][1].reason is Reason.LOG_GAP
+
+
+@pytest.mark.parametrize(("replica_count", "lost_count"), [(1, 1), (3, 2), (3, 3), (5, 3)])
+def test_the_loss_of_most_disks_waits_for_the_operator(replica_count, lost_count):
+    cluster = start_cluster(replica_count)
+    for node in cluster.nodes[0][:lost_count]:
+        node.replace_disk(None)
+    for node in cluster.nodes[0]:
+        node.start()
+    cluster.run_for(45)
+    assert read_condition(cluster) == LOG_GAP
+    assert cluster.desks[0].resume_region(0)
+    assert cluster.run_until(lambda: has_leader(cluster), 60)
+    assert cluster.run_until(lambda: list_gap_decisions(cluster.desks[1]), 10)
+    wait_for_recovery(cluster, has_source=False)
+
+
+@pytest.mark.parametrize(("replica_count", "is_disk_lost"), [(3, False), (5, True)])
+def test_a_quorum_of_complete_logs_resumes_by_itself(replica_count, is_disk_lost):
+    cluster = start_cluster(replica_count)
+    dead, restarted, *_ = sorted(cluster.nodes[0], key=lambda node: not node.replica.raft.is_leader)
+    dead.kill()
+    if is_disk_lost:
+        restarted.replace_disk(None)
+    restarted.start()
+    cluster.run_for(12)
+    assert not cluster.desks[0].resume_region(0)
+    assert cluster.run_until(lambda: has_leader(cluster), 60)
+    assert not list_gap_decisions(cluster.desks[0])
+
+
+def test_a_new_region_starts_with_one_node_missing():
+    cluster = Cluster(SiteSpec(9, 9, node_link_count=1), 0, RadioConfig(loss_fraction=0))
+    cluster.nodes[0][2].kill()
+    assert cluster.run_until(lambda: has_leader(cluster), 60)
+
+
+def test_a_command_outside_a_log_gap_does_nothing():
+    cluster = start_cluster()
+    terms = [node.replica.raft.term for node in cluster.nodes[0]]
+    for node in cluster.nodes[0]:
+        node.replica.accept_log_gap(node.now)
+    cluster.run_for(10)
+    assert [node.replica.raft.term for node in cluster.nodes[0]] == terms
+
+
+@pytest.mark.parametrize("absence_s", [5, 300])
+def test_a_node_that_returns_after_the_resume_keeps_no_lost_entry_or_decision(absence_s):
+    cluster = start_cluster()
+    leader, follower = commit_on_two_nodes(cluster)
+    plant_source(cluster, Random(0), 0, 100.0)
+    cluster.run_for(320 - absence_s)
+    lose_copies(cluster, leader, follower)
+    cluster.run_for(45)
+    assert cluster.desks[0].resume_region(0)
+    assert cluster.run_until(lambda: has_leader(cluster), 90)
+    cluster.run_for(absence_s)
+    leader.start()
+    wait_for_recovery(cluster, has_source=False)
+    expected = cluster.checker.regions[0].decisions
+    assert leader.database.get_store(0).read_decisions(0, len(expected)) == expected
