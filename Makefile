@@ -30,9 +30,7 @@ $(RUNNABLE): requirements.lock pyproject.toml
 	$(PYTHON) -m venv .venv
 	$(PIP_INSTALL) --constraint requirements.lock --editable .
 	@echo "Step 2 of 2: compiling the numerical kernels."
-	$(BIN)/python -c "from gammamesh.engine.monitor import compile_kernels as run; run()" & \
-	$(BIN)/python -c "from gammamesh.region.warmup import compile_log_kernels as run; run()" && \
-	$(BIN)/python -c "import gammamesh.cli.demo, gammamesh.cli.desk" && wait $$!
+	$(BIN)/python -m gammamesh.simulator.precompile
 	touch $@
 
 $(INSTALLED): $(RUNNABLE)

@@ -5,19 +5,24 @@ import json
 import math
 import shutil
 import subprocess
+from unittest import mock
 
 import httpx
 import numpy as np
 import pytest
 
+from gammamesh.cli.node import select_runner
 from gammamesh.desk.client import DeskClient, parse_events
 from gammamesh.engine.monitor import RegionMonitor
+from gammamesh.model.address import get_desk_address
 from gammamesh.planning.deployment.plan_files import read_calibration, read_process_plan
+from gammamesh.protocol.codec.frame import ADDRESSES
 from gammamesh.simulator.launched import LaunchedCluster
 from gammamesh.simulator.processes import GAMMAMESH_COMMAND
 from tests.compatibility.record_release import SCENARIO
 from tests.compatibility.release import extract_release
 from tests.desk.scripted_desk import wait_until
+from tests.protocol.link.network import RecordingStation
 
 TIMEOUT_S = 180
 CALIBRATION_S = SCENARIO["calibration_s"]
@@ -78,6 +83,19 @@ def test_master_file_writes_the_same_stations_and_keys_again(release):
         path.unlink()
     run_gammamesh(release, "plan", "site.csv", "plan", "--revise")
     assert read_identities() == expected
+
+
+def test_released_deployment_plan_drops_no_frame(release):
+    plan = read_process_plan(release / "plan", "desk-0")
+    assert plan.config.radio.loss_fraction == 0.02
+    runner = select_runner(None)(plan)
+    radio = runner.create_radio(get_desk_address(0), plan.desk.link_keys)
+    radio.receive_frame = mock.Mock(return_value=(False, []))
+    runner.add_station(RecordingStation(radio))
+    frame = ADDRESSES.pack(radio.address, min(radio.link_keys)).ljust(40, b"\0")
+    for time_s in range(5000):
+        runner.host.receive_frame(frame, time_s)
+    assert radio.receive_frame.call_count == 5000
 
 
 def test_calibration_finds_a_source_that_appears_after_40_s(release):

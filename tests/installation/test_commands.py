@@ -38,7 +38,12 @@ def start_command(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "arguments", ["plan site.csv new --local", "audit 0 4 --nodes cluster --no-recompute"]
+    "arguments",
+    [
+        "plan site.csv new --local",
+        "generate scenario.json new",
+        "audit 0 4 --nodes cluster --no-recompute",
+    ],
 )
 def test_command_needs_no_home_or_writable_installation(start_command, arguments):
     assert start_command(arguments).wait() == 0

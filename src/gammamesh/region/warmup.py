@@ -10,8 +10,12 @@ from gammamesh.region.ledger import Ledger
 
 def compile_kernels() -> None:
     """Call before serving: compiling a kernel at its first use would stall the event loop."""
-    monitor.compile_kernels()
+    compile_engine_kernels()
     compile_log_kernels()
+
+
+def compile_engine_kernels() -> None:
+    monitor.compile_kernels()
 
 
 def compile_log_kernels() -> None:

@@ -7,9 +7,9 @@ import functools
 import math
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
+from gammamesh.model.kernel import compile_cached
 from gammamesh.model.reading import NO_READING
 
 Keys = NDArray[np.uint64]
@@ -25,7 +25,7 @@ _TABLE_WIDTH = 256
 _MAX_OUTAGE_S = 30
 
 
-@njit(cache=True, inline="always")
+@functools.partial(compile_cached, inline="always")
 def _mix(value: np.uint64) -> np.uint64:
     """The SplitMix64 output function (Steele, Lea and Flood, 2014)."""
     value = (value ^ (value >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
@@ -33,17 +33,17 @@ def _mix(value: np.uint64) -> np.uint64:
     return value ^ (value >> np.uint64(31))
 
 
-@njit(cache=True, inline="always")
+@functools.partial(compile_cached, inline="always")
 def _hash(key: np.uint64, counter: int) -> np.uint64:
     return _mix(key + np.uint64(counter) * _GOLDEN_RATIO)
 
 
-@njit(cache=True, inline="always")
+@functools.partial(compile_cached, inline="always")
 def _convert_to_unit(bits: np.uint64) -> float:
     return (np.int64(bits >> np.uint64(11)) + 0.5) * 2.0**-53
 
 
-@njit(cache=True)
+@compile_cached
 def _derive_keys(keys: Keys, salt: np.uint64) -> Keys:
     derived = np.empty_like(keys)
     for index in range(len(keys)):
@@ -68,7 +68,7 @@ def draw_normal(keys: Keys, label: str) -> NDArray[np.float64]:
     return np.asarray(radius * np.cos(2 * np.pi * draw_uniform(keys, f"{label} angle")))
 
 
-@njit(cache=True)
+@compile_cached
 def _fill_alias_row(row: Keys, mean: float) -> None:
     """Vose's alias table of Poisson(mean): 56 bits of threshold above 8 bits of alias."""
     weights = np.empty(_TABLE_WIDTH)
@@ -95,7 +95,7 @@ def build_alias_table() -> Keys:
     return table
 
 
-@njit(cache=True)
+@compile_cached
 def _draw_large_poisson(mean: float, key: np.uint64) -> int:
     """Transformed rejection with squeeze (Hoermann, 1993), for a mean of 10 or more."""
     b = 0.931 + 2.53 * math.sqrt(mean)
@@ -115,7 +115,7 @@ def _draw_large_poisson(mean: float, key: np.uint64) -> int:
                 return count
 
 
-@njit(cache=True)
+@compile_cached
 def _invert_poisson(mean: float, tail: float) -> int:
     """Return the Poisson(mean) value whose upper tail probability is `tail`, for a small mean."""
     term = math.exp(-mean)
@@ -128,7 +128,7 @@ def _invert_poisson(mean: float, tail: float) -> int:
     return count
 
 
-@njit(cache=True)
+@compile_cached
 def draw_poisson(
     rates: Rates, keys: Keys, first_s: int, table: Keys, dead_time_s: float, limit: int
 ) -> NDArray[np.int32]:
@@ -168,7 +168,7 @@ def draw_poisson(
     return counts
 
 
-@njit(cache=True, inline="always")
+@functools.partial(compile_cached, inline="always")
 def _draw_event_rows(
     bits: np.uint64, cell: int, first_s: int, shortest_s: int, longest_s: int
 ) -> tuple[int, int]:
@@ -179,7 +179,7 @@ def _draw_event_rows(
     return max(start, 0), max(start + length_s, 0)
 
 
-@njit(cache=True)
+@compile_cached
 def apply_vehicle_shadows(rates: Rates, keys: Keys, first_s: int, per_hour: float) -> None:
     """Scale `rates` down in place while a vehicle passes."""
     probability = per_hour * EVENT_CELL_S / 3600
@@ -191,7 +191,7 @@ def apply_vehicle_shadows(rates: Rates, keys: Keys, first_s: int, per_hour: floa
                 rates[start:end, column] *= 0.7 + 0.25 * _convert_to_unit(_hash(bits, 3))
 
 
-@njit(cache=True)
+@compile_cached
 def remove_readings(counts: NDArray[np.int32], keys: Keys, first_s: int, fraction: float) -> None:
     """Replace about `fraction` of `counts` by NO_READING in place: half singly, half in runs."""
     run_probability = fraction * EVENT_CELL_S / (_MAX_OUTAGE_S + 1)
@@ -213,7 +213,7 @@ def remove_readings(counts: NDArray[np.int32], keys: Keys, first_s: int, fractio
                     counts[row, column] = NO_READING
 
 
-@njit(cache=True)
+@compile_cached
 def interpolate_rows(knots: Rates, offset_s: int, second_count: int, interval_s: int) -> Rates:
     """Return `second_count` rows, from `offset_s` after the first of `knots`, linearly."""
     rates = np.empty((second_count, knots.shape[1]), np.float32)

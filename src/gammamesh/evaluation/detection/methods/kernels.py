@@ -5,9 +5,9 @@ corroboration reaches that level. An alarm is a score above the threshold tuned 
 """
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
+from gammamesh.model.kernel import compile_cached
 from gammamesh.simulator.ground_truth.detectors import Floats
 
 Indexes = NDArray[np.int64]
@@ -19,7 +19,7 @@ MIN_SCORE = 6.0
 """Lower scores are not recorded. Every tuned threshold is far above it."""
 
 
-@njit(cache=True)
+@compile_cached
 def record_score(
     row: Floats,
     score: float,
@@ -49,12 +49,12 @@ def record_score(
             row[level] = max(row[level], score)
 
 
-@njit(cache=True)
+@compile_cached
 def create_trace(totals: Floats) -> Floats:
     return np.zeros((totals.shape[1] - 1, len(CORROBORATION_LEVELS)))
 
 
-@njit(cache=True)
+@compile_cached
 def trace_cusums(
     steps: NDArray[np.floating], totals: Floats, members: Indexes, weights: Floats
 ) -> Floats:
@@ -74,7 +74,7 @@ def trace_cusums(
     return trace
 
 
-@njit(cache=True)
+@compile_cached
 def trace_windows(totals: Floats, groups: Floats, members: Indexes, window_s: int) -> Floats:
     """Score z^2 / 2 of each group's excess over the last `window_s`. `groups` sums `totals`."""
     trace = create_trace(totals)

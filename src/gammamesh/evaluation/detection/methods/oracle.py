@@ -6,11 +6,11 @@ R(t) = (1 + R(t - 1)) L(t), and the statistic is the log of the sum of R over ce
 strengths. It knows neither efficiencies, survey errors, shielding nor faults.
 """
 
+import functools
 import math
 from typing import NamedTuple
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
 from gammamesh.evaluation.detection.city import WEEK_S, City, surround_position
@@ -20,6 +20,7 @@ from gammamesh.evaluation.detection.methods.geometry import (
     list_cells,
 )
 from gammamesh.model.config.detection import DetectionConfig
+from gammamesh.model.kernel import compile_cached
 from gammamesh.simulator.ground_truth.detectors import Floats
 from gammamesh.simulator.ground_truth.sampling import Rates
 from gammamesh.simulator.ground_truth.scenario import Scenario
@@ -49,7 +50,7 @@ def compute_threshold(area_m2: float, alarms_per_week: float) -> float:
     return math.log(area_m2 / CELL_SIZE_M**2 * WEEK_S / alarms_per_week) - OVERSHOOT_NATS
 
 
-@njit(cache=True, fastmath=True)
+@functools.partial(compile_cached, fastmath=True)
 def _run_recursion(
     log_ratios: Floats, priors: Floats
 ) -> tuple[Floats, NDArray[np.int64], NDArray[np.int64]]:

@@ -7,7 +7,6 @@ recent excess starts an estimate, and the SPRT uses only readings that follow th
 import math
 
 import numpy as np
-from numba import njit
 
 from gammamesh.evaluation.detection.methods.kernels import (
     MIN_SCORE,
@@ -15,6 +14,7 @@ from gammamesh.evaluation.detection.methods.kernels import (
     create_trace,
     record_score,
 )
+from gammamesh.model.kernel import compile_cached
 from gammamesh.simulator.ground_truth.detectors import Floats
 from gammamesh.simulator.ground_truth.sources import REFERENCE_DISTANCE_M
 
@@ -28,7 +28,7 @@ _LOWER_THRESHOLD_NATS = math.log(0.01)
 _MAX_TEST_S = 600
 
 
-@njit(cache=True)
+@compile_cached
 def solve_apollonius(
     first_m: Floats, second_m: Floats, excess: Floats
 ) -> list[tuple[float, float]]:
@@ -52,7 +52,7 @@ def solve_apollonius(
     return roots
 
 
-@njit(cache=True)
+@compile_cached
 def _estimate_offset(offsets_m: Floats, excess: Floats) -> tuple[float, float]:
     """Return the centroid of the candidates left after repeatedly pruning the farthest."""
     candidates = [(0.0, 0.0)][:0]
@@ -73,7 +73,7 @@ def _estimate_offset(offsets_m: Floats, excess: Floats) -> tuple[float, float]:
     return math.nan, math.nan
 
 
-@njit(cache=True)
+@compile_cached
 def _run_sprt(trace: Floats, totals: Floats, start: int, members: Indexes, signal: Floats) -> None:
     expected = totals[1, start][members] - totals[1, start - _ESTIMATE_WINDOW_S][members]
     rises = signal * _ESTIMATE_WINDOW_S / np.maximum(expected, 1.0)
@@ -90,7 +90,7 @@ def _run_sprt(trace: Floats, totals: Floats, start: int, members: Indexes, signa
             record_score(trace[end - 1], score, totals, (start, end), members, weights)
 
 
-@njit(cache=True)
+@compile_cached
 def trace_rao_chin(totals: Floats, points_m: Floats, neighborhoods: Indexes) -> Floats:
     """Each row of `neighborhoods` lists a detector, then its neighbors by distance."""
     trace = create_trace(totals)
