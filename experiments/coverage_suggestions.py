@@ -4,6 +4,7 @@ python experiments/coverage_suggestions.py
 """
 
 import time
+from types import SimpleNamespace
 from unittest.mock import patch
 
 import numpy as np
@@ -20,8 +21,8 @@ ADDED_COUNT = 20
 class MeasuringSurvey(coverage_survey.CoverageSurvey):
     """Ranks the regions' best cells by the deficit that each removes, not by their scores."""
 
-    def _find_best_position(self, layout, is_allowed):
-        suggestion = super()._find_best_position(layout, is_allowed)
+    def _find_best_position(self, layout):
+        suggestion = super()._find_best_position(layout)
         if suggestion is None:
             return None
         added = self._compute_map(coverage_survey.append_detector(layout, suggestion))
@@ -41,11 +42,13 @@ def measure_option(survey_type: type, layout_name: str, seed: int) -> tuple[floa
     """Return the covered area gained in percentage points, and the CPU seconds."""
     layout, config = generate_layout(layout_name, 1000, seed), Config()
     regions = plan_regions(layout.site, config.planner)
-    survey = survey_type(regions, config, np.full(1000, 30.0), 0.0)
-    before = survey.measure_fractions()[CellClass.COVERED]
+    land = SimpleNamespace(find_land=lambda points: layout.is_on_land(*points.T))
+    survey = survey_type(regions, config, np.full(1000, 30.0), 0.0, land)
+    before = survey.measure_areas()
     start_s = time.process_time()
-    survey.add_detectors(ADDED_COUNT, lambda points: layout.is_on_land(*points.T))
-    gain = survey.measure_fractions()[CellClass.COVERED] - before
+    survey.add_detectors(ADDED_COUNT)
+    gain_m2 = survey.measure_areas()[CellClass.COVERED] - before[CellClass.COVERED]
+    gain = gain_m2 / sum(before.values())
     return 100 * gain, time.process_time() - start_s
 
 

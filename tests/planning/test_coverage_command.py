@@ -3,12 +3,14 @@ import math
 
 import numpy as np
 import pytest
+import shapely
 from typer.testing import CliRunner
 
 from gammamesh.cli.main import build_application
 from gammamesh.model.errors import InputError
 from gammamesh.planning.files.site_file import write_site
-from tests.planning.sites import build_lattice, build_site
+from gammamesh.planning.topology.land import LandMask
+from tests.planning.sites import UNEVEN_SITES, build_lattice, build_site
 
 HOLE_CENTER_M = (165, 165)
 LATTICE = build_lattice(12, 12, 30.0)
@@ -57,3 +59,41 @@ def test_silent_detectors_of_a_count_file_are_not_counted(tmp_path):
 def test_unknown_picture_format_is_refused():
     with pytest.raises(InputError, match=r"expected \.png"):
         run_coverage("--output coverage.docx")
+
+
+def write_outlines(path, *rectangles):
+    features = [
+        {
+            "type": "Feature",
+            "properties": {"kind": kind},
+            "geometry": shapely.geometry.mapping(shapely.box(*bounds)),
+        }
+        for kind, bounds in rectangles
+    ]
+    path.write_text(json.dumps({"type": "FeatureCollection", "features": features}))
+
+
+def test_water_between_islands_is_not_blind(tmp_path):
+    islands = build_lattice(7, 7, 30.0), build_lattice(7, 7, 30.0, (700, 500))
+    write_site(tmp_path / "site.csv", build_site(*islands))
+    report = run_coverage("")
+    assert report["fractions"]["blind"] < 0.01
+    assert 2 * 180**2 < report["land_m2"] < 2 * 240**2 < report["excluded_m2"]
+    write_outlines(tmp_path / "land.geojson", ("yard", (-900, -900, 1900, 1900)))
+    assert run_coverage("--outlines land.geojson")["fractions"]["blind"] > 0.3
+
+
+def test_enclosed_gap_is_blind_unless_it_is_outlined_as_water(tmp_path):
+    lattice = build_lattice(18, 18, 30.0)
+    write_site(tmp_path / "site.csv", build_site(lattice[np.abs(lattice - 255).max(axis=1) > 180]))
+    assert run_coverage("")["fractions"]["blind"] > 0.1
+    write_outlines(tmp_path / "basin.geojson", ("water", (70, 70, 440, 440)))
+    assert run_coverage("--outlines basin.geojson")["fractions"]["blind"] < 0.01
+
+
+@pytest.mark.parametrize("name", UNEVEN_SITES)
+def test_detectors_stand_on_land_and_far_points_do_not(name):
+    points = np.column_stack([UNEVEN_SITES[name].x_m, UNEVEN_SITES[name].y_m])
+    land = LandMask(points, 150.0)
+    assert land.find_land(points).all()
+    assert not land.find_land(points - (0, 50_000)).any()

@@ -3,13 +3,12 @@
 import json
 import math
 from collections.abc import Sequence
-from functools import partial
 from pathlib import Path
 from typing import Annotated, Any
 
 import numpy as np
+import shapely
 import typer
-from matplotlib.path import Path as Polygon
 from numpy.typing import NDArray
 
 from gammamesh.cli import inputs
@@ -20,7 +19,9 @@ from gammamesh.planning.files.config_file import read_config
 from gammamesh.planning.files.counts.count_log import CountLog
 from gammamesh.planning.topology.coverage_picture import draw_coverage
 from gammamesh.planning.topology.coverage_survey import CoverageSurvey
-from gammamesh.planning.topology.geometry import Points
+from gammamesh.planning.topology.geometry import get_points
+from gammamesh.planning.topology.land import Area, LandMask
+from gammamesh.planning.topology.network import list_active_specs
 from gammamesh.planning.topology.regions import list_unreachable_ids, plan_regions
 
 PICTURE_SUFFIXES = (".png", ".svg", ".pdf")
@@ -48,7 +49,7 @@ def run_command(
     ] = 0.0,
     outlines_path: Annotated[
         Path | None,
-        typer.Option("--outlines", help="GeoJSON to draw. Nothing is suggested on its water."),
+        typer.Option("--outlines", help="GeoJSON to draw. Its water is not counted."),
     ] = None,
     crs: inputs.CrsOption = None,
     columns: inputs.ColumnsOption = None,
@@ -69,9 +70,19 @@ def run_command(
     layouts = plan_regions(site, config.planner)
     geography = Geography(layouts, site.crs)
     outlines = read_outlines(outlines_path, geography) if outlines_path else []
-    survey = CoverageSurvey(layouts, config, backgrounds_cps, rain_fraction)
-    maps, fractions = list(survey.maps), _format_fractions(survey)
-    suggestions = survey.add_detectors(added_count, partial(_is_on_land, outlines))
+    detectors = get_points([spec for layout in layouts for spec in list_active_specs(layout)])
+    land = LandMask(detectors, config.planner.radio_range_m, _list_areas(outlines))
+    survey = CoverageSurvey(layouts, config, backgrounds_cps, rain_fraction, land)
+    if not (land_m2 := sum(survey.measure_areas().values())):
+        raise InputError(f"{outlines_path}: its water covers the whole site; cut out the land")
+    maps = [
+        coverage._replace(
+            weakest_strength_cps=np.where(is_land, coverage.weakest_strength_cps, np.nan)
+        )
+        for coverage, is_land in zip(survey.maps, survey.is_land, strict=True)
+    ]
+    fractions = _format_fractions(survey)
+    suggestions = survey.add_detectors(added_count)
     lines = [points for outline in outlines for points in outline.paths]
     target_strength_cps = config.detection.target_strength_cps
     draw_coverage(output_path, site, layouts, maps, suggestions, lines, target_strength_cps)
@@ -84,6 +95,8 @@ def run_command(
         records.append({"x_m": x_m, "y_m": y_m} | degrees | gain)
     report = {
         "fractions": fractions,
+        "land_m2": round(land_m2),
+        "excluded_m2": round(survey.measure_excluded_area()),
         "unreachable_ids": list_unreachable_ids(site, layouts),
         "suggestions": records,
         "fractions_with_suggestions": _format_fractions(survey),
@@ -99,27 +112,34 @@ def _measure_backgrounds(log: CountLog) -> NDArray[np.float64]:
     return np.where(totals > 0, totals / np.maximum((counts >= 0).sum(axis=0), 1), np.nan)
 
 
-def _is_on_land(outlines: Sequence[Outline], points: Points) -> NDArray[np.bool_]:
-    """Later polygons lie on top of earlier ones, as a pier does on water."""
-    is_land = np.ones(len(points), bool)
+def _list_areas(outlines: Sequence[Outline]) -> list[Area]:
+    """A polygon's holes are the rings after its first. One without a kind may hold water."""
+    areas = []
     for outline in outlines:
-        if outline.is_polygon:
-            # A polygon's holes are the rings after its first.
-            ring_counts = sum(Polygon(ring).contains_points(points) for ring in outline.paths)
-            is_land[np.asarray(ring_counts) % 2 == 1] = outline.kind != "water"
-    return is_land
+        rings = [ring for ring in outline.paths if len(ring) > 3]
+        if outline.is_polygon and rings:
+            is_land = {"water": False, "other": None}.get(outline.kind.lower(), True)
+            areas.append(Area(shapely.Polygon(rings[0], rings[1:]), is_land))
+    return areas
 
 
 def _format_fractions(survey: CoverageSurvey) -> dict[str, float]:
-    fractions = survey.measure_fractions()
-    return {key.name.lower(): round(fractions[key], 5) for key in sorted(fractions, reverse=True)}
+    areas_m2 = survey.measure_areas()
+    return {
+        key.name.lower(): round(areas_m2[key] / sum(areas_m2.values()), 5)
+        for key in sorted(areas_m2, reverse=True)
+    }
 
 
 def _format_report(report: dict[str, Any]) -> str:
     def format_shares(key: str) -> str:
         return ", ".join(f"{name} {fraction:.2%}" for name, fraction in report[key].items())
 
-    lines = [f"Area: {format_shares('fractions')}"]
+    lines = [f"Area: {format_shares('fractions')} of {report['land_m2'] / 1e6:.3g} km2"]
+    if report["excluded_m2"]:
+        lines.append(
+            f"Water or beyond the detectors, so not counted: {report['excluded_m2'] / 1e6:.3g} km2"
+        )
     if report["unreachable_ids"]:
         lines.append(f"Out of radio range, so not counted: {' '.join(report['unreachable_ids'])}")
     if suggestions := report["suggestions"]:

@@ -1,6 +1,6 @@
 """A site's coverage, and the positions at which further detectors would improve it most."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -13,6 +13,7 @@ from gammamesh.engine.coverage import CellClass, Coverage, compute_coverage
 from gammamesh.model.config import Config
 from gammamesh.model.site import Bounds, DetectorSpec, RegionLayout
 from gammamesh.planning.topology.geometry import Points, get_points, measure_rectangle_distances
+from gammamesh.planning.topology.land import LandMask
 from gammamesh.planning.topology.network import list_active_specs
 
 DEFICIT_STEEPNESS = 6
@@ -34,7 +35,7 @@ class Suggestion(NamedTuple):
 
 
 class CoverageSurvey:
-    """Each region's coverage. `backgrounds_cps` is indexed by `DetectorSpec.index`."""
+    """Each region's coverage of `land`. `backgrounds_cps` is indexed by `DetectorSpec.index`."""
 
     def __init__(
         self,
@@ -42,28 +43,30 @@ class CoverageSurvey:
         config: Config,
         backgrounds_cps: NDArray[np.float64],
         rain_fraction: float,
+        land: LandMask,
     ) -> None:
         self.layouts = list(layouts)
         self._config = config
         self._backgrounds_cps = backgrounds_cps
         self._rain_fraction = rain_fraction
         self.maps = [self._compute_map(layout) for layout in layouts]
+        self.is_land = [
+            land.find_land(_list_cells(coverage)).reshape(coverage.classes.shape)
+            for coverage in self.maps
+        ]
 
-    def measure_fractions(self) -> dict[CellClass, float]:
-        """Return each class's share of the area of all regions."""
-        regions = range(len(self.layouts))
-        areas_m2 = {key: self._measure_class_area(key, regions) for key in CellClass}
-        return {key: area_m2 / sum(areas_m2.values()) for key, area_m2 in areas_m2.items()}
+    def measure_areas(self) -> dict[CellClass, float]:
+        """Return each class's square meters of land."""
+        return {key: self._measure_class_area(key, range(len(self.layouts))) for key in CellClass}
 
-    def add_detectors(
-        self, count: int, is_allowed: Callable[[Points], NDArray[np.bool_]]
-    ) -> list[Suggestion]:
+    def measure_excluded_area(self) -> float:
+        """Return the square meters of the regions' rectangles that are not land."""
+        total_m2 = sum(_measure_area(layout.bounds_m) for layout in self.layouts)
+        return total_m2 - sum(self.measure_areas().values())
+
+    def add_detectors(self, count: int) -> list[Suggestion]:
         """Add up to `count` detectors, each where it gains most given those before it."""
-        best = {
-            layout.region: self._find_best_position(layout, is_allowed)
-            for layout in self.layouts
-            if count
-        }
+        best = {layout.region: self._find_best_position(layout) for layout in self.layouts if count}
         suggestions: list[Suggestion] = []
         while len(suggestions) < count and any(best.values()):
             suggestion = max(filter(None, best.values()))
@@ -72,14 +75,14 @@ class CoverageSurvey:
             for region in regions:
                 self.layouts[region] = append_detector(self.layouts[region], suggestion)
                 self.maps[region] = self._compute_map(self.layouts[region])
-                best[region] = self._find_best_position(self.layouts[region], is_allowed)
+                best[region] = self._find_best_position(self.layouts[region])
             gain_m2 = self._measure_class_area(CellClass.COVERED, regions) - before_m2
             suggestions.append(suggestion._replace(gain_m2=gain_m2))
         return suggestions
 
     def _measure_class_area(self, cell_class: CellClass, regions: Sequence[int]) -> float:
         return sum(
-            float(np.mean(self.maps[region].classes == cell_class))
+            float(np.mean((self.maps[region].classes == cell_class) & self.is_land[region]))
             * _measure_area(self.layouts[region].bounds_m)
             for region in regions
         )
@@ -104,22 +107,20 @@ class CoverageSurvey:
         ratios = scale * coverage.weakest_strength_cps / self._config.detection.target_strength_cps
         return np.asarray(1 - 1 / (1 + np.minimum(ratios, 100.0) ** DEFICIT_STEEPNESS), np.float64)
 
-    def _find_best_position(
-        self, layout: RegionLayout, is_allowed: Callable[[Points], NDArray[np.bool_]]
-    ) -> Suggestion | None:
+    def _find_best_position(self, layout: RegionLayout) -> Suggestion | None:
         """Score each cell by how much of the area around it is just short of the target."""
-        coverage = self.maps[layout.region]
-        cells = np.stack(np.meshgrid(coverage.x_m, coverage.y_m), axis=-1).reshape(-1, 2)
+        coverage, is_land = self.maps[layout.region], self.is_land[layout.region]
+        cells = _list_cells(coverage)
         cell_size_m = np.sqrt(_measure_area(layout.bounds_m) / len(cells))
         sigma = layout.spacing_m / 2 / cell_size_m
         gains = self._compute_deficits(coverage) - self._compute_deficits(coverage, TYPICAL_SCALE)
-        scores = gaussian_filter(gains, sigma, mode="constant").ravel()
+        scores = gaussian_filter(gains * is_land, sigma, mode="constant").ravel()
         own = list_active_specs(layout)
         offsets_m = KDTree(get_points(own)).query(cells)[0]
         max_offset_m = min(
             MAX_OFFSET_SPACINGS * layout.spacing_m, self._config.planner.radio_range_m
         )
-        scores[(offsets_m > max_offset_m) | ~is_allowed(cells)] = 0
+        scores[(offsets_m > max_offset_m) | ~is_land.ravel()] = 0
         if scores.max() <= 0:
             return None
         x_m, y_m = cells[scores.argmax()].tolist()
@@ -141,6 +142,10 @@ def append_detector(layout: RegionLayout, suggestion: Suggestion) -> RegionLayou
     _, region, x_m, y_m, height_m, _ = suggestion
     spec = DetectorSpec(-1, "", x_m, y_m, height_m, region)
     return structs.replace(layout, detectors=(*layout.detectors, spec))
+
+
+def _list_cells(coverage: Coverage) -> Points:
+    return np.stack(np.meshgrid(coverage.x_m, coverage.y_m), axis=-1).reshape(-1, 2)
 
 
 def _measure_area(bounds: Bounds) -> float:
