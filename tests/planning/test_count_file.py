@@ -54,6 +54,8 @@ def test_saved_forms_give_the_same_counts(read_content, content, expected_first_
         ("time_s,d0,d1\n0,1.5,2\n", "line 2: detector 'd0' has a fractional count"),
         ("time_s;d0;d1\n0;1.000;2\n", "line 2: count '1.000'"),
         ("time_s,d0,d1\n0,4294967297,2\n", "line 2: count '4294967297'"),
+        ("time,d0,d1\n46094.58681,1,2\n46094.5875,1,2\n", "line 2: .*spreadsheet's day number"),
+        ('time_s,d0,d1\n999,1,2\n"1,000",1,2\n', "line 3: .*thousands separator"),
         ("time_s,d0,d1\n0,1,2,3\n", "line 2: 4 cells"),
         ("time_s,d0,d1\n0,1,2\n1,1,2\n0,1,3\n", "line 2: .*'d1' has different counts.*line 4"),
         ("time_s,d0,d1\n0,1,2\n0.1,1,2\n", "line 3: .*0.1 s apart; sum them"),

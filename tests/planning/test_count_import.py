@@ -77,6 +77,7 @@ def format_iso(time_s):
         lambda time_s: time_s * 1000,
         lambda time_s: time_s * 10**9,
         format_iso,
+        lambda time_s: datetime.fromtimestamp(time_s, UTC).strftime("%d.%m.%Y %H:%M:%S"),
         lambda time_s: format_iso(time_s + 3600).replace("+00", "+01"),
         lambda time_s: format_iso(time_s)[:19].replace("T", " ").replace("-", "/") + " UTC",
     ],

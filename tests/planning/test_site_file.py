@@ -68,6 +68,7 @@ def test_saved_forms_give_the_same_site(read_content, content):
         ("id,lat,lon\na,0,0\n", "line 2: 1 of 1 detectors are at 0,0"),
         ("Name,X,Y\na,4,52\nb,4.001,52\nc,0,0\n", "line 4: 1 of 3 detectors are at 0,0"),
         ('Name,WKT\na,"LINESTRING (4 52, 5 53)"\n', "line 2: wkt .*not one POINT"),
+        ("id,x_m,y_m,place\na,1,2,\x1b[32mGate\n", "line 2: place .*control character"),
         ("id,latitude,longitude\na,95,4\n", "line 2: latitude 95 is outside"),
         ("id,lat,lon\na,52,4\nb,52.001,4\nc,4,52\n", "line 4: .*'c' is more than 500 km"),
         ("id,x_m,y_m\ncafé,1,2\n".encode("cp1252"), "line 2: .*not UTF-8"),

@@ -47,6 +47,7 @@ VALUE_RANGES = {
 }
 DEFAULT_VALUES = {"height_m": DEFAULT_HEIGHT_M, "efficiency": 1.0}
 SUMMARY_IDS = frozenset({"total", "totals", "sum", "average", "mean"})
+CONTROL_PATTERN = re.compile(r"[\x00-\x1f\x7f-\x9f]")
 POINT_PATTERN = re.compile(
     r"(?:SRID=(\d{1,6});)?(?:MULTI)?POINT ?Z?M? ?"
     r"\(+ ?([^ (),]+) +([^ (),]+)(?: +[^ (),]+){0,2} ?\)+",
@@ -123,6 +124,8 @@ def _parse_text(table: Table, line: int, name: str, cell: str) -> str:
         raise table.build_error(line, f"{name} is longer than {MAX_TEXT_LENGTH} characters")
     if "\N{REPLACEMENT CHARACTER}" in text:
         raise table.build_error(line, f"{name} {text!r} is not UTF-8; save the file as CSV UTF-8")
+    if CONTROL_PATTERN.search(text):
+        raise table.build_error(line, f"{name} {text!r} contains a control character")
     return text
 
 

@@ -13,7 +13,7 @@ from gammamesh.planning.files.counts.cells import CellError
 from gammamesh.planning.files.counts.schema import EXPECTED_HEADER, Batch, DetectorIds, Schema
 from gammamesh.planning.files.table import ColumnNames, Header, Table, open_table
 
-BLOCK_LENGTH = 1 << 20
+BLOCK_LENGTH = 4 << 20
 MAX_BLOCK_LENGTH = 16 << 20
 BLOCK_LENGTH_PER_COLUMN = 1 << 11
 """Arrow has a fixed cost per column and block, so a wide table takes longer blocks."""

@@ -1,5 +1,6 @@
 """Arrow columns of times and counts as NumPy arrays. Text is parsed once per distinct value."""
 
+import re
 from collections.abc import Callable
 from contextlib import suppress
 from datetime import UTC, datetime
@@ -18,6 +19,9 @@ MAX_TIME_S = 2**33
 MIN_UNIX_TIME_S = 10**8
 MISSING_MARKERS = ("", "-", "na", "n/a", "#n/a", "nan", "null", "none")
 NUMBER_PATTERN = r"^[+-]?(\d{1,19}([.,]\d{0,30})?|[.,]\d{1,30})([eE][+-]?\d{1,2})?$"
+DOTTED_DATE_PATTERN = re.compile(r"^(\d\d)\.(\d\d)\.(\d{4})")
+SERIAL_DAY_RANGE = (36_526, 73_051)
+"""The years 2000 to 2099 as spreadsheets number their days."""
 
 Times = NDArray[np.float64]
 Values = NDArray[Any]
@@ -56,6 +60,9 @@ def map_texts(column: pa.Array, parse: Callable[[pa.Array], Values]) -> Values:
 
 def parse_times(column: pa.Array, is_milliseconds: bool) -> Times:
     """Return seconds from numbers or timestamps, which are UTC unless they have an offset."""
+    if pa.types.is_string(column.type) and str(column[0]).isdecimal():
+        with suppress(pa.ArrowInvalid):
+            column = column.cast(pa.int64())
     if pa.types.is_timestamp(column.type):
         times_s = _convert_timestamps(column)
     elif is_text(column):
@@ -110,19 +117,12 @@ def _scale_times(numbers: Times, is_milliseconds: bool) -> Times:
 
 def _parse_time_texts(texts: pa.Array, is_milliseconds: bool) -> Times:
     if pc.all(pc.match_substring_regex(texts, NUMBER_PATTERN)).as_py():
-        # Fractions below a second would also make "1,000" and "1.000" valid times.
-        is_grouped = pc.match_substring_regex(texts, f"^{AMBIGUOUS_PATTERN.pattern}$")
-        if (
-            pc.any(pc.match_substring_regex(texts, r"^[1-9]\d\d$")).as_py()
-            and not pc.any(pc.match_substring_regex(texts, r"^\d\d\d[.,]")).as_py()
-        ):
-            _check_cells(pc.invert(is_grouped), texts, "timestamp {} has a thousands separator")
-        return _scale_times(_convert_numbers(texts), is_milliseconds)
+        return _scale_times(_parse_time_numbers(texts), is_milliseconds)
     for zone in ("UTC", None):
         with suppress(pa.ArrowInvalid):
             return _convert_timestamps(texts.cast(pa.timestamp("ns", zone)))
     is_number = np.asarray(pc.match_substring_regex(texts, NUMBER_PATTERN))
-    times_s = np.array([_parse_iso_time(text) for text in texts.to_pylist()])
+    times_s = np.array([_parse_date_time(text) for text in texts.to_pylist()])
     _check_cells(
         is_number | ~np.isnan(times_s),
         texts,
@@ -134,10 +134,24 @@ def _parse_time_texts(texts: pa.Array, is_milliseconds: bool) -> Times:
     return times_s
 
 
-def _parse_iso_time(text: str) -> float:
-    """Return NaN if `text` is not a timestamp."""
+def _parse_time_numbers(texts: pa.Array) -> Times:
+    """Refuse the numbers that only look like fractional seconds."""
+    numbers = _convert_numbers(texts)
+    is_grouped = np.asarray(pc.match_substring_regex(texts, f"^{AMBIGUOUS_PATTERN.pattern}$"))
+    if is_grouped.any() and not pc.any(pc.match_substring_regex(texts, r"^\d{3}[.,]")).as_py():
+        has_hundreds = pc.any(pc.match_substring_regex(texts, r"^[1-9]\d\d$")).as_py()
+        _check_cells(~(is_grouped & has_hundreds), texts, "timestamp {} has a thousands separator")
+    low, high = SERIAL_DAY_RANGE
+    if low < numbers.min() < numbers.max() < min(high, numbers.min() + len(numbers) / 90):
+        raise CellError(0, f"timestamp {texts[0]} is a spreadsheet's day number; save it as a date")
+    return numbers
+
+
+def _parse_date_time(text: str) -> float:
+    """Return NaN if `text` is not a timestamp, or if its day and month could be swapped."""
+    text = DOTTED_DATE_PATTERN.sub(r"\3-\2-\1", text.removesuffix(" UTC").replace("/", "-"))
     try:
-        timestamp = datetime.fromisoformat(text.removesuffix(" UTC").replace("/", "-"))
+        timestamp = datetime.fromisoformat(text)
     except ValueError:
         return np.nan
     return timestamp.replace(tzinfo=timestamp.tzinfo or UTC).timestamp()

@@ -14,7 +14,7 @@ from gammamesh.model.reading import NO_READING
 from gammamesh.model.site import Site
 from gammamesh.planning.files.counts import timing, units
 from gammamesh.planning.files.counts.batches import read_batches
-from gammamesh.planning.files.counts.cells import Times, narrow_type
+from gammamesh.planning.files.counts.cells import Times
 from gammamesh.planning.files.counts.format import COLUMN_NAMES, CountFormat, CountUnit
 from gammamesh.planning.files.counts.schema import Batch, DetectorIds
 from gammamesh.planning.files.counts.spool import Series, Spool
@@ -98,7 +98,7 @@ class Importer:
                 times_s, values = timing.remove_duplicates(times_s, values)
             interval_s = self._format.interval_s or timing.estimate_interval(times_s, values)
             times_s, values = timing.remove_filler_rows(times_s, values, interval_s or 1)
-            has_fractions = narrow_type(values).dtype.kind == "f"
+            has_fractions = values.dtype.kind == "f" and bool((values % 1).any())
             key = (round(interval_s or 0), self._get_named_unit(detector), has_fractions)
             sample, example_s = None, times_s[np.argmax(values % 1 != 0) if has_fractions else 0]
             if sample_counts[key] < SAMPLE_DETECTOR_COUNT and values.max() != NO_READING:

@@ -56,6 +56,7 @@ class DetectorIds:
         is_case_significant = len({name.casefold() for name in site.ids}) < len(site.ids)
         self._normalize = str if is_case_significant else str.casefold
         self._rows = {self._normalize(name): row for row, name in enumerate(site.ids)}
+        self._exact_ids = pa.array(site.ids, pa.string())
         self.unknown_ids: dict[str, None] = {}
 
     def find_row(self, name: str) -> int:
@@ -66,13 +67,14 @@ class DetectorIds:
 
     def parse_ids(self, texts: pa.Array) -> NDArray[np.int32]:
         """Return the site rows of `texts`, and record the ids that the site lacks."""
-        names = texts.to_pylist()
-        if "" in names:
-            raise CellError(names.index(""), "detector_id is empty")
-        rows = np.array([self.find_row(name) for name in names], np.int32)
-        free_count = MAX_UNKNOWN_ID_COUNT - len(self.unknown_ids)
-        for index in np.flatnonzero(rows == UNKNOWN_DETECTOR)[:free_count]:
-            self.unknown_ids[names[index][:80]] = None
+        rows = np.array(pc.index_in(texts, self._exact_ids).fill_null(UNKNOWN_DETECTOR), np.int32)
+        inexact = np.flatnonzero(rows == UNKNOWN_DETECTOR)
+        for index, name in zip(inexact.tolist(), texts.take(inexact).to_pylist(), strict=True):
+            if not name:
+                raise CellError(index, "detector_id is empty")
+            rows[index] = row = self.find_row(name)
+            if row == UNKNOWN_DETECTOR and len(self.unknown_ids) < MAX_UNKNOWN_ID_COUNT:
+                self.unknown_ids[name[:80]] = None
         return rows
 
 

@@ -49,7 +49,7 @@ class TableLog(CountLog):
             indexes = indexes[is_present, None] + np.arange(exposure_s)
             waits_s = self._waits_s[first_s - self._min_s :]
             waits_s[indexes] = np.maximum(waits_s[indexes], np.arange(exposure_s, 0, -1))
-        seconds = narrow_type(seconds)
+            seconds = narrow_type(seconds)
         counts = np.full(end_s - first_s, NO_READING, seconds.dtype)
         counts[indexes] = seconds
         self._columns[detector] = Column(first_s, end_s, self._file.append_array(counts))

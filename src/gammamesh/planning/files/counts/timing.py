@@ -1,5 +1,6 @@
 """One detector's logging interval, and the whole second at which each of its readings starts."""
 
+from collections.abc import Iterator
 from itertools import accumulate
 
 import numpy as np
@@ -89,11 +90,12 @@ def _measure_common_step(steps_s: Times) -> float:
     if steps_s.min() == steps_s.max():
         return float(steps_s[0])
     ordered_s = np.sort(steps_s)
-    step_s = max(ordered_s[len(ordered_s) // 10], ordered_s[ordered_s > 0][0])
+    totals_s, min_step_s = ordered_s.cumsum(), ordered_s[ordered_s.searchsorted(0, "right")]
+    step_s = max(ordered_s[len(ordered_s) // 10], min_step_s)
     # Jitter shortens the lowest steps, and cancels in the mean of consecutive ones.
     for _ in range(3):
-        step_s = steps_s[steps_s < max(1.5 * step_s, min(step_s + 0.9, 1.99))].mean()
-        step_s = max(step_s, ordered_s[ordered_s > 0][0])
+        count = ordered_s.searchsorted(max(1.5 * step_s, min(step_s + 0.9, 1.99)))
+        step_s = max(totals_s[count - 1] / count, min_step_s)
     return float(step_s)
 
 
@@ -101,6 +103,8 @@ def choose_interval(times_s: Times, own_s: float | None, common_s: int | None) -
     """Return the detector's own interval or, if it has few or irregular readings, the site's."""
     if own_s is None:
         return common_s or 1
+    if common_s == 1 and abs(own_s - 1) < 0.1:
+        return 1
     steps_s = np.diff(times_s)
     is_whole = own_s >= 0.5 and abs(own_s - round(own_s)) <= max(0.2, 0.1 * own_s)
     own = round(own_s) if is_whole else None
@@ -129,9 +133,10 @@ def _is_on_grid(steps_s: Times, interval_s: int) -> bool:
 
 def check_constant_interval(times_s: Times, sums: Values, interval_s: int) -> None:
     """Refuse a run of longer steps whose sums are larger too: it is not a run of gaps."""
-    if len(times_s) <= MIN_RUN_LENGTH:
+    steps_s = times_s[1:] - times_s[:-1]
+    if np.count_nonzero(steps_s > 1.5 * interval_s) <= MIN_RUN_LENGTH:
         return
-    ratios = np.rint(np.diff(times_s) / interval_s)
+    ratios = np.rint(steps_s / interval_s)
     is_equal = (ratios[1:] > 1) & (np.abs(np.diff(ratios)) <= JITTER_FRACTION * ratios[1:])
     indexes = np.flatnonzero(is_equal)
     firsts = indexes[:-MIN_RUN_LENGTH][
@@ -154,20 +159,21 @@ def align_times(times_s: Times, interval_s: int) -> Starts:
     Only a clock that runs fast leaves overlaps. They are rare, and of a few seconds at most.
     """
     floors_s = np.floor(times_s).astype(np.int64)
-    if (np.diff(floors_s) == interval_s).all():
-        return floors_s
-    tolerance_s = max(1, int(JITTER_FRACTION * interval_s))
     max_shift_s = max(1, MAX_SHIFT_FRACTION * interval_s)
-    candidates = [floors_s]
-    if interval_s > 1 or (floors_s != times_s).any():
-        candidates += [np.rint(times_s).astype(np.int64), _snap_times(times_s, interval_s)]
-    valid = [
-        starts_s
-        for starts_s in candidates
-        if np.diff(starts_s).min() >= interval_s and np.abs(starts_s - times_s).max() <= max_shift_s
-    ]
-    if valid:
-        return min(valid, key=lambda starts_s: np.count_nonzero(np.diff(starts_s) != interval_s))
+    best_s, best_gap_count = None, len(times_s)
+    for starts_s in _propose_starts(times_s, floors_s, interval_s):
+        steps_s = starts_s[1:] - starts_s[:-1]
+        gap_count = int(np.count_nonzero(steps_s != interval_s))
+        if starts_s is floors_s and not gap_count:
+            return floors_s
+        is_valid = steps_s.min() >= interval_s and np.abs(starts_s - times_s).max() <= max_shift_s
+        if is_valid and gap_count < best_gap_count:
+            best_s, best_gap_count = starts_s, gap_count
+        if not best_gap_count:
+            break
+    if best_s is not None:
+        return best_s
+    tolerance_s = max(1, int(JITTER_FRACTION * interval_s))
 
     def follow_previous(previous_s: int, floor_s: int) -> int:
         return min(max(previous_s + interval_s, floor_s), floor_s + tolerance_s)
@@ -186,9 +192,13 @@ def align_times(times_s: Times, interval_s: int) -> Starts:
     return starts_s
 
 
-def _snap_times(times_s: Times, interval_s: int) -> Starts:
-    """Return the nearest points of the grid with the readings' mean phase."""
+def _propose_starts(times_s: Times, floors_s: Starts, interval_s: int) -> Iterator[Starts]:
+    """Yield the times cut to seconds, rounded, and on the grid with the readings' mean phase."""
+    yield floors_s
+    if interval_s == 1 and (floors_s == times_s).all():
+        return
+    yield np.rint(times_s).astype(np.int64)
     angles = (times_s % interval_s) * (2 * np.pi / interval_s)
     phase_s = np.arctan2(np.sin(angles).sum(), np.cos(angles).sum()) * interval_s / (2 * np.pi)
     slots = np.rint((times_s - phase_s) / interval_s).astype(np.int64)
-    return np.asarray(slots * interval_s + round(phase_s))
+    yield slots * interval_s + round(phase_s)
