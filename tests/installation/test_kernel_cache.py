@@ -10,9 +10,11 @@ import pytest
 SOURCE = """
 from gammamesh.model.kernel import compile_cached
 
+FACTORS = (2,)
+
 @compile_cached
 def double_value(value):
-    return 2 * value
+    return [factor * value for factor in FACTORS][0]
 """
 
 
@@ -58,6 +60,15 @@ def test_file_of_another_signature_is_not_used(import_kernel, tmp_path):
     integer_path, float_path = sorted(tmp_path.rglob("*.nbc"))
     float_path.write_bytes(integer_path.read_bytes())
     assert import_kernel()(1.25) == 2.5
+
+
+def test_cache_entry_follows_imported_constants(import_kernel, tmp_path, monkeypatch):
+    (tmp_path / "kernels.py").write_text(
+        SOURCE.replace("FACTORS = (2,)", "from sys import FACTORS")
+    )
+    for factor in (2, 3):
+        monkeypatch.setattr(sys, "FACTORS", (factor,), raising=False)
+        assert import_kernel()(7) == 7 * factor
 
 
 def test_cache_that_becomes_unwritable_is_ignored(import_kernel, tmp_path):
