@@ -153,6 +153,19 @@ def test_a_quorum_of_complete_logs_resumes_by_itself(replica_count, is_disk_lost
     assert not list_gap_decisions(cluster.desks[0])
 
 
+def test_a_wiped_region_is_not_taken_for_a_new_one_while_the_witnesses_are_late():
+    cluster = start_cluster()
+    nodes = [node.address for node in cluster.nodes[0]]
+    cluster.cut_links(nodes, set(cluster.list_addresses()) - set(nodes))
+    for node in cluster.nodes[0]:
+        node.replace_disk(None)
+        node.start()
+    cluster.run_for(12)
+    cluster.environment.cut_links.clear()
+    cluster.run_for(30)
+    assert read_condition(cluster) == LOG_GAP
+
+
 def test_a_new_region_starts_with_one_node_missing():
     cluster = Cluster(SiteSpec(9, 9, node_link_count=1), 0, RadioConfig(loss_fraction=0))
     cluster.nodes[0][2].kill()

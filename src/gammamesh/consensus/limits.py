@@ -46,6 +46,9 @@ WRITE_TIMEOUT_S = 10.0
 WITNESS_GRACE_S = 2.0
 """When several replicas restart together, they wait at most this long for the witnesses."""
 
+FIRST_START_GRACE_S = 20.0
+"""Empty disks wait at most this long for the desks, which tell a new region from a wiped one."""
+
 WITNESS_RECOVERY_AFTER_S = 6.0
 """A poll that some peer has not answered for this long may complete through the witnesses."""
 

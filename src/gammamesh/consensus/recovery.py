@@ -35,7 +35,7 @@ class Recovery:
         self.has_log_gap = False
         self.floor = LOG_START
         self.witness = LOG_START
-        self.has_polled_witnesses = False
+        self.has_polled_witnesses = self.has_polled_desks = False
         # Derived from the clock, so that an answer to an earlier incarnation is unlikely to match.
         self.poll_id = int(now * 1000) % POLL_ID_RANGE
         self._replica_count = replica_count
@@ -90,8 +90,11 @@ class Recovery:
         else:
             return None
         floor = max((status.last for status in statuses), default=LOG_START)
-        self.has_log_gap = self._may_lack_commits(max(floor, log.last), log)
-        if self.has_log_gap:
+        best = max(floor, log.last)
+        self.has_log_gap = self._may_lack_commits(best, log)
+        is_empty = log.is_incomplete and best == LOG_START
+        awaits_desks = not self.has_polled_desks and elapsed_s < limits.FIRST_START_GRACE_S
+        if self.has_log_gap or (is_empty and awaits_desks):
             return None
         self._complete_poll(floor)
         return term_jump
@@ -109,8 +112,10 @@ class Recovery:
         has_leader = any(self._is_from_leader(*item) for item in self._statuses.items())
         if has_leader or newest == LOG_START or log.is_past_gap(newest):
             return False
+        if newest > best or (best == log.last and not log.contains(self.witness)):
+            return True
         complete_count = sum(not status.is_incomplete for status in self._statuses.values())
-        return newest > best or (log.is_incomplete and complete_count <= self._replica_count // 2)
+        return log.is_incomplete and complete_count <= self._replica_count // 2
 
     def _complete_poll(self, floor: LogPosition) -> None:
         self.is_voter, self.is_polling, self.floor = True, False, floor

@@ -117,6 +117,7 @@ class Replica:
                 self._ingest.receive_uplink(uplink, log_time)
         elif is_desk(peer):
             self._reporter.receive(peer, payload, now)
+            self.raft.recovery.has_polled_desks = self._reporter.has_polled_witnesses
             self._reporter_deadline = self._consensus_deadline = now
         elif peer in self._peer_ranks:
             self._receive_from_peer(peer, payload, log_time, now)
