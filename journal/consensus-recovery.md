@@ -107,3 +107,29 @@ argument above and on the randomized tests.
   commit index, at no extra fsync.
 * A replica called itself caught up right after a snapshot, 46 entries behind, because it took the
   snapshot's position for the leader's commit index. Only an append tells it now.
+
+## Log gaps
+
+Rule 3 let a replica with an empty disk elect a log that lacked its acknowledged entries, with no sign of
+it. The two runs above are alike only if B is rolled back *undetectably*. An empty or corrupt disk is
+evident, and a `VACUUM INTO` copy is too, since it is not in WAL mode.
+
+| Option | Verdict |
+|---|---|
+| Elect, keep ingesting, and only withhold `clear` | Alarms go on, but the missing node's return can no longer save its entries. |
+| Wait at every rule 3 recovery | Also covers hidden rollbacks, but stops a region with two intact disks. |
+| Wait only with a log that is known to be incomplete, or behind a witness | Chosen. |
+
+The mark must be durable: an empty replica soon stores a term, and would look intact after one more restart.
+A new region is all empty too, so empty replicas wait up to 20 s for the desks, not the 2 s that let a
+wiped region start anew while its witnesses were late.
+
+The operator's acceptance has to reach every replica, void the witnesses, survive restarts and make the
+next leader log the gap. A jump of 2^24 terms does all four with no new state. 2^16 would be reached by 16
+restarts of a waiting replica, at 4,096 terms each. A leader that dies before its first reading entry
+leaves the gap logged twice. Sequences that a desk knows and the log has lost are filled with gap decisions;
+skipping them would leave any desk that lacks one `catching_up` for good.
+
+With this fault in the random generator, 2 of the first 300 seeds failed: the returning node was overwritten by
+a snapshot, but kept lost entries in its archive. The rule 3 loss always had that flaw. The ledger now lists
+the last term jumps, so a snapshot tells its receiver where the logs fork.

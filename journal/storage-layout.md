@@ -49,3 +49,11 @@ a read-only mount, so the node reports a storage failure and does not set the fi
 
 Salvaging intact segments from a corrupt file would shorten a two-week repair, but needs twice the
 disk space at a moment when the disk is suspect. The file stays on disk for an operator.
+
+## What counts as corruption
+
+`SQLITE_ERROR` was taken for a damaged schema. On SQLite 3.30.1, which lacks `sqlite_schema`, release 0.1.0
+therefore set every database aside. Dropping that code from the list would leave a file with a damaged column
+name failing for ever, so it now triggers `PRAGMA integrity_check` and a comparison of the columns. With 3.30.1
+preloaded, the storage and desk tests pass, except four that need `sqlite3_serialize` and the random damage test:
+that version reports one of the damaged files as a full disk, so the node would retry it rather than set it aside.
