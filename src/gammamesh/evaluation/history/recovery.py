@@ -216,7 +216,7 @@ def _check_final_state(view: RegionView, report: Report) -> None:
     name = f"region {view.region}"
     report.add_sample("longest queue (readings)", pending_count, name, MAX_PENDING_COUNT)
     for seen in {seen.read.desk: seen for seen in view.statuses}.values():
-        if seen.status.reason in ("no_quorum", "unreachable") and not any(
+        if seen.status.reason in ("no_quorum", "unreachable", "log_gap") and not any(
             other.read.desk == seen.read.desk
             and other.status.leader is not None
             and other.read.start_s > seen.read.start_s - 2 * HEALTH_LAG_S
