@@ -116,7 +116,21 @@ def test_alarm_is_not_credited_to_a_source_that_was_absent(driver):
     assert "error 15.0 m, 10.0 s after" in driver.report_alarm(103, 100, first_s=1107)
     driver.exercise.report_summary()
     misses = [line for line in driver.advance_time(0) if line.startswith("No alarm")]
-    assert misses == ["No alarm for the source of strength 4 cps at (100, 100) m in 5 s."]
+    assert misses == [
+        "No alarm within 25 m of the source of strength 4 cps at (100, 100) m in its 5 s."
+    ]
+
+
+def test_returning_incident_is_a_new_alarm_and_both_sources_count_as_located(driver):
+    driver.run_action("plant_source", x_m=100, y_m=100, strength_cps=4)
+    assert driver.report_alarm(100, 100, first_s=1002).startswith("ALARM")
+    assert driver.report_alarm(101, 100, first_s=1002) == ""
+    driver.run_action("remove_source", x_m=100, y_m=100)
+    driver.exercise.report_decision({"region": 0, "verdict": "clear", "sources": []})
+    driver.run_action("plant_source", x_m=140, y_m=100, strength_cps=3100)
+    assert "error 22.0 m, 3.0 s after" in driver.report_alarm(118, 100, first_s=1002)
+    driver.exercise.report_summary()
+    assert not any(line.startswith("No alarm") for line in driver.advance_time(0))
 
 
 @pytest.mark.parametrize("layout_name", ["grid", "harbor"])

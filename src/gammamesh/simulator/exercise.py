@@ -23,6 +23,7 @@ ACTION_DELAY_S = 2
 """Detector hosts draw a second's counts before it ends, so a change starts slightly later."""
 NODE_OUTAGE_S = 60
 MATCH_DISTANCE_M = 100.0
+LOCATED_DISTANCE_M = 25.0
 MAX_DETECTOR_DISTANCE_M = 18.0
 MIN_SOURCE_SEPARATION_M = 500.0
 INTERIOR_MARGIN_FRACTION = 0.15
@@ -81,7 +82,8 @@ class Exercise:
         self._restart_times_s: dict[str, float] = {}
         self._incidents: dict[str, dict[str, Any]] = {}
         self._merged_incidents: set[str] = set()
-        self._verdicts: dict[int, str] = {}
+        self._last_records: dict[int, DecisionRecord] = {}
+        self._located_indexes: set[int] = set()
         action_path.write_bytes(b"")
         write_json(scenario_path, scenario)
 
@@ -109,48 +111,59 @@ class Exercise:
         self._report_events(time_s)
 
     def report_decision(self, record: DecisionRecord) -> None:
-        self._verdicts[record["region"]] = record["verdict"]
+        """Print an alarm for each incident that no region had open, a returning one included."""
+        open_incidents = {
+            source["incident"] for last in self._last_records.values() for source in last["sources"]
+        }
+        self._last_records[record["region"]] = record
         for source in record["sources"]:
             incident, survivor = source["incident"], source.get("merged_into")
-            if incident not in self._incidents and not survivor:
+            if incident not in open_incidents and not survivor:
                 typer.echo(f"ALARM {self._describe_source(source, record['received_s'])}")
             self._incidents[incident] = source
+            self._located_indexes.update(self._list_matches(source, LOCATED_DISTANCE_M))
             if survivor and incident not in self._merged_incidents:
                 self._merged_incidents.add(incident)
                 typer.echo(f"Incident {incident} is the same source as {survivor}; merged.")
 
     def report_summary(self) -> None:
-        verdicts = list(self._verdicts.values())
+        verdicts = [record["verdict"] for record in self._last_records.values()]
         counts = [f"{verdicts.count(verdict)} {verdict}" for verdict in sorted(set(verdicts))]
         typer.echo(f"Last decisions of the regions: {', '.join(counts) or 'none yet'}.")
         for incident, source in self._incidents.items():
             if incident not in self._merged_incidents:
                 typer.echo(f"Final estimate of {self._describe_source(source, None)}")
-        matches = {self._match_source(source) for source in self._incidents.values()}
         end_s = min(self._cluster.clock.read_site_time(), self._cluster.end_s)
-        for truth in self._scenario.sources:
-            if truth.start_s < end_s and truth not in matches:
+        for index, truth in enumerate(self._scenario.sources):
+            if truth.start_s < end_s and index not in self._located_indexes:
                 duration_s = min(truth.end_s or end_s, end_s) - truth.start_s
-                typer.echo(f"No alarm for the {_describe_truth(truth)} in {duration_s:.0f} s.")
+                typer.echo(
+                    f"No alarm within {LOCATED_DISTANCE_M:.0f} m of the {_describe_truth(truth)} "
+                    f"in its {duration_s:.0f} s."
+                )
 
-    def _match_source(self, source: dict[str, Any]) -> SourceTruth | None:
-        """Return the nearest planted source that was present during the evidence of `source`."""
-        candidates = [
-            truth
-            for truth in reversed(self._scenario.sources)
+    def _list_matches(self, source: dict[str, Any], max_distance_m: float) -> list[int]:
+        """Return the indexes of the nearby planted sources that were present during the evidence.
+
+        Those still present at its end come first, and then the nearest.
+        """
+        ranks = {
+            index: ((truth.end_s or math.inf) <= source["last_s"], distance_m)
+            for index, truth in enumerate(self._scenario.sources)
             if truth.start_s <= source["last_s"]
-            and (truth.end_s is None or truth.end_s > source["first_s"])
-            and _compute_distance(truth, source) <= MATCH_DISTANCE_M
-        ]
-        return min(candidates, key=lambda truth: _compute_distance(truth, source), default=None)
+            and (truth.end_s or math.inf) > source["first_s"]
+            and (distance_m := _compute_distance(truth, source)) <= max_distance_m
+        }
+        return sorted(ranks, key=ranks.__getitem__)
 
     def _describe_source(self, source: dict[str, Any], received_s: float | None) -> str:
         text = (
             f"incident {source['incident']}: ({source['x_m']:.0f}, {source['y_m']:.0f}) m "
             f"+- {source['radius_m']:.0f} m, strength {source['strength_cps']:.1f} cps; "
         )
-        if (truth := self._match_source(source)) is None:
+        if not (indexes := self._list_matches(source, MATCH_DISTANCE_M)):
             return text + f"no planted source was within {MATCH_DISTANCE_M:.0f} m."
+        truth = self._scenario.sources[indexes[0]]
         text += f"error {_compute_distance(truth, source):.1f} m"
         if received_s is not None:
             text += f", {received_s - truth.start_s:.1f} s after the source appeared"

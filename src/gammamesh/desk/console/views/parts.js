@@ -67,10 +67,12 @@ export function describeRegion({ cause, reason, is_unwatched }) {
   return text.replace(/\.$/, "");
 }
 
-export const describeExclusion = ({ excluded_strength_cps }) =>
-  excluded_strength_cps == null
-    ? "no strength yet"
-    : `${formatCps(excluded_strength_cps)} cps and stronger`;
+/** A clear verdict excludes the target strength, also if the region names no weaker one. */
+export function describeExclusion({ verdict, excluded_strength_cps }) {
+  const strengthCps =
+    excluded_strength_cps ?? (verdict === "clear" ? state.site.target_strength_cps : null);
+  return strengthCps === null ? "nothing" : `${formatCps(strengthCps)} cps and stronger`;
+}
 
 export const formatAgo = (unixTime, suffix = " ago") =>
   `${formatDuration(getUnixTime() - unixTime)}${suffix}`;
