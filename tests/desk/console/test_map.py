@@ -22,6 +22,7 @@ from tests.desk.scripted_desk import build_plan, wait_until
 pytestmark = pytest.mark.browser
 
 BLIND, SLOW, COVERED = "012"
+FIT_MARGIN_PX = 12
 
 
 def locate_pixel(screen, x_m, y_m):
@@ -30,7 +31,7 @@ def locate_pixel(screen, x_m, y_m):
     low_m, high_m = bounds_m[:, :2].min(axis=0), bounds_m[:, 2:].max(axis=0)
     box = screen.page.locator("canvas").bounding_box()
     size_px = np.array([box["width"], box["height"]])
-    scale = ((size_px - (16 if box["height"] < 420 else 128)) / (high_m - low_m)).min()
+    scale = ((size_px - 2 * FIT_MARGIN_PX) / (high_m - low_m)).min()
     offset_px = (np.array([x_m, y_m]) - (low_m + high_m) / 2) * scale * (1, -1)
     return np.round(size_px / 2 + offset_px).astype(int)
 

@@ -7,10 +7,10 @@ import { createHatch } from "./patterns.js";
 const MAX_GRID_COUNT = 400;
 const BATCH_SIZE = 8;
 const RETRY_DELAY_MS = 2000;
-/** RGBA of blind, slow and covered cells. They differ in lightness, so hue is not needed. */
+/** RGBA of blind, slow and covered cells. Each has a contrast of 3:1 with the next. */
 const CELL_COLORS = [
-  [226, 218, 255, 240],
-  [122, 128, 160, 200],
+  [203, 196, 232, 255],
+  [90, 93, 116, 255],
   [0, 0, 0, 0],
 ];
 
@@ -31,6 +31,7 @@ export class CoverageLayer {
       .map((region) => [region, camera.projectBounds(this.site.region_bounds_m[region.index])])
       .filter(([region, rectangle]) => rectangle && !region.is_unwatched);
     const staleRegions = [];
+    context.globalCompositeOperation = "screen"; // Keeps tiles and outlines visible.
     for (const [region, rectangle] of visible) {
       const version = versions[region.index];
       const grid = this.#grids.get(region.index);
@@ -72,8 +73,8 @@ export class CoverageLayer {
 /** With too many regions in view to load their cells, each gets the mean color of its cells. */
 function drawMeanColor(context, { blind_fraction, slow_fraction }, rectangle) {
   [blind_fraction, slow_fraction].forEach((fraction, cellClass) => {
-    const [red, green, blue, alpha] = CELL_COLORS[cellClass];
-    context.fillStyle = `rgb(${red} ${green} ${blue} / ${(fraction * alpha) / 255})`;
+    const [red, green, blue] = CELL_COLORS[cellClass];
+    context.fillStyle = `rgb(${red} ${green} ${blue} / ${fraction})`;
     context.fillRect(...rectangle);
   });
 }

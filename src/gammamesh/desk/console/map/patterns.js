@@ -9,9 +9,12 @@ const HATCH_PATHS = {
 
 export function createHatch(context, color, direction) {
   const tile = new OffscreenCanvas(HATCH_SIZE_PX, HATCH_SIZE_PX).getContext("2d");
-  tile.strokeStyle = color;
-  tile.lineWidth = direction === "horizontal" ? 1 : 1.5;
-  tile.stroke(new Path2D(HATCH_PATHS[direction]));
+  const path = new Path2D(HATCH_PATHS[direction]);
+  Object.assign(tile, { strokeStyle: "#0a0e1450", lineWidth: 3 }).stroke(path);
+  Object.assign(tile, {
+    strokeStyle: color,
+    lineWidth: direction === "horizontal" ? 1 : 1.5,
+  }).stroke(path);
   return context.createPattern(tile.canvas, "repeat");
 }
 

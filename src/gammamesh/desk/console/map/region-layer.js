@@ -102,7 +102,7 @@ export class RegionLayer {
         rainFraction >= MIN_RAIN_FRACTION ? ` · rain +${Math.round(rainFraction * 100)}%` : "";
       const text = `Region ${index}${name === "unwatched" ? " · unwatched" : rain}`;
       const textWidth = Math.min(context.measureText(text).width, left + width - x - 34);
-      context.fillStyle = "#0a0e14d0";
+      context.fillStyle = "#0a0e14e8";
       context.fillRect(x - 2, y - 2, textWidth + 30, 20);
       drawSymbol(context, this.styles[name], x + 2, y, 16);
       context.fillStyle = this.styles[name].color;

@@ -13,9 +13,8 @@ import { DetectorLayer } from "./detector-layer.js";
 import { drawOverlays } from "./overlay-layer.js";
 import { RegionLayer } from "./region-layer.js";
 
-const FIT_MARGIN_PX = 64;
-const COMPACT_HEIGHT_PX = 420;
-const COMPACT_MARGIN_PX = 8;
+const FIT_MARGIN_PX = 12;
+const MARKER_MARGIN_PX = 56;
 const MAX_PULSE_COUNT = 3;
 const LABEL_WIDTH_PX = 110;
 const FOCUS_SPACING_COUNT = 9;
@@ -88,8 +87,7 @@ export class MapView {
   }
 
   fitSite() {
-    const isCompact = this.#camera.height < COMPACT_HEIGHT_PX;
-    this.#camera.fitBounds(this.bounds, isCompact ? COMPACT_MARGIN_PX : FIT_MARGIN_PX);
+    this.#camera.fitBounds(this.bounds, FIT_MARGIN_PX);
     this.#camera.minScale = this.#camera.scale / 4;
     this.#camera.maxScale = 800 / this.spacingM;
     this.#isFitted = true;
@@ -146,7 +144,8 @@ export class MapView {
   /** A marker that is out of view stays at the map's edge, so an alarm is never hidden. */
   #renderMarker(incident, rank) {
     const camera = this.#camera;
-    const clamp = (value, limit) => Math.min(limit - FIT_MARGIN_PX, Math.max(FIT_MARGIN_PX, value));
+    const clamp = (value, limit) =>
+      Math.min(limit - MARKER_MARGIN_PX, Math.max(MARKER_MARGIN_PX, value));
     const [x, y] = [camera.toScreenX(incident.x_m), camera.toScreenY(incident.y_m)];
     const outside = x < 0 || y < 0 || x > camera.width || y > camera.height;
     const [left, top] = outside ? [clamp(x, camera.width), clamp(y, camera.height)] : [x, y];

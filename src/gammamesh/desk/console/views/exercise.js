@@ -42,7 +42,7 @@ export function renderExerciseTools() {
       `${+strengthCps.toFixed(1)} cps`,
     );
   return div(
-    { class: "exercise-tools floating" },
+    { class: "exercise-tools toolbar" },
     span({ class: "exercise-mark" }, "Exercise"),
     ["plant_source", "remove_source", "start_shower"].map(renderTool),
     is_raining &&

@@ -69,7 +69,7 @@ export function renderIncidentNotices(incident) {
     incident.acceptance && incident.state !== "closed" && "An acceptance as background is recorded",
   ];
   const sentences = new Set(texts.filter(Boolean).map((text) => text.replace(/\.?$/, ".")));
-  return [...sentences].map((text) => p({ class: "notice warning" }, text));
+  return sentences.size > 0 && p({ class: "notice warning" }, [...sentences].join(" "));
 }
 
 /** Who has responded, or how long until the incident escalates. */

@@ -1,4 +1,4 @@
-// What floats above the map: zoom buttons, the legend and the exercise tools.
+// What surrounds the map: zoom buttons, the legend and the exercise tools.
 
 import { listRegionStatuses } from "../attention.js";
 import { html } from "../dom.js";
@@ -45,7 +45,7 @@ function renderLegend() {
   const names = state.isConnected ? ["alarm", "unwatched", "undecided", "clear"] : ["unknown"];
   const statusesOnMap = new Set(listRegionStatuses());
   return div(
-    { class: "legend floating" },
+    { class: "legend toolbar" },
     names.map((name) => {
       const { tone, icon, label } = REGION_STATUSES[name];
       return span({ class: statusesOnMap.has(name) ? tone : "offline" }, renderIcon(icon), label);

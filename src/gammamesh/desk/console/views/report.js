@@ -55,7 +55,7 @@ export function renderReport(id) {
         ),
         renderSketch(incident),
       ),
-      div({ class: "notices" }, renderIncidentNotices(incident)),
+      renderIncidentNotices(incident),
       renderSection("Response", renderResponses(incident.records)),
       renderSection(
         "Evidence",
