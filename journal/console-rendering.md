@@ -36,11 +36,15 @@ panel's updates during a pan gave 28, 27 and 28 ms, too little for a stale panel
 
 ## What the screenshots showed
 
-* Dotted slow cells could not be told from detectors. They are now a flat tint.
+* Dotted slow cells could not be told from detectors. A faint flat tint replaced them, and had a
+  contrast of only 1.10:1. Covered, slow and blind cells are now 3:1 apart. Painted nearly opaque at
+  that lightness they would hide tiles and outlines, so they are blended with `screen`. The price is a
+  busier map, and a mostly blind region is bright.
+* Floating toolbars covered the map's top row once the exercise report had a line; they are docked.
 * With reduced motion, the pulse around a new alarm stood still and looked like a second 95% circle.
 * An incident's label covered the very detector that its text names.
 * "Not yet" for a dead region and for one that is still gathering evidence looked the same. The
-  first now reads "unwatched", and the second does not color the banner.
+  first now reads "unwatched" and has its own color, texture and sound.
 * The desk computes cell classes itself, so that they cost no radio bytes. From the mean background
   alone it drew 2 to 5 points more covered area than the regions reported when dry, and in a shower
   about a third (by eye) against a reported 3%. It now demotes its least sensitive cells until the

@@ -19,6 +19,7 @@ from tests.desk.chromium import (
 )
 from tests.desk.console.screen import PHONE_VIEWPORT, Screen, build_alarm_source
 from tests.desk.scripted_desk import CREDENTIALS, HEALTHY, build_decision, wait_until
+from tests.desk.test_store import fill_disk
 
 pytestmark = pytest.mark.browser
 
@@ -163,6 +164,16 @@ def test_desk_that_returns_with_an_empty_disk_does_not_erase_an_alarm(screen):
     expect(screen.panel.locator(".card.undecided")).to_contain_text("Catching up")
     expect(screen.headline).to_contain_text("Alarm")
     expect_sound(screen.page, "alarm")
+
+
+def test_desk_with_a_full_disk_shows_and_sounds_a_new_alarm(screen):
+    with fill_disk(screen.desk):
+        screen.desk.publish(*(build_decision(1, sequence) for sequence in range(2, 300)))
+        expect(screen.banner).to_contain_text("disk is full")
+        screen.publish(build_alarm_source())
+        expect(screen.headline).to_contain_text("Alarm")
+        expect(screen.banner.locator(".strip")).to_contain_text("disk is full")
+        expect_sound(screen.page, "alarm")
 
 
 def test_console_follows_a_desk_that_restarts_for_a_drill(page, desk):
