@@ -140,7 +140,7 @@ def test_dealt_seconds_are_independent_and_poisson(path, interval_s):
         (5, "count", lambda sums: sums * 12),
         (1, "CPM", lambda sums: sums * 60),
         (60, "cpm", lambda sums: sums),
-        (300, "count", lambda sums: sums / 5),
+        (300, "cpm", lambda sums: sums / 5),
         (5, "count", lambda sums: sums * 1.0003),
     ],
 )
@@ -148,6 +148,15 @@ def test_dispersion_tells_rates_from_sums(path, interval_s, name, convert):
     rows = list_rows(convert(draw_sums(interval_s)), interval_s)
     counts = read_all(write_rows(path, rows, f"timestamp,detector_id,{name}"))[1]
     assert counts.mean() == pytest.approx(30, rel=0.02)
+
+
+def test_weather_does_not_change_the_unit_of_long_intervals(path):
+    factors = 1 + 0.05 * np.random.default_rng(0).normal(size=(200, 1))
+    rows = list_rows(draw_sums(900, rate_cps=30 * factors) / 900, 900)
+    with pytest.raises(InputError, match="--count-unit"):
+        read_all(write_rows(path, rows))
+    counts = read_all(write_rows(path, rows, "timestamp,detector_id,cps"))[1]
+    assert counts.mean() == pytest.approx(30, rel=0.01)
 
 
 def test_one_second_samples_keep_their_exposure(path):

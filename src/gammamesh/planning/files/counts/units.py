@@ -113,24 +113,28 @@ def choose_unit(samples: Sequence[Sample], group: Group, example_s: float) -> Va
         sample_s = min(interval_s, 60 if named == CountUnit.CPM else 1)
         candidates = [ValueKind(named, interval_s), ValueKind(named, sample_s)]
     elif has_fractions:
-        candidates = [rates, sums, minute_rates]
+        # Over longer intervals, weather can raise the dispersion of cps to that of another unit.
+        candidates = [rates, sums, minute_rates] if interval_s <= 60 else [rates]
     elif math.gcd(*(sample.divisor for sample in samples)) * interval_s == 60 != interval_s:
         candidates = [minute_rates]
     elif interval_s == 1 or dispersion >= MIN_DISPERSION / slack:
         return sums
     else:
-        candidates = [rates, minute_rates] if interval_s > 60 else [rates]
+        candidates = [rates]
     consistent = list(filter(is_consistent, candidates))
     if consistent:
         return min(
             consistent,
             key=lambda item: abs(math.log(dispersion * item.unit.compute_scale(item.exposure_s))),
         )
+    if named and interval_s > 60 and dispersion * named.compute_scale(interval_s) > 1:
+        return ValueKind(named, interval_s)
     if interval_s == 1 and not has_fractions and named != CountUnit.CPM:
         return sums
     raise ReadingError(
         example_s,
-        f"has values every {interval_s} s whose variance is {dispersion:.2g} times their mean, "
-        f"but sums have 1, cps {1 / interval_s:.2g} and cpm {60 / interval_s:.2g}; smoothed values "
-        "and dose rates cannot be used. Export raw counts, or pass --count-unit",
+        f"has {'fractional' if has_fractions else 'whole'} values every {interval_s} s of an "
+        f"unclear unit: their variance is {dispersion:.2g} times their mean, where whole sums "
+        f"have 1 and cps {1 / interval_s:.2g}. Pass --count-unit, unless they are smoothed "
+        "values or dose rates, which cannot be used",
     )
