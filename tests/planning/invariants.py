@@ -1,7 +1,7 @@
 """What every deployment must satisfy, checked from the process plans alone."""
 
 import math
-from itertools import combinations
+from itertools import combinations, count
 
 from msgspec.structs import replace
 
@@ -120,7 +120,7 @@ def check_processes(processes) -> None:
 
 
 def list_processes(network):
-    hosts = list_local_hosts(network)
+    hosts = list_local_hosts(network, count(1).__next__)
     ports = {host.name: host.udp_port for host in hosts}
     placement = place_stations(network, hosts, None)
     return build_deployment(network, placement, lambda name, _: ("", ports[name])).processes

@@ -22,7 +22,7 @@ NETWORK = plan_network(SITE, Config(), b"secret")
 
 
 def list_inherited_states(directory):
-    previous = create_master(NETWORK, list_local_hosts(NETWORK), None, set())
+    previous = create_master(NETWORK, list_local_hosts(NETWORK, lambda: 0), None, set())
     network, changes = revise_network(NETWORK, SITE, [0])
     network = inherit_states(previous, network, changes.parent_regions, directory, [directory])
     return [replica.inherited_state for replica in list_processes(network)[0].replicas]

@@ -1,9 +1,11 @@
 """`gammamesh plan`."""
 
 import secrets
+import socket
 import sys
 import time
 from collections.abc import Iterable
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
@@ -32,7 +34,7 @@ from gammamesh.planning.topology.network import SECRET_BYTES, Network, list_acti
 from gammamesh.planning.topology.revision import Changes, revise_network
 from gammamesh.runtime.inheritance import inherit_states
 from gammamesh.runtime.preparation import SiteInputs, calibrate_cluster
-from gammamesh.runtime.resources import count_cores
+from gammamesh.runtime.resources import PortAllocator, count_cores
 
 MAX_UNFORCED_SHARE = 0.1
 """Retiring or moving more of the detectors suggests the wrong site file."""
@@ -109,6 +111,7 @@ def run_command(
     if directory is None and (revise or is_written):
         raise InputError("missing DIR, the directory of the plan")
     hosts = read_hosts(hosts_path) if hosts_path else None
+    allocate_port = partial(PortAllocator().allocate_port, socket.SOCK_DGRAM)
     previous = read_master(directory) if directory and revise else None
     if directory and previous:
         site = inputs.load_site(site_path, crs, columns, previous.network.crs)
@@ -116,7 +119,9 @@ def run_command(
         network, changes = revise_network(network, site, split_regions or (), should_relink=relink)
         _check_changes(site_path, changes, len(previous.placement.detector_names), force)
         _print_lines(describe_changes(previous, network, changes), template)
-        hosts = hosts or (extend_local_hosts if changes.added_ids else list)(previous.hosts)
+        hosts = hosts or previous.hosts
+        if changes.added_ids:
+            hosts = extend_local_hosts(hosts, allocate_port)
         if is_written or node_directories:
             parents = changes.parent_regions
             network = inherit_states(previous, network, parents, directory, node_directories or ())
@@ -125,7 +130,7 @@ def run_command(
             check_unplanned(directory)
         site, secret = inputs.load_site(site_path, crs, columns), secrets.token_bytes(SECRET_BYTES)
         network = plan_network(site, read_config(config_path), secret, count_cores())
-        hosts = list_local_hosts(network) if local else hosts
+        hosts = list_local_hosts(network, allocate_port) if local else hosts
     master = None
     if template:
         first_region = len(previous.network.layouts) if previous else 0

@@ -2,6 +2,7 @@
 
 import json
 from collections import Counter
+from functools import partial
 from typing import Annotated, Any
 
 import typer
@@ -18,6 +19,7 @@ from gammamesh.cli.desk_access import (
     describe_reason,
     format_source,
 )
+from gammamesh.desk.readiness import wait_until_ready
 
 VERDICT_STYLES = {"alarm": "bold red", "undecided": "yellow", "clear": "green"}
 MAX_ROW_COUNT = 20
@@ -29,13 +31,23 @@ def run_command(
         int | None, typer.Argument(min=0, help="Ask this region's quorum to confirm its status.")
     ] = None,
     show_all: Annotated[bool, typer.Option("--all", help="List every clear region too.")] = False,
+    wait_s: Annotated[
+        int | None,
+        typer.Option(
+            min=0,
+            help="First wait up to so long for all nodes and fresh readings; else exit with 1.",
+        ),
+    ] = None,
     data_directory: DeskDataOption = None,
     url: UrlOption = None,
     token: TokenOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Print each region's status and the open incidents."""
-    client = connect_desk(data_directory, url, token)
+    connect = partial(connect_desk, data_directory, url, token)
+    if wait_s is not None and (cause := wait_until_ready(connect, region, wait_s)):
+        raise SystemExit(f"gammamesh: not ready after {wait_s} s: {cause}")
+    client = connect()
     if region is None:
         statuses = client.get_json("/api/regions")
     else:

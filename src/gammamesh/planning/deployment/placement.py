@@ -1,6 +1,7 @@
 """Assignment of stations to the processes of a hosts file, across failure domains."""
 
 from collections import Counter
+from collections.abc import Callable
 
 import numpy as np
 from msgspec import structs
@@ -12,12 +13,11 @@ from gammamesh.planning.deployment.processes import Placement
 from gammamesh.planning.files.hosts_file import Host
 from gammamesh.planning.topology.network import Network, list_active_specs
 
-FIRST_LOCAL_PORT = 21000
 LOCAL_DETECTOR_HOST_SIZE = 2000
 LOCAL_LOCATION = "--local"
 
 
-def list_local_hosts(network: Network) -> list[Host]:
+def list_local_hosts(network: Network, allocate_port: Callable[[], int]) -> list[Host]:
     """Return loopback processes for a trial on one machine, with nominal failure domains."""
     ranks = range(network.config.planner.replica_count)
     host_count = min(network.index_count // LOCAL_DETECTOR_HOST_SIZE + 1, len(network.layouts))
@@ -27,18 +27,18 @@ def list_local_hosts(network: Network) -> list[Host]:
         *(Host(f"detectors-{index}", "detectors", "127.0.0.1", 0) for index in range(host_count)),
     ]
     return [
-        structs.replace(host, udp_port=port, location=LOCAL_LOCATION)
-        for port, host in enumerate(hosts, FIRST_LOCAL_PORT)
+        structs.replace(host, udp_port=allocate_port(), location=LOCAL_LOCATION) for host in hosts
     ]
 
 
-def extend_local_hosts(hosts: list[Host]) -> list[Host]:
+def extend_local_hosts(hosts: list[Host], allocate_port: Callable[[], int]) -> list[Host]:
     """Return `hosts`, with a process for added detectors if they are those of a local trial."""
     if hosts[-1].location != LOCAL_LOCATION:
         return hosts
+    used_ports = {host.udp_port for host in hosts}
+    port = next(port for port in iter(allocate_port, None) if port not in used_ports)
     index = sum(host.role == "detectors" for host in hosts)
-    last = hosts[-1]
-    return [*hosts, structs.replace(last, name=f"detectors-{index}", udp_port=last.udp_port + 1)]
+    return [*hosts, structs.replace(hosts[-1], name=f"detectors-{index}", udp_port=port)]
 
 
 def place_stations(network: Network, hosts: list[Host], previous: Placement | None) -> Placement:
