@@ -137,7 +137,7 @@ class History:
 
     def get_counts(self, first_s: int, last_s: int) -> Counts:
         """Return a copy of the counts [seconds, slots] from `first_s` through `last_s`."""
-        return self.counts.take(np.arange(first_s, last_s + 1), axis=0, mode="wrap")
+        return self.counts.take(np.arange(first_s, last_s + 1) % len(self.counts), axis=0)
 
     def list_ring_indexes(self, first_s: int, last_s: int) -> Indexes:
         """Return the indexes in `blocks` of the retained blocks that overlap the interval."""

@@ -90,7 +90,7 @@ class Learner:
         history = self.history
         last_block = min(last_s // BLOCK_S, history.learned_block)
         blocks = np.arange(min(first_s // BLOCK_S, last_block), last_block + 1)
-        return float(history.scalars[:, ACTIVITY].take(blocks, mode="wrap").max())
+        return float(history.scalars[blocks % len(history.scalars), ACTIVITY].max())
 
     def list_onsets(self, lengths_s: Indexes, last_s: int, floor_s: int = 0) -> Indexes:
         """Return the distinct first seconds, descending, of windows clipped to the history."""
