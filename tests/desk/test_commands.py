@@ -112,3 +112,10 @@ def test_outlines_in_degrees_are_projected_and_those_in_metres_are_kept(tmp_path
     path.write_text(json.dumps({"type": "Polygon", "coordinates": [1, 2]}))
     with pytest.raises(InputError, match="not valid GeoJSON"):
         read_outlines(path, geography)
+
+
+def test_status_that_waits_in_vain_names_the_cause(desk):
+    desk.link.lost_regions.add(0)
+    result = run_command(desk, "status", "0", "--wait-s", "0")
+    assert (result.returncode, result.stdout) == (1, "")
+    assert "not ready after 0 s: region 0 has no leader" in result.stderr
