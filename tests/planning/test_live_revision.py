@@ -30,8 +30,8 @@ def installation(tmp_path):
         yield installation
 
 
-def read_events(installation, desk_name, cursor, decision_count):
-    """Return the stream's first `decision_count` decisions after `cursor`, and its last id."""
+def read_events(installation, desk_name, cursor, expected_decisions):
+    """Return the decisions after `cursor` until all expected ones have come, and the last id."""
     token = load_credentials(installation.directory).viewer_token
     headers = {"Authorization": f"Bearer {token}"} | ({"Last-Event-ID": cursor} if cursor else {})
     decisions = []
@@ -42,7 +42,7 @@ def read_events(installation, desk_name, cursor, decision_count):
     ):
         for fields in parse_events(response.raise_for_status().iter_bytes()):
             decisions += [msgspec.json.decode(fields["data"])] if "data" in fields else []
-            if len(decisions) == decision_count:
+            if all(decision in decisions for decision in expected_decisions):
                 return decisions, fields["id"]
 
 
@@ -123,7 +123,7 @@ def test_split_keeps_history_cursors_and_an_incident_that_opens_during_it(instal
     refusal = installation.run_gammamesh("plan", "site.csv", *options, expected_status=2)
     assert f"has the open incident {incident['incident']}" in refusal
     earlier = installation.query_desk("/api/regions/0/decisions", after=0)
-    _, cursor = read_events(installation, "desk", None, len(earlier))
+    _, cursor = read_events(installation, "desk", None, earlier)
 
     for name in restarted_names:
         if name != "backup":  # It keeps the plan in which region 0 has the whole rectangle.
@@ -134,6 +134,7 @@ def test_split_keeps_history_cursors_and_an_incident_that_opens_during_it(instal
     assert logs[0][: len(earlier)] == earlier
     assert logs[0][-1]["bounds_m"] == list(parent.bounds_m) != earlier[0]["bounds_m"]
     assert "clear" not in {decision["verdict"] for decision in logs[1]}
+    assert installation.query_desk("/api/regions/1/health")["calibration_fraction"] == 1
     found = logs[1][-1]["sources"][0]
     assert math.dist((found["x_m"], found["y_m"]), position_m) < 25
     open_incidents = installation.query_desk("/api/incidents")
@@ -145,12 +146,10 @@ def test_split_keeps_history_cursors_and_an_incident_that_opens_during_it(instal
     assert stale_status["verdict"] == "undecided"
     assert stale_status["sequence"] < resized["sequence"]
 
-    later = logs[0][len(earlier) :] + logs[1]
-    resumed, _ = read_events(installation, "desk", cursor, len(later))
+    resumed, _ = read_events(installation, "desk", cursor, logs[0][len(earlier) :] + logs[1])
     for region, first_sequence in ((0, len(earlier) + 1), (1, 1)):
         sequences = [item["sequence"] for item in resumed if item["region"] == region]
         assert sequences == list(range(first_sequence, first_sequence + len(sequences)))
-    assert {item["region"] for item in resumed} == {0, 1}
     kept_counts = installation.read_counts(archived_s)
     for key, counts in archived_counts.items():
         assert all(
