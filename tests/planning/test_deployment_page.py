@@ -24,8 +24,8 @@ from tests.planning.sites import build_lattice
 pytestmark = pytest.mark.live
 
 PAGE_PATH = Path(__file__).parents[2] / "docs/deployment.md"
-SKIPPED_HEADINGS = ("The hosts file", "3. Install", "Time synchronization")
-"""The first shows a file. The others change the machine, as root."""
+HEADINGS = ("Try it on one machine", "1. Check", "2. Plan", "4. Change")
+"""The other sections show a file, or change the machine as root."""
 ORIGIN_M = np.array([592_000.0, 5_750_000.0])
 SOURCE_M = np.add(ORIGIN_M, (200, 150))
 FIRST_S, DAY_S, INTERVAL_S = 1_790_035_200, 86_400, 60
@@ -42,7 +42,7 @@ fill_hosts() {
 def extract_script():
     """Return the page's code blocks, with a command for each `# fill in FILE`."""
     sections = re.split(r"^#+ ", PAGE_PATH.read_text(), flags=re.MULTILINE)
-    text = "".join(section for section in sections if not section.startswith(SKIPPED_HEADINGS))
+    text = "".join(section for section in sections if section.startswith(HEADINGS))
     code = textwrap.dedent("".join(re.findall(r"^    .*\n", text, flags=re.MULTILINE)))
     return FILL_HOSTS + re.sub(r"# fill in (\S+)", r"\nfill_hosts \1", code)
 

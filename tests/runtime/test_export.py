@@ -210,3 +210,13 @@ def test_bad_input_is_refused(nodes, tmp_path, options, expected_message):
     with pytest.raises(InputError, match=expected_message):
         run_gammamesh(f"export {options}")
     assert not list(tmp_path.glob("night/*"))
+
+
+def test_backup_of_a_node_is_exported(nodes, tmp_path):
+    counts = draw_counts(70)
+    nodes.append_counts(FIRST_S, counts)
+    (tmp_path / "backup").mkdir()
+    with closing(sqlite3.connect(tmp_path / "node-0" / FILE_NAME)) as connection:
+        connection.execute("VACUUM INTO ?", [str(tmp_path / "backup" / FILE_NAME)])
+    run_gammamesh("export night --plan plan --nodes backup")
+    assert np.array_equal(read_export(tmp_path / "night")[2], counts)
