@@ -43,11 +43,11 @@ class ExerciseDriver:
             file.write(json.dumps({"action": action, **fields}) + "\n")
         return self.advance_time(0) + self.advance_time(duration_s)
 
-    def report_alarm(self, x_m, y_m, first_s):
+    def report_alarm(self, x_m, y_m, first_s, region=0, statistic=500):
         source = {"incident": f"0-{first_s}", "x_m": x_m, "y_m": y_m, "first_s": first_s}
-        source |= {"radius_m": 9, "strength_cps": 4, "last_s": self.time_s}
+        source |= {"radius_m": 9, "strength_cps": 4, "last_s": self.time_s, "statistic": statistic}
         self.exercise.report_decision(
-            {"region": 0, "verdict": "alarm", "sources": [source], "received_s": self.time_s}
+            {"region": region, "verdict": "alarm", "sources": [source], "received_s": self.time_s}
         )
         return self.capsys.readouterr().out
 
@@ -131,6 +131,14 @@ def test_returning_incident_is_a_new_alarm_and_both_sources_count_as_located(dri
     assert "error 22.0 m, 3.0 s after" in driver.report_alarm(118, 100, first_s=1002)
     driver.exercise.report_summary()
     assert not any(line.startswith("No alarm") for line in driver.advance_time(0))
+
+
+def test_final_estimate_is_the_best_supported_one_and_not_the_newest(driver):
+    driver.run_action("plant_source", x_m=100, y_m=100, strength_cps=3100)
+    driver.report_alarm(102, 100, first_s=1002)
+    driver.report_alarm(190, 100, first_s=1002, region=1, statistic=30)
+    driver.exercise.report_summary()
+    assert driver.advance_time(0)[-1].endswith("error 2.0 m.")
 
 
 @pytest.mark.parametrize("layout_name", ["grid", "harbor"])

@@ -80,7 +80,7 @@ class Exercise:
         self._state = ExerciseState()
         self._rain_end_s = -math.inf
         self._restart_times_s: dict[str, float] = {}
-        self._incidents: dict[str, dict[str, Any]] = {}
+        self._estimates: dict[str, dict[int, dict[str, Any]]] = {}
         self._merged_incidents: set[str] = set()
         self._last_records: dict[int, DecisionRecord] = {}
         self._located_indexes: set[int] = set()
@@ -120,7 +120,7 @@ class Exercise:
             incident, survivor = source["incident"], source.get("merged_into")
             if incident not in open_incidents and not survivor:
                 typer.echo(f"ALARM {self._describe_source(source, record['received_s'])}")
-            self._incidents[incident] = source
+            self._estimates.setdefault(incident, {})[record["region"]] = source
             self._located_indexes.update(self._list_matches(source, LOCATED_DISTANCE_M))
             if survivor and incident not in self._merged_incidents:
                 self._merged_incidents.add(incident)
@@ -130,8 +130,13 @@ class Exercise:
         verdicts = [record["verdict"] for record in self._last_records.values()]
         counts = [f"{verdicts.count(verdict)} {verdict}" for verdict in sorted(set(verdicts))]
         typer.echo(f"Last decisions of the regions: {', '.join(counts) or 'none yet'}.")
-        for incident, source in self._incidents.items():
+        open_sources = [item for last in self._last_records.values() for item in last["sources"]]
+        for incident, estimates in self._estimates.items():
             if incident not in self._merged_incidents:
+                # At a border, the newest estimate may be a neighbor's from one second of counts.
+                source = max(
+                    estimates.values(), key=lambda item: (item in open_sources, item["statistic"])
+                )
                 typer.echo(f"Final estimate of {self._describe_source(source, None)}")
         end_s = min(self._cluster.clock.read_site_time(), self._cluster.end_s)
         for index, truth in enumerate(self._scenario.sources):
