@@ -45,6 +45,10 @@ def replay_case(case: str, seed: int) -> tuple[list[tuple[float, float]], list[D
     sources = [{"x_m": x, "y_m": y, **first} for x, y in points]
     sources += [{"x_m": x + offset_m, "y_m": y, "start_s": EVENT_S, **later} for x, y in points]
     scenario = {"seed": seed, "detector_count": 6084, "duration_s": END_S, "sources": sources}
+    return points, replay_scenario(scenario)
+
+
+def replay_scenario(scenario: dict) -> list[Decision]:
     with tempfile.TemporaryDirectory() as directory:
         Path(directory, "scenario.json").write_bytes(msgspec.json.encode(scenario))
         for command in (
@@ -56,7 +60,7 @@ def replay_case(case: str, seed: int) -> tuple[list[tuple[float, float]], list[D
                 arguments, cwd=directory, check=True, capture_output=True
             ).stdout
     records = (msgspec.json.decode(line) | {"batches": []} for line in output.splitlines())
-    return points, [msgspec.convert(record, Decision) for record in records]
+    return [msgspec.convert(record, Decision) for record in records]
 
 
 def list_alarms(decisions: list[Decision]) -> list[tuple[int, float, float, bool]]:
@@ -98,6 +102,26 @@ def report_case(case: str, seed: int) -> None:
     )
 
 
+def report_moving_sources(strength_cps: float, speed_m_s: float, seed: int) -> None:
+    """Five sources each travel 1 km east."""
+    end_s = START_S + int(1000 / speed_m_s)
+    fields = {"strength_cps": strength_cps, "start_s": START_S, "end_s": end_s}
+    sources = [
+        {"x_m": 500, "y_m": y_m, "velocity_m_s": (speed_m_s, 0), **fields}
+        for y_m in range(210, 2300, 450)
+    ]
+    scenario = {"seed": seed, "detector_count": 3600, "duration_s": end_s, "sources": sources}
+    alarms = list_alarms(replay_scenario(scenario))
+    repeat_count = sum(is_repeat for *_, is_repeat in alarms)
+    print(
+        f"{strength_cps} cps at {speed_m_s} m/s, 5 km in all: "
+        f"{len(alarms) - repeat_count} incidents, {repeat_count} further sounds",
+        flush=True,
+    )
+
+
 if __name__ == "__main__":
     for case_index, case_name in enumerate(CASES):
         report_case(case_name, int(sys.argv[1]) + case_index)
+    for strength, speed in itertools.product((20, 500), (1.4, 8)):
+        report_moving_sources(strength, speed, int(sys.argv[1]))

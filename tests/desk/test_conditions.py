@@ -91,6 +91,16 @@ def test_unwatched_region_claims_no_coverage(desk, is_lost):
     assert overview["attention"]["blind_fraction"] == pytest.approx(0.25, abs=0.03)
 
 
+def test_alarm_does_not_hide_that_half_of_its_region_is_silent(desk, monkeypatch):
+    monkeypatch.setattr("gammamesh.desk.mirror.outages.UNCONFIRMED_TIMEOUT_S", -1.0)
+    desk.publish(ALARM)
+    slots = desk.plan.layouts[0].list_owned_slots(0)
+    for divisor, expected in ((3, ["incident"]), (2, ["incident", "unwatched"])):
+        engine = replace(HEALTHY.engine, silent_slots=tuple(slots[::divisor]))
+        desk.link.health[0] = replace(HEALTHY, engine=engine)
+        assert list_kinds(desk) == expected
+
+
 def test_undecided_regions_name_cause_and_limit_ahead_of_an_explained_source(desk):
     desk.publish(
         ALARM,

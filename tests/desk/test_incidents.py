@@ -102,6 +102,14 @@ def test_slow_creep_sounds(desk):
     assert desk["a"].needs_attention
 
 
+def test_second_source_sounds_after_a_response_to_a_wide_first_interval(virtual_desk):
+    for cps, low_cps, high_cps in ((4.5, 2.5, 8.2), (5.0, 3.6, 6.8), (6.9, 5.6, 8.6)):
+        virtual_desk.report(strength_cps=cps, strength_low_cps=low_cps, strength_high_cps=high_cps)
+        assert virtual_desk["a"].needs_attention == (cps != 5.0)
+        if cps == 4.5:
+            virtual_desk.respond("a", "false")
+
+
 def test_step_up_after_a_decline_sounds(virtual_desk):
     virtual_desk.report(strength_cps=2000.0)
     virtual_desk.respond("a", "innocent")
@@ -132,7 +140,7 @@ def moving_desk(desk):
 
 def test_response_to_a_moving_source_covers_its_track_across_a_border(moving_desk):
     for x_m in range(190, 400, 30):
-        moving_desk.report(x_m=float(x_m))
+        moving_desk.report(x_m=float(x_m), strength_cps=2.5 + x_m % 60 / 8)
     moving_desk.drop_all(after_s=2)
     for x_m in range(400, 600, 30):
         moving_desk.report(region=1, after_s=4, x_m=float(x_m))

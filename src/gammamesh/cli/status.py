@@ -69,12 +69,13 @@ def run_command(
 
 
 def format_incident(incident: dict[str, Any]) -> str:
-    handling = "NOT ACKNOWLEDGED" if incident["needs_attention"] else "acknowledged"
-    if incident["known_source"]:
-        handling = f"known source {incident['known_source']}"
+    known_source = incident["known_source"] and f"known source {incident['known_source']}"
+    handling = incident["disposition"] or known_source or "acknowledged"
+    if incident["needs_attention"]:
+        handling = "threat, " * (handling == "threat") + "NOT ACKNOWLEDGED"
     return (
         f"incident {incident['incident']} ({incident['state']}, "
-        f"{incident['disposition'] or handling}): {incident['location_text']}; "
+        f"{handling}): {incident['location_text']}; "
         f"{format_source(incident)}"
     )
 
@@ -86,7 +87,7 @@ def build_table(statuses: list[dict[str, Any]]) -> Table:
         table.add_row(
             str(status["region"]),
             Text(status["verdict"], VERDICT_STYLES[status["verdict"]]),
-            describe_reason(status["reason"]),
+            describe_reason(status["reason"]) + f" ({status['cause']})" * bool(status["cause"]),
             "none" if age_s is None else f"{age_s:.0f} s",
             f"{status['covered_fraction']:.0%}",
             Text(status["leader"] or "none"),

@@ -123,7 +123,7 @@ def _describe_unwatched(
     causes = dict.fromkeys(
         REASON_TEXTS[item.reason]
         if item.cause in (Cause.OUTAGE, Cause.DETECTOR) and item.reason is not Reason.EVIDENCE_GAP
-        else "No readings arrive"
+        else "Readings are missing"
         for item in statuses
     )
     needs_maintenance = any(item.reason is not Reason.CATCHING_UP for item in statuses)

@@ -43,7 +43,7 @@ CAUSE_TEXTS = {
     Cause.STRONG_NEIGHBOR: "A strong source nearby raises the counts",
     Cause.DETECTOR: "Detectors are silent or faulty",
     Cause.POSSIBLE_SOURCE: "Raised counts may be a source",
-    Cause.STARTUP: "Still gathering the first readings",
+    Cause.STARTUP: "Not enough readings yet",
 }
 DISPOSITION_HEADLINES = {
     "false": "All clear: false alarm",

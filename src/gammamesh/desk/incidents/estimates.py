@@ -61,16 +61,22 @@ def is_displaced(before: Estimate, after: Estimate) -> bool:
     return compute_distance_m(before, after) > tolerance_m
 
 
-def is_stronger(before: Estimate, after: Estimate) -> bool:
-    """Return true for a doubling, new saturation, or a rise that both 95% intervals support."""
-    return (
-        after.strength_cps > CERTAIN_STRENGTH_FACTOR * before.strength_cps
-        or (after.saturated and not before.saturated)
-        or (
-            after.strength_cps > MIN_STRENGTH_FACTOR * before.strength_cps
-            and after.strength_cps > before.strength_high_cps
-            and after.strength_low_cps > before.strength_cps
-        )
+def is_stronger(before: Estimate, after: Estimate, is_moving: bool) -> bool:
+    """Return true for new saturation, a doubling, or a rise that both 95% intervals support.
+
+    A moving source's estimates vary with the detectors that it passes, so it has to double and
+    leave the earlier interval.
+    """
+    if after.saturated and not before.saturated:
+        return True
+    is_doubled = after.strength_cps > CERTAIN_STRENGTH_FACTOR * before.strength_cps
+    is_outside = after.strength_cps > before.strength_high_cps
+    if is_moving:
+        return is_doubled and is_outside
+    return is_doubled or (
+        is_outside
+        and after.strength_cps > MIN_STRENGTH_FACTOR * before.strength_cps
+        and after.strength_low_cps > before.strength_cps
     )
 
 

@@ -100,7 +100,7 @@ def list_changes(
         displacements = _list_displacements(revision.estimate, estimates)
     kinds = (
         _list_returns(revision, presences, sightings),
-        _list_strength_rises(revision.estimate, estimates),
+        _list_strength_rises(revision, estimates),
         displacements,
     )
     return sorted(change for changes in kinds if (change := next(changes, None)))
@@ -134,13 +134,12 @@ def _list_returns(
             yield _build_change(presence.first, "The signal has returned")
 
 
-def _list_strength_rises(seen: Estimate, estimates: Iterable[Estimate]) -> Iterator[Change]:
-    """A rise from a later, weaker estimate counts too, if the two intervals are disjoint."""
-    weakest = seen
+def _list_strength_rises(revision: Revision, estimates: Iterable[Estimate]) -> Iterator[Change]:
+    """A rise from a later estimate with a lower upper bound counts too, unless the source moves."""
+    weakest = seen = revision.estimate
     for item in estimates:
-        is_disjoint = item.strength_low_cps > weakest.strength_high_cps
-        for before in (seen, weakest) if is_disjoint else (seen,):
-            if is_stronger(before, item):
+        for before in (seen,) if revision.is_moving else (seen, weakest):
+            if is_stronger(before, item, revision.is_moving):
                 bound = "at least " if item.saturated else ""
                 old, new = format_strength(before.strength_cps), format_strength(item.strength_cps)
                 yield _build_change(item, f"The strength rose from {old} to {bound}{new} cps")

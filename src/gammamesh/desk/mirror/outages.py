@@ -1,7 +1,8 @@
 """Tells an outage from a start or a failover, and names the cause of an undecided status."""
 
 from gammamesh.desk.link.status import RegionStatus
-from gammamesh.model.decision import Cause, Decision, Reason
+from gammamesh.model.decision import Cause, Decision, Reason, Verdict
+from gammamesh.model.site import RegionLayout
 
 UNCONFIRMED_TIMEOUT_S = 20.0
 """Longer than a failover, so that one node's death is no outage."""
@@ -47,6 +48,14 @@ def is_gap_over(status: RegionStatus, decision: Decision | None, decision_age_s:
         and status.evidence_age_s is not None
         and status.evidence_age_s <= EVIDENCE_TIMEOUT_S
     )
+
+
+def is_half_silent(status: RegionStatus, layout: RegionLayout) -> bool:
+    """The reason of an alarm decision cannot also say `detectors_silent`."""
+    if status.verdict is not Verdict.ALARM or status.health is None:
+        return False
+    slots = {s for s in layout.list_owned_slots(layout.region) if not layout.detectors[s].retired}
+    return 2 * len(slots.intersection(status.health.engine.silent_slots)) >= len(slots)
 
 
 class OutageTracker:

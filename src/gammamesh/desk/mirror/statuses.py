@@ -20,6 +20,7 @@ from gammamesh.desk.mirror.outages import (
     UNCONFIRMED_REASONS,
     OutageTracker,
     is_gap_over,
+    is_half_silent,
     select_cause,
 )
 from gammamesh.desk.schema import RegionStatusRecord
@@ -127,7 +128,10 @@ class StatusBoard:
         sequence = decision.sequence if decision else 0
         verdict, reason = status.verdict, status.reason
         decision_age_s = self._clock.read_site_time() - decision.time_s if decision else 0.0
-        is_unwatched = self.outages.observe_status(region, status, decision, decision_age_s, now)
+        observed = status
+        if is_half_silent(status, self._plan.layouts[region]):
+            observed = msgspec.structs.replace(status, reason=Reason.DETECTORS_SILENT)
+        is_unwatched = self.outages.observe_status(region, observed, decision, decision_age_s, now)
         is_current = status.sequence == sequence
         if not is_current:
             verdict, reason = Verdict.UNDECIDED, Reason.CATCHING_UP
@@ -162,7 +166,9 @@ class StatusBoard:
             bounds_m=self._plan.layouts[region].bounds_m,
             suspect_m=decision.suspect_m if decision else None,
             cause=select_cause(status, reason) if verdict is Verdict.UNDECIDED else None,
-            excluded_strength_cps=round_limit(status.excluded_strength_cps) if is_current else None,
+            excluded_strength_cps=round_limit(status.excluded_strength_cps)
+            if is_current and not is_unwatched
+            else None,
             is_unwatched=is_unwatched,
         )
 
