@@ -145,10 +145,17 @@ def test_every_reason_and_cause_has_words_and_the_desks_own_are_outages():
 )
 def test_start_or_failover_is_no_outage_until_it_lasts(fields, quiet_s, unwatched_s):
     tracker, status = OutageTracker(0.0), replace(STATUS, **fields)
-    tracker.observe_status(0, status, None, 0.0, 0.0)
+    tracker.observe_status(0, status, None, 0.0)
     for now, expected in ((quiet_s, False), (unwatched_s, True)):
         if now is not None:
-            assert tracker.observe_status(0, status, None, 0.0, now) == expected
+            assert tracker.observe_status(0, status, None, now) == expected
+
+
+def test_region_that_has_not_answered_since_the_start_is_no_interruption(desk):
+    desk.link.lost_regions.add(1)
+    desk.link.status_changes[1] = {"confirmed_age_s": None}
+    (condition,) = get_attention(desk)["conditions"]
+    assert (condition["cause"], condition["sound"]) == ("startup", None)
 
 
 def test_reason_of_an_outage_that_has_ended_goes(desk):

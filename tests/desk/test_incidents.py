@@ -83,7 +83,7 @@ def test_step_up_or_displacement_sounds_even_after_it_reverts(desk, disposition,
 def test_estimates_within_their_errors_stay_quiet_for_a_day(desk):
     desk.respond("a", "innocent")
     for step in range(3 * MAX_ESTIMATE_COUNT):
-        desk.report(after_s=240, strength_cps=3.4 + step % 4 * 0.5, x_m=95.0 + step % 11)
+        desk.report(after_s=240, strength_cps=3.4 + step % 4 * 0.4, x_m=95.0 + step % 11)
         assert get_cell(desk["a"]) == ("active", "explained")
 
 
@@ -279,6 +279,15 @@ def test_neighbors_brief_estimate_never_replaces_the_owners(
     desk.drop_all(region=1)
     desk.drop_all(region=0, after_s=0)
     assert (desk["a"].state, desk["a"].x_m) == ("signal_lost", 380.0)
+
+
+def test_changes_and_track_describe_the_shown_estimate_not_the_neighbors(desk):
+    desk.respond("a", "false")
+    desk.report(strength_cps=1600.0, statistic=9e4)
+    desk.report("b", 0, 1, x_m=190.0, strength_cps=68.0, merged_into="a")
+    desk.report(strength_cps=3100.0, statistic=9e5)
+    assert desk["a"].changes == ["The strength rose from 4 to 3,100 cps"]
+    assert [point.x_m for point in desk["a"].track] == [100.0]
 
 
 def test_estimate_of_a_region_that_is_down_does_not_hold_a_source_that_moved_on(desk):

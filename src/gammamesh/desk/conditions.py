@@ -32,7 +32,7 @@ CAUSE_TITLES = {
     Cause.OBSTRUCTION: "obstruction",
     Cause.STRONG_NEIGHBOR: "strong source nearby",
     Cause.RAIN: "rain",
-    Cause.STARTUP: "starting",
+    Cause.STARTUP: "gathering evidence",
 }
 MIN_SHOWN_SLOW_FRACTION = 0.005
 
@@ -145,7 +145,8 @@ def _describe_undecided(statuses: Sequence[RegionStatusRecord]) -> Iterator[Cond
     groups: defaultdict[Cause | None, list[RegionStatusRecord]] = defaultdict(list)
     for status in statuses:
         if status.verdict is Verdict.UNDECIDED and not status.is_unwatched:
-            groups[status.cause].append(status)
+            is_starting = status.confirmed_age_s is None or status.sequence == 0
+            groups[Cause.STARTUP if is_starting else status.cause].append(status)
     for cause in CAUSE_ORDER:
         if not (members := groups[cause]):
             continue

@@ -7,8 +7,18 @@ from typing import NamedTuple
 from gammamesh.desk.incidents.acceptances import AcceptanceRegistry
 from gammamesh.desk.incidents.known_sources import KnownSourceRegistry
 from gammamesh.desk.incidents.records import Record, sort_records
-from gammamesh.desk.incidents.revisions import Revision, build_revision, encode_revision
-from gammamesh.desk.incidents.sighting_index import SightingIndex, select_best_sighting
+from gammamesh.desk.incidents.revisions import (
+    Revision,
+    build_revision,
+    describe_changes,
+    encode_revision,
+    sort_changes,
+)
+from gammamesh.desk.incidents.sighting_index import (
+    SightingIndex,
+    list_track_estimates,
+    select_best_sighting,
+)
 from gammamesh.desk.incidents.sightings import Sighting
 from gammamesh.desk.incidents.transitions import Assessment, Evidence, Response, assess_incident
 from gammamesh.desk.places import Places
@@ -172,7 +182,7 @@ class IncidentBoard:
             needs_attention=needs_attention,
             attention_at=_get_attention_time(assessment, opened_at) if needs_attention else None,
             headline=f"{_describe_state(assessment, evidence)}: {location_text}",
-            changes=list(dict.fromkeys(change.text for change in assessment.changes)),
+            changes=describe_changes(assessment.changes, revision.estimate),
             region=best.region,
             sequence=best.last_sequence,
             regions=sorted({item.region for item in sightings}),
@@ -199,7 +209,7 @@ class IncidentBoard:
             updated_at=max(item.updated_at for item in sightings),
             track=_build_track(sightings),
             known_source=limits.name if limits else None,
-            violation=_find_violation(evidence, records, assessment),
+            violation=_find_violation(evidence, records, assessment, revision),
             acknowledged_by=acknowledgement.operator if acknowledgement else None,
             escalated=assessment.attention == "escalated",
             disposition=disposition,
@@ -234,19 +244,18 @@ def _describe_state(assessment: Assessment, evidence: Evidence) -> str:
 
 
 def _find_violation(
-    evidence: Evidence, records: Sequence[Record], assessment: Assessment
+    evidence: Evidence, records: Sequence[Record], assessment: Assessment, revision: Revision
 ) -> str | None:
-    changes = sorted(evidence.match.violations.values())
+    changes = sort_changes(evidence.match.violations.values())
     if not changes and assessment.disposition is None and evidence.match.limits is None:
         changes = evidence.list_uncovered([item for item in records if item.disposition])
-    return changes[0].text if changes else None
+    return next(iter(describe_changes(changes, revision.estimate)), None)
 
 
-def _build_track(sightings: Iterable[Sighting]) -> list[TrackPoint]:
+def _build_track(sightings: Sequence[Sighting]) -> list[TrackPoint]:
     points = {
         TrackPoint(item.time_s, item.x_m, item.y_m, item.radius_m)
-        for sighting in sightings
-        for item in sighting.estimates
+        for item in list_track_estimates(sightings)
     }
     track: list[TrackPoint] = []
     for point in sorted(points):

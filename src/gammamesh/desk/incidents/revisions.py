@@ -5,7 +5,7 @@ A revision is self-contained, so every desk reaches the same answer from the sam
 
 import base64
 from collections.abc import Iterable, Iterator, Sequence
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import msgspec
 from msgspec import Struct, structs
@@ -43,11 +43,16 @@ class Revision(Struct, frozen=True, kw_only=True):
 
 
 class Change(NamedTuple):
-    """Evidence beyond a revision, with its site time and its Unix time of arrival."""
+    """Evidence beyond a revision, with its site time and its Unix time of arrival.
+
+    A rise or a displacement names its `kind`, and the estimate `before` it.
+    """
 
     time_s: float
     received_at: float
     text: str
+    kind: Literal["rise", "displacement"] | None = None
+    before: Estimate | None = None
 
 
 def build_revision(
@@ -103,7 +108,44 @@ def list_changes(
         _list_strength_rises(revision, estimates),
         displacements,
     )
-    return sorted(change for changes in kinds if (change := next(changes, None)))
+    return sort_changes(change for changes in kinds if (change := next(changes, None)))
+
+
+def sort_changes(changes: Iterable[Change]) -> list[Change]:
+    return sorted(changes, key=lambda change: (change.time_s, change.text))
+
+
+def describe_changes(changes: Sequence[Change], shown: Estimate) -> list[str]:
+    """Return one sentence for each kind of change, in terms of `shown` if that still has it.
+
+    A displacement that `shown` does not have, such as a neighbor's first estimate, is named only
+    if there is no rise.
+    """
+    texts: dict[str, str] = {}
+    for change in changes:
+        before = change.before
+        if before is None:
+            texts[change.text] = change.text
+        elif change.kind == "rise":
+            current = _build_rise(before, shown) if is_stronger(before, shown, False) else change
+            texts.setdefault("rise", current.text)
+        elif is_displaced(before, shown):
+            texts.setdefault("displacement", _build_displacement(before, shown).text)
+    if texts.keys().isdisjoint(("rise", "displacement")):
+        reverted = [change.text for change in changes if change.kind == "displacement"]
+        return [*reverted[:1], *texts.values()]
+    return list(texts.values())
+
+
+def _build_rise(before: Estimate, after: Estimate) -> Change:
+    old, new = format_strength(before.strength_cps), format_strength(after.strength_cps)
+    text = f"The strength rose from {old} to {'at least ' * after.saturated}{new} cps"
+    return Change(after.time_s, after.received_at, text, "rise", before)
+
+
+def _build_displacement(before: Estimate, after: Estimate) -> Change:
+    text = f"The position moved by {compute_distance_m(before, after):.0f} m"
+    return Change(after.time_s, after.received_at, text, "displacement", before)
 
 
 def _build_change(estimate: Estimate, text: str) -> Change:
@@ -140,9 +182,7 @@ def _list_strength_rises(revision: Revision, estimates: Iterable[Estimate]) -> I
     for item in estimates:
         for before in (seen,) if revision.is_moving else (seen, weakest):
             if is_stronger(before, item, revision.is_moving):
-                bound = "at least " if item.saturated else ""
-                old, new = format_strength(before.strength_cps), format_strength(item.strength_cps)
-                yield _build_change(item, f"The strength rose from {old} to {bound}{new} cps")
+                yield _build_rise(before, item)
         weakest = min(weakest, item, key=lambda estimate: estimate.strength_high_cps)
 
 
@@ -152,8 +192,7 @@ def _list_displacements(seen: Estimate, estimates: Iterable[Estimate]) -> Iterat
     for item in estimates:
         for before in (seen, most_precise):
             if is_displaced(before, item):
-                distance_m = compute_distance_m(before, item)
-                yield _build_change(item, f"The position moved by {distance_m:.0f} m")
+                yield _build_displacement(before, item)
         most_precise = min(most_precise, item, key=lambda estimate: estimate.radius_m)
 
 

@@ -2,8 +2,9 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
+from gammamesh.desk.incidents.estimates import Estimate
 from gammamesh.desk.incidents.sightings import Sighting
 
 BUCKET_S = 3600
@@ -96,6 +97,21 @@ def select_best_sighting(sightings: Sequence[Sighting]) -> Sighting:
             item.key,
         ),
     )
+
+
+def list_track_estimates(sightings: Sequence[Sighting]) -> Iterator[Estimate]:
+    """Yield the estimates, except those of a time at which another region saw far more."""
+    for sighting in sightings:
+        rate = _compute_evidence_rate(sighting)
+        presences = [
+            presence
+            for other in sightings
+            if rate < MIN_EVIDENCE_RATE_RATIO * _compute_evidence_rate(other)
+            for presence in other.presences
+        ]
+        for estimate in sighting.estimates:
+            if not any(p.start_s - RECENT_S <= estimate.time_s <= p.end_s for p in presences):
+                yield estimate
 
 
 def _compute_evidence_rate(sighting: Sighting) -> float:

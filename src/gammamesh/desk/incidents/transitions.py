@@ -12,7 +12,14 @@ from typing import NamedTuple
 
 from gammamesh.desk.incidents.known_sources import Match
 from gammamesh.desk.incidents.records import Record, find_most_severe, list_current_records
-from gammamesh.desk.incidents.revisions import Change, Revision, list_changes
+from gammamesh.desk.incidents.revisions import (
+    Change,
+    Revision,
+    describe_changes,
+    list_changes,
+    sort_changes,
+)
+from gammamesh.desk.incidents.sighting_index import select_best_sighting
 from gammamesh.desk.incidents.sightings import Sighting
 from gammamesh.desk.schema import Attention, IncidentState
 
@@ -88,7 +95,7 @@ class Evidence(NamedTuple):
             if candidates and all(candidates):
                 newest = max(reversed(candidates), key=lambda found: found[0].time_s)
                 changes += newest
-        return sorted(changes)
+        return sort_changes(changes)
 
     def is_covered(self, records: Sequence[Record]) -> bool:
         return any(record.seen for record in records) and not self.list_uncovered(records)
@@ -147,7 +154,8 @@ def list_stale_causes(
     revision: Revision, evidence: Evidence, records: Sequence[Record]
 ) -> list[str]:
     """Return what an operator who acts on `revision` has not seen. Empty means that it holds."""
-    causes = [change.text for change in evidence.list_unseen([revision])]
+    shown = select_best_sighting(evidence.sightings).estimates[-1]
+    causes = describe_changes(evidence.list_unseen([revision]), shown)
     if revision.is_active and not evidence.is_active:
         causes.append(evidence.build_loss().text)
     causes += [

@@ -3,6 +3,7 @@
 from gammamesh.desk.link.status import RegionStatus
 from gammamesh.model.decision import Cause, Decision, Reason, Verdict
 from gammamesh.model.site import RegionLayout
+from gammamesh.model.status import EngineHealth
 
 UNCONFIRMED_TIMEOUT_S = 20.0
 """Longer than a failover, so that one node's death is no outage."""
@@ -33,9 +34,12 @@ def select_cause(status: RegionStatus, reason: Reason) -> Cause:
         return Cause.OUTAGE
     if status.cause is not None:
         return status.cause
-    is_raining = status.health and status.health.engine.rain_fraction >= MIN_RAIN_FRACTION
+    engine = status.health.engine if status.health else EngineHealth()
+    is_raining = engine.rain_fraction >= MIN_RAIN_FRACTION
     if is_raining and reason in (Reason.GATHERING_EVIDENCE, Reason.COVERAGE_LOST):
         return Cause.RAIN
+    if reason is Reason.COVERAGE_LOST and not (engine.silent_slots or engine.quarantined_slots):
+        return Cause.STARTUP
     return DEFAULT_CAUSES[reason]
 
 
@@ -72,14 +76,13 @@ class OutageTracker:
         region: int,
         status: RegionStatus,
         decision: Decision | None,
-        decision_age_s: float,
         now: float,
     ) -> bool:
         """Return whether `region` is unwatched. Recovery ends its acknowledgement."""
         reason = status.reason
         is_logged = decision is not None and decision.reason is reason
         if self._reason_times.get(region, (None,))[0] is not reason:
-            self._reason_times[region] = reason, now - is_logged * decision_age_s
+            self._reason_times[region] = reason, now
         duration_s = now - self._reason_times[region][1]
         is_started = now - self._started_at > START_TIMEOUT_S
         if reason in UNCONFIRMED_REASONS:

@@ -131,7 +131,7 @@ class StatusBoard:
         observed = status
         if is_half_silent(status, self._plan.layouts[region]):
             observed = msgspec.structs.replace(status, reason=Reason.DETECTORS_SILENT)
-        is_unwatched = self.outages.observe_status(region, observed, decision, decision_age_s, now)
+        is_unwatched = self.outages.observe_status(region, observed, decision, now)
         is_current = status.sequence == sequence
         if not is_current:
             verdict, reason = Verdict.UNDECIDED, Reason.CATCHING_UP
