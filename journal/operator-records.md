@@ -32,7 +32,8 @@ notices, so a crash between the decision's commit and the notice's loses nothing
 * "Innocent" silenced an incident for good, so a strong source that arrived beside a cleared one and
   joined its incident would have stayed quiet. Responses now record the strength that the operator
   saw, and an all-clear lapses at 3 times that. The factor is a guess: it has to be well above the
-  45% error of an early estimate.
+  45% error of an early estimate. It still silenced returns and smaller steps;
+  [incident-revisions.md](incident-revisions.md) replaced it.
 * The number of sources at a known source was counted among open incidents, by time of arrival.
   Closing one incident then quieted the other, and a restart gave a different answer. It now uses the
   evidence intervals of all incidents, and the test compares with a rebuilt board.
@@ -44,7 +45,19 @@ notices, so a crash between the decision's commit and the notice's loses nothing
 * Setting a corrupt file aside also set aside the operator records, which no region can resend.
   Intact rows are now salvaged.
 
-## A trade-off that remains
+## A record's second copy
 
-A desk whose disk is full does not show new decisions, because a reader must not see what a restart
-could take back. It shows those regions as undecided and names the fault; the second desk covers it.
+A record that was answered with 200 was lost with its desk's disk in 9 of 10 trials. The peer's next
+long poll already carries the offset that it has stored, so that is the confirmation: no push, and no
+queue. It needs the operator token, so that a reader cannot confirm, and a peer with a full disk
+withholds it. Waiting without limit would block an operator while the other desk is down, so after
+2 s the answer is 202.
+
+## A full disk
+
+At first a desk with a full disk showed no new decisions, because a reader must not see what a restart
+could take back. That hid alarms. Showing only incidents from memory was considered, but the event
+stream and statuses would still have had no alarm. Failed writes now wait in memory and everything is
+published. The regions have committed those decisions, so a restart is the case of an old disk, which
+reader cursors already handle. The cost: a reader without a cursor can see an older sequence, as
+`undecided`, after such a restart.

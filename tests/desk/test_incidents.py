@@ -102,11 +102,18 @@ def test_slow_creep_sounds(desk):
     assert desk["a"].needs_attention
 
 
-def test_second_source_sounds_after_a_response_to_a_wide_first_interval(virtual_desk):
-    for cps, low_cps, high_cps in ((4.5, 2.5, 8.2), (5.0, 3.6, 6.8), (6.9, 5.6, 8.6)):
+@pytest.mark.parametrize(
+    "estimates",
+    [
+        [(4.5, 2.5, 8.2), (3.9, 2.8, 5.3), (6.5, 5.3, 8.1)],
+        [(3.4, 2.0, 5.7), (3.9, 2.6, 5.8), (5.5, 4.3, 7.0)],
+    ],
+)
+def test_second_source_sounds_after_a_response_to_a_wide_first_interval(virtual_desk, estimates):
+    for index, (cps, low_cps, high_cps) in enumerate(estimates):
         virtual_desk.report(strength_cps=cps, strength_low_cps=low_cps, strength_high_cps=high_cps)
-        assert virtual_desk["a"].needs_attention == (cps != 5.0)
-        if cps == 4.5:
+        assert virtual_desk["a"].needs_attention == (index != 1)
+        if index == 0:
             virtual_desk.respond("a", "false")
 
 

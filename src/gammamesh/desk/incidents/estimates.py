@@ -12,6 +12,7 @@ from gammamesh.model.decision import Source
 
 MIN_DISPLACEMENT_M = 15.0
 MIN_STRENGTH_FACTOR = 1.3
+LIKELY_STRENGTH_FACTOR = 1.5
 CERTAIN_STRENGTH_FACTOR = 2.0
 MAX_SPEED_M_S = 20.0
 MOTION_TIMEOUT_S = 60
@@ -62,7 +63,7 @@ def is_displaced(before: Estimate, after: Estimate) -> bool:
 
 
 def is_stronger(before: Estimate, after: Estimate, is_moving: bool) -> bool:
-    """Return true for new saturation, a doubling, or a rise that both 95% intervals support.
+    """Return true for new saturation, a doubling, or a rise that the 95% intervals support.
 
     A moving source's estimates vary with the detectors that it passes, so it has to double and
     leave the earlier interval.
@@ -73,9 +74,9 @@ def is_stronger(before: Estimate, after: Estimate, is_moving: bool) -> bool:
     is_outside = after.strength_cps > before.strength_high_cps
     if is_moving:
         return is_doubled and is_outside
+    factor = MIN_STRENGTH_FACTOR if is_outside else LIKELY_STRENGTH_FACTOR
     return is_doubled or (
-        is_outside
-        and after.strength_cps > MIN_STRENGTH_FACTOR * before.strength_cps
+        after.strength_cps > factor * before.strength_cps
         and after.strength_low_cps > before.strength_cps
     )
 
