@@ -52,6 +52,8 @@ def test_alarm_acknowledgement_reconnection_and_lost_majority(page, cluster):
     expect(page.locator("svg.chart")).to_have_count(2)
     expect(page.locator("summary")).to_contain_text("readings of")
 
+    # The first estimate is about half of the strength, and its correction is a step up that sounds.
+    cluster.sleep_until(SOURCE.start_s + 90)
     page.locator("#banner").get_by_role("button", name="Acknowledge").click()
     enter_operator_name(page, "Operator 1")
     expect(card).to_contain_text("Acknowledged by Operator 1")
