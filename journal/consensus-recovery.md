@@ -133,3 +133,8 @@ skipping them would leave any desk that lacks one `catching_up` for good.
 With this fault in the random generator, 2 of the first 300 seeds failed: the returning node was overwritten by
 a snapshot, but kept lost entries in its archive. The rule 3 loss always had that flaw. The ledger now lists
 the last term jumps, so a snapshot tells its receiver where the logs fork.
+
+A later seed showed a second flaw: the returning node acknowledged a reading from the lost log, so its detector
+dropped a count that the new log still awaited. A replica now sends no acknowledgement before it has recovered,
+nor while it or a detector knows of a term jump that its applied log lacks. A running node that is cut off
+together with detectors cannot know, and what it acknowledges is part of the accepted loss.

@@ -196,3 +196,36 @@ def test_a_node_that_returns_after_the_resume_keeps_no_lost_entry_or_decision(ab
     wait_for_recovery(cluster, has_source=False)
     expected = cluster.checker.regions[0].decisions
     assert leader.database.get_store(0).read_decisions(0, len(expected)) == expected
+
+
+@pytest.mark.parametrize("is_restarted", [True, False])
+def test_a_node_with_the_lost_log_acknowledges_nothing_after_the_resume(is_restarted):
+    """The cluster fails if a detector drops a reading that only the lost log holds."""
+    cluster = start_cluster()
+    environment, detectors = cluster.environment, list(cluster.detectors.plans)
+    leader, follower = commit_on_two_nodes(cluster)
+    nodes = [node.address for node in cluster.nodes[0]]
+    cluster.cut_links(nodes, detectors, is_one_way=True)
+    cluster.run_for(8)
+    follower.replace_disk(None)
+    follower.start()
+    environment.cut_links.clear()
+    cluster.cut_links([leader.address], cluster.list_addresses())
+    links = cluster.cut_links(nodes, detectors)
+    cluster.run_for(45)
+    assert cluster.desks[0].resume_region(0)
+    assert cluster.run_until(lambda: has_leader(cluster), 60)
+    assert cluster.checker.discarded_entry_count > 3
+    if is_restarted:
+        leader.start()
+        environment.cut_links -= {link for link in links if leader.address in link}
+        others = [address for address in nodes if address != leader.address]
+        environment.cut_links -= {(a, b) for a in nodes for b in nodes}
+        cluster.schedule(1.2, lambda: cluster.cut_links([leader.address], others))
+    else:
+        for station in cluster.detectors.stations.values():
+            station._observe_witness(follower.replica.applied_position)
+        environment.cut_links -= {link for link in links if leader.address in link}
+    cluster.run_for(20)
+    environment.cut_links.clear()
+    wait_for_recovery(cluster, has_source=False)

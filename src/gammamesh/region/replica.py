@@ -7,6 +7,7 @@ only of applied entries, and an entry is applied once it is durable on a majorit
 from collections import deque
 from collections.abc import Callable, Sequence
 
+from gammamesh.consensus.limits import WITNESS_TERM_JUMP
 from gammamesh.consensus.node import RaftNode
 from gammamesh.consensus.types import Entry
 from gammamesh.model.address import get_replica_address, is_desk, is_detector
@@ -158,7 +159,7 @@ class Replica:
             self._repair_deadline = self._repair.poll(now, self.is_caught_up, self.leader_rank)
         is_serving = now - self._served_at < LEADERLESS_TIMEOUT_S
         held_count = self._pending.held_count
-        beacon_time = self._clock.get_committed_time(now)
+        beacon_time = self._clock.get_committed_time(now) if self._may_acknowledge() else None
         return min(
             deadline,
             self._gateway.poll(now, beacon_time, self.state.position, is_serving, held_count),
@@ -194,6 +195,11 @@ class Replica:
             self.raft.compact(write.checkpoint.position.log_index)
 
     # AcknowledgementSource
+
+    def _may_acknowledge(self) -> bool:
+        """A recovery that this log has not seen may have dropped its last entries."""
+        term_jump = max(self.raft.term, self._gateway.witness.term) - self.state.position.term
+        return self.raft.recovery.is_voter and term_jump < WITNESS_TERM_JUMP
 
     def get_head(self, slot: int) -> int:
         return self.state.ledger.get_head(slot)
