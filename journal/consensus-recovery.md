@@ -136,5 +136,6 @@ the last term jumps, so a snapshot tells its receiver where the logs fork.
 
 A later seed showed a second flaw: the returning node acknowledged a reading from the lost log, so its detector
 dropped a count that the new log still awaited. A replica now sends no acknowledgement before it has recovered,
-nor while it or a detector knows of a term jump that its applied log lacks. A running node that is cut off
+nor while it or a detector knows of a term jump that its applied log lacks, and a detector ignores
+acknowledgements from an earlier term than its witness. A running node that is cut off
 together with detectors cannot know, and what it acknowledges is part of the accepted loss.

@@ -214,7 +214,8 @@ class DetectorStation:
             if downlink.witness > ack.witness:
                 self._transmitter.urgent.add_records([encode_witness_record(downlink.witness)])
         self._observe_witness(ack.witness)
-        for slot_ack in ack.slot_acks:
+        # The log of an earlier term may have been dropped since. Later ACKs repeat what is valid.
+        for slot_ack in ack.slot_acks if ack.witness.term == downlink.witness.term else ():
             if slot_ack.slot != self._slot:
                 downlink.add_slot_ack(slot_ack)
             elif router.is_attached:
