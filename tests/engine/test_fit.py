@@ -3,10 +3,9 @@ import math
 import numpy as np
 import pytest
 
-from gammamesh.engine.fit import Estimate, SourceFit
+from gammamesh.engine.fit import Estimate, Measurement, SourceFit
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.motion_filter import MAX_PRESENCE_NATS, MotionFilter
-from gammamesh.engine.scanner import Measurement
 from gammamesh.model.config import Config
 from gammamesh.planning.topology.regions import plan_regions
 from gammamesh.simulator.ground_truth.layouts import generate_site

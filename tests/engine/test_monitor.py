@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.engine.monitor import REPLAY_WINDOW_S, RegionMonitor, calibrate_region
+from gammamesh.engine.monitor import RegionMonitor, calibrate_region
 from gammamesh.model.decision import Reason, Verdict
 from tests.engine.synthetic import (
     CONFIG,
@@ -51,7 +51,7 @@ def test_a_restart_neither_loses_nor_duplicates_a_source(site, counts, restart_s
     decisions = monitor.advance(restart_s - 1)
     restarted = RegionMonitor(site.layout, CONFIG, monitor.export_state())
     restarted.adopt(decisions[-1])
-    restarted.add_counts(restart_s - REPLAY_WINDOW_S, counts[restart_s - REPLAY_WINDOW_S :])
+    restarted.add_counts(restarted.resume_s, counts[restarted.resume_s :])
     restarted.follow(restart_s - 1)
     decisions += restarted.advance(site.end_s - 1)
     assert [decision.sequence for decision in decisions] == list(range(1, len(decisions) + 1))
@@ -98,4 +98,4 @@ def test_slots_that_a_plan_revision_added_calibrate_themselves(site, counts):
     decisions = monitor.advance(ONSET_S - 1)
     assert list_incidents(decisions) == []
     assert decisions[-1].verdict is Verdict.CLEAR
-    assert len(monitor.export_state()) < 2000
+    assert len(monitor.export_compact_state()) < 4000

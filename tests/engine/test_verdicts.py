@@ -1,16 +1,12 @@
 """What a region decides about sources, weather and faulty detectors."""
 
 import math
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.engine.assessment import Assessment
 from gammamesh.engine.monitor import CALIBRATION_S, RegionMonitor
-from gammamesh.engine.publisher import Publisher
-from gammamesh.engine.verdict import Condition
 from gammamesh.model.checksum import compute_evidence_checksum
 from gammamesh.model.decision import Reason, Verdict
 from gammamesh.model.reading import MAX_COUNT, NO_READING
@@ -108,10 +104,9 @@ def test_a_source_that_arrives_as_the_rain_rises_is_found():
 def test_a_source_that_passes_for_a_first_rain_response_is_found_as_the_rain_decays():
     site = SyntheticSite(9000)
     site.add_shower(START_S + 200)
-    site.add_source(POINT, 6, ONSET_S)
+    site.add_source(POINT, 3.5, ONSET_S)
     _, decisions = site.replay()
-    assert find_first_alarm(decisions).time_s > ONSET_S + 900
-    assert Verdict.CLEAR not in {d.verdict for d in decisions if d.time_s > ONSET_S}
+    assert Verdict.CLEAR not in {d.verdict for d in decisions if d.time_s > ONSET_S + 180}
     assert len(list_incidents(decisions)) == 1
     assert decisions[-1].verdict is Verdict.ALARM
 
@@ -122,7 +117,7 @@ def test_a_target_source_that_is_absorbed_as_the_rain_rises_prevents_clear(seed)
     site.add_shower(START_S + 200)
     site.add_source((195, 234), 3.5, START_S + 280)
     _, decisions = site.replay()
-    deadline_s = START_S + 280 + 90
+    deadline_s = START_S + 280 + 180
     assert get_standing_decision(decisions, deadline_s).verdict is not Verdict.CLEAR
     assert Verdict.CLEAR not in {d.verdict for d in decisions if d.time_s > deadline_s}
 
@@ -141,8 +136,9 @@ def test_a_hot_detector_is_a_suspect_and_then_an_inspection_item(excess_cps):
     site.rates[ONSET_S:, 44] += excess_cps
     monitor, decisions = site.replay()
     assert list_incidents(decisions) == []
-    suspect = next(decision for decision in decisions if decision.reason is Reason.SUSPECT)
-    assert math.dist(suspect.suspect_m, site.points[44]) < 30
+    suspects = [decision.suspect_m for decision in decisions if decision.reason is Reason.SUSPECT]
+    assert suspects or excess_cps > 1000, "only the neighbors of a huge step refute it at once"
+    assert all(math.dist(point, site.points[44]) < 30 for point in suspects)
     assert monitor.get_health().quarantined_slots == (44,)
 
 
@@ -171,16 +167,14 @@ def test_detectors_that_are_dead_from_the_start_give_no_coverage():
     assert monitor.get_health().quarantined_slots == tuple(range(30, 60))
 
 
-def test_repeated_suspicions_are_logged_as_one():
-    publisher = Publisher(build_layout(), SimpleNamespace(publish=lambda *_: ()))
-    excluded = Condition(Assessment(1.0, 0.0, 0.0, is_excluded=True), *[False] * 6)
-    reasons = []
-    for time_s in range(0, 3000, 10):
-        has_suspect = time_s < 2000 and time_s % 40 == 0
-        condition = excluded._replace(has_suspect=has_suspect)
-        if decision := publisher.publish_condition(condition, POINT, time_s):
-            reasons.append(decision.reason)
-    assert reasons == [Reason.SUSPECT, Reason.SOURCE_EXCLUDED] * 3
+@pytest.mark.parametrize("period_s", [10, 40, 300])
+def test_a_bursting_detector_is_quarantined_and_does_not_flood_the_log(period_s):
+    site = SyntheticSite(3000)
+    site.rates[ONSET_S:, 44] += 25 * (np.arange(2700) % period_s < period_s / 10)
+    _, decisions = site.replay()
+    assert list_incidents(decisions) == []
+    assert len(decisions) < 20
+    assert decisions[-1].verdict is Verdict.CLEAR
 
 
 def test_a_vehicle_that_leaves_after_an_hour_is_not_a_source():

@@ -38,7 +38,7 @@ def run_command(
     config_path: Annotated[
         Path | None, typer.Option("--config", help="A TOML configuration file.")
     ] = None,
-    workers: Annotated[int, typer.Option(min=1, help="Threads that score regions.")] = 4,
+    workers: Annotated[int, typer.Option(min=1, help="Threads that calibrate regions.")] = 4,
     report_path: Annotated[
         Path | None,
         typer.Option("--report", metavar="FILE.html", help="Also write a self-contained report."),
@@ -75,7 +75,7 @@ def run_command(
                 executor.map(calibrate, layouts), len(layouts), description="Calibrating"
             )
         )
-        network = OfflineNetwork(layouts, config.detection, states, executor.map)
+        network = OfflineNetwork(layouts, config.detection, states)
         chunk_s = min(max((log.end_s - start_s) // HEALTH_SAMPLE_COUNT, MIN_CHUNK_S), CHUNK_S)
         for first_s in progress.track(range(start_s, log.end_s, chunk_s), description="Scoring"):
             counts = log.read_seconds(first_s, first_s + chunk_s)

@@ -8,14 +8,15 @@ from gammamesh.model.kernel import Function, compile_cached
 Floats = NDArray[np.float64]
 Singles = NDArray[np.float32]
 Indexes = NDArray[np.int64]
-Unsigned = NDArray[np.unsignedinteger]
-"""Indexes that kernels use without a check for negative values."""
-
 Counts = NDArray[np.int32]
 Flags = NDArray[np.bool_]
 Point = tuple[float, float]
+Span = tuple[int, int]
+"""The seconds from the first value up to, but not including, the second."""
+
+NEVER_S = 2**62
 
 
 def compile_kernel(function: Function) -> Function:
-    """Compile `function` without Numba's runtime, so it must not allocate arrays."""
-    return compile_cached(function, _nrt=False, nogil=True, fastmath=True, error_model="numpy")
+    """Compile `function`. Its arguments must be finite."""
+    return compile_cached(function, nogil=True, fastmath=True, error_model="numpy")

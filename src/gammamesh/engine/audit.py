@@ -10,13 +10,13 @@ from typing import NamedTuple
 import numpy as np
 
 from gammamesh.engine.arrays import Floats, Indexes
-from gammamesh.engine.fit import SourceFit, predict_excess
+from gammamesh.engine.fit import SLOT_COUNT, Measurement, SourceFit, predict_excess
 from gammamesh.engine.geometry import Geometry
-from gammamesh.engine.history import LEVEL, P_LL
-from gammamesh.engine.present_test import NEIGHBOR_COUNT
-from gammamesh.engine.scanner import Measurement
-from gammamesh.engine.state import age_state, decode_state
-from gammamesh.engine.track import convert_to_estimate, convert_to_source
+from gammamesh.engine.incidents import convert_to_estimate, convert_to_source
+from gammamesh.engine.monitor import load_state
+from gammamesh.engine.parameters import PARAMETERS
+from gammamesh.engine.smoother import FIELD, MAX_DRIFT_S, REFERENCE, predict_rates
+from gammamesh.engine.state import EngineState
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.decision import Decision, Source
 from gammamesh.model.reading import NO_READING, Reading
@@ -63,8 +63,9 @@ def recompute_sources(
     for batch in decision.batches:
         is_cited |= (slots == batch.slot) & (times_s >= batch.first_s) & (times_s <= batch.last_s)
     onset_s = min(source.first_s for source in decision.sources)
+    state = None if calibration is None else load_state(layout, calibration)
     background = estimate_background(
-        geometry, table[~is_cited & (times_s < onset_s - ONSET_MARGIN_S)], calibration, onset_s
+        geometry, table[~is_cited & (times_s < onset_s - ONSET_MARGIN_S)], state, onset_s
     )
     fits = []
     for source in decision.sources:
@@ -87,21 +88,23 @@ def compute_means(rows: Indexes, slot_count: int) -> tuple[Floats, Floats]:
 
 
 def estimate_background(
-    geometry: Geometry, rows: Indexes, calibration: bytes | None, onset_s: int
+    geometry: Geometry, rows: Indexes, calibration: EngineState | None, onset_s: int
 ) -> Background:
     means_cps, reading_counts = compute_means(rows, geometry.slot_count)
     weights = reading_counts / np.maximum(means_cps, 1)
     weighted_sums = weights * means_cps
     if calibration is not None:
-        state = age_state(decode_state(calibration, geometry.slot_count), onset_s).rows
-        variances = state[P_LL] + 1e-9
+        prior = calibration.prior
+        rates_cps, variances = predict_rates(prior, calibration.weather, prior[FIELD], 0.0)[:2]
+        age_h = min(abs(onset_s - calibration.time_s), MAX_DRIFT_S) / 3600
+        variances += (PARAMETERS.drift_sd_per_root_hour * rates_cps) ** 2 * age_h + 1e-9
         # After rain or a fault, the calibration no longer describes a detector.
-        is_consistent = (state[LEVEL] - means_cps) ** 2 * weights <= CALIBRATION_SIGMAS**2 * (
+        is_consistent = (rates_cps - means_cps) ** 2 * weights <= CALIBRATION_SIGMAS**2 * (
             1 + variances * weights
         )
-        calibration_weights = ((state[LEVEL] > 0) & is_consistent) / variances
+        calibration_weights = ((prior[REFERENCE] > 0) & is_consistent) / variances
         weights = weights + calibration_weights
-        weighted_sums = weighted_sums + calibration_weights * state[LEVEL]
+        weighted_sums = weighted_sums + calibration_weights * rates_cps
     variance = np.divide(1, weights, out=np.full(len(weights), np.inf), where=weights > 0)
     return Background(weighted_sums / np.maximum(weights, 1e-30), variance)
 
@@ -119,7 +122,7 @@ def fit_source(
     means_cps, reading_counts = compute_means(rows, geometry.slot_count)
     slots = np.argsort(geometry.compute_distances_m(point))
     slots = slots[(reading_counts > 0)[slots] & np.isfinite(background.variance)[slots]]
-    slots = slots[:NEIGHBOR_COUNT]
+    slots = slots[:SLOT_COUNT]
     if len(slots) < MIN_DETECTOR_COUNT:
         return None
     # A background that is less certain than the cited counts cannot confirm or refute them.

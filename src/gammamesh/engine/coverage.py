@@ -1,4 +1,4 @@
-"""Where a region can find a target source, and whether its readings exclude one."""
+"""Where a region can find a target source, and the upper limit that its counts set in each cell."""
 
 import math
 from enum import IntEnum
@@ -7,19 +7,18 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from gammamesh.engine.arrays import Flags, Floats, Indexes, Singles, Unsigned, compile_kernel
-from gammamesh.engine.background import DRIFT_VARIANCE_PER_S
+from gammamesh.engine.arrays import Flags, Floats, Indexes, Singles, compile_kernel
+from gammamesh.engine.contrast import Marginal
+from gammamesh.engine.field import build_edges
 from gammamesh.engine.geometry import Geometry, build_grid
-from gammamesh.engine.scanner import Measurement
+from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.thresholds import Thresholds, compute_thresholds
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.site import RegionLayout
 
 COVERED_S, SLOW_S = 80, 860
 TAP_COUNT = 16
-MISS_NATS = math.log(1000)
-"""The SPRT's lower threshold, for a miss probability of 0.001."""
-
+EXCLUSION_NATS = PARAMETERS.exclusion_nats
 DETECTION_MARGIN_SIGMAS = 2.33
 """The normal quantile of a detection probability of 0.99."""
 
@@ -27,7 +26,10 @@ MIXTURE_PENALTY_NATS = 3.0
 """How far the log of the mixture lies below the highest log likelihood ratio in it."""
 
 RAIN_EFFICIENCY = 0.65
-"""The fraction of a source's information that remains while the field's gains are highest."""
+"""The fraction of a source's information that remains once the field must be fitted too."""
+
+LAND_REACH = 1.5
+"""In spacings. Cells farther from every detector may be water."""
 
 
 class CellClass(IntEnum):
@@ -49,157 +51,145 @@ class Coverage(NamedTuple):
 
 
 @compile_kernel
-def get_rain_efficiency(activity: float) -> float:
-    return 1 - (1 - RAIN_EFFICIENCY) * min(3 * activity, 1.0)
-
-
-@compile_kernel
-def _fill_weakest(
-    slots: Unsigned, squares: Singles, weights: Singles, total: float, rest: float, out: Singles
-) -> None:
-    """Fill in each cell's squared weakest strength: the larger of what each of two tests needs.
-
-    The present test needs the information `total`, and corroboration needs `rest` from the
-    detectors other than the most informative one.
-    """
-    for cell in range(len(slots)):
-        information, largest = np.float32(1e-20), np.float32(0)
-        for tap in range(slots.shape[1]):
-            term = squares[cell, tap] * weights[slots[cell, tap]]
-            information += term
-            largest = max(largest, term)
-        out[cell] = max(total / float(information), rest / max(float(information - largest), 1e-20))
-
-
-@compile_kernel
-def _renew_evidence(
-    slots: Unsigned,
-    responses: Singles,
-    classes: Classes,
-    excesses: Floats,
+def _compute_weakest_squares(
+    slots: Indexes,
+    responses: Floats,
+    groups: Indexes,
+    distinct: Floats,
     weights: Floats,
-    strength_cps: float,
-    firsts_s: Indexes,
-    oldest_s: Indexes,
-    evidence_s: Indexes,
-) -> int:
-    expired_count = 0
+    total: float,
+    rest: float,
+) -> Floats:
+    out = np.empty(len(slots))
     for cell in range(len(slots)):
-        limit_s = oldest_s[classes[cell]]
-        for window in range(len(firsts_s)):
-            if evidence_s[cell] >= limit_s or firsts_s[window] < limit_s:
-                break
-            ratio = 0.0
-            for tap in range(slots.shape[1]):
-                slot, model = slots[cell, tap], strength_cps * responses[cell, tap]
-                ratio += model * (excesses[window, slot] - 0.5 * model) * weights[window, slot]
-            if ratio < -MISS_NATS:
-                evidence_s[cell] = firsts_s[window]
-        expired_count += evidence_s[cell] < limit_s
-    return expired_count
+        information, largest, top = 1e-20, 0.0, 0
+        for tap in range(slots.shape[1]):
+            term = responses[cell, tap] ** 2 * weights[slots[cell, tap]]
+            information += term
+            if term > largest:
+                largest, top = term, groups[slots[cell, tap]]
+        remaining = 1e-20
+        for tap in range(slots.shape[1]):
+            if groups[slots[cell, tap]] != top:
+                remaining += responses[cell, tap] ** 2 * weights[slots[cell, tap]]
+        out[cell] = max(total / information, rest / min(remaining, distinct[cell] * information))
+    return out
 
 
-def _compute_weights(windows: Measurement) -> Floats:
-    """A detector far below its background is obstructed or faulty, and excludes nothing."""
-    is_plausible = windows.excess * np.abs(windows.excess) > -25 * windows.variance
-    return is_plausible / windows.variance
+@compile_kernel
+def _lower_limits(
+    slots: Indexes,
+    responses: Floats,
+    scores: Floats,
+    weights: Floats,
+    leakage: Floats,
+    target_cps: float,
+    limits: Singles,
+) -> None:
+    hidden = np.empty(leakage.shape[1])
+    for cell in range(len(slots)):
+        if limits[cell] <= target_cps:
+            continue
+        score = information = 0.0
+        for mode in range(len(hidden)):
+            hidden[mode] = 0.0
+        for tap in range(slots.shape[1]):
+            slot, response = np.uint64(slots[cell, tap]), responses[cell, tap]
+            score += response * scores[slot]
+            information += response * response * weights[slot]
+            for mode in range(len(hidden)):
+                hidden[mode] += response * leakage[slot, mode]
+        for mode in range(len(hidden)):
+            information -= hidden[mode] * hidden[mode]
+        if information > 1e-12:
+            limit = (
+                score + math.sqrt(score * score + 2 * EXCLUSION_NATS * information)
+            ) / information
+            limits[cell] = min(limits[cell], limit)
 
 
 class CellTable:
-    """A region's cells, each with its nearest detectors."""
+    """A region's cells, each with its most responsive detectors."""
 
     def __init__(self, geometry: Geometry, config: DetectionConfig, thresholds: Thresholds) -> None:
         self.x_m, self.y_m = geometry.build_axes(geometry.cell_m)
-        self.points = points = build_grid(self.x_m, self.y_m)
-        self.count = len(points)
-        slots, self._responses = geometry.compute_nearest_responses(points, TAP_COUNT)
-        self._slots = slots.astype(np.uint16)
-        self._squares = self._responses**2
-        self._target_cps = config.target_strength_cps
-        alarm_sigmas = math.sqrt(2 * max(thresholds.alarm + MIXTURE_PENALTY_NATS, 0))
-        self._total_information = (alarm_sigmas + DETECTION_MARGIN_SIGMAS) ** 2
-        # The log likelihood ratio at the true strength has mean I / 2 and variance I.
+        self.points = build_grid(self.x_m, self.y_m)
+        self.slots, self.responses = geometry.compute_nearest_responses(self.points, TAP_COUNT)
+        squares_m2 = geometry.compute_squared_distances_m2(self.points)
+        self.is_land = (
+            squares_m2[:, geometry.active] < (LAND_REACH * geometry.spacing_m) ** 2
+        ).any(axis=1)
+        self._groups = geometry.groups
+        self.target_cps = config.target_strength_cps
+        templates, edges = (
+            geometry.compute_responses(self.points) * geometry.active,
+            build_edges(geometry),
+        )
+        explained = (templates @ edges.T) ** 2 / ((edges**2).sum(axis=1) + 1e-30)
+        self._distinct = 1 + 1e-6 - explained.max(axis=1) / ((templates**2).sum(axis=1) + 1e-300)
         margin = DETECTION_MARGIN_SIGMAS
-        self._rest_information = (margin + math.sqrt(margin**2 + 2 * thresholds.corroboration)) ** 2
+        alarm_sigmas = math.sqrt(2 * max(thresholds.alarm + MIXTURE_PENALTY_NATS, 0))
+        self._total_information = (alarm_sigmas + margin) ** 2
+        # The log likelihood ratio at the true strength has mean I / 2 and variance I.
+        self._rest_information, edge_information = (
+            (margin + math.sqrt(margin**2 + 2 * (thresholds.corroboration + nats))) ** 2
+            for nats in (0, PARAMETERS.rain_edge_nats)
+        )
+        self._distinct *= self._rest_information / edge_information
 
-    def compute_weakest_squares(self, variances: Floats) -> Singles:
-        """Return the squared strength found with probability 0.99, from each slot's variance."""
-        out = np.empty(len(self._slots), np.float32)
-        weights = (1 / variances).astype(np.float32)
-        _fill_weakest(
-            self._slots,
-            self._squares,
+    def compute_weakest_squares(self, weights: Floats) -> Floats:
+        """Return the squared strength found with probability 0.99, from each slot's precision.
+
+        A source of strength a has the information a^2 sum(response^2 weight). All of it must reach
+        the alarm threshold. The part that neither one mast nor the side of a shower explains must
+        reach the corroboration threshold.
+        """
+        return _compute_weakest_squares(
+            self.slots,
+            self.responses,
+            self._groups,
+            self._distinct,
             weights,
             self._total_information,
             self._rest_information,
-            out,
         )
-        return out
 
-    def find_detectable(self, variances: Floats) -> Flags:
-        return self.compute_weakest_squares(variances) <= self._target_cps**2
+    def find_detectable(self, weights: Floats) -> Flags:
+        return self.compute_weakest_squares(weights) <= self.target_cps**2
 
-    def classify(self, covered_variances: Floats, slow_variances: Floats) -> Classes:
-        """Return each cell's class from the variances of windows of COVERED_S and SLOW_S."""
-        classes = self.find_detectable(slow_variances).astype(np.uint8)
-        classes[self.find_detectable(covered_variances)] = CellClass.COVERED
+    def classify(self, weights: Floats) -> Classes:
+        """Return each cell's class from the `weights` [2, slots] of COVERED_S and SLOW_S."""
+        classes = self.find_detectable(weights[1]).astype(np.uint8)
+        classes[self.find_detectable(weights[0])] = CellClass.COVERED
         return classes
 
-    def build_coverage(self, covered_variances: Floats, slow_variances: Floats) -> Coverage:
+    def build_coverage(self, weights: Floats) -> Coverage:
         shape = len(self.y_m), len(self.x_m)
-        classes = self.classify(covered_variances, slow_variances).reshape(shape)
-        weakest_cps = np.sqrt(self.compute_weakest_squares(covered_variances), dtype=np.float64)
-        return Coverage(self.x_m, self.y_m, classes, weakest_cps.reshape(shape))
+        weakest_cps = np.sqrt(self.compute_weakest_squares(weights[0])).reshape(shape)
+        return Coverage(self.x_m, self.y_m, self.classify(weights).reshape(shape), weakest_cps)
 
-    def renew_evidence(
-        self,
-        classes: Classes,
-        windows: Measurement,
-        firsts_s: Indexes,
-        activity: float,
-        oldest_s: Indexes,
-        evidence_s: Indexes,
-    ) -> int:
-        """Run the SPRT of the target strength against none, and return how many cells stay open.
+    def lower_limits(self, marginal: Marginal, limits: Singles) -> None:
+        """Lower the `limits` above the target to the strength that `marginal` excludes.
 
-        A cell is open while its `evidence_s` is before `oldest_s[its class]`. The first of
-        `windows` that crosses the lower threshold sets `evidence_s` to its entry in `firsts_s`.
+        That is the a at which a s - a^2 I / 2 falls to Wald's lower threshold, log(0.001).
         """
-        return _renew_evidence(
-            self._slots,
-            self._responses,
-            classes,
-            windows.excess,
-            _compute_weights(windows),
-            self._get_tested_strength_cps(activity),
-            firsts_s,
-            oldest_s,
-            evidence_s,
-        )
-
-    def compute_ratios(self, window: Measurement, activity: float, *, is_contrast: bool) -> Floats:
-        """Return each cell's log likelihood ratio of the target strength against none.
-
-        If `is_contrast`, an excess that all of the cell's detectors share is no evidence.
-        """
-        weights = _compute_weights(window)[self._slots]
-        models = self._get_tested_strength_cps(activity) * self._responses
-        if is_contrast:
-            totals = (models * weights).sum(axis=1) / (weights.sum(axis=1) + 1e-30)
-            models = models - totals[:, None]
-        ratios: Floats = (models * (window.excess[self._slots] - models / 2) * weights).sum(axis=1)
-        return ratios
-
-    def _get_tested_strength_cps(self, activity: float) -> float:
-        """In rain, the field takes part of a source's excess out of the windows."""
-        return self._target_cps * math.sqrt(get_rain_efficiency(activity))
+        scores, weights, leakage, _ = marginal
+        _lower_limits(self.slots, self.responses, scores, weights, leakage, self.target_cps, limits)
 
 
-def predict_dry_variance(duration_s: int, level_cps: Floats) -> Floats:
-    """Return the variance of a window's mean excess, with the filter in its steady state."""
-    level_variance = np.sqrt(DRIFT_VARIANCE_PER_S * level_cps**3)
-    drift_variance = DRIFT_VARIANCE_PER_S * duration_s / 3 * level_cps**2
-    return level_cps / duration_s + level_variance + drift_variance
+def predict_weights(
+    rates_cps: Floats, levels_cps: Floats, drift_variance_per_s: float, rain_fraction: float
+) -> Floats:
+    """Return the precision [2, slots] of a step after COVERED_S and SLOW_S, in the steady state.
+
+    Its variance is that of the counts, of the filtered level, and of the drift within the window.
+    """
+    durations_s = np.array([[COVERED_S], [SLOW_S]])
+    drift = drift_variance_per_s * levels_cps**2
+    variances = rates_cps / durations_s + np.sqrt(drift * rates_cps) + drift * durations_s / 3
+    efficiency = 1 - (1 - RAIN_EFFICIENCY) * min(max(rain_fraction, 0) / 0.2, 1)
+    weights: Floats = efficiency / (variances + 1e-12)
+    return weights
 
 
 def compute_coverage(
@@ -209,14 +199,16 @@ def compute_coverage(
     live: Flags | None = None,
     rain_fraction: float = 0.0,
 ) -> Coverage:
-    """Return the coverage of the `live` slots (default: all) once the background is learned."""
+    """Return the coverage of the `live` slots (default: all) once the background is learned.
+
+    A single `background_cps` is that of a nominal detector.
+    """
     geometry = Geometry(layout, config)
-    level_cps = np.full(geometry.slot_count, np.maximum(background_cps, 0.1) * (1 + rain_fraction))
-    efficiency = get_rain_efficiency(float(rain_fraction))
-    is_usable = geometry.active if live is None else geometry.active & live
-    covered_variances, slow_variances = (
-        np.where(is_usable, predict_dry_variance(duration_s, level_cps) / efficiency, 1e30)
-        for duration_s in (COVERED_S, SLOW_S)
+    scale = geometry.efficiency if np.ndim(background_cps) == 0 else 1.0
+    levels_cps = np.maximum(background_cps * scale, 0.1)
+    drift_variance = PARAMETERS.drift_sd_per_root_hour**2 / 3600
+    weights = predict_weights(
+        levels_cps * (1 + rain_fraction), levels_cps, drift_variance, rain_fraction
     )
-    table = CellTable(geometry, config, compute_thresholds(layout, config))
-    return table.build_coverage(covered_variances, slow_variances)
+    weights *= geometry.active if live is None else geometry.active & live
+    return CellTable(geometry, config, compute_thresholds(layout, config)).build_coverage(weights)

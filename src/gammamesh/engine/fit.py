@@ -13,8 +13,8 @@ import numpy as np
 from gammamesh.engine.apollonius import list_candidates
 from gammamesh.engine.arrays import Floats, Indexes, Point, compile_kernel
 from gammamesh.engine.geometry import Geometry, build_grid
-from gammamesh.engine.scanner import Measurement
-from gammamesh.engine.strength_prior import compute_log_density, get_typical_strength
+from gammamesh.engine.hypotheses import compute_log_density, sum_logs
+from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.model.config.detection import DetectionConfig
 
 SCATTERS = (0.12, 0.25, 0.5)
@@ -28,6 +28,32 @@ POSITION_FLOOR = 0.08
 STRENGTH_FLOOR = 0.07
 _UNIT_GRID = build_grid(np.linspace(-1, 1, 15), np.linspace(-1, 1, 15))
 _UNIT_STEP = 1 / 7
+SLOT_COUNT = 48
+NEARBY_REACH = 1.5
+"""In spacings: how far from its last position a standing source is still the same one."""
+
+OVERLOAD_CPS = 200.0
+"""From this rate on, a counter may wrap at 8 bits or a tube stop counting."""
+
+OVERLOAD_SQUARES = 9.0
+
+
+class Measurement(NamedTuple):
+    """Per slot: the mean count above `background`, its variance, and the readings behind it."""
+
+    excess: Floats
+    variance: Floats
+    reading_count: Floats
+    background: Floats
+
+    def select(self, slots: Indexes) -> "Measurement":
+        return Measurement(*(values[slots] for values in self))
+
+    def restrict(self, slots: Indexes) -> "Measurement":
+        """Return a copy in which only `slots` have readings."""
+        reading_count = np.zeros_like(self.reading_count)
+        reading_count[slots] = self.reading_count[slots]
+        return self._replace(reading_count=reading_count)
 
 
 class Estimate(NamedTuple):
@@ -54,38 +80,58 @@ def _fit_strengths(
     variances: Floats,
     shares: Floats,
     scatters: Floats,
+    overloads: Floats,
+    is_wrapping: bool,
     out: Floats,
 ) -> None:
     """Fill `out` [3, points] with the log likelihood, strength and information of each point.
 
     The scatter applies to the mean of the model and the data, which bounds the pull of a detector
-    that another source lifts or that an obstacle shields.
+    that another source lifts or that an obstacle shields. Where the model is above `overloads`,
+    a detector that wraps, or reads less than half of it, has a uniform likelihood.
     """
+    slot_count = responses.shape[1]
     for point in range(len(responses)):
         row = responses[point]
         strength = information = 0.0
-        for iteration in range(3):
+        for iteration in range(4):
             score, information = 0.0, 1e-40
-            for slot in range(len(row)):
+            # Only the farthest detectors are sure not to have wrapped.
+            for slot in range(slot_count // 2 if is_wrapping and iteration == 0 else 0, slot_count):
                 observed = max(excesses[slot], 0.0)
                 model = strength * row[slot] if iteration else observed
                 spread = scatters[slot] * 0.5 * (model + observed)
                 weight = row[slot] / (variances[slot] + model * shares[slot] + spread * spread)
+                if iteration == 0 and not is_wrapping:  # a silent tube would pull the start to 0
+                    weight *= min(observed / overloads[slot], 1.0) ** 2 + 1e-3
+                if model > overloads[slot] and (is_wrapping or model > 2 * observed):
+                    weight *= 1e-6
                 score += weight * excesses[slot]
                 information += weight * row[slot]
             strength = max(score / information, 0.0)
         squares, determinant, log_determinant = 0.0, 1.0, 0.0
-        for slot in range(len(row)):
+        for slot in range(slot_count):
             model = strength * row[slot]
             spread = scatters[slot] * 0.5 * (model + max(excesses[slot], 0.0))
             variance = variances[slot] + model * shares[slot] + spread * spread
-            squares += (excesses[slot] - model) ** 2 / variance
+            if model > overloads[slot] and (is_wrapping or model > 2 * excesses[slot]):
+                squares += 0.0 if is_wrapping else OVERLOAD_SQUARES
+                variance = variances[slot] + ((overloads[slot] if is_wrapping else model) / 2) ** 2
+            else:
+                squares += (excesses[slot] - model) ** 2 / variance
             determinant *= variance / variances[slot]
             if determinant > 1e200:
                 log_determinant += math.log(determinant)
                 determinant = 1.0
         out[0, point] = -0.5 * (squares + log_determinant + math.log(determinant))
         out[1, point], out[2, point] = strength, information
+
+
+def _could_wrap(window: Measurement) -> bool:
+    """Return whether many rates are high and yet none exceeds 8 bits."""
+    rates_cps = (window.excess + window.background)[window.reading_count > 0]
+    is_lifted = window.excess[window.reading_count > 0] > OVERLOAD_CPS / 3
+    return bool(rates_cps.max(initial=0) < 1.4 * OVERLOAD_CPS and np.count_nonzero(is_lifted) >= 3)
 
 
 class SourceFit:
@@ -115,6 +161,9 @@ class SourceFit:
         distances_m = geometry.compute_distances_m(anchor)[slots]
         self._scatter_shape = 1 + (distances_m / (distances_m[0] + 2.5 * geometry.spacing_m)) ** 2
         self._scatter = SCATTERS[0]
+        self._is_wrapping = _could_wrap(window)
+        if self._is_wrapping:
+            self._scatter_shape[:] = 1
 
     def locate(self) -> Estimate:
         """Return the posterior mean, and the radius around it that holds 95% of the posterior."""
@@ -145,16 +194,6 @@ class SourceFit:
             center, points[weights.argmax()], radius_m, math.exp(log_strength), log_variance
         )
 
-    def fit_strength(self, radius_m: float) -> Estimate:
-        """Return the strength and attenuation of a source at the anchor."""
-        point = np.array(self._anchor)
-        self._scatter_shape[:] = 1
-        self._select_nuisances(point)
-        _, strength_cps, information = self._evaluate(point[None])[:, 0]
-        strength_cps = max(strength_cps, 1e-6)
-        log_variance = min(1 / (information * strength_cps**2), 1.0)
-        return self._build_estimate(point, point, radius_m, strength_cps, log_variance)
-
     def _evaluate(self, points: Floats, count: int | None = None) -> Floats:
         """Return [3, points] as `_fit_strengths` does, from the nearest `count` detectors."""
         window = self._window
@@ -165,6 +204,8 @@ class SourceFit:
             window.variance,
             self._shares,
             self._scatter * self._scatter_shape,
+            np.maximum(OVERLOAD_CPS, 4 * window.background),
+            self._is_wrapping,
             out,
         )
         return out
@@ -172,10 +213,14 @@ class SourceFit:
     def _prune_candidates(self) -> Floats:
         """Return the best candidate. Each round adds detectors and drops the worse half."""
         positions = self._geometry.positions[self._slots[:9]]
-        roots = list_candidates(positions, self._window.excess[:9])
+        roots = list_candidates(positions[:, :3], self._window.excess[:9] / positions[:, 3])
         is_near = np.hypot(*(roots - self._anchor).T) < 2 * self._geometry.spacing_m
         points = np.concatenate([[self._anchor], roots[is_near]])
-        for count in (6, 12, None):
+        counts: tuple[int | None, ...] = 6, 12, None
+        if self._window.excess.max() > OVERLOAD_CPS / 2:  # the nearest detectors may mislead
+            grid = self._anchor + 4 * self._geometry.spacing_m * _UNIT_GRID
+            points, counts, self._scatter = np.concatenate([points, grid]), (None,), SCATTERS[1]
+        for count in counts:
             order = np.argsort(-self._evaluate(points, count)[0])
             points = points[order[: (len(points) + 1) // 2]]
         best: Floats = points[0]
@@ -243,3 +288,99 @@ def predict_excess(geometry: Geometry, estimate: Estimate) -> Floats:
     responses = geometry.compute_responses(np.array([point]), None, estimate.attenuation_per_m)
     excess: Floats = strength_cps * responses[0]
     return excess
+
+
+def get_typical_strength(geometry: Geometry, config: DetectionConfig) -> float:
+    """Return the prior's median: the target, or less where detectors are close enough to see it."""
+    closeness = geometry.spacing_m / config.reference_distance_m
+    return config.target_strength_cps * min(closeness**2, 1.0)
+
+
+class Locator:
+    """Fits sources to measurements of all slots."""
+
+    def __init__(self, geometry: Geometry, config: DetectionConfig) -> None:
+        self._geometry = geometry
+        self._config = config
+
+    def select_slots(self, window: Measurement, point: Point) -> Indexes:
+        slots = np.argsort(self._geometry.compute_distances_m(point))
+        return slots[window.reading_count[slots] > 0][:SLOT_COUNT]
+
+    def locate(
+        self, window: Measurement, point: Point, attenuation_per_m: float | None = None
+    ) -> Estimate | None:
+        """Return the source near `point`, or None if `window` does not locate one."""
+        geometry, estimate = self._geometry, None
+        if attenuation_per_m is None:
+            attenuation_per_m = geometry.attenuation_per_m
+        for _ in range(2):
+            slots = self.select_slots(window, point)
+            if len(slots) == 0:
+                return None
+            fit = SourceFit(
+                geometry, self._config, slots, window.select(slots), point, attenuation_per_m
+            )
+            estimate, anchor = fit.locate(), point
+            point = estimate.point
+            if math.dist(point, anchor) < geometry.spacing_m:
+                break
+        # Without a peak in the readings, the fit drifts off to a distant source of any strength.
+        nearest_m = geometry.compute_distances_m(point)[slots[0]]
+        is_lost = estimate is None or max(estimate.radius_m, nearest_m / 2) > 6 * geometry.spacing_m
+        return None if is_lost else estimate
+
+    def is_doubtful(self, window: Measurement, estimate: Estimate) -> bool:
+        """Return whether the nearest detectors are silent, or something larger lifts the others."""
+        geometry = self._geometry
+        distances_m = geometry.compute_distances_m(estimate.point) + 1e9 * ~geometry.active
+        is_read = window.reading_count[distances_m.argsort()[:12]] > 0
+        is_strong = estimate.strength_cps > 10 * self._config.target_strength_cps
+        if not is_read[:4].any() or (is_strong and is_read.mean() < 0.7):
+            return True
+        model = predict_excess(geometry, estimate)
+        is_far = (distances_m > 2.5 * geometry.spacing_m) & (window.reading_count > 0)
+        surplus = (window.excess - 2 * model)[is_far].sum()
+        return bool(
+            surplus > 5 * math.sqrt(window.variance[is_far].sum()) and surplus > model[is_far].sum()
+        )
+
+    def search_nearby(self, window: Measurement, previous: Estimate) -> tuple[float, Point]:
+        """Return the Bayes factor of a source like `previous` near it, and its position."""
+        geometry = self._geometry
+        slots = self.select_slots(window, previous.point)
+        offsets = _UNIT_GRID[np.hypot(*_UNIT_GRID.T) <= 1]
+        points = previous.point + NEARBY_REACH * geometry.spacing_m * offsets
+        responses = geometry.compute_responses(points, slots, previous.attenuation_per_m)
+        excess, variance, reading_count, _ = window.select(slots)
+        positive = np.maximum(excess, 0)
+        scatter = PARAMETERS.source_scatter_sd / 2 * positive
+        weights = 1 / (variance + positive / (3 * reading_count) + scatter**2)
+        scores, informations = responses @ (weights * excess), responses**2 @ weights + 1e-30
+        sigmas = np.maximum(scores / np.sqrt(informations), 1e-3)
+        log_ratios = np.log(sigmas / np.sqrt(informations) / previous.strength_cps)
+        nats = sigmas**2 / 2 - np.log(1 + sigmas) - np.minimum(log_ratios, 0) ** 2 * 2
+        x_m, y_m = points[nats.argmax()].tolist()
+        return sum_logs(nats) - math.log(len(nats)), (x_m, y_m)
+
+    def predict_ceiling(self, estimate: Estimate) -> Floats:
+        """Return about the most that `estimate` adds at each slot, given its errors."""
+        geometry = self._geometry
+        distances_m = np.hypot(
+            geometry.compute_distances_m(estimate.point), geometry.positions[:, 2]
+        )
+        closer_m = np.maximum(distances_m - estimate.radius_m / 2, distances_m / 1.5)
+        clear_air = estimate._replace(
+            attenuation_per_m=min(estimate.attenuation_per_m, geometry.attenuation_per_m)
+        )
+        ceiling: Floats = predict_excess(geometry, clear_air) * (distances_m / closer_m) ** 2
+        return ceiling
+
+    def find_overloaded(self, window: Measurement, estimate: Estimate) -> Indexes:
+        """Return the slots that wrap or have stopped counting, if any does."""
+        model = predict_excess(self._geometry, estimate) * (window.reading_count > 0)
+        is_high = model > np.maximum(OVERLOAD_CPS, 4 * window.background)
+        is_low = is_high & (model > 4 * window.excess)
+        if is_low.any() and _could_wrap(window):
+            return np.flatnonzero(model + window.background > OVERLOAD_CPS)
+        return np.flatnonzero(is_low)

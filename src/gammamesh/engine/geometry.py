@@ -4,7 +4,8 @@ import math
 
 import numpy as np
 
-from gammamesh.engine.arrays import Floats, Indexes, Point, Singles, compile_kernel
+from gammamesh.engine.arrays import Floats, Indexes, Point, compile_kernel
+from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.site import RegionLayout
 
@@ -28,46 +29,8 @@ def _fill_responses(
             x_m = points[row, 0] - positions[column, 0]
             y_m = points[row, 1] - positions[column, 1]
             squared_m2 = x_m * x_m + y_m * y_m + positions[column, 2] ** 2
-            out[row, column] = get_response(squared_m2, reference_m, attenuation_per_m)
-
-
-@compile_kernel
-def _fill_nearest(
-    points: Floats,
-    positions: Floats,
-    reference_m: float,
-    attenuation_per_m: float,
-    slots: Indexes,
-    responses: Singles,
-) -> None:
-    """Insertion-sort each point's nearest detectors, bounded by those of the previous point."""
-    width = slots.shape[1]
-    for row in range(len(points)):
-        limit_m2 = 1e30
-        if row > 0:
-            limit_m2 = 0.0
-            for slot in slots[row - 1]:
-                x_m, y_m = points[row, 0] - positions[slot, 0], points[row, 1] - positions[slot, 1]
-                limit_m2 = max(limit_m2, 1.001 * (x_m * x_m + y_m * y_m + positions[slot, 2] ** 2))
-        nearest_slots, nearest_m2 = slots[row], responses[row]
-        filled = 0
-        for slot in range(len(positions)):
-            x_m, y_m = points[row, 0] - positions[slot, 0], points[row, 1] - positions[slot, 1]
-            squared_m2 = x_m * x_m + y_m * y_m + positions[slot, 2] ** 2
-            if squared_m2 > limit_m2 or (filled == width and squared_m2 >= nearest_m2[width - 1]):
-                continue
-            filled = min(filled + 1, width)
-            rank = filled - 1
-            while rank > 0 and nearest_m2[rank - 1] > squared_m2:
-                nearest_m2[rank], nearest_slots[rank] = (
-                    nearest_m2[rank - 1],
-                    nearest_slots[rank - 1],
-                )
-                rank -= 1
-            nearest_m2[rank], nearest_slots[rank] = squared_m2, slot
-        for rank in range(width):
-            squared_m2 = float(nearest_m2[rank])
-            responses[row, rank] = get_response(squared_m2, reference_m, attenuation_per_m)
+            response = get_response(squared_m2, reference_m, attenuation_per_m)
+            out[row, column] = positions[column, 3] * response
 
 
 def build_grid(x_m: Floats, y_m: Floats) -> Floats:
@@ -79,7 +42,10 @@ def build_grid(x_m: Floats, y_m: Floats) -> Floats:
 
 
 class Geometry:
-    """A region's detectors. `positions` is [slots, 3]: x_m, y_m and height above a source."""
+    """A region's detectors. `positions` is [slots, 4]: x_m, y_m, height above a source, efficiency.
+
+    Slots with the same value in `groups` share a mast or a position, and can fail together.
+    """
 
     def __init__(self, layout: RegionLayout, config: DetectionConfig) -> None:
         specs = layout.detectors
@@ -88,17 +54,25 @@ class Geometry:
         self.spacing_m = layout.spacing_m
         self.reference_m = float(config.reference_distance_m)
         self.attenuation_per_m = 1 / config.attenuation_length_m
-        self.positions = np.array([(s.x_m, s.y_m, s.height_m) for s in specs], np.float64)
+        self.positions = np.array([(s.x_m, s.y_m, s.height_m, s.efficiency) for s in specs], float)
+        self.efficiency = self.positions[:, 3].copy()
         self.active = np.array([not spec.retired for spec in specs])
         self.own = self.active & np.array([spec.region == layout.region for spec in specs])
         heights_m = self.positions[:, 2]
         if self.spacing_m < np.median(heights_m):
             # Detectors closer together than they are high are a test field with default heights.
             np.minimum(heights_m, 0.3 * self.spacing_m, out=heights_m)
+        heights_m -= np.minimum(PARAMETERS.source_height_m, heights_m / 2)
         np.maximum(heights_m, 0.03 * self.spacing_m, out=heights_m)
         width_m, depth_m = np.subtract(self.bounds_m[2:], self.bounds_m[:2])
         self.area_m2 = max(float(width_m * depth_m), self.spacing_m**2)
         self.cell_m = max(min(CELL_M, self.spacing_m / 3), math.sqrt(self.area_m2 / MAX_CELL_COUNT))
+        masts = np.array([spec.mast for spec in specs])
+        is_together = (masts[:, None] == masts) & (masts != "")
+        is_together |= (
+            self.compute_squared_distances_m2(self.positions) < (self.spacing_m / 15) ** 2
+        )
+        self.groups = is_together.argmax(axis=1)
 
     def compute_responses(
         self, points: Floats, slots: Indexes | None = None, attenuation_per_m: float | None = None
@@ -111,17 +85,21 @@ class Geometry:
         _fill_responses(points, positions, self.reference_m, attenuation_per_m, responses)
         return responses
 
-    def compute_nearest_responses(self, points: Floats, count: int) -> tuple[Indexes, Singles]:
-        """Return each point's `count` nearest slots, nearest first, and their responses."""
-        shape = len(points), min(count, self.slot_count)
-        slots, responses = np.empty(shape, np.int64), np.empty(shape, np.float32)
-        _fill_nearest(
-            points, self.positions, self.reference_m, self.attenuation_per_m, slots, responses
-        )
-        return slots, responses
+    def compute_nearest_responses(self, points: Floats, count: int) -> tuple[Indexes, Floats]:
+        """Return each point's `count` most responsive slots, highest first, and their responses."""
+        responses: Floats = self.compute_responses(points) * self.active
+        slots = np.ascontiguousarray(np.argsort(-responses, axis=1)[:, :count])
+        return slots, np.take_along_axis(responses, slots, axis=1)
+
+    def compute_squared_distances_m2(self, points: Floats) -> Floats:
+        """Return the horizontal distances [points, slots], squared."""
+        x_m, y_m = (points[:, axis, None] - self.positions[:, axis] for axis in (0, 1))
+        squares_m2: Floats = x_m * x_m + y_m * y_m
+        return squares_m2
 
     def compute_distances_m(self, point: Point) -> Floats:
-        return np.hypot(self.positions[:, 0] - point[0], self.positions[:, 1] - point[1])
+        distances_m: Floats = np.hypot(*(self.positions[:, :2] - point).T)
+        return distances_m
 
     def get_point(self, slot: int) -> Point:
         return float(self.positions[slot, 0]), float(self.positions[slot, 1])

@@ -1,164 +1,312 @@
-"""Ring buffers of a region's recent counts and of the background that was learned from them.
+"""The counts since the verified time, in bins that widen with age, and the model's fit to them."""
 
-Time is divided into blocks. Each block holds its sums of counts, the excess that accepted sources
-explain, and the background filter's state after that block. Every test is a function of these
-rings, so a late reading is scored at its own second, and moving the filter's cursor back to an
-earlier block unlearns whatever followed.
-"""
+import math
+from typing import NamedTuple
 
 import numpy as np
 
-from gammamesh.engine.arrays import Counts, Indexes, Singles, compile_kernel
+from gammamesh.engine import smoother
+from gammamesh.engine.arrays import Counts, Flags, Floats, Indexes, Singles, Span, compile_kernel
+from gammamesh.engine.changes import build_inputs, find_bins
+from gammamesh.engine.field import FieldModel
+from gammamesh.engine.parameters import PARAMETERS
+from gammamesh.engine.readings import PAGE_S, ReadingStore, drop_spikes, sum_rows
+from gammamesh.engine.smoother import FIELD, LEVEL, P_LL, P_LR, P_RR, REFERENCE, RESPONSE
+from gammamesh.engine.state import EngineState
 from gammamesh.model.reading import NO_READING
 
-BLOCK_S = 8
-BLOCK_COUNT = 192
-HISTORY_S = BLOCK_S * BLOCK_COUNT
+COARSE_AGES_S = np.array([18, 8, 0])
+FINE_AGES_S = np.array(
+    [112, 96, 82, 70, 59, 50, 42, 35, 29, 24, 20, 16, 13, 10, 8, 6, 4, 3, 2, 1, 0]
+)
+FINE_PAGE_COUNT = 4
+MAX_BIN_COUNT = 28
+MIN_LEVEL_CPS = 0.02
+PRIOR_MOMENT = np.array([20.0, 15.0])
+"""The weight, in measured degrees of freedom, of the initial drift and repeat variances."""
 
-# Rows of `History.blocks`. Inputs come first. USABLE is 0 where readings are masked.
-TOTAL, EXPOSURE, OFFSET, USABLE = range(4)
-# The filter's state. LEVEL is 0 until a slot's first reading. The P rows are the covariance of
-# (L)evel, rain (R)esponse and offset (E)rror.
-FIELD, SLOPE, TREND, LEVEL, RESPONSE, ERROR, P_LL, P_LR, P_LE, P_RR, P_RE, P_EE = range(4, 16)
-ROW_COUNT = 16
-
-# Columns of `History.scalars`: the filter's region-wide state.
-ACTIVITY, ROUGHNESS, COMMON_TREND, DISPERSION, RAIN, LEARNED_S = range(6)
-SCALAR_COUNT = 6
-
-# Indexes of `History.cursors`, which hold block numbers: the newest in the rings, the newest with
-# a filter state, and the oldest that a window may contain.
-HEAD, LEARNED, FLOOR = range(3)
+MAX_MOMENT = np.array([2000.0, 500.0])
+INDEPENDENT_SHARE = 0.3
+"""The Fisher information about a variance, as a share of its expected squared scores."""
 
 
-@compile_kernel
-def open_blocks(counts: Counts, blocks: Singles, cursors: Indexes, last_block: int) -> None:
-    """Recycle the oldest blocks until `last_block` is the head. Offsets and masks carry over."""
-    while cursors[HEAD] < last_block:
-        previous = blocks[cursors[HEAD] % BLOCK_COUNT]
-        cursors[HEAD] += 1
-        index = cursors[HEAD] % BLOCK_COUNT
-        block = blocks[index]
-        for slot in range(counts.shape[1]):
-            block[TOTAL, slot] = 0
-            block[EXPOSURE, slot] = 0
-            block[OFFSET, slot] = previous[OFFSET, slot]
-            block[USABLE, slot] = previous[USABLE, slot]
-        for second in range(index * BLOCK_S, (index + 1) * BLOCK_S):
-            row = counts[second]
-            for slot in range(len(row)):
-                row[slot] = NO_READING
-    cursors[FLOOR] = max(cursors[FLOOR], cursors[HEAD] - BLOCK_COUNT + 2)
+class Fit(NamedTuple):
+    """The smoother's result. `states` and `weathers` are at `edges_s`; the rest is per bin."""
 
+    edges_s: Indexes
+    sums: Floats
+    inputs: Floats
+    states: Floats
+    weathers: Floats
+    outputs: Floats
+    moments: Floats
+    variances: Floats
+    dispersion: float
 
-@compile_kernel
-def _store_readings(
-    counts: Counts,
-    blocks: Singles,
-    cursors: Indexes,
-    slots: Indexes,
-    times_s: Indexes,
-    values: Indexes,
-    horizon_s: int,
-) -> tuple[int, int, int]:
-    """Return the oldest and newest late second stored, and the count beyond `horizon_s`."""
-    oldest_s, newest_s, future_count = horizon_s, -1, 0
-    for index in range(len(slots)):
-        slot, time_s, value = slots[index], times_s[index], values[index]
-        block = time_s // BLOCK_S
-        if time_s > horizon_s:
-            future_count += 1
-        elif value >= 0 and block >= cursors[FLOOR] and 0 <= slot < counts.shape[1]:
-            if block > cursors[HEAD]:
-                open_blocks(counts, blocks, cursors, block)
-            if counts[time_s % HISTORY_S, slot] == NO_READING:
-                counts[time_s % HISTORY_S, slot] = value
-                blocks[block % BLOCK_COUNT, TOTAL, slot] += value
-                blocks[block % BLOCK_COUNT, EXPOSURE, slot] += 1
-                if block <= cursors[LEARNED]:
-                    oldest_s, newest_s = min(oldest_s, time_s), max(newest_s, time_s)
-    return oldest_s, newest_s, future_count
+    @property
+    def repeat_sd(self) -> float:
+        return math.sqrt(self.variances[1])
+
+    @property
+    def end_s(self) -> int:
+        return int(self.edges_s[-1])
+
+    def predict_rates(self, first_s: int | None = None, known_s: int | None = None) -> Floats:
+        """Return `smoother.predict_rates` for the mean field since `first_s` (default: now).
+
+        With `known_s`, the detectors' states are those that earlier counts gave.
+        """
+        state = self.states[-1 if known_s is None else self.find_bin(known_s)]
+        field = self.states[-1, FIELD]
+        if first_s is not None:
+            field = self.outputs[
+                min(self.find_bin(first_s), len(self.outputs) - 1), smoother.MEAN_FIELD
+            ]
+        return smoother.predict_rates(state, self.weathers[-1], field, self.repeat_sd)
+
+    def find_bin(self, time_s: int) -> int:
+        return max(int(self.edges_s.searchsorted(time_s, "right")) - 1, 0)
+
+    def get_wetness(self) -> float:
+        return float(self.weathers[-1, smoother.PEAK])
 
 
 @compile_kernel
-def _store_rows(
-    counts: Counts, blocks: Singles, cursors: Indexes, first_s: int, values: Counts
-) -> None:
-    open_blocks(counts, blocks, cursors, (first_s + len(values) - 1) // BLOCK_S)
-    for time_s in range(max(first_s, cursors[FLOOR] * BLOCK_S), first_s + len(values)):
-        source, row = values[time_s - first_s], counts[time_s % HISTORY_S]
-        block = blocks[time_s // BLOCK_S % BLOCK_COUNT]
-        totals, exposures = block[TOTAL], block[EXPOSURE]
-        for slot in range(len(row)):
-            is_new = (source[slot] >= 0) & (row[slot] < 0)
-            totals[slot] += np.float32(source[slot]) * np.float32(is_new)
-            exposures[slot] += np.float32(is_new)
-            row[slot] = source[slot] if is_new else row[slot]
+def _find_cheapest_merge(
+    edges_s: Indexes, fields: Floats, kinds: Floats, end_s: int, count: int
+) -> tuple[int, float]:
+    """Return the first of two adjacent bins, among the oldest `count`, and their merging cost.
+
+    Below a cost of 1, a merge loses little: the result is narrow for its age, the field is steady
+    in it, and both bins are of the same `kinds`.
+    """
+    best, lowest = -1, 1e30
+    for index in range(count - 1):
+        change = 0.0
+        for slot in range(fields.shape[1]):
+            change = max(change, abs(fields[index + 1, slot] - fields[index, slot]))
+        cost = 2.5 * (edges_s[index + 2] - edges_s[index]) / (end_s - edges_s[index + 2] + 1)
+        cost *= (1 + change / 0.03) * (1 + abs(kinds[index + 1] - kinds[index]))
+        if cost < lowest:
+            best, lowest = index, cost
+    return best, lowest
 
 
 class History:
-    """The rings, indexed by second or block number modulo their length."""
+    """Keeps `state`'s bins in step with `store`. The newest FINE_PAGE_COUNT bins are pages."""
 
-    def __init__(self, slot_count: int) -> None:
-        self.counts = np.empty((HISTORY_S, slot_count), np.int32)
-        self.blocks = np.empty((BLOCK_COUNT, ROW_COUNT, slot_count), np.float32)
-        self.scalars = np.zeros((BLOCK_COUNT, SCALAR_COUNT), np.float32)
-        self.cursors = np.zeros(3, np.int64)
+    def __init__(self, state: EngineState, field: FieldModel, active: Flags) -> None:
+        self._state = state
+        self._field = field
+        self._active = active
+        self._slot_count = len(active)
+        self.store = ReadingStore(self._slot_count)
+        self.store.pages, self.store.late_pages = state.pages, set(state.late_pages)
+        self._open_moments = np.zeros((2, 2))
 
-    def restart(self, first_s: int, state: Singles, scalars: Singles) -> None:
-        """Forget all readings, and continue from the filter `state` just before `first_s`."""
-        previous = first_s // BLOCK_S - 1
-        self.cursors[:] = previous, previous, previous + 1
-        block = self.get_block(previous)
-        block[:FIELD] = 0
-        block[USABLE] = 1
-        block[FIELD:] = state[FIELD:]
-        self.get_scalars(previous)[:] = scalars
+    def get_variances(self) -> Floats:
+        """Return the learned drift variance per second, and the squared `repeat_sd`."""
+        initial = np.array([PARAMETERS.drift_sd_per_root_hour**2 / 3600, PARAMETERS.repeat_sd**2])
+        observed, expected = (self._state.moments + self._open_moments).T
+        learned = (observed + PRIOR_MOMENT * initial) / (expected + PRIOR_MOMENT)
+        floors = initial[0] / 2, PARAMETERS.min_repeat_sd**2
+        variances: Floats = np.minimum(np.maximum(learned, floors), (100 * initial[0], 0.25))
+        return variances
 
-    @property
-    def head_block(self) -> int:
-        return int(self.cursors[HEAD])
+    def read_counts(self, first_s: int, end_s: int, known_end_s: int | None = None) -> Counts:
+        """Return the usable counts [seconds, slots], as known before `known_end_s` or now."""
+        known_end_s = self._state.time_s + 1 if known_end_s is None else known_end_s
+        counts = drop_spikes(self.store.read(first_s, end_s, known_end_s))
+        for slot, quarantine in self._state.quarantines.items():
+            if quarantine.end_s > first_s:
+                rows = slice(max(quarantine.first_s - first_s, 0), quarantine.end_s - first_s)
+                counts[rows, slot] = NO_READING
+        return counts
 
-    @property
-    def learned_block(self) -> int:
-        return int(self.cursors[LEARNED])
+    def discard_readings(self, slot: int, first_s: int) -> None:
+        state = self._state
+        state.sums[:, find_bins(state.edges_s, (first_s, state.time_s + 1)), slot] = 0
 
-    @property
-    def floor_s(self) -> int:
-        return int(self.cursors[FLOOR]) * BLOCK_S
+    def reopen(self, span: Span) -> None:
+        """Have the onsets in and beside `span` verified again."""
+        state = self._state
+        state.limits[find_bins(state.edges_s, (span[0] - 1, span[1] + 1))] = np.inf
 
-    def get_block(self, block: int) -> Singles:
-        rows: Singles = self.blocks[block % BLOCK_COUNT]
-        return rows
+    def update_bins(self) -> None:
+        """Append the pages that are complete, and sum again those that have new readings."""
+        state, changed = self._state, self.store.changed_pages
+        stored_s, end_s = int(state.edges_s[-1]), (state.time_s + 1) // PAGE_S * PAGE_S
+        numbers = {number for number in changed if number * PAGE_S < end_s}
+        changed -= numbers
+        times_s = [(number + 1) * PAGE_S - 1 for number in numbers if number * PAGE_S < stored_s]
+        indexes = (
+            set((state.edges_s.searchsorted(times_s, "right") - 1).tolist()) if times_s else ()
+        )
+        for index in sorted(indexes, reverse=True):
+            if 0 <= index < len(state.limits):
+                self._rebuild_bin(index)
+        if end_s > stored_s:
+            edges_s, sums = self._sum_pages(stored_s, end_s)
+            limits = np.full((len(edges_s) - 1, state.limits.shape[1]), np.inf, np.float32)
+            self._replace_bins(len(state.limits), len(state.limits), edges_s, sums, limits)
 
-    def get_scalars(self, block: int) -> Singles:
-        scalars: Singles = self.scalars[block % BLOCK_COUNT]
-        return scalars
+    def fit(self, end_s: int, *, is_fine: bool) -> Fit:
+        """Fit the counts before `end_s`. The newest are binned anew, by their age."""
+        state, prior = self._state, self._state.prior
+        is_past = end_s <= state.time_s
+        head_s = (end_s // PAGE_S - (FINE_PAGE_COUNT if is_fine else 1)) * PAGE_S
+        if not is_past:
+            head_s = min(max(head_s, state.raw_first_s, int(state.edges_s[0])), end_s - 1)
+        count = int(state.edges_s.searchsorted(head_s, "right")) - 1
+        old_edges_s = state.edges_s[: count + 1]
+        if count < 0:  # before the verified time: drift is the same in both directions
+            count, old_edges_s = 0, np.array([2 * head_s - state.edges_s[0]])
+            prior = prior.copy()
+            prior[smoother.P_EE] += 4 * prior[smoother.EXCESS] ** 2
+        head_edges_s = end_s - (FINE_AGES_S if is_fine else COARSE_AGES_S)
+        head_edges_s = np.concatenate([[head_s], head_edges_s[head_edges_s > head_s]])
+        sums = [
+            state.sums[:, :count],
+            sum_rows(self.read_counts(head_s, end_s), head_edges_s - head_s),
+        ]
+        if old_edges_s[-1] < head_s:
+            sums.insert(1, np.zeros((2, 1, self._slot_count)))
+        else:
+            head_edges_s = head_edges_s[1:]
+        edges_s = np.concatenate([old_edges_s, head_edges_s])
+        return self._run_smoother(prior, edges_s, np.concatenate(sums, axis=1))
 
-    def get_counts(self, first_s: int, last_s: int) -> Counts:
-        """Return a copy of the counts [seconds, slots] from `first_s` through `last_s`."""
-        return self.counts.take(np.arange(first_s, last_s + 1) % len(self.counts), axis=0)
+    def fit_bins(self) -> Fit:
+        return self._run_smoother(self._state.prior, self._state.edges_s, self._state.sums)
 
-    def list_ring_indexes(self, first_s: int, last_s: int) -> Indexes:
-        """Return the indexes in `blocks` of the retained blocks that overlap the interval."""
-        first_block = max(first_s // BLOCK_S, min(self.floor_s // BLOCK_S, self.head_block))
-        return np.arange(first_block, min(last_s // BLOCK_S, self.head_block) + 1) % BLOCK_COUNT
+    def learn_variances(self, fit: Fit) -> None:
+        self._open_moments = fit.moments.sum(axis=0)
 
-    def rewind(self, time_s: int) -> None:
-        """Unlearn the block of `time_s` and all later ones."""
-        block = max(time_s, self.floor_s) // BLOCK_S
-        self.cursors[LEARNED] = min(self.learned_block, block - 1)
+    def initialize_slots(self, min_exposure_s: float) -> bool:
+        """Give unlearned slots with enough readings a wide prior. Return whether any got one."""
+        prior = self._state.prior
+        slots = np.flatnonzero((prior[REFERENCE] == 0) & self._active)
+        if len(slots) == 0:
+            return False
+        totals, exposures = self._state.sums[:, :, slots].sum(axis=1)
+        is_ready = (exposures >= min_exposure_s) & (totals > MIN_LEVEL_CPS * exposures)
+        slots, rates_cps = slots[is_ready], totals[is_ready] / exposures[is_ready]
+        field = prior[FIELD, slots]
+        levels_cps = rates_cps / (
+            1 + np.maximum(field - self._state.weather[smoother.DRY_FIELD], 0)
+        )
+        prior[: smoother.P_EE + 1, slots] = 0
+        prior[REFERENCE, slots] = prior[RESPONSE, slots] = levels_cps
+        prior[LEVEL, slots] = rates_cps - field * levels_cps
+        prior[P_LL, slots] = levels_cps**2
+        prior[P_RR, slots] = (PARAMETERS.response_sd * levels_cps) ** 2
+        prior[P_LR, slots], prior[smoother.P_DD, slots] = 0, 1
+        return len(slots) > 0
 
-    def raise_floor(self, block: int) -> None:
-        """Keep windows and rewinds from reaching before `block`."""
-        self.cursors[FLOOR] = block
+    def commit_bins(self, fit: Fit, count: int) -> None:
+        """Move the verified time past the oldest `count` bins, which `fit` starts with."""
+        state = self._state
+        state.prior, state.weather = fit.states[count].copy(), fit.weathers[count].copy()
+        moments = fit.moments[:count].sum(axis=0)
+        self._open_moments = np.maximum(self._open_moments - moments, 0)
+        # Summed as they are, the moments would hold each variance near its earlier estimates.
+        moments[:, 0] -= (1 - INDEPENDENT_SHARE) * moments[:, 1] * fit.variances
+        moments[:, 1] *= INDEPENDENT_SHARE
+        state.moments = state.moments + moments
+        state.moments *= np.minimum(MAX_MOMENT / (state.moments[:, 1] + 1e-9), 1)[:, None]
+        state.edges_s, state.sums = state.edges_s[count:], state.sums[:, count:]
+        state.limits = state.limits[count:]
+        for change_id, change in list(state.changes.items()):
+            if change.end is not None and max(change.end[1], change.start[1]) <= state.edges_s[0]:
+                del state.changes[change_id]
 
-    def store_readings(
-        self, slots: Indexes, times_s: Indexes, counts: Indexes, horizon_s: int
-    ) -> tuple[int, int, int]:
-        return _store_readings(
-            self.counts, self.blocks, self.cursors, slots, times_s, counts, horizon_s
+    def merge_bins(self, fit: Fit, target_cps: float, max_count: int = MAX_BIN_COUNT) -> None:
+        """Merge bins where that loses little, and then the cheapest until `max_count` are left."""
+        state = self._state
+        reserved = FINE_PAGE_COUNT if max_count == MAX_BIN_COUNT else 0
+        count = len(state.limits) - reserved
+        if count < 2:
+            return
+        first = int(fit.edges_s.searchsorted(state.edges_s[0]))
+        fields = fit.states[first + 1 : first + 1 + count, FIELD].copy()
+        widths_s = np.diff(state.edges_s[: count + 1])
+        kinds = 3.0 * (state.limits[:count].max(axis=1, initial=0) > target_cps)
+        kinds += 6 * state.sums[1, :count].mean(axis=1) / widths_s
+        kinds += 12.0 * fit.inputs[first : first + count, smoother.TRANSIENT_VARIANCE].any(axis=1)
+        while True:
+            index, cost = _find_cheapest_merge(state.edges_s, fields, kinds, fit.end_s, len(kinds))
+            if index < 0 or (cost >= 1 and len(state.limits) <= max_count):
+                return
+            pair = slice(index, index + 2)
+            (totals, exposures), widths_s = (
+                state.sums[:, pair],
+                np.diff(state.edges_s[index : index + 3]),
+            )
+            field = widths_s @ fields[pair] / widths_s.sum()
+            # A detector that missed a part of the merged bin also missed that part's rain.
+            totals = totals + exposures * fit.states[-1, RESPONSE] * (field - fields[pair])
+            sums = np.array([[np.maximum(totals.sum(axis=0), 0)], [exposures.sum(axis=0)]])
+            limits = state.limits[pair].max(axis=0, keepdims=True)
+            self._replace_bins(index, index + 2, state.edges_s[[index, index + 2]], sums, limits)
+            fields[index + 1], kinds[index + 1] = field, kinds[pair].max()
+            fields = np.concatenate([fields[:index], fields[index + 1 :]])
+            kinds = np.concatenate([kinds[:index], kinds[index + 1 :]])
+
+    def _run_smoother(self, prior: Floats, edges_s: Indexes, sums: Floats) -> Fit:
+        state, field = self._state, self._field
+        inputs = build_inputs(list(state.changes.values()), edges_s, self._slot_count)
+        variances = self.get_variances()
+        drift_variance, repeat_sd = float(variances[0]), math.sqrt(variances[1])
+        states, weathers, scratches, remaining = smoother.run_filter(
+            prior,
+            state.weather,
+            edges_s,
+            np.ascontiguousarray(sums),
+            inputs,
+            field.modes,
+            field.bands,
+            field.band_scales,
+            drift_variance,
+            repeat_sd,
+            state.dispersion,
+        )
+        outputs, moments = smoother.run_smoother(
+            states, scratches, remaining, edges_s, inputs, drift_variance
+        )
+        moments[..., 0] *= variances
+        return Fit(
+            edges_s, sums, inputs, states, weathers, outputs, moments, variances, state.dispersion
         )
 
-    def store_rows(self, first_s: int, counts: Counts) -> None:
-        _store_rows(self.counts, self.blocks, self.cursors, first_s, counts)
+    def _sum_pages(self, first_s: int, end_s: int) -> tuple[Indexes, Floats]:
+        """Return a bin for each page in memory and for the newest pages, and one for each gap."""
+        last = (end_s - 1) // PAGE_S
+        numbers = (
+            {last} if last == first_s // PAGE_S else {n for n in self.store.pages if n <= last}
+        )
+        numbers |= set(range(self._state.time_s // PAGE_S - FINE_PAGE_COUNT, last + 1))
+        numbers = {number for number in numbers if number >= first_s // PAGE_S}
+        inner_s = {(number + side) * PAGE_S for number in numbers for side in (0, 1)}
+        edges_s = [first_s, *sorted(s for s in inner_s if first_s < s < end_s), end_s]
+        sums = np.zeros((2, len(edges_s) - 1, self._slot_count))
+        for index, low_s in enumerate(edges_s[:-1]):
+            if low_s // PAGE_S in self.store.pages:
+                counts = self.read_counts(low_s, edges_s[index + 1])
+                sums[:, index] = sum_rows(counts, np.array([0, len(counts)]))[:, 0]
+        return np.array(edges_s), sums
+
+    def _rebuild_bin(self, index: int) -> None:
+        """Split a bin into its pages, unless that would lose readings that only its sums hold."""
+        state = self._state
+        edges_s, sums = self._sum_pages(*state.edges_s[index : index + 2].tolist())
+        if sums[1].sum() >= state.sums[1, index].sum():
+            limits = state.limits[[index] * (len(edges_s) - 1)]
+            self._replace_bins(index, index + 1, edges_s, sums, limits)
+
+    def _replace_bins(
+        self, first: int, end: int, edges_s: Indexes, sums: Floats, limits: Singles
+    ) -> None:
+        state = self._state
+        state.edges_s = np.concatenate([state.edges_s[:first], edges_s, state.edges_s[end + 1 :]])
+        state.sums = np.concatenate([state.sums[:, :first], sums, state.sums[:, end:]], axis=1)
+        state.limits = np.concatenate([state.limits[:first], limits, state.limits[end:]])

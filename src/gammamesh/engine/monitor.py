@@ -3,368 +3,418 @@
 import numpy as np
 from msgspec.structs import replace
 
-from gammamesh.engine import assessment, baseline
-from gammamesh.engine.arrays import Counts, Indexes
-from gammamesh.engine.assessment import Assessment, Assessor
-from gammamesh.engine.background import SETTLE_S
-from gammamesh.engine.baseline import Baseline
-from gammamesh.engine.coverage import CellTable, Coverage
-from gammamesh.engine.exclusions import Exclusions
+from gammamesh.engine import smoother
+from gammamesh.engine.arrays import NEVER_S, Counts, Indexes
+from gammamesh.engine.background import CALIBRATION_S, calibrate_background, learn_bins
+from gammamesh.engine.classifier import Classifier
+from gammamesh.engine.coverage import Coverage
+from gammamesh.engine.fit import get_typical_strength
 from gammamesh.engine.geometry import Geometry
-from gammamesh.engine.history import BLOCK_S, LEARNED_S, LEVEL, RAIN
+from gammamesh.engine.history import FINE_PAGE_COUNT, Fit, History
 from gammamesh.engine.hot_spots import find_hot_spots
-from gammamesh.engine.incidents import Incidents
-from gammamesh.engine.intake import Intake
-from gammamesh.engine.investigator import Investigator
+from gammamesh.engine.incidents import DOUBT_S, Incidents
 from gammamesh.engine.publisher import Publisher
-from gammamesh.engine.quarantine import Quarantine
-from gammamesh.engine.scanner import Scanner, ScanResult, calibrate_background
-from gammamesh.engine.state import build_empty_state, decode_state, encode_state, select_slots
-from gammamesh.engine.thresholds import compute_thresholds
+from gammamesh.engine.quarantine import Quarantines
+from gammamesh.engine.readings import LATE_S, PAGE_S
+from gammamesh.engine.reviewer import Reviewer
+from gammamesh.engine.screen import Screen
+from gammamesh.engine.state import EngineState, TrackState, build_empty_state
+from gammamesh.engine.state_codec import decode_state, encode_state, select_slots
+from gammamesh.engine.tables import get_tables
 from gammamesh.engine.tracker import Tracker
-from gammamesh.engine.verdict import Condition
+from gammamesh.engine.verdict import Condition, choose_verdict
+from gammamesh.engine.verification import Assessment, Verifier
 from gammamesh.model.config.detection import DetectionConfig
-from gammamesh.model.decision import Acceptance, Decision, Reason, Source
+from gammamesh.model.decision import Acceptance, Cause, Decision, Reason, Source
 from gammamesh.model.site import DetectorSpec, RegionLayout
 from gammamesh.model.status import EngineHealth
 
-REPLAY_WINDOW_S = 300
-"""An exported state is this old, so that a restart retests the readings that followed it."""
+LATE_PAGES_PER_STEP = 8
+QUIET_S = 3
+"""After a trigger that came to nothing, as in rising rain, the screen rests for this long."""
 
-COMPACT_STATE_AGE_S = 16
-"""A snapshot's receiver lacks the earlier readings, so it gets a recent state."""
-
-CALIBRATION_S = 180
-"""Of readings that a region without a calibration learns from before it tests any."""
-
-MAX_STEP_S = 256
-LOOKAHEAD_S = 32
-MAX_BACKFILL_S = 1000
-"""After a longer gap, readings older than this are not awaited."""
-
-RESCAN_PERIOD_S, RESCAN_TAIL_S = 8, 120
-FOLLOWER_HOLD_S = 60
-"""A follower keeps a source that it found this long, in case the leader died before its alarm."""
+COMPACT_BIN_COUNT = 4
 
 
 def calibrate_region(
     layout: RegionLayout, config: DetectionConfig, counts: Counts, first_s: int = 0
 ) -> bytes:
     """Return the state learned from source-free `counts` [seconds, slots] from `first_s` on."""
-    state = calibrate_background(Geometry(layout, config), counts, first_s)
-    if state.scalars[LEARNED_S] > 0:
-        state.scalars[LEARNED_S] = max(state.scalars[LEARNED_S], CALIBRATION_S)
-    return encode_state(state)
+    return encode_state(calibrate_background(Geometry(layout, config), counts, first_s))
+
+
+def _match_slots(known: tuple[DetectorSpec, ...], layout: RegionLayout) -> Indexes:
+    """Return the slot in `known` of each of `layout`'s detectors, by id and position, or -1."""
+    slots = {(spec.id, spec.x_m, spec.y_m): slot for slot, spec in enumerate(known)}
+    return np.array([slots.get((spec.id, spec.x_m, spec.y_m), -1) for spec in layout.detectors])
 
 
 def transfer_state(state: bytes, old_layout: RegionLayout, new_layout: RegionLayout) -> bytes:
-    """Return the first state of `new_layout`, a region split from that of `old_layout`.
+    """Return the `state` of `old_layout` for another region that has some of its detectors."""
+    decoded = decode_state(state)
+    select_slots(decoded, _match_slots(old_layout.detectors[: decoded.prior.shape[1]], new_layout))
+    for track in decoded.tracks:
+        track.published = None
+    return encode_state(decoded)
 
-    A detector with the same id and position keeps what `state` has learned; others are unlearned.
-    """
-    slots = {
-        (spec.id, spec.x_m, spec.y_m, spec.height_m): slot
-        for slot, spec in enumerate(old_layout.detectors)
-        if not spec.retired
-    }
-    old_slots = [slots.get((s.id, s.x_m, s.y_m, s.height_m), -1) for s in new_layout.detectors]
-    return encode_state(select_slots(decode_state(state, len(old_layout.detectors)), old_slots))
+
+def load_state(layout: RegionLayout, data: bytes | None) -> EngineState:
+    """Return `data`, which may be of an earlier plan revision, for the slots of `layout`."""
+    slot_count = len(layout.detectors)
+    state = build_empty_state(slot_count) if data is None else decode_state(data)
+    if (stored_count := state.prior.shape[1]) != slot_count:
+        sources = _match_slots(layout.detectors[:stored_count], layout)
+        sources[:stored_count] = np.arange(min(stored_count, slot_count))
+        select_slots(state, sources)
+    return state
 
 
 class RegionMonitor:
-    """Scores one region's readings. `time_s` is the last second scored, or None before the first.
+    """Scores one region's readings, which may be added in any order.
 
-    Readings may be added in any order. `state` comes from `calibrate_region` or `export_state`,
-    possibly of an earlier plan revision; without one the region calibrates on its first readings.
-    After loading one, add the readings from `resume_s` on, and those that arrived after its export.
+    `state` comes from `calibrate_region` or an export; without one the region calibrates on its
+    first readings. A full export includes every reading added before it. Its user adds the later
+    ones and all from `resume_s` on, and adopts the decisions since.
     """
 
     def __init__(self, layout: RegionLayout, config: DetectionConfig, state: bytes | None) -> None:
-        self._geometry = geometry = Geometry(layout, config)
-        thresholds = compute_thresholds(layout, config)
-        self._scanner = scanner = Scanner(geometry, thresholds.trigger_sigmas, config.dense_scan)
-        self._history = scanner.history
-        self._intake = Intake(scanner.history)
-        self._exclusions = exclusions = Exclusions(scanner.history)
-        self._quarantine = quarantine = Quarantine(scanner, exclusions)
-        self._tracker = tracker = Tracker(scanner, config, exclusions, quarantine)
-        self._incidents = incidents = Incidents(layout, geometry, tracker)
-        cells = CellTable(geometry, config, thresholds)
-        self._baseline = Baseline(scanner, cells)
-        self._investigator = Investigator(
-            scanner, config, thresholds, exclusions, quarantine, tracker, incidents, self._baseline
+        self._layout, self._config = layout, config
+        self._tables = tables = get_tables(layout, config)
+        self._geometry = geometry = tables.geometry
+        self._thresholds = thresholds = tables.thresholds
+        self._state = own = load_state(layout, state)
+        field, locator = tables.field, tables.locator
+        self._history = history = History(own, field, geometry.active)
+        self._screen = screen = Screen(tables.screen_cells, geometry.slot_count)
+        self._quarantines = quarantines = Quarantines(geometry, own, history)
+        classifier = Classifier(
+            geometry, field, own.changes, get_typical_strength(geometry, config)
         )
-        self._assessor = Assessor(scanner, cells)
+        tracker = Tracker(geometry, own, history, classifier, locator, quarantines)
+        self._incidents = incidents = Incidents(layout, geometry, own, tracker, locator)
+        self._reviewer = Reviewer(
+            geometry, thresholds, own, history, screen, classifier, tracker, incidents, quarantines
+        )
+        self._verifier = Verifier(geometry, field, tables.cells, own, history)
         self._publisher = Publisher(layout, incidents)
-        self._initial_state = build_empty_state(geometry.slot_count)
-        if state is not None:
-            self._initial_state = decode_state(state, geometry.slot_count)
-        scanner.restart(self._initial_state, self._initial_state.time_s)
-        self._is_calibrating = bool(self._initial_state.scalars[LEARNED_S] < CALIBRATION_S)
         self._assessment = Assessment()
-        self._assessment_due_s = self._rescan_due_s = self._stuck_due_s = 0
+        self._fit: Fit | None = None
+        self._due_s = self._screened_s = self._quiet_s = own.time_s + 1
+        self._trigger_s = NEVER_S
+        self._is_leader = False
         self._hot_spots: tuple[int, tuple[int, ...]] | None = None
-        self.time_s: int | None = None
-        self.resume_s = self._initial_state.time_s
+        self.resume_s = own.raw_first_s
+
+    @property
+    def time_s(self) -> int:
+        """The last second scored."""
+        return self._state.time_s
 
     def add_readings(self, slots: Indexes, times_s: Indexes, counts: Indexes) -> None:
         """Duplicates and NO_READING are ignored."""
-        self._intake.add_readings(slots, times_s, counts)
+        self._history.store.add_readings(slots, times_s, counts, self.time_s)
+        self._screened_s, self._trigger_s = self.time_s + 1, NEVER_S
 
     def add_counts(self, first_s: int, counts: Counts) -> None:
-        """Add `counts` [seconds, slots], which follow all earlier calls' counts in time."""
-        self._intake.add_counts(first_s, counts)
+        """Add `counts` [seconds, slots]."""
+        self._history.store.add_counts(first_s, counts, self.time_s)
+        if first_s < self._screened_s:
+            self._screened_s, self._trigger_s = self.time_s + 1, NEVER_S
 
     def advance(self, time_s: int) -> list[Decision]:
         """Score each second through `time_s`, and return the decisions that follow."""
-        return self._run(time_s, is_leader=True)
-
-    def advance_alone(self, time_s: int) -> list[Decision]:
-        """Like `advance`, but stop before a second whose outcome may depend on a neighbor."""
-        return self._run(time_s, is_leader=True, is_alone=True)
+        if not self._is_leader:
+            self._is_leader, self._due_s = True, self.time_s + 1
+        return self._run(time_s)
 
     def follow(self, time_s: int) -> None:
-        """Learn as `advance` does, but screen only once a block and decide nothing."""
-        self._run(time_s, is_leader=False)
+        """Score as `advance` does, but publish nothing."""
+        self._is_leader = False
+        self._run(time_s)
+
+    def find_next_review_s(self, last_s: int) -> int:
+        """Return the next second that can change a decision, or `last_s` + 1 if none is by then."""
+        state, pages = self._state, self._history.store.pages
+        first_s = state.time_s + 1
+        page = first_s // PAGE_S
+        if last_s - first_s > 2 * PAGE_S and not pages.keys() & {page - 2, page - 1, page}:
+            following_s = min(
+                (number * PAGE_S for number in pages if number > page), default=last_s
+            )
+            return min(following_s, last_s) // PAGE_S * PAGE_S - 1  # the end of a gap
+        if self._history.store.late_pages:
+            return first_s
+        due_s = min(
+            max(min(self._due_s, self._incidents.get_due_s()), first_s),
+            (page + 1) * PAGE_S - 1,
+            last_s + 1,
+        )
+        first_s, end_s = max(first_s, self._screened_s, self._quiet_s), min(due_s, self._trigger_s)
+        if self._fit is not None and first_s < end_s and not self._is_calibrating():
+            origin_s = self._fit.end_s
+            counts = self._history.read_counts(origin_s, end_s, end_s)
+            row = self._screen.find_trigger(
+                counts, first_s - origin_s, self._thresholds.trigger_sigmas
+            )
+            self._screened_s, self._trigger_s = (
+                end_s,
+                self._trigger_s if row is None else origin_s + row,
+            )
+        return min(due_s, self._trigger_s)
 
     def adopt(self, decision: Decision) -> None:
-        """Continue from the log's newest `decision`: its sequence and its incidents."""
+        """Continue from `decision`, the next in the log: its sequence, incidents and acceptance."""
         self._publisher.last = decision
-        self._incidents.adopt(decision)
-        for track in list(self._tracker.tracks):
-            if self.time_s is not None and track.due_s < self.time_s - 2 * BLOCK_S:
-                self._intake.store(self.time_s)
-                self._investigator.catch_up_track(track, self._get_current_s())
+        if decision.acceptance is not None:
+            self._state.acceptances[decision.acceptance.key] = decision.acceptance
+        self._incidents.adopt(decision, self._fit)
+        if self._is_leader:
+            self._due_s = min(self._due_s, self.time_s + 1)
 
     def declare_gap(self, first_s: int, last_s: int) -> Decision:
         """Return the decision that records an interval without a quorum. An alarm stays one."""
-        self._assessment_due_s = 0
-        return self._publisher.publish_gap(self._assessment, first_s, last_s)
-
-    def accept_background(self, acceptance: Acceptance) -> Decision | None:
-        """Return the decision that logs `acceptance`."""
-        time_s = self._get_current_s()
-        decision = self._publisher.publish_gap(self._assessment, time_s, time_s)
-        reason = Reason.ACCEPTANCE_REVOKED if acceptance.is_revoked else Reason.BACKGROUND_ACCEPTED
-        self._publisher.last = replace(decision, reason=reason, gap_s=None, acceptance=acceptance)
+        self._assessment = self._assessment._replace(
+            is_excluded=False, limit_cps=None, cause=Cause.OUTAGE
+        )
+        decision = self._publisher.publish_notice(
+            Reason.EVIDENCE_GAP, Cause.OUTAGE, self._assessment, last_s
+        )
+        self._publisher.last = replace(decision, gap_s=(first_s, last_s))
         return self._publisher.last
 
-    def observe_neighbor(self, region: int, sources: tuple[Source, ...]) -> None:
-        """Take the open incidents of the adjacent `region`, in place of its earlier ones."""
-        self._incidents.observe_neighbor(region, sources)
+    def accept_background(self, acceptance: Acceptance) -> Decision | None:
+        """Apply or revoke `acceptance`. Return the decision that logs it, unless one has."""
+        known = self._state.acceptances.get(acceptance.key)
+        if known is not None and known.is_revoked >= acceptance.is_revoked:
+            return None
+        self._state.acceptances[acceptance.key] = acceptance
+        self._assessment = self._assessment._replace(is_excluded=False)
+        self._due_s, publisher = self.time_s + 1, self._publisher
+        reason = Reason.ACCEPTANCE_REVOKED if acceptance.is_revoked else Reason.BACKGROUND_ACCEPTED
+        publication = self._incidents.review(self.time_s)._replace(reason=reason)
+        if publication.tracks:
+            decision = publisher.publish_alarm(publication, self._assessment, self.time_s)
+        else:
+            decision = publisher.publish_without_incidents(reason, self._assessment, self.time_s)
+        publisher.last = replace(decision, acceptance=acceptance)
+        return publisher.last
 
-    def export_state(self, age_s: int = REPLAY_WINDOW_S) -> bytes:
-        """Return the state of `age_s` ago. Its user should have the readings since then."""
-        if self.time_s is None:
-            return encode_state(self._initial_state)
-        self._exclusions.write()
-        self._scanner.learn(self.time_s)
-        state = self._scanner.get_state(self.time_s + 1 - age_s)
-        return encode_state(state._replace(quarantine=self._quarantine.export_directions()))
+    def observe_neighbor(self, region: int, sources: tuple[Source, ...], time_s: int = 0) -> bool:
+        """Replace the open incidents of the adjacent `region` with those at `time_s`.
+
+        Return whether they need a review, which is due in the following second.
+        """
+        return self._incidents.observe_neighbor(region, sources, time_s + 1)
+
+    def export_state(self) -> bytes:
+        state, store = self._state, self._history.store
+        self._history.update_bins()
+        first_page = (state.time_s + 1) // PAGE_S - FINE_PAGE_COUNT
+        needed = {
+            number + offset for number in store.late_pages for offset in range(-FINE_PAGE_COUNT, 1)
+        }
+        pages = {
+            number: page
+            for number, page in store.pages.items()
+            if number >= first_page or number in needed
+        }
+        raw_first_s = max(state.raw_first_s, first_page * PAGE_S)
+        return encode_state(
+            replace(
+                state, pages=pages, late_pages=sorted(store.late_pages), raw_first_s=raw_first_s
+            ),
+            self._config.target_strength_cps,
+        )
 
     def export_compact_state(self) -> bytes:
-        """Return a state of a few kB, for a replica that lacks the earlier readings."""
-        return self.export_state(COMPACT_STATE_AGE_S)
+        """Return a state for the radio: no raw counts, and only the bins that are still open."""
+        other = RegionMonitor(self._layout, self._config, self.export_state())
+        state, history = other._state, other._history
+        if len(state.limits):
+            fit = history.fit_bins()
+            other._verifier.copy_classes(self._verifier)
+            other._verifier.advance_verified_time(fit, min_age_s=0)
+            history.merge_bins(fit, self._config.target_strength_cps, COMPACT_BIN_COUNT)
+        is_open = state.limits > self._config.target_strength_cps
+        state.limits = np.where(is_open, np.inf, 0).astype(np.float32)
+        state.pages, state.late_pages, state.raw_first_s = {}, [], int(state.edges_s[-1])
+        state.time_s = state.raw_first_s - 1
+        for track in state.tracks:
+            track.citation = None
+        return encode_state(state)
 
     def get_coverage(self) -> Coverage:
-        return self._assessor.build_coverage(self._get_current_s())
+        return self._verifier.build_coverage()
 
     def get_health(self) -> EngineHealth:
-        time_s, own = self._get_current_s(), self._geometry.own
-        scalars = self._history.get_scalars(self._history.learned_block)
-        levels_cps = self._history.get_block(self._history.learned_block)[LEVEL].astype(np.float64)
-        if self._hot_spots is None or abs(time_s - self._hot_spots[0]) >= 600:
-            hot_spot_slots = (
-                () if self._is_calibrating else find_hot_spots(self._geometry, levels_cps)
+        state, own, assessment = self._state, self._geometry.own, self._assessment
+        levels_cps, rain = state.prior[smoother.REFERENCE], 0.0
+        if self._hot_spots is None or self.time_s >= self._hot_spots[0] + 600:
+            efficiency = self._geometry.efficiency
+            self._hot_spots = self.time_s, find_hot_spots(self._geometry, levels_cps / efficiency)
+        is_learned, rates_cps = own & (levels_cps > 0), levels_cps
+        if self._fit is not None and is_learned.any():
+            rates_cps = self._fit.predict_rates()[2]
+            rain = (
+                self._fit.states[-1, smoother.FIELD, is_learned].mean()
+                - self._fit.weathers[-1, smoother.DRY_FIELD]
             )
-            self._hot_spots = time_s, hot_spot_slots
-        own_levels_cps = levels_cps[own & (levels_cps > 0)]
+        faults = sorted(
+            (slot, fault) for slot, fault in self._quarantines.list_faults().items() if own[slot]
+        )
         return EngineHealth(
-            calibration_fraction=min(float(scalars[LEARNED_S]) / CALIBRATION_S, 1.0),
-            covered_fraction=self._assessment.covered_fraction,
-            slow_fraction=self._assessment.slow_fraction,
-            blind_fraction=self._assessment.blind_fraction,
-            background_cps=float(own_levels_cps.mean()) if len(own_levels_cps) else 0.0,
-            rain_fraction=float(scalars[RAIN]),
-            silent_slots=tuple(np.flatnonzero(self._assessor.find_silent_slots(time_s)).tolist()),
+            calibration_fraction=min(
+                (state.learned_s + self._count_unlearned_s()) / CALIBRATION_S, 1.0
+            ),
+            covered_fraction=assessment.covered_fraction,
+            slow_fraction=assessment.slow_fraction,
+            blind_fraction=assessment.blind_fraction,
+            background_cps=float(rates_cps[is_learned].mean()) if is_learned.any() else 0.0,
+            rain_fraction=max(float(rain), 0.0),
+            silent_slots=tuple(np.flatnonzero(self._verifier.silent).tolist()),
             quarantined_slots=tuple(
-                slot for slot in self._quarantine.list_reported_slots(time_s) if own[slot]
+                slot for slot, _ in faults if self._quarantines.is_quarantined(slot)
             ),
             hot_spot_slots=self._hot_spots[1],
+            detector_faults=tuple(faults),
+            excluded_strength_cps=None
+            if self._publisher.is_alarm
+            else self._build_condition().assessment.limit_cps,
+            cause=None if self._publisher.is_alarm else choose_verdict(self._build_condition())[2],
         )
 
-    def _get_current_s(self) -> int:
-        """Return the last second scored, with the rings brought up to date for reading."""
-        time_s = self._initial_state.time_s if self.time_s is None else self.time_s
-        self._exclusions.write()
-        self._scanner.learn(time_s)
-        return time_s
+    def _is_calibrating(self) -> bool:
+        return self._state.learned_s < CALIBRATION_S
 
-    def _run(self, last_s: int, *, is_leader: bool, is_alone: bool = False) -> list[Decision]:
+    def _count_unlearned_s(self) -> float:
+        return float(self._state.sums[1].max(axis=1, initial=0).sum())
+
+    def _run(self, last_s: int) -> list[Decision]:
         decisions: list[Decision] = []
-        stride_s = 1 if is_leader else BLOCK_S
-        while (first_s := self._find_next_s(last_s)) <= last_s:
-            due_s = min(
-                first_s if self._incidents.has_new_reports else last_s + 1,
-                self._incidents.get_due_s(),
-                self._investigator.get_due_s(),
-            )
-            if is_alone and due_s <= first_s:
-                break
-            stop_s = min(due_s - is_alone, self._quarantine.due_s)
-            if is_leader or self._is_calibrating:
-                stop_s = min(stop_s, self._assessment_due_s)
-            stop_s = min(max(stop_s, first_s + stride_s - 1), first_s + MAX_STEP_S, last_s)
-            self._intake.store(stop_s + LOOKAHEAD_S)
-            self._exclusions.write()
-            if self._is_calibrating:
-                self._scanner.learn(stop_s)
-                result = ScanResult(stop_s, None, None)
-            else:
-                result = self._scanner.scan(min(first_s + stride_s - 1, stop_s), stop_s, stride_s)
-            is_triggered = result.trigger is not None or result.drop is not None
-            if is_alone and is_triggered:
-                self.time_s = result.time_s - 1
-                break
-            self.time_s = result.time_s
-            is_changed = self._rescan_late_readings(result.time_s)
-            if is_triggered or due_s <= result.time_s:
-                self._investigate(result, 0 if is_leader else FOLLOWER_HOLD_S)
-                is_changed = True
-            self._maintain(result.time_s)
-            if is_leader and (is_changed or self._assessment_due_s <= result.time_s):
-                decisions += self._decide(result.time_s)
+        while self.time_s < last_s and (time_s := self.find_next_review_s(last_s)) <= last_s:
+            is_triggered = time_s == self._trigger_s
+            self._state.time_s = time_s
+            self._step()
+            is_fruitless = is_triggered and self._due_s > time_s + QUIET_S
+            self._quiet_s, self._screened_s = time_s + 1 + QUIET_S * is_fruitless, time_s + 1
+            self._trigger_s = NEVER_S
+            last = self._publisher.last
+            if self._is_leader and (last is None or last.time_s <= time_s):
+                decisions += self._decide()
+        self._state.time_s = max(self.time_s, last_s)
         return decisions
 
-    def _find_next_s(self, last_s: int) -> int:
-        """Return the next second to score, skipping a long interval without readings."""
-        if self.time_s is not None and (
-            last_s - self.time_s < MAX_STEP_S or self._history.head_block > self.time_s // BLOCK_S
-        ):
-            return self.time_s + 1
-        state = self._initial_state
-        floor_s = state.time_s if state.time_s <= last_s else 0
-        if self.time_s is not None:
-            state, floor_s = self._scanner.get_state(self.time_s + 1), self.time_s + 1
-        first_s = min(self._intake.find_oldest_s(floor_s), last_s)
-        if self.time_s is None or first_s - self.time_s > MAX_BACKFILL_S:
-            is_continued = state.scalars[LEARNED_S] > 0 and state.time_s <= first_s
-            start_s = max(state.time_s, first_s - MAX_BACKFILL_S) if is_continued else first_s
-            self._scanner.restart(state, start_s)
-            self._baseline.forget()
-            self._exclusions.invalidate(start_s)
-            self._exclusions.write()
-            for slot in np.flatnonzero(state.quarantine).tolist():
-                self._quarantine.add(slot, int(state.quarantine[slot]), start_s, first_s)
-        self.time_s = first_s - 1
-        return first_s
-
-    def _rescan_late_readings(self, time_s: int) -> bool:
-        if self._intake.late_span_s is None or time_s < self._rescan_due_s:
-            return False
-        (oldest_s, newest_s), self._intake.late_span_s = self._intake.late_span_s, None
-        self._rescan_due_s = time_s + RESCAN_PERIOD_S
-        self._history.rewind(oldest_s)
-        if oldest_s < time_s - 3 * BLOCK_S and not self._is_calibrating:
-            first_s = max(oldest_s, self._history.floor_s)
-            self._investigator.rescan(
-                first_s, min(newest_s + RESCAN_TAIL_S, time_s - BLOCK_S), time_s
+    def _step(self) -> None:
+        """Review the second `time_s`. At the end of a page, also verify and tidy the history."""
+        state, history, end_s = self._state, self._history, self.time_s + 1
+        is_page_end = end_s % PAGE_S == 0
+        if is_page_end:
+            excess_cps = sum(
+                (
+                    c.excess
+                    for c in state.changes.values()
+                    if c.end is None or c.end[1] > end_s - 4 * PAGE_S
+                ),
+                np.zeros(self._geometry.slot_count),
             )
-        self._scanner.learn(time_s)
-        return True
+            self._quarantines.check_counters(end_s, excess_cps)
+        history.update_bins()
+        if self._is_calibrating():
+            history.store.late_pages.clear()
+            self._incidents.take_news(None)
+            self._incidents.has_news = False
+            self._due_s = NEVER_S
+            if state.learned_s + self._count_unlearned_s() < CALIBRATION_S or not is_page_end:
+                return
+            learn_bins(state, history)
+            state.raw_first_s, self._hot_spots = end_s, None
+            self._incidents.has_news = True
+            return
+        is_first = self._fit is None
+        if is_page_end and not is_first and history.initialize_slots(2 * PAGE_S - 8):
+            self._verifier.skip_blind_cells()
+        revision = state.next_change_id
+        self._incidents.take_news(self._fit)
+        self._review_late_pages()
+        coarse = fit = history.fit(end_s, is_fine=not is_page_end)
+        fit = self._reviewer.review(fit, is_fine=not is_page_end)
+        watched = sum(
+            (
+                t.signal > 0.2 * t.signal.max()
+                for t in state.tracks
+                if t.state is TrackState.STANDING
+            ),
+            np.zeros(self._geometry.slot_count),
+        )
+        self._screen.restart(fit, self._reviewer.examined, np.minimum(watched, 1))
+        self._fit, self._due_s = fit, self._reviewer.due_s
+        if is_page_end:
+            if fit is not coarse:
+                coarse = history.fit(end_s, is_fine=False)
+            history.learn_variances(coarse)
+            self._assessment = self._verifier.assess(coarse)
+            self._quarantines.release_recovered(coarse)
+            self._verifier.advance_verified_time(coarse)
+            history.merge_bins(coarse, self._config.target_strength_cps)
+            history.store.expire(self.time_s)
+        elif is_first:
+            self._assessment = self._verifier.classify_cells(fit)._replace(
+                cause=self._assessment.cause
+            )
+        elif state.next_change_id != revision and self._verifier.has_overdue_onsets():
+            self._assessment = self._assessment._replace(
+                is_excluded=False, cause=Cause.POSSIBLE_SOURCE
+            )
+        if any(
+            track.incident is None and self.time_s < track.found_s + DOUBT_S
+            for track in state.tracks
+        ):
+            self._due_s = min(self._due_s, self.time_s + 2)
 
-    def _investigate(self, result: ScanResult, hold_s: int) -> None:
-        time_s, tracker, incidents = result.time_s, self._tracker, self._incidents
-        if incidents.has_new_reports:
-            incidents.apply_reports(time_s)
-        is_triggered = result.trigger is not None or result.drop is not None
-        for track in list(tracker.tracks):
-            if track.due_s <= time_s or (is_triggered and track.updated_s < time_s):
-                tracker.update(track, time_s)
-        if not self._is_calibrating:
-            self._investigator.investigate(result, hold_s)
-        if incidents.has_new_reports:
-            incidents.apply_reports(time_s)
-        incidents.merge_tracks()
-        self._exclusions.write()
+    def _review_late_pages(self) -> None:
+        """Test the windows that end with each late page, and with those that follow it."""
+        late_pages, pages = self._history.store.late_pages, self._history.store.pages
+        ends: set[int] = set()
+        for number in sorted(late_pages):
+            if len(ends) >= LATE_PAGES_PER_STEP:
+                break
+            late_pages.remove(number)
+            ends |= pages.keys() & range(number, number + FINE_PAGE_COUNT)
+        for number in sorted(ends):
+            if (number + 1) * PAGE_S < self.time_s - LATE_S / 2:
+                self._reviewer.review_past((number + 1) * PAGE_S)
 
-    def _maintain(self, time_s: int) -> None:
-        if self._is_calibrating:
-            history = self._history
-            self._assessment_due_s = min(self._assessment_due_s, time_s + BLOCK_S)
-            if history.get_scalars(history.learned_block)[LEARNED_S] >= CALIBRATION_S:
-                self._is_calibrating, self._hot_spots = False, None
-                history.raise_floor(history.learned_block + 1)
-        if not self._is_calibrating and self._stuck_due_s <= time_s:
-            self._stuck_due_s = time_s + assessment.MAX_PERIOD_S
-            self._quarantine.add_stuck_slots(time_s)
-        if time_s % BLOCK_S == SETTLE_S and self._assessor.is_stale(time_s):
-            self._assessment_due_s = time_s
-        if self._quarantine.due_s <= time_s:
-            self._quarantine.review(time_s)
+    def _build_condition(self) -> Condition:
+        suspect, border_track = self._reviewer.suspect, self._incidents.find_border_source()
+        suspect_cause = None if suspect is None else suspect[1]
+        if border_track is not None and border_track.incident is None:
+            suspect_cause = Cause.POSSIBLE_SOURCE
+        assessment = self._assessment
+        if suspect_cause or border_track or self._history.store.late_pages:
+            assessment = assessment._replace(limit_cps=None)
+        return Condition(
+            assessment,
+            is_calibrating=self._is_calibrating(),
+            has_lost_signal=self._incidents.has_lost_signal(),
+            suspect_cause=suspect_cause,
+            has_border_source=border_track is not None,
+            has_unscored_readings=bool(self._history.store.late_pages),
+            has_unresolved_drop=self._reviewer.has_unresolved_drop,
+        )
 
-    def _decide(self, time_s: int) -> list[Decision]:
-        publisher, investigator = self._publisher, self._investigator
-        publication = self._incidents.review(time_s)
-        is_ending = publisher.is_alarm and not publication.tracks
-        if is_ending:
-            self._assessor.forget_evidence()
-        if self._assessment_due_s <= time_s or is_ending:
-            self._assess(time_s, is_alarm=bool(publication.tracks))
-        if is_ending:
-            self._assessment_due_s = time_s + BLOCK_S
+    def _decide(self) -> list[Decision]:
+        publisher, time_s = self._publisher, self.time_s
+        publication = self._incidents.review(publisher.last.time_s if publisher.last else 0)
         if publication.tracks:
+            self._assessment = self._assessment._replace(is_excluded=False, limit_cps=None)
             if publication.reason is None and publisher.is_alarm:
                 return []
-            for track in publication.tracks:
-                if track.citation is None and track.fading_s is None:
-                    self._tracker.refit(track, time_s)
-            decisions = [publisher.publish_alarm(publication, self._assessment, time_s)]
-            if publication.reason is not None and any(s.merged_into for s in decisions[0].sources):
-                decisions += self._decide(time_s)
-            return decisions
-        border_track = self._incidents.find_border_source()
-        suspect = investigator.get_suspect()
-        if border_track is not None and border_track.incident is None:
-            suspect = border_track.estimate.point
-        condition = Condition(
-            self._assessment,
-            is_calibrating=self._is_calibrating,
-            has_lost_signal=is_ending and self._incidents.has_lost_signal(),
-            has_suspect=suspect is not None,
-            has_border_source=border_track is not None or is_ending,
-            has_neighbor_source=bool(self._tracker.tracks),
-            is_disturbed=investigator.is_disturbed(time_s),
-        )
-        decision = publisher.publish_condition(condition, suspect, time_s)
-        return [] if decision is None else [decision]
-
-    def _assess(self, time_s: int, *, is_alarm: bool) -> None:
-        period_s = BLOCK_S
-        if not self._is_calibrating:
-            self._exclusions.write()
-            self._scanner.learn(time_s)
-            result = self._assessor.assess(time_s)
-            self._baseline.review(time_s, self._assessor.classes, result.is_excluded)
-            self._assessment = (
-                result._replace(is_excluded=False) if self._baseline.is_clear_withheld else result
-            )
-            is_waiting = not (result.is_excluded or result.is_coverage_lost or is_alarm)
-            period_s = BLOCK_S if is_waiting else assessment.MAX_PERIOD_S
-        self._assessment_due_s = time_s + period_s
-
-
-def compile_kernels() -> None:
-    """Fill Numba's disk cache, by scoring a source on a small synthetic region."""
-    detectors = tuple(
-        DetectorSpec(slot, str(slot), 20.0 * (slot % 4), 20.0 * (slot // 4), 4.0, 0)
-        for slot in range(16)
-    )
-    layout, config = RegionLayout(0, (0, 0, 60, 60), detectors, (), 20.0, 1.0), DetectionConfig()
-    counts = np.random.default_rng(0).poisson(30, (140, len(detectors))).astype(np.int32)
-    counts[130:, [5, 6, 9, 10]] += 100
-    monitor = RegionMonitor(layout, config, calibrate_region(layout, config, counts[:100]))
-    monitor.add_counts(100, counts[100:])
-    monitor.add_readings(*np.array([[0], [100], [30]]))
-    monitor.advance(len(counts) - 1)
-    baseline.compile_kernels(Scanner(Geometry(layout, config), 5.0, is_dense=False))
+            decision = publisher.publish_alarm(publication, self._assessment, time_s)
+            is_merged = any(source.merged_into for source in decision.sources)
+            if any(track.state is TrackState.ENDED for track in publication.tracks):
+                self._due_s = time_s + 1
+            return [decision, *self._decide()] if is_merged else [decision]
+        suspect, border_track = self._reviewer.suspect, self._incidents.find_border_source()
+        point = suspect[0] if suspect else border_track.estimate.point if border_track else None
+        optional = publisher.publish_condition(self._build_condition(), point, time_s)
+        return [] if optional is None else [optional]

@@ -9,10 +9,9 @@ import math
 import numpy as np
 
 from gammamesh.engine.arrays import Floats, Point
-from gammamesh.engine.fit import Estimate
+from gammamesh.engine.fit import Estimate, Measurement
 from gammamesh.engine.geometry import Geometry
-from gammamesh.engine.motion import MAX_SPEED_M_S
-from gammamesh.engine.scanner import Measurement
+from gammamesh.engine.parameters import PARAMETERS
 
 PARTICLE_COUNT = 800
 MIN_EFFECTIVE_COUNT = 30
@@ -27,8 +26,6 @@ STRENGTH_JUMP_PROBABILITY, STRENGTH_JUMP_SD, STRENGTH_WALK_SD = 0.01, 0.4, 0.01
 STRENGTH_REVERSION = 0.05
 POSITION_WALK, VELOCITY_WALK = 0.015, 0.06
 """Standard deviations per second, in detector spacings and as a fraction of the speed."""
-
-SCATTER = 0.25
 
 
 class MotionFilter:
@@ -104,7 +101,7 @@ class MotionFilter:
 
     def _draw_velocities(self, count: int) -> np.ndarray[tuple[int], np.dtype[np.complex128]]:
         magnitudes, bearings, stops = self._generator.random((3, count))
-        speeds_m_s = MAX_SPEED_M_S * magnitudes**2 * (stops > 0.25)
+        speeds_m_s = PARAMETERS.max_speed_m_s * magnitudes**2 * (stops > 0.25)
         return np.asarray(speeds_m_s * np.exp(2j * np.pi * bearings))
 
     def _predict(self) -> None:
@@ -135,7 +132,9 @@ class MotionFilter:
         floor = background + 0.375
         observed = np.sqrt(np.maximum(floor + excess, 0))
         null_variances = variance / (4 * floor)
-        variances = null_variances + (SCATTER * models) ** 2 / (4 * (floor + models))
+        variances = null_variances + (PARAMETERS.source_scatter_sd * models) ** 2 / (
+            4 * (floor + models)
+        )
         squares = (observed - np.sqrt(floor + models)) ** 2 / variances + np.log(variances)
         null_squares = (observed - np.sqrt(floor)) ** 2 / null_variances + np.log(null_variances)
         log_ratios: Floats = 0.5 * (null_squares.sum() - squares.sum(axis=1))

@@ -8,10 +8,12 @@ import msgspec
 import numpy as np
 
 from gammamesh.engine.arrays import Counts, Indexes, Singles
+from gammamesh.engine.field import FieldModel
 from gammamesh.engine.geometry import Geometry
-from gammamesh.engine.monitor import RegionMonitor, calibrate_region
-from gammamesh.engine.scanner import Learner
-from gammamesh.engine.state import decode_state
+from gammamesh.engine.history import History
+from gammamesh.engine.monitor import RegionMonitor, calibrate_region, load_state
+from gammamesh.engine.readings import sum_rows
+from gammamesh.engine.smoother import FIELD, predict_rates
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.decision import Decision
 from gammamesh.model.site import RegionLayout
@@ -20,6 +22,7 @@ Mapper = Callable[[Callable[[Any], Any], Iterable[Any]], Iterable[Any]]
 """`map`, or a thread pool's: the kernels release the interpreter lock."""
 
 CHUNK_S = 512
+TRACE_BLOCK_S = 8
 
 
 def _list_columns(layout: RegionLayout) -> Indexes:
@@ -44,8 +47,7 @@ def calibrate_regions(
 class OfflineNetwork:
     """Any set of regions, with each one's incidents passed to its neighbors without delay.
 
-    Regions run ahead independently while nothing happens in them. Seconds in which something does
-    are scored in time order across regions, so the result does not depend on `mapper`.
+    Reviews run in time order across regions.
     """
 
     def __init__(
@@ -53,7 +55,6 @@ class OfflineNetwork:
         layouts: Sequence[RegionLayout],
         config: DetectionConfig,
         states: Sequence[bytes | None],
-        mapper: Mapper = map,
     ) -> None:
         self._layouts = {layout.region: layout for layout in layouts}
         self._columns = {layout.region: _list_columns(layout) for layout in layouts}
@@ -62,7 +63,6 @@ class OfflineNetwork:
         }
         self._reading_totals = dict.fromkeys(self._layouts, 0)
         self._start_s: int | None = None
-        self._mapper = mapper
         self.monitors = {
             layout.region: RegionMonitor(layout, config, state)
             for layout, state in zip(layouts, states, strict=True)
@@ -81,27 +81,15 @@ class OfflineNetwork:
         last_s = first_s + len(counts) - 1
         running_totals: dict[int, Indexes] = {}
 
-        def start_region(region: int) -> list[Decision]:
+        for region, monitor in self.monitors.items():
             region_counts = counts.take(self._columns[region], axis=1)
             own_counts = np.count_nonzero((region_counts >= 0)[:, self._own_slots[region]], axis=1)
             running_totals[region] = self._reading_totals[region] + own_counts.cumsum()
             self._reading_totals[region] = int(running_totals[region][-1])
-            self.monitors[region].add_counts(first_s, region_counts)
-            return self.monitors[region].advance_alone(last_s)
-
-        decisions = [d for batch in self._mapper(start_region, self.monitors) for d in batch]
-        queue = [(self._get_next_s(region), region) for region in self.monitors]
-        heapq.heapify(queue)
-        while queue[0][0] <= last_s:
-            time_s, region = queue[0]
-            for decision in self.monitors[region].advance(time_s):
-                decisions.append(decision)
-                for neighbor in self._layouts[region].neighbors:
-                    if neighbor in self.monitors:
-                        self.monitors[neighbor].observe_neighbor(region, decision.sources)
-            decisions += self.monitors[region].advance_alone(last_s)
-            heapq.heapreplace(queue, (self._get_next_s(region), region))
-        decisions.sort(key=lambda decision: decision.time_s)
+            monitor.add_counts(first_s, region_counts)
+            if monitor.time_s < first_s - 1:
+                monitor.follow(first_s - 1)
+        decisions = self._advance(last_s)
         assert self._start_s is not None
         return [
             msgspec.structs.replace(
@@ -112,10 +100,30 @@ class OfflineNetwork:
             for decision in decisions
         ]
 
-    def _get_next_s(self, region: int) -> int:
-        time_s = self.monitors[region].time_s
-        assert time_s is not None
-        return time_s + 1
+    def _advance(self, last_s: int) -> list[Decision]:
+        decisions: list[Decision] = []
+        due_s = {
+            region: monitor.find_next_review_s(last_s) for region, monitor in self.monitors.items()
+        }
+
+        queue = [(time_s, region) for region, time_s in due_s.items()]
+        heapq.heapify(queue)
+        while queue[0][0] <= last_s:
+            time_s, region = heapq.heappop(queue)
+            if time_s != due_s[region]:
+                continue
+            for decision in self.monitors[region].advance(time_s):
+                decisions.append(decision)
+                for neighbor in self.monitors.keys() & self._layouts[region].neighbors:
+                    monitor = self.monitors[neighbor]
+                    if monitor.observe_neighbor(region, decision.sources, time_s - 1):
+                        due_s[neighbor] = monitor.find_next_review_s(last_s)
+                        heapq.heappush(queue, (due_s[neighbor], neighbor))
+            due_s[region] = self.monitors[region].find_next_review_s(last_s)
+            heapq.heappush(queue, (due_s[region], region))
+        for monitor in self.monitors.values():
+            monitor.advance(last_s)
+        return decisions
 
 
 def trace_background(
@@ -123,13 +131,19 @@ def trace_background(
 ) -> tuple[Singles, Singles]:
     """Return the background model's prediction of `counts` [seconds, slots], and its variance.
 
-    Each second is predicted from earlier ones. No source is subtracted.
+    Each block of TRACE_BLOCK_S is predicted from earlier ones. No source is subtracted.
     """
-    learner = Learner(Geometry(layout, config))
-    learner.restart(decode_state(state, len(layout.detectors)), first_s)
-    expected_cps, variances = np.empty((2, *counts.shape), np.float32)
-    for row in range(len(counts)):
-        if row % 256 == 0:
-            learner.history.store_rows(first_s + row, np.array(counts[row : row + 256], np.int32))
-        expected_cps[row], variances[row] = learner.predict_second(first_s + row)
+    geometry, learned = Geometry(layout, config), load_state(layout, state)
+    history = History(learned, FieldModel(geometry), geometry.active)
+    rows = np.append(np.arange(0, len(counts), TRACE_BLOCK_S), len(counts))
+    learned.edges_s = first_s + rows
+    learned.sums = sum_rows(np.ascontiguousarray(counts, np.int32), rows)
+    fit = history.fit_bins()
+    predictions = [
+        predict_rates(before, weather, before[FIELD], fit.repeat_sd)[:2]
+        for before, weather in zip(fit.states[:-1], fit.weathers[:-1], strict=True)
+    ]
+    expected_cps, variances = np.repeat(
+        np.array(predictions, np.float32), np.diff(rows), axis=0
+    ).swapaxes(0, 1)
     return expected_cps, variances

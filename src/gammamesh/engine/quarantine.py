@@ -1,119 +1,166 @@
-"""Sets aside detectors that disagree with their neighbors, until they read normally again."""
-
-from dataclasses import dataclass
+"""Finds counters that misreport, and keeps faulty detectors' readings out until they recover."""
 
 import numpy as np
 
-from gammamesh.engine.arrays import Flags, Singles
-from gammamesh.engine.exclusions import OPEN_END_S, Exclusion, Exclusions
-from gammamesh.engine.history import BLOCK_S, LEVEL, OFFSET, RESPONSE
-from gammamesh.engine.scanner import Learner
+from gammamesh.engine import smoother
+from gammamesh.engine.arrays import NEVER_S, Counts, Floats, compile_kernel
+from gammamesh.engine.geometry import Geometry
+from gammamesh.engine.history import MIN_LEVEL_CPS, Fit, History
+from gammamesh.engine.readings import PAGE_S, SPIKE_SQUARES, drop_spikes, sum_rows
+from gammamesh.engine.state import EngineState, Quarantine
+from gammamesh.model.status import DetectorFault
 
-HIGH, LOW = 1, -1
-HIGH_HOLD_S, LOW_HOLD_S = 240, 16
-"""How long a detector must read normally. The first grows fourfold with each repeat."""
+# Rows of the statistics of pairs of consecutive readings.
+_PAIRS, _TOTAL, _RATIOS, _WILD, _RISES, _REPEATS, _SPIKES, _ROW_COUNT = range(8)
+MEMORY = 0.6
+MIN_PAIR_COUNT = 45
+HOLD_S, MAX_HOLD_S = 128, 86_400
+"""A detector returns after reading normally for HOLD_S, times four for each repeated failure."""
 
-MAX_HOLD_S = 86_400
-MAX_REVIEW_WINDOW_S = 600
-RELEASE_SIGMAS = 2.5
-REPORT_LOW_AFTER_S = 300
-"""A low detector is usually behind a vehicle, so it becomes an inspection item only after this."""
-
-STUCK_S = 20
-MIN_LIVE_CPS = 0.1
-"""A lower background means a dead detector, whose zeros would exclude every source near it."""
-
-
-def _find_dead_slots(levels_cps: Singles) -> Flags:
-    """A level of 0 has not been learned yet."""
-    return (levels_cps > 0) & (levels_cps < MIN_LIVE_CPS)
-
-
-@dataclass(slots=True)
-class _Entry:
-    direction: int
-    first_s: int
-    abnormal_s: int
-    hold_s: int
-    exclusion: Exclusion
+NOMINAL_CPS = 30.0
+SPIKE_REPORT_S = 3600
+_COUNTER_FAULTS = {
+    DetectorFault.STUCK,
+    DetectorFault.NOISY,
+    DetectorFault.RUNNING_TOTAL,
+    DetectorFault.COUNTS_PER_MINUTE,
+}
 
 
-class Quarantine:
-    """`mask` marks the quarantined slots. `due_s` is the second of the next review."""
+@compile_kernel
+def _add_pairs(counts: Counts, kept: Counts, statistics: Floats) -> None:
+    """(a - b)^2 / (a + b) of two Poisson counts has the mean 1, whatever their rate."""
+    sums = np.zeros((_ROW_COUNT, counts.shape[1]), np.float32)
+    for row in range(len(kept)):
+        for slot in range(counts.shape[1]):
+            before, value = np.float32(counts[row, slot]), np.float32(counts[row + 1, slot])
+            is_pair = np.float32((before >= 0) & (value >= 0))
+            square = (value - before) * (value - before)
+            ratio = square / max(value + before, np.float32(1))
+            sums[_PAIRS, slot] += is_pair
+            sums[_TOTAL, slot] += is_pair * value
+            sums[_RATIOS, slot] += is_pair * min(ratio, np.float32(9))
+            sums[_WILD, slot] += is_pair * np.float32(ratio > 9)
+            sums[_RISES, slot] += is_pair * np.float32(value > before)
+            sums[_REPEATS, slot] += is_pair * np.float32(value == before)
+            is_far = (kept[row, slot] < 0) & (ratio > 2 * SPIKE_SQUARES) & (row < len(kept) - 1)
+            sums[_SPIKES, slot] += is_pair * np.float32(is_far)
+    for row in range(_ROW_COUNT):
+        for slot in range(counts.shape[1]):
+            memory = 0.0 if row == _SPIKES else MEMORY if sums[_PAIRS, slot] > 0 else 1.0
+            statistics[row, slot] = memory * statistics[row, slot] + sums[row, slot]
 
-    def __init__(self, learner: Learner, exclusions: Exclusions) -> None:
-        self._learner = learner
-        self._exclusions = exclusions
-        self._entries: dict[int, _Entry] = {}
-        self._repeat_counts: dict[int, int] = {}
-        self.mask: Flags = np.zeros(learner.geometry.slot_count, np.bool_)
-        self.due_s = OPEN_END_S
 
-    def add(self, slot: int, direction: int, first_s: int, time_s: int) -> None:
-        """Quarantine `slot` from `first_s`, for reading too HIGH or too LOW."""
-        if slot in self._entries:
-            return
-        hold_s = LOW_HOLD_S
-        if direction == HIGH:
-            repeat_count = self._repeat_counts[slot] = self._repeat_counts.get(slot, -1) + 1
-            hold_s = min(HIGH_HOLD_S * 4 ** min(repeat_count, 8), MAX_HOLD_S)
-        exclusion = Exclusion(first_s, mask=np.arange(len(self.mask)) == slot)
-        self._entries[slot] = _Entry(direction, time_s, time_s, hold_s, exclusion)
-        self._exclusions.add(exclusion)
-        self.mask[slot] = True
-        self.due_s = min(self.due_s, time_s + LOW_HOLD_S)
+class Quarantines:
+    def __init__(self, geometry: Geometry, state: EngineState, history: History) -> None:
+        self._geometry = geometry
+        self._state = state
+        self._history = history
+        self._statistics = np.zeros((_ROW_COUNT, geometry.slot_count))
+        self._spike_times_s = np.full(geometry.slot_count, -NEVER_S)
+        self.counter_faults: dict[int, DetectorFault] = {}
+        self._recoveries: dict[int, Floats] = {}
 
-    def add_stuck_slots(self, time_s: int) -> None:
-        """Quarantine detectors that repeat one count, which a Poisson count of 2 cps never does."""
-        for slot in np.flatnonzero(self._find_stuck(time_s)).tolist():
-            self.add(slot, LOW, time_s - STUCK_S - 32, time_s)
+    def add(self, slot: int, fault: DetectorFault, first_s: int, step_cps: float = 0.0) -> None:
+        """Stop using the readings of `slot` from `first_s` on."""
+        quarantine = self._state.quarantines.get(slot)
+        if quarantine is None or quarantine.end_s < first_s - MAX_HOLD_S:
+            quarantine = Quarantine(fault=fault, first_s=first_s, end_s=first_s, count=0)
+        quarantine.count += quarantine.end_s != NEVER_S
+        is_continued = quarantine.end_s >= first_s - 4 * PAGE_S
+        quarantine.first_s = min(quarantine.first_s, first_s) if is_continued else first_s
+        quarantine.fault, quarantine.end_s, quarantine.step_cps = fault, NEVER_S, float(step_cps)
+        self._state.quarantines[slot] = quarantine
+        self._recoveries.pop(slot, None)
+        self._history.discard_readings(slot, first_s)
 
-    def review(self, time_s: int) -> None:
-        """Release the detectors that have read normally for their hold time."""
-        is_stuck = self._find_stuck(time_s)
-        offsets = self._learner.history.get_block(time_s // BLOCK_S)[OFFSET]
-        period_s = 128
-        for slot, entry in list(self._entries.items()):
-            age_s = time_s - entry.first_s
-            length_s = min(max(entry.hold_s, age_s // 4), MAX_REVIEW_WINDOW_S, max(age_s, 1))
-            window = self._learner.measure_window(time_s + 1 - length_s, time_s, is_net=False)
-            excess = window.excess[slot] - offsets[slot]
-            sigmas = excess / np.sqrt(window.variance[slot] + (0.3 * offsets[slot]) ** 2)
-            is_abnormal = entry.direction * sigmas > RELEASE_SIGMAS or abs(sigmas) > 4
-            if is_abnormal or is_stuck[slot] or window.reading_count[slot] == 0:
-                entry.abnormal_s = time_s - length_s // 2
-            elif age_s >= entry.hold_s and time_s - entry.abnormal_s >= entry.hold_s:
-                self._exclusions.end(entry.exclusion, time_s - length_s // 2)
-                self.mask[slot] = False
-                del self._entries[slot]
-                continue
-            period_s = min(period_s, max(entry.hold_s // 4, age_s // 4, LOW_HOLD_S))
-        self.due_s = time_s + period_s if self._entries else OPEN_END_S
+    def is_quarantined(self, slot: int) -> bool:
+        return slot in self._state.quarantines and self._state.quarantines[slot].end_s == NEVER_S
 
-    def list_reported_slots(self, time_s: int) -> tuple[int, ...]:
-        return tuple(
-            slot
-            for slot, entry in sorted(self._entries.items())
-            if entry.direction == HIGH or time_s - entry.first_s >= REPORT_LOW_AFTER_S
-        )
+    def list_faults(self) -> dict[int, DetectorFault]:
+        spiking = np.flatnonzero(self._spike_times_s > self._state.time_s - SPIKE_REPORT_S).tolist()
+        faults = dict.fromkeys(spiking, DetectorFault.CORRUPT_READINGS) | self.counter_faults
+        return faults | {
+            s: q.fault for s, q in self._state.quarantines.items() if q.end_s == NEVER_S
+        }
 
-    def export_directions(self) -> np.ndarray[tuple[int], np.dtype[np.int8]]:
-        directions = np.zeros(len(self.mask), np.int8)
-        for slot, entry in self._entries.items():
-            directions[slot] = entry.direction
-        return directions
-
-    def _find_stuck(self, time_s: int) -> Flags:
-        history = self._learner.history
-        rows = history.get_block(history.learned_block)
-        if time_s - STUCK_S < history.floor_s:
-            return _find_dead_slots(rows[LEVEL])
-        counts = history.get_counts(time_s + 1 - STUCK_S, time_s)
-        is_stuck: Flags = (counts == counts[0]).all(axis=0) & (counts[0] >= 0)
-        if is_stuck.any():
-            is_zero_implausible = (rows[[LEVEL, RESPONSE]].max(axis=0) > 2) | _find_dead_slots(
-                rows[LEVEL]
+    def check_counters(self, end_s: int, excess_cps: Floats) -> None:
+        """Examine the page that ends at `end_s`. Sources may add up to `excess_cps` in it."""
+        state, statistics = self._state, self._statistics
+        counts = self._history.store.read(end_s - PAGE_S, end_s, end_s)
+        _add_pairs(counts, drop_spikes(counts), statistics)
+        levels_cps = state.prior[smoother.REFERENCE]
+        is_quiet = excess_cps <= levels_cps / 2
+        self._spike_times_s[(statistics[_SPIKES] > 0) & is_quiet] = end_s
+        pair_counts = statistics[_PAIRS] + 1e-9
+        means_cps, ratios, wild, rises, repeats = statistics[_TOTAL:_SPIKES] / pair_counts
+        is_measured = (pair_counts > MIN_PAIR_COUNT) & self._geometry.active & is_quiet
+        has_counts = np.maximum(means_cps, levels_cps) * pair_counts > 60
+        is_abnormal = is_measured & ((wild > 0.25) | (rises > 0.9) | ((ratios < 0.2) & has_counts))
+        is_normal = is_measured & ~is_abnormal & (means_cps > 5)
+        if is_normal.any():  # the cap at 9 lowers the mean of a ratio by 0.5%
+            dispersion = max(ratios[is_normal].mean() - 0.01, 1.0)
+            weight = is_normal.sum() * PAGE_S
+            state.dispersion += (dispersion - state.dispersion) * weight / (weight + 1e5)
+        is_abnormal |= is_measured & (levels_cps == 0) & (means_cps < MIN_LEVEL_CPS)
+        self.counter_faults = {}
+        for slot in np.flatnonzero(is_abnormal).tolist():
+            expected_cps = NOMINAL_CPS * self._geometry.efficiency[slot]
+            is_sixtyfold = (
+                20 < means_cps[slot] / min(levels_cps[slot] or np.inf, expected_cps) < 200
             )
-            # A strong source may pin a healthy detector at its highest count.
-            is_stuck &= (is_zero_implausible | (counts[0] > 0)) & (rows[OFFSET] < 10 * rows[LEVEL])
-        return is_stuck
+            if repeats[slot] > 0.97:
+                fault = DetectorFault.STUCK
+            elif rises[slot] + repeats[slot] > 0.97 and means_cps[slot] > 100:
+                fault = DetectorFault.RUNNING_TOTAL
+            elif is_sixtyfold or (wild[slot] > 0.25 and self._are_multiples(counts[:, slot])):
+                fault = DetectorFault.COUNTS_PER_MINUTE
+            else:
+                fault = DetectorFault.NOISY if wild[slot] > 0.25 else DetectorFault.MOVING_AVERAGE
+            self.counter_faults[slot] = fault
+            if fault in _COUNTER_FAULTS:
+                self.add(slot, fault, end_s - 4 * PAGE_S)
+                if state.learned_s < 4 * PAGE_S:
+                    state.prior[smoother.REFERENCE, slot] = 0
+
+    def release_recovered(self, fit: Fit) -> None:
+        """Compare the page at the end of `fit` with each quarantined slot's remembered rate."""
+        slots = [slot for slot, q in self._state.quarantines.items() if q.end_s == NEVER_S]
+        if not slots:
+            return
+        counts = self._history.store.read(fit.end_s - PAGE_S, fit.end_s, fit.end_s)
+        totals, exposures = sum_rows(drop_spikes(counts), np.array([0, PAGE_S]))[:, 0]
+        rates_cps, variances = fit.predict_rates()[:2]
+        for slot in slots:
+            recovery = self._recoveries.setdefault(slot, np.zeros(2))
+            page = np.array([totals[slot] - exposures[slot] * rates_cps[slot], exposures[slot]])
+            recovery += page
+            is_learned = fit.states[-1, smoother.REFERENCE, slot] > 0
+            for excess, exposure in (page, recovery) if is_learned else ():
+                variance = (
+                    fit.dispersion * rates_cps[slot] * exposure + variances[slot] * exposure**2
+                )
+                if excess**2 > 9 * variance:
+                    recovery[:] = 0
+            quarantine = self._state.quarantines[slot]
+            excess_cps = sum(c.excess[slot] for c in self._state.changes.values() if c.end is None)
+            is_overloaded = (
+                quarantine.fault is DetectorFault.OVERLOADED and excess_cps > rates_cps[slot] / 2
+            )
+            if is_overloaded or self.counter_faults.get(slot) in _COUNTER_FAULTS:
+                recovery[:] = 0
+            is_bursting = quarantine.fault is DetectorFault.BURSTING
+            is_still_high = (
+                quarantine.step_cps > 0 and recovery[0] > quarantine.step_cps / 3 * recovery[1]
+            )
+            if is_still_high and recovery[1] < MAX_HOLD_S:
+                continue
+            if recovery[1] >= min(
+                HOLD_S * 4.0 ** min(quarantine.count - 1 + is_bursting, 9), MAX_HOLD_S
+            ):
+                quarantine.end_s = fit.end_s
+                del self._recoveries[slot]
+
+    @staticmethod
+    def _are_multiples(counts: Counts) -> bool:
+        return bool(np.gcd.reduce(counts[counts > 0], initial=0) == 60)

@@ -1,113 +1,125 @@
-"""The learned background in stored form."""
+"""Everything that a region's engine has learned and accepted. The rest of it is a cache."""
 
-import struct
-import zlib
-from typing import NamedTuple
+from enum import StrEnum
 
 import numpy as np
+from msgspec import Struct, field
 
-from gammamesh.engine.arrays import Singles
-from gammamesh.engine.background import DRIFT_VARIANCE_PER_S, ERROR_VARIANCE
-from gammamesh.engine.history import (
-    ACTIVITY,
-    DISPERSION,
-    LEVEL,
-    P_EE,
-    P_LL,
-    P_LR,
-    P_RR,
-    RESPONSE,
-    ROW_COUNT,
-    SCALAR_COUNT,
-    SLOPE,
-)
-from gammamesh.model.errors import ProtocolError
-
-FORMAT_VERSION = 1
-MAX_AGE_S = 86_400
-"""A level's uncertainty stops growing at this age, because real drift is bounded."""
-
-_HEADER = struct.Struct(f"<BqH{SCALAR_COUNT}f")
-_CHECKSUM = struct.Struct("<I")
-_SLOT = np.dtype([("level", "<f4"), ("ratios", "<f2", 5), ("quarantine", "i1")])
+from gammamesh.engine.arrays import Counts, Floats, Indexes, Singles
+from gammamesh.engine.changes import Change
+from gammamesh.engine.evidence import CitedReadings
+from gammamesh.engine.fit import Estimate
+from gammamesh.engine.smoother import P_DD, ROW_COUNT, WEATHER_COUNT
+from gammamesh.model.decision import Acceptance, Cause, Source
+from gammamesh.model.status import DetectorFault
 
 
-class BackgroundState(NamedTuple):
-    """The filter's `rows` (of a block) and `scalars` just before `time_s`.
+class TrackState(StrEnum):
+    STANDING = "standing"
+    MOVING = "moving"
+    ENDED = "ended"
 
-    `quarantine` is +1 for a slot that is quarantined for reading high, and -1 for low.
+
+class Track(Struct, eq=False, kw_only=True):
+    """One source. `change_id` is its change while it stands, and `signal` [slots] its excess.
+
+    The counts support it from `first_s` through `last_s`. It was found at `found_s`, and last grew
+    or moved at `changed_s`. `published` is its record in the region's newest decision, and
+    `reported` that in a neighbor's. `is_withdrawn`: the log or a neighbor has ended its incident.
+    `is_doubtful`: it may be the fringe of a larger source whose own readings are late.
     """
 
+    state: TrackState
+    estimate: Estimate
+    signal: Floats
+    first_s: int
+    last_s: int
+    found_s: int
+    changed_s: int
+    change_id: int = -1
+    incident: str | None = None
+    merged_into: str | None = None
+    published: Source | None = None
+    reported: Source | None = None
+    was_published: bool = False
+    is_withdrawn: bool = False
+    is_doubtful: bool = False
+    citation: CitedReadings | None = None
+
+
+class Quarantine(Struct, kw_only=True):
+    """A slot's readings from `first_s` up to `end_s` are not used.
+
+    It has failed `count` times, the last time by stepping `step_cps`, if by a step.
+    """
+
+    fault: DetectorFault
+    first_s: int
+    end_s: int
+    count: int = 1
+    step_cps: float = 0.0
+
+
+class OpenCell(Struct, array_like=True):
+    """A cell whose onset at `onset_s` left the history unverified.
+
+    With a `change_id`, that change hides the cell, and its end is the next chance to verify it.
+    """
+
+    x_m: float
+    y_m: float
+    onset_s: int
+    limit_cps: float
+    cause: Cause
+    change_id: int
+
+
+class EngineState(Struct, kw_only=True):
+    """`prior` and `weather` are the smoother's state at the verified time, `edges_s[0]`.
+
+    `sums` [2, bins, slots] holds the counts and exposures between `edges_s`, and `limits`
+    [bins, cells] the lowest strength that is excluded for an onset in each bin. `moments` are the
+    smoother's, summed over the verified past. Raw counts are known from `raw_first_s` on.
+    """
+
+    prior: Floats
+    weather: Floats
+    edges_s: Indexes
+    sums: Floats
+    limits: Singles
+    moments: Floats
     time_s: int
-    rows: Singles
-    scalars: Singles
-    quarantine: np.ndarray[tuple[int], np.dtype[np.int8]]
+    raw_first_s: int
+    learned_s: float = 0.0
+    dispersion: float = 1.0
+    has_verified: bool = False
+    bounds_m: tuple[float, ...] = ()
+    next_change_id: int = 0
+    changes: dict[int, Change] = field(default_factory=dict)
+    tracks: list[Track] = field(default_factory=list)
+    quarantines: dict[int, Quarantine] = field(default_factory=dict)
+    open_cells: list[OpenCell] = field(default_factory=list)
+    acceptances: dict[int, Acceptance] = field(default_factory=dict)
+    pages: dict[int, Counts] = field(default_factory=dict)
+    late_pages: list[int] = field(default_factory=list)
+
+    def add_change(self, change: Change) -> int:
+        self.changes[self.next_change_id] = change
+        self.next_change_id += 1
+        return self.next_change_id - 1
 
 
-def build_empty_state(slot_count: int, time_s: int = 0) -> BackgroundState:
-    rows, scalars = (
-        np.zeros((ROW_COUNT, slot_count), np.float32),
-        np.zeros(SCALAR_COUNT, np.float32),
+def build_empty_state(slot_count: int, time_s: int = 0) -> EngineState:
+    """Return the state of a region that has scored nothing before `time_s`."""
+    prior = np.zeros((ROW_COUNT, slot_count))
+    prior[P_DD] = 1
+    return EngineState(
+        prior=prior,
+        weather=np.zeros(WEATHER_COUNT),
+        edges_s=np.array([time_s]),
+        sums=np.zeros((2, 0, slot_count)),
+        limits=np.zeros((0, 0), np.float32),
+        moments=np.zeros((2, 2)),
+        time_s=time_s - 1,
+        raw_first_s=time_s,
     )
-    rows[P_EE] = ERROR_VARIANCE
-    scalars[DISPERSION] = 1
-    return BackgroundState(time_s, rows, scalars, np.zeros(slot_count, np.int8))
-
-
-def age_state(state: BackgroundState, time_s: int) -> BackgroundState:
-    """Return `state` at `time_s`, with the uncertainty that a gap in the readings adds."""
-    gap_s = min(abs(time_s - state.time_s), MAX_AGE_S)
-    rows, scalars = state.rows.copy(), state.scalars.copy()
-    rows[P_LL] += DRIFT_VARIANCE_PER_S * gap_s * rows[LEVEL] ** 2
-    if gap_s > 60:
-        rows[SLOPE] = 0
-        scalars[ACTIVITY] = max(scalars[ACTIVITY], min(gap_s / 300, 1))
-    return BackgroundState(time_s, rows, scalars, state.quarantine)
-
-
-def select_slots(state: BackgroundState, old_slots: list[int]) -> BackgroundState:
-    """Return the state whose slot i is slot `old_slots[i]` of `state`, or unlearned for -1."""
-    empty = build_empty_state(1)
-    return state._replace(
-        rows=np.append(state.rows, empty.rows, axis=1)[:, old_slots],
-        quarantine=np.append(state.quarantine, empty.quarantine)[old_slots],
-    )
-
-
-def encode_state(state: BackgroundState) -> bytes:
-    """Return 15 bytes a slot. Values other than the level are stored relative to it."""
-    rows = state.rows
-    scale = np.maximum(rows[LEVEL], 1e-3)
-    level_sd, response_sd = np.sqrt(np.maximum(rows[[P_LL, P_RR]], 1e-12))
-    correlation = np.clip(rows[P_LR] / (level_sd * response_sd), -0.999, 0.999)
-    ratios = [
-        rows[RESPONSE] / scale,
-        level_sd / scale,
-        response_sd / scale,
-        correlation,
-        rows[SLOPE],
-    ]
-    slots = np.empty(len(scale), _SLOT)
-    slots["level"], slots["quarantine"] = rows[LEVEL], state.quarantine
-    slots["ratios"] = np.clip(ratios, -60_000, 60_000).T
-    body = _HEADER.pack(FORMAT_VERSION, state.time_s, len(scale), *state.scalars) + slots.tobytes()
-    return body + _CHECKSUM.pack(zlib.crc32(body))
-
-
-def decode_state(data: bytes, slot_count: int) -> BackgroundState:
-    """Slots that `data` lacks, because a later plan revision added them, are unlearned."""
-    body, checksum = data[: -_CHECKSUM.size], data[-_CHECKSUM.size :]
-    if len(body) < _HEADER.size or checksum != _CHECKSUM.pack(zlib.crc32(body)):
-        raise ProtocolError(f"engine state of {len(data)} bytes fails its checksum")
-    version, time_s, stored_count, *scalars = _HEADER.unpack_from(body)
-    if version != FORMAT_VERSION or len(body) != _HEADER.size + stored_count * _SLOT.itemsize:
-        raise ProtocolError(f"engine state has format version {version}, not {FORMAT_VERSION}")
-    slots = np.frombuffer(body, _SLOT, offset=_HEADER.size)[:slot_count]
-    state = build_empty_state(slot_count, time_s)
-    response, level_sd, response_sd, correlation, slope = slots["ratios"].T.astype(np.float32)
-    level, rows = slots["level"], state.rows[:, : len(slots)]
-    rows[LEVEL], rows[RESPONSE], rows[SLOPE] = level, response * level, slope
-    rows[P_LL], rows[P_RR] = (level_sd * level) ** 2, (response_sd * level) ** 2
-    rows[P_LR] = correlation * level_sd * response_sd * level**2
-    state.scalars[:], state.quarantine[: len(slots)] = scalars, slots["quarantine"]
-    return state

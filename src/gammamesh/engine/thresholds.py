@@ -11,16 +11,15 @@ from gammamesh.model.site import RegionLayout
 WEEK_S = 604_800
 WEEKS_PER_YEAR = 52.18
 NOISE_SHARE, FAULT_SHARE = 0.4, 0.5
-"""Of the budget. The rest is for weather and for rescans of late readings."""
+"""Of the budget. The rest is for weather and for late readings."""
 
 OVERSHOOT_NATS = 1.0
-"""How much rarer than the bound alarms on noise are (`gammamesh evaluate lowered`).
-It applies only in dry weather."""
+"""How much rarer than their bounds false alarms are (`gammamesh evaluate lowered faults`).
+For noise it applies only in dry weather."""
 
-MIN_CORROBORATION_NATS = 4.4
+MIN_CORROBORATION_NATS = 3.4
 SUSPICIONS_PER_HOUR = 0.7
-RESCAN_PENALTY_NATS = 2.3
-RAIN_RELIEF_NATS = 1.3
+RAIN_RELIEF_NATS = 2.5
 _BOUNDARY_AGES_S = (8, 70, 100, 250)
 _BOUNDARY_OFFSETS = (0.7, -1.0, -1.0, 2.0)
 
@@ -33,20 +32,16 @@ class Thresholds(NamedTuple):
     suspicion: float
     trigger_sigmas: float
 
-    def get_alarm(self, activity: float) -> float:
-        return self.alarm + OVERSHOOT_NATS * min(20 * activity, 1.0)
+    def get_alarm(self, *, is_wet: bool) -> float:
+        return self.alarm + OVERSHOOT_NATS * is_wet
 
-    def get_corroboration(self, age_s: int, excess_ratio: float, activity: float) -> float:
-        """Return the corroboration that a suspect needs `age_s` after its onset.
+    def get_corroboration(self, age_s: int) -> float:
+        """Return by how much a source must beat its competitors `age_s` after its onset.
 
-        A fault's corroboration drifts down, so most of the budget goes in the first seconds. Less
-        of it is spent there, on suspects too old to meet the deadline, and on those far above
-        the target (`excess_ratio`), which need little time. It is spent near the deadline instead,
-        and while rain rises (`activity`), which is rare and leaves the least evidence.
+        Under a fault that margin drifts down, so a constant threshold would spend most of the
+        budget in the first seconds. This one spends it near the deadline instead.
         """
-        offset = float(np.interp(age_s, _BOUNDARY_AGES_S, _BOUNDARY_OFFSETS))
-        offset += 1.5 * math.log(min(max(excess_ratio / 40, 1), 10)) - RAIN_RELIEF_NATS * activity
-        return max(self.corroboration + offset, 0.5 * self.corroboration)
+        return self.corroboration + float(np.interp(age_s, _BOUNDARY_AGES_S, _BOUNDARY_OFFSETS))
 
 
 def compute_thresholds(layout: RegionLayout, config: DetectionConfig) -> Thresholds:
@@ -58,14 +53,14 @@ def compute_thresholds(layout: RegionLayout, config: DetectionConfig) -> Thresho
     weekly_budget = config.false_alarms_per_week * layout.budget_share
     alarm = math.log(WEEK_S / (NOISE_SHARE * weekly_budget)) - OVERSHOOT_NATS
     alarm += config.threshold_offset_nats
-    own_count = len(layout.list_owned_slots(layout.region))
+    own_count = sum(spec.region == layout.region and not spec.retired for spec in layout.detectors)
     weekly_faults = own_count * config.detector_fault_fraction_per_year / WEEKS_PER_YEAR
     fault_ratio = max(weekly_faults / (FAULT_SHARE * weekly_budget), 1.0)
     # Small sites keep the city's level: one suspicion an hour is too many for a single region.
     suspicion = min(math.log(3600 / (SUSPICIONS_PER_HOUR * min(layout.budget_share, 0.005))), alarm)
     return Thresholds(
         alarm=alarm,
-        corroboration=max(math.log(fault_ratio), MIN_CORROBORATION_NATS),
+        corroboration=max(math.log(fault_ratio) - OVERSHOOT_NATS, MIN_CORROBORATION_NATS),
         suspicion=suspicion,
-        trigger_sigmas=min(max(0.7 * math.sqrt(2 * max(alarm, 0) + 6), 4.0), 4.9),
+        trigger_sigmas=min(max(0.7 * math.sqrt(2 * max(alarm, 0) + 6), 3.5), 4.9),
     )

@@ -1,426 +1,522 @@
-"""Follows each accepted source as a series of stationary segments, until its signal is excluded."""
+"""Follows each accepted source: is it still there, has it changed, and where is it now?"""
 
 import math
+from enum import Enum, auto
 
 import numpy as np
 
-from gammamesh.engine import ghosts
-from gammamesh.engine.arrays import Flags, Indexes, Point
+from gammamesh.engine import smoother
+from gammamesh.engine.arrays import Floats, Indexes, Point, Span
+from gammamesh.engine.changes import Change, ChangeKind, split_excess
+from gammamesh.engine.classifier import (
+    Candidate,
+    Classifier,
+    Ending,
+    compute_shadow_sd,
+    find_onset_span,
+)
 from gammamesh.engine.evidence import CitedReadings
-from gammamesh.engine.exclusions import Exclusion, Exclusions
-from gammamesh.engine.fit import Estimate, SourceFit, predict_excess
-from gammamesh.engine.history import BLOCK_S, LEVEL
-from gammamesh.engine.motion import Surroundings
+from gammamesh.engine.fit import Estimate, Locator, Measurement, predict_excess
+from gammamesh.engine.geometry import Geometry
+from gammamesh.engine.history import Fit, History
+from gammamesh.engine.hypotheses import integrate_normal, sum_logs
 from gammamesh.engine.motion_filter import MotionFilter
-from gammamesh.engine.present_test import NEIGHBOR_COUNT, UNMEASURED
-from gammamesh.engine.quarantine import Quarantine
-from gammamesh.engine.scanner import Learner, Measurement
-from gammamesh.engine.track import Track, convert_to_estimate
-from gammamesh.model.config.detection import DetectionConfig
+from gammamesh.engine.parameters import PARAMETERS
+from gammamesh.engine.quarantine import Quarantines
+from gammamesh.engine.readings import PAGE_S, sum_rows
+from gammamesh.engine.state import EngineState, Track, TrackState
+from gammamesh.model.status import DetectorFault
 
-FIT_LENGTH_S = 160
-RECENT_LENGTHS_S = np.array([1, 2, 4, 8, 16, 32, 64])
-REFIT_NATS = SETTLED_NATS = 60.0
-MAX_PERIOD_S = 32
-SETTLE_S = 24
-"""A source that has not moved for this long is stationary again."""
+WINDOWS_S = np.array([1, 2, 4, 8, 16, 32, 64, 128, 256])
+SETTLING_S = 45
+"""A source counts as standing once it has been at one position for this long."""
 
-CHANGE_NATS, MOVING_CHANGE_NATS, ROBUST_CHANGE_NATS = 11.0, 3.0, 4.0
-VISIBLE_NATS, REACQUIRE_NATS, ABSENT_NATS = 6.0, 10.0, 9.0
-MIN_FADING_S, MAX_FADING_S = 24, 120
-MASK_SIGMAS = 0.08
-"""Around a moving source, detectors are masked where it adds this much to one second's noise."""
+PRIOR_SCATTER_SD = 2 * PARAMETERS.source_scatter_sd
+"""Wide, so that what the fit gets wrong about a source is never taken for a second one."""
 
-PRESENT_NATS, RETURNED_NATS = 1.0, 8.0
-"""A moving source fades at the first level of its filter's presence, and returns at the second."""
 
-SEGMENT_NATS, MAX_SEGMENT_S = 40.0, 20
-"""A moving source is located from the fewest seconds that hold this evidence."""
+FRINGE_SHARE = 0.3
 
-RELOCATION_S = 4
-NEAR = 1.5
-"""A neighbor's source is located here too when it is within this many spacings of the bounds."""
+
+class Event(Enum):
+    CHANGED = auto()
+    DISPLACED = auto()
+    SETTLED = auto()
+    VANISHED = auto()
+
+
+TRANSITIONS = {
+    (TrackState.STANDING, Event.CHANGED): TrackState.STANDING,
+    (TrackState.STANDING, Event.DISPLACED): TrackState.MOVING,
+    (TrackState.STANDING, Event.VANISHED): TrackState.ENDED,
+    (TrackState.MOVING, Event.SETTLED): TrackState.STANDING,
+    (TrackState.MOVING, Event.VANISHED): TrackState.ENDED,
+}
+"""An ended track stays ended: a source that returns is a new incident."""
 
 
 class Tracker:
     def __init__(
         self,
-        learner: Learner,
-        config: DetectionConfig,
-        exclusions: Exclusions,
-        quarantine: Quarantine,
+        geometry: Geometry,
+        state: EngineState,
+        history: History,
+        classifier: Classifier,
+        locator: Locator,
+        quarantines: Quarantines,
     ) -> None:
-        self._learner = learner
-        self._geometry = learner.geometry
-        self._config = config
-        self._exclusions = exclusions
-        self._quarantine = quarantine
-        self.tracks: list[Track] = []
-        self.lost_tracks: list[Track] = []
+        self._geometry = geometry
+        self._state = state
+        self._history = history
+        self._classifier = classifier
+        self._locator = locator
+        self._quarantines = quarantines
+        self._filters: dict[Track, tuple[MotionFilter, Point, int]] = {}
+        self._fading: set[Track] = set()
 
-    def locate(self, point: Point, first_s: int, time_s: int) -> Track | None:
-        """Return a new track, not yet added, fitted near `point` to the seconds from `first_s`."""
-        estimate = Estimate(point, 0.0, 1.0, 1.0, 0.0, self._geometry.attenuation_per_m)
-        track = self.create_track(estimate, first_s, time_s)
-        track.min_fit_length_s = 3 * (time_s + 1 - first_s) // 2
-        if not self._fit(track, point, time_s):
-            return None
-        return None if self._may_be_rain(track, time_s) else track
+    def is_fading(self, track: Track) -> bool:
+        """Return whether the newest counts of a standing source are too low to describe it."""
+        return track in self._fading
 
-    def _may_be_rain(self, track: Track, time_s: int) -> bool:
-        first_s, length_s = self._get_fit_start(track, time_s), ghosts.ONSET_WINDOW_S
-        whole = self._measure(track, np.array([first_s]), time_s).select(0)
-        if not ghosts.is_like_rain_edge(self._geometry, track, whole):
-            return False
-        before = self._learner.measure_window(first_s - length_s, first_s - 1, is_net=True)
-        last_s = min(first_s + length_s - 1, time_s)
-        after = self._learner.measure_window(first_s, last_s, is_net=True)
-        return not ghosts.is_abrupt(track, before, after, whole)
-
-    def create_track(self, estimate: Estimate, first_s: int, time_s: int) -> Track:
-        return Track(
-            estimate=estimate,
-            excess_cps=predict_excess(self._geometry, estimate),
-            first_s=first_s,
-            segment_s=first_s,
-            last_s=time_s,
-            opened_s=time_s,
-            updated_s=time_s,
-            due_s=time_s + 1,
+    def locate_candidate(self, candidate: Candidate, fit: Fit) -> tuple[Estimate, Floats]:
+        """Return a first estimate, and the steps [slots] behind it."""
+        contrast, before = candidate.contrast, fit.states[candidate.bin_index]
+        scores, informations = fit.outputs[candidate.bin_index, : smoother.INFORMATION + 1]
+        steps = scores / (informations + 1e-30) * (contrast.weights > 0)
+        window = Measurement(
+            steps,
+            1 / (informations * (contrast.weights > 0) + 1e-30),
+            fit.sums[1, candidate.bin_index :].sum(axis=0) * (contrast.weights > 0),
+            before[smoother.REFERENCE] + np.maximum(before[smoother.EXCESS], 0),
         )
+        anchors = [candidate.point, self._geometry.get_point(candidate.slot)]
+        anchors = anchors[: 1 + (math.dist(*anchors) > 2 * self._geometry.spacing_m)]
+        estimates = filter(None, (self._locator.locate(window, anchor) for anchor in anchors))
+        estimate = max(estimates, key=lambda item: item.statistic, default=None)
+        attenuation = self._geometry.attenuation_per_m
+        fallback = Estimate(
+            candidate.point, self._geometry.spacing_m, candidate.strength_cps, 1.0, 0.0, attenuation
+        )
+        return estimate or fallback, steps
 
-    def add(self, track: Track) -> None:
-        self.tracks.append(track)
-        self._write_offset(track)
-        # The onset is uncertain, and falls inside a block.
-        last_s = (track.segment_s + 1) // BLOCK_S * BLOCK_S + BLOCK_S - 1
-        mask = self._build_mask(track.estimate, 0)
-        self._exclusions.add(Exclusion(track.segment_s - 2, mask=mask, last_s=last_s))
-        for other in self.tracks:
-            other.fitted_s = (
-                min(other.fitted_s, other.segment_s) if other is not track else other.fitted_s
-            )
-            other.due_s = min(other.due_s, track.due_s)
+    def add_track(
+        self, estimate: Estimate, steps: Floats | None, start: Span, first_s: int, last_s: int
+    ) -> Track:
+        time_s = self._state.time_s
+        track = Track(
+            state=TrackState.STANDING,
+            estimate=estimate,
+            signal=np.zeros(self._geometry.slot_count),
+            first_s=first_s,
+            last_s=last_s,
+            found_s=time_s,
+            changed_s=first_s,
+        )
+        self._place(track, start, steps)
+        self._state.tracks.append(track)
+        return track
+
+    def find_start(self, estimate: Estimate, fit: Fit, default: Span) -> Span:
+        """Return when the counts show `estimate` to have arrived, or `default` if they do not."""
+        excess = predict_excess(self._geometry, estimate)
+        scores = fit.outputs[:, smoother.SCORE] @ excess
+        nats = (
+            scores * np.abs(scores) / (2 * fit.outputs[:, smoother.INFORMATION] @ excess**2 + 1e-12)
+        )
+        if nats.max() < PARAMETERS.support_nats:
+            return default
+        return find_onset_span(fit.edges_s, list(range(len(nats))), nats)
 
     def discard(self, track: Track) -> None:
-        """Forget a track whose signal another track explains."""
-        self.tracks.remove(track)
-        self._exclusions.remove(track.offset)
-        self._exclusions.end(track.mask, track.updated_s)
+        """Remove `track`, and its standing excess as far as the history still holds its start."""
+        change = self._state.changes.get(track.change_id)
+        if change is not None and change.start[0] >= self._state.edges_s[0]:
+            del self._state.changes[track.change_id]
+            self._history.reopen(change.start)
+        elif change is not None:
+            change.end = self._state.time_s, self._state.time_s + 1
+        self._state.tracks.remove(track)
+        self._filters.pop(track, None)
+        self._fading.discard(track)
 
-    def refit(self, track: Track, time_s: int) -> None:
-        """Fit a stationary track again, or start to fade it if it is no longer visible."""
-        if self._lacks_readings(track, time_s):
-            return
-        if not self._fit(track, track.estimate.point, time_s):
-            first_s = self._get_fit_start(track, time_s)
-            if self._measure(track, np.array([first_s]), time_s).reading_count.any():
-                self._start_fading(track, max(first_s, time_s - 16), time_s)
-        elif time_s - max(track.segment_s, self._learner.history.floor_s) < 2 * FIT_LENGTH_S:
-            self._write_offset(track)
-
-    def update(self, track: Track, time_s: int) -> None:
-        if track.is_doubtful and track.reported is None:
-            self._relocate(track, time_s)
-        self._advance_motion(track, time_s)
-        if track.fading_s is not None:
-            self._search(track, time_s)
-        elif not (self._follow_motion if track.motion else self._follow_change)(track, time_s):
-            age_s, fitted_age_s = time_s - track.segment_s, track.fitted_s - track.segment_s
-            if (
-                age_s >= min(1.3 * fitted_age_s, fitted_age_s + 2 * MAX_PERIOD_S)
-                or 55 <= time_s - track.opened_s <= 60
-            ):
-                self.refit(track, time_s)
-            if (
-                track.moved_s is not None
-                and time_s - track.moved_s >= SETTLE_S
-                and track.fading_s is None
-            ):
-                self._exclusions.end(track.mask, track.segment_s + 2 * BLOCK_S)
-                track.mask = track.moved_s = track.motion = None
-        track.updated_s = time_s
-        period_s = min(max((time_s - max(track.segment_s, track.opened_s)) // 3, 1), MAX_PERIOD_S)
-        if track.fading_s is not None or track.moved_s is not None:
-            period_s = min(period_s, 1 + (time_s - track.segment_s) // 8, 8)
-        track.due_s = time_s + period_s
-        if time_s < track.opened_s + 56 < track.due_s:
-            track.due_s = track.opened_s + 56
-
-    def move(self, track: Track, point: Point, first_s: int, time_s: int) -> None:
-        """Start a new segment at `first_s` near `point`, or fade if nothing is visible there."""
-        self._start_motion(track, first_s)
-        if not self._start_segment(track, point, first_s, time_s):
-            self._start_fading(track, first_s, time_s)
-            return
-        self._advance_motion(track, time_s)
-        if track.motion is not None and (
-            track.motion.presence_nats < RETURNED_NATS
-            or math.dist(track.motion.get_point(), point) > 1.5 * self._geometry.spacing_m
-        ):
-            track.motion = MotionFilter(self._geometry, track.estimate, first_s - 1)
-
-    def _relocate(self, track: Track, time_s: int) -> None:
-        """Move a doubtful track to a source that explains the newest readings better."""
-        first_s = max(time_s - RELOCATION_S + 1, track.first_s)
-        window = self._measure(track, np.array([first_s]), time_s, is_doubt_ignored=True).select(0)
-        point = ghosts.locate_dominant_source(self._geometry, self._config, window)
-        if point is not None and math.dist(point, track.estimate.point) > self._geometry.spacing_m:
-            track.motion = None
-            self._start_segment(track, point, first_s, time_s)
-
-    def _start_segment(self, track: Track, point: Point, first_s: int, time_s: int) -> bool:
-        """Locate the source near `point` in the seconds from `first_s`, if it is visible there."""
-        previous, previous_segment_s = track.estimate, track.segment_s
-        track.segment_s = first_s
-        if not self._fit(track, point, time_s):
-            track.segment_s = previous_segment_s
-            return False
-        track.fading_s, track.moved_s = None, time_s
-        self._exclusions.end(track.offset, first_s)
-        track.offset = None
-        self._write_offset(track)
-        mask = self._build_mask(previous, 1) | self._build_mask(track.estimate, 1)
-        self._replace_mask(track, mask, 2 * first_s - time_s - 2, time_s)
-        return True
-
-    def _start_motion(self, track: Track, change_s: int) -> None:
-        """Start a filter from the present estimate, shortly before the change at `change_s`."""
-        if track.motion is None and not self.is_fixed(track):
-            first_s = max(track.segment_s, change_s - MAX_SEGMENT_S, self._learner.history.floor_s)
-            track.motion = MotionFilter(self._geometry, track.estimate, first_s - 1)
-
-    def _advance_motion(self, track: Track, time_s: int) -> None:
-        if self.is_fixed(track) or (track.motion and time_s - track.motion.time_s > MAX_FADING_S):
-            track.motion = None
-        elif track.moved_s is not None:
-            self._start_motion(track, time_s)
-        while track.motion is not None and (second := track.motion.time_s + 1) <= time_s:
-            track.motion.update(self._measure(track, np.array([second]), second).select(0))
-
-    def _follow_motion(self, track: Track, time_s: int) -> bool:
-        """Move the estimate to the filter's position. Return False if it is there already."""
-        motion, spacing_m = track.motion, self._geometry.spacing_m
-        assert motion is not None
-        if motion.presence_nats <= PRESENT_NATS:
-            if not self._follow_change(track, time_s):
-                self._start_fading(track, max(time_s - 3, track.segment_s), time_s)
-            return True
-        shift_m = math.dist(motion.get_point(), track.estimate.point)
-        if track.fading_s is None and shift_m < max(0.15 * spacing_m, motion.get_spread_m()):
-            return False
-        length_s = min(
-            SEGMENT_NATS / max(motion.nats_per_s, 0.1),
-            spacing_m / max(motion.get_speed_m_s(), 0.1),
-            MAX_SEGMENT_S,
-        )
-        first_s = time_s + 1 - math.ceil(length_s)
-        point = motion.get_point((time_s - first_s) / 2)
-        is_present = motion.presence_nats >= RETURNED_NATS
-        if is_present and self._start_segment(track, point, first_s, time_s):
-            motion.include(track.estimate, (time_s - first_s) / 2)
-        else:
-            track.moved_s = time_s
-            mask = self._build_mask(track.estimate._replace(point=point), 1)
-            self._replace_mask(track, mask | self._build_mask(track.estimate, 0), time_s, time_s)
-        return True
-
-    def is_fixed(self, track: Track) -> bool:
-        """Return whether the position is a neighbor's, too far away to improve on."""
-        outside_m = self._geometry.get_distance_outside_m(track.estimate.point)
-        is_foreign = track.incident is not None and track.published is None
-        return is_foreign and outside_m > NEAR * self._geometry.spacing_m
-
-    def _follow_change(self, track: Track, time_s: int) -> bool:
-        first_s = self._get_fit_start(track, time_s)
-        lengths_s = RECENT_LENGTHS_S[time_s + 1 - first_s > RECENT_LENGTHS_S]
-        if len(lengths_s) == 0:
-            return False
-        slots, surroundings = self._get_surroundings(track)
-        windows = self._measure(track, np.append(time_s + 1 - lengths_s, first_s), time_s)
-        elapsed_s = lengths_s + float(time_s - track.updated_s)
-        change = surroundings.find_change(windows.select((slice(None), slots)), elapsed_s)
-        if change is None:
-            return False
-        rise_cps = windows.excess[change.window] - windows.excess[-1]
-        if self.is_fixed(track) and rise_cps @ track.excess_cps > 0:
-            return False  # a second source, unless the owner reports that this one has changed
-        if track.moved_s is None:
-            # One detector's change is more often a vehicle or a fault.
-            if change.statistic < CHANGE_NATS or change.robust_statistic < ROBUST_CHANGE_NATS:
-                return False
-        elif change.statistic < MOVING_CHANGE_NATS:
-            return False
-        self.move(track, change.point, time_s + 1 - int(lengths_s[change.window]), time_s)
-        return True
-
-    def _start_fading(self, track: Track, first_s: int, time_s: int) -> None:
-        if track.fading_s is None:
-            self._start_motion(track, first_s)
-            track.fading_s = track.segment_s = first_s
-            track.last_s = max(min(track.last_s, first_s), track.first_s)
-            margin_s = max(time_s - first_s, time_s - track.updated_s) + 2
-            self._exclusions.end(track.offset, first_s)
-            track.offset = None
-            self._replace_mask(
-                track, self._build_mask(track.estimate, 1), first_s - margin_s, time_s
-            )
-
-    def _search(self, track: Track, time_s: int) -> None:
-        assert track.fading_s is not None
-        is_moving_on = track.motion is not None and track.motion.presence_nats >= RETURNED_NATS
-        if is_moving_on and self._follow_motion(track, time_s) and track.fading_s is None:
-            return
-        fading_for_s = time_s + 1 - track.fading_s
-        firsts_s = self._learner.list_onsets(
-            np.append(RECENT_LENGTHS_S, 400), time_s, track.fading_s
-        )
-        slots, surroundings = self._get_surroundings(track)
-        windows = self._measure(track, firsts_s, time_s).select((slice(None), slots))
-        finding = surroundings.find_source(windows, min(fading_for_s, 10))
-        length_s = time_s + 1 - int(firsts_s[finding.window])
-        if finding.statistic >= REACQUIRE_NATS and length_s < max(fading_for_s, 3):
-            self.move(track, finding.point, time_s + 1 - length_s, time_s)
-            if track.fading_s is None:
-                return
-        if fading_for_s < MIN_FADING_S or time_s < track.hold_s:
-            return
-        if is_moving_on and fading_for_s <= MAX_FADING_S:
-            return
-        # A sliding fit weakens as it passes the removal, and a weak source is slow to exclude.
-        fraction = max(0.7, 0.8 * track.settled_cps / track.estimate.strength_cps)
-        absences = [
-            surroundings.compute_absence(windows.select(row), fraction)
-            for row in range(len(firsts_s))
-        ][-2:]
-        is_overdue = fading_for_s > MAX_FADING_S
-        if (is_overdue and track.published is None) or any(
-            total > ABSENT_NATS and (is_overdue or robust > 2) for total, robust in absences
-        ):
-            self._exclusions.end(track.mask, max(track.fading_s + 2 * BLOCK_S, time_s - 48))
-            track.updated_s = time_s
-            self.tracks.remove(track)
-            self.lost_tracks = [*self.lost_tracks[-15:], track]
-
-    def _lacks_readings(self, track: Track, time_s: int) -> bool:
-        """Return whether a restart or a gap has left too little to improve on the estimate."""
-        first_s = self._get_fit_start(track, time_s)
-        window = self._measure(track, np.array([first_s]), time_s).select(0)
-        expected_count = 0.6 * min(time_s + 1 - track.segment_s, FIT_LENGTH_S)
-        expected_nats = 0.5 * track.excess_cps @ (track.excess_cps / window.variance)
-        return bool(window.reading_count.max() < expected_count and expected_nats < REFIT_NATS)
-
-    def _get_fit_start(self, track: Track, time_s: int) -> int:
-        length_s = min(max(FIT_LENGTH_S, track.min_fit_length_s), 890)
-        return min(
-            max(track.segment_s, time_s + 1 - length_s, self._learner.history.floor_s), time_s
-        )
-
-    def _fit(self, track: Track, anchor: Point, time_s: int) -> bool:
-        """Replace the estimate, and return True, if the source is visible in its segment."""
-        geometry = self._geometry
-        first_s = self._get_fit_start(track, time_s)
-        window = self._measure(track, np.array([first_s]), time_s).select(0)
-        slots = np.argsort(geometry.compute_distances_m(anchor))
-        slots = slots[window.reading_count[slots] > 0]
-        if len(slots) == 0:
-            return False
-        track.fitted_s = time_s
-        attenuation_per_m = track.estimate.attenuation_per_m
-        reported = None
-        if track.reported is not None and track.published is None:
-            reported = convert_to_estimate(track.reported, attenuation_per_m)
-        if self.is_fixed(track):
-            fit = SourceFit(
-                geometry, self._config, slots, window.select(slots), anchor, attenuation_per_m
-            )
-            estimate = fit.fit_strength(track.estimate.radius_m)
-        else:
-            slots = slots[:NEIGHBOR_COUNT]
-            fit = SourceFit(
-                geometry, self._config, slots, window.select(slots), anchor, attenuation_per_m
-            )
-            estimate = fit.locate()
-        if reported is not None and estimate.statistic < 15:
-            reported_excess = predict_excess(geometry, reported)
-            if reported_excess @ (reported_excess / window.variance) < 100:
-                estimate = reported  # too faint here for this region's own fit to be better
-        if estimate.statistic < VISIBLE_NATS and estimate is not reported:
-            return False
-        if track.motion is not None and estimate is not reported:
-            # A few seconds of readings can fit a distant, much stronger source as well.
-            limit_m = geometry.spacing_m + 2 * track.motion.get_spread_m()
-            if math.dist(estimate.point, anchor) > limit_m:
-                return False
-        track.estimate, track.last_s, track.surroundings = estimate, time_s, None
-        if estimate.statistic >= SETTLED_NATS:
-            lower_cps = estimate.strength_cps * math.exp(-estimate.log_sd)
-            track.settled_cps = min(
-                max(track.settled_cps, lower_cps), self._config.target_strength_cps
-            )
-        track.excess_cps = predict_excess(geometry, estimate)
-        if track.is_doubtful or not track.was_published:
-            # A long window dilutes a step in its last seconds, so those are checked too.
-            newest = self._measure(track, np.array([max(time_s - 1, first_s)]), time_s).select(0)
-            track.is_doubtful = (
-                ghosts.is_lifted(window, track.excess_cps, slots)
-                or ghosts.is_lifted(newest, track.excess_cps, slots)
-                or ghosts.is_in_silent_halo(geometry, estimate.point, window)
-            )
-        counts = self._learner.history.get_counts(first_s, time_s)[:, slots]
-        track.citation = CitedReadings(slots, first_s, counts)
-        return True
-
-    def _measure(
-        self, track: Track, firsts_s: Indexes, time_s: int, *, is_doubt_ignored: bool = False
+    def measure(
+        self, track: Track, fit: Fit, first_s: int, end_s: int | None = None
     ) -> Measurement:
-        """Measure the excess that neither the background nor another track explains."""
-        self._exclusions.write()
-        windows = self._learner.measure(
-            firsts_s, time_s, is_net=False, reference_s=int(firsts_s[-1])
+        """Return the mean counts since `first_s`, less all that is not this source."""
+        counts = self._history.read_counts(first_s, end_s or fit.end_s)
+        totals, exposures = sum_rows(counts, np.array([0, len(counts)]))[:, 0]
+        return self._subtract_background(
+            self._predict_background(track, fit, first_s), totals, exposures, fit
         )
-        lengths_s = time_s + 1 - firsts_s
-        for other in self.tracks:
-            if other is not track and not (is_doubt_ignored and other.is_doubtful):
-                last_s = time_s if other.fading_s is None else other.fading_s - 1
-                shares = np.clip(
-                    (last_s + 1 - np.maximum(firsts_s, other.first_s)) / lengths_s, 0, 1
+
+    def refine(self, track: Track, fit: Fit) -> None:
+        """Estimate a standing source again, from its newest readings."""
+        change = self._state.changes[track.change_id]
+        first_s = track.first_s if change.start[0] <= track.first_s else change.start[1]
+        first_s = min(max(first_s, fit.end_s - WINDOWS_S[-1]), fit.end_s - 1)
+        window = self.measure(track, fit, first_s)
+        result = self._estimate(track, window, first_s, fit.end_s, track.estimate.point)
+        if result is None:
+            if track.citation is None and track.incident is None:
+                track.is_doubtful = True
+                track.citation = self._cite(window, track.estimate.point, first_s, fit.end_s)
+            return
+        # With time the background beneath a source is less certain, which is no news about it.
+        is_supported = result[0].statistic >= PARAMETERS.support_nats
+        is_sharp = result[0].radius_m < 1.5 * track.estimate.radius_m
+        is_young = track.last_s < change.start[1] + WINDOWS_S[-1]
+        reach_m = self._geometry.spacing_m + 2 * track.estimate.radius_m
+        is_new = self._state.time_s <= track.found_s + SETTLING_S
+        if not is_new or (track.incident and result[0].statistic < track.estimate.statistic):
+            is_supported &= math.dist(result[0].point, track.estimate.point) < reach_m
+            is_supported &= result[0].strength_cps > track.estimate.strength_cps / 5
+        track.is_doubtful = self._locator.is_doubtful(
+            window, result[0] if is_supported else track.estimate
+        )
+        if track.citation is None and not is_supported and track.incident is None:
+            track.citation, track.last_s = result[1], fit.end_s - 1
+        elif is_supported and (is_sharp or is_young or track.citation is None):
+            track.estimate, track.citation = result
+            track.last_s = fit.end_s - 1
+            if is_young:
+                self._fit_change(track, change, window.excess, window)
+            self._quarantine_overloaded(track, window, change.start[0])
+
+    def review_ending(self, track: Track, fit: Fit) -> Ending:
+        """Return the evidence that a standing source has left its position."""
+        change = self._state.changes[track.change_id]
+        ending = self._classifier.test_ending(
+            fit, track.estimate.point, track.signal, change.start[1]
+        )
+        # A short stay has no edge of its own in the history, but its absence shows directly.
+        lengths_s = WINDOWS_S[4::2][
+            WINDOWS_S[4::2] <= fit.end_s - min(change.start[1], track.last_s)
+        ]
+        lengths_s = lengths_s if ending.nats > 0 or fit.end_s % PAGE_S == 0 else lengths_s[:0]
+        for length_s, window in self._measure_windows(
+            track, fit, lengths_s, ending.span[0] if ending.nats > 3 else fit.end_s
+        ):
+            variances = window.variance + (PARAMETERS.source_scatter_sd * track.signal) ** 2
+            terms = (window.excess - track.signal) ** 2 / variances - window.excess**2 / variances
+            drops = compute_shadow_sd(window.background + track.signal, length_s)
+            vehicles = integrate_normal(
+                (window.excess - track.signal) / variances, 1 / variances, -drops / 2, drops / 3
+            )
+            last_s = max(min(track.last_s - PAGE_S, fit.end_s - 2 * length_s), change.start[0] + 1)
+            span = last_s, max(fit.end_s - length_s, last_s + 1)
+            absence = Ending(
+                0.5 * float(terms.sum()),
+                sum_logs(vehicles) + math.log(PARAMETERS.shadows_per_s * length_s),
+                ending.span if ending.nats > PARAMETERS.support_nats else span,
+            )
+            ending = max(ending, absence, key=Ending.get_odds)
+        self._fading.discard(track)
+        if ending.nats > PARAMETERS.support_nats / 2:
+            self._fading.add(track)
+        return ending
+
+    def is_at_background(self, track: Track, fit: Fit, span: Span) -> bool:
+        """Return whether a minute or more since `span` shows neither a source nor a shadow."""
+        length_s = min(fit.end_s - span[1], WINDOWS_S[-1])
+        if length_s < 2 * PAGE_S:
+            return False
+        ((_, window),) = self._measure_windows(track, fit, np.array([length_s]), span[0])
+        nearest = window.select(self._locator.select_slots(window, track.estimate.point)[:12])
+        return bool((nearest.excess**2 / nearest.variance).sum() < 2 * len(nearest.excess))
+
+    def is_fringe(self, track: Track, excess: Floats, onset: Span) -> bool:
+        """Return whether `excess` began with a change of `track`, and is within its scatter."""
+        if self._locator.predict_ceiling(track.estimate) @ excess < FRINGE_SHARE * excess @ excess:
+            return False
+        change = self._state.changes.get(track.change_id)
+        spans = [(track.first_s, track.first_s), *([change.start] if change else [])]
+        is_simultaneous = any(span[0] - 8 <= onset[1] and onset[0] <= span[1] + 8 for span in spans)
+        return is_simultaneous or (track.state is TrackState.MOVING and onset[1] >= track.first_s)
+
+    def absorb_rise(self, track: Track, fit: Fit, candidate: Candidate) -> bool:
+        """Take a rise beside a standing source as a change of it, once the counts tell how."""
+        change, onset = self._state.changes[track.change_id], candidate.onset
+        is_fringe = math.dist(candidate.point, track.estimate.point) > 2 * self._geometry.spacing_m
+        if (
+            onset[0] < change.start[1] + 9 * is_fringe and change.start[0] >= self._state.edges_s[0]
+        ):  # it began earlier, or was stronger, than it first seemed
+            change.start = (
+                min(onset[0], change.start[0]),
+                max(change.start[1], min(onset[1], fit.end_s - 1)),
+            )
+            self._history.reopen(change.start)
+        elif not self.resolve_change(track, fit, onset, is_rise=True):
+            return False
+        if (current := self._state.changes.get(track.change_id)) is not None:
+            current.variance = current.variance + candidate.template**2
+        return True
+
+    def resolve_change(self, track: Track, fit: Fit, span: Span, *, is_rise: bool) -> bool:
+        """Find what became of a standing source in `span`. Return whether the counts tell yet."""
+        lengths_s = WINDOWS_S[: max(int(WINDOWS_S.searchsorted(fit.end_s - span[1], "right")), 1)]
+        lengths_s = np.union1d(lengths_s, np.clip(fit.end_s - span[1], 1, WINDOWS_S[-1]))
+        windows = self._measure_windows(track, fit, lengths_s, span[0])
+        results = [self._locator.search_nearby(window, track.estimate) for _, window in windows]
+        nats = np.array([result[0] for result in results])
+        index = int((nats >= min(nats.max(), 3 * PARAMETERS.support_nats)).argmax())
+        is_young = span[0] < track.first_s + SETTLING_S and fit.end_s < span[1] + PAGE_S
+        if nats[index] < PARAMETERS.support_nats:
+            if is_young and not track.is_withdrawn:  # it may have been moving all along
+                self._apply(track, Event.DISPLACED, span, fit)
+            elif is_rise or (
+                nats.max() > PARAMETERS.support_nats / 3 and fit.end_s < span[1] + 2 * PAGE_S
+            ):
+                return False
+            else:
+                self._apply(track, Event.VANISHED, span, fit)
+            return True
+        (length_s, window), previous = windows[index], track.estimate
+        result = self._estimate(track, window, fit.end_s - length_s, fit.end_s, results[index][1])
+        if result is None:
+            return False
+        distance_m = math.dist(result[0].point, previous.point)
+        is_displaced = distance_m > math.hypot(previous.radius_m, result[0].radius_m)
+        is_unobserved = is_displaced and not is_rise and fit.end_s > span[1] + 4 * PAGE_S
+        if is_unobserved or distance_m > 2 * self._geometry.spacing_m + previous.radius_m:
+            # No track leads there, so it is another source.
+            if not is_rise:
+                self._apply(track, Event.VANISHED, span, fit)
+            return not is_rise
+        (track.estimate, track.citation), track.last_s = result, fit.end_s - 1
+        growth = math.log(track.estimate.strength_cps / previous.strength_cps)
+        has_grown = growth > 2 * math.hypot(previous.log_sd, track.estimate.log_sd)
+        if is_displaced or has_grown:
+            track.changed_s = fit.end_s - 1
+        self._apply(
+            track, Event.DISPLACED if is_displaced else Event.CHANGED, span, fit, window.excess
+        )
+        return True
+
+    def replace_estimate(self, track: Track, estimate: Estimate, span: Span, fit: Fit) -> None:
+        """Take a neighbor's `estimate` of a standing source that has changed in `span`."""
+        track.estimate, track.citation = estimate, None
+        self._apply(track, Event.CHANGED, span, fit)
+
+    def follow_motion(self, track: Track, fit: Fit) -> None:
+        geometry, end_s = self._geometry, fit.end_s
+        if track not in self._filters:
+            self._start_filter(track, max(track.last_s, end_s - PAGE_S))
+        motion, rest_point, rest_s = self._filters[track]
+        first_s = motion.time_s + 1
+        if first_s >= end_s:
+            return
+        if end_s - first_s > 2 * PAGE_S:
+            first_s, motion.time_s, motion.presence_nats = end_s, end_s - 1, 0.0
+        background, points = self._predict_background(track, fit, first_s), [motion.get_point()]
+        for counts in self._history.read_counts(first_s, end_s):
+            motion.update(
+                self._subtract_background(
+                    background, np.maximum(counts, 0), 1.0 * (counts >= 0), fit
                 )
-                excess = np.outer(shares, other.excess_cps)
-                windows.excess[:] -= excess
-                windows.variance[:] += ((0.2 if other.moved_s is None else 0.6) * excess) ** 2
-                windows.background[:] += excess
-        is_ignored = self._quarantine.mask
-        windows.reading_count[:, is_ignored], windows.variance[:, is_ignored] = 0, UNMEASURED
+            )
+            points.append(motion.get_point())
+            if motion.presence_nats <= 0:
+                break
+        speed_m_s = motion.get_speed_m_s()
+        length_s = min(
+            2.5 * PARAMETERS.support_nats / max(motion.nats_per_s, 0.1),
+            geometry.spacing_m / (speed_m_s + 0.1),
+        )
+        length_s = int(min(max(length_s, 1), PAGE_S, max(end_s - track.changed_s, 1) + 4))
+        window = self.measure(track, fit, end_s - length_s)
+        center = motion.get_point(length_s / 2)
+        result = self._estimate(track, window, end_s - length_s, end_s, center)
+        if result is not None and result[0].statistic >= 1.5 * PARAMETERS.support_nats:
+            estimate = result[0]
+            reach_m = 2 * geometry.spacing_m + PARAMETERS.max_speed_m_s * (end_s - first_s)
+            is_similar = abs(math.log(estimate.strength_cps / track.estimate.strength_cps)) < 1.5
+            if math.dist(estimate.point, center) < (
+                reach_m if is_similar else geometry.spacing_m / 2
+            ):
+                if motion.presence_nats > 0:
+                    motion.include(estimate, length_s / 2)
+                else:
+                    motion = MotionFilter(geometry, estimate, end_s - 1)
+                radius_m = math.hypot(estimate.radius_m, speed_m_s * (length_s / 2 + 2))
+                track.estimate, track.citation = estimate._replace(radius_m=radius_m), result[1]
+                track.last_s = end_s - 1
+                points.append(estimate.point)
+        self._add_transient(track, np.array(points), window.excess, (first_s, end_s))
+        if math.dist(motion.get_point(), rest_point) > geometry.spacing_m / 2:
+            rest_point, rest_s = motion.get_point(), end_s
+        self._filters[track] = motion, rest_point, rest_s
+        if motion.presence_nats <= 0 or end_s > track.last_s + 2 * SETTLING_S:
+            self._apply(track, Event.VANISHED, (end_s - 1, end_s), fit)
+        elif track.last_s >= rest_s + SETTLING_S:
+            self._apply(track, Event.SETTLED, (end_s - 1, end_s), fit, window.excess)
+
+    def _apply(
+        self, track: Track, event: Event, span: Span, fit: Fit, steps: Floats | None = None
+    ) -> None:
+        state = TRANSITIONS[track.state, event]
+        change = self._state.changes.get(track.change_id)
+        if change is not None:
+            first_s = max(span[0], change.start[0] + 1, int(self._state.edges_s[0]))
+            span = change.end = first_s, max(span[1], first_s + 1)
+            self._history.reopen(span)
+        track.state, track.change_id = state, -1
+        self._filters.pop(track, None)
+        self._fading.discard(track)
+        if state is TrackState.STANDING:
+            self._place(track, span, steps)
+        elif state is TrackState.MOVING:
+            track.changed_s = span[1]
+            self._add_transient(
+                track, np.array([track.estimate.point]), steps, (span[0], fit.end_s)
+            )
+            self._start_filter(
+                track, fit.end_s - 1 if steps is not None else max(span[0], fit.end_s - PAGE_S)
+            )
+        else:
+            track.found_s = self._state.time_s
+
+    def _start_filter(self, track: Track, time_s: int) -> None:
+        self._filters[track] = (
+            MotionFilter(self._geometry, track.estimate, time_s),
+            track.estimate.point,
+            time_s,
+        )
+
+    def _place(self, track: Track, start: Span, steps: Floats | None) -> None:
+        first_s = max(start[0], int(self._state.edges_s[0]))
+        start = first_s, max(start[1], first_s + 1)
+        change = Change(
+            kind=ChangeKind.SOURCE,
+            point=track.estimate.point,
+            excess=track.signal,
+            variance=0 * track.signal,
+            start=start,
+        )
+        self._fit_change(track, change, steps, None)
+        track.change_id = self._state.add_change(change)
+        self._history.reopen(start)
+
+    def _fit_change(
+        self, track: Track, change: Change, steps: Floats | None, window: Measurement | None
+    ) -> None:
+        model = predict_excess(self._geometry, track.estimate)
+        ceiling = self._locator.predict_ceiling(track.estimate)
+        track.signal = model
+        misfit = ceiling * math.exp(2 * min(track.estimate.log_sd, 0.5)) - model
+        if steps is not None:
+            misfit = np.maximum(np.minimum(np.abs(steps - model), 3 * ceiling), misfit / 2)
+        if window is not None:
+            weights = 1 / (1 + window.variance / (PRIOR_SCATTER_SD * model + 1e-9) ** 2)
+            track.signal = np.clip(model + weights * (window.excess - model), 0, 2 * model)
+            misfit *= np.sqrt(weights)
+        if change.start[0] >= self._state.edges_s[0]:
+            change.point, change.excess = track.estimate.point, model
+            change.variance = np.maximum(
+                change.variance / 2, (PRIOR_SCATTER_SD * model) ** 2 + misfit**2
+            )
+
+    def _add_transient(
+        self, track: Track, points: Floats, steps: Floats | None, span: Span
+    ) -> None:
+        """Record that the readings of `span` hold a source that passed `points`."""
+        estimates = [
+            track.estimate._replace(point=(x_m, y_m), mode=None)
+            for x_m, y_m in points[:: max(len(points) // 4, 1)].tolist()
+        ]
+        excess = np.max([self._locator.predict_ceiling(estimate) for estimate in estimates], axis=0)
+        if steps is not None:
+            excess = np.clip(steps, excess, 4 * excess)
+        last = next(reversed(self._state.changes.values()), None)
+        if (
+            last is not None
+            and last.end == last.start
+            and last.start[0] // PAGE_S == span[0] // PAGE_S
+        ):
+            excess, span = np.maximum(excess, last.excess), (min(last.start[0], span[0]), span[1])
+            self._state.changes.popitem()
+        point = track.estimate.point
+        self._state.add_change(
+            Change(
+                kind=ChangeKind.SOURCE,
+                point=point,
+                excess=excess,
+                variance=0 * excess,
+                start=span,
+                end=span,
+            )
+        )
+
+    def _predict_background(
+        self, track: Track, fit: Fit, first_s: int, known_s: int | None = None
+    ) -> tuple[Floats, Floats]:
+        """Return the rates without this source, and their variance. See `Fit.predict_rates`."""
+        rates_cps, total_variances, backgrounds_cps, variances = fit.predict_rates(first_s, known_s)
+        time_s = fit.end_s if known_s is None else int(fit.edges_s[fit.find_bin(known_s)])
+        changes = self._state.changes
+        standing = [change for change in changes.values() if change.is_standing(time_s)]
+        own = changes.get(track.change_id)
+        if own is not None and own in standing:
+            share, part = split_excess(own, standing, rates_cps - backgrounds_cps)
+            variances = variances + own.variance * (1 - share)
+            rates_cps = np.maximum(rates_cps - part, backgrounds_cps / 2)
+        else:
+            variances = total_variances
+        for change in changes.values() if known_s is not None else ():
+            if change is not own and change.is_standing(time_s) != change.is_standing(fit.end_s):
+                sign = -1 if change in standing else 1
+                rates_cps, variances = rates_cps + sign * change.excess, variances + change.variance
+        rates_cps = np.maximum(rates_cps, backgrounds_cps / 2)
+        others_cps = rates_cps - backgrounds_cps
+        variances = variances + (0.03 * others_cps) ** 2
+        for other in self._state.tracks:
+            if other is not track and other.state is TrackState.MOVING:
+                variances = variances + self._locator.predict_ceiling(other.estimate) ** 2
+        return rates_cps, np.where(fit.states[-1, smoother.REFERENCE] > 0, variances, 1e30)
+
+    @staticmethod
+    def _subtract_background(
+        background: tuple[Floats, Floats], totals: Floats, exposures: Floats, fit: Fit
+    ) -> Measurement:
+        rates_cps, variances = background
+        exposures = exposures * (variances < 1e29)
+        is_read = exposures > 0
+        shares = 1 / np.maximum(exposures, 1)
+        variances = np.where(is_read, variances + fit.dispersion * (rates_cps + 0.3) * shares, 1e30)
+        return Measurement((totals * shares - rates_cps) * is_read, variances, exposures, rates_cps)
+
+    def _measure_windows(
+        self, track: Track, fit: Fit, lengths_s: Indexes, known_s: int
+    ) -> list[tuple[int, Measurement]]:
+        if len(lengths_s) == 0:
+            return []
+        longest_s = int(lengths_s.max())
+        counts = self._history.read_counts(fit.end_s - longest_s, fit.end_s)[::-1].copy()
+        sums = sum_rows(counts, np.append(0, lengths_s)).cumsum(axis=1)
+        windows = []
+        for length_s, totals, exposures in zip(lengths_s.tolist(), *sums, strict=True):
+            # If the source has left, later counts have taught the filter too low a background.
+            first_s = fit.end_s - length_s
+            background = self._predict_background(track, fit, first_s, min(first_s, known_s))
+            windows.append(
+                (length_s, self._subtract_background(background, totals, exposures, fit))
+            )
         return windows
 
-    def _get_surroundings(self, track: Track) -> tuple[Indexes, Surroundings]:
-        slots = np.argsort(self._geometry.compute_distances_m(track.estimate.point))[
-            :NEIGHBOR_COUNT
-        ]
-        if track.surroundings is None:
-            track.surroundings = Surroundings(
-                self._geometry, track.estimate, slots, self.is_fixed(track)
-            )
-        return slots, track.surroundings
+    def _estimate(
+        self, track: Track, window: Measurement, first_s: int, end_s: int, point: Point
+    ) -> tuple[Estimate, CitedReadings] | None:
+        slots = self._locator.select_slots(window, point)
+        estimate = self._locator.locate(
+            window.restrict(slots), point, track.estimate.attenuation_per_m
+        )
+        if estimate is None:
+            return None
+        return estimate, self._cite(window, point, first_s, end_s)
 
-    def _write_offset(self, track: Track) -> None:
-        self._exclusions.remove(track.offset)
-        track.offset = self._exclusions.add(Exclusion(track.segment_s, offset=track.excess_cps))
+    def _cite(self, window: Measurement, point: Point, first_s: int, end_s: int) -> CitedReadings:
+        slots = self._locator.select_slots(window, point)
+        return CitedReadings(slots, first_s, self._history.read_counts(first_s, end_s)[:, slots])
 
-    def _build_mask(self, estimate: Estimate, margin: float) -> Flags:
-        """Return the slots that the source would lift if it were `margin` spacings closer."""
-        geometry, history = self._geometry, self._learner.history
-        distances_m = geometry.compute_distances_m(estimate.point) - margin * geometry.spacing_m
-        distances_m = np.maximum(distances_m, 0.1 * geometry.spacing_m)
-        excess_cps = estimate.strength_cps * (geometry.reference_m / distances_m) ** 2
-        excess_cps *= np.exp(estimate.attenuation_per_m * (geometry.reference_m - distances_m))
-        levels_cps = history.get_block(history.learned_block)[LEVEL]
-        mask: Flags = excess_cps > MASK_SIGMAS * math.sqrt(max(float(levels_cps.mean()), 1.0))
-        return mask
-
-    def _replace_mask(self, track: Track, mask: Flags, first_s: int, time_s: int) -> None:
-        if track.mask is not None:
-            self._exclusions.end(track.mask, time_s)
-            first_s = max(first_s, track.mask.first_s)
-        track.mask = self._exclusions.add(Exclusion(first_s, mask=mask))
+    def _quarantine_overloaded(self, track: Track, window: Measurement, first_s: int) -> None:
+        for slot in self._locator.find_overloaded(window, track.estimate).tolist():
+            self._quarantines.add(slot, DetectorFault.OVERLOADED, first_s)

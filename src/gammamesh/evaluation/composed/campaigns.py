@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from gammamesh.evaluation.composed import invariants, measurements
+from gammamesh.evaluation.composed.first_ground_truth import FixedPhysics
 from gammamesh.evaluation.composed.results import Findings, SeedResult
 from gammamesh.evaluation.composed.runner import Trace, run_scenario
 from gammamesh.evaluation.composed.timeline import Timeline
@@ -23,7 +24,7 @@ from gammamesh.simulator.composed.events import (
 from gammamesh.simulator.composed.physics import RandomPhysics
 from gammamesh.simulator.composed.sites import SiteLayout
 
-GROUND_TRUTHS: dict[str, GroundTruthFactory] = {"composed": RandomPhysics}
+GROUND_TRUTHS: dict[str, GroundTruthFactory] = {"composed": RandomPhysics, "fixed": FixedPhysics}
 
 
 class Campaign(NamedTuple):

@@ -1,6 +1,6 @@
 """Runs the production engine on a scenario."""
 
-from gammamesh.engine.monitor import REPLAY_WINDOW_S, RegionMonitor
+from gammamesh.engine.monitor import RegionMonitor
 from gammamesh.engine.offline import OfflineNetwork, calibrate_regions
 from gammamesh.evaluation.detection.city import City
 from gammamesh.evaluation.detection.history import History
@@ -55,9 +55,7 @@ class Replay:
         self.end_s = max(self.end_s, end_s)
 
     def restart(self) -> None:
-        """Rebuild every monitor as a replica does: from its state, last decision and readings."""
-        first_s = max(self.end_s - REPLAY_WINDOW_S, 0)
-        counts = self.world.draw_counts(first_s, self.end_s - first_s)
+        """Rebuild every monitor as a replica does: from its state and last decision."""
         standing = self.history.get_standing(self.end_s)
         for layout in self.layouts:
             state = self.network.monitors[layout.region].export_state()
@@ -65,6 +63,4 @@ class Replay:
             monitor.adopt(standing[layout.region])
             for neighbor in standing.keys() & layout.neighbors:
                 monitor.observe_neighbor(neighbor, standing[neighbor].sources)
-            monitor.add_counts(first_s, counts[:, [spec.index for spec in layout.detectors]])
-            monitor.follow(self.end_s - 1)
             self.network.monitors[layout.region] = monitor

@@ -1,0 +1,419 @@
+"""Which change, if any, explains a peak of the screen?
+
+Each hypothesis gets a Shiryaev-Roberts statistic: its Bayes factor, summed over onsets with one
+unit of weight per second (Pollak, Annals of Statistics 13, 1985). A source is averaged over the
+region's area and a fault over its detectors, so their difference compares one of each.
+"""
+
+import math
+from collections import defaultdict
+from enum import StrEnum
+from typing import NamedTuple
+
+import numpy as np
+
+from gammamesh.engine import hypotheses, smoother
+from gammamesh.engine.arrays import Floats, Indexes, Point, Span
+from gammamesh.engine.changes import Change, ChangeKind, split_excess
+from gammamesh.engine.contrast import Contrast
+from gammamesh.engine.field import FieldModel
+from gammamesh.engine.geometry import Geometry
+from gammamesh.engine.history import Fit
+from gammamesh.engine.hypotheses import IMPOSSIBLE, integrate_normal, project_templates, sum_logs
+from gammamesh.engine.parameters import PARAMETERS
+
+PATCH_SIZE = 32
+MAX_ONSET_COUNT = 7
+SHARP_SQUARES = 300.0
+RADII = np.concatenate([np.geomspace(0.025, 0.5, 17), np.arange(0.6, 1.5, 0.14), [2, 3, 5, 8, 13]])
+"""Candidate positions lie on these rings, in detector spacings, around the peak's detector."""
+
+SHIELDING_PRIOR = [(0.0, -0.3), (PARAMETERS.source_scatter_sd, -1.5), (1.0, -5.0)]
+"""The scatter about the inverse-square law, and its log probability. The last is a beam."""
+
+SCATTER_SDS = np.array([0.015, 0.03, 0.06, 0.12])
+COVER_FRACTION = 0.08
+"""A background this far below its long-term level is covered, by snow for example."""
+
+
+class Hypothesis(StrEnum):
+    SOURCE = "source"
+    FAULT = "fault"
+    RAIN_EDGE = "rain_edge"
+    SCATTER = "scatter"
+    UNCOVERING = "uncovering"
+    OBSTRUCTION = "obstruction"
+
+
+class Candidate(NamedTuple):
+    """The statistics `nats` of a peak. `point` is the likeliest source or obstruction.
+
+    `bin_index` is its onset's bin, `onset` the span in which it began, and `contrast` its steps.
+    `endings` has the statistic of each standing change's end. `fault_slots` stand out most.
+    """
+
+    slot: int
+    nats: dict[Hypothesis, float]
+    endings: dict[int, float]
+    point: Point
+    strength_cps: float
+    bin_index: int
+    onset: Span
+    contrast: Contrast
+    template: Floats
+    fault_slots: tuple[int, ...] = ()
+
+    def get_highest(self) -> float:
+        return max(self.nats.values())
+
+    def get_margin(self, hypothesis: Hypothesis) -> float:
+        """Return by how much `hypothesis` beats all the others together."""
+        others = [nats for other, nats in self.nats.items() if other is not hypothesis]
+        return self.nats[hypothesis] - sum_logs(np.array([IMPOSSIBLE, *others]))
+
+
+class Ending(NamedTuple):
+    """The statistics of a change's end in `span`, and of a passing vehicle in its place."""
+
+    nats: float
+    vehicle_nats: float
+    span: Span
+
+    def get_odds(self) -> float:
+        """Return the statistic against both no change and a vehicle."""
+        return self.nats - float(np.logaddexp(0, self.vehicle_nats))
+
+
+class _Term(NamedTuple):
+    """One onset under one component of the field."""
+
+    bin_index: int
+    contrast: Contrast
+    log_weight: float
+    scores: Floats
+    information: Floats
+
+
+def _build_rings() -> tuple[Floats, Floats]:
+    """Return the candidate offsets and the log of the area of each, in detector spacings."""
+    counts = np.clip(np.round(2 * np.pi * RADII / 0.14), 4, 18).astype(int)
+    turns = np.concatenate(
+        [(np.arange(count) + ring / 2) / count for ring, count in enumerate(counts)]
+    )
+    offsets = (RADII.repeat(counts) * np.exp(2j * np.pi * turns)).reshape(-1, 1).view(np.float64)
+    areas = np.pi * np.diff(np.r_[0, RADII[1:] * RADII[:-1], RADII[-1] ** 2]) / counts
+    return offsets, np.log(np.where(RADII > 2.5, 1e-3, np.minimum(areas, 0.1))).repeat(counts)
+
+
+_OFFSETS, _LOG_AREAS = _build_rings()
+_FAR_RINGS = np.flatnonzero(np.hypot(*_OFFSETS.T) > 2.5)
+_SHADOW_OFFSETS = _OFFSETS[np.abs(np.hypot(*_OFFSETS.T) - 0.7) < 0.45][::3]
+
+
+def select_onsets(squares: Floats) -> Indexes:
+    """Return the onsets whose screened `squares` come close to the highest."""
+    order = np.argsort(-squares)[:MAX_ONSET_COUNT]
+    onsets: Indexes = order[squares[order] >= min(0.75 * squares[order[0]], squares[order[0]] - 9)]
+    return onsets
+
+
+def find_onset_span(edges_s: Indexes, indexes: list[int], nats: Floats) -> Span:
+    """Return the bins on both sides of the onsets `indexes` whose `nats` are near the highest."""
+    likely = np.array(indexes)[nats >= nats.max() - 4]
+    return int(edges_s[max(likely.min() - 1, 0)]), int(edges_s[likely.max() + 1])
+
+
+def measure_excesses(changes: dict[int, Change], fit: Fit, index: int) -> dict[int, Floats]:
+    """Return the measured excess of each change that stood before bin `index` of `fit`."""
+    standing = {key: c for key, c in changes.items() if c.is_standing(int(fit.edges_s[index]))}
+    total, others = fit.states[index, smoother.EXCESS], list(standing.values())
+    return {key: split_excess(change, others, total)[1] for key, change in standing.items()}
+
+
+class Classifier:
+    def __init__(
+        self, geometry: Geometry, field: FieldModel, changes: dict[int, Change], typical_cps: float
+    ) -> None:
+        self._geometry = geometry
+        self._field = field
+        self._changes = changes
+        self._typical_cps = typical_cps
+        self._log_areas = _LOG_AREAS + math.log(geometry.spacing_m**2 / geometry.area_m2)
+        self._log_unit = -math.log(max(int(geometry.own.sum()), 1))
+
+    def classify_rise(self, fit: Fit, slot: int, squares: Floats, min_nats: float) -> Candidate:
+        """Test a source near `slot`, and its competitors if any may reach `min_nats`."""
+        geometry = self._geometry
+        scores, informations = fit.outputs[squares.argmax(), : smoother.INFORMATION + 1]
+        is_near = geometry.compute_distances_m(geometry.get_point(slot)) < 1.5 * geometry.spacing_m
+        slot = int(
+            np.where(is_near, scores / np.sqrt(np.abs(informations) + 1e-12), -np.inf).argmax()
+        )
+        slots = self._select_patch(fit, geometry.get_point(slot))
+        points = geometry.positions[slot, :2] + geometry.spacing_m * _OFFSETS
+        # A position that is nearer to detectors outside the patch is for another peak to test.
+        is_outside = (fit.sums[1, squares.argmax() :].sum(axis=0) > 0) & geometry.active
+        is_outside[slots] = False
+        is_tested = np.ones(len(points), bool)
+        is_tested[_FAR_RINGS] = ~is_outside[
+            geometry.compute_squared_distances_m2(points[_FAR_RINGS]).argmin(axis=1)
+        ]
+        templates = geometry.compute_responses(points, slots) * is_tested[:, None]
+        terms = self._build_terms(fit, select_onsets(squares), slots, templates)
+        projections = [project_templates(templates, t.scores, t.information) for t in terms]
+        ratios = np.array(
+            [hypotheses.integrate_strength(p, self._typical_cps) for p in projections]
+        )
+        ratios += self._log_areas
+        nats = np.array(
+            [term.log_weight + sum_logs(row) for term, row in zip(terms, ratios, strict=True)]
+        )
+        indexes = [term.bin_index for term in terms]
+        # The bound on one detector's influence would blur the onset of a strong source.
+        onset_nats = squares[indexes] / 2 + nats / 1e3 if squares.max() > SHARP_SQUARES else nats
+        best = int(onset_nats.argmax())
+        cell = int(ratios[best].argmax())
+        strength_cps = max(projections[best][0, cell] / projections[best][1, cell], 1e-9)
+        candidate = Candidate(
+            slot,
+            {Hypothesis.SOURCE: sum_logs(nats)},
+            {},
+            (float(points[cell, 0]), float(points[cell, 1])),
+            strength_cps,
+            terms[best].bin_index,
+            find_onset_span(fit.edges_s, indexes, onset_nats),
+            terms[best].contrast,
+            strength_cps * geometry.compute_responses(points[cell, None])[0],
+        )
+        if max(candidate.nats[Hypothesis.SOURCE], squares.max() / 2 - 8) < min_nats:
+            return candidate
+        likely = [index for index in np.argsort(-nats)[:4] if nats[index] > nats.max() - 5]
+        # Competitors are summed over the likeliest terms only, and scaled as the source is.
+        rest_nats = candidate.nats[Hypothesis.SOURCE] - sum_logs(nats[likely])
+        sums: dict[Hypothesis | int, list[float]] = defaultdict(list)
+        fault_slots: tuple[int, ...] = ()
+        for index in likely:
+            term = self._discount_outliers(terms[index], slots, candidate)
+            weight = term.log_weight + rest_nats
+            source = self._integrate_shielded_sources(term, slots, templates, candidate)
+            faults, standing_out = self._integrate_faults(term, slots)
+            fault_slots = fault_slots or standing_out
+            rivals = {Hypothesis.SOURCE: source, Hypothesis.FAULT: faults}
+            for key, value in (rivals | self._integrate_others(fit, term, slots, slot)).items():
+                sums[key].append(weight + value)
+        totals = {key: sum_logs(np.array(values)) for key, values in sums.items()}
+        return candidate._replace(
+            nats={key: value for key, value in totals.items() if isinstance(key, Hypothesis)},
+            endings={key: value for key, value in totals.items() if isinstance(key, int)},
+            fault_slots=fault_slots,
+        )
+
+    def classify_drop(self, fit: Fit, slot: int, squares: Floats) -> Candidate:
+        """Test an obstruction near `slot`. FAULT is a vehicle that passed one detector."""
+        slots = self._select_patch(fit, self._geometry.get_point(slot))
+        points, shadows = self._build_shadows(fit, slot)
+        templates = -shadows[:, slots]
+        terms = self._build_terms(fit, select_onsets(squares), slots, templates)
+        projections = [project_templates(templates, t.scores, t.information) for t in terms]
+        ratios = np.array([integrate_normal(p[0], p[1], 0.15, 0.15) for p in projections])
+        ratios += self._log_unit - math.log(len(points)) + np.array([[t.log_weight] for t in terms])
+        ratios[np.array(projections)[:, 0] <= 0] = IMPOSSIBLE
+        best, cell = np.unravel_index(ratios.argmax(), ratios.shape)
+        term, (score, information) = terms[best], projections[best][:, cell]
+        nats = {
+            Hypothesis.OBSTRUCTION: sum_logs(ratios.ravel()),
+            Hypothesis.FAULT: self._integrate_vehicles(fit, term, slots) + term.log_weight,
+        }
+        return Candidate(
+            slot,
+            nats,
+            {},
+            (float(points[cell, 0]), float(points[cell, 1])),
+            0.0,
+            term.bin_index,
+            find_onset_span(fit.edges_s, [term.bin_index for term in terms], ratios.max(axis=1)),
+            term.contrast,
+            -shadows[cell] * max(score / information, 0.0),
+        )
+
+    def test_ending(self, fit: Fit, point: Point, excess: Floats, first_s: int) -> Ending:
+        """Return the statistic of the end, or the halving, of `excess` after `first_s`."""
+        scores = -fit.outputs[:, smoother.SCORE] @ excess
+        informations = fit.outputs[:, smoother.INFORMATION] @ excess**2 + 1e-12
+        squares = scores * np.abs(scores) / informations * (fit.edges_s[:-1] >= first_s)
+        if squares.max() < 9:
+            return Ending(0.0, 0.0, (first_s, fit.end_s))
+        slots = self._select_patch(fit, point)
+        template = -excess[slots][None]
+        terms = self._build_terms(fit, select_onsets(squares), slots, template)
+        nats, vehicles = np.empty((2, len(terms)))
+        for index, term in enumerate(terms):
+            variances = (PARAMETERS.source_scatter_sd * template[0]) ** 2
+            ratio, *marginal = hypotheses.add_scatter(term.scores, term.information, variances)
+            nats[index] = (
+                term.log_weight + ratio + _integrate_ending(project_templates(template, *marginal))
+            )
+            vehicles[index] = term.log_weight + self._integrate_vehicles(fit, term, slots)
+        span = find_onset_span(fit.edges_s, [term.bin_index for term in terms], nats)
+        return Ending(sum_logs(nats), sum_logs(vehicles), span)
+
+    @staticmethod
+    def _integrate_vehicles(fit: Fit, term: _Term, slots: Indexes) -> float:
+        """Sum over the detectors that a vehicle may have passed, at the rate of such passes."""
+        before = fit.states[term.bin_index]
+        rates_cps = before[smoother.REFERENCE, slots] + np.maximum(
+            before[smoother.EXCESS, slots], 0
+        )
+        drops = compute_shadow_sd(rates_cps, fit.end_s - int(fit.edges_s[term.bin_index]))
+        ratios = integrate_normal(term.scores, term.information.diagonal(), -drops / 2, drops / 3)
+        return sum_logs(ratios) + math.log(PARAMETERS.shadows_per_s)
+
+    def _select_patch(self, fit: Fit, point: Point) -> Indexes:
+        is_unused = fit.sums[1].sum(axis=0) == 0
+        return np.argsort(self._geometry.compute_distances_m(point) + 1e9 * is_unused)[:PATCH_SIZE]
+
+    def _build_terms(
+        self, fit: Fit, onsets: Indexes, slots: Indexes, templates: Floats
+    ) -> list[_Term]:
+        terms, widths_s = [], np.diff(fit.edges_s)
+        for index in onsets.tolist():
+            contrast = Contrast(self._field, fit, index)
+            weights = contrast.weights[slots]
+            steps = contrast.steps[slots] - np.median(contrast.steps[slots])
+            scores, informations = templates @ (weights * steps), templates**2 @ weights + 1e-30
+            best = int((scores / np.sqrt(informations)).argmax())
+            template = np.zeros(self._geometry.slot_count)
+            template[slots] = templates[best] * max(scores[best] / informations[best], 0.0)
+            log_width = math.log((widths_s[max(index - 1, 0)] + widths_s[index]) / 2)
+            terms += [
+                _Term(index, contrast, log_width + marginal.log_weight, *marginal.select(slots))
+                for marginal in contrast.marginalize_each(template)
+            ]
+        return terms
+
+    def _discount_outliers(self, term: _Term, slots: Indexes, candidate: Candidate) -> _Term:
+        """Free the distant detectors that another change has stepped, under every hypothesis."""
+        informations = term.information.diagonal() + 1e-30
+        residuals = (term.scores - term.information @ candidate.template[slots]) / informations
+        is_distant = (
+            self._geometry.compute_distances_m(candidate.point)[slots]
+            > 1.5 * self._geometry.spacing_m
+        )
+        is_outlier = (
+            is_distant
+            & (residuals**2 * informations > 16)
+            & (np.abs(residuals) > 2 * candidate.template[slots])
+        )
+        is_outlier &= slots != candidate.slot
+        if not is_outlier.any():
+            return term
+        _, scores, information = hypotheses.add_scatter(
+            term.scores, term.information, 4 * residuals**2 * is_outlier
+        )
+        return term._replace(scores=scores, information=information)
+
+    def _integrate_shielded_sources(
+        self, term: _Term, slots: Indexes, templates: Floats, candidate: Candidate
+    ) -> float:
+        """Average over sources that follow the inverse-square law, and that scatter about it."""
+        model = candidate.template[slots]
+        spread = np.minimum(np.maximum(model, (model + term.contrast.steps[slots]) / 2), 3 * model)
+        is_sharp = np.count_nonzero(model**2 * term.information.diagonal() > 9) >= 3
+        mixture = []
+        for sd, log_prior in SHIELDING_PRIOR if is_sharp else [(0.0, 0.0)]:
+            ratio, scores, information = 0.0, term.scores, term.information
+            if sd:
+                ratio, scores, information = hypotheses.add_scatter(
+                    scores, information, (sd * spread) ** 2
+                )
+            ratios = hypotheses.integrate_strength(
+                project_templates(templates, scores, information), self._typical_cps
+            )
+            mixture.append(log_prior + ratio + sum_logs(ratios + self._log_areas))
+        return sum_logs(np.array(mixture))
+
+    def _integrate_faults(self, term: _Term, slots: Indexes) -> tuple[float, tuple[int, ...]]:
+        groups = self._geometry.groups[slots]
+        masts = np.flatnonzero(np.bincount(groups) > 1)
+        units = np.vstack(
+            [np.eye(len(slots)), (groups == masts[:, None]) * self._geometry.efficiency[slots]]
+        )
+        scores, information = units @ term.scores, units @ term.information @ units.T
+        ratios = hypotheses.integrate_faults(scores, information, np.concatenate([groups, masts]))
+        return sum_logs(ratios) + self._log_unit, tuple(slots[units[ratios.argmax()] > 0].tolist())
+
+    def _integrate_others(
+        self, fit: Fit, term: _Term, slots: Indexes, slot: int
+    ) -> dict[Hypothesis | int, float]:
+        before, marginal = fit.states[term.bin_index], (term.scores, term.information)
+        references = before[smoother.REFERENCE]
+        nats: dict[Hypothesis | int, float] = {}
+        sds = SCATTER_SDS * np.median(references[slots])
+        nats[Hypothesis.SCATTER] = hypotheses.integrate_scatter(*marginal, sds) + self._log_unit
+        edges = self._field.edges[self._field.edges[:, slot] > 0][:, slots] * references[slots]
+        if len(edges):
+            rise = min(term.contrast.field_limit / 2, 0.3)
+            scores, informations = project_templates(edges, *marginal)
+            best = int(integrate_normal(scores, informations, rise, rise / 2).argmax())
+            spread = (
+                PARAMETERS.response_sd
+                * edges[best]
+                * np.clip(scores[best] / informations[best], 0, 2 * rise)
+            )
+            ratio, *scattered = hypotheses.add_scatter(*marginal, spread**2)
+            scores, informations = project_templates(edges, *scattered)
+            ratios = ratio + integrate_normal(scores, informations, rise, rise / 2)
+            nats[Hypothesis.RAIN_EDGE] = (
+                sum_logs(ratios) - math.log(len(self._field.edges)) + PARAMETERS.rain_edge_nats
+            )
+        excesses = {
+            key: excess
+            for key, excess in measure_excesses(self._changes, fit, term.bin_index).items()
+            if self._changes[key].kind is not ChangeKind.SOURCE and self._changes[key].end is None
+        }
+        weather = fit.weathers[term.bin_index]
+        rates = smoother.predict_rates(before, weather, before[smoother.FIELD], fit.repeat_sd)[2]
+        deficits = np.maximum(-sum(excesses.values(), np.zeros(len(rates))), 0)
+        deficits += (references - rates) * (rates < (1 - COVER_FRACTION) * references)
+        deficits = deficits[slots] * (deficits[slots] > 0.01 * references[slots])
+        if deficits.any():
+            shadows = self._build_shadows(fit, slot)[1][:, slots]
+            templates = np.minimum(np.vstack([0.1 * shadows, 0.25 * shadows]), deficits)
+            scores, informations = project_templates(templates, *marginal)
+            ratios = integrate_normal(scores, informations, 0.9, 0.25)
+            mixture = [
+                sum_logs(ratios) - math.log(len(ratios)) - 1,
+                hypotheses.integrate_subsets(*marginal, deficits, 0.15),
+            ]
+            for key, excess in excesses.items():
+                if excess[slot] < 0:
+                    nats[key] = _integrate_ending(
+                        project_templates(-excess[slots][None], *marginal)
+                    )
+                    mixture.append(nats[key] + 1)
+            nats[Hypothesis.UNCOVERING] = sum_logs(np.array(mixture)) + self._log_unit + 2
+        return nats
+
+    def _build_shadows(self, fit: Fit, slot: int) -> tuple[Floats, Floats]:
+        """Return the centers of obstructions near `slot`, and their full-depth shadows in cps."""
+        geometry, spacing_m = self._geometry, self._geometry.spacing_m
+        points = geometry.positions[slot, :2] + spacing_m * np.vstack([[0, 0], _SHADOW_OFFSETS])
+        squares = geometry.compute_squared_distances_m2(points) / spacing_m**2
+        radii = np.array(PARAMETERS.obstruction_radii_spacings)[:, None, None]
+        shapes = np.vstack(
+            [squares[:1].repeat(len(points), 0) < 1e-2, *np.exp(-0.5 * squares / radii**2)]
+        )
+        centers = np.vstack([points[:1].repeat(len(points), 0), *[points] * len(radii)])
+        return centers, shapes * fit.states[0, smoother.REFERENCE]
+
+
+def compute_shadow_sd(rates_cps: Floats, duration_s: int | Floats) -> Floats:
+    """Return the most that a passing vehicle lowers a mean rate over `duration_s`."""
+    return rates_cps * PARAMETERS.shadow_fraction * np.minimum(PARAMETERS.shadow_s / duration_s, 1)
+
+
+def _integrate_ending(projection: Floats) -> float:
+    ratios = integrate_normal(
+        projection[0], projection[1], np.array([1, 0.5]), np.array([0.15, 0.2])
+    )
+    return sum_logs(ratios + np.log([0.8, 0.2]))

@@ -1,0 +1,226 @@
+"""The steps of all detectors at one onset, with the change of the rain field marginalized.
+
+The estimated steps are d = t + r * g + e: a hypothesis's template t, the responses r times a
+smooth change g of the field, and independent errors e of precision w. With a Gaussian prior on
+g, the log likelihood ratio of a template is t' s - t' Q t / 2, where Q = diag(w) - U U' and
+s = Q d (Rasmussen and Williams, Gaussian Processes for Machine Learning, section 2.1). The prior
+is a mixture over amplitudes and lengths, and every hypothesis may use every component.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from gammamesh.engine import smoother
+from gammamesh.engine.arrays import Floats, Indexes, compile_kernel
+from gammamesh.engine.field import COMMON_VARIANCE_PER_S, FieldModel
+from gammamesh.engine.history import Fit
+from gammamesh.engine.parameters import PARAMETERS
+from gammamesh.engine.smoother import BAND_VARIANCES, EXCESS, FIELD, REFERENCE, RESPONSE
+
+STEP_ERROR_SD = 0.1
+"""Of the part of a step that exceeds the rate before it. It bounds one detector's influence."""
+
+MAX_RISE_PER_S = PARAMETERS.max_rise_per_s
+RAIN_START_NATS = PARAMETERS.rain_start_nats
+DRY_FIELD = PARAMETERS.dry_field
+
+
+@compile_kernel
+def _build_steps(
+    scores: Floats, informations: Floats, mean_field: Floats, before: Floats
+) -> Floats:
+    """Return [3, slots]: d, w and r. The filter's field is added back: it holds part of a source.
+
+    The variance grows by a third of a positive step, which is the Poisson deviance to third order.
+    """
+    out = np.zeros((3, len(scores)))
+    for slot in range(len(scores)):
+        reference = before[REFERENCE, slot]
+        if informations[slot] * reference * reference > 1e-2:
+            step = scores[slot] / informations[slot]
+            rate = reference + max(before[EXCESS, slot], 0.0)
+            variance = (1 + max(step, 0.0) / (3 * rate)) / informations[slot]
+            out[2, slot] = max(before[RESPONSE, slot], 0.1 * reference)
+            out[1, slot] = 1 / (variance + (STEP_ERROR_SD * max(abs(step) - rate, 0.0)) ** 2)
+            out[0, slot] = step + out[2, slot] * (mean_field[slot] - before[FIELD, slot])
+    return out
+
+
+@compile_kernel
+def _build_priors(
+    spectra: Floats,
+    amplitudes: Floats,
+    roughness: Floats,
+    bands: Indexes,
+    band_variances: Floats,
+    slot_count: float,
+    elapsed_s: float,
+    wetness: float,
+) -> tuple[Floats, Floats, float]:
+    """Return each component's mode variances and log weight, and the most that rain can change.
+
+    Component 0 is the filter's own uncertainty, 1 adds a fast drift, and the others add rain.
+    """
+    limit = MAX_RISE_PER_S * (elapsed_s + 2) + 3 * math.sqrt(band_variances[0] / slot_count)
+    limit = min(limit + wetness / 4, 1.0)
+    variances = np.zeros((len(spectra) + 2, spectra.shape[1]))
+    log_weights = np.zeros(len(variances))
+    drift = COMMON_VARIANCE_PER_S * elapsed_s / 3 * slot_count
+    rain_nats = RAIN_START_NATS * max(1 - max(wetness, limit / 4 - 0.2) / DRY_FIELD, 0.0)
+    for component in range(len(variances)):
+        for band in range(len(bands) - 1):
+            for mode in range(bands[band], bands[band + 1]):
+                variances[component, mode] = band_variances[band] + 1e-14
+                if component > 0:
+                    variances[component, mode] += spectra[max(component - 2, 0), mode]
+        if component < 2:
+            variances[component, 0] += drift + component * 0.005**2 * slot_count
+            log_weights[component] = -2.5 * component
+        else:
+            variances[component, 0] += (limit / 2) ** 2 * slot_count
+            log_weights[component] = -rain_nats - 2 - 1.5 * roughness[component - 2]
+            if amplitudes[component - 2] > 1.5 * limit:
+                log_weights[component] = -1e9
+    return variances, log_weights, limit
+
+
+@compile_kernel
+def _rank_priors(
+    steps: Floats, weights: Floats, responses: Floats, modes: Floats, variances: Floats
+) -> Floats:
+    """Return [2, components]: log marginal likelihoods and log determinants, mode by mode."""
+    total = information = 1e-30
+    for slot in range(len(steps)):
+        total += weights[slot] * responses[slot] * steps[slot]
+        information += weights[slot] * responses[slot] ** 2
+    out = np.zeros((2, len(variances)))
+    determinants = np.ones(len(variances))
+    for mode in range(len(modes)):
+        score = precision = 0.0
+        mean = total / information if mode > 0 else 0.0
+        for slot in range(len(steps)):
+            loading = responses[slot] * modes[mode, slot]
+            score += weights[slot] * loading * (steps[slot] - mean * responses[slot])
+            precision += weights[slot] * loading * loading
+        for component in range(len(variances)):
+            ratio = 1 + precision * variances[component, mode]
+            out[0, component] += 0.5 * score * score * variances[component, mode] / ratio
+            determinants[component] = min(determinants[component] * ratio, 1e250)
+    for component in range(len(variances)):
+        out[1, component] = math.log(determinants[component])
+        out[0, component] -= 0.5 * out[1, component]
+    return out
+
+
+@compile_kernel
+def _marginalize(
+    steps: Floats, weights: Floats, responses: Floats, modes: Floats, variances: Floats
+) -> tuple[Floats, Floats, float]:
+    """Return s, U [slots, modes] and the log marginal likelihood, by Cholesky's method."""
+    slot_count, information, count = len(steps), 0.0, 1
+    for slot in range(slot_count):
+        information += weights[slot] * responses[slot] ** 2 / slot_count
+    for mode in range(len(modes)):
+        if variances[mode] * information > 0.02:
+            count = mode + 1
+    rows, loadings = np.empty((count, slot_count)), np.empty(slot_count)
+    factors = np.empty(count)
+    scores, log_likelihood = weights * steps, 0.0
+    for mode in range(count):
+        pivot = 1 / variances[mode]
+        for slot in range(slot_count):
+            loadings[slot] = responses[slot] * modes[mode, slot]
+            rows[mode, slot] = weights[slot] * loadings[slot]
+            pivot += rows[mode, slot] * loadings[slot]
+        for other in range(mode):
+            factor = 0.0
+            for slot in range(slot_count):
+                factor += rows[other, slot] * loadings[slot]
+            factors[other] = factor
+            pivot -= factor * factor
+        for other in range(mode):
+            factor = factors[other]
+            for slot in range(slot_count):
+                rows[mode, slot] -= factor * rows[other, slot]
+        pivot = max(pivot, 1 / variances[mode])
+        scale, projection = 1 / math.sqrt(pivot), 0.0
+        for slot in range(slot_count):
+            rows[mode, slot] *= scale
+            projection += rows[mode, slot] * steps[slot]
+        for slot in range(slot_count):
+            scores[slot] -= projection * rows[mode, slot]
+        log_likelihood += 0.5 * (projection * projection - math.log(pivot * variances[mode]))
+    leakage = np.empty((slot_count, count))
+    for slot in range(slot_count):
+        for mode in range(count):
+            leakage[slot, mode] = rows[mode, slot]
+    return scores, leakage, log_likelihood
+
+
+class Marginal(NamedTuple):
+    """s, w and U under one component, and the log of its weight times its marginal likelihood."""
+
+    scores: Floats
+    weights: Floats
+    leakage: Floats
+    log_weight: float
+
+    def select(self, slots: Indexes) -> tuple[Floats, Floats]:
+        """Return s and Q for templates that are zero outside `slots`."""
+        leakage = self.leakage[slots]
+        return self.scores[slots], np.diag(self.weights[slots]) - leakage @ leakage.T
+
+
+class Contrast:
+    """The onset at the start of bin `index` of `fit`, or with `is_inside`, anywhere in that bin."""
+
+    def __init__(self, field: FieldModel, fit: Fit, index: int, *, is_inside: bool = False) -> None:
+        self._modes = field.modes
+        row = smoother.INSIDE_SCORE if is_inside else smoother.SCORE
+        mean_field = fit.outputs[index + is_inside, smoother.MEAN_FIELD]
+        self.steps, self.weights, self.responses = _build_steps(
+            fit.outputs[index, row], fit.outputs[index, row + 1], mean_field, fit.states[index]
+        )
+        self._variances, self._log_weights, self.field_limit = _build_priors(
+            field.spectra,
+            field.amplitudes,
+            field.roughness,
+            field.bands,
+            fit.weathers[index, BAND_VARIANCES:],
+            field.active_count,
+            float(fit.edges_s[-1] - fit.edges_s[index]),
+            max(fit.weathers[index, smoother.PEAK], fit.get_wetness()),
+        )
+
+    def marginalize_each(self, template: Floats) -> list[Marginal]:
+        """Return the likeliest component without `template` [slots], and that with it.
+
+        Their `log_weight`s are posterior probabilities without it.
+        """
+        components = {
+            int(self._rank(steps)[0].argmax()) for steps in (self.steps, self.steps - template)
+        }
+        marginals = [self._marginalize(component) for component in components]
+        total = np.logaddexp.reduce([marginal.log_weight for marginal in marginals])
+        return [item._replace(log_weight=item.log_weight - total) for item in marginals]
+
+    def marginalize_roughest(self) -> Marginal:
+        """Return the component that can hide most, among those that the counts allow."""
+        log_weights, log_determinants = self._rank(self.steps)
+        is_plausible = log_weights >= log_weights.max() - PARAMETERS.exclusion_nats / 2
+        return self._marginalize(int(np.where(is_plausible, log_determinants, -1).argmax()))
+
+    def _rank(self, steps: Floats) -> Floats:
+        ranks = _rank_priors(steps, self.weights, self.responses, self._modes, self._variances)
+        ranks[0] += self._log_weights
+        return ranks
+
+    def _marginalize(self, component: int) -> Marginal:
+        scores, leakage, log_likelihood = _marginalize(
+            self.steps, self.weights, self.responses, self._modes, self._variances[component]
+        )
+        return Marginal(
+            scores, self.weights, leakage, log_likelihood + self._log_weights[component]
+        )

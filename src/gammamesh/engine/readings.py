@@ -1,0 +1,144 @@
+"""A region's raw counts in pages of PAGE_S seconds: the recent ones, and any that arrived late."""
+
+import numpy as np
+
+from gammamesh.engine.arrays import NEVER_S, Counts, Floats, Indexes, compile_kernel
+from gammamesh.model.reading import NO_READING
+
+PAGE_S = 32
+RETENTION_S = 640
+"""A page is kept this long after its end or its last late reading."""
+
+LATE_S = 16
+"""A reading that is older than this when it arrives is tested as of its own time."""
+
+MAX_SPIKE_COUNT = 3
+SPIKE_SQUARES = 24.0
+"""(a - b)^2 / (a + b) of two Poisson counts exceeds this once in a million."""
+
+
+@compile_kernel
+def _store_readings(
+    page: Counts, first_s: int, slots: Indexes, times_s: Indexes, counts: Indexes
+) -> int:
+    """Store the readings that belong in `page` and are new. Return the oldest one's second."""
+    oldest_s = NEVER_S
+    for index in range(len(slots)):
+        row, slot = times_s[index] - first_s, slots[index]
+        if 0 <= row < PAGE_S and counts[index] >= 0 and page[row, slot] < 0:
+            page[row, slot] = counts[index]
+            oldest_s = min(oldest_s, times_s[index])
+    return oldest_s
+
+
+@compile_kernel
+def drop_spikes(counts: Counts) -> Counts:
+    """Return rows 1 to -2 of `counts`, without readings far outside the two adjacent ones.
+
+    Neither rain nor a source changes a rate for one second only. A jump in the newest second
+    counts once the next reading confirms it, or at once if several detectors share it.
+    """
+    kept = np.empty((len(counts) - 2, counts.shape[1]), np.int32)
+    for row in range(len(kept)):
+        spike_count = 0
+        for slot in range(counts.shape[1]):
+            value = np.float32(counts[row + 1, slot])
+            before, after = np.float32(counts[row, slot]), np.float32(counts[row + 2, slot])
+            high = max(before, after)
+            low = high if min(before, after) < 0 else min(before, after)
+            nearest = min(max(value, low), high)
+            limit = np.float32(SPIKE_SQUARES) * (value + nearest)
+            is_spike = (high >= 0) & ((value - nearest) * (value - nearest) > limit)
+            kept[row, slot] = NO_READING if is_spike else counts[row + 1, slot]
+            spike_count += int(is_spike)
+        for slot in range(counts.shape[1] if spike_count > MAX_SPIKE_COUNT else 0):
+            kept[row, slot] = counts[row + 1, slot]
+    return kept
+
+
+@compile_kernel
+def sum_rows(counts: Counts, edges: Indexes) -> Floats:
+    """Return [2, bins, slots]: the sum and the number of the readings between the rows `edges`."""
+    sums = np.zeros((2, len(edges) - 1, counts.shape[1]))
+    for index in range(len(edges) - 1):
+        for row in range(edges[index], edges[index + 1]):
+            for slot in range(counts.shape[1]):
+                sums[0, index, slot] += max(counts[row, slot], 0)
+                sums[1, index, slot] += counts[row, slot] >= 0
+    return sums
+
+
+class ReadingStore:
+    """`pages` maps time_s // PAGE_S to counts [PAGE_S, slots].
+
+    `changed_pages` and `late_pages` collect the pages that got new readings, and new late ones.
+    Their consumers remove them.
+    """
+
+    def __init__(self, slot_count: int) -> None:
+        self._slot_count = slot_count
+        self.pages: dict[int, Counts] = {}
+        self.changed_pages: set[int] = set()
+        self.late_pages: set[int] = set()
+        self._written_s: dict[int, int] = {}
+
+    def add_readings(self, slots: Indexes, times_s: Indexes, counts: Indexes, now_s: int) -> None:
+        for number in np.unique(times_s // PAGE_S).tolist():
+            page = self._open_page(number)
+            oldest_s = _store_readings(page, number * PAGE_S, slots, times_s, counts)
+            self._mark_written(number, oldest_s, now_s)
+
+    def add_counts(self, first_s: int, counts: Counts, now_s: int) -> None:
+        for number in range(first_s // PAGE_S, (first_s + len(counts) - 1) // PAGE_S + 1):
+            offset = number * PAGE_S - first_s
+            rows = counts[max(offset, 0) : offset + PAGE_S]
+            is_new_page = number not in self.pages
+            target = self._open_page(number)[max(-offset, 0) :][: len(rows)]
+            is_new = True if is_new_page else (target < 0) & (rows >= 0)
+            np.copyto(target, rows, "unsafe", is_new)
+            if is_new_page or np.any(is_new):
+                self._mark_written(number, first_s + max(offset, 0), now_s)
+
+    def read(self, first_s: int, end_s: int, known_end_s: int) -> Counts:
+        """Return the counts from one second before `first_s` through `end_s`, for `drop_spikes`.
+
+        Seconds from `known_end_s` on are empty, so that a replay cannot look ahead.
+        """
+        counts = np.full((end_s - first_s + 2, self._slot_count), NO_READING, np.int32)
+        origin_s, stop_s = first_s - 1, min(end_s + 1, known_end_s)
+        for number in range(origin_s // PAGE_S, (stop_s - 1) // PAGE_S + 1):
+            if (page := self.pages.get(number)) is not None:
+                page_s = number * PAGE_S
+                low_s, high_s = max(page_s, origin_s), min(page_s + PAGE_S, stop_s)
+                counts[low_s - origin_s : high_s - origin_s] = page[
+                    low_s - page_s : high_s - page_s
+                ]
+        return counts
+
+    def expire(self, now_s: int) -> list[int]:
+        """Remove the pages that are no longer needed, and return their numbers."""
+        oldest_s = now_s - RETENTION_S
+        expired = [
+            number
+            for number in self.pages
+            if number * PAGE_S < oldest_s
+            and self._written_s.get(number, oldest_s) <= oldest_s
+            and number not in self.late_pages
+            and number not in self.changed_pages
+        ]
+        for number in expired:
+            del self.pages[number]
+            self._written_s.pop(number, None)
+        return expired
+
+    def _open_page(self, number: int) -> Counts:
+        if number not in self.pages:
+            self.pages[number] = np.full((PAGE_S, self._slot_count), NO_READING, np.int32)
+        return self.pages[number]
+
+    def _mark_written(self, number: int, oldest_s: int, now_s: int) -> None:
+        if oldest_s != NEVER_S:
+            self.changed_pages.add(number)
+        if oldest_s < now_s - LATE_S:
+            self.late_pages.add(number)
+            self._written_s[number] = now_s

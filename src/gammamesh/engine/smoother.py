@@ -1,0 +1,343 @@
+"""Each detector's background over the history, and the evidence for a step at every onset.
+
+The mean count of a detector in a bin is
+
+    y = level + response * field + departure * loading + excess + noise.
+
+The level is a random walk. The response to rain is nearly constant. The departure, of unit
+variance, is how this shower differs from it, and is renewed as fresh rain falls. The excess
+belongs to accepted changes, which set its jumps. A Kalman filter runs forward over the bins, and
+the backward recursion of de Jong and Penzer (Diagnosing shocks in time series, JASA 93, 1998)
+gives the score s and the information I of a step of the level at every bin edge, with all four
+states marginalized. The log likelihood ratio of a step a is a s - a^2 I / 2.
+"""
+
+import math
+
+import numpy as np
+
+from gammamesh.engine.arrays import Floats, Indexes, compile_kernel
+from gammamesh.engine.field import BAND_COUNT, update_field
+from gammamesh.engine.parameters import PARAMETERS
+
+# Rows of a state: the means, their covariance, the field, and the long-term dry level. A slot
+# whose REFERENCE is 0 has not been learned.
+LEVEL, RESPONSE, DEPARTURE, EXCESS = range(4)
+P_LL, P_LR, P_LD, P_LE, P_RR, P_RD, P_RE, P_DD, P_DE, P_EE = range(4, 14)
+FIELD, REFERENCE, ROW_COUNT = range(14, 17)
+
+# The region's weather: the field's dry value, its decaying peak, its spread, and its variances.
+DRY_FIELD, PEAK, SPREAD, BAND_VARIANCES = range(4)
+WEATHER_COUNT = BAND_VARIANCES + BAND_COUNT
+
+# Rows of a bin's inputs: excess = KEPT * excess + SHIFT, with further variances.
+KEPT, SHIFT, JUMP_VARIANCE, TRANSIENT_VARIANCE, INPUT_COUNT = range(5)
+
+# Rows of a bin's outputs. The INSIDE rows are for an onset within the bin, which is left out.
+SCORE, INFORMATION, INSIDE_SCORE, INSIDE_INFORMATION, MEAN_FIELD, OUTPUT_COUNT = range(6)
+
+_GAIN, _PRECISION, _INNOVATION, _LOADING, _SCRATCH_COUNT = 0, 4, 5, 6, 7
+
+DRY_FIELD_MARGIN = PARAMETERS.dry_field
+DRY_MEMORY_S = PARAMETERS.dry_memory_s
+LIFETIME_S = PARAMETERS.progeny_lifetime_s
+FIELD_ERROR_SD = PARAMETERS.field_error_sd
+RESPONSE_VARIANCE_PER_S = PARAMETERS.response_sd**2 / PARAMETERS.response_memory_s
+REFERENCE_MEMORY_S = 7 * 86_400.0
+MAX_DRIFT_S = 86_400.0
+EXCESS_VARIANCE_PER_S = 0.05**2 / 3600
+EXCESS_NOISE_S = 0.03**2 * PARAMETERS.shadow_s
+"""Traffic modulates a source's excess, which matters once that is far above the background."""
+
+MAX_SQUARES = 12.0
+
+
+@compile_kernel
+def get_loading(field: float, level: float, dry_field: float, spread: float, sd: float) -> float:
+    """Return the standard deviation, in cps, of what a known response leaves unexplained."""
+    wetness = max(field - dry_field - DRY_FIELD_MARGIN, 0.0)
+    return level * math.sqrt((sd * wetness) ** 2 + (FIELD_ERROR_SD * spread) ** 2)
+
+
+@compile_kernel
+def _predict_slot(state: Floats, slot: int, field: float, loading: float) -> tuple[float, ...]:
+    """Return the mean, its variance, and its covariance with each of the four states."""
+    s = state
+    level = s[P_LL, slot] + field * s[P_LR, slot] + loading * s[P_LD, slot] + s[P_LE, slot]
+    response = s[P_LR, slot] + field * s[P_RR, slot] + loading * s[P_RD, slot] + s[P_RE, slot]
+    departure = s[P_LD, slot] + field * s[P_RD, slot] + loading * s[P_DD, slot] + s[P_DE, slot]
+    excess = s[P_LE, slot] + field * s[P_RE, slot] + loading * s[P_DE, slot] + s[P_EE, slot]
+    mean = s[LEVEL, slot] + field * s[RESPONSE, slot] + loading * s[DEPARTURE, slot]
+    variance = max(level + field * response + loading * departure + excess, 0.0)
+    return mean + s[EXCESS, slot], variance, level, response, departure, excess
+
+
+@compile_kernel
+def predict_rates(state: Floats, weather: Floats, field: Floats, repeat_sd: float) -> Floats:
+    """Return [4, slots]: the mean rate and its variance, then both without the excess."""
+    out = np.empty((4, len(field)))
+    for slot in range(len(field)):
+        loading = get_loading(
+            field[slot], state[REFERENCE, slot], weather[DRY_FIELD], weather[SPREAD], repeat_sd
+        )
+        mean, variance, _, _, _, excess = _predict_slot(state, slot, field[slot], loading)
+        floor = 0.05 * state[REFERENCE, slot] + 1e-3
+        out[0, slot], out[1, slot] = max(mean, floor), variance
+        out[2, slot] = max(mean - state[EXCESS, slot], floor)
+        out[3, slot] = max(variance - 2 * excess + state[P_EE, slot], 0.0)
+    return out
+
+
+@compile_kernel
+def _apply_inputs(state: Floats, inputs: Floats, drift_variance: float, elapsed_s: float) -> None:
+    for slot in range(state.shape[1]):
+        square, kept = state[REFERENCE, slot] ** 2, inputs[KEPT, slot]
+        state[P_LL, slot] += drift_variance * square
+        state[P_RR, slot] += RESPONSE_VARIANCE_PER_S * elapsed_s * square
+        excess = kept * state[EXCESS, slot] + inputs[SHIFT, slot]
+        state[EXCESS, slot] = excess
+        state[P_LE, slot] *= kept
+        state[P_RE, slot] *= kept
+        state[P_DE, slot] *= kept
+        state[P_EE, slot] = kept * kept * state[P_EE, slot] + inputs[JUMP_VARIANCE, slot]
+        state[P_EE, slot] += EXCESS_VARIANCE_PER_S * elapsed_s * excess * excess
+
+
+@compile_kernel
+def _update_weather(state: Floats, weather: Floats, elapsed_s: float) -> float:
+    """Follow the field's dry value and peak. Return the share of the departures that remains."""
+    count = total = squares = 1e-30
+    for slot in range(state.shape[1]):
+        weight = 1.0 if state[REFERENCE, slot] > 0 else 0.0
+        count += weight
+        total += weight * state[FIELD, slot]
+        squares += weight * state[FIELD, slot] ** 2
+    mean = total / count
+    spread = math.sqrt(max(squares / count - mean * mean, 0.0))
+    rise = mean - weather[DRY_FIELD]
+    weather[DRY_FIELD] += (
+        min(rise, 1.5 * DRY_FIELD_MARGIN)
+        * elapsed_s
+        / (elapsed_s + (DRY_MEMORY_S if rise > 0 else 100))
+    )
+    weather[SPREAD] = max(spread - DRY_FIELD_MARGIN / 4, 0.0)
+    wetness = max(mean - weather[DRY_FIELD] - DRY_FIELD_MARGIN, 0.0) + weather[SPREAD]
+    peak = weather[PEAK] * math.exp(-elapsed_s / LIFETIME_S)
+    weather[PEAK] = max(peak, wetness)
+    return min((peak + DRY_FIELD_MARGIN / 4) / (wetness + DRY_FIELD_MARGIN / 4), 1.0)
+
+
+@compile_kernel
+def _get_noise(mean: float, excess: float, reference: float, dispersion: float) -> float:
+    """Return the variance of one reading."""
+    return dispersion * max(mean, 0.3 * reference + 1e-3) + EXCESS_NOISE_S * excess * excess
+
+
+@compile_kernel
+def _absorb_bin(
+    state: Floats,
+    scratch: Floats,
+    totals: Floats,
+    exposures: Floats,
+    transients: Floats,
+    dispersion: float,
+) -> None:
+    for slot in range(len(totals)):
+        field, loading = state[FIELD, slot], scratch[_LOADING, slot]
+        mean, variance, level, response, departure, excess = _predict_slot(
+            state, slot, field, loading
+        )
+        exposure = exposures[slot] if state[REFERENCE, slot] > 0 else 0.0
+        noise = _get_noise(mean, state[EXCESS, slot], state[REFERENCE, slot], dispersion)
+        scale = 1 / (noise + exposure * (variance + transients[slot]))
+        precision = exposure * scale
+        innovation = (totals[slot] - exposure * mean) * scale if exposure > 0 else 0.0
+        scratch[_PRECISION, slot], scratch[_INNOVATION, slot] = precision, innovation
+        scratch[_GAIN + LEVEL, slot] = level * precision
+        scratch[_GAIN + RESPONSE, slot] = response * precision
+        scratch[_GAIN + DEPARTURE, slot] = departure * precision
+        scratch[_GAIN + EXCESS, slot] = excess * precision
+        state[LEVEL, slot] += level * innovation
+        state[RESPONSE, slot] += response * innovation
+        state[DEPARTURE, slot] += departure * innovation
+        state[EXCESS, slot] += excess * innovation
+        state[P_LL, slot] -= level * level * precision
+        state[P_LR, slot] -= level * response * precision
+        state[P_LD, slot] -= level * departure * precision
+        state[P_LE, slot] -= level * excess * precision
+        state[P_RR, slot] -= response * response * precision
+        state[P_RD, slot] -= response * departure * precision
+        state[P_RE, slot] -= response * excess * precision
+        state[P_DD, slot] -= departure * departure * precision
+        state[P_DE, slot] -= departure * excess * precision
+        state[P_EE, slot] -= excess * excess * precision
+
+
+@compile_kernel
+def run_filter(
+    prior: Floats,
+    prior_weather: Floats,
+    edges_s: Indexes,
+    sums: Floats,
+    inputs: Floats,
+    modes: Floats,
+    bands: Indexes,
+    band_scales: Floats,
+    drift_variance_per_s: float,
+    repeat_sd: float,
+    dispersion: float,
+) -> tuple[Floats, Floats, Floats, Floats]:
+    """Return the states and weather at every edge, and what `run_smoother` needs of each bin."""
+    bin_count, slot_count = len(edges_s) - 1, prior.shape[1]
+    states = np.empty((bin_count + 1, ROW_COUNT, slot_count))
+    weathers = np.empty((bin_count + 1, WEATHER_COUNT))
+    scratches = np.empty((bin_count, _SCRATCH_COUNT, slot_count))
+    remaining = np.empty(bin_count)
+    errors, weights = np.empty(slot_count), np.empty(slot_count)
+    previous_s, source, source_weather = 0.0, prior, prior_weather
+    for index in range(bin_count + 1):
+        state, weather = states[index], weathers[index]
+        for row in range(ROW_COUNT):
+            for slot in range(slot_count):
+                state[row, slot] = source[row, slot]
+        for column in range(WEATHER_COUNT):
+            weather[column] = source_weather[column]
+        source, source_weather = state, weather
+        if index == 0:
+            continue
+        width_s = min(float(edges_s[index] - edges_s[index - 1]), MAX_DRIFT_S)
+        elapsed_s, previous_s = (width_s + previous_s) / 2, width_s
+        totals, exposures = sums[0, index - 1], sums[1, index - 1]
+        transients, scratch = inputs[index - 1, TRANSIENT_VARIANCE], scratches[index - 1]
+        _apply_inputs(state, inputs[index - 1], drift_variance_per_s * width_s / 2, width_s)
+        for slot in range(slot_count):
+            field, reference = state[FIELD, slot], state[REFERENCE, slot]
+            loading = get_loading(field, reference, weather[DRY_FIELD], weather[SPREAD], repeat_sd)
+            mean, variance, _, _, _, _ = _predict_slot(state, slot, field, loading)
+            exposure = exposures[slot] if reference > 0 else 0.0
+            noise = _get_noise(mean, state[EXCESS, slot], reference, dispersion)
+            response = max(state[RESPONSE, slot], 0.1 * reference + 1e-9)
+            errors[slot] = (totals[slot] / max(exposure, 1.0) - mean) / response
+            weights[slot] = (
+                response**2 * exposure / (noise + exposure * (variance + transients[slot]))
+            )
+        update_field(
+            state[FIELD],
+            weather[BAND_VARIANCES:],
+            errors,
+            weights,
+            modes,
+            bands,
+            band_scales,
+            weather[PEAK],
+            elapsed_s,
+        )
+        share = remaining[index - 1] = _update_weather(state, weather, width_s)
+        for slot in range(slot_count):
+            state[DEPARTURE, slot] *= share
+            state[P_LD, slot] *= share
+            state[P_RD, slot] *= share
+            state[P_DE, slot] *= share
+            state[P_DD, slot] = 1 + share * share * (state[P_DD, slot] - 1)
+            scratch[_LOADING, slot] = get_loading(
+                state[FIELD, slot],
+                state[REFERENCE, slot],
+                weather[DRY_FIELD],
+                weather[SPREAD],
+                repeat_sd,
+            )
+        _absorb_bin(state, scratch, totals, exposures, transients, dispersion)
+        rate = min(width_s / REFERENCE_MEMORY_S, 1.0)
+        for slot in range(slot_count):
+            reference = state[REFERENCE, slot]
+            state[P_LL, slot] += drift_variance_per_s * width_s / 2 * reference * reference
+            dry_cps = state[LEVEL, slot] + state[RESPONSE, slot] * weather[DRY_FIELD]
+            state[REFERENCE, slot] += rate * min(
+                max(dry_cps - reference, -reference / 2), reference
+            )
+    return states, weathers, scratches, remaining
+
+
+@compile_kernel
+def run_smoother(
+    states: Floats,
+    scratches: Floats,
+    remaining: Floats,
+    edges_s: Indexes,
+    inputs: Floats,
+    drift_variance_per_s: float,
+) -> tuple[Floats, Floats]:
+    """Return the outputs [bins, OUTPUT_COUNT, slots], and the moments [bins, 2, 2].
+
+    The moments are the observed and expected squared scores of the level's and the departure's
+    process noise. Their ratio is the factor by which that variance should change (MacKay,
+    Bayesian interpolation, Neural Computation 4, 1992).
+    """
+    bin_count, slot_count = len(scratches), states.shape[2]
+    outputs = np.empty((bin_count, OUTPUT_COUNT, slot_count))
+    moments = np.zeros((bin_count, 2, 2))
+    b = np.zeros((P_EE + 1, slot_count))  # de Jong's r and N, in the rows of a state
+    field_sums, total_s = np.zeros(slot_count), 0.0
+    for index in range(bin_count - 1, -1, -1):
+        scratch, out, state = scratches[index], outputs[index], states[index + 1]
+        width_s, share = float(edges_s[index + 1] - edges_s[index]), remaining[index]
+        for slot in range(slot_count):
+            k0, k1 = scratch[_GAIN + LEVEL, slot], scratch[_GAIN + RESPONSE, slot]
+            k2, k3 = scratch[_GAIN + DEPARTURE, slot], scratch[_GAIN + EXCESS, slot]
+            field, loading = state[FIELD, slot], scratch[_LOADING, slot]
+            n0 = b[P_LL, slot] * k0 + b[P_LR, slot] * k1 + b[P_LD, slot] * k2 + b[P_LE, slot] * k3
+            n1 = b[P_LR, slot] * k0 + b[P_RR, slot] * k1 + b[P_RD, slot] * k2 + b[P_RE, slot] * k3
+            n2 = b[P_LD, slot] * k0 + b[P_RD, slot] * k1 + b[P_DD, slot] * k2 + b[P_DE, slot] * k3
+            n3 = b[P_LE, slot] * k0 + b[P_RE, slot] * k1 + b[P_DE, slot] * k2 + b[P_EE, slot] * k3
+            d = scratch[_PRECISION, slot] + k0 * n0 + k1 * n1 + k2 * n2 + k3 * n3
+            u = scratch[_INNOVATION, slot] - k0 * b[LEVEL, slot] - k1 * b[RESPONSE, slot]
+            u -= k2 * b[DEPARTURE, slot] + k3 * b[EXCESS, slot]
+            leverage = n0 / (d + 1e-30)
+            out[INSIDE_SCORE, slot] = b[LEVEL, slot] + leverage * u
+            out[INSIDE_INFORMATION, slot] = b[P_LL, slot] - leverage * n0
+            b[LEVEL, slot] += u
+            b[RESPONSE, slot] += field * u
+            b[DEPARTURE, slot] += loading * u
+            b[EXCESS, slot] += u
+            b[P_LL, slot] += d - 2 * n0
+            b[P_LR, slot] += field * (d - n0) - n1
+            b[P_LD, slot] += loading * (d - n0) - n2
+            b[P_LE, slot] += d - n0 - n3
+            b[P_RR, slot] += field * (field * d - 2 * n1)
+            b[P_RD, slot] += loading * (field * d - n1) - field * n2
+            b[P_RE, slot] += field * (d - n3) - n1
+            b[P_DD, slot] += loading * (loading * d - 2 * n2)
+            b[P_DE, slot] += loading * (d - n3) - n2
+            b[P_EE, slot] += d - 2 * n3
+            out[SCORE, slot], out[INFORMATION, slot] = b[LEVEL, slot], b[P_LL, slot]
+        # A bin without readings says nothing about the field, so it has no weight in the mean.
+        coverage = 0.0
+        for slot in range(slot_count):
+            coverage += scratch[_PRECISION, slot] > 0
+        weight = width_s * coverage + 1e-9
+        total_s += weight
+        drift = drift_variance_per_s * min(width_s, MAX_DRIFT_S)
+        observed = expected = departed = allowed = 0.0
+        for slot in range(slot_count):
+            field_sums[slot] += weight * state[FIELD, slot]
+            out[MEAN_FIELD, slot] = field_sums[slot] / total_s
+            square = state[REFERENCE, slot] ** 2
+            observed += square * min(b[LEVEL, slot] ** 2, MAX_SQUARES * b[P_LL, slot])
+            expected += square * b[P_LL, slot]
+            departed += min(b[DEPARTURE, slot] ** 2, MAX_SQUARES * b[P_DD, slot])
+            allowed += b[P_DD, slot]
+        moments[index, 0, 0], moments[index, 0, 1] = drift * observed, drift * expected
+        moments[index, 1, 0] = (1 - share * share) * departed
+        moments[index, 1, 1] = (1 - share * share) * allowed
+        for slot in range(slot_count):
+            kept = inputs[index, KEPT, slot]
+            b[DEPARTURE, slot] *= share
+            b[EXCESS, slot] *= kept
+            b[P_LD, slot] *= share
+            b[P_RD, slot] *= share
+            b[P_DD, slot] *= share * share
+            b[P_LE, slot] *= kept
+            b[P_RE, slot] *= kept
+            b[P_DE, slot] *= share * kept
+            b[P_EE, slot] *= kept * kept
+    return outputs, moments

@@ -1,0 +1,22 @@
+"""Fills Numba's disk cache with the engine's kernels."""
+
+import numpy as np
+
+from gammamesh.engine.monitor import RegionMonitor, calibrate_region
+from gammamesh.model.config.detection import DetectionConfig
+from gammamesh.model.site import DetectorSpec, RegionLayout
+
+
+def compile_kernels() -> None:
+    """Score a source on a small synthetic region."""
+    detectors = tuple(
+        DetectorSpec(slot, str(slot), 20.0 * (slot % 4), 20.0 * (slot // 4), 4.0, 0)
+        for slot in range(16)
+    )
+    layout, config = RegionLayout(0, (0, 0, 60, 60), detectors, (), 20.0, 1.0), DetectionConfig()
+    counts = np.random.default_rng(0).poisson(30, (310, len(detectors))).astype(np.int32)
+    counts[300:, [5, 6, 9, 10]] += 100
+    monitor = RegionMonitor(layout, config, calibrate_region(layout, config, counts[:100]))
+    monitor.add_counts(100, counts[100:])
+    monitor.add_readings(*np.array([[0], [100], [30]]))
+    monitor.advance(len(counts) - 1)

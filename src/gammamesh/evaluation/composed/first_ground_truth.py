@@ -1,0 +1,88 @@
+"""Turns a composed scenario into counts with the physics of `gammamesh generate`."""
+
+import math
+
+import numpy as np
+from msgspec.structs import replace
+
+from gammamesh.simulator.composed import events as composed
+from gammamesh.simulator.ground_truth import events
+from gammamesh.simulator.ground_truth.scenario import Obstruction, Scenario, Shower, SourceTruth
+from gammamesh.simulator.ground_truth.world import World
+
+
+class FixedPhysics:
+    """A `GroundTruth`. It has no beams, and its obstructions are round and arrive at once."""
+
+    def __init__(self, scenario: composed.Scenario) -> None:
+        generator, site = np.random.default_rng(scenario.seed), scenario.site
+        center_m = float(site.x_m.mean()), float(site.y_m.mean())
+        showers = [
+            _convert_shower(generator, center_m, item)
+            for item in scenario.list_events(composed.Shower)
+        ]
+        obstructions = map(_convert_obstruction, scenario.list_events(composed.Obstruction))
+        self._world = world = World(
+            site,
+            Scenario(seed=scenario.seed, showers=tuple(showers), obstructions=tuple(obstructions)),
+        )
+        if site.efficiency is not None:
+            world.detectors.efficiency *= site.efficiency
+            world.detectors.baseline_cps *= site.efficiency
+        for emitter in scenario.list_events(composed.Emitter):
+            for source in () if emitter.is_cancelled else _convert_emitter(generator, emitter):
+                world.add_source(source)
+
+    def generate_counts(self, first_s: int, end_s: int) -> composed.Counts:
+        return self._world.draw_counts(first_s, end_s - first_s)
+
+
+def _convert_shower(
+    generator: np.random.Generator, center_m: composed.Point, item: composed.Shower
+) -> Shower:
+    """The front starts far enough upwind to reach no detector before `item.first_s`."""
+    shower = events.draw_shower(generator, center_m, item.first_s)
+    return replace(
+        shower,
+        start_s=shower.start_s + 600 / shower.speed_m_s,
+        earliest_s=item.first_s,
+        peak_fraction=item.peak_rise,
+        rise_s=shower.rise_s * max(item.peak_rise, 0.3) / max(shower.peak_fraction, 0.3),
+        duration_s=max(item.end_s - item.first_s - shower.rise_s, 0),
+    )
+
+
+def _convert_obstruction(item: composed.Obstruction) -> Obstruction:
+    x_m, y_m = np.mean([item.start_m, item.stop_m], axis=0).tolist()
+    half_m = item.half_distance_m + math.dist(item.start_m, item.stop_m) / 4
+    return Obstruction(
+        x_m=x_m,
+        y_m=y_m,
+        start_s=item.first_s,
+        end_s=item.end_s,
+        radius_m=math.sqrt(2) * half_m,
+        fraction=item.depth,
+    )
+
+
+def _convert_emitter(generator: np.random.Generator, item: composed.Emitter) -> list[SourceTruth]:
+    standing = events.draw_source(generator, item.position_m, item.strength_cps, item.rest_s)
+    sources = [replace(standing, end_s=item.end_s)]
+    if item.origin_m is not None and item.travel_s > 0:
+        (x_m, y_m), (east_m, north_m) = (
+            item.origin_m,
+            np.subtract(item.position_m, item.origin_m).tolist(),
+        )
+        velocity_m_s = east_m / item.travel_s, north_m / item.travel_s
+        end_s = min(item.rest_s, item.end_s)
+        sources.append(
+            replace(
+                standing,
+                x_m=x_m,
+                y_m=y_m,
+                start_s=item.first_s,
+                end_s=end_s,
+                velocity_m_s=velocity_m_s,
+            )
+        )
+    return sources
