@@ -77,7 +77,8 @@ def test_water_between_islands_is_not_blind(tmp_path):
     islands = build_lattice(7, 7, 30.0), build_lattice(7, 7, 30.0, (700, 500))
     write_site(tmp_path / "site.csv", build_site(*islands))
     report = run_coverage("")
-    assert report["fractions"]["blind"] < 0.01
+    # Beyond each of the eight corner detectors, a source looks like the side of a shower.
+    assert report["fractions"]["blind"] * report["land_m2"] < 8 * 30**2
     assert 2 * 180**2 < report["land_m2"] < 2 * 240**2 < report["excluded_m2"]
     write_outlines(tmp_path / "land.geojson", ("yard", (-900, -900, 1900, 1900)))
     assert run_coverage("--outlines land.geojson")["fractions"]["blind"] > 0.3

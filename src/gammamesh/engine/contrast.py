@@ -28,23 +28,35 @@ DRY_FIELD = PARAMETERS.dry_field
 
 
 @compile_kernel
-def _build_steps(
-    scores: Floats, informations: Floats, mean_field: Floats, before: Floats
-) -> Floats:
-    """Return [3, slots]: d, w and r. The filter's field is added back: it holds part of a source.
+def _build_steps(outputs: Floats, before: Floats, modes: Floats) -> Floats:
+    """Return [3, slots]: d, w and r, from the smoother's score, information and field.
 
-    The variance grows by a third of a positive step, which is the Poisson deviance to third order.
+    The filter's field holds a part of any source, so its smooth change is added back. The
+    variance grows by a third of a positive step, which is the Poisson deviance to third order.
     """
-    out = np.zeros((3, len(scores)))
-    for slot in range(len(scores)):
+    slot_count = outputs.shape[1]
+    out, changes = np.zeros((3, slot_count)), np.zeros(slot_count)
+    total = count = 0.0
+    for slot in range(slot_count):
         reference = before[REFERENCE, slot]
-        if informations[slot] * reference * reference > 1e-2:
-            step = scores[slot] / informations[slot]
+        if outputs[1, slot] * reference * reference > 1e-2:
+            out[0, slot] = step = outputs[0, slot] / outputs[1, slot]
             rate = reference + max(before[EXCESS, slot], 0.0)
-            variance = (1 + max(step, 0.0) / (3 * rate)) / informations[slot]
-            out[2, slot] = max(before[RESPONSE, slot], 0.1 * reference)
+            variance = (1 + max(step, 0.0) / (3 * rate)) / outputs[1, slot]
             out[1, slot] = 1 / (variance + (STEP_ERROR_SD * max(abs(step) - rate, 0.0)) ** 2)
-            out[0, slot] = step + out[2, slot] * (mean_field[slot] - before[FIELD, slot])
+            out[2, slot] = max(before[RESPONSE, slot], 0.1 * reference)
+            changes[slot] = min(max(outputs[2, slot] - before[FIELD, slot], -1.0), 1.0)
+            total, count = total + changes[slot], count + 1
+    mean = total / max(count, 1.0)
+    smooth = np.full(slot_count, mean)
+    for mode in range(1, len(modes)):
+        coefficient = 0.0
+        for slot in range(slot_count):
+            coefficient += modes[mode, slot] * (changes[slot] - mean) * (out[1, slot] > 0)
+        for slot in range(slot_count):
+            smooth[slot] += coefficient * modes[mode, slot]
+    for slot in range(slot_count):
+        out[0, slot] += out[2, slot] * smooth[slot]
     return out
 
 
@@ -179,9 +191,8 @@ class Contrast:
     def __init__(self, field: FieldModel, fit: Fit, index: int, *, is_inside: bool = False) -> None:
         self._modes = field.modes
         row = smoother.INSIDE_SCORE if is_inside else smoother.SCORE
-        mean_field = fit.outputs[index + is_inside, smoother.MEAN_FIELD]
         self.steps, self.weights, self.responses = _build_steps(
-            fit.outputs[index, row], fit.outputs[index, row + 1], mean_field, fit.states[index]
+            fit.outputs[index, row : row + 3], fit.states[index], field.modes
         )
         self._variances, self._log_weights, self.field_limit = _build_priors(
             field.spectra,
@@ -191,7 +202,7 @@ class Contrast:
             fit.weathers[index, BAND_VARIANCES:],
             field.active_count,
             float(fit.edges_s[-1] - fit.edges_s[index]),
-            max(fit.weathers[index, smoother.PEAK], fit.get_wetness()),
+            float(fit.weathers[index:, smoother.PEAK].max()),
         )
 
     def marginalize_each(self, template: Floats) -> list[Marginal]:

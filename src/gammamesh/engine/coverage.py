@@ -125,6 +125,7 @@ class CellTable:
             geometry.compute_responses(self.points) * geometry.active,
             build_edges(geometry),
         )
+        edges *= np.count_nonzero(edges, axis=1, keepdims=True) < min(geometry.active.sum() / 5, 10)
         explained = (templates @ edges.T) ** 2 / ((edges**2).sum(axis=1) + 1e-30)
         self._distinct = 1 + 1e-6 - explained.max(axis=1) / ((templates**2).sum(axis=1) + 1e-300)
         margin = DETECTION_MARGIN_SIGMAS

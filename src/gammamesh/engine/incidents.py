@@ -422,7 +422,11 @@ class Incidents:
         distance_m = math.dist(estimate.point, (source.x_m, source.y_m))
         strength_change = abs(math.log(estimate.strength_cps / max(source.strength_cps, 1e-6)))
         return (
-            distance_m > max(estimate.radius_m, 0.25 * self._geometry.spacing_m)
+            distance_m
+            > max(
+                estimate.radius_m * (track.state is not TrackState.MOVING),
+                0.25 * self._geometry.spacing_m,
+            )
             or estimate.radius_m < 0.5 * source.radius_m - 0.05 * self._geometry.spacing_m
             or strength_change > max(2.5 * estimate.log_sd, 0.3)
         )

@@ -232,7 +232,7 @@ class RegionMonitor:
         state, history = other._state, other._history
         if len(state.limits):
             fit = history.fit_bins()
-            other._verifier.copy_classes(self._verifier)
+            other._verifier.classes = self._verifier.classes
             other._verifier.advance_verified_time(fit, min_age_s=0)
             history.merge_bins(fit, self._config.target_strength_cps, COMPACT_BIN_COUNT)
         is_open = state.limits > self._config.target_strength_cps
@@ -244,7 +244,7 @@ class RegionMonitor:
         return encode_state(state)
 
     def get_coverage(self) -> Coverage:
-        return self._verifier.build_coverage()
+        return self._verifier.classes.build_coverage()
 
     def get_health(self) -> EngineHealth:
         state, own, assessment = self._state, self._geometry.own, self._assessment
@@ -271,7 +271,7 @@ class RegionMonitor:
             blind_fraction=assessment.blind_fraction,
             background_cps=float(rates_cps[is_learned].mean()) if is_learned.any() else 0.0,
             rain_fraction=max(float(rain), 0.0),
-            silent_slots=tuple(np.flatnonzero(self._verifier.silent).tolist()),
+            silent_slots=tuple(np.flatnonzero(self._verifier.classes.silent).tolist()),
             quarantined_slots=tuple(
                 slot for slot, _ in faults if self._quarantines.is_quarantined(slot)
             ),
@@ -358,8 +358,10 @@ class RegionMonitor:
             history.merge_bins(coarse, self._config.target_strength_cps)
             history.store.expire(self.time_s)
         elif is_first:
-            self._assessment = self._verifier.classify_cells(fit)._replace(
-                cause=self._assessment.cause
+            self._verifier.classes.update(fit)
+            self._verifier.classes.demote(np.zeros(len(self._tables.cells.points), bool))
+            self._assessment = self._verifier.summarize_classes()._replace(
+                cause=self._assessment.cause, is_coverage_lost=False
             )
         elif state.next_change_id != revision and self._verifier.has_overdue_onsets():
             self._assessment = self._assessment._replace(

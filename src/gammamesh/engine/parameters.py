@@ -18,7 +18,7 @@ class Parameters(NamedTuple):
     """[start] Spread of one detector's rain response between showers."""
     min_repeat_sd: float = 0.03
     """[tuned] The least that it is trusted to be."""
-    field_error_sd: float = 0.1
+    field_error_sd: float = 0.12
     """[tuned] Error of the fitted rain field at a detector, relative to the field's spread."""
     response_memory_s: float = 60 * 86_400
     """[physics] Surfaces and drainage change with the seasons."""

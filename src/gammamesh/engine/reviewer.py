@@ -214,13 +214,15 @@ class Reviewer:
                     fit, slot, self._screen.score_onsets(fit, -1.0)[:, slot]
                 )
                 margin = ending.nats - rival.nats[Hypothesis.OBSTRUCTION]
-                is_overdue = self._tracker.is_at_background(track, fit, ending.span)
-                if margin < -PARAMETERS.exclusion_nats / 2 and not is_overdue:
+                # A stack is unlikely to arrive on a source within minutes of the source itself.
+                is_certain = ending.span[0] < track.first_s + 2 * PARAMETERS.covered_deadline_s
+                is_certain = is_certain or self._tracker.is_at_background(track, fit, ending.span)
+                if margin < -PARAMETERS.exclusion_nats / 2 and not is_certain:
                     self._add_obstruction(rival, fit)
                     return True
-                is_overdue |= fit.end_s > ending.span[1] + PARAMETERS.covered_deadline_s
+                is_certain |= fit.end_s > ending.span[1] + PARAMETERS.covered_deadline_s
                 if (
-                    margin > PARAMETERS.exclusion_nats or is_overdue or track.is_withdrawn
+                    margin > PARAMETERS.exclusion_nats or is_certain or track.is_withdrawn
                 ) and self._tracker.resolve_change(track, fit, ending.span, is_rise=False):
                     return True
             if ending.nats > PENDING_NATS:
@@ -259,6 +261,10 @@ class Reviewer:
     def _explain_rise(self, candidate: Candidate, fit: Fit) -> bool:
         rival, margin = self._find_rival(candidate), candidate.get_margin(Hypothesis.SOURCE)
         is_refuted = margin < -PARAMETERS.exclusion_nats
+        if any(
+            self._tracker.follow_departure(track, fit, candidate) for track in self._state.tracks
+        ):
+            return True
         track = self._find_neighboring_track(candidate, fit)
         if (
             track is not None
@@ -289,6 +295,10 @@ class Reviewer:
                 )
             return True
         if rival in (Hypothesis.FAULT, Hypothesis.RAIN_EDGE) or not (is_refuted or is_overdue):
+            return False
+        if rival is Hypothesis.SCATTER and candidate.nats[
+            rival
+        ] < PARAMETERS.change_nats + 2 * self._get_rain_allowance(candidate, fit):
             return False
         key = max(candidate.endings, key=candidate.endings.__getitem__, default=None)
         if (
@@ -351,6 +361,7 @@ class Reviewer:
             nats = min(nats, margin)  # against both no change and a vehicle
             if is_fading:
                 continue
+            nats -= self._get_rain_allowance(candidate, fit)
             if nats >= PARAMETERS.change_nats:
                 self._add_obstruction(candidate, fit)
                 return True
@@ -396,6 +407,12 @@ class Reviewer:
             if self._tracker.is_fringe(track, candidate.template, candidate.onset):
                 return track
         return None
+
+    @staticmethod
+    def _get_rain_allowance(candidate: Candidate, fit: Fit) -> float:
+        """Return the further nats that a harmless change needs in rain, most of all in a rise."""
+        peaks = fit.weathers[candidate.bin_index :, smoother.PEAK]
+        return PARAMETERS.change_nats * min(float(peaks.max() - 0.7 * peaks[0]) / 0.1, 1.0)
 
     @staticmethod
     def _find_rival(candidate: Candidate) -> Hypothesis:

@@ -34,7 +34,9 @@ WEATHER_COUNT = BAND_VARIANCES + BAND_COUNT
 KEPT, SHIFT, JUMP_VARIANCE, TRANSIENT_VARIANCE, INPUT_COUNT = range(5)
 
 # Rows of a bin's outputs. The INSIDE rows are for an onset within the bin, which is left out.
-SCORE, INFORMATION, INSIDE_SCORE, INSIDE_INFORMATION, MEAN_FIELD, OUTPUT_COUNT = range(6)
+# STEP_FIELD is the mean field after the onset, with the weights that its step estimate has.
+SCORE, INFORMATION, STEP_FIELD = range(3)
+INSIDE_SCORE, INSIDE_INFORMATION, INSIDE_STEP_FIELD, MEAN_FIELD, OUTPUT_COUNT = range(3, 8)
 
 _GAIN, _PRECISION, _INNOVATION, _LOADING, _SCRATCH_COUNT = 0, 4, 5, 6, 7
 
@@ -295,6 +297,8 @@ def run_smoother(
             leverage = n0 / (d + 1e-30)
             out[INSIDE_SCORE, slot] = b[LEVEL, slot] + leverage * u
             out[INSIDE_INFORMATION, slot] = b[P_LL, slot] - leverage * n0
+            cross = b[P_LR, slot] - leverage * n1
+            out[INSIDE_STEP_FIELD, slot] = cross / (abs(out[INSIDE_INFORMATION, slot]) + 1e-12)
             b[LEVEL, slot] += u
             b[RESPONSE, slot] += field * u
             b[DEPARTURE, slot] += loading * u
@@ -310,6 +314,7 @@ def run_smoother(
             b[P_DE, slot] += loading * (d - n3) - n2
             b[P_EE, slot] += d - 2 * n3
             out[SCORE, slot], out[INFORMATION, slot] = b[LEVEL, slot], b[P_LL, slot]
+            out[STEP_FIELD, slot] = b[P_LR, slot] / (abs(b[P_LL, slot]) + 1e-12)
         # A bin without readings says nothing about the field, so it has no weight in the mean.
         coverage = 0.0
         for slot in range(slot_count):

@@ -215,6 +215,28 @@ class Tracker:
             self._fading.add(track)
         return ending
 
+    def follow_departure(self, track: Track, fit: Fit, candidate: Candidate) -> bool:
+        """Move a standing source if that explains `candidate` better than a second one does."""
+        distance_m = math.dist(candidate.point, track.estimate.point)
+        if track.state is not TrackState.STANDING or distance_m > 2 * self._geometry.spacing_m:
+            return False
+        length_s = min(max(fit.end_s - candidate.onset[1], 1), PAGE_S // 2)
+        ((_, window),) = self._measure_windows(
+            track, fit, np.array([length_s]), fit.end_s - length_s
+        )
+        weights = 1 / (window.variance + (PARAMETERS.source_scatter_sd / 2 * window.excess) ** 2)
+        misfits = []
+        for rest in (window.excess, window.excess - track.signal):
+            amplitude = (
+                (weights * candidate.template) @ rest / (weights @ candidate.template**2 + 1e-30)
+            )
+            misfits.append(
+                weights @ (rest - max(float(amplitude), 0.0) * candidate.template) ** 2 / 2
+            )
+        span = min(candidate.onset[0], fit.end_s - length_s - 1), fit.end_s - length_s
+        is_moved = misfits[0] + PARAMETERS.support_nats / 3 < misfits[1]
+        return bool(is_moved) and self.resolve_change(track, fit, span, is_rise=True)
+
     def is_at_background(self, track: Track, fit: Fit, span: Span) -> bool:
         """Return whether a minute or more since `span` shows neither a source nor a shadow."""
         length_s = min(fit.end_s - span[1], WINDOWS_S[-1])
@@ -326,7 +348,7 @@ class Tracker:
         window = self.measure(track, fit, end_s - length_s)
         center = motion.get_point(length_s / 2)
         result = self._estimate(track, window, end_s - length_s, end_s, center)
-        if result is not None and result[0].statistic >= 1.5 * PARAMETERS.support_nats:
+        if result is not None and result[0].statistic >= PARAMETERS.support_nats:
             estimate = result[0]
             reach_m = 2 * geometry.spacing_m + PARAMETERS.max_speed_m_s * (end_s - first_s)
             is_similar = abs(math.log(estimate.strength_cps / track.estimate.strength_cps)) < 1.5
@@ -345,7 +367,7 @@ class Tracker:
         if math.dist(motion.get_point(), rest_point) > geometry.spacing_m / 2:
             rest_point, rest_s = motion.get_point(), end_s
         self._filters[track] = motion, rest_point, rest_s
-        if motion.presence_nats <= 0 or end_s > track.last_s + 2 * SETTLING_S:
+        if motion.presence_nats <= 0 or end_s > track.last_s + SETTLING_S:
             self._apply(track, Event.VANISHED, (end_s - 1, end_s), fit)
         elif track.last_s >= rest_s + SETTLING_S:
             self._apply(track, Event.SETTLED, (end_s - 1, end_s), fit, window.excess)

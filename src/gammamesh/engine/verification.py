@@ -7,9 +7,10 @@ import numpy as np
 
 from gammamesh.engine import smoother
 from gammamesh.engine.arrays import Flags, Floats, Indexes
+from gammamesh.engine.cell_classes import CellClasses
 from gammamesh.engine.changes import ChangeKind, find_bins
 from gammamesh.engine.contrast import Contrast
-from gammamesh.engine.coverage import CellClass, CellTable, Coverage, predict_weights
+from gammamesh.engine.coverage import CellClass, CellTable
 from gammamesh.engine.field import FieldModel
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.history import FINE_PAGE_COUNT, Fit, History
@@ -18,9 +19,7 @@ from gammamesh.engine.readings import PAGE_S
 from gammamesh.engine.state import EngineState, OpenCell, TrackState
 from gammamesh.model.decision import Cause, UnverifiedItem
 
-MAX_LOST_FRACTION = 0.2
-RECLASSIFY_RATIO = 1.06
-SILENCE_S = 18
+NO_LIMIT_CPS = 1e9
 MAX_ITEM_COUNT = 4
 ITEM_REACH = 1.5
 """In spacings: the least radius of an acceptance, and half of the largest of an item."""
@@ -50,8 +49,6 @@ class Assessment(NamedTuple):
 
 
 class Verifier:
-    """`silent` marks the own slots without a recent reading."""
-
     def __init__(
         self,
         geometry: Geometry,
@@ -65,12 +62,7 @@ class Verifier:
         self._cells = cells
         self._state = state
         self._history = history
-        self._weights = np.zeros((4, geometry.slot_count))
-        self._classes = np.zeros(len(cells.points), np.uint8)
-        self._deadlines_s = np.full(len(cells.points), np.inf)
-        self._coverage = Assessment(is_coverage_lost=True)
-        self._coverage_cell = 0
-        self.silent = np.zeros(geometry.slot_count, bool)
+        self.classes = CellClasses(geometry, cells, state, history)
         if state.limits.shape[1] != len(cells.points) or state.bounds_m != geometry.bounds_m:
             worst = state.limits.max(axis=1, initial=0, keepdims=True)
             state.limits, state.bounds_m = (
@@ -83,114 +75,108 @@ class Verifier:
                 if geometry.get_distance_outside_m((cell.x_m, cell.y_m)) <= 0
             ]
 
-    def build_coverage(self) -> Coverage:
-        return self._cells.build_coverage(self._weights[:2])
-
-    def copy_classes(self, other: "Verifier") -> None:
-        self._classes, self._coverage = other._classes, other._coverage
-
     def skip_blind_cells(self) -> None:
         """Start the chain of the blind cells now, because new detectors have just calibrated."""
-        self._state.limits[:, self._classes == CellClass.BLIND] = 0
+        self._state.limits[:, self.classes.predicted == CellClass.BLIND] = 0
 
     def has_overdue_onsets(self) -> bool:
         state = self._state
-        is_due = self._deadlines_s < state.time_s - state.edges_s[:-1, None]
-        return bool((is_due & (state.limits > self._cells.target_cps)).any())
-
-    def classify_cells(self, fit: Fit) -> Assessment:
-        """Class the cells by the detectors that are live now. The result excludes nothing."""
-        geometry, state, end_s = self._geometry, self._state, fit.end_s
-        raw = self._history.store.read(end_s - SILENCE_S + 1, end_s, end_s)
-        is_live = (raw.max(axis=0) >= 0) | (end_s - SILENCE_S < state.raw_first_s)
-        self.silent = geometry.own & ~is_live
-        recent = find_bins(fit.edges_s, (end_s - 2 * PAGE_S, end_s))
-        delivery = fit.sums[1, recent].sum(axis=0) / (end_s - fit.edges_s[recent.start])
-        levels_cps = fit.states[-1, smoother.REFERENCE]
-        usable = is_live * (levels_cps > 0) * np.minimum(delivery / 0.8, 1) * geometry.active
-        for slot, quarantine in state.quarantines.items():
-            usable[slot] *= quarantine.end_s < end_s
-        rates_cps, _, backgrounds_cps, _ = fit.predict_rates()
-        if not levels_cps.all():  # the plan counts on a detector that has never worked, too
-            typical_cps = max(np.median(levels_cps / geometry.efficiency), 1) * geometry.efficiency
-            backgrounds_cps = np.where(levels_cps > 0, backgrounds_cps, typical_cps)
-            levels_cps = np.where(levels_cps > 0, levels_cps, typical_cps)
-        model = levels_cps, float(self._history.get_variances()[0]), fit.get_wetness()
-        weights = np.vstack(
-            [
-                predict_weights(fit.dispersion * rates_cps, *model) * usable,
-                predict_weights(fit.dispersion * backgrounds_cps, *model) * geometry.own,
-            ]
+        is_due = self.classes.is_required & (
+            self.classes.deadlines_s < state.time_s - state.edges_s[:-1, None]
         )
-        if (np.abs(weights - self._weights) > (RECLASSIFY_RATIO - 1) * self._weights).any():
-            self._weights = weights
-            self._reclassify()
-        return self._coverage._replace(is_half_silent=2 * self.silent.sum() >= geometry.own.sum())
+        return bool((is_due & (state.limits > self._cells.target_cps)).any())
 
     def assess(self, fit: Fit) -> Assessment:
         """Test the open onsets of `fit`, which ends with a page, and return what is still due."""
-        state, target_cps, end_s = self._state, self._cells.target_cps, fit.end_s
-        assessment = self.classify_cells(fit)
-        # The verdict stands until the next page ends.
-        ages_s = end_s + PAGE_S - state.edges_s[:-1]
-        is_urgent = self._find_urgent_bins(fit)
+        state, classes, target_cps = self._state, self.classes, self._cells.target_cps
+        classes.update(fit)
+        ages_s = fit.end_s + PAGE_S - state.edges_s[:-1]  # the verdict stands for one more page
+        is_urgent = self._find_urgent_bins()
         ages_s[is_urgent] = np.maximum(ages_s[is_urgent], PARAMETERS.covered_deadline_s + 1)
-        is_ripe = ages_s > PARAMETERS.covered_deadline_s - PAGE_S * (fit.get_wetness() > 0.01)
-        is_open = (state.limits > target_cps) & (self._classes > 0)
-        for index in np.flatnonzero(is_ripe[:-1] & is_open[:-1].any(axis=1)).tolist():
-            # What has been open for long gains little from one more page.
-            period = 1 + min(int(ages_s[index]) // 300, 15)
-            if end_s // PAGE_S % period == 0 or np.isinf(state.limits[index, is_open[index]]).any():
-                contrast = Contrast(self._field, fit, index, is_inside=True)
-                self._cells.lower_limits(contrast.marginalize_roughest(), state.limits[index])
-        indexes = np.flatnonzero(is_ripe & is_open.any(axis=1))
-        limits = state.limits[indexes]
-        is_due = (limits > target_cps) & (self._deadlines_s < ages_s[indexes, None])
-        open_cells, worst = [], (0.0, 0, 0)
+        indexes = self._test_onsets(fit, ages_s)
+        is_due = (state.limits[indexes] > target_cps) & (
+            classes.deadlines_s < ages_s[indexes, None]
+        )
         if is_due.any():
             is_due &= ~self._find_accepted(self._cells.points, state.edges_s[indexes, None])
-            limits = np.where(is_due, limits, 0)
+        standing, cells = self._list_standing_cells()
+        limits = np.where(is_due, state.limits[indexes], 0)
+        is_unverified = limits.max(axis=0, initial=0) > 0
+        is_unverified[cells] = True
+        classes.demote(is_unverified)
+        is_due &= classes.is_required
+        standing = [
+            item for item, cell in zip(standing, cells, strict=True) if classes.is_required[cell]
+        ]
+        limits = np.where(is_due, limits, 0)
+        limit_cps = max(
+            [target_cps, float(limits.max(initial=0)), *(item.limit_cps for item in standing)]
+        )
+        cause = standing[0].cause if standing else Cause.STARTUP
+        if classes.is_half_silent:
+            cause = Cause.OUTAGE
+        elif classes.is_lost:
+            cause = self._find_cause(fit, len(fit.outputs) - 1, classes.lost_cell)
+        elif is_due.any() and (state.has_verified or state.changes):
             row, cell = divmod(int(limits.argmax()), limits.shape[1])
-            worst = float(limits[row, cell]), int(indexes[row]), cell
-            is_due[end_s - state.edges_s[indexes + 1] <= PARAMETERS.slow_deadline_s] = False
-            is_first = is_due & (is_due.cumsum(axis=0) == 1)
-            for row in (
-                np.flatnonzero(is_first.any(axis=1)).tolist()
-                if state.changes or state.quarantines
-                else ()
+            cause = self._find_cause(fit, int(indexes[row]), cell)
+        is_limited = not (classes.is_lost or classes.is_half_silent) and limit_cps < NO_LIMIT_CPS
+        is_excluded = is_limited and limit_cps <= target_cps
+        state.has_verified |= is_excluded
+        return self.summarize_classes()._replace(
+            is_excluded=is_excluded,
+            limit_cps=limit_cps if is_limited else None,
+            cause=cause,
+            items=self._list_items(fit, standing, indexes, is_due),
+        )
+
+    def summarize_classes(self) -> Assessment:
+        """Return an assessment that has the current coverage and excludes nothing."""
+        blind, slow, covered = self.classes.get_fractions()
+        return Assessment(
+            covered, slow, blind, False, self.classes.is_lost, self.classes.is_half_silent
+        )
+
+    def _test_onsets(self, fit: Fit, ages_s: Indexes) -> Indexes:
+        """Lower the limits of the bins that are due or nearly so, and return those bins."""
+        state = self._state
+        is_open = (state.limits > self._cells.target_cps) & (self.classes.predicted > 0)
+        lead_s = PAGE_S * (fit.get_wetness() > PARAMETERS.dry_field / 2)
+        indexes = np.flatnonzero(
+            is_open.any(axis=1) & (ages_s > PARAMETERS.covered_deadline_s - lead_s)
+        )
+        for index in indexes[indexes < len(is_open) - 1].tolist():
+            # What has been open for long gains little from one more page.
+            period = 1 + min(int(ages_s[index]) // 450, 15)
+            if (
+                fit.end_s // PAGE_S % period == 0
+                or np.isinf(state.limits[index, is_open[index]]).any()
             ):
-                open_cells += self._describe_cells(
-                    fit, indexes[row], np.flatnonzero(is_first[row]), _PASSING_CAUSES
-                )
-        standing = self._list_standing_cells()
-        items = standing + open_cells
+                contrast = Contrast(self._field, fit, index, is_inside=True)
+                self._cells.lower_limits(contrast.marginalize_roughest(), state.limits[index])
+        return indexes
+
+    def _list_items(
+        self, fit: Fit, standing: list[OpenCell], indexes: Indexes, is_due: Flags
+    ) -> tuple[UnverifiedItem, ...]:
+        """Return what needs an operator: `standing`, and cells that a lasting cause keeps open."""
+        state, cells = self._state, list(standing)
+        is_old = state.edges_s[indexes + 1] < fit.end_s - PARAMETERS.slow_deadline_s
+        if (state.changes or state.quarantines) and is_due[is_old].any():
+            is_first = is_due[is_old] & (is_due[is_old].cumsum(axis=0) == 1)
+            for index, row in zip(indexes[is_old].tolist(), is_first, strict=True):
+                if row.any():
+                    cells += self._describe_cells(fit, index, np.flatnonzero(row), _PASSING_CAUSES)
         if any(
             not track.is_withdrawn
             and (track.published or track.reported or track.state is TrackState.ENDED)
             for track in state.tracks
-        ):
-            items = [cell for cell in items if cell.cause is not Cause.STRONG_NEIGHBOR]
-        limit_cps, cause = max(worst[0], target_cps), Cause.STARTUP
-        if assessment.is_half_silent:
-            cause = Cause.OUTAGE
-        elif assessment.is_coverage_lost:
-            cause = self._describe_cells(
-                fit, len(fit.outputs) - 1, np.array([self._coverage_cell])
-            )[0].cause
-        elif worst[0] and (state.has_verified or state.changes):
-            cause = self._describe_cells(fit, worst[1], np.array([worst[2]]))[0].cause
-        elif standing:
-            cause = standing[0].cause
-        limit_cps = max([limit_cps, *(cell.limit_cps for cell in standing)])
-        is_lost = assessment.is_coverage_lost or assessment.is_half_silent
-        is_excluded = limit_cps <= target_cps and not is_lost
-        state.has_verified |= is_excluded
-        return assessment._replace(
-            is_excluded=is_excluded,
-            limit_cps=limit_cps if math.isfinite(limit_cps) and not is_lost else None,
-            cause=cause,
-            items=self._group_cells(items),
-        )
+        ):  # the incident is the operator's item
+            cells = [cell for cell in cells if cell.cause is not Cause.STRONG_NEIGHBOR]
+        return self._group_cells(cells) if cells else ()
+
+    def _find_cause(self, fit: Fit, index: int, cell: int) -> Cause:
+        return self._describe_cells(fit, index, np.array([cell]))[0].cause
 
     def advance_verified_time(self, fit: Fit, min_age_s: int = PARAMETERS.history_s) -> None:
         """Commit the oldest bins that are verified, or never will be."""
@@ -206,9 +192,9 @@ class Verifier:
             ):
                 break
             cells = np.flatnonzero(
-                (state.limits[count] > self._cells.target_cps) & (self._classes > 0)
+                (state.limits[count] > self._cells.target_cps) & (self.classes.predicted > 0)
             )
-            if len(cells) or self._coverage.is_coverage_lost:
+            if len(cells) or self.classes.is_lost:
                 if exposures_s[1:].sum() < PARAMETERS.max_open_s:
                     break
                 known = {(cell.x_m, cell.y_m, cell.change_id): cell for cell in state.open_cells}
@@ -220,24 +206,7 @@ class Verifier:
         if count:
             self._history.commit_bins(fit, count)
 
-    def _reclassify(self) -> None:
-        cells = self._cells
-        self._classes = classes = cells.classify(self._weights[:2])
-        deadlines_s = [np.inf, PARAMETERS.slow_deadline_s, PARAMETERS.covered_deadline_s]
-        self._deadlines_s = np.array(deadlines_s)[classes]
-        is_planned = cells.find_detectable(self._weights[2])
-        is_blind = classes == CellClass.BLIND
-        is_lost = is_planned & (classes != CellClass.COVERED)
-        self._coverage_cell = int((2 * is_lost + (is_blind & cells.is_land)).argmax())
-        blind, slow, covered = (np.bincount(classes, minlength=3) / len(classes)).tolist()
-        is_coverage_lost = (
-            (is_planned & is_blind).any()
-            or is_lost.sum() > MAX_LOST_FRACTION * is_planned.sum()
-            or 2 * is_blind[cells.is_land].sum() >= cells.is_land.sum()
-        )
-        self._coverage = Assessment(covered, slow, blind, is_coverage_lost=bool(is_coverage_lost))
-
-    def _find_urgent_bins(self, fit: Fit) -> Flags:
+    def _find_urgent_bins(self) -> Flags:
         """Return the bins that covered cells must exclude at once, because something happened."""
         state = self._state
         exposures_s = state.sums[1] @ self._geometry.own / max(self._geometry.own.sum(), 1)
@@ -258,16 +227,20 @@ class Verifier:
             is_accepted |= is_inside & (onsets_s <= item.time_s) & (not item.is_revoked)
         return is_accepted
 
-    def _list_standing_cells(self) -> list[OpenCell]:
-        """Return the cells behind the verified time that are neither accepted nor uncovered."""
-        state = self._state
+    def _list_standing_cells(self) -> tuple[list[OpenCell], Indexes]:
+        """Return the cells behind the verified time that are still open, and their indexes."""
+        state, table = self._state, self._cells
         if not state.open_cells:
-            return []
+            return [], np.zeros(0, np.int64)
         standing = {-1} | {key for key, change in state.changes.items() if change.end is None}
         cells = state.open_cells = [cell for cell in state.open_cells if cell.change_id in standing]
         points = np.array([(cell.x_m, cell.y_m) for cell in cells]).reshape(-1, 2)
-        is_accepted = self._find_accepted(points, np.array([cell.onset_s for cell in cells]))
-        return [cells[index] for index in np.flatnonzero(~is_accepted)]
+        kept = np.flatnonzero(
+            ~self._find_accepted(points, np.array([cell.onset_s for cell in cells]))
+        )
+        columns = np.abs(points[kept, :1] - table.x_m).argmin(axis=1)
+        rows = np.abs(points[kept, 1:] - table.y_m).argmin(axis=1)
+        return [cells[index] for index in kept.tolist()], rows * len(table.x_m) + columns
 
     def _describe_cells(
         self, fit: Fit, index: int, cells: Indexes, ignored: tuple[Cause, ...] = ()
@@ -293,9 +266,9 @@ class Verifier:
         losses = [
             np.full(len(is_masked), 0.3 if is_wet else 0.01),
             is_masked,
-            (is_missing | self.silent)
+            (is_missing | self.classes.silent)
             * (1 - is_masked)
-            * (0.25 if is_wet and not self.silent.any() else 1),
+            * (0.25 if is_wet and not self.classes.silent.any() else 1),
         ]
         for key, change in state.changes.items():
             is_near = any(
@@ -315,7 +288,7 @@ class Verifier:
             else [math.inf] * len(cells)
         )
         return [
-            OpenCell(x_m, y_m, first_s, min(limit, 1e9), *causes[choice])
+            OpenCell(x_m, y_m, first_s, min(limit, NO_LIMIT_CPS), *causes[choice])
             for (x_m, y_m), limit, choice in zip(
                 table.points[cells].tolist(), limits, choices, strict=True
             )

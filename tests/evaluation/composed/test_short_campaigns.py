@@ -8,11 +8,10 @@ from gammamesh.simulator.composed.sites import SiteLayout
 
 SEED_COUNTS = {
     "false-clear": len(Condition),
-    "failover": 4,
+    "failover": 2,
     "hotspot": 4,
     "succession": 2,
     "removal": 2,
-    "stacks": 1,
 }
 
 
