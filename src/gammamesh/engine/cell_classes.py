@@ -10,6 +10,7 @@ from gammamesh.engine.history import Fit, History
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.readings import PAGE_S
 from gammamesh.engine.state import EngineState
+from gammamesh.model.status import DetectorFault
 
 MAX_LOST_FRACTION = 0.2
 RECLASSIFY_RATIO = 1.06
@@ -37,7 +38,7 @@ class CellClasses:
         self._state = state
         self._history = history
         self._weights = np.zeros((_ROW_COUNT, geometry.slot_count))
-        self._is_planned = self.is_required = np.zeros(len(cells.points), bool)
+        self._is_planned = self._is_firm = self.is_required = np.zeros(len(cells.points), bool)
         self.predicted = self._classes = np.zeros(len(cells.points), np.uint8)
         self.deadlines_s = _DEADLINES_S[self.predicted]
         self.silent = np.zeros(geometry.slot_count, bool)
@@ -53,8 +54,10 @@ class CellClasses:
         delivery = fit.sums[1, first:].sum(axis=0) / (end_s - fit.edges_s[first])
         levels_cps = fit.states[-1, smoother.REFERENCE]
         is_usable = (levels_cps > 0) & geometry.active
+        is_counted = is_usable.copy()  # a detector that reads high may be beside a source
         for slot, quarantine in state.quarantines.items():
             is_usable[slot] &= quarantine.end_s < end_s
+            is_counted[slot] = is_usable[slot] or quarantine.fault is DetectorFault.HIGH
         # A pause of half a minute takes little from a quarter of an hour.
         is_missing = (~is_live & (delivery < 0.4)) | (self.silent.sum() > 4) & ~is_live
         shares = np.array(
@@ -74,7 +77,7 @@ class CellClasses:
                 predict_weights(rates_cps, levels_cps, drift, wetness) * shares * is_usable,
                 predict_weights(backgrounds_cps, levels_cps, drift, wetness)[0] * geometry.own,
                 predict_weights(fit.dispersion * levels_cps, levels_cps, drift, 0)[1]
-                * is_usable
+                * is_counted
                 * ~is_missing,
             ]
         )
@@ -83,12 +86,16 @@ class CellClasses:
             self.predicted = cells.classify(weights[: _SLOW + 1])
             self.deadlines_s = _DEADLINES_S[self.predicted]
             self._is_planned = cells.find_detectable(weights[_PLANNED])
-            is_firm = cells.find_detectable(MARGINAL_RATIO**2 * weights[_DRY_SLOW])
-            is_firm |= self._is_planned | (self.predicted == CellClass.COVERED)
-            self.is_required = is_firm & (self.predicted != CellClass.BLIND)
+            self._is_firm = cells.find_detectable(MARGINAL_RATIO**2 * weights[_DRY_SLOW])
 
-    def demote(self, is_unverified: Flags) -> None:
-        """Class the marginal slow cells among `is_unverified` as blind, and judge what is left."""
+    def demote(self, is_unverified: Flags, is_marginal: Flags) -> None:
+        """Class the marginal slow cells among `is_unverified` as blind, and judge what is left.
+
+        `is_marginal` adds to the cells that are marginal by their detectors.
+        """
+        is_covered = self._is_planned | (self.predicted == CellClass.COVERED)
+        is_firm = is_covered | (self._is_firm & ~(is_marginal & is_unverified))
+        self.is_required = is_firm & (self.predicted != CellClass.BLIND)
         self._classes = classes = self.predicted * (self.is_required | ~is_unverified)
         is_blind, is_land = classes == CellClass.BLIND, self._cells.is_land
         is_lost = self._is_planned & (classes != CellClass.COVERED)

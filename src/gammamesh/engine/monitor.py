@@ -359,7 +359,7 @@ class RegionMonitor:
             history.store.expire(self.time_s)
         elif is_first:
             self._verifier.classes.update(fit)
-            self._verifier.classes.demote(np.zeros(len(self._tables.cells.points), bool))
+            self._verifier.classes.demote(*np.zeros((2, len(self._tables.cells.points)), bool))
             self._assessment = self._verifier.summarize_classes()._replace(
                 cause=self._assessment.cause, is_coverage_lost=False
             )

@@ -233,6 +233,8 @@ class Reviewer:
         """Return the odds at which a source has left. Each doubling of its age gets equal risk."""
         if track.is_withdrawn:
             return PARAMETERS.support_nats / (3 if self._incidents.is_remote(track) else 1)
+        if track.reported is None and track.last_s < track.found_s - 2 * PAGE_S:
+            return PARAMETERS.support_nats / 2  # only late readings have ever shown it
         age_s = max(self._state.time_s - track.first_s, PARAMETERS.slow_deadline_s)
         return PARAMETERS.removal_nats + math.log(age_s / 86_400)
 
@@ -278,7 +280,8 @@ class Reviewer:
             return True
         is_overdue = (
             self._count_seconds(candidate, fit) > PARAMETERS.slow_deadline_s
-            and margin < self._thresholds.corroboration
+            and margin < 0
+            and fit.get_wetness() < PARAMETERS.dry_field  # as rain decays, the counts tell more
         )
         is_fault = rival is Hypothesis.FAULT and candidate.slot in candidate.fault_slots
         is_bursting = is_fault and (

@@ -367,7 +367,7 @@ class Tracker:
         if math.dist(motion.get_point(), rest_point) > geometry.spacing_m / 2:
             rest_point, rest_s = motion.get_point(), end_s
         self._filters[track] = motion, rest_point, rest_s
-        if motion.presence_nats <= 0 or end_s > track.last_s + SETTLING_S:
+        if motion.presence_nats <= 0 or end_s > track.last_s + PAGE_S:
             self._apply(track, Event.VANISHED, (end_s - 1, end_s), fit)
         elif track.last_s >= rest_s + SETTLING_S:
             self._apply(track, Event.SETTLED, (end_s - 1, end_s), fit, window.excess)

@@ -20,6 +20,7 @@ from gammamesh.engine.state import EngineState, OpenCell, TrackState
 from gammamesh.model.decision import Cause, UnverifiedItem
 
 NO_LIMIT_CPS = 1e9
+NEAR_LIMIT_RATIO = 1.3
 MAX_ITEM_COUNT = 4
 ITEM_REACH = 1.5
 """In spacings: the least radius of an acceptance, and half of the largest of an item."""
@@ -101,9 +102,11 @@ class Verifier:
             is_due &= ~self._find_accepted(self._cells.points, state.edges_s[indexes, None])
         standing, cells = self._list_standing_cells()
         limits = np.where(is_due, state.limits[indexes], 0)
-        is_unverified = limits.max(axis=0, initial=0) > 0
-        is_unverified[cells] = True
-        classes.demote(is_unverified)
+        # A limit that is still just above the target after an hour is unlikely to fall.
+        recent = limits[ages_s[indexes] < 4 * PARAMETERS.slow_deadline_s].max(axis=0, initial=0)
+        worst = limits.max(axis=0, initial=0)
+        np.maximum.at(worst, cells, [item.limit_cps for item in standing])
+        classes.demote(worst > 0, (recent == 0) & (worst < NEAR_LIMIT_RATIO * target_cps))
         is_due &= classes.is_required
         standing = [
             item for item, cell in zip(standing, cells, strict=True) if classes.is_required[cell]
