@@ -169,12 +169,17 @@ class CellTable:
         weakest_cps = np.sqrt(self.compute_weakest_squares(weights[0])).reshape(shape)
         return Coverage(self.x_m, self.y_m, self.classify(weights).reshape(shape), weakest_cps)
 
-    def lower_limits(self, marginal: Marginal, limits: Singles) -> None:
+    def lower_limits(self, marginal: Marginal, limits: Singles, share: float) -> None:
         """Lower the `limits` above the target to the strength that `marginal` excludes.
 
-        That is the a at which a s - a^2 I / 2 falls to Wald's lower threshold, log(0.001).
+        That is the a at which a s - a^2 I / 2 falls to Wald's lower threshold, log(0.001). Only
+        `share` of a source's excess is taken to reach the scores.
         """
-        scores, weights, leakage, _ = marginal
+        scores, weights, leakage = (
+            share * marginal.scores,
+            share**2 * marginal.weights,
+            share * marginal.leakage,
+        )
         _lower_limits(self.slots, self.responses, scores, weights, leakage, self.target_cps, limits)
 
 

@@ -23,6 +23,7 @@ COMMON_VARIANCE_PER_S = PARAMETERS.drift_sd_per_root_hour**2 / 3600
 WET_VARIANCE_PER_S = 1 / 20_000
 """Of the field, relative to its square: it changes by a third in half an hour."""
 
+DRY_FIELD, LIFETIME_S = PARAMETERS.dry_field, PARAMETERS.progeny_lifetime_s
 OUTLIER_SIGMAS = 3.0
 
 
@@ -115,11 +116,20 @@ def update_field(
     change = min(max(mean * variance / (variance + 1 / total_weight), -limit), limit)
     variances[0] = band_scales[0] / (1 / variance + total_weight)
     bound = OUTLIER_SIGMAS * math.sqrt(noise) + reach + wetness / 4
-    residuals = np.empty(slot_count)
+    # Deposits decay everywhere alike, so the pattern fades with the mean, and is gone when dry.
+    fading = min(max(-change, 0.0) / (wetness + DRY_FIELD), 1.0)
+    fading += (
+        (1 - fading)
+        * max(1 - wetness / (2 * DRY_FIELD), 0.0)
+        * elapsed_s
+        / (elapsed_s + LIFETIME_S)
+    )
+    residuals, level = np.empty(slot_count), field.sum() / slot_count
     for slot in range(slot_count):
-        field[slot] += change
+        faded = fading * (field[slot] - level)
+        field[slot] += change - faded
         share = min(weights[slot] * noise, 1.0)
-        residuals[slot] = share * min(max(errors[slot] - mean, -bound), bound)
+        residuals[slot] = share * min(max(errors[slot] + faded - mean, -bound), bound)
     coefficients = np.empty(len(modes))
     for band in range(1, len(bands) - 1):
         size, energy = bands[band + 1] - bands[band], 0.0

@@ -67,6 +67,8 @@ class Parameters(NamedTuple):
 
     exclusion_nats: float = math.log(1000)
     """[spec] The SPRT's lower threshold, for a miss probability of 0.001."""
+    rain_leakage: float = 0.25
+    """[tuned] The measured part of a source that the field and responses take in a rise."""
     covered_deadline_s: int = 180
     slow_deadline_s: int = 900
     """[spec] The age at which an onset must be excluded in a cell of that class."""

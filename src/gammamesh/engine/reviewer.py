@@ -24,7 +24,7 @@ from gammamesh.engine.readings import PAGE_S
 from gammamesh.engine.screen import Screen
 from gammamesh.engine.state import EngineState, Track, TrackState
 from gammamesh.engine.thresholds import RAIN_RELIEF_NATS, Thresholds
-from gammamesh.engine.tracker import WINDOWS_S, Tracker
+from gammamesh.engine.tracker import WINDOWS_S, Tracker, is_past
 from gammamesh.model.decision import Cause
 from gammamesh.model.status import DetectorFault
 
@@ -207,6 +207,12 @@ class Reviewer:
             )
         ]
         for track in sorted(standing, key=lambda track: -track.signal.max()):
+            if (
+                track.published is not None
+                and track.changed_s == track.first_s
+                and self._tracker.detect_motion(track, fit)
+            ):
+                return True
             ending = self._tracker.review_ending(track, fit)
             if ending.get_odds() >= self._get_ending_threshold(track):
                 slot = int(track.signal.argmax())
@@ -233,8 +239,8 @@ class Reviewer:
         """Return the odds at which a source has left. Each doubling of its age gets equal risk."""
         if track.is_withdrawn:
             return PARAMETERS.support_nats / (3 if self._incidents.is_remote(track) else 1)
-        if track.reported is None and track.last_s < track.found_s - 2 * PAGE_S:
-            return PARAMETERS.support_nats / 2  # only late readings have ever shown it
+        if track.reported is None and is_past(track):
+            return PARAMETERS.support_nats / 2
         age_s = max(self._state.time_s - track.first_s, PARAMETERS.slow_deadline_s)
         return PARAMETERS.removal_nats + math.log(age_s / 86_400)
 

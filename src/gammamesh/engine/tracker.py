@@ -55,6 +55,11 @@ TRANSITIONS = {
 """An ended track stays ended: a source that returns is a new incident."""
 
 
+def is_past(track: Track) -> bool:
+    """Return whether only late readings have shown this source."""
+    return track.last_s < track.found_s - 2 * PAGE_S
+
+
 class Tracker:
     def __init__(
         self,
@@ -153,6 +158,8 @@ class Tracker:
         """Estimate a standing source again, from its newest readings."""
         change = self._state.changes[track.change_id]
         first_s = track.first_s if change.start[0] <= track.first_s else change.start[1]
+        if is_past(track) and fit.end_s > track.last_s + 1:
+            first_s = max(first_s, track.last_s + 1)
         first_s = min(max(first_s, fit.end_s - WINDOWS_S[-1]), fit.end_s - 1)
         window = self.measure(track, fit, first_s)
         result = self._estimate(track, window, first_s, fit.end_s, track.estimate.point)
@@ -237,6 +244,25 @@ class Tracker:
         is_moved = misfits[0] + PARAMETERS.support_nats / 3 < misfits[1]
         return bool(is_moved) and self.resolve_change(track, fit, span, is_rise=True)
 
+    def detect_motion(self, track: Track, fit: Fit) -> bool:
+        """Start to follow a new source if its last few seconds are from another position."""
+        length_s = 6
+        if not track.first_s + length_s < fit.end_s < track.found_s + SETTLING_S:
+            return False
+        ((_, window),) = self._measure_windows(
+            track, fit, np.array([length_s]), fit.end_s - length_s
+        )
+        nats, point = self._locator.search_nearby(window, track.estimate)
+        weights = 1 / (window.variance + (PARAMETERS.source_scatter_sd / 2 * window.excess) ** 2)
+        signal = track.signal
+        standing_nats = max(float(weights * signal @ window.excess), 0.0) ** 2 / (
+            2 * weights @ signal**2 + 1e-30
+        )
+        is_elsewhere = math.dist(point, track.estimate.point) > track.estimate.radius_m
+        span = fit.end_s - 2 * length_s, fit.end_s - length_s
+        is_moved = is_elsewhere and nats > standing_nats + PARAMETERS.support_nats / 2
+        return is_moved and self.resolve_change(track, fit, span, is_rise=True)
+
     def is_at_background(self, track: Track, fit: Fit, span: Span) -> bool:
         """Return whether a minute or more since `span` shows neither a source nor a shadow."""
         length_s = min(fit.end_s - span[1], WINDOWS_S[-1])
@@ -286,7 +312,7 @@ class Tracker:
             if is_young and not track.is_withdrawn:  # it may have been moving all along
                 self._apply(track, Event.DISPLACED, span, fit)
             elif is_rise or (
-                nats.max() > PARAMETERS.support_nats / 3 and fit.end_s < span[1] + 2 * PAGE_S
+                nats.max() > PARAMETERS.support_nats / 3 and fit.end_s < span[0] + 4 * PAGE_S
             ):
                 return False
             else:

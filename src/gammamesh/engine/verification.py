@@ -155,8 +155,12 @@ class Verifier:
                 fit.end_s // PAGE_S % period == 0
                 or np.isinf(state.limits[index, is_open[index]]).any()
             ):
+                peaks = fit.weathers[index:, smoother.PEAK]
+                share = 1 - PARAMETERS.rain_leakage * min(float(peaks.max() - peaks[0]) / 0.1, 1)
                 contrast = Contrast(self._field, fit, index, is_inside=True)
-                self._cells.lower_limits(contrast.marginalize_roughest(), state.limits[index])
+                self._cells.lower_limits(
+                    contrast.marginalize_roughest(), state.limits[index], share
+                )
         return indexes
 
     def _list_items(
