@@ -261,7 +261,7 @@ class Tracker:
         is_elsewhere = math.dist(point, track.estimate.point) > track.estimate.radius_m
         span = fit.end_s - 2 * length_s, fit.end_s - length_s
         is_moved = is_elsewhere and nats > standing_nats + PARAMETERS.support_nats / 2
-        return is_moved and self.resolve_change(track, fit, span, is_rise=True)
+        return bool(is_moved) and self.resolve_change(track, fit, span, is_rise=True)
 
     def is_at_background(self, track: Track, fit: Fit, span: Span) -> bool:
         """Return whether a minute or more since `span` shows neither a source nor a shadow."""
