@@ -98,9 +98,9 @@ def record_readers(
     scenario, history = read_json(directory / "truth.json", Scenario), directory / "history"
     records = read_json(directory / "processes.json", list[ProcessRecord])
     plan = read_process_plan(directory / "plan", records[0].name)
-    manifest = build_manifest(plan.desk, scenario, plan.config.detection.target_strength_cps)
-    manifest.clock_error_s = CLOCK_ERROR_S
     world = World(read_site(directory / "site.csv"), scenario)
+    manifest = build_manifest(plan.desk, scenario, world, plan.config.detection.target_strength_cps)
+    manifest.clock_error_s = CLOCK_ERROR_S
     counts = world.draw_counts(manifest.start_s, manifest.end_s - manifest.start_s)
     write_truth(history, manifest, counts)
     clock = SiteClock(1.0, manifest.start_s, start_unix_s)

@@ -69,14 +69,18 @@ class SimulatedRun:
                     desk.host.wake(desk.link, desk.now)
                     desk.wake()
 
-    def add_source(self, strength_cps):
+    def add_source(self, strength_cps, duration_s=None):
         """Plant a source in a covered cell, 10 m from the middle detector."""
         spec, time_s = self.cluster.layouts[0].detectors[12], int(self.cluster.time_s)
         source = SourceTruth(
-            x_m=spec.x_m + 10, y_m=spec.y_m, strength_cps=strength_cps, start_s=time_s
+            x_m=spec.x_m + 10,
+            y_m=spec.y_m,
+            strength_cps=strength_cps,
+            start_s=time_s,
+            end_s=duration_s and time_s + duration_s,
         )
         read = self._describe_read("coverage", 0, time_s)
-        self._events.append(events.CoverageRead(len(self._sources), True, **read))
+        self._events.append(events.CoverageRead(len(self._sources), "covered", **read))
         self._sources.append(source)
         self.cluster.world.add_source(source)
 
@@ -89,12 +93,16 @@ class SimulatedRun:
         for node in nodes:
             node.start()
 
+    def isolate_detectors(self):
+        addresses = list(self.cluster.list_detector_addresses(0))
+        return self.isolate(*addresses, affected=addresses, recoveries=["backfill"])
+
     @contextmanager
-    def isolate(self, *addresses):
+    def isolate(self, *addresses, **effects):
         others = set(self.cluster.list_addresses()) - set(addresses)
         links = self.cluster.cut_links(addresses, others)
         inside = frozenset(addresses)
-        with self._record_fault(cuts=[LinkCut(inside, None), LinkCut(None, inside)]):
+        with self._record_fault(cuts=[LinkCut(inside, None), LinkCut(None, inside)], **effects):
             yield
         self.cluster.environment.cut_links -= links
 
@@ -116,7 +124,7 @@ class SimulatedRun:
             for rank, node in enumerate(self.nodes)
         }
         return History(
-            build_manifest(cluster.desks[0].plan, scenario, target_strength_cps=3.5),
+            build_manifest(cluster.desks[0].plan, scenario, cluster.world, target_strength_cps=3.5),
             cluster.world.draw_counts(START_S, end_s - START_S),
             self._events,
             Stamps.from_events(np.array(cluster.checker.rows)),
@@ -161,6 +169,8 @@ class SimulatedRun:
             decision.covered_fraction if decision else 0.0,
             [source.incident for source in decision.sources] if decision else [],
             None if status.leader_rank is None else self.nodes[status.leader_rank].name,
+            status.cause and status.cause.value,
+            status.excluded_strength_cps,
         )
         read = self._describe_read("confirm" if is_confirmed else "status", desk, start_s)
         self._events.append(events.StatusRead([record], is_confirmed, **read))

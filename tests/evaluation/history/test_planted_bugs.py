@@ -1,10 +1,12 @@
 """Each fault script passes on the real code, and fails once a bug is patched into that code."""
 
+import numpy as np
 import pytest
 
 from gammamesh.consensus.node import RaftNode
 from gammamesh.consensus.recovery import Recovery
 from gammamesh.desk.link.status import StatusTracker
+from gammamesh.engine.monitor import RegionMonitor
 from gammamesh.evaluation.history.checker import check_history
 from gammamesh.protocol.link.host import TICKS_PER_S
 from gammamesh.region.ledger import Ledger
@@ -122,6 +124,48 @@ def confirm_without_a_quorum(monkeypatch):
     monkeypatch.setattr(DeskReporter, "_receive_poll", answer_at_once)
 
 
+def restart_region_in_a_long_outage(run):
+    wait_until_clear(run)
+    with run.isolate_detectors():
+        run.run_for(70)
+        run.add_source(20, duration_s=120)
+        run.run_for(400)
+        with run.kill_nodes(*run.nodes):
+            run.run_for(5)
+        run.run_for(225)
+    run.run_for(600)
+
+
+def interrupt_backfill(run):
+    wait_until_clear(run)
+    with run.isolate_detectors():
+        run.run_for(10)
+        run.add_source(20, duration_s=30)
+        run.run_for(110)
+    run.run_for(10)
+    with run.kill_nodes(run.cluster.find_leader(0)):
+        run.run_for(10)
+    run.run_for(400)
+
+
+def score_late_readings_as_background(monkeypatch):
+    """The ledger, the disks and `reading_total` stay correct."""
+    add_readings, fresh_counts, newest_s = RegionMonitor.add_readings, {}, 0
+
+    def add_fresh_readings(monitor, slots, times_s, counts):
+        nonlocal newest_s
+        newest_s = times_s.max(initial=newest_s)
+        is_late = times_s < newest_s - 60
+        for slot, count in zip(slots[~is_late], counts[~is_late], strict=True):
+            fresh_counts.setdefault(slot, []).append(count)
+        counts = counts.copy()
+        counts[is_late] = [random.choice(fresh_counts[slot]) for slot in slots[is_late]]
+        add_readings(monitor, slots, times_s, counts)
+
+    random = np.random.default_rng(0)
+    monkeypatch.setattr(RegionMonitor, "add_readings", add_fresh_readings)
+
+
 CASES = [
     (lose_power_with_slow_disks, acknowledge_before_fsync, "P1 acknowledged reading lost"),
     (cut_one_desk_as_a_source_appears, confirm_from_the_cache, "P2 stale read"),
@@ -129,6 +173,16 @@ CASES = [
     (cut_leader, accept_resent_readings, "P1 reading logged twice"),
     (form_stale_majority, vote_without_recovery, "P1 acknowledged reading not counted"),
     (kill_followers, confirm_without_a_quorum, "P4 clear without a majority"),
+    (
+        restart_region_in_a_long_outage,
+        score_late_readings_as_background,
+        "P1 detectable source has no incident",
+    ),
+    (
+        interrupt_backfill,
+        score_late_readings_as_background,
+        "P1 clear before a detectable source's incident",
+    ),
 ]
 
 

@@ -1,15 +1,18 @@
 """Each rule fires on a correct history after one edit, and histories survive their files."""
 
 import copy
+import math
 from dataclasses import replace
 
 import numpy as np
 import pytest
+from msgspec import structs
 
 from gammamesh.evaluation.history import events, files
 from gammamesh.evaluation.history.checker import check_history
 from gammamesh.evaluation.history.report import Report
-from gammamesh.evaluation.history.tables import NEVER
+from gammamesh.evaluation.history.scoring import find_detectable_time
+from gammamesh.evaluation.history.tables import NEVER, unpack_keys
 from gammamesh.evaluation.history.views import list_events
 from gammamesh.model.errors import InputError
 from tests.evaluation.history.simulated import SimulatedRun
@@ -142,6 +145,39 @@ def invent_archived_reading(history):
     history.events.append(events.ArchiveRead(first_s, {0: [999]}, **describe_last_read(history)))
 
 
+def drop_decision_cause(history):
+    list_events(history, events.Decision)[0].cause = None
+
+
+def drop_status_cause(history):
+    get_outage_status(history).cause = None
+
+
+def clear_without_a_limit(history):
+    status = get_last_status(history)
+    status.verdict, status.excluded_strength_cps = "clear", None
+
+
+def clear_above_the_target(history):
+    decision = list_events(history, events.Decision)[0]
+    decision.verdict, decision.excluded_strength_cps = "clear", 3.51
+
+
+def remove_incidents(history):
+    for decision in list_events(history, events.Decision):
+        decision.sources.clear()
+
+
+def clear_before_a_late_incident(history):
+    for read in list_events(history, events.DecisionRead):
+        read.receipts[0].received_s += 1000
+    get_last_status(history).verdict = "clear"
+
+
+def list_rules(history):
+    return {violation.rule for violation in check_history(history).violations}
+
+
 def test_correct_history_passes_after_a_round_trip_through_files(correct_history, tmp_path):
     history = correct_history
     files.write_truth(tmp_path, history.manifest, history.true_counts)
@@ -177,6 +213,8 @@ def test_correct_history_passes_after_a_round_trip_through_files(correct_history
         (overcount, "P1 more readings counted than measured"),
         (omit_archived_reading, "P1 archive read omits acknowledged readings"),
         (invent_archived_reading, "P1 archive read returns a wrong count"),
+        (remove_incidents, "P1 detectable source has no incident"),
+        (clear_before_a_late_incident, "P1 clear before a detectable source's incident"),
         (cite_the_future, "P2 alarm cites readings that the log lacks"),
         (drop_batches, "P2 sources or batches do not match the verdict"),
         (move_incident, "P2 wrong location"),
@@ -189,6 +227,10 @@ def test_correct_history_passes_after_a_round_trip_through_files(correct_history
         (hide_incident, "P3 status hides a standing alarm"),
         (forget_incident, "P3 incident vanishes without a disposition"),
         (reverse_verdict, "P4 clear with a source present"),
+        (drop_decision_cause, "P4 undecided without a cause"),
+        (drop_status_cause, "P4 undecided without a cause"),
+        (clear_without_a_limit, "P4 clear does not exclude the target strength"),
+        (clear_above_the_target, "P4 clear does not exclude the target strength"),
         (understate_age, "P4 evidence age understated"),
         (answer_in_outage, "P4 alarm without a majority"),
         (move_truth, "P4 strong source never raises an alarm"),
@@ -199,7 +241,53 @@ def test_correct_history_passes_after_a_round_trip_through_files(correct_history
 def test_edit_breaks_a_rule(correct_history, edit_history, expected_rule):
     history = copy.deepcopy(correct_history)
     edit_history(history)
-    assert expected_rule in {violation.rule for violation in check_history(history).violations}
+    assert expected_rule in list_rules(history)
+
+
+@pytest.mark.parametrize(
+    ("cell_class", "age_s", "is_violation"),
+    [
+        ("covered", 185, False),
+        ("covered", 195, True),
+        ("slow", 905, False),
+        ("slow", 915, True),
+        ("blind", 3000, False),
+    ],
+)
+def test_clear_deadline_follows_the_cell_class(correct_history, cell_class, age_s, is_violation):
+    history = copy.deepcopy(correct_history)
+    read = list_events(history, events.StatusRead)[-1]
+    read.statuses[0].verdict = "clear"
+    history.manifest.sources[0] = structs.replace(
+        history.manifest.sources[0], strength_cps=3.5, start_s=int(read.start_s) - age_s
+    )
+    list_events(history, events.CoverageRead)[0].cell_class = cell_class
+    assert ("P4 clear with a source present" in list_rules(history)) == is_violation
+
+
+def test_detectable_time_follows_the_acknowledgements(correct_history):
+    manifest, stamps = correct_history.manifest, copy.deepcopy(correct_history.stamps)
+    detectable_s = find_detectable_time(manifest, stamps, 0)
+    assert 0 < detectable_s - manifest.sources[0].start_s < 30
+    stamps.ack_delays_cs[stamps.ack_delays_cs != NEVER] += 7000 * 100
+    assert find_detectable_time(manifest, stamps, 0) == detectable_s + 7000
+    stamps.ack_delays_cs[:] = NEVER
+    assert find_detectable_time(manifest, stamps, 0) == math.inf
+
+
+def test_source_is_not_detectable_in_one_detector_or_in_background_counts(correct_history):
+    manifest, stamps = correct_history.manifest, correct_history.stamps
+    detectors = unpack_keys(stamps.keys)[0]
+    nearest = max(manifest.excess_cps[0], key=manifest.excess_cps[0].get)
+    counts = np.random.default_rng(0).poisson(np.take(manifest.background_cps, detectors))
+    counts[detectors == nearest] += 1000
+    assert find_detectable_time(manifest, stamps._replace(counts=counts), 0) == math.inf
+
+
+def test_history_of_another_version_is_refused(tmp_path):
+    (tmp_path / "manifest.json").write_text('{"version": 1}')
+    with pytest.raises(InputError, match="version 1, not 2"):
+        files.read_history(tmp_path)
 
 
 def test_files_keep_a_missing_acknowledgement_beside_a_negative_delay(correct_history, tmp_path):

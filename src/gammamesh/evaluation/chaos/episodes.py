@@ -2,10 +2,12 @@
 
 import socket
 from collections.abc import Callable
+from contextlib import AbstractContextManager
 from dataclasses import dataclass
 from random import Random
 
 from gammamesh.evaluation.chaos.injector import Injector, cut_links
+from gammamesh.evaluation.history.events import Recovery
 from gammamesh.model.address import get_desk_address, is_detector
 from gammamesh.model.plan import DetectorPlan
 from gammamesh.runtime.datagram import unpack_datagram
@@ -15,6 +17,10 @@ DEAD_DETECTOR_FRACTION = 0.3
 BAD_CLOCK_FRACTION = 0.1
 CLOCK_ERRORS_S = (60.0, 600.0)
 RESTART_DELAY_S = 3.0
+RESUME_S = 35.0
+"""A restarted region resumes within this duration, so that the next recovery is timed by itself."""
+REROUTE_S = 20.0
+"""The same for detectors that return."""
 CAPTURE_S = 4.0
 BAD_FRAMES_PER_S = 100
 PAGE_BYTES = 1024
@@ -192,10 +198,41 @@ def restart_detectors(target: Target) -> None:
         target.wait()
 
 
-def cut_detectors(target: Target) -> None:
+def _isolate_detectors(target: Target) -> AbstractContextManager[None]:
     addresses = target.draw_detectors(1.0)
-    with target.injector.apply_faults(target.label, cut_links(addresses), addresses, "backfill"):
+    return target.injector.apply_faults(target.label, cut_links(addresses), addresses, "backfill")
+
+
+def _restart_nodes(target: Target, names: list[str], *recoveries: Recovery) -> None:
+    with target.injector.kill_processes(f"{target.label}, nodes", names, *recoveries):
+        target.injector.sleep(RESTART_DELAY_S)
+
+
+def cut_detectors(target: Target) -> None:
+    with _isolate_detectors(target):
         target.wait()
+
+
+def restart_region_in_outage(target: Target) -> None:
+    """All nodes restart while the detectors are cut off, before any of the backlog arrives."""
+    with _isolate_detectors(target):
+        target.wait(0.6)
+        _restart_nodes(target, target.nodes)
+        target.injector.sleep(max(0.4 * target.duration_s - RESTART_DELAY_S, RESUME_S))
+
+
+def interrupt_backfill(target: Target) -> None:
+    """The leader or all nodes restart while the backlog of an outage arrives."""
+    cut_detectors(target)
+    target.injector.sleep(REROUTE_S + target.random.uniform(0, 0.4) * target.duration_s)
+    _restart_nodes(target, target.random.choice([target.nodes[:1], target.nodes]), "quorum")
+
+
+def fail_over_after_gap(target: Target) -> None:
+    """The leader restarts soon after a gap that no backfill can close."""
+    restart_detectors(target)
+    target.injector.sleep(REROUTE_S)
+    _restart_nodes(target, target.nodes[:1], "quorum")
 
 
 def shift_clocks(target: Target) -> None:
@@ -264,6 +301,9 @@ EPISODES: dict[str, Callable[[Target], None]] = {
     "detector-deaths": kill_detectors,
     "detector-restart": restart_detectors,
     "detector-outage": cut_detectors,
+    "outage-restart": restart_region_in_outage,
+    "backfill-restart": interrupt_backfill,
+    "gap-failover": fail_over_after_gap,
     "bad-clocks": shift_clocks,
     "bad-frames": send_bad_frames,
     "hotspot": kill_leader,

@@ -27,6 +27,7 @@ MAX_CONFIRMING_READER_COUNT = 32
 ARCHIVE_DETECTOR_COUNT = 5
 ARCHIVE_SECOND_COUNT = 30
 COVERAGE_LEAD_S = 6.0
+CELL_CLASSES: dict[str, events.CellClass] = {"0": "blind", "1": "slow", "2": "covered"}
 
 
 class RefusedError(Exception):
@@ -218,8 +219,8 @@ class Reader:
                     grid = self._request(f"/api/regions/{region}/coverage").json()
                     row = np.abs(np.subtract(grid["y_m"], source.y_m)).argmin()
                     column = np.abs(np.subtract(grid["x_m"], source.x_m)).argmin()
-                    is_covered = grid["rows"][row][column] == "2"
-                    event = events.CoverageRead(index, is_covered, **self._describe_read())
+                    cell_class = CELL_CLASSES[grid["rows"][row][column]]
+                    event = events.CoverageRead(index, cell_class, **self._describe_read())
                     self._recording.writer.write_event(event)
                     self._surveyed_sources.add(index)
 

@@ -83,7 +83,8 @@ def run_chaos(directory: Path, options: ChaosOptions, report: Callable[[str], No
         duration_s=schedule.end_s,
     )
     write_site(directory / "site.csv", site)
-    counts = World(site, scenario).draw_counts(0, schedule.end_s)
+    world = World(site, scenario)
+    counts = world.draw_counts(0, schedule.end_s)
     silence = ((0, options.drain_timeout_s + round(SHUTDOWN_S * options.speed)), (0, 0))
     np.save(directory / "counts.npy", np.pad(counts, silence, constant_values=NO_READING))
     arguments = ["--site", directory / "site.csv", "--counts", directory / "counts.npy"]
@@ -92,7 +93,7 @@ def run_chaos(directory: Path, options: ChaosOptions, report: Callable[[str], No
     with LaunchedCluster(directory / "cluster", [*arguments, "--record-history"]) as cluster:
         plans = [read_process_plan(cluster.directory / "plan", name) for name in cluster.processes]
         desk_plan = next(plan.desk for plan in plans if plan.desk)
-        manifest = build_manifest(desk_plan, scenario, config.detection.target_strength_cps)
+        manifest = build_manifest(desk_plan, scenario, world, config.detection.target_strength_cps)
         urls = [record.url for record in cluster.processes.values() if record.url]
         token = cluster.description.viewer_token
         with (

@@ -26,7 +26,13 @@ STRONG_CPS = 10.0
 HOTSPOT_CPS = 100_000.0
 GROUPS_PER_HOTSPOT = 25
 SOURCE_PROBABILITY = 0.3
-SOURCE_FAULTS = ("leader-kill", "leader-pause", "detector-outage", "hotspot")
+OUTAGE_SOURCES = {
+    "detector-outage": (STRONG_CPS, 9),
+    "outage-restart": (20.0, 5),
+    "backfill-restart": (20.0, 9),
+}
+"""(strength in cps, tenths of the fault after which it leaves) of a source inside an outage."""
+SOURCE_FAULTS = ("leader-kill", "leader-pause", "gap-failover", "hotspot", *OUTAGE_SOURCES)
 SOURCE_SEPARATION_M = 250.0
 HOTSPOT_RADIUS_M = 1500.0
 HOTSPOT_LEAD_S = 120
@@ -98,14 +104,18 @@ def _draw_source(
     episode: Episode, bounds_m: Bounds, strength_cps: float, fault_s: int, random: Random
 ) -> SourceTruth:
     """The source appears with its fault. In a detector outage it also leaves before the end."""
-    start_s, is_outage = round(episode.start_s), episode.name == "detector-outage"
-    strengths_cps = {"hotspot": HOTSPOT_CPS, "detector-outage": STRONG_CPS}
+    start_s, end_s = round(episode.start_s), None
+    if episode.name in OUTAGE_SOURCES:
+        strength_cps, end_tenths = OUTAGE_SOURCES[episode.name]
+        start_s, end_s = start_s + fault_s // 10, start_s + fault_s * end_tenths // 10
+    elif episode.name == "gap-failover":
+        start_s += fault_s // 10
     return SourceTruth(
         x_m=random.uniform(bounds_m[0], bounds_m[2]),
         y_m=random.uniform(bounds_m[1], bounds_m[3]),
-        strength_cps=strengths_cps.get(episode.name, strength_cps),
-        start_s=start_s + fault_s // 10 * is_outage,
-        end_s=start_s + fault_s * 9 // 10 if is_outage else None,
+        strength_cps=HOTSPOT_CPS if episode.name == "hotspot" else strength_cps,
+        start_s=start_s,
+        end_s=end_s,
     )
 
 

@@ -19,18 +19,31 @@ from gammamesh.model.site import RegionLayout
 from gammamesh.region.ledger import Ledger
 from gammamesh.region.store import RegionStore, decode_segment
 from gammamesh.simulator.ground_truth.scenario import Scenario
+from gammamesh.simulator.ground_truth.sources import compute_excess
+from gammamesh.simulator.ground_truth.world import World
 from gammamesh.storage.database import NodeDatabase
 from gammamesh.storage.errors import StorageError
 
 ARRIVAL_FIELDS = ("received_s", "received_at")
+BACKGROUND_SAMPLE_S = 120
+"""The median over this duration excludes the shadows of passing vehicles."""
+MIN_EXCESS_CPS = 0.1
 HISTORY_COLUMNS = np.dtype([("event", "S5"), ("values", np.float64, 4)])
 
 
-def build_manifest(desk: DeskPlan, scenario: Scenario, target_strength_cps: float) -> Manifest:
+def build_manifest(
+    desk: DeskPlan, scenario: Scenario, world: World, target_strength_cps: float
+) -> Manifest:
+    """`world` holds all detectors of `scenario`."""
     scored = (spec for layout in desk.layouts for spec in layout.detectors)
     specs = sorted(set(scored), key=lambda spec: spec.index)
     if len(specs) != scenario.detector_count:
         raise ValueError(f"{len(specs)} of {scenario.detector_count} detectors are planned")
+    background_cps = world.compute_background(scenario.calibration_s, BACKGROUND_SAMPLE_S)
+    excesses_cps = (
+        compute_excess(source, world.detectors, np.zeros(1))[0].tolist()
+        for source in scenario.sources
+    )
     return Manifest(
         detector_ids=[spec.id for spec in specs],
         detector_regions=[spec.region for spec in specs],
@@ -38,6 +51,11 @@ def build_manifest(desk: DeskPlan, scenario: Scenario, target_strength_cps: floa
         node_names=[list(names) for names in desk.node_names],
         desk_count=2,
         sources=list(scenario.sources),
+        background_cps=np.median(background_cps, axis=0).tolist(),
+        excess_cps=[
+            {detector: rate for detector, rate in enumerate(rates) if rate >= MIN_EXCESS_CPS}
+            for rates in excesses_cps
+        ],
         target_strength_cps=target_strength_cps,
         start_s=scenario.calibration_s,
         end_s=scenario.duration_s,

@@ -8,19 +8,22 @@ from gammamesh.model.site import Bounds
 from gammamesh.simulator.control import LinkCut
 from gammamesh.simulator.ground_truth.scenario import SourceTruth
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 
 Recovery = Literal[
     "failover", "catch_up", "quorum", "reroute", "restart", "backfill", "clock", "rejection"
 ]
 """A row of the fault table that applies to a fault. `recovery.py` checks each."""
 
+CellClass = Literal["blind", "slow", "covered"]
+
 
 class Manifest(Struct, kw_only=True):
     """The site and the truth. Detectors are in site file order, and `node_names` by rank.
 
     Detectors count from `start_s` until `end_s`. `clock_error_s` bounds the disagreement between
-    the clocks of the recorders.
+    the clocks of the recorders. `excess_cps[i]` maps each detector that `sources[i]` reaches to the
+    true rate that it adds to `background_cps`.
     """
 
     version: int = FORMAT_VERSION
@@ -30,6 +33,8 @@ class Manifest(Struct, kw_only=True):
     node_names: list[list[str]]
     desk_count: int
     sources: list[SourceTruth]
+    background_cps: list[float]
+    excess_cps: list[dict[int, float]]
     target_strength_cps: float
     start_s: int
     end_s: int
@@ -40,6 +45,13 @@ class Manifest(Struct, kw_only=True):
             region
             for region, (west, south, east, north) in enumerate(self.region_bounds_m)
             if west <= x_m <= east and south <= y_m <= north
+        )
+
+    def describe_source(self, source_index: int) -> str:
+        source = self.sources[source_index]
+        return (
+            f"{source.strength_cps:g} cps at ({source.x_m:.0f}, {source.y_m:.0f}) "
+            f"in region {self.find_region(source.x_m, source.y_m)} from {source.start_s} s"
         )
 
 
@@ -53,6 +65,8 @@ class Status(Struct, array_like=True, gc=False):
     covered_fraction: float
     open_incidents: list[str]
     leader: str | None
+    cause: str | None
+    excluded_strength_cps: float | None
 
 
 class Source(Struct):
@@ -110,6 +124,8 @@ class Decision(Event):
     reading_total: int
     sources: list[Source]
     batches: list[Batch]
+    cause: str | None
+    excluded_strength_cps: float | None
 
 
 class Read(Event, kw_only=True):
@@ -153,7 +169,7 @@ class CoverageRead(Read):
     """The class of the cell that holds `Manifest.sources[source_index]`."""
 
     source_index: int
-    is_covered: bool
+    cell_class: CellClass
 
 
 class Fault(Event, kw_only=True):

@@ -74,11 +74,12 @@ def write_log(directory: Path, region: int, rank: int, log: ReplicaLog) -> None:
 def read_history(directory: Path) -> History:
     manifest_path = directory / "manifest.json"
     try:
-        manifest = msgspec.json.decode(manifest_path.read_bytes(), type=Manifest)
+        document = msgspec.json.decode(manifest_path.read_bytes(), type=dict)
+        if (version := document.get("version", FORMAT_VERSION)) != FORMAT_VERSION:
+            raise InputError(f"{manifest_path}: version {version}, not {FORMAT_VERSION}")
+        manifest = msgspec.convert(document, Manifest, str_keys=True)
     except (OSError, msgspec.DecodeError) as error:
         raise InputError(f"{manifest_path}: not a history's manifest: {error}") from None
-    if manifest.version != FORMAT_VERSION:
-        raise InputError(f"{manifest_path}: version {manifest.version}, not {FORMAT_VERSION}")
     tables = [_read_arrays(path) for path in sorted(directory.glob("stamps-*.npz"))]
     if not tables:
         raise InputError(f"{directory}: holds no stamps-*.npz; the run did not finish")

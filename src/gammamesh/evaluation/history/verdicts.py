@@ -3,19 +3,20 @@
 import math
 from collections import defaultdict
 
-from gammamesh.evaluation.history.events import CoverageRead, Decision, Fault, Source
+from gammamesh.evaluation.history.events import CellClass, CoverageRead, Decision, Fault, Source
 from gammamesh.evaluation.history.files import History
 from gammamesh.evaluation.history.ordering import STATUS_LIFETIME_S
 from gammamesh.evaluation.history.outages import find_interval, has_overlap
 from gammamesh.evaluation.history.report import Report
+from gammamesh.evaluation.history.scoring import check_explanations, check_scored
 from gammamesh.evaluation.history.views import RegionView, list_events
 from gammamesh.model.address import is_detector
 from gammamesh.simulator.ground_truth.scenario import SourceTruth
 
 ALARM_DEADLINE_S = 90.0
 ALARM_PROBABILITY = 0.99
-CLEAR_EVIDENCE_S = 180.0
-"""`clear` rests on the readings of this many seconds in covered cells."""
+CLEAR_DEADLINES_S: dict[CellClass, float] = {"covered": 180.0, "slow": 900.0, "blind": math.inf}
+"""`clear` excludes a target source that appeared this long ago, by the class of its cell."""
 SILENCE_DEADLINE_S = 30.0
 """The documents give no deadline for noticing silent detectors; this is three status lifetimes."""
 EVIDENCE_AGE_ERROR_S = 3.0
@@ -35,13 +36,16 @@ def check_verdicts(history: History, views: list[RegionView], report: Report) ->
     for view in views:
         _check_outages(view, report)
         _check_coverage(view, report)
+        check_explanations(history.manifest, view, report)
     matches = _match_incidents(history, report)
-    covered: dict[int, list[bool]] = defaultdict(list)
+    classes: dict[int, list[CellClass]] = defaultdict(list)
     for read in list_events(history, CoverageRead):
-        covered[read.source_index].append(read.is_covered)
-    for index, truth in enumerate(history.manifest.sources):
-        is_covered = bool(covered[index]) and all(covered[index])
-        _check_source(history, views, truth, matches[index], is_covered, report)
+        classes[read.source_index].append(read.cell_class)
+    for index, source_matches in enumerate(matches):
+        worst_class: CellClass = max(
+            classes[index], key=CLEAR_DEADLINES_S.__getitem__, default="blind"
+        )
+        _check_source(history, views, index, source_matches, worst_class, report)
 
 
 def _check_outages(view: RegionView, report: Report) -> None:
@@ -123,16 +127,14 @@ def _has_detector_fault(history: History, region: int, start_s: float, end_s: fl
 def _check_source(
     history: History,
     views: list[RegionView],
-    truth: SourceTruth,
+    source_index: int,
     matches: list[Match],
-    is_covered: bool,
+    cell_class: CellClass,
     report: Report,
 ) -> None:
-    manifest, view = history.manifest, views[history.manifest.find_region(truth.x_m, truth.y_m)]
-    name = (
-        f"{truth.strength_cps:g} cps at ({truth.x_m:.0f}, {truth.y_m:.0f}) "
-        f"in region {view.region} from {truth.start_s} s"
-    )
+    manifest, truth = history.manifest, history.manifest.sources[source_index]
+    view = views[manifest.find_region(truth.x_m, truth.y_m)]
+    name, is_covered = manifest.describe_source(source_index), cell_class == "covered"
     report.counts["sources"] += 1
     is_strong = truth.strength_cps >= STRONG_FACTOR * manifest.target_strength_cps
     arrivals = [
@@ -140,6 +142,7 @@ def _check_source(
         for decision, _ in matches
     ]
     arrival_s, scored_s = min(arrivals, default=(math.inf, 0))
+    check_scored(manifest, view, source_index, arrival_s, report)
     deadline_s = truth.start_s + ALARM_DEADLINE_S
     is_served = not (
         has_overlap(view.outages.unreachable, truth.start_s - RESTART_ALLOWANCE_S, deadline_s)
@@ -159,8 +162,11 @@ def _check_source(
         report.add_sample(label, transport_s, name, TRANSPORT_DEADLINE_S, ALARM_PROBABILITY)
     if is_covered and is_strong and not matches:
         report.add_violation("P4 strong source never raises an alarm", name)
-    if is_covered:
-        _check_clear(view, truth, ALARM_DEADLINE_S if is_strong else CLEAR_EVIDENCE_S, name, report)
+    if truth.strength_cps >= manifest.target_strength_cps:
+        allowance_s = (
+            ALARM_DEADLINE_S if is_covered and is_strong else CLEAR_DEADLINES_S[cell_class]
+        )
+        _check_clear(view, truth, allowance_s, f"{name}, in a {cell_class} cell", report)
     merged = {source.incident for _, source in matches if source.merged_into}
     if len(incidents := {source.incident for _, source in matches} - merged) > 1:
         report.add_violation("one source has several incidents", f"{name}: {sorted(incidents)}")
@@ -172,6 +178,8 @@ def _check_clear(
     first_s = truth.start_s + allowance_s + STATUS_LIFETIME_S
     last_s = math.inf if truth.end_s is None else truth.end_s
     for seen in view.statuses:
-        if seen.status.verdict == "clear" and first_s < seen.read.start_s < last_s:
+        is_due = first_s < seen.read.start_s < last_s
+        report.counts["statuses over a source past its deadline"] += is_due
+        if is_due and seen.status.verdict == "clear":
             report.add_violation("P4 clear with a source present", f"{name}; {seen}")
             return
