@@ -128,12 +128,12 @@ def restart_region_in_a_long_outage(run):
     wait_until_clear(run)
     with run.isolate_detectors():
         run.run_for(70)
-        run.add_source(20, duration_s=120)
-        run.run_for(400)
+        run.add_source(20, duration_s=60)
+        run.run_for(560)
         with run.kill_nodes(*run.nodes):
             run.run_for(5)
-        run.run_for(225)
-    run.run_for(600)
+        run.run_for(65)
+    run.run_for(700)
 
 
 def interrupt_backfill(run):

@@ -214,11 +214,11 @@ def cut_detectors(target: Target) -> None:
 
 
 def restart_region_in_outage(target: Target) -> None:
-    """All nodes restart while the detectors are cut off, before any of the backlog arrives."""
+    """All nodes restart late in an outage, so that its backlog predates them by minutes."""
     with _isolate_detectors(target):
-        target.wait(0.6)
+        target.wait(0.9)
         _restart_nodes(target, target.nodes)
-        target.injector.sleep(max(0.4 * target.duration_s - RESTART_DELAY_S, RESUME_S))
+        target.injector.sleep(max(0.1 * target.duration_s - RESTART_DELAY_S, RESUME_S))
 
 
 def interrupt_backfill(target: Target) -> None:

@@ -27,11 +27,11 @@ HOTSPOT_CPS = 100_000.0
 GROUPS_PER_HOTSPOT = 25
 SOURCE_PROBABILITY = 0.3
 OUTAGE_SOURCES = {
-    "detector-outage": (STRONG_CPS, 9),
-    "outage-restart": (20.0, 5),
-    "backfill-restart": (20.0, 9),
+    "detector-outage": (STRONG_CPS, math.inf),
+    "outage-restart": (20.0, 60),
+    "backfill-restart": (20.0, 60),
 }
-"""(strength in cps, tenths of the fault after which it leaves) of a source inside an outage."""
+"""(strength in cps, longest duration in seconds) of a source inside an outage."""
 SOURCE_FAULTS = ("leader-kill", "leader-pause", "gap-failover", "hotspot", *OUTAGE_SOURCES)
 SOURCE_SEPARATION_M = 250.0
 HOTSPOT_RADIUS_M = 1500.0
@@ -106,8 +106,9 @@ def _draw_source(
     """The source appears with its fault. In a detector outage it also leaves before the end."""
     start_s, end_s = round(episode.start_s), None
     if episode.name in OUTAGE_SOURCES:
-        strength_cps, end_tenths = OUTAGE_SOURCES[episode.name]
-        start_s, end_s = start_s + fault_s // 10, start_s + fault_s * end_tenths // 10
+        strength_cps, max_duration_s = OUTAGE_SOURCES[episode.name]
+        start_s, end_s = start_s + fault_s // 10, start_s + fault_s * 9 // 10
+        end_s = int(min(end_s, start_s + max_duration_s))
     elif episode.name == "gap-failover":
         start_s += fault_s // 10
     return SourceTruth(
