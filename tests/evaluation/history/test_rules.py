@@ -245,23 +245,28 @@ def test_edit_breaks_a_rule(correct_history, edit_history, expected_rule):
 
 
 @pytest.mark.parametrize(
-    ("cell_class", "age_s", "is_violation"),
+    ("onset_class", "current_class", "age_s", "is_violation"),
     [
-        ("covered", 185, False),
-        ("covered", 195, True),
-        ("slow", 905, False),
-        ("slow", 915, True),
-        ("blind", 3000, False),
+        ("covered", "covered", 185, False),
+        ("covered", "blind", 195, True),
+        ("blind", "covered", 195, True),
+        ("slow", "slow", 905, False),
+        ("blind", "slow", 915, True),
+        ("blind", "blind", 3000, False),
     ],
 )
-def test_clear_deadline_follows_the_cell_class(correct_history, cell_class, age_s, is_violation):
+def test_clear_deadline_follows_the_cell_class(
+    correct_history, onset_class, current_class, age_s, is_violation
+):
     history = copy.deepcopy(correct_history)
     read = list_events(history, events.StatusRead)[-1]
     read.statuses[0].verdict = "clear"
     history.manifest.sources[0] = structs.replace(
         history.manifest.sources[0], strength_cps=3.5, start_s=int(read.start_s) - age_s
     )
-    list_events(history, events.CoverageRead)[0].cell_class = cell_class
+    survey = list_events(history, events.CoverageRead)[0]
+    survey.cell_class = onset_class
+    history.events.append(structs.replace(survey, cell_class=current_class, start_s=read.start_s))
     assert ("P4 clear with a source present" in list_rules(history)) == is_violation
 
 

@@ -27,6 +27,7 @@ MAX_CONFIRMING_READER_COUNT = 32
 ARCHIVE_DETECTOR_COUNT = 5
 ARCHIVE_SECOND_COUNT = 30
 COVERAGE_LEAD_S = 6.0
+COVERAGE_INTERVAL_S = 15.0
 CELL_CLASSES: dict[str, events.CellClass] = {"0": "blind", "1": "slow", "2": "covered"}
 
 
@@ -121,7 +122,7 @@ class Reader:
         self._client = recording.create_client()
         self._cursor: str | None = None
         self._sequences: Counter[int] = Counter()
-        self._surveyed_sources: set[int] = set()
+        self._survey_times_s: dict[int, float] = {}
         self._start_s = 0.0
 
     def repeat_read(
@@ -210,10 +211,10 @@ class Reader:
         )
 
     def read_coverage(self) -> None:
-        """Record the class of each source's cell just before the source appears."""
+        """Record the class of each source's cell from just before it appears until it leaves."""
         for index, source in enumerate(self._manifest.sources):
-            is_due = source.start_s - self._read_time() < COVERAGE_LEAD_S
-            if is_due and index not in self._surveyed_sources:
+            due_s = self._survey_times_s.get(index, source.start_s - COVERAGE_LEAD_S)
+            if due_s < self._read_time() and (source.end_s is None or due_s < source.end_s):
                 region = self._manifest.find_region(source.x_m, source.y_m)
                 with suppress(RefusedError):
                     grid = self._request(f"/api/regions/{region}/coverage").json()
@@ -222,7 +223,7 @@ class Reader:
                     cell_class = CELL_CLASSES[grid["rows"][row][column]]
                     event = events.CoverageRead(index, cell_class, **self._describe_read())
                     self._recording.writer.write_event(event)
-                    self._surveyed_sources.add(index)
+                    self._survey_times_s[index] = event.end_s + COVERAGE_INTERVAL_S
 
     def _choose_region(self) -> int:
         focus_regions = list(self._recording.focus_regions)

@@ -29,7 +29,7 @@ SOURCE_PROBABILITY = 0.3
 OUTAGE_SOURCES = {
     "detector-outage": (STRONG_CPS, math.inf),
     "outage-restart": (20.0, 60),
-    "backfill-restart": (20.0, 60),
+    "backfill-restart": (20.0, math.inf),
 }
 """(strength in cps, longest duration in seconds) of a source inside an outage."""
 SOURCE_FAULTS = ("leader-kill", "leader-pause", "gap-failover", "hotspot", *OUTAGE_SOURCES)

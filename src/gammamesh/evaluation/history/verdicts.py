@@ -1,6 +1,7 @@
 """P4: sources raise alarms, and nothing is clear without evidence. P5: no false alarms."""
 
 import math
+from bisect import bisect
 from collections import defaultdict
 
 from gammamesh.evaluation.history.events import CellClass, CoverageRead, Decision, Fault, Source
@@ -38,14 +39,11 @@ def check_verdicts(history: History, views: list[RegionView], report: Report) ->
         _check_coverage(view, report)
         check_explanations(history.manifest, view, report)
     matches = _match_incidents(history, report)
-    classes: dict[int, list[CellClass]] = defaultdict(list)
-    for read in list_events(history, CoverageRead):
-        classes[read.source_index].append(read.cell_class)
+    surveys: dict[int, list[CoverageRead]] = defaultdict(list)
+    for read in sorted(list_events(history, CoverageRead), key=lambda read: read.start_s):
+        surveys[read.source_index].append(read)
     for index, source_matches in enumerate(matches):
-        worst_class: CellClass = max(
-            classes[index], key=CLEAR_DEADLINES_S.__getitem__, default="blind"
-        )
-        _check_source(history, views, index, source_matches, worst_class, report)
+        _check_source(history, views, index, source_matches, surveys[index], report)
 
 
 def _check_outages(view: RegionView, report: Report) -> None:
@@ -129,12 +127,14 @@ def _check_source(
     views: list[RegionView],
     source_index: int,
     matches: list[Match],
-    cell_class: CellClass,
+    surveys: list[CoverageRead],
     report: Report,
 ) -> None:
     manifest, truth = history.manifest, history.manifest.sources[source_index]
     view = views[manifest.find_region(truth.x_m, truth.y_m)]
-    name, is_covered = manifest.describe_source(source_index), cell_class == "covered"
+    name = manifest.describe_source(source_index)
+    onset_class = surveys[0].cell_class if surveys else "blind"
+    is_covered = onset_class == "covered"
     report.counts["sources"] += 1
     is_strong = truth.strength_cps >= STRONG_FACTOR * manifest.target_strength_cps
     arrivals = [
@@ -164,20 +164,29 @@ def _check_source(
         report.add_violation("P4 strong source never raises an alarm", name)
     if truth.strength_cps >= manifest.target_strength_cps:
         allowance_s = (
-            ALARM_DEADLINE_S if is_covered and is_strong else CLEAR_DEADLINES_S[cell_class]
+            ALARM_DEADLINE_S if is_covered and is_strong else CLEAR_DEADLINES_S[onset_class]
         )
-        _check_clear(view, truth, allowance_s, f"{name}, in a {cell_class} cell", report)
+        _check_clear(view, truth, allowance_s, surveys, name, report)
     merged = {source.incident for _, source in matches if source.merged_into}
     if len(incidents := {source.incident for _, source in matches} - merged) > 1:
         report.add_violation("one source has several incidents", f"{name}: {sorted(incidents)}")
 
 
 def _check_clear(
-    view: RegionView, truth: SourceTruth, allowance_s: float, name: str, report: Report
+    view: RegionView,
+    truth: SourceTruth,
+    onset_allowance_s: float,
+    surveys: list[CoverageRead],
+    name: str,
+    report: Report,
 ) -> None:
-    first_s = truth.start_s + allowance_s + STATUS_LIFETIME_S
+    """A cell that was blind at the onset, as in an outage, has a deadline once it recovers."""
     last_s = math.inf if truth.end_s is None else truth.end_s
     for seen in view.statuses:
+        index = bisect(surveys, seen.read.start_s, key=lambda survey: survey.start_s)
+        adjacent = surveys[max(index - 1, 0) : index + 1]
+        current_s = max((CLEAR_DEADLINES_S[item.cell_class] for item in adjacent), default=math.inf)
+        first_s = truth.start_s + min(onset_allowance_s, current_s) + STATUS_LIFETIME_S
         is_due = first_s < seen.read.start_s < last_s
         report.counts["statuses over a source past its deadline"] += is_due
         if is_due and seen.status.verdict == "clear":
