@@ -148,12 +148,9 @@ class Incidents:
         )
 
     def is_remote(self, track: Track) -> bool:
-        """Return whether a neighbor sees this source and this region only its fringe."""
-        distances_m = self._geometry.compute_distances_m(track.estimate.point)
+        """Return whether this source is for a neighbor to follow."""
         outside_m = self._geometry.get_distance_outside_m(track.estimate.point)
-        return bool(
-            min(distances_m.min(), outside_m) > self._geometry.spacing_m and track.published is None
-        )
+        return outside_m > self._geometry.spacing_m / 2 and track.published is None
 
     def _apply_decision(self, decision: Decision, fit: Fit | None) -> None:
         previous = {track: track.published for track in self._state.tracks}
@@ -304,7 +301,9 @@ class Incidents:
         for track in self._state.tracks:
             reach_m = min(track.estimate.radius_m, 2 * self._geometry.spacing_m)
             is_near = self._geometry.get_distance_outside_m(track.estimate.point) < reach_m
-            if is_near and track.state is not TrackState.ENDED and not self.is_accepted(track):
+            is_waiting = track.incident is None and self._state.time_s <= track.found_s + DOUBT_S
+            is_open = track.state is not TrackState.ENDED or is_waiting
+            if is_near and is_open and not self.is_accepted(track):
                 return track
         return None
 
@@ -402,7 +401,7 @@ class Incidents:
             return False
         if track.is_withdrawn:  # it may be about to end here, too
             return outside <= 0 and age_s > SETTLING_S and track.last_s > track.found_s
-        if track.is_doubtful and (age_s < DOUBT_S or track.is_withdrawn):
+        if track.is_doubtful and age_s < DOUBT_S:
             return False
         if outside <= BORDER_MARGIN:
             return age_s >= GRACE_S or track.estimate.radius_m < 1.5 * geometry.spacing_m

@@ -101,6 +101,7 @@ class RegionMonitor:
         self._fit: Fit | None = None
         self._due_s = self._screened_s = self._quiet_s = own.time_s + 1
         self._trigger_s = NEVER_S
+        self._backlog_end_s = 0
         self._is_leader = False
         self._hot_spots: tuple[int, tuple[int, ...]] | None = None
         self.resume_s = own.raw_first_s
@@ -336,6 +337,8 @@ class RegionMonitor:
         revision = state.next_change_id
         self._incidents.take_news(self._fit)
         self._review_late_pages()
+        if history.store.late_pages:  # a backfill comes in parts, so more is likely to follow
+            self._backlog_end_s = end_s + PAGE_S
         coarse = fit = history.fit(end_s, is_fine=not is_page_end)
         fit = self._reviewer.review(fit, is_fine=not is_page_end)
         watched = sum(
@@ -368,7 +371,7 @@ class RegionMonitor:
                 is_excluded=False, cause=Cause.POSSIBLE_SOURCE
             )
         if any(
-            track.incident is None and self.time_s < track.found_s + DOUBT_S
+            track.incident is None and self.time_s <= track.found_s + DOUBT_S
             for track in state.tracks
         ):
             self._due_s = min(self._due_s, self.time_s + 2)
@@ -392,7 +395,7 @@ class RegionMonitor:
         if border_track is not None and border_track.incident is None:
             suspect_cause = Cause.POSSIBLE_SOURCE
         assessment = self._assessment
-        if suspect_cause or border_track or self._history.store.late_pages:
+        if suspect_cause or border_track or self.time_s < self._backlog_end_s:
             assessment = assessment._replace(limit_cps=None)
         return Condition(
             assessment,
@@ -400,7 +403,7 @@ class RegionMonitor:
             has_lost_signal=self._incidents.has_lost_signal(),
             suspect_cause=suspect_cause,
             has_border_source=border_track is not None,
-            has_unscored_readings=bool(self._history.store.late_pages),
+            has_unscored_readings=self.time_s < self._backlog_end_s,
             has_unresolved_drop=self._reviewer.has_unresolved_drop,
         )
 

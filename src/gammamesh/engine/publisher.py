@@ -19,6 +19,16 @@ DETAIL_INTERVAL_S = 60
 """The least time between two decisions that differ only in coverage, cause or items."""
 
 
+_STANDING_REASONS = {
+    Reason.SUSPECT,
+    Reason.GATHERING_EVIDENCE,
+    Reason.COVERAGE_LOST,
+    Reason.NEIGHBOR_SOURCE,
+    Reason.UNVERIFIED,
+}
+"""These can alternate every second during a backfill, so changes among them are spaced out."""
+
+
 class Publisher:
     """`last` is the region's newest decision."""
 
@@ -90,6 +100,13 @@ class Publisher:
 
     def _is_material(self, last: Decision, decision: Decision, time_s: int) -> bool:
         if decision.reason is not last.reason:
+            is_detail = decision.verdict is last.verdict and last.reason in _STANDING_REASONS
+            if (
+                is_detail
+                and decision.reason in _STANDING_REASONS
+                and time_s < last.time_s + DETAIL_INTERVAL_S / 4
+            ):
+                return False
             is_waiting = decision.reason is Reason.GATHERING_EVIDENCE
             return not (
                 is_waiting

@@ -180,9 +180,7 @@ class Reviewer:
     def _refine(self, track: Track, fit: Fit) -> None:
         if track.state is TrackState.MOVING:
             self._schedule(2)
-        if track.state is not TrackState.STANDING or (
-            track.reported and self._incidents.is_remote(track)
-        ):
+        if track.state is not TrackState.STANDING or self._is_foreign(track):
             return
         age_s = self._state.time_s - max(track.found_s, track.changed_s)
         if track.reported is None or track.published is not None:
@@ -215,6 +213,9 @@ class Reviewer:
                 return True
             ending = self._tracker.review_ending(track, fit)
             if ending.get_odds() >= self._get_ending_threshold(track):
+                if self._is_foreign(track):  # its fringe cannot tell where it went
+                    self._tracker.end(track, ending.span, fit)
+                    return True
                 slot = int(track.signal.argmax())
                 rival = self._classifier.classify_drop(
                     fit, slot, self._screen.score_onsets(fit, -1.0)[:, slot]
@@ -234,6 +235,9 @@ class Reviewer:
             if ending.nats > PENDING_NATS:
                 self._schedule(3 + (fit.end_s - ending.span[1]) / 10)
         return False
+
+    def _is_foreign(self, track: Track) -> bool:
+        return track.incident is not None and self._incidents.is_remote(track)
 
     def _get_ending_threshold(self, track: Track) -> float:
         """Return the odds at which a source has left. Each doubling of its age gets equal risk."""
@@ -269,8 +273,11 @@ class Reviewer:
     def _explain_rise(self, candidate: Candidate, fit: Fit) -> bool:
         rival, margin = self._find_rival(candidate), candidate.get_margin(Hypothesis.SOURCE)
         is_refuted = margin < -PARAMETERS.exclusion_nats
+        tracks = [] if is_refuted and rival is Hypothesis.FAULT else self._state.tracks
         if any(
-            self._tracker.follow_departure(track, fit, candidate) for track in self._state.tracks
+            self._tracker.follow_departure(t, fit, candidate)
+            for t in tracks
+            if not self._is_foreign(t)
         ):
             return True
         track = self._find_neighboring_track(candidate, fit)
@@ -280,8 +287,31 @@ class Reviewer:
             and (margin > 0 or rival is not Hypothesis.UNCOVERING)
         ):
             is_standing = track.state is TrackState.STANDING
-            return is_standing and self._tracker.absorb_rise(track, fit, candidate)
+            return is_standing and self._tracker.absorb_rise(
+                track, fit, candidate, is_remote=self._is_foreign(track)
+            )
         if self._is_source(candidate, fit):
+            reach_m = PEAK_REACH * self._geometry.spacing_m
+            for track in self._state.tracks:  # late readings may show an ended source once more
+                end_s = min(track.last_s + 2 * PAGE_S, track.found_s)
+                is_near = math.dist(track.estimate.point, candidate.point) < reach_m
+                if (
+                    track.state is TrackState.ENDED
+                    and is_near
+                    and candidate.onset[1] < min(track.last_s, end_s)
+                ):
+                    span = min(candidate.onset[0], track.first_s) // 256 * 256, end_s
+                    if any(change.end == span for change in self._state.changes.values()):
+                        return False
+                    self._add_change(
+                        ChangeKind.SOURCE,
+                        candidate,
+                        3 * candidate.template,
+                        candidate.template**2,
+                        span,
+                        is_transient=True,
+                    )
+                    return True
             self._add_source(candidate, fit)
             return True
         is_overdue = (

@@ -16,7 +16,7 @@ from gammamesh.engine.classifier import (
     find_onset_span,
 )
 from gammamesh.engine.evidence import CitedReadings
-from gammamesh.engine.fit import Estimate, Locator, Measurement, predict_excess
+from gammamesh.engine.fit import NEARBY_REACH, Estimate, Locator, Measurement, predict_excess
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.history import Fit, History
 from gammamesh.engine.hypotheses import integrate_normal, sum_logs
@@ -281,7 +281,7 @@ class Tracker:
         is_simultaneous = any(span[0] - 8 <= onset[1] and onset[0] <= span[1] + 8 for span in spans)
         return is_simultaneous or (track.state is TrackState.MOVING and onset[1] >= track.first_s)
 
-    def absorb_rise(self, track: Track, fit: Fit, candidate: Candidate) -> bool:
+    def absorb_rise(self, track: Track, fit: Fit, candidate: Candidate, *, is_remote: bool) -> bool:
         """Take a rise beside a standing source as a change of it, once the counts tell how."""
         change, onset = self._state.changes[track.change_id], candidate.onset
         is_fringe = math.dist(candidate.point, track.estimate.point) > 2 * self._geometry.spacing_m
@@ -293,6 +293,8 @@ class Tracker:
                 max(change.start[1], min(onset[1], fit.end_s - 1)),
             )
             self._history.reopen(change.start)
+        elif is_remote:
+            self.replace_estimate(track, track.estimate, onset, fit)
         elif not self.resolve_change(track, fit, onset, is_rise=True):
             return False
         if (current := self._state.changes.get(track.change_id)) is not None:
@@ -308,7 +310,8 @@ class Tracker:
         nats = np.array([result[0] for result in results])
         index = int((nats >= min(nats.max(), 3 * PARAMETERS.support_nats)).argmax())
         is_young = span[0] < track.first_s + SETTLING_S and fit.end_s < span[1] + PAGE_S
-        if nats[index] < PARAMETERS.support_nats:
+        # After a drop, errors of the background are more likely than a remnant of the source.
+        if nats[index] < PARAMETERS.support_nats * (1 if is_rise or is_young else 2):
             if is_young and not track.is_withdrawn:  # it may have been moving all along
                 self._apply(track, Event.DISPLACED, span, fit)
             elif is_rise or (
@@ -339,6 +342,9 @@ class Tracker:
             track, Event.DISPLACED if is_displaced else Event.CHANGED, span, fit, window.excess
         )
         return True
+
+    def end(self, track: Track, span: Span, fit: Fit) -> None:
+        self._apply(track, Event.VANISHED, span, fit)
 
     def replace_estimate(self, track: Track, estimate: Estimate, span: Span, fit: Fit) -> None:
         """Take a neighbor's `estimate` of a standing source that has changed in `span`."""
@@ -403,6 +409,8 @@ class Tracker:
     ) -> None:
         state = TRANSITIONS[track.state, event]
         change = self._state.changes.get(track.change_id)
+        if state is TrackState.ENDED and track.citation is None and track.incident is None:
+            self._describe_stay(track, fit, span)
         if change is not None:
             first_s = max(span[0], change.start[0] + 1, int(self._state.edges_s[0]))
             span = change.end = first_s, max(span[1], first_s + 1)
@@ -422,6 +430,20 @@ class Tracker:
             )
         else:
             track.found_s = self._state.time_s
+
+    def _describe_stay(self, track: Track, fit: Fit, end: Span) -> None:
+        """Estimate a source that had already left within `end` when it was found."""
+        end_s = min(max(end[0], track.first_s + 1), track.first_s + WINDOWS_S[-1], fit.end_s)
+        first_s = min(track.first_s, end_s - 1)
+        counts = self._history.read_counts(first_s, end_s)
+        totals, exposures = sum_rows(counts, np.array([0, len(counts)]))[:, 0]
+        background = self._predict_background(track, fit, first_s, first_s)
+        window = self._subtract_background(background, totals, exposures, fit)
+        point, track.last_s = track.estimate.point, int(end_s) - 1
+        track.citation = self._cite(window, point, first_s, int(end_s))
+        estimate = self._locator.locate(window.restrict(track.citation.slots), point)
+        if estimate is not None and estimate.statistic >= PARAMETERS.support_nats:
+            track.estimate = estimate
 
     def _start_filter(self, track: Track, time_s: int) -> None:
         self._filters[track] = (
@@ -513,6 +535,13 @@ class Tracker:
             if change is not own and change.is_standing(time_s) != change.is_standing(fit.end_s):
                 sign = -1 if change in standing else 1
                 rates_cps, variances = rates_cps + sign * change.excess, variances + change.variance
+        for change in changes.values():
+            is_other = (
+                math.dist(change.point, track.estimate.point)
+                > NEARBY_REACH * self._geometry.spacing_m
+            )
+            if is_other and change.end and change.end[1] > first_s and change.start[0] < fit.end_s:
+                variances = variances + change.excess**2 + change.variance
         rates_cps = np.maximum(rates_cps, backgrounds_cps / 2)
         others_cps = rates_cps - backgrounds_cps
         variances = variances + (0.03 * others_cps) ** 2
