@@ -50,6 +50,7 @@ class Candidate(NamedTuple):
 
     `bin_index` is its onset's bin, `onset` the span in which it began, and `contrast` its steps.
     `endings` has the statistic of each standing change's end. `fault_slots` stand out most.
+    `misfit` is the mean squared z that the source leaves in the detectors around it.
     """
 
     slot: int
@@ -62,6 +63,7 @@ class Candidate(NamedTuple):
     contrast: Contrast
     template: Floats
     fault_slots: tuple[int, ...] = ()
+    misfit: float = 1.0
 
     def get_highest(self) -> float:
         return max(self.nats.values())
@@ -137,7 +139,7 @@ class Classifier:
         self._geometry = geometry
         self._field = field
         self._changes = changes
-        self._typical_cps = typical_cps
+        self.typical_cps = typical_cps
         self._log_areas = _LOG_AREAS + math.log(geometry.spacing_m**2 / geometry.area_m2)
         self._log_unit = -math.log(max(int(geometry.own.sum()), 1))
 
@@ -161,9 +163,7 @@ class Classifier:
         templates = geometry.compute_responses(points, slots) * is_tested[:, None]
         terms = self._build_terms(fit, select_onsets(squares), slots, templates)
         projections = [project_templates(templates, t.scores, t.information) for t in terms]
-        ratios = np.array(
-            [hypotheses.integrate_strength(p, self._typical_cps) for p in projections]
-        )
+        ratios = np.array([hypotheses.integrate_strength(p, self.typical_cps) for p in projections])
         ratios += self._log_areas
         nats = np.array(
             [term.log_weight + sum_logs(row) for term, row in zip(terms, ratios, strict=True)]
@@ -206,6 +206,7 @@ class Classifier:
             nats={key: value for key, value in totals.items() if isinstance(key, Hypothesis)},
             endings={key: value for key, value in totals.items() if isinstance(key, int)},
             fault_slots=fault_slots,
+            misfit=self._measure_misfit(terms[best], slots, candidate),
         )
 
     def classify_drop(self, fit: Fit, slot: int, squares: Floats) -> Candidate:
@@ -291,6 +292,13 @@ class Classifier:
             ]
         return terms
 
+    def _measure_misfit(self, term: _Term, slots: Indexes, candidate: Candidate) -> float:
+        template, informations = candidate.template[slots], term.information.diagonal() + 1e-30
+        residuals = term.scores - term.information @ template
+        variances = informations + (PARAMETERS.source_scatter_sd * template * informations) ** 2
+        squares = np.sort((residuals**2 / variances)[informations > 1e-9])
+        return float(squares[:-1].mean()) if len(squares) > 8 else 1.0
+
     def _discount_outliers(self, term: _Term, slots: Indexes, candidate: Candidate) -> _Term:
         """Free the distant detectors that another change has stepped, under every hypothesis."""
         informations = term.information.diagonal() + 1e-30
@@ -327,7 +335,7 @@ class Classifier:
                     scores, information, (sd * spread) ** 2
                 )
             ratios = hypotheses.integrate_strength(
-                project_templates(templates, scores, information), self._typical_cps
+                project_templates(templates, scores, information), self.typical_cps
             )
             mixture.append(log_prior + ratio + sum_logs(ratios + self._log_areas))
         return sum_logs(np.array(mixture))

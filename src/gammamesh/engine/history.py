@@ -110,7 +110,9 @@ class History:
         observed, expected = (self._state.moments + self._open_moments).T
         learned = (observed + PRIOR_MOMENT * initial) / (expected + PRIOR_MOMENT)
         floors = initial[0] / 2, PARAMETERS.min_repeat_sd**2
-        variances: Floats = np.minimum(np.maximum(learned, floors), (100 * initial[0], 0.25))
+        variances: Floats = np.minimum(
+            np.maximum(learned, floors), (100 * initial[0], PARAMETERS.response_sd**2)
+        )
         return variances
 
     def read_counts(self, first_s: int, end_s: int, known_end_s: int | None = None) -> Counts:

@@ -408,7 +408,11 @@ class Incidents:
         if age_s < GRACE_S or track.incident is not None or not track.estimate.statistic:
             return False
         distances_m = geometry.compute_distances_m(track.estimate.point) + 1e9 * ~geometry.active
+        # Beyond the site's edge, only a sudden onset tells a source from an approaching shower.
+        is_sudden = track.found_s - track.first_s <= LATE_S
         is_open_side = geometry.own[distances_m.argmin()]
+        if is_open_side and not is_sudden and outside > 0.5:
+            return False
         is_in_reach = distances_m.min() <= self._open_reach * geometry.spacing_m
         return bool(outside <= HALO_REACH or (is_open_side and is_in_reach))
 

@@ -37,6 +37,10 @@ PENDING_NATS = 7.0
 """Evidence from which a peak is tested again before the next page ends."""
 
 MIN_DROP_AGE_S = 40
+BURST_S = 10
+MISFIT_MARGIN = 0.9
+"""The mean squared z of pure noise, without its largest term."""
+
 RIVAL_CAUSES = {
     Hypothesis.FAULT: Cause.DETECTOR,
     Hypothesis.UNCOVERING: Cause.OBSTRUCTION,
@@ -420,19 +424,29 @@ class Reviewer:
         return len(times_s) >= 2
 
     def _is_source(self, candidate: Candidate, fit: Fit) -> bool:
-        wetness = fit.get_wetness()
-        if candidate.nats[Hypothesis.SOURCE] < self._thresholds.get_alarm(
-            is_wet=wetness > PARAMETERS.dry_field
-        ):
+        thresholds, nats = self._thresholds, dict(candidate.nats)
+        if Hypothesis.FAULT not in nats:
             return False
+        peaks = fit.weathers[max(candidate.bin_index - 1, 0) :, smoother.PEAK]
+        is_wet, age_s = peaks.max() > PARAMETERS.dry_field, self._count_seconds(candidate, fit)
+        alarm, corroboration = (
+            thresholds.get_alarm(age_s, is_wet=is_wet),
+            thresholds.get_corroboration(age_s),
+        )
         # Faults are as frequent while rain rises as at other times, but that time is short.
         earlier = float(fit.weathers[fit.find_bin(fit.end_s - 140), smoother.PEAK])
-        nats = dict(candidate.nats)
         nats[Hypothesis.FAULT] -= RAIN_RELIEF_NATS * (
-            wetness - earlier > 1.5 * PARAMETERS.dry_field
+            fit.get_wetness() - earlier > 1.5 * PARAMETERS.dry_field
         )
+        if age_s < BURST_S and candidate.strength_cps > 2.5 * self._classifier.typical_cps:
+            nats[Hypothesis.FAULT] += PARAMETERS.exclusion_nats  # waiting costs it a second or two
+        inflation = 1.0
+        if age_s >= (BURST_S if is_wet else PARAMETERS.covered_deadline_s):
+            # The field's errors are the commonest rival, and the other detectors show their size.
+            nats[Hypothesis.SCATTER] += PARAMETERS.rain_edge_nats
+            inflation = max(candidate.misfit / MISFIT_MARGIN, 1.0)
         margin = candidate._replace(nats=nats).get_margin(Hypothesis.SOURCE)
-        return margin >= self._thresholds.get_corroboration(self._count_seconds(candidate, fit))
+        return nats[Hypothesis.SOURCE] >= inflation * alarm and margin >= inflation * corroboration
 
     def _find_neighboring_track(self, candidate: Candidate, fit: Fit) -> Track | None:
         """Return the known source whose growth or move `candidate` is."""

@@ -109,13 +109,16 @@ def _apply_inputs(state: Floats, inputs: Floats, drift_variance: float, elapsed_
 def _update_weather(state: Floats, weather: Floats, elapsed_s: float) -> float:
     """Follow the field's dry value and peak. Return the share of the departures that remains."""
     count = total = squares = 1e-30
+    highest = -1e30
     for slot in range(state.shape[1]):
         weight = 1.0 if state[REFERENCE, slot] > 0 else 0.0
         count += weight
         total += weight * state[FIELD, slot]
         squares += weight * state[FIELD, slot] ** 2
+        highest = max(highest, state[FIELD, slot] if weight else -1e30)
     mean = total / count
-    spread = math.sqrt(max(squares / count - mean * mean, 0.0))
+    # A shower that only grazes the region hardly moves the mean or the standard deviation.
+    spread = max(math.sqrt(max(squares / count - mean * mean, 0.0)), (highest - mean) / 2)
     rise = mean - weather[DRY_FIELD]
     weather[DRY_FIELD] += (
         min(rise, 1.5 * DRY_FIELD_MARGIN)

@@ -32,8 +32,9 @@ class Thresholds(NamedTuple):
     suspicion: float
     trigger_sigmas: float
 
-    def get_alarm(self, *, is_wet: bool) -> float:
-        return self.alarm + OVERSHOOT_NATS * is_wet
+    def get_alarm(self, age_s: int, *, is_wet: bool) -> float:
+        """In rain, the model's errors outgrow the counting noise as an onset ages."""
+        return self.alarm + is_wet * (OVERSHOOT_NATS + 3 * math.log(max(age_s / 90, 1)))
 
     def get_corroboration(self, age_s: int) -> float:
         """Return by how much a source must beat its competitors `age_s` after its onset.

@@ -154,8 +154,8 @@ def drop_status_cause(history):
 
 
 def clear_without_a_limit(history):
-    decision = list_events(history, events.Decision)[0]
-    decision.verdict, decision.excluded_strength_cps = "clear", None
+    status = get_last_status(history)
+    status.verdict, status.excluded_strength_cps = "clear", None
 
 
 def clear_above_the_target(history):

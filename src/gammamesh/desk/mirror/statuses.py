@@ -147,10 +147,12 @@ class StatusBoard:
         if is_unwatched or status.reason in UNCONFIRMED_REASONS:
             coverage = EngineHealth()
         elif status.health is not None and leader_rank is not None:
-            # A clear status never claims more area than its decision spoke for.
-            engine = status.health.engine
-            if verdict is not Verdict.CLEAR or engine.covered_fraction < coverage.covered_fraction:
-                coverage = engine
+            coverage = status.health.engine
+        limit_cps = status.excluded_strength_cps if is_current and not is_unwatched else None
+        if verdict is Verdict.CLEAR and decision is not None:
+            # Health reports are older or newer than the decision, which alone vouches for clear.
+            limit_cps = decision.excluded_strength_cps or limit_cps
+            coverage = decision
         return RegionStatusRecord(
             region=region,
             verdict=verdict,
@@ -166,9 +168,7 @@ class StatusBoard:
             bounds_m=self._plan.layouts[region].bounds_m,
             suspect_m=decision.suspect_m if decision else None,
             cause=select_cause(status, reason) if verdict is Verdict.UNDECIDED else None,
-            excluded_strength_cps=round_limit(status.excluded_strength_cps)
-            if is_current and not is_unwatched
-            else None,
+            excluded_strength_cps=round_limit(limit_cps),
             is_unwatched=is_unwatched,
         )
 

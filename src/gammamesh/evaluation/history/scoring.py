@@ -95,12 +95,12 @@ def check_scored(
 
 
 def check_explanations(manifest: Manifest, view: RegionView, report: Report) -> None:
-    """`undecided` names its cause, and a `clear` decision excludes the target strength or less."""
+    """`undecided` names its cause, and `clear` excludes the target strength or less."""
     answers: list[tuple[Decision | Status, object]] = [
         (decision, f"decision {view.region}/{sequence} ({decision.reason}) at {decision.time_s} s")
         for sequence, decision in view.decisions.items()
     ]
-    answers += [(seen.status, seen) for seen in view.statuses if seen.status.verdict != "clear"]
+    answers += [(seen.status, seen) for seen in view.statuses]
     for answer, subject in answers:
         limit_cps = answer.excluded_strength_cps
         if answer.verdict == "undecided" and not answer.cause:
