@@ -206,6 +206,9 @@ class Incidents:
                     if found.published is not None:
                         continue
                     found.incident, found = None, None
+                if found is not None and self._is_outdated(found, source):
+                    found.incident, found.is_withdrawn = None, True
+                    found.found_s, found = self._state.time_s, None
                 if found is not None:
                     found = self._match_report(found, source, previous.get(found), fit)
                 elif self._is_visible(source):
@@ -322,6 +325,16 @@ class Incidents:
     def _is_visible(self, source: Source) -> bool:
         estimate = convert_to_estimate(source, self._geometry.attenuation_per_m)
         return bool(predict_excess(self._geometry, estimate).max() >= MIN_VISIBLE_CPS)
+
+    def _is_outdated(self, track: Track, source: Source) -> bool:
+        """Return whether a neighbor has followed `source` away from where `track` still has it."""
+        distance_m = math.dist(track.estimate.point, (source.x_m, source.y_m))
+        return (
+            track.published is None
+            and track.state is TrackState.STANDING
+            and not self.is_remote(track)
+            and distance_m > self._geometry.spacing_m + track.estimate.radius_m + source.radius_m
+        )
 
     def _match_report(
         self, track: Track, source: Source, previous: Source | None, fit: Fit
