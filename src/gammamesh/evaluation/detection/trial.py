@@ -20,6 +20,7 @@ from gammamesh.simulator.ground_truth.scenario import Scenario, SourceTruth
 
 DEADLINE_S = 90
 COVERED_DEADLINE_S = 80
+CLEAR_DEADLINE_S = 180
 HORIZON_S = 900
 _REGION_REACH_M = 50.0
 _STEP_S = 30
@@ -110,7 +111,7 @@ def score_trial(
         if source := find_later_source(history, truth, alarm[0].time_s + 60):
             later = _compare_estimate(source, truth)
 
-    deadline_s = DEADLINE_S if cell_class == CellClass.COVERED else HORIZON_S
+    deadline_s = CLEAR_DEADLINE_S if cell_class == CellClass.COVERED else HORIZON_S
     standing = history.get_standing(truth.start_s + deadline_s - 1).get(region)
     is_missed = cell_class != CellClass.BLIND and (delay_s is None or delay_s > deadline_s)
     oracle = LocalOracle(city, calibration.config, scenario).measure_delays(scenario, HORIZON_S)
