@@ -1,4 +1,4 @@
-"""Short, seeded runs of the detection suites. docs/detection-figures.md holds the full ones.
+"""Short, seeded runs of the detection suites. docs/detection-figures.md holds larger ones.
 
 So few trials cannot show that a rate is met. Each test requires that they do not refute it.
 Where the full run misses a target, the test holds the engine to the measured rate instead.
