@@ -115,7 +115,17 @@ class Reviewer:
         return fit
 
     def review_past(self, end_s: int) -> None:
-        """Look for a source as of `end_s`, because readings before it have arrived late."""
+        """Look for a source as of `end_s`, because readings before it have arrived late.
+
+        A step beats faults only after some seconds, and rain only while it is still sudden. So an
+        undecided one is also tested within the next page, as it would have been on time.
+        """
+        for time_s in range(end_s, min(end_s + PAGE_S, self._state.time_s + 1), PAGE_S // 8):
+            if not self._test_past(time_s):
+                return
+
+    def _test_past(self, end_s: int) -> bool:
+        """Test the highest peak as of `end_s`. Return whether it is a young, undecided step."""
         fit = self._history.fit(end_s, is_fine=True)
         for slot, squares in self._list_peaks(fit, 1.0):
             candidate = self._classifier.classify_rise(
@@ -148,7 +158,9 @@ class Reviewer:
                     self._state.time_s + 2 * PAGE_S,
                     (candidate.point, Cause.POSSIBLE_SOURCE),
                 )
-            return
+                return candidate.onset[0] >= end_s - 2 * PAGE_S
+            break
+        return False
 
     def _forget_peaks(self) -> None:
         self.suspect, self.due_s = None, NEVER_S
