@@ -274,7 +274,9 @@ class Tracker:
 
     def is_fringe(self, track: Track, excess: Floats, onset: Span) -> bool:
         """Return whether `excess` began with a change of `track`, and is within its scatter."""
-        if self._locator.predict_ceiling(track.estimate) @ excess < FRINGE_SHARE * excess @ excess:
+        # A ceiling above the excess at one detector cannot explain the excess at another.
+        explained = np.minimum(self._locator.predict_ceiling(track.estimate), excess)
+        if explained @ excess < FRINGE_SHARE * excess @ excess:
             return False
         change = self._state.changes.get(track.change_id)
         spans = [(track.first_s, track.first_s), *([change.start] if change else [])]
