@@ -122,6 +122,8 @@ class HaloPublisher:
         entries = self._list_entries(subscriber.after_index)
         readings = join_readings([entry.readings for entry in entries])
         readings = timeline.convert_to_site_readings(readings)
+        # After a log gap, the lost log and its successor may both hold a reading. The newer counts.
+        readings = readings[:, np.unique(readings[0], return_index=True)[1]].copy(order="C")
         block = encode_block(map_slots(readings, self._positions[subscriber.region], TIME_MASK))
         subscriber.after_index = entries[0].log_index
         sent_s = max(int(log_time) - timeline.correction_s, 0)

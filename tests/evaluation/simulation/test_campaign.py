@@ -39,6 +39,12 @@ def test_cluster_keeps_its_promises_under_random_faults(seed):
     assert result.failure is None, "\n".join(result.events)
 
 
+@pytest.mark.parametrize("seed", [1437, 12888])
+def test_a_halo_is_published_across_a_log_gap(seed):
+    result = run_seed(seed)
+    assert result.failure is None, result.failure
+
+
 def test_seed_replays_exactly_in_another_process():
     expected = run_seed(1)
     replay = run_simulate("--seed", "1", hash_seed=7)
