@@ -42,6 +42,8 @@ With 3.4 nats, 22 of 2,000 hot detectors alarmed, 1 of 600 bursting ones, and 0 
   region, which hardly move its mean field, and from bursts along a row. Wetness now follows the highest local field, the
   thresholds grow with the surrounding misfit and the onset's age, and a strong step waits up to 10 s for a burst to end.
   In 180 grazing showers a layout, that took false alarms from 1 to 0 on `grid` and from 2 to 1 on `harbor`.
+  Fresh weeks at 4a94e08 still gave 4.0 and 6.1 a week on `grid`, and 6.1 and 8.8 on `harbor`, so the guards did not remove the
+  cause. The slowest runs held most of the alarms, so a run that is cut off understates the rate.
 
 ## Incidents
 
@@ -51,6 +53,10 @@ With 3.4 nats, 22 of 2,000 hot detectors alarmed, 1 of 600 bursting ones, and 0 
 - A source at 8 m/s stays one incident in about 90 of 100 trials. A region that saw it earlier can keep a standing track at the
   old position, and claim the incident from there. Releasing such a track fixed one of the four failures examined, and left
   the rate on 100 other trials at 91. The others lose the incident's name at a border.
+- The fringe test projected a source's ceiling onto the excess, so a high ceiling near one source explained another 100 m away.
+  Capping it at each detector took pairs that arrive together from 67% to 98% with two incidents. Two of 2,000 cps stay at 30%.
+- Late readings were tested only at page ends. On nine detectors, a step beat faults at no page end before rain could explain
+  it (simulation seed 20). Wrong guess: the field's variance in a gap. Undecided steps are now also tested between page ends.
 - Half of the `composed` stacks stand during the calibration, so their departure has no remembered level. Departures alarmed
   in 27 to 33% of cases there, and 5 to 7% on `fixed`.
 
