@@ -7,7 +7,7 @@ import time
 import numpy as np
 import pytest
 
-from gammamesh.desk.client import DeskClient
+from gammamesh.desk.client import DeskClient, DeskError
 from gammamesh.model.reading import NO_READING
 from gammamesh.simulator.launched import LaunchedCluster
 from gammamesh.simulator.processes import GAMMAMESH_COMMAND
@@ -40,7 +40,12 @@ def build_command(cluster, *options):
 def read_logged_counts(cluster, first_s):
     client = DeskClient(cluster.description.desk_url, cluster.description.token)
     last_s = int(cluster.clock.read_site_time())
-    records = client.get_json("/api/regions/0/readings", first_s=first_s, last_s=last_s)
+    try:
+        records = client.get_json("/api/regions/0/readings", first_s=first_s, last_s=last_s)
+    except DeskError as error:
+        if error.status_code != 503:  # 503 asks for a retry, and the callers poll
+            raise
+        return []
     return [count for record in records for count in record["counts"] if count != NO_READING]
 
 
