@@ -38,3 +38,9 @@ def test_spec_of_release_0_1_decodes_with_default_attributes():
     stored = msgspec.msgpack.encode([3, "d3", 1.0, 2.0, 4.0, 0, False])
     spec = msgspec.msgpack.decode(stored, type=DetectorSpec)
     assert (spec.id, spec.efficiency, spec.mast, spec.place) == ("d3", 1, "", "")
+
+
+def test_spec_stored_without_is_yard_is_not_in_a_yard():
+    stored = msgspec.msgpack.encode([3, "d3", 1.0, 2.0, 4.0, 0, False, 0.5, "m1", "Berth 1"])
+    spec = msgspec.msgpack.decode(stored, type=DetectorSpec)
+    assert (spec.place, spec.is_yard) == ("Berth 1", False)

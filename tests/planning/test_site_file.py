@@ -135,6 +135,27 @@ def test_optional_columns_are_read_and_written(read_content, tmp_path):
 
 
 @pytest.mark.parametrize(
+    ("yes", "no"),
+    [("yes", "no"), ("TRUE", "FALSE"), ("1", "0"), ("x", ""), ("Y", "N"), ("WAAR", "ONWAAR")],
+)
+def test_yard_column_is_read_and_written(read_content, tmp_path, yes, no):
+    site = read_content(f"id,x_m,y_m,Yard?\na,0,0,{yes}\nb,40,0,{no}\n")
+    write_site(tmp_path / "site.csv", site)
+    assert site.yards == read_site(tmp_path / "site.csv").yards == (True, False)
+    assert [site.build_spec(row, row, 0).is_yard for row in (0, 1)] == [True, False]
+
+
+def test_yard_is_false_without_its_column(read_content):
+    site = read_content("id,x_m,y_m\na,0,0\n")
+    assert (site.yards, site.build_spec(0, 0, 0).is_yard) == (None, False)
+
+
+def test_yard_that_is_not_boolean_is_refused(read_content):
+    with pytest.raises(InputError, match="line 2: yard 'Block A' is neither yes nor no"):
+        read_content("id,x_m,y_m,yard\na,0,0,Block A\n")
+
+
+@pytest.mark.parametrize(
     ("name", "text"),
     [("Height", "12.192"), ("Mounting height (m)", "12.192"), ("Height [ft]", "40")],
 )

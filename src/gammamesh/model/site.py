@@ -14,7 +14,7 @@ Bounds = tuple[float, float, float, float]
 class Site:
     """Detectors in site file order. `crs` is the PROJ definition of (x_m, y_m), if known.
 
-    `efficiency`, `masts` and `places` are None if the site file lacks those columns.
+    `efficiency`, `masts`, `places` and `yards` are None if the site file lacks those columns.
     """
 
     ids: tuple[str, ...]
@@ -25,6 +25,7 @@ class Site:
     efficiency: NDArray[np.float64] | None = None
     masts: tuple[str, ...] | None = None
     places: tuple[str, ...] | None = None
+    yards: tuple[bool, ...] | None = None
 
     def build_spec(self, row: int, index: int, region: int) -> "DetectorSpec":
         """Return the detector in site file row `row`."""
@@ -38,6 +39,7 @@ class Site:
             efficiency=1.0 if self.efficiency is None else float(self.efficiency[row]),
             mast="" if self.masts is None else self.masts[row],
             place="" if self.places is None else self.places[row],
+            is_yard=self.yards is not None and self.yards[row],
         )
 
 
@@ -48,6 +50,7 @@ class DetectorSpec(Struct, frozen=True, array_like=True, gc=False):
     reused: moving a detector retires its index and assigns a new one under the same `id`.
     `region` owns its readings. `efficiency` is its sensitivity relative to a nominal detector.
     Detectors with the same non-empty `mast` can fail together. `place` is text for responders.
+    `is_yard` is whether it stands in a container yard.
     """
 
     index: int
@@ -60,6 +63,7 @@ class DetectorSpec(Struct, frozen=True, array_like=True, gc=False):
     efficiency: float = 1.0
     mast: str = ""
     place: str = ""
+    is_yard: bool = False
 
 
 class RegionLayout(Struct, frozen=True):

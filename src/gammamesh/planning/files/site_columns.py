@@ -35,6 +35,7 @@ COLUMN_NAMES = {
     "efficiency": ("efficiency", "efficiency_percent"),
     "mast": ("mast", "mast_id"),
     "place": ("place",),
+    "yard": ("yard", "is_yard", "in_yard", "container_yard", "yard_y_n", "yard_yes_no"),
 }
 POSITION_FIELDS = (("x_m", "y_m"), ("longitude", "latitude"), ("x", "y"), ("wkt",))
 """In order of preference."""
@@ -46,6 +47,14 @@ VALUE_RANGES = {
     "efficiency": (0.001, 1000.0),
 }
 DEFAULT_VALUES = {"height_m": DEFAULT_HEIGHT_M, "efficiency": 1.0}
+BOOLEAN_BY_TEXT = {
+    **dict.fromkeys(("yes", "y", "true", "t", "on", "x", "\N{CHECK MARK}"), True),
+    **dict.fromkeys(("1", "1.0", "1,0", "-1"), True),
+    **dict.fromkeys(("ja", "j", "waar", "wahr", "oui", "vrai", "si", "sí", "verdadero"), True),
+    **dict.fromkeys(("no", "n", "false", "f", "off", "", "-", "0", "0.0", "0,0"), False),
+    **dict.fromkeys(("nee", "nein", "onwaar", "falsch", "non", "faux", "falso"), False),
+}
+"""Spreadsheets translate TRUE and FALSE, and Access exports true as -1."""
 SUMMARY_IDS = frozenset({"total", "totals", "sum", "average", "mean"})
 CONTROL_PATTERN = re.compile(r"[\x00-\x1f\x7f-\x9f]")
 POINT_PATTERN = re.compile(
@@ -62,6 +71,7 @@ class SiteColumns:
     axes: tuple[str, str]
     numbers: dict[str, list[float]]
     texts: dict[str, list[str]]
+    yards: list[bool] = field(default_factory=list)
     id_lines: dict[str, int] = field(default_factory=dict)
     srids: set[str] = field(default_factory=set)
 
@@ -84,7 +94,7 @@ def read_columns(table: Table, names: ColumnNames, mapping: Mapping[str, str]) -
     optional = [name for name in present if name in DEFAULT_VALUES]
     texts = [name for name in present if name in ("mast", "place")]
     columns = table.find_columns(
-        {name: names[name] for name in ("id", *position, *optional, *texts)}
+        {name: names[name] for name in ("id", *position, *optional, *texts, "yard")}
     )
     factors = {
         name: UNIT_FACTORS.get(table.normalized_names[columns[name]], 1) for name in optional
@@ -111,11 +121,20 @@ def read_columns(table: Table, names: ColumnNames, mapping: Mapping[str, str]) -
             values.append(value)
         for name, column_texts in result.texts.items():
             column_texts.append(_parse_text(table, line, name, cells[name]))
+        if "yard" in cells:
+            result.yards.append(_parse_boolean(table, line, "yard", cells["yard"]))
     if not result.id_lines:
         raise table.build_error(table.header_line, "no detectors follow the header")
     if position in (("x_m", "y_m"), ("x", "y")):
         parser.check_unambiguous()
     return result
+
+
+def _parse_boolean(table: Table, line: int, name: str, cell: str) -> bool:
+    if (value := BOOLEAN_BY_TEXT.get(cell.casefold())) is None:
+        cause = f"{name} {cell[:40]!r} is neither yes nor no; --column {name}= ignores the column"
+        raise table.build_error(line, cause)
+    return value
 
 
 def _parse_text(table: Table, line: int, name: str, cell: str) -> str:

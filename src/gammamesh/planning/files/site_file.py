@@ -73,6 +73,7 @@ def read_site(
         efficiency=numbers.get("efficiency"),
         masts=texts.get("mast"),
         places=texts.get("place"),
+        yards=tuple(parsed.yards) or None,
     )
     _check_extent(table, site, parsed.id_lines)
     if report_note:
@@ -98,6 +99,8 @@ def write_site(path: Path, site: Site) -> None:
     for name, texts in (("mast", site.masts), ("place", site.places)):
         if texts is not None:
             columns[name] = [escape_formula(text) for text in texts]
+    if site.yards is not None:
+        columns["yard"] = ["yes" if is_yard else "no" for is_yard in site.yards]
     with path.open("w", encoding="utf-8", newline="") as file:
         writer = csv.writer(file, lineterminator="\n")
         writer.writerow(columns)
