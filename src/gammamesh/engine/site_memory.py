@@ -1,0 +1,27 @@
+"""The part of the engine's state that is keyed by position, and so survives plan revisions."""
+
+from msgspec import Struct, field
+
+from gammamesh.model.decision import UnverifiedItem
+
+
+class ObstructionSite(Struct, array_like=True):
+    """Obstructions were seen here, so others may stand nearby, unseen, until `until_s`."""
+
+    x_m: float
+    y_m: float
+    until_s: int
+
+
+class SiteMemory(Struct, kw_only=True, omit_defaults=True):
+    """`observed_since_s` is the first second of live counts.
+
+    `calibration_peaks` were found among the first levels of `learned_count` detectors.
+    `excess_items` locate what the newest dry counts show above an earlier baseline.
+    """
+
+    observed_since_s: int | None = None
+    obstruction_sites: list[ObstructionSite] = field(default_factory=list)
+    learned_count: int = 0
+    calibration_peaks: list[UnverifiedItem] = field(default_factory=list)
+    excess_items: list[UnverifiedItem] = field(default_factory=list)
