@@ -74,6 +74,22 @@ class Quarantines:
         self._recoveries.pop(slot, None)
         self._history.discard_readings(slot, first_s)
 
+    def withdraw(self, slot: int) -> None:
+        """Undo the newest quarantine of `slot`, which then does not count as a failure.
+
+        Its readings return to the bins whose pages are still stored, at the next `update_bins`,
+        and their onsets are verified again.
+        """
+        state, store = self._state, self._history.store
+        quarantine = state.quarantines[slot]
+        first_s = quarantine.end_s = quarantine.first_s
+        quarantine.count -= 1
+        if quarantine.count <= 0:
+            del state.quarantines[slot]
+        self._recoveries.pop(slot, None)
+        store.changed_pages |= {number for number in store.pages if number >= first_s // PAGE_S}
+        self._history.reopen((first_s, state.time_s + 1))
+
     def is_quarantined(self, slot: int) -> bool:
         return slot in self._state.quarantines and self._state.quarantines[slot].end_s == NEVER_S
 

@@ -1,0 +1,1 @@
+"""The cleaning stage: finds the readings that a counter misreports, before any statistic."""
