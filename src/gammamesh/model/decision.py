@@ -35,6 +35,7 @@ class Reason(StrEnum):
     ACCEPTANCE_REVOKED = "acceptance_revoked"
     SCORING_FAULT = "scoring_fault"
     LOG_GAP = "log_gap"
+    AWAITING_NODES = "awaiting_nodes"
 
 
 class Cause(StrEnum):
@@ -112,6 +113,7 @@ class Decision(Struct, frozen=True, kw_only=True):
     `acceptance` is the operator action that this decision logs. `split_count` is the number of
     splits of the region in its leader's plan, which selects the rectangle that it speaks for.
     Adding `time_correction_s` to any of its times gives log time, which `evidence_checksum` uses.
+    `epoch` counts the log gaps that operators had accepted when it was appended.
     """
 
     region: int
@@ -135,3 +137,4 @@ class Decision(Struct, frozen=True, kw_only=True):
     acceptance: Acceptance | None = None
     split_count: int = 0
     time_correction_s: int = 0
+    epoch: int = 0

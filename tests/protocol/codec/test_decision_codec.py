@@ -73,6 +73,7 @@ DECISIONS = st.builds(
     acceptance=st.none() | ACCEPTANCES,
     split_count=st.integers(0, 5),
     time_correction_s=st.sampled_from([0, 3, 2**32]),
+    epoch=st.sampled_from([0, 1, 300]),
 )
 
 

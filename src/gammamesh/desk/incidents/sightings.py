@@ -58,6 +58,8 @@ class Sighting(Struct, frozen=True, kw_only=True):
 
     `announced` is the last estimate that differed enough from its predecessor for a notice.
     `acceptance_key` names the acceptance whose decision ended the sighting.
+    `epoch` is that of the newest decision that listed it, and `epoch_sequence` is the first such
+    decision of that epoch: from there on, an earlier epoch may have used the same sequences.
     """
 
     region: int
@@ -71,6 +73,8 @@ class Sighting(Struct, frozen=True, kw_only=True):
     motion: Motion
     announced: Estimate
     acceptance_key: int | None = None
+    epoch: int = 0
+    epoch_sequence: int = 0
 
     @property
     def key(self) -> str:
@@ -91,7 +95,7 @@ class Sighting(Struct, frozen=True, kw_only=True):
     @property
     def newest_sequence(self) -> int:
         """The last decision about the incident, which may be the one that omitted it."""
-        return self.presences[-1].end_sequence or self.last_sequence
+        return max(self.presences[-1].end_sequence or 0, self.last_sequence)
 
 
 def update_sightings(sightings: Mapping[str, Sighting], receipt: Receipt) -> Iterator[Sighting]:
@@ -101,7 +105,15 @@ def update_sightings(sightings: Mapping[str, Sighting], receipt: Receipt) -> Ite
         if sighting.is_active and incident not in listed_incidents:
             yield _end_sighting(sighting, receipt)
     for source in receipt.decision.sources:
-        yield _extend_sighting(sightings.get(source.incident), source, receipt)
+        previous, decision = sightings.get(source.incident), receipt.decision
+        epoch_sequence = decision.sequence
+        if previous is not None and previous.epoch == decision.epoch:
+            epoch_sequence = previous.epoch_sequence
+        yield structs.replace(
+            _extend_sighting(previous, source, receipt),
+            epoch=decision.epoch,
+            epoch_sequence=epoch_sequence,
+        )
 
 
 def _end_sighting(sighting: Sighting, receipt: Receipt) -> Sighting:

@@ -156,7 +156,7 @@ def _write_coordinate(writer: BitWriter, coordinate_m: float, steps_per_m: int) 
 
 def _write_extension(writer: BitWriter, decision: Decision) -> None:
     limit, acceptance = decision.excluded_strength_cps, decision.acceptance
-    fields = decision.cause, decision.unverified, acceptance, decision.split_count
+    fields = decision.cause, decision.unverified, acceptance, decision.split_count, decision.epoch
     if not (encode_limit(limit) or any(fields) or decision.time_correction_s):
         return
     writer.write_bits(1, 1)
@@ -175,6 +175,9 @@ def _write_extension(writer: BitWriter, decision: Decision) -> None:
         _write_acceptance(writer, acceptance, decision.time_s)
     writer.write_unsigned(decision.split_count)
     writer.write_unsigned(decision.time_correction_s)
+    writer.write_bits(decision.epoch > 0, 1)
+    if decision.epoch:
+        writer.write_unsigned(decision.epoch)
 
 
 def _read_extension(reader: BitReader, decision: Decision) -> Decision:
@@ -189,6 +192,7 @@ def _read_extension(reader: BitReader, decision: Decision) -> Decision:
         acceptance=_read_acceptance(reader, decision.time_s) if reader.read_bits(1) else None,
         split_count=reader.read_unsigned(),
         time_correction_s=reader.read_unsigned(),
+        epoch=reader.read_unsigned() if reader.read_extension_flag() else 0,
     )
 
 
