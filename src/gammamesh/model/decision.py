@@ -50,12 +50,23 @@ class Cause(StrEnum):
     STARTUP = "startup"
 
 
+class EndReason(StrEnum):
+    """Why a region stops listing an incident. The wire form is the member's position."""
+
+    SIGNAL_LOST = "signal_lost"
+    HANDED_OVER = "handed_over"
+    ACCEPTED = "accepted"
+    MERGED = "merged"
+
+
 class Source(Struct, frozen=True, kw_only=True):
     """An open incident.
 
     `incident` is "<region>-<sequence>" of the decision that opened it, with ".<n>" appended for
     further incidents of that decision. `radius_m` and the strength interval are at 95%.
     `saturated` makes the strength a lower bound. `statistic` is the log likelihood ratio in nats.
+    `first_s` through `last_s` is the interval of the cited readings. The source had been present
+    for `prior_duration_s` before it. `speed_m_s` is 0 unless it `is_moving` at a known speed.
     """
 
     incident: str
@@ -70,6 +81,24 @@ class Source(Struct, frozen=True, kw_only=True):
     statistic: float
     saturated: bool = False
     merged_into: str | None = None
+    is_moving: bool = False
+    speed_m_s: float = 0.0
+    prior_duration_s: int = 0
+
+    @property
+    def onset_s(self) -> int:
+        return self.first_s - self.prior_duration_s
+
+
+class EndedIncident(Struct, frozen=True, kw_only=True):
+    """An incident that the previous decision listed, and this one does not.
+
+    `acceptance_key` is that of the acceptance which covers it, for the reason `accepted`.
+    """
+
+    incident: str
+    reason: EndReason
+    acceptance_key: int | None = None
 
 
 class BatchReference(Struct, frozen=True, array_like=True, gc=False):
@@ -138,3 +167,4 @@ class Decision(Struct, frozen=True, kw_only=True):
     split_count: int = 0
     time_correction_s: int = 0
     epoch: int = 0
+    ended: tuple[EndedIncident, ...] = ()

@@ -12,6 +12,7 @@ from gammamesh.model.decision import (
     BatchReference,
     Cause,
     Decision,
+    EndedIncident,
     Reason,
     Source,
     UnverifiedItem,
@@ -45,6 +46,12 @@ SOURCES = st.builds(
     statistic=st.floats(),
     saturated=st.booleans(),
     merged_into=st.none() | INCIDENTS,
+    is_moving=st.booleans(),
+    speed_m_s=st.floats(0.1, 50),
+    prior_duration_s=st.just(0) | TIMES,
+).map(lambda source: replace(source, speed_m_s=source.speed_m_s * source.is_moving))
+ENDED_INCIDENTS = st.builds(
+    EndedIncident, incident=INCIDENTS, acceptance_key=st.none() | st.integers(0, 2**32 - 1)
 )
 BATCHES = st.lists(st.tuples(st.integers(0, 8) | st.integers(0, 400), TIMES, TIMES), max_size=12)
 CIRCLES = {"x_m": COORDINATES, "y_m": COORDINATES, "radius_m": st.floats(0.05, 500)}
@@ -74,6 +81,7 @@ DECISIONS = st.builds(
     split_count=st.integers(0, 5),
     time_correction_s=st.sampled_from([0, 3, 2**32]),
     epoch=st.sampled_from([0, 1, 300]),
+    ended=st.lists(ENDED_INCIDENTS, max_size=3).map(tuple),
 )
 
 
@@ -91,6 +99,8 @@ def test_decision_round_trip_is_exact_except_for_float_quantization(decision):
         assert abs(actual.x_m - expected.x_m) <= 0.011 * expected.radius_m
         assert actual.strength_cps == pytest.approx(expected.strength_cps, rel=0.005)
         assert math.isfinite(actual.statistic)
+        assert actual.speed_m_s == pytest.approx(expected.speed_m_s, rel=0.005)
+        assert (actual.is_moving, actual.onset_s) == (expected.is_moving, expected.onset_s)
         for name in ("incident", "merged_into", "first_s", "last_s", "saturated"):
             assert getattr(actual, name) == getattr(expected, name)
 

@@ -6,6 +6,8 @@ The excluded strength is rounded up. Encoding a decoded decision gives the same 
 
 The excluded strength, cause, unverified items, acceptance, split count and time correction are in a
 trailing extension. A decision without them ends before it, so it keeps the bytes of release 0.1.0.
+The epoch, the ended incidents, and the sources' motion and prior duration each follow a flag after
+that extension, and a message that ends earlier reads as having none.
 """
 
 import re
@@ -20,6 +22,8 @@ from gammamesh.model.decision import (
     BatchReference,
     Cause,
     Decision,
+    EndedIncident,
+    EndReason,
     Reason,
     Source,
     UnverifiedItem,
@@ -49,6 +53,7 @@ Member = TypeVar("Member")
 VERDICTS = tuple(Verdict)
 REASONS = tuple(Reason)
 CAUSES = (None, *Cause)
+END_REASONS = tuple(EndReason)
 MAX_SOURCE_COUNT = 255
 MAX_BATCH_COUNT = 65_535
 MAX_UNVERIFIED_COUNT = 255
@@ -131,12 +136,13 @@ def encode_sources(sources: Sequence[Source]) -> bytes:
     time_s = max((source.last_s for source in sources), default=0)
     write_integer(writer, time_s)
     _write_sources(writer, sources, time_s)
+    _write_source_details(writer, sources)
     return writer.to_bytes()
 
 
 def decode_sources(data: bytes) -> tuple[Source, ...]:
     reader = BitReader(data)
-    return _read_sources(reader, read_integer(reader))
+    return _read_source_details(reader, _read_sources(reader, read_integer(reader)))
 
 
 def get_member(members: Sequence[Member], code: int) -> Member:
@@ -157,7 +163,10 @@ def _write_coordinate(writer: BitWriter, coordinate_m: float, steps_per_m: int) 
 def _write_extension(writer: BitWriter, decision: Decision) -> None:
     limit, acceptance = decision.excluded_strength_cps, decision.acceptance
     fields = decision.cause, decision.unverified, acceptance, decision.split_count, decision.epoch
-    if not (encode_limit(limit) or any(fields) or decision.time_correction_s):
+    has_incident_details = decision.ended or _has_source_details(decision.sources)
+    if not (
+        encode_limit(limit) or any(fields) or decision.time_correction_s or has_incident_details
+    ):
         return
     writer.write_bits(1, 1)
     write_limit(writer, limit)
@@ -178,6 +187,9 @@ def _write_extension(writer: BitWriter, decision: Decision) -> None:
     writer.write_bits(decision.epoch > 0, 1)
     if decision.epoch:
         writer.write_unsigned(decision.epoch)
+    if has_incident_details:
+        _write_ended_incidents(writer, decision.ended)
+        _write_source_details(writer, decision.sources)
 
 
 def _read_extension(reader: BitReader, decision: Decision) -> Decision:
@@ -193,6 +205,60 @@ def _read_extension(reader: BitReader, decision: Decision) -> Decision:
         split_count=reader.read_unsigned(),
         time_correction_s=reader.read_unsigned(),
         epoch=reader.read_unsigned() if reader.read_extension_flag() else 0,
+        ended=_read_ended_incidents(reader),
+        sources=_read_source_details(reader, decision.sources),
+    )
+
+
+def _write_ended_incidents(writer: BitWriter, ended: Sequence[EndedIncident]) -> None:
+    """Write a 1 bit before each item, and a 0 bit after the last."""
+    for item in ended:
+        writer.write_bits(1, 1)
+        _write_incident(writer, item.incident)
+        writer.write_unsigned(END_REASONS.index(item.reason), 2)
+        writer.write_bits(item.acceptance_key is not None, 1)
+        if item.acceptance_key is not None:
+            writer.write_bits(item.acceptance_key, 32)
+    writer.write_bits(0, 1)
+
+
+def _read_ended_incidents(reader: BitReader) -> tuple[EndedIncident, ...]:
+    return tuple(
+        EndedIncident(
+            incident=_read_incident(reader),
+            reason=get_member(END_REASONS, reader.read_unsigned(2)),
+            acceptance_key=reader.read_bits(32) if reader.read_bits(1) else None,
+        )
+        for _ in iter(reader.read_extension_flag, False)
+    )
+
+
+def _has_source_details(sources: Sequence[Source]) -> bool:
+    return any(source.is_moving or source.prior_duration_s for source in sources)
+
+
+def _write_source_details(writer: BitWriter, sources: Sequence[Source]) -> None:
+    if not _has_source_details(sources):
+        return
+    writer.write_bits(1, 1)
+    for source in sources:
+        writer.write_bits(source.is_moving, 1)
+        if source.is_moving:
+            write_decimal(writer, source.speed_m_s)
+        writer.write_unsigned(source.prior_duration_s)
+
+
+def _read_source_details(reader: BitReader, sources: tuple[Source, ...]) -> tuple[Source, ...]:
+    if not reader.read_extension_flag():
+        return sources
+    return tuple(
+        replace(
+            source,
+            is_moving=(is_moving := bool(reader.read_bits(1))),
+            speed_m_s=read_decimal(reader) if is_moving else 0.0,
+            prior_duration_s=reader.read_unsigned(),
+        )
+        for source in sources
     )
 
 
