@@ -27,7 +27,7 @@ class RegionStatusRecord(Struct, frozen=True, kw_only=True, gc=False):
     """A region's status now. `open_incidents` stays listed while the region is undecided.
 
     `cause` is set exactly if it is undecided. `is_unwatched` marks an outage that has outlasted a
-    start or a failover.
+    start or a failover. `awaited_nodes` are those without which it cannot start.
     """
 
     region: int
@@ -46,6 +46,7 @@ class RegionStatusRecord(Struct, frozen=True, kw_only=True, gc=False):
     cause: Cause | None
     excluded_strength_cps: float | None
     is_unwatched: bool
+    awaited_nodes: tuple[str, ...] = ()
 
 
 class SourceRecord(Source, frozen=True, kw_only=True):
@@ -62,7 +63,10 @@ class BatchRecord(Struct):
 
 
 class DecisionRecord(Struct, kw_only=True, forbid_unknown_fields=True):
-    """An entry of a region's decision log, with its time of arrival at this desk."""
+    """An entry of a region's decision log, with its time of arrival at this desk.
+
+    `replaces` has the decisions with this `sequence` that this desk published and a resume lost.
+    """
 
     region: int
     sequence: int
@@ -87,6 +91,8 @@ class DecisionRecord(Struct, kw_only=True, forbid_unknown_fields=True):
     time_correction_s: int
     received_s: float
     received_at: float
+    epoch: int = 0
+    replaces: "list[DecisionRecord]" = []
 
 
 class TrackPoint(NamedTuple):
@@ -167,6 +173,7 @@ class HistoryEntry(Struct, kw_only=True):
     verdict: Verdict
     reason: Reason
     source: Source | None
+    is_lost: bool = False
 
 
 class KnownSource(Struct, frozen=True, kw_only=True):
