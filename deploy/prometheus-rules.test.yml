@@ -64,3 +64,39 @@ tests:
           - {labels: '{alertname="DeskPeerUnreachable"}', value: 1}
           - {labels: '{alertname="ScoringFailed"}', value: 1}
           - {labels: '{alertname="HaloDropped"}', value: 1}
+
+  - name: a missing region pages until it returns, also after all desks were down for hours
+    interval: 1m
+    input_series:
+      - {series: 'gammamesh_region_unwatched{instance="a", region="0"}', values: 0x120 stale _x120 0x120}
+      - {series: 'gammamesh_region_unwatched{instance="a", region="1"}', values: 0x4 stale _x300 0x50}
+    promql_expr_test:
+      - expr: &missing count by (region) (ALERTS{alertstate="firing", alertname="RegionMissing"})
+        eval_time: 110m
+        exp_samples: [{labels: '{region="1"}', value: 1}]
+      - {expr: *missing, eval_time: 280m, exp_samples: [{labels: '{region="1"}', value: 1}]}
+      - {expr: *missing, eval_time: 320m, exp_samples: []}
+
+  - name: one desk's healthy figures do not mask the other's
+    interval: 1m
+    input_series:
+      - {series: 'gammamesh_region_silent_detectors{instance="a", region="0"}', values: 30x70}
+      - {series: 'gammamesh_region_silent_detectors{instance="b", region="0"}', values: 0x70}
+      - {series: 'gammamesh_region_dropped_halos{instance="a", region="0"}', values: 1x70}
+      - {series: 'gammamesh_region_dropped_halos{instance="b", region="0"}', values: 0x70}
+      - {series: 'gammamesh_region_impaired_nodes{instance="a", region="0"}', values: 1x70}
+      - {series: 'gammamesh_region_impaired_nodes{instance="b", region="0"}', values: 0x70}
+      - {series: 'gammamesh_region_bad_clocks{instance="a", region="0"}', values: 2x70}
+      - {series: 'gammamesh_region_bad_clocks{instance="b", region="0"}', values: 0x70}
+      - {series: 'gammamesh_region_link_bytes_per_second{instance="a", region="0"}', values: 195x70}
+      - {series: 'gammamesh_region_link_bytes_per_second{instance="b", region="0"}', values: 0x70}
+      - {series: 'gammamesh_link_limit_bytes_per_second{instance="a"}', values: 200x70}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="DeskDown"})
+        eval_time: 65m
+        exp_samples:
+          - {labels: '{alertname="DetectorsSilent"}', value: 1}
+          - {labels: '{alertname="HaloDropped"}', value: 1}
+          - {labels: '{alertname="FusionNodeImpaired"}', value: 1}
+          - {labels: '{alertname="ClocksWrong"}', value: 1}
+          - {labels: '{alertname="LinkSaturated"}', value: 1}

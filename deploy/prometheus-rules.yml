@@ -7,7 +7,8 @@
 #       authorization: {credentials_file: /etc/prometheus/gammamesh-viewer-token}
 #       static_configs: [{targets: ["desk-0.example:8600", "desk-1.example:8600"]}]
 #
-# Rules about regions take the best desk's view, so one cut-off desk raises one alert.
+# Rules about a region's status take the best desk's view, so one cut-off desk raises one alert.
+# Rules about its health take the worst view. A desk omits the health that it cannot confirm.
 # No rule that pages depends on a series that a running desk may omit, such as an unknown age.
 groups:
   - name: gammamesh-incidents
@@ -29,10 +30,15 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations: {summary: "Region {{ $labels.region }} cannot raise an alarm at any desk."}
+      # Each evaluation renews this series, so it outlasts a day without Prometheus.
+      # After a new plan with fewer regions, delete it with Prometheus's admin API.
+      - record: region:gammamesh_region_unwatched:group
+        expr: >-
+          group by (region) (gammamesh_region_unwatched)
+          or group by (region) (last_over_time(region:gammamesh_region_unwatched:group[1d]))
       - alert: RegionMissing
         expr: >-
-          (max by (region) (max_over_time(gammamesh_region_unwatched[1h]))
-          unless max by (region) (gammamesh_region_unwatched))
+          (region:gammamesh_region_unwatched:group unless on (region) gammamesh_region_unwatched)
           and on () count(gammamesh_region_unwatched)
         for: 1m
         labels: {severity: page}
@@ -42,7 +48,7 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The engine of region {{ $labels.region }} fails. See Health."}
       - alert: HaloDropped
-        expr: min by (region) (gammamesh_region_dropped_halos) > 0
+        expr: max by (region) (gammamesh_region_dropped_halos) > 0
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "Region {{ $labels.region }} lacks a neighbor's border readings."}
@@ -52,23 +58,23 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Region {{ $labels.region }} has been undecided for 30 minutes."}
       - alert: FusionNodeImpaired
-        expr: min by (region) (gammamesh_region_impaired_nodes) > 0
+        expr: max by (region) (gammamesh_region_impaired_nodes) > 0
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "A fusion node of region {{ $labels.region }} is down or behind."}
       - alert: DetectorsSilent
-        expr: min by (region) (gammamesh_region_silent_detectors) >= 5
+        expr: max by (region) (gammamesh_region_silent_detectors) >= 5
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "{{ $value }} detectors of region {{ $labels.region }} are silent."}
       - alert: ClocksWrong
-        expr: min by (region) (gammamesh_region_bad_clocks) > 0
+        expr: max by (region) (gammamesh_region_bad_clocks) > 0
         for: 1h
         labels: {severity: ticket}
         annotations: {summary: "Region {{ $labels.region }} has wrong clocks."}
       - alert: LinkSaturated
         expr: >-
-          min by (region) (gammamesh_region_link_bytes_per_second)
+          max by (region) (gammamesh_region_link_bytes_per_second)
           > 0.9 * scalar(max(gammamesh_link_limit_bytes_per_second))
         for: 30m
         labels: {severity: ticket}

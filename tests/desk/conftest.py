@@ -1,4 +1,5 @@
 import itertools
+import os
 import shutil
 import threading
 
@@ -41,10 +42,20 @@ def desk_pair(create_desk):
     return first, second
 
 
+def require_program(name: str) -> None:
+    """Skip the test without the program `name`, except in CI, where that is a failure."""
+    if shutil.which(name) is None:
+        (pytest.fail if os.environ.get("CI") else pytest.skip)(f"{name} is not on PATH")
+
+
+@pytest.fixture
+def promtool():
+    require_program("promtool")
+
+
 @pytest.fixture(scope="module")
 def browser():
-    if shutil.which("chromium") is None:
-        pytest.skip("chromium is not on PATH")
+    require_program("chromium")
     from tests.desk.chromium import launch_chromium
 
     with launch_chromium() as browser:

@@ -170,7 +170,7 @@ def test_reason_of_an_outage_that_has_ended_goes(desk):
     ]
 
 
-def test_health_names_only_the_nodes_that_are_down(desk):
+def test_health_names_the_nodes_that_are_down_or_do_not_answer(desk):
     desk.link.lost_regions.update([1, 2])
     desk.link.status_changes = {1: {"answering_ranks": (1,)}, 3: {"leader_rank": 2}}
     regions = desk.get_json("/api/health")["regions"]
@@ -179,7 +179,8 @@ def test_health_names_only_the_nodes_that_are_down(desk):
         ["unknown"] * 3,
         ["unknown", "follower", "leader"],
     ]
-    assert desk.get_json("/api/overview")["health"]["impaired_nodes"] == ["node-3", "node-5"]
+    expected = [f"node-{index}" for index in (3, 5, 6, 7, 8)]
+    assert desk.get_json("/api/overview")["health"]["impaired_nodes"] == expected
 
 
 def test_escalation_shows_and_sounds_without_a_webhook(create_desk):

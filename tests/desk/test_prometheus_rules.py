@@ -1,18 +1,19 @@
 """The alert rules, evaluated by promtool."""
 
 import json
-import shutil
 import subprocess
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
+from prometheus_client.parser import text_string_to_metric_families
 
-from tests.desk.scripted_desk import build_decision
+from tests.desk.scripted_desk import HEALTHY, build_decision
 
 DEPLOY_DIRECTORY = Path(__file__).parents[2] / "deploy"
 PAGES = 'count by (alertname, region) (ALERTS{alertstate="firing", severity="page"})'
 
-pytestmark = pytest.mark.skipif(shutil.which("promtool") is None, reason="promtool is not on PATH")
+pytestmark = pytest.mark.usefixtures("promtool")
 
 
 def run_rule_tests(path):
@@ -36,18 +37,38 @@ def test_desks_own_metrics_page_for_a_region_that_it_never_heard(
     desk.publish(build_decision(0, 1))
     metrics = desk.http.get("/metrics").text
     assert ('evidence_age_seconds{region="1"}' in metrics) == is_heard
-    samples = [line.rsplit(" ", 1) for line in metrics.splitlines() if line.startswith("gamma")]
-    series = [
-        {"series": name, "values": f"{value}x10"}
-        for name, value in [('up{job="gammamesh"}', 1), *samples]
-    ]
     expected = (
         [] if is_heard else [{"labels": '{alertname="RegionUnwatched",region="1"}', "value": 1}]
     )
-    case = {"expr": PAGES, "eval_time": "5m", "exp_samples": expected}
+    check_query(tmp_path, [metrics], PAGES, expected)
+
+
+def test_cut_off_desk_exports_no_stale_health(create_desk, tmp_path):
+    connected, cut_off = create_desk().start(), create_desk().start()
+    faulty = replace(HEALTHY, engine=replace(HEALTHY.engine, silent_slots=tuple(range(30))))
+    connected.link.health[1] = cut_off.link.health[2] = faulty
+    cut_off.link.lost_regions.update((1, 2))
+    metrics = [desk.http.get("/metrics").text for desk in (connected, cut_off)]
+    assert ['silent_detectors{region="1"}' in text for text in metrics] == [True, False]
+    query = 'count by (alertname, region) (ALERTS{alertstate="firing"})'
+    expected = [{"labels": '{alertname="DetectorsSilent",region="1"}', "value": 1}]
+    check_query(tmp_path, metrics, query, expected)
+
+
+def check_query(directory, metrics_by_desk, query, expected_samples):
+    """Evaluate `query` after each desk has returned the same metrics for 20 minutes."""
+    series = []
+    for index, metrics in enumerate(metrics_by_desk):
+        for family in text_string_to_metric_families(metrics + "up 1\n"):
+            for sample in family.samples:
+                labels = sample.labels | {"job": "gammamesh", "instance": index}
+                selector = ",".join(f'{name}="{value}"' for name, value in labels.items())
+                values = f"{sample.value}x25"
+                series.append({"series": f"{sample.name}{{{selector}}}", "values": values})
+    case = {"expr": query, "eval_time": "20m", "exp_samples": expected_samples}
     document = {
         "rule_files": [str(DEPLOY_DIRECTORY / "prometheus-rules.yml")],
         "tests": [{"interval": "1m", "input_series": series, "promql_expr_test": [case]}],
     }
-    (tmp_path / "test.yml").write_text(json.dumps(document))
-    run_rule_tests(tmp_path / "test.yml")
+    (directory / "test.yml").write_text(json.dumps(document))
+    run_rule_tests(directory / "test.yml")

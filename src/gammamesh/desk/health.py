@@ -68,6 +68,15 @@ def build_region_health(plan: DeskPlan, region: int, status: RegionStatus) -> Re
     )
 
 
+def list_impaired_nodes(health: RegionHealthRecord) -> list[str]:
+    """Without a leader's report, a node in the state `unknown` is one that does not answer."""
+    return [
+        node.name
+        for node in health.nodes
+        if node.state in IMPAIRED_STATES or (node.state == "unknown" and not health.is_current)
+    ]
+
+
 def _get_node_state(status: RegionStatus, rank: int) -> str:
     """Without a leader to ask, a node is down if it is silent while another one answers."""
     if status.leader_rank is None:

@@ -6,7 +6,7 @@ import time
 
 import msgspec
 
-from gammamesh.desk.health import IMPAIRED_STATES, build_region_health
+from gammamesh.desk.health import build_region_health, list_impaired_nodes
 from gammamesh.desk.mirror.statuses import StatusSnapshot
 from gammamesh.desk.schema import (
     AcceptedBackground,
@@ -122,9 +122,7 @@ class OverviewCache:
                 self._desk.build_conditions(region, status).get_version()
             )
             summary.silent_detectors += record.silent_detectors
-            impaired_nodes.update(
-                node.name for node in record.nodes if node.state in IMPAIRED_STATES
-            )
+            impaired_nodes.update(list_impaired_nodes(record))
         summary.impaired_nodes = sorted(impaired_nodes)
         self._health, self._health_expiry = summary, time.monotonic() + HEALTH_LIFETIME_S
         return summary

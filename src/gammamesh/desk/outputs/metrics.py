@@ -2,55 +2,59 @@
 
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import TypeVar
 
 from prometheus_client import CollectorRegistry, ProcessCollector, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from gammamesh.desk.health import IMPAIRED_STATES, build_desk_health
+from gammamesh.desk.health import build_desk_health, list_impaired_nodes
 from gammamesh.desk.schema import RegionHealthRecord, RegionStatusRecord
 from gammamesh.desk.service import Desk
 from gammamesh.model.decision import Reason, Verdict
 
-REGION_GAUGES: dict[
-    str, tuple[str, Callable[[RegionStatusRecord, RegionHealthRecord], float | None]]
-] = {
-    "unwatched": ("1 during an outage that outlasts a failover.", lambda s, _: s.is_unwatched),
-    "scoring_failed": ("1 while the engine fails.", lambda s, _: s.reason is Reason.SCORING_FAULT),
-    "excluded_strength_cps": ("Weakest excluded strength.", lambda s, _: s.excluded_strength_cps),
-    "evidence_age_seconds": ("Age of the newest evidence.", lambda s, _: s.evidence_age_s),
-    "confirmed_age_seconds": ("Age of the quorum's confirmation.", lambda s, _: s.confirmed_age_s),
-    "covered_ratio": ("Covered share of the area.", lambda s, _: s.covered_fraction),
-    "calibration_ratio": ("Calibration progress.", lambda _, h: h.calibration_fraction),
+Item = TypeVar("Item", RegionStatusRecord, RegionHealthRecord)
+
+STATUS_GAUGES: dict[str, tuple[str, Callable[[RegionStatusRecord], float | None]]] = {
+    "unwatched": ("1 during an outage that outlasts a failover.", lambda s: s.is_unwatched),
+    "scoring_failed": ("1 while the engine fails.", lambda s: s.reason is Reason.SCORING_FAULT),
+    "excluded_strength_cps": ("Weakest excluded strength.", lambda s: s.excluded_strength_cps),
+    "evidence_age_seconds": ("Age of the newest evidence.", lambda s: s.evidence_age_s),
+    "confirmed_age_seconds": ("Age of the quorum's confirmation.", lambda s: s.confirmed_age_s),
+    "covered_ratio": ("Covered share of the area.", lambda s: s.covered_fraction),
+}
+HEALTH_GAUGES: dict[str, tuple[str, Callable[[RegionHealthRecord], float]]] = {
+    "calibration_ratio": ("Calibration progress.", lambda h: h.calibration_fraction),
     "missing_archive_entries": (
         "Entries that archive repair has yet to copy.",
-        lambda _, h: sum(node.missing_archive_count for node in h.nodes),
+        lambda h: sum(node.missing_archive_count for node in h.nodes),
     ),
-    "rain_ratio": ("Rise of the background in rain.", lambda _, h: h.rain_fraction),
-    "silent_detectors": ("Detectors that send nothing.", lambda _, h: len(h.silent_detectors)),
+    "rain_ratio": ("Rise of the background in rain.", lambda h: h.rain_fraction),
+    "silent_detectors": ("Detectors that send nothing.", lambda h: len(h.silent_detectors)),
     "bad_clocks": (
         "Detectors and nodes whose clocks are wrong.",
-        lambda _, h: len(h.bad_clock_detectors) + sum(node.has_bad_clock for node in h.nodes),
+        lambda h: len(h.bad_clock_detectors) + sum(node.has_bad_clock for node in h.nodes),
     ),
     "dropped_halos": (
         "Adjacent regions whose border readings are missing or out of time sync.",
-        lambda _, h: len(h.dropped_halo_regions),
+        lambda h: len(h.dropped_halo_regions),
     ),
     "impaired_nodes": (
         "Fusion nodes that are down or catching up.",
-        lambda _, h: sum(node.state in IMPAIRED_STATES for node in h.nodes),
+        lambda h: len(list_impaired_nodes(h)),
     ),
     "link_bytes_per_second": (
         "Load of the leader's busiest link.",
-        lambda _, h: h.busiest_link_bytes_per_s,
+        lambda h: h.busiest_link_bytes_per_s,
     ),
-    "pending_readings": ("Readings that await commit.", lambda _, h: h.pending_reading_count),
+    "pending_readings": ("Readings that await commit.", lambda h: h.pending_reading_count),
     "rejected_frames": (
         "Frames that the leader has rejected since it started.",
-        lambda _, h: h.rejected_frame_count,
+        lambda h: h.rejected_frame_count,
     ),
 }
+"""Omitted for a region whose leader does not answer this desk, since its last report is stale."""
 
 
 class Snapshot(Collector):
@@ -58,7 +62,7 @@ class Snapshot(Collector):
 
     def __init__(self, desk: Desk, statuses: Sequence[RegionStatusRecord]) -> None:
         self._statuses = statuses
-        self._health = build_desk_health(desk).regions
+        self._health = [item for item in build_desk_health(desk).regions if item.is_current]
         self._desk_metrics = list(_collect_desk_metrics(desk, statuses))
 
     def collect(self) -> Iterator[Metric]:
@@ -70,18 +74,25 @@ class Snapshot(Collector):
             for verdict in Verdict:
                 verdicts.add_metric([str(status.region), verdict], status.verdict is verdict)
         yield verdicts
-        for name, (description, get_value) in REGION_GAUGES.items():
-            gauge = GaugeMetricFamily(f"gammamesh_region_{name}", description, labels=["region"])
-            for status, health in zip(self._statuses, self._health, strict=True):
-                if (value := get_value(status, health)) is not None:
-                    gauge.add_metric([str(status.region)], value)
-            yield gauge
+        yield from _collect_region_gauges(STATUS_GAUGES, self._statuses)
+        yield from _collect_region_gauges(HEALTH_GAUGES, self._health)
 
     def format_text(self) -> bytes:
         registry = CollectorRegistry()
         registry.register(self)
         ProcessCollector(registry=registry)
         return generate_latest(registry)
+
+
+def _collect_region_gauges(
+    gauges: Mapping[str, tuple[str, Callable[[Item], float | None]]], items: Sequence[Item]
+) -> Iterator[Metric]:
+    for name, (description, get_value) in gauges.items():
+        gauge = GaugeMetricFamily(f"gammamesh_region_{name}", description, labels=["region"])
+        for item in items:
+            if (value := get_value(item)) is not None:
+                gauge.add_metric([str(item.region)], value)
+        yield gauge
 
 
 def _collect_desk_metrics(desk: Desk, statuses: Sequence[RegionStatusRecord]) -> Iterator[Metric]:
