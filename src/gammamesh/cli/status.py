@@ -73,6 +73,7 @@ def format_incident(incident: dict[str, Any]) -> str:
     handling = incident["disposition"] or known_source or "acknowledged"
     if incident["needs_attention"]:
         handling = "threat, " * (handling == "threat") + "NOT ACKNOWLEDGED"
+        handling += ", ESCALATED" * incident["escalated"]
     return (
         f"incident {incident['incident']} ({incident['state']}, "
         f"{handling}): {incident['location_text']}; "
@@ -84,10 +85,11 @@ def build_table(statuses: list[dict[str, Any]]) -> Table:
     table = Table("Region", "Status", "Reason", "Evidence age", "Covered", "Leader", box=None)
     for status in sorted(statuses, key=lambda item: list(VERDICT_STYLES).index(item["verdict"])):
         age_s = status["evidence_age_s"]
+        cause = status.get("cause")  # A desk that awaits its upgrade may name none.
         table.add_row(
             str(status["region"]),
             Text(status["verdict"], VERDICT_STYLES[status["verdict"]]),
-            describe_reason(status["reason"]) + f" ({status['cause']})" * bool(status["cause"]),
+            describe_reason(status["reason"]) + f" ({cause})" * bool(cause),
             "none" if age_s is None else f"{age_s:.0f} s",
             f"{status['covered_fraction']:.0%}",
             Text(status["leader"] or "none"),

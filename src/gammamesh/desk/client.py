@@ -14,6 +14,7 @@ from gammamesh.planning.files.hosts_file import is_loopback
 TIMEOUT_S = 30.0
 STREAM_TIMEOUT_S = 10.0
 RECONNECT_INTERVAL_S = 0.5
+STOPPING_STATUS = httpx.codes.SERVICE_UNAVAILABLE
 
 
 class DeskError(InputError):
@@ -104,7 +105,9 @@ class DeskClient:
                             headers["Last-Event-ID"] = fields["id"]
                         if "data" in fields:
                             yield fields["event"], json.loads(fields["data"])
-            except httpx.TransportError as error:
+            except (httpx.TransportError, DeskError) as error:
+                if isinstance(error, DeskError) and error.status_code != STOPPING_STATUS:
+                    raise
                 if not is_reported:
                     handle_disconnection(str(error) or type(error).__name__)
                 is_reported = True

@@ -11,7 +11,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import uvicorn
-from starlette.types import ASGIApp, Scope
+from starlette.responses import JSONResponse
+from starlette.types import ASGIApp, Message, Receive, Scope, Send
 from uvicorn.protocols.http.h11_impl import H11Protocol
 
 from gammamesh.desk.backpressure import BackpressureLimiter
@@ -86,6 +87,30 @@ class EmbeddedServer(uvicorn.Server):
         yield
 
 
+class ShutdownResponder:
+    """ASGI middleware that answers 503, not uvicorn's 500, when shutdown cancels a request."""
+
+    def __init__(self, application: ASGIApp) -> None:
+        self._application = application
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        has_started = False
+
+        async def send_message(message: Message) -> None:
+            nonlocal has_started
+            has_started = True
+            await send(message)
+
+        try:
+            await self._application(scope, receive, send_message)
+        except asyncio.CancelledError:
+            if not has_started:
+                detail = "This desk is stopping. Repeat the request later, or at the other desk."
+                headers = {"Retry-After": "1", "Connection": "close"}
+                await JSONResponse({"detail": detail}, 503, headers)(scope, receive, send)
+            raise
+
+
 async def serve_http(
     application: ASGIApp, listener: Listener, handle_ready: Callable[[], None]
 ) -> None:
@@ -100,7 +125,7 @@ async def serve_http(
 
     limiter = BackpressureLimiter(application, abort_connection)
     config = uvicorn.Config(
-        limiter,
+        ShutdownResponder(limiter),
         http=UnbufferedProtocol,
         lifespan="off",
         ws="none",
@@ -122,5 +147,10 @@ async def serve_http(
         limiter_task.cancel()
         for socket_server in getattr(server, "servers", ()):
             socket_server.close()
-        for connection in list(server.server_state.connections):
-            connection.transport.abort()
+        for task in server.server_state.tasks:
+            task.cancel()
+        try:
+            await asyncio.sleep(0)  # Lets each cancelled request write its 503.
+        finally:
+            for connection in list(server.server_state.connections):
+                connection.transport.abort()
