@@ -48,7 +48,7 @@ def run_command(
         options = DeskOptions(
             deployment_id=plan.deployment_id,
             credentials=load_credentials(directory),
-            is_drill="--exercise" in command,
+            is_drill=True,
             outlines=read_outlines(outline_path, geography) if outline_path else [],
         )
         listener = open_listener("127.0.0.1", port)

@@ -14,6 +14,7 @@ from gammamesh.model.errors import InputError
 from gammamesh.model.plan import ProcessPlan
 from gammamesh.model.reading import NO_READING
 from gammamesh.model.site import Site
+from gammamesh.planning.deployment.exercise import require_exercise
 from gammamesh.planning.files.counts.count_log import CountLog, Counts
 from gammamesh.simulator.detectors import CountSource, run_detectors
 
@@ -56,6 +57,7 @@ def run_command(
     if record_history and data_directory is None:
         raise InputError("--record-history needs --data")
     plan = read_role_plan(plan_directory, name, "detectors")
+    require_exercise(plan_directory, plan, control_directory)
     site = inputs.load_site(site_path, crs, columns)
     rows = _list_site_rows(plan, site, site_path)
     if counts_paths:

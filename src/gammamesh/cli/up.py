@@ -76,7 +76,6 @@ def run_command(
         counts_end_s=log.end_s,
         record_history=record_history,
         detector_arguments=file_arguments,
-        desk_arguments=["--drill"],
     )
     with stop_on_signals(), lock_directory(directory):
         cluster = Cluster(site_inputs, options)

@@ -66,6 +66,7 @@ class ProcessPlan(Struct, frozen=True, kw_only=True):
     """One OS process. `routes` maps each linked address to its process's (host, UDP port).
 
     `deployment_id` is the same in all processes and revisions of one deployment.
+    `is_exercise` permits simulated or recorded counts, and makes desks mark all output.
     """
 
     name: str
@@ -78,3 +79,4 @@ class ProcessPlan(Struct, frozen=True, kw_only=True):
     replicas: tuple[ReplicaPlan, ...] = ()
     detectors: tuple[DetectorPlan, ...] = ()
     desk: DeskPlan | None = None
+    is_exercise: bool = False

@@ -15,6 +15,7 @@ class DeskConfig(Section, frozen=True):
 
     `sender` names this installation in CAP messages.
     `instruction` is the site's procedure, shown with every alarm.
+    `exercise` makes a plan an exercise even if none of its detectors is simulated.
     """
 
     site_name: str = "gammamesh"
@@ -31,3 +32,4 @@ class DeskConfig(Section, frozen=True):
     )
     tile_url: HttpUrl | None = None
     tile_attribution: str = ""
+    exercise: bool = False

@@ -5,8 +5,10 @@ from pathlib import Path
 from msgspec import Struct
 
 from gammamesh.model.errors import InputError
+from gammamesh.planning.deployment.exercise import has_simulated_detectors
 from gammamesh.planning.deployment.placement import place_stations, replace_keys
 from gammamesh.planning.deployment.plan_files import (
+    MASTER_FILE_NAME,
     get_plan_path,
     read_record,
     write_deployment,
@@ -18,8 +20,6 @@ from gammamesh.planning.deployment.units import write_units
 from gammamesh.planning.files.hosts_file import Host
 from gammamesh.planning.topology.network import Network
 
-MASTER_FILE_NAME = "deployment.master"
-
 
 class MasterPlan(Struct, frozen=True):
     """It holds the secret of every key, so it stays on the planning machine."""
@@ -27,6 +27,12 @@ class MasterPlan(Struct, frozen=True):
     network: Network
     placement: Placement
     hosts: list[Host]
+
+    @property
+    def is_exercise(self) -> bool:
+        return self.network.config.desk.exercise or has_simulated_detectors(
+            self.hosts, self.placement.detector_names
+        )
 
 
 def create_master(
@@ -60,7 +66,10 @@ def write_plan_directory(directory: Path, master: MasterPlan) -> tuple[list[str]
     """
     hosts = {host.name: host for host in master.hosts}
     deployment = build_deployment(
-        master.network, master.placement, lambda name, _: (hosts[name].host, hosts[name].udp_port)
+        master.network,
+        master.placement,
+        lambda name, _: (hosts[name].host, hosts[name].udp_port),
+        is_exercise=master.is_exercise,
     )
     write_record(directory / MASTER_FILE_NAME, master, durable=True)
     written_names = set(write_deployment(directory, deployment))

@@ -16,6 +16,7 @@ if TYPE_CHECKING:
     # Node processes import this module and must not load the planner's SciPy.
     from gammamesh.planning.deployment.processes import Deployment
 
+MASTER_FILE_NAME = "deployment.master"
 MAGIC = b"GMPL"
 FORMAT_VERSION = 1
 HEADER = struct.Struct("<4sHI")
@@ -37,8 +38,17 @@ def write_deployment(directory: Path, deployment: "Deployment") -> list[str]:
     return [
         process.name
         for process in deployment.processes
-        if write_record(get_plan_path(directory, process.name), process)
+        if not _is_stored(directory, process)
+        and write_record(get_plan_path(directory, process.name), process)
     ]
+
+
+def _is_stored(directory: Path, plan: ProcessPlan) -> bool:
+    """Compare decoded plans, so that a new field with its default value restarts no process."""
+    try:
+        return read_process_plan(directory, plan.name) == plan
+    except InputError:
+        return False
 
 
 def read_process_plan(directory: Path, name: str) -> ProcessPlan:

@@ -40,8 +40,13 @@ class Placement(NamedTuple):
 
 
 def build_deployment(
-    network: Network, placement: Placement, assign_endpoint: Callable[[str, Role], tuple[str, int]]
+    network: Network,
+    placement: Placement,
+    assign_endpoint: Callable[[str, Role], tuple[str, int]],
+    *,
+    is_exercise: bool = True,
 ) -> Deployment:
+    """Only a hosts file can state that every detector is real, so `is_exercise` is the default."""
     links = _list_links(network, len(placement.desk_names))
     replicas: dict[str, list[ReplicaPlan]] = defaultdict(list)
     detectors: dict[str, list[DetectorPlan]] = defaultdict(list)
@@ -87,6 +92,7 @@ def build_deployment(
             replicas=tuple(replicas.get(name, ())),
             detectors=tuple(detectors.get(name, ())),
             desk=desks.get(name),
+            is_exercise=is_exercise and role != "node",
         )
         for name, role in roles.items()
     )
