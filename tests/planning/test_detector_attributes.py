@@ -16,6 +16,7 @@ SITE = replace(
     efficiency=1 + np.array(ROWS) / 1000,
     masts=tuple(f"m{row // 2}" for row in ROWS),
     places=tuple(f"Berth {row}" for row in ROWS),
+    yards=tuple(row % 3 == 0 for row in ROWS),
 )
 
 
@@ -24,6 +25,7 @@ def test_every_spec_has_its_rows_attributes():
         for spec in layout.detectors:
             expected = (1 + spec.index / 1000, f"m{spec.index // 2}", f"Berth {spec.index}")
             assert (spec.efficiency, spec.mast, spec.place) == expected
+            assert spec.is_yard == (spec.index % 3 == 0)
 
 
 def test_revised_attributes_keep_indexes_and_routes():

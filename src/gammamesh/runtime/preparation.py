@@ -62,6 +62,8 @@ class SiteInputs:
             digest.update(site.efficiency.tobytes())
         if site.masts or site.places:
             digest.update(msgspec.msgpack.encode((site.masts, site.places)))
+        if site.yards and any(site.yards):
+            digest.update(bytes(site.yards))
         return digest.hexdigest()
 
 

@@ -74,6 +74,7 @@ def write_survey(
             str(spec.efficiency),
             escape_formula(spec.mast),
             escape_formula(spec.place),
+            "yes" if spec.is_yard else "no",
         )
         for layout in network.layouts
         for spec in list_active_specs(layout)
@@ -92,7 +93,7 @@ def write_survey(
     tables: dict[str, tuple[str, Sequence[Sequence[object]]]] = {
         "regions.csv": ("region,min_x_m,min_y_m,max_x_m,max_y_m,detector_count", regions),
         "nodes.csv": ("name,host,failure_domain,region,rank,x_m,y_m", nodes),
-        "detectors.csv": ("id,x_m,y_m,height_m,region,name,efficiency,mast,place", detectors),
+        "detectors.csv": ("id,x_m,y_m,height_m,region,name,efficiency,mast,place,yard", detectors),
     }
     directory.mkdir(exist_ok=True)
     for file_name, (header, rows) in tables.items():

@@ -119,7 +119,11 @@ def _match_detectors(site: Site, previous: dict[str, DetectorSpec]) -> list[Dete
             <= POSITION_TOLERANCE_M
         ):
             spec = structs.replace(
-                old, efficiency=spec.efficiency, mast=spec.mast, place=spec.place
+                old,
+                efficiency=spec.efficiency,
+                mast=spec.mast,
+                place=spec.place,
+                is_yard=spec.is_yard,
             )
         specs.append(spec)
     return specs
