@@ -37,6 +37,8 @@ def describe_network(network: Network, master: MasterPlan | None) -> Iterator[st
         f"{depth}: {count}" for depth, count in sorted(depths.items())
     )
     if master is not None:
+        if master.is_exercise:
+            yield "This plan is an exercise: its desks send CAP messages with the status Exercise"
         used_names = set(master.placement.list_process_names().values())
         yield from format_names(
             "Rows with nothing to run, so without a plan",
