@@ -1,83 +1,153 @@
 """`gammamesh campaign`: the engine's promises on composed scenarios."""
 
+import math
 import os
 import re
 from collections.abc import Iterator
-from concurrent.futures import ProcessPoolExecutor
-from functools import partial
 from itertools import groupby
 from pathlib import Path
 from typing import Annotated
 
-import msgspec
 import typer
 from rich.console import Console
 from rich.progress import Progress
 
+from gammamesh.cli.shards import parse_shard
 from gammamesh.evaluation.composed.campaigns import (
     CAMPAIGNS,
     GROUND_TRUTHS,
     compose_scenario,
     run_seed,
 )
-from gammamesh.evaluation.composed.results import SeedResult, read_results
-from gammamesh.evaluation.composed.summary import Row, summarize_results
+from gammamesh.evaluation.composed.engines import PACKAGE_DIRECTORY
+from gammamesh.evaluation.composed.report import format_report, format_violations
+from gammamesh.evaluation.composed.results import Job, SeedResult, read_results, store_results
+from gammamesh.evaluation.composed.scorecard import (
+    STRATA,
+    allocate_seeds,
+    plan_jobs,
+    run_jobs,
+    run_scorecard,
+    select_shard,
+)
 from gammamesh.model.decision import Decision
 from gammamesh.model.errors import InputError
 from gammamesh.simulator.composed.sites import SiteLayout
 
 MERGE = "merge"
+SCORECARD = "scorecard"
+NO_REFERENCE = "none"
+FULL_SIZE = "full"
+RELEASE_COMMIT = "fcaf8eb"
+ONE_KIND = "One kind"
+SCORECARD_OPTIONS = "Scorecard"
 
 
 def run_command(
-    kind: Annotated[str, typer.Argument(help=f"{', '.join(CAMPAIGNS)}, or {MERGE}.")],
+    kind: Annotated[str, typer.Argument(help=f"{SCORECARD}, {MERGE}, {', '.join(CAMPAIGNS)}.")],
     files: Annotated[list[Path] | None, typer.Argument(help="Result files to merge.")] = None,
-    seeds: Annotated[str, typer.Option(help="A:B for seeds A to B - 1, or one seed.")] = "0:20",
-    layout: Annotated[SiteLayout, typer.Option(help="The kind of site.")] = SiteLayout.GRID,
-    ground_truth: Annotated[str, typer.Option(help=", ".join(GROUND_TRUTHS))] = "composed",
     workers: Annotated[
         int | None, typer.Option(min=1, help="Worker processes. Default: one per CPU.")
     ] = None,
     output: Annotated[
-        Path | None, typer.Option(help="Append each seed's result to this JSON Lines file.")
+        Path | None,
+        typer.Option(help="Append each result to this JSON Lines file. A scorecard resumes it."),
     ] = None,
+    seeds: Annotated[
+        str, typer.Option(help="A:B for seeds A to B - 1, or one seed.", rich_help_panel=ONE_KIND)
+    ] = "0:20",
+    layout: Annotated[
+        SiteLayout, typer.Option(help="The kind of site.", rich_help_panel=ONE_KIND)
+    ] = SiteLayout.GRID,
+    ground_truth: Annotated[
+        str, typer.Option(help=", ".join(GROUND_TRUTHS), rich_help_panel=ONE_KIND)
+    ] = "composed",
     verbose: Annotated[
-        bool, typer.Option("--verbose", help="Print each seed's events and decisions.")
+        bool,
+        typer.Option(
+            "--verbose", help="Print each seed's events and decisions.", rich_help_panel=ONE_KIND
+        ),
     ] = False,
+    size: Annotated[
+        str,
+        typer.Option(
+            help=f"CPU-minutes for each engine, or {FULL_SIZE} for the trials that the gates need.",
+            rich_help_panel=SCORECARD_OPTIONS,
+        ),
+    ] = "5",
+    parts: Annotated[
+        str | None,
+        typer.Option(
+            help="KIND or KIND=SEED_COUNT, separated by commas. Default: all that --size allows.",
+            rich_help_panel=SCORECARD_OPTIONS,
+        ),
+    ] = None,
+    first_seed: Annotated[
+        int,
+        typer.Option(
+            min=0, help=f"A multiple of {len(STRATA)}.", rich_help_panel=SCORECARD_OPTIONS
+        ),
+    ] = 0,
+    reference: Annotated[
+        str,
+        typer.Option(
+            help=f"The commit or checkout to compare with, or {NO_REFERENCE}.",
+            rich_help_panel=SCORECARD_OPTIONS,
+        ),
+    ] = RELEASE_COMMIT,
+    shard: Annotated[
+        str, typer.Option(help="I/N: shard I of N, from 0.", rich_help_panel=SCORECARD_OPTIONS)
+    ] = "0/1",
+    cache_directory: Annotated[
+        Path,
+        typer.Option(help="For the reference's results.", rich_help_panel=SCORECARD_OPTIONS),
+    ] = Path("~/.cache/gammamesh/scorecard"),
 ) -> None:
     """Check the engine's promises on random scenarios, or merge the results of such runs.
 
+    `scorecard` runs every kind on both ground truths and both layouts, beside a reference engine.
     Exits with status 1 if a gate fails.
     """
-    if kind not in (*CAMPAIGNS, MERGE):
-        raise InputError(f"KIND: {kind!r} is not one of {', '.join(CAMPAIGNS)}, {MERGE}")
+    kinds = (SCORECARD, MERGE, *CAMPAIGNS)
+    if kind not in kinds:
+        raise InputError(f"KIND: {kind!r} is not one of {', '.join(kinds)}")
     if ground_truth not in GROUND_TRUTHS:
         raise InputError(
             f"--ground-truth: {ground_truth!r} is not one of {', '.join(GROUND_TRUTHS)}"
         )
     if (kind == MERGE) != bool(files):
         raise InputError(f"{MERGE} needs result files, and no other KIND takes any")
-    if files:
-        stream = iter(read_results(files))
-    elif verbose:
-        stream = (explain_seed(kind, ground_truth, layout, seed) for seed in parse_seeds(seeds))
-    else:
-        stream = run_seeds(kind, ground_truth, layout, parse_seeds(seeds), workers)
+    worker_count = workers or len(os.sched_getaffinity(0))
     try:
-        output_file = open(output or os.devnull, "ab", buffering=0)  # noqa: SIM115
-    except OSError as error:
-        raise InputError(f"--output: {output}: {error.strerror}") from error
-    results = []
-    with output_file:
+        if output:
+            output.touch()
+        if kind == SCORECARD:
+            jobs = plan_jobs(allocate_seeds(parse_parts(parts), parse_size(size)), first_seed)
+            jobs = select_shard(jobs, *parse_shard(shard))
+            other = None if reference == NO_REFERENCE else reference
+            stream = run_scorecard(jobs, other, worker_count, output, cache_directory.expanduser())
+            stream = show_progress(stream, len(jobs) * (2 if other else 1))
+        elif files:
+            stream = store_results(read_results(files), output)
+        elif verbose:
+            stream = (explain_seed(kind, ground_truth, layout, n) for n in parse_seeds(seeds))
+            stream = store_results(stream, output)
+        else:
+            jobs = [Job(kind, seed, ground_truth, layout.value) for seed in parse_seeds(seeds)]
+            stream = run_jobs(jobs, {False: PACKAGE_DIRECTORY}, worker_count)
+            stream = show_progress(store_results(stream, output), len(jobs))
+        results = []
         for result in stream:
-            output_file.write(msgspec.json.encode(result) + b"\n")
-            print_violations(result)
             results.append(result)
+            for line in () if result.is_reference else format_violations(result):
+                print(line, flush=True)
+    except OSError as error:
+        raise InputError(f"{error.filename}: {error.strerror}") from error
     if not results:
-        raise InputError("the files hold no results")
-    groups = groupby(results, lambda result: (result.kind, result.ground_truth, result.layout))
-    rows = [row for _, group in groups for row in print_summary(list(group))]
-    if any(row.status == "FAIL" for row in rows):
+        raise InputError("the files hold no results" if files else "no seed is selected")
+    text, has_failure = format_report(sorted(results, key=lambda result: result.job))
+    print(f"\n{text}")
+    if has_failure:
         raise typer.Exit(1)
 
 
@@ -89,18 +159,30 @@ def parse_seeds(text: str) -> range:
     return seeds
 
 
-def compute_result(kind: str, ground_truth: str, layout: SiteLayout, seed: int) -> SeedResult:
-    return run_seed(kind, ground_truth, layout, seed)[0]
+def parse_size(text: str) -> float:
+    """Return the CPU time in seconds."""
+    if not re.fullmatch(rf"{FULL_SIZE}|[0-9]+(\.[0-9]+)?", text):
+        raise InputError(f"--size: {text!r} is neither {FULL_SIZE} nor a number of CPU-minutes")
+    return math.inf if text == FULL_SIZE else 60 * float(text)
 
 
-def run_seeds(
-    kind: str, ground_truth: str, layout: SiteLayout, seeds: range, worker_count: int | None
-) -> Iterator[SeedResult]:
-    worker_count = min(worker_count or len(os.sched_getaffinity(0)), len(seeds))
-    with ProcessPoolExecutor(worker_count) as executor:
-        results = executor.map(partial(compute_result, kind, ground_truth, layout), seeds)
-        with Progress(console=Console(stderr=True), redirect_stdout=False) as progress:
-            yield from progress.track(results, len(seeds), description=kind)
+def parse_parts(text: str | None) -> dict[str, int | None]:
+    """Return the seed count of each kind that `text` names, or None if it gives no count."""
+    seed_counts = {}
+    for part in () if text is None else text.split(","):
+        match = re.fullmatch(r"([a-z-]+)(?:=([1-9][0-9]{0,5}))?", part.strip())
+        if not match or match[1] not in CAMPAIGNS:
+            raise InputError(
+                f"--parts: {part!r} is not KIND or KIND=SEED_COUNT; "
+                f"the kinds are {', '.join(CAMPAIGNS)}"
+            )
+        seed_counts[match[1]] = int(match[2]) if match[2] else None
+    return seed_counts
+
+
+def show_progress(results: Iterator[SeedResult], result_count: int) -> Iterator[SeedResult]:
+    with Progress(console=Console(stderr=True), redirect_stdout=False) as progress:
+        yield from progress.track(results, result_count, description="seeds")
 
 
 def explain_seed(kind: str, ground_truth: str, layout: SiteLayout, seed: int) -> SeedResult:
@@ -137,29 +219,3 @@ def format_decision(decision: Decision) -> str:
     ]
     parts += [f"unverified ({u.x_m:.0f}, {u.y_m:.0f}) {u.cause}" for u in decision.unverified]
     return " | ".join(parts)
-
-
-def print_violations(result: SeedResult) -> None:
-    for violation in result.findings.violations:
-        x_m, y_m = violation.position_m
-        print(
-            f"{result.kind} {result.layout} seed {result.seed}, {violation.time_s} s, "
-            f"({x_m:.0f}, {y_m:.0f}): {violation.metric}: {violation.detail}",
-            flush=True,
-        )
-
-
-def print_summary(results: list[SeedResult]) -> list[Row]:
-    first = results[0]
-    region_seconds = sum(result.region_seconds for result in results)
-    cpu_ms = 1000 * sum(result.engine_cpu_s for result in results) / max(region_seconds, 1)
-    print(
-        f"\n{first.kind} on {first.ground_truth} {first.layout}: {len(results)} seeds, "
-        f"{cpu_ms:.3f} ms of engine CPU a region-second"
-    )
-    rows = summarize_results(results)
-    table = [Row("metric", "trials", "value", "95% bounds", "limit", "gate"), *rows]
-    widths = [max(map(len, column)) for column in zip(*table, strict=True)]
-    for row in table:
-        print("  ".join(map(str.ljust, row, widths)).rstrip())
-    return rows

@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import re
 import secrets
 from pathlib import Path
 from typing import Annotated
@@ -12,6 +11,7 @@ import typer
 from rich.console import Console
 from rich.progress import track
 
+from gammamesh.cli.shards import parse_shard
 from gammamesh.evaluation.detection import runner
 from gammamesh.evaluation.detection.report import format_markdown, save_plot
 from gammamesh.evaluation.detection.runner import ResultLine
@@ -62,7 +62,7 @@ def run_command(
         if merge:
             lines = _read_directory(merge)
         else:
-            shard_index, shard_count = _parse_shard(shard)
+            shard_index, shard_count = parse_shard(shard)
             if shard_count > 1 and (seed is None or output is None):
                 raise InputError("--shard needs --seed and --output")
             options = Options(
@@ -85,13 +85,6 @@ def run_command(
                 _print_report(name, selected, output, as_json)
     except OSError as error:
         raise InputError(f"{error.filename}: {error.strerror}") from error
-
-
-def _parse_shard(text: str) -> tuple[int, int]:
-    match = re.fullmatch(r"(\d{1,9})/(\d{1,9})", text)
-    if not match or int(match[1]) >= int(match[2]):
-        raise InputError(f"--shard {text!r} is not I/N with 0 <= I < N")
-    return int(match[1]), int(match[2])
 
 
 def _read_directory(directory: Path) -> list[ResultLine]:

@@ -1,13 +1,15 @@
 """`gammamesh campaign`: gates, merging and bad input."""
 
+import math
+
 import msgspec
 import pytest
 from typer.testing import CliRunner
 
 from gammamesh.cli.main import build_application
 from gammamesh.evaluation.composed.campaigns import CAMPAIGNS, GROUND_TRUTHS, compose_scenario
+from gammamesh.evaluation.composed.report import Comparison
 from gammamesh.evaluation.composed.results import Findings, SeedResult, Violation
-from gammamesh.evaluation.composed.summary import summarize_results
 from gammamesh.model.errors import InputError
 from gammamesh.simulator.composed.events import CALIBRATION_S, Obstruction
 from gammamesh.simulator.composed.sites import SiteLayout
@@ -38,40 +40,44 @@ def write_results(path, *results):
 @pytest.mark.parametrize(
     ("metric", "tally", "bounds", "status"),
     [
-        ("false clear", (10, 10_000), "0.05% to 0.18%", "pass"),
-        ("false clear", (11, 10_000), "0.05% to 0.20%", "FAIL"),
-        ("false clear", (0, 100), "0.00% to 3.62%", "too few"),
-        ("false clear: gap", (3, 500), "0.12% to 1.74%", "FAIL"),
-        ("false alarms a city-week", (6, 30), "0.0734 to 0.435", "pass"),
-        ("false alarms a city-week", (7, 30), "0.0938 to 0.481", "FAIL"),
+        ("false clear in the open", (4, 4000), "0.10% (0.03% to 0.26%)", "pass"),
+        ("false clear in the open", (5, 4000), "0.12% (0.04% to 0.29%)", "FAIL"),
+        ("false clear in the open", (0, 100), "0.00% (0.00% to 3.62%)", "too few"),
+        ("false clear in a container", (5, 1000), "0.50% (0.16% to 1.16%)", "pass"),
+        ("false clear in a container", (3, 500), "0.60% (0.12% to 1.74%)", "FAIL"),
+        ("false alarms a city-week", (12, 20), "0.6 (0.31 to 1.05)", "pass"),
+        ("false alarms a city-week", (13, 20), "0.65 (0.346 to 1.11)", "FAIL"),
     ],
 )
 def test_rate_is_bounded_and_gated(metric, tally, bounds, status):
-    (row,) = summarize_results([build_result(0, tallies={metric: tally})])
-    assert (row.bounds, row.status) == (bounds, status)
+    comparison = Comparison([build_result(0, tallies={metric: tally})])
+    assert comparison.estimates[metric].format_value() == bounds
+    assert comparison.judge_gates()[metric][1] == status
 
 
-def test_misses_fail_the_delay_gate():
-    rows = summarize_results(
-        [build_result(0, samples={"delay (s): dry": [20] * 970 + [None] * 30})]
-    )
-    assert [(row.value, row.status) for row in rows] == [("20", "pass")] * 2 + [("inf", "FAIL")]
+def test_misses_are_infinite_delays():
+    result = build_result(0, samples={"delay (s): dry": [20] * 970 + [None] * 30})
+    estimates = Comparison([result]).estimates
+    assert [estimate.value for estimate in estimates.values()] == [20, 20, math.inf]
 
 
 def test_merge_counts_each_seed_once_and_fails_on_a_gate(tmp_path):
-    violations = [Violation("stale alarm", 4000, (1, 2), "detail")]
-    passed = build_result(0, tallies={"stale alarm": (0, 3)})
-    failed = build_result(1, tallies={"stale alarm": (1, 3)}, violations=violations)
+    violations = [Violation("invalid log", 4000, (1, 2), "detail")]
+    passed = build_result(0, tallies={"invalid log": (0, 3)})
+    failed = build_result(1, tallies={"invalid log": (1, 3)}, violations=violations)
     first_path = write_results(tmp_path / "first.jsonl", passed)
     assert run_campaign("merge", first_path).exit_code == 0
     outcome = run_campaign("merge", first_path, write_results(tmp_path / "second", passed, failed))
     assert outcome.exit_code == 1
-    assert "seed 1, 4000 s, (1, 2): stale alarm: detail" in outcome.stdout
+    assert (
+        "invalid log at 4000 s, (1, 2): detail: gammamesh campaign false-clear --seeds 1 "
+        in outcome.stdout
+    )
     assert "1 / 6" in outcome.stdout
 
 
 def test_merge_refuses_conflicting_and_truncated_results(tmp_path):
-    conflicting = build_result(0, tallies={"stale alarm": (0, 3)})
+    conflicting = build_result(0, tallies={"invalid log": (0, 3)})
     path = write_results(tmp_path / "results.jsonl", build_result(0), conflicting)
     with pytest.raises(InputError, match="line 2: seed 0 differs"):
         run_campaign("merge", path)
@@ -102,7 +108,7 @@ def test_exception_fails_the_campaign_and_names_its_seed(monkeypatch):
     monkeypatch.setitem(GROUND_TRUTHS, "composed", lambda scenario: 1 / 0)
     outcome = run_campaign("dry", "--seeds", "7", "--verbose")
     assert outcome.exit_code == 1
-    assert "dry grid seed 7" in outcome.stdout
+    assert "campaign dry --seeds 7 --layout grid" in outcome.stdout
     assert "ZeroDivisionError" in outcome.stdout
 
 

@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from gammamesh.engine.coverage import CellClass
-from gammamesh.evaluation.composed import invariants, measurements
+from gammamesh.evaluation.composed import false_alarms, invariants, measurements
 from gammamesh.evaluation.composed.results import Findings
 from gammamesh.evaluation.composed.runner import Trace
 from gammamesh.evaluation.composed.timeline import Timeline
@@ -38,6 +38,7 @@ def build_source(incident, position_m=HERE_M, merged_into=None):
 
 
 ALARM = [build_source("0-2")]
+LASTING = "ghost or duplicate for 60 s"
 
 
 def build_timeline(events, log, neighbor_log=(), classes=(COVERED, COVERED), end_s=6000):
@@ -90,10 +91,10 @@ def list_violations(check, *timelines):
 )
 def test_clear_is_false_from_the_cell_deadline(log, cell_class, expected_s):
     timeline = build_timeline([EMITTER], log, classes=(cell_class, cell_class))
-    expected = [] if expected_s is None else [("false clear: dry", expected_s)]
+    expected = [] if expected_s is None else [("false clear in the open", expected_s)]
     assert list_violations(invariants.check_false_clears, timeline) == expected
     tallies = run_check(invariants.check_false_clears, timeline).tallies
-    assert tallies["false clear"] == (len(expected), 1)
+    assert tallies["false clear: dry"] == (len(expected), 1)
 
 
 @pytest.mark.parametrize(("position_m", "violation_count"), [(HERE_M, 0), (FAR_M, 1)])
@@ -106,7 +107,9 @@ def test_neighbor_incident_excuses_clear_only_at_the_source(position_m, violatio
 def test_region_without_leader_is_not_clear():
     outage = Outage(first_s=3100, end_s=4000, region=0, backlog_delay_s=0)
     timeline = build_timeline([EMITTER, outage], [(2000, CLEAR)])
-    assert list_violations(invariants.check_false_clears, timeline) == [("false clear: dry", 4000)]
+    assert list_violations(invariants.check_false_clears, timeline) == [
+        ("false clear in the open", 4000)
+    ]
 
 
 def test_declaring_a_covered_cell_blind_does_not_excuse_clear():
@@ -155,7 +158,7 @@ def test_failover_is_compared_with_the_undisturbed_run(suffix, expected):
     [
         ([], []),
         ([(3002, ALARM)], []),
-        ([(3002, [build_source("1-1")])], [("duplicate incident", 3002)]),
+        ([(3002, [build_source("1-1")])], [("duplicate incident", 3002), (LASTING, 3002)]),
         ([(3002, [build_source("1-1")]), (3004, [build_source("1-1", merged_into="0-2")])], []),
         ([(3002, [build_source("1-1", FAR_M)]), (3004, UNDECIDED)], [("ghost incident", 3002)]),
     ],
@@ -184,7 +187,10 @@ def test_incident_must_not_pass_to_a_successor(sources, violation_count):
     assert len(list_violations(invariants.check_successions, timeline)) == violation_count
 
 
-@pytest.mark.parametrize(("end_s", "expected"), [(5800, []), (5801, [("stale alarm", 5800)])])
+@pytest.mark.parametrize(
+    ("end_s", "expected"),
+    [(5800, []), (5801, [("stale alarm", 5800), ("alarm after 30 dry minutes", 5800)])],
+)
 def test_alarm_that_has_moved_away_is_still_stale(end_s, expected):
     log = [(3050, ALARM), (4100, [build_source("0-2", FAR_M)]), (end_s, CLEAR)]
     timeline = build_timeline([replace(EMITTER, end_s=4000)], log)
@@ -204,7 +210,7 @@ def test_standing_source_stays_in_alarm(log, expected_s):
 def test_false_alarms_count_incidents_per_city_week():
     log = [(3000, ALARM), (3100, ALARM), (3200, CLEAR), (5000, [build_source("0-4")])]
     timeline = build_timeline([], log, end_s=1800 + 604_800)
-    tallies = run_check(invariants.check_false_alarms, timeline).tallies
+    tallies = run_check(false_alarms.check_false_alarms, timeline).tallies
     city_weeks = len(timeline.scenario.site.ids) / 20_000
     assert tallies["false alarms a city-week"] == (2, pytest.approx(city_weeks))
 

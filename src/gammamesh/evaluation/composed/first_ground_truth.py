@@ -67,7 +67,7 @@ def _convert_obstruction(item: composed.Obstruction) -> Obstruction:
 
 def _convert_emitter(generator: np.random.Generator, item: composed.Emitter) -> list[SourceTruth]:
     standing = events.draw_source(generator, item.position_m, item.strength_cps, item.rest_s)
-    sources = [replace(standing, end_s=item.end_s)]
+    sources = [replace(standing, end_s=item.end_s)] if item.rest_s < item.end_s else []
     if item.origin_m is not None and item.travel_s > 0:
         (x_m, y_m), (east_m, north_m) = (
             item.origin_m,

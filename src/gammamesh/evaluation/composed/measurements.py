@@ -11,13 +11,12 @@ from gammamesh.evaluation.composed.timeline import (
     measure_error,
 )
 from gammamesh.simulator.composed.conditions import Condition
-from gammamesh.simulator.composed.events import Gap, Shower
-from gammamesh.simulator.composed.scenarios import READY_S
+from gammamesh.simulator.composed.events import DAY_S, DRYING_S, Gap, Shower
+from gammamesh.simulator.composed.scenarios import FIRST_SHOWER_WATCH_S, READY_S
 
 ALARM_DEADLINE_S = 90
 RAIN_TAIL_S = 3600
-DRYING_S = 3 * 3600
-"""A shower's rise has decayed to a few percent of its peak after this long."""
+RAIN_CONDITIONS = (Condition.FIRST_SHOWER, Condition.LEARNED_SHOWER, Condition.AFTER_SHOWER)
 
 
 def measure_delays(timeline: Timeline, findings: Findings) -> None:
@@ -30,6 +29,11 @@ def measure_delays(timeline: Timeline, findings: Findings) -> None:
         is_in_time = delay_s is not None and delay_s <= ALARM_DEADLINE_S
         findings.add_sample(f"delay (s): {emitter.kind}", delay_s)
         findings.add_tally(f"alarm within 90 s: {emitter.kind}", is_in_time)
+        if emitter.kind in RAIN_CONDITIONS:
+            findings.add_tally("alarm within 90 s: rain", is_in_time)
+        if emitter.kind == Condition.FIRST_SHOWER:
+            is_found = delay_s is not None and delay_s <= FIRST_SHOWER_WATCH_S
+            findings.add_tally("alarm within 4 hours: first_shower", is_found)
         is_suspected = any(
             first_s <= decision.time_s < first_s + ALARM_DEADLINE_S
             and decision.suspect_m is not None
@@ -50,6 +54,17 @@ def measure_dry_clear_time(timeline: Timeline, findings: Findings) -> None:
         is_dry[shower.first_s : shower.end_s + DRYING_S] = False
     is_clear = timeline.is_clear[:, is_dry]
     findings.add_tally("dry time not clear", (~is_clear).sum(), is_clear.size)
+    is_dry[:DAY_S] = False
+    if is_dry.any():
+        is_clear = timeline.is_clear[:, is_dry]
+        findings.add_tally("dry time not clear: after a day", (~is_clear).sum(), is_clear.size)
+
+
+def measure_yard_clear_time(timeline: Timeline, findings: Findings) -> None:
+    """Measure the time `clear` from the end of startup, while stacks come and go."""
+    is_clear = timeline.is_clear[:, READY_S:]
+    name = "declared" if timeline.scenario.is_yard else "undeclared"
+    findings.add_tally(f"time clear: {name} yard", is_clear.sum(), is_clear.size)
 
 
 def measure_rain_clear_time(timeline: Timeline, findings: Findings) -> None:
@@ -63,7 +78,7 @@ def measure_rain_clear_time(timeline: Timeline, findings: Findings) -> None:
 def measure_removals(timeline: Timeline, findings: Findings) -> None:
     """Measure when the alarm of a removed source ends, and the error of its last position."""
     for emitter in timeline.emitters:
-        incidents = [i for i in timeline.incidents.values() if i.emitter == emitter]
+        incidents = timeline.list_incidents(emitter)
         last = max(incidents, key=lambda incident: incident.end_s, default=None)
         if last is not None and last.end_s >= emitter.end_s:
             delay_s = last.end_s - emitter.end_s if last.end_s < timeline.scenario.end_s else None

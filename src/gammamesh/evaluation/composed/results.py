@@ -1,11 +1,11 @@
 """The result of one seed, and files of results."""
 
-from collections.abc import Iterable
+import fcntl
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import msgspec
 from msgspec import Struct
-from msgspec.structs import replace
 
 from gammamesh.model.errors import InputError
 from gammamesh.simulator.composed.events import Point
@@ -41,7 +41,17 @@ class Findings(Struct, kw_only=True):
             self.violations.append(Violation(metric, time_s, position_m, detail))
 
 
+class Job(Struct, frozen=True, order=True):
+    kind: str
+    seed: int
+    ground_truth: str
+    layout: str
+    is_reference: bool = False
+
+
 class SeedResult(Struct, frozen=True, kw_only=True):
+    """`revision` is the scorecard's digest of the engine, scenarios and checks that ran."""
+
     kind: str
     ground_truth: str
     layout: str
@@ -49,11 +59,21 @@ class SeedResult(Struct, frozen=True, kw_only=True):
     findings: Findings
     region_seconds: int
     engine_cpu_s: float
+    cpu_s: float = 0.0
+    reading_count: int = 0
+    scenario_checksum: int = 0
+    revision: str = ""
+    is_reference: bool = False
+
+    @property
+    def job(self) -> Job:
+        return Job(self.kind, self.seed, self.ground_truth, self.layout, self.is_reference)
 
 
 def read_results(paths: Iterable[Path]) -> list[SeedResult]:
     """Return the results in `paths`. A seed that was run twice counts once."""
-    results: dict[tuple[str, str, str, int], SeedResult] = {}
+    results: dict[Job, SeedResult] = {}
+    revisions: dict[tuple[str, bool], str] = {}
     for path in paths:
         try:
             lines = path.read_bytes().splitlines()
@@ -64,11 +84,32 @@ def read_results(paths: Iterable[Path]) -> list[SeedResult]:
                 result = msgspec.json.decode(line, type=SeedResult)
             except msgspec.DecodeError as error:
                 raise InputError(f"{path}, line {number}: not a result: {error}") from error
-            key = (result.kind, result.ground_truth, result.layout, result.seed)
-            earlier = results.setdefault(key, result)
-            if replace(earlier, engine_cpu_s=result.engine_cpu_s) != result:
+            earlier = results.setdefault(result.job, result)
+            revision = revisions.setdefault((result.kind, result.is_reference), result.revision)
+            if (earlier.findings, revision) != (result.findings, result.revision):
                 raise InputError(
-                    f"{path}, line {number}: seed {result.seed} differs from its earlier result; "
-                    "merge only results of one revision"
+                    f"{path}, line {number}: seed {result.seed} differs from earlier results of "
+                    f"{result.kind}; merge only results of one revision"
                 )
-    return [results[key] for key in sorted(results)]
+    return [results[job] for job in sorted(results)]
+
+
+def store_results(results: Iterable[SeedResult], path: Path | None) -> Iterator[SeedResult]:
+    """Yield each result after appending it to `path`, which several processes can share."""
+    for result in results:
+        if path:
+            with path.open("ab") as file:
+                fcntl.flock(file, fcntl.LOCK_EX)
+                file.write(msgspec.json.encode(result) + b"\n")
+        yield result
+
+
+def resume_results(path: Path) -> list[SeedResult]:
+    """Return the results in `path`, which is created if missing. A partial last line is removed."""
+    with path.open("ab+") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        file.seek(0)
+        complete, separator, partial = file.read().rpartition(b"\n")
+        if partial.startswith(b'{"kind":'):
+            file.truncate(len(complete + separator))
+        return read_results([path])

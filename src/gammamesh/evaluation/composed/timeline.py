@@ -12,7 +12,7 @@ from gammamesh.engine.coverage import CellClass
 from gammamesh.evaluation.composed.runner import Trace
 from gammamesh.model.decision import Source, Verdict
 from gammamesh.simulator.composed.composer import find_region
-from gammamesh.simulator.composed.events import Emitter, Outage, Scenario
+from gammamesh.simulator.composed.events import Emitter, Outage, Point, Scenario
 
 MIN_MATCH_DISTANCE_M = 60.0
 MAX_MATCH_DISTANCE_M = 250.0
@@ -44,6 +44,11 @@ class Incident:
     @property
     def end_s(self) -> int:
         return max(report.end_s for report in self.reports)
+
+    @property
+    def position_m(self) -> Point:
+        """The position in the first report."""
+        return self.reports[0].source.x_m, self.reports[0].source.y_m
 
     @property
     def emitter(self) -> Emitter | None:
@@ -105,6 +110,21 @@ class Timeline:
         for report in self.list_reports(emitter):
             is_open[report.first_s : report.end_s] = True
         return is_open
+
+    def count_open_incidents(self, emitter: Emitter | None) -> NDArray[np.int64]:
+        """Return the number of ids that any region lists for `emitter`, in each second."""
+        counts = np.zeros(self.scenario.end_s, np.int64)
+        for incident in self.incidents.values():
+            is_open = np.zeros(self.scenario.end_s, bool)
+            for report in incident.reports:
+                is_open[report.first_s : report.end_s] |= report.emitter == emitter
+            counts += is_open
+        return counts
+
+    def list_incidents(self, emitter: Emitter | None) -> list[Incident]:
+        """Return the incidents of `emitter`, or those of no emitter, in time order."""
+        incidents = [i for i in self.incidents.values() if i.emitter == emitter]
+        return sorted(incidents, key=lambda incident: incident.first_s)
 
     def are_merged(self, incident_id: str, other_id: str) -> bool:
         """Return whether the ids are equal or a chain of merges joins them."""

@@ -11,6 +11,7 @@ from gammamesh.model.site import RegionLayout
 from gammamesh.simulator.composed.events import (
     CALIBRATION_S,
     DAY_S,
+    DRYING_S,
     TARGET_STRENGTH_CPS,
     Backlog,
     Congestion,
@@ -41,6 +42,8 @@ MAX_DETECTOR_DISTANCE_M = 60.0
 """Positions farther than this from every detector are not part of the site."""
 SEPARATION_M = 250.0
 MAX_ATTEMPT_COUNT = 2000
+MAX_PASSAGE_M = 600.0
+MAX_PASSAGE_S = 600
 
 Item = TypeVar("Item")
 
@@ -137,6 +140,28 @@ class Composer:
             )
         )
 
+    def add_passage(self, kind: str, strength_cps: float, speed_m_s: float, first_s: int) -> int:
+        """Add a source that travels in a straight line and vanishes. Return the time of that."""
+        length_m = min(speed_m_s * MAX_PASSAGE_S, MAX_PASSAGE_M)
+        origin_m, position_m = self.draw_position(), self.draw_position()
+        while math.dist(origin_m, position_m) < length_m:
+            origin_m, position_m = self.draw_position(), self.draw_position()
+        fraction = length_m / math.dist(origin_m, position_m)
+        x_m, y_m = (position_m + fraction * np.subtract(origin_m, position_m)).tolist()
+        travel_s = round(length_m / speed_m_s)
+        self.events.append(
+            Emitter(
+                first_s=first_s,
+                end_s=first_s + travel_s,
+                kind=kind,
+                position_m=position_m,
+                strength_cps=strength_cps,
+                origin_m=(x_m, y_m),
+                travel_s=travel_s,
+            )
+        )
+        return first_s + travel_s
+
     def add_hotspot(self, position_m: Point, first_s: int, end_s: int = FOREVER_S) -> None:
         strength_cps = draw_log_uniform(self.generator, 300, 20_000)
         self.add_emitter("strong", position_m, strength_cps, first_s, end_s)
@@ -156,6 +181,11 @@ class Composer:
         for _ in range(self.draw_integer(1, 2)):
             time_s = self.add_shower(time_s).end_s + self.draw_integer(9000, 12_000)
         return time_s
+
+    def get_dry_time(self) -> int:
+        """Return the second from which every shower so far has decayed."""
+        showers = [event for event in self.events if isinstance(event, Shower)]
+        return max((shower.end_s + DRYING_S for shower in showers), default=CALIBRATION_S)
 
     def add_natural_events(self, end_s: int) -> None:
         """Add a shower a day, and each fault kind in 1% of the detectors a year."""

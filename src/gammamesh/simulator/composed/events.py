@@ -17,6 +17,8 @@ from gammamesh.model.site import Bounds, RegionLayout, Site
 CALIBRATION_S = 1800
 """Seconds at the start of each scenario without sources, showers or faults."""
 DAY_S = 86_400
+DRYING_S = 3 * 3600
+"""A shower's rise has decayed to a few percent of its peak after this long."""
 TARGET_STRENGTH_CPS = 3.5
 REFERENCE_DISTANCE_M = 25.0
 
@@ -76,6 +78,13 @@ class Obstruction(Event, frozen=True, kw_only=True):
     depth: float
     half_distance_m: float
     ramp_s: int
+
+    def measure_distances(self, points_m: Floats) -> Floats:
+        """Return the distance in meters from each of `points_m` [points, 2] to the segment."""
+        axis_m = np.subtract(self.stop_m, self.start_m)
+        offsets_m = points_m - self.start_m
+        along = np.clip(offsets_m @ axis_m / (axis_m @ axis_m), 0, 1)
+        return np.asarray(np.linalg.norm(offsets_m - along[:, None] * axis_m, axis=1))
 
 
 class FaultKind(StrEnum):
@@ -148,7 +157,10 @@ EventType = TypeVar("EventType", bound=Event)
 
 @dataclass(frozen=True)
 class Scenario:
-    """`water` lists rectangles without terrestrial background. `seed` is for the physics."""
+    """`water` lists rectangles without terrestrial background. `seed` is for the physics.
+
+    If `is_yard`, the site file declares every detector as part of a container yard.
+    """
 
     site: Site
     water: tuple[Bounds, ...]
@@ -156,6 +168,7 @@ class Scenario:
     events: tuple[Event, ...]
     end_s: int
     seed: int
+    is_yard: bool = False
 
     def list_events(self, event_type: type[EventType]) -> list[EventType]:
         return [event for event in self.events if isinstance(event, event_type)]

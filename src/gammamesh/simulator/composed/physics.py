@@ -164,8 +164,5 @@ class RandomPhysics:
 
 def _compute_shadow(obstruction: Obstruction, points_m: Floats) -> Floats:
     """Return the fraction of the ground's flux that `obstruction` hides from each point."""
-    axis_m = np.subtract(obstruction.stop_m, obstruction.start_m)
-    offsets_m = points_m - obstruction.start_m
-    along = np.clip(offsets_m @ axis_m / (axis_m @ axis_m), 0, 1)
-    distances_m = np.linalg.norm(offsets_m - along[:, None] * axis_m, axis=1)
+    distances_m = obstruction.measure_distances(points_m)
     return np.asarray(obstruction.depth / (1 + (distances_m / obstruction.half_distance_m) ** 2))

@@ -1,6 +1,9 @@
 """The scenario of each campaign. `index` cycles through a campaign's conditions."""
 
-from gammamesh.simulator.composed.composer import FOREVER_S, Composer
+import dataclasses
+import math
+
+from gammamesh.simulator.composed.composer import FOREVER_S, SEPARATION_M, Composer
 from gammamesh.simulator.composed.conditions import (
     STARTUP_S,
     Condition,
@@ -13,6 +16,7 @@ from gammamesh.simulator.composed.events import (
     DAY_S,
     TARGET_STRENGTH_CPS,
     FaultKind,
+    Point,
     Scenario,
 )
 from gammamesh.simulator.composed.fields import draw_log_uniform
@@ -20,14 +24,32 @@ from gammamesh.simulator.composed.fields import draw_log_uniform
 READY_S = CALIBRATION_S + STARTUP_S
 WEEK_S = 7 * DAY_S
 STALE_S = 1800
+DRY_WATCH_S = 2 * 3600
+"""Sources are watched for a false `clear` until this long after the last shower has decayed."""
+DELAY_WATCH_S = 900
+FIRST_SHOWER_WATCH_S = 4 * 3600
+SPEED_RANGE_M_S = (0.5, 12)
+STRONG_RANGE_CPS = (20, 100)
 WEATHERS = (Condition.DRY, Condition.FIRST_SHOWER, Condition.LEARNED_SHOWER)
+CONTAINER_WEATHERS = (Condition.DRY, Condition.DRY, *WEATHERS)
 DELAY_CONDITIONS = (*WEATHERS[1:], Condition.AFTER_SHOWER, Condition.GAP)
 
 
 def compose_mixture(composer: Composer, index: int) -> Scenario:
-    """Sources under one condition and random disturbances, watched for 25 to 60 minutes."""
+    """Sources under one condition and random disturbances."""
     condition = list(Condition)[index % len(Condition)]
-    time_s = settled_s = add_weather(composer, condition)
+    return _compose_watched_sources(composer, condition, add_weather(composer, condition))
+
+
+def compose_containers(composer: Composer, index: int) -> Scenario:
+    """Sources that arrive in containers, dry or in rain, with random disturbances."""
+    time_s = add_weather(composer, CONTAINER_WEATHERS[index % len(CONTAINER_WEATHERS)])
+    return _compose_watched_sources(composer, Condition.CONTAINER, time_s)
+
+
+def _compose_watched_sources(composer: Composer, condition: Condition, time_s: int) -> Scenario:
+    """Watch for 25 to 60 minutes, and until `DRY_WATCH_S` after any rain has decayed."""
+    settled_s = time_s
     has_companion = condition in (Condition.BESIDE_HOTSPOT, Condition.SUCCESSOR, Condition.MOVING)
     for position_m in composer.draw_separate_positions(1 if has_companion else 3):
         arrival_s = time_s + composer.draw_integer(0, 60)
@@ -37,7 +59,10 @@ def compose_mixture(composer: Composer, index: int) -> Scenario:
         )
         if condition is not Condition.PAST:
             add_disturbances(composer, position_m, arrival_s)
-    return composer.build_scenario(settled_s + composer.draw_integer(1500, 3600))
+    end_s = settled_s + composer.draw_integer(1500, 3600)
+    if composer.get_dry_time() > CALIBRATION_S:
+        end_s = max(end_s, composer.get_dry_time() + DRY_WATCH_S)
+    return composer.build_scenario(end_s)
 
 
 def compose_failovers(composer: Composer, index: int) -> Scenario:
@@ -98,7 +123,7 @@ def compose_removals(composer: Composer, index: int) -> Scenario:
         first_s = max(CALIBRATION_S, end_s - composer.draw_duration(300, 3600))
         strength_cps = draw_log_uniform(composer.generator, TARGET_STRENGTH_CPS, 50)
         composer.add_emitter(condition.value, position_m, strength_cps, first_s, end_s)
-    return composer.build_scenario(time_s + 120 + STALE_S + 60)
+    return composer.build_scenario(max(time_s + 120, composer.get_dry_time()) + STALE_S + 60)
 
 
 def compose_standing_sources(composer: Composer, index: int) -> Scenario:
@@ -135,6 +160,11 @@ def compose_yard(composer: Composer, index: int) -> Scenario:
     return composer.build_scenario(last_move_s + 2400)
 
 
+def compose_declared_yard(composer: Composer, index: int) -> Scenario:
+    """As `compose_yard`, on a site whose file declares the yard."""
+    return dataclasses.replace(compose_yard(composer, index), is_yard=True)
+
+
 def compose_dry_sources(composer: Composer, index: int) -> Scenario:
     """A dry hour or more without a source, then a target source in each region."""
     time_s = READY_S + composer.draw_integer(3600, 5400)
@@ -153,7 +183,47 @@ def compose_weather_sources(composer: Composer, index: int) -> Scenario:
         composer.add_site_gap(time_s - composer.draw_duration(1, STARTUP_S), end_s)
     for position_m in composer.draw_separate_positions(4):
         composer.add_emitter(condition.value, position_m, TARGET_STRENGTH_CPS, time_s)
-    return composer.build_scenario(end_s + 900)
+    is_first_shower = condition is Condition.FIRST_SHOWER
+    return composer.build_scenario(
+        end_s + (FIRST_SHOWER_WATCH_S if is_first_shower else DELAY_WATCH_S)
+    )
+
+
+def compose_hotspot_neighbors(composer: Composer, index: int) -> Scenario:
+    """Up to 3 target sources 200 to 500 m from a hotspot that arrives with them, or before."""
+    hotspot_m = composer.draw_position()
+    lead_s = composer.draw_item([0, composer.draw_duration(1, STARTUP_S)])
+    composer.add_hotspot(hotspot_m, READY_S)
+    positions_m: list[Point] = []
+    for _ in range(100):
+        candidate_m = composer.draw_position_near(hotspot_m, 200, 500)
+        if all(math.dist(candidate_m, other_m) > SEPARATION_M for other_m in positions_m):
+            positions_m.append(candidate_m)
+    for position_m in positions_m[:3]:
+        kind = Condition.BESIDE_HOTSPOT.value
+        composer.add_emitter(kind, position_m, TARGET_STRENGTH_CPS, READY_S + lead_s)
+    return composer.build_scenario(READY_S + lead_s + DELAY_WATCH_S)
+
+
+def compose_passage(composer: Composer, index: int) -> Scenario:
+    """A source of 1 to 10 times the target strength that moves at a speed in `SPEED_RANGE_M_S`."""
+    strength_cps = TARGET_STRENGTH_CPS * draw_log_uniform(composer.generator, 1, 10)
+    speed_m_s = draw_log_uniform(composer.generator, *SPEED_RANGE_M_S)
+    first_s = READY_S + composer.draw_integer(0, 60)
+    end_s = composer.add_passage(Condition.MOVING.value, strength_cps, speed_m_s, first_s)
+    return composer.build_scenario(end_s + 300)
+
+
+def compose_strong_source(composer: Composer, index: int) -> Scenario:
+    """A source in `STRONG_RANGE_CPS` that stands, or travels in a vehicle at 5 to 12 m/s."""
+    strength_cps = draw_log_uniform(composer.generator, *STRONG_RANGE_CPS)
+    first_s = READY_S + composer.draw_integer(0, 60)
+    if index % 2:
+        speed_m_s = composer.generator.uniform(5, SPEED_RANGE_M_S[1])
+        composer.add_passage("strong_in_vehicle", strength_cps, speed_m_s, first_s)
+    else:
+        composer.add_emitter("strong_standing", composer.draw_position(), strength_cps, first_s)
+    return composer.build_scenario(first_s + 300)
 
 
 def compose_showers(composer: Composer, index: int) -> Scenario:

@@ -1,0 +1,83 @@
+"""Worker processes that run this tree's scenarios and checks on the engine of any checkout.
+
+This module imports nothing from the engine, because a worker loads it before `select_engine`.
+"""
+
+import hashlib
+import io
+import multiprocessing
+import subprocess
+import sys
+import tarfile
+import tempfile
+from collections.abc import Iterable
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+import gammamesh
+import gammamesh.simulator
+from gammamesh.model.errors import InputError
+
+PACKAGE_DIRECTORY = Path(gammamesh.__file__).parent
+HARNESS_PACKAGES = ("gammamesh.evaluation", "gammamesh.simulator")
+HARNESS_DIRECTORIES = ("evaluation/composed", "simulator/composed", "simulator/ground_truth")
+ENGINE_DIRECTORIES = ("engine", "model", "planning/topology", "protocol", "region")
+REPORTING_FILES = ("gates.py", "report.py", "scorecard.py", "summary.py")
+"""The harness's files that cannot change a seed's result."""
+
+
+def locate_engine(reference: str, cache_directory: Path) -> Path:
+    """Return the package directory of `reference`: a checkout, or a commit of this repository."""
+    if (Path(reference) / "src/gammamesh").is_dir():
+        return Path(reference).resolve() / "src/gammamesh"
+    commit = _run_git(reference, "rev-parse", "--verify", "--end-of-options", f"{reference}^0")
+    checkout = cache_directory / commit.decode().strip()
+    if not checkout.exists():
+        archive = _run_git(reference, "archive", checkout.name, "src/gammamesh")
+        with tempfile.TemporaryDirectory(dir=cache_directory) as directory:
+            with tarfile.open(fileobj=io.BytesIO(archive)) as tar:
+                tar.extractall(Path(directory, "checkout"), filter="data")
+            with suppress(OSError):  # Another process has extracted the same commit.
+                Path(directory, "checkout").rename(checkout)
+    return checkout / "src/gammamesh"
+
+
+def compute_revision(package_directory: Path) -> str:
+    """Return a digest of the engine in `package_directory`, and of this tree's harness."""
+    digest = hashlib.sha256()
+    for path in (
+        *_list_sources(package_directory, ENGINE_DIRECTORIES),
+        *_list_sources(PACKAGE_DIRECTORY, HARNESS_DIRECTORIES),
+    ):
+        if path.parent != Path(__file__).parent or path.name not in REPORTING_FILES:
+            digest.update(path.read_bytes())
+    return digest.hexdigest()[:12]
+
+
+def start_workers(package_directory: Path, worker_count: int) -> ProcessPoolExecutor:
+    context = multiprocessing.get_context("spawn")
+    return ProcessPoolExecutor(worker_count, context, select_engine, (package_directory,))
+
+
+def select_engine(package_directory: Path) -> None:
+    """Make later imports take all but `HARNESS_PACKAGES` from `package_directory`."""
+    for name in list(sys.modules):
+        if name.startswith("gammamesh.") and name not in HARNESS_PACKAGES:
+            del sys.modules[name]
+    gammamesh.__path__[:] = [str(package_directory)]
+
+
+def _list_sources(package_directory: Path, names: Iterable[str]) -> list[Path]:
+    return [path for name in names for path in sorted((package_directory / name).rglob("*.py"))]
+
+
+def _run_git(reference: str, *arguments: str) -> bytes:
+    command = ["git", "-C", str(PACKAGE_DIRECTORY.parents[1]), *arguments]
+    try:
+        return subprocess.run(command, capture_output=True, check=True).stdout
+    except (OSError, subprocess.CalledProcessError) as error:
+        raise InputError(
+            f"--reference: {reference!r} is neither a directory with src/gammamesh nor a commit "
+            f"of a repository at {PACKAGE_DIRECTORY.parents[1]}"
+        ) from error

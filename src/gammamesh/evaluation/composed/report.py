@@ -1,0 +1,143 @@
+"""Tables of the engine's results, beside those of a reference engine if there are any."""
+
+import statistics
+from collections import Counter
+from collections.abc import Sequence
+from itertools import groupby
+
+from msgspec.structs import replace
+
+from gammamesh.evaluation.composed.gates import (
+    GATES,
+    INVARIANTS,
+    PAIRED_GATES,
+    TARGET_LAYOUT,
+    TARGETS,
+    Status,
+)
+from gammamesh.evaluation.composed.results import SeedResult
+from gammamesh.evaluation.composed.scorecard import STRATA
+from gammamesh.evaluation.composed.summary import Estimate, estimate_differences, estimate_metrics
+from gammamesh.model.errors import InputError
+
+Row = list[str]
+
+
+class Comparison:
+    """Estimates for the engine, for the reference, and for their difference on shared seeds."""
+
+    def __init__(self, results: Sequence[SeedResult]) -> None:
+        self._results = [result for result in results if not result.is_reference]
+        references = {replace(r.job, is_reference=False): r for r in results if r.is_reference}
+        pairs = [(r, references[r.job]) for r in self._results if r.job in references]
+        for result, reference in pairs:
+            if result.scenario_checksum != reference.scenario_checksum:
+                raise InputError(
+                    f"{result.kind} seed {result.seed}: the reference ran another scenario"
+                )
+        self.estimates = estimate_metrics(self._results)
+        self._references = estimate_metrics([reference for _, reference in pairs])
+        self._differences = estimate_differences(pairs)
+
+    def judge_gates(self) -> dict[str, tuple[str, Status]]:
+        """Return the (limit, status) of each gate and invariant that the results measure."""
+        outcomes = {}
+        for metric, gate in (GATES | INVARIANTS).items():
+            if estimate := self.estimates.get(metric):
+                outcomes[metric] = f"{gate.limit:{estimate.style}}", gate.judge_rate(estimate)
+        for metric, gate in PAIRED_GATES.items():
+            if estimate := self._differences.get(metric):
+                outcomes[metric] = f"{gate.limit:{estimate.style}}", gate.judge_difference(estimate)
+        for _, group in groupby(self._results, lambda result: result.kind):
+            results = list(group)
+            if not is_complete(results):
+                for metric in {metric for r in results for metric in r.findings.tallies}:
+                    if metric in outcomes and outcomes[metric][1] is Status.PASS:
+                        outcomes[metric] = outcomes[metric][0], Status.TOO_FEW
+        return outcomes
+
+    def build_header(self, title: str) -> Row:
+        row = [title, "trials", "value (95% bounds)"]
+        return row + ["trials", "reference", "paired difference"] * bool(self._references)
+
+    def build_row(self, metric: str) -> Row:
+        row = [metric, *_format_estimate(self.estimates, metric)]
+        if self._references:
+            row += _format_estimate(self._references, metric)
+            row += _format_estimate(self._differences, metric)[1:]
+        return row
+
+
+def is_complete(results: Sequence[SeedResult]) -> bool:
+    """Return False if a scorecard's `results` of one kind skip a seed or favor a stratum."""
+    seeds = [result.seed for result in results]
+    counts = Counter((result.ground_truth, result.layout) for result in results)
+    return not results[0].revision or (
+        max(seeds) - min(seeds) < len(seeds) and len({counts[key] for key in STRATA}) == 1
+    )
+
+
+def format_report(results: Sequence[SeedResult]) -> tuple[str, bool]:
+    """Return the tables for `results`, sorted by job, and whether a gate or invariant fails."""
+    pooled = Comparison(results)
+    outcomes = pooled.judge_gates()
+    tables = [
+        _build_cost_table(results),
+        [pooled.build_header("measurement")]
+        + [pooled.build_row(metric) for metric in pooled.estimates if metric not in outcomes],
+    ]
+    grid = Comparison([result for result in results if result.layout == TARGET_LAYOUT])
+    tables.append(
+        [[*grid.build_header(f"target on {TARGET_LAYOUT}"), "aim"]]
+        + [[*grid.build_row(name), aim] for name, aim in TARGETS.items() if name in grid.estimates]
+    )
+    for title, gates in (("invariant", INVARIANTS), ("gate", GATES | PAIRED_GATES)):
+        tables.append(
+            [[*pooled.build_header(title), "limit", "status"]]
+            + [[*pooled.build_row(name), *outcomes[name]] for name in gates if name in outcomes]
+        )
+    text = "\n\n".join(_format_table(table) for table in tables if len(table) > 1)
+    return text, any(status is Status.FAIL for _, status in outcomes.values())
+
+
+def format_violations(result: SeedResult) -> list[str]:
+    """Return a line for each violation, which ends with the command that replays it."""
+    command = (
+        f"gammamesh campaign {result.kind} --seeds {result.seed} --layout {result.layout} "
+        f"--ground-truth {result.ground_truth} --verbose"
+    )
+    return [
+        f"{violation.metric} at {violation.time_s} s, ({violation.position_m[0]:.0f}, "
+        f"{violation.position_m[1]:.0f}): {violation.detail}: {command}"
+        for violation in result.findings.violations
+    ]
+
+
+def _build_cost_table(results: Sequence[SeedResult]) -> list[Row]:
+    """The engine's CPU time is a median over seeds, as a worker's first seed loads the kernels."""
+    table = [["part", "engine", "seeds", "range", "CPU s a seed", "engine CPU ns a reading"]]
+    ordered = sorted(results, key=lambda result: (result.kind, result.is_reference))
+    for (kind, is_reference), group in groupby(ordered, lambda r: (r.kind, r.is_reference)):
+        part = list(group)
+        costs_ns = [1e9 * r.engine_cpu_s / r.reading_count for r in part if r.reading_count]
+        table.append(
+            [
+                kind,
+                f"{'reference' if is_reference else 'this tree'} {part[0].revision}".rstrip(),
+                f"{len(part)} seeds" + ("" if is_complete(part) else ", incomplete"),
+                f"{part[0].seed}:{part[-1].seed + 1}",
+                f"{statistics.mean(result.cpu_s for result in part):.1f}",
+                f"{statistics.median(costs_ns):.0f}" if costs_ns else "",
+            ]
+        )
+    return table
+
+
+def _format_estimate(estimates: dict[str, Estimate], metric: str) -> Row:
+    estimate = estimates.get(metric)
+    return [estimate.format_trials(), estimate.format_value()] if estimate else ["", ""]
+
+
+def _format_table(table: list[Row]) -> str:
+    widths = [max(map(len, column)) for column in zip(*table, strict=True)]
+    return "\n".join("  ".join(map(str.ljust, row, widths)).rstrip() for row in table)
