@@ -83,7 +83,7 @@ def test_desk_marks_an_exercise_from_its_plan_alone(tmp_path, real_ids, options,
         assert client.get("/api/site").json()["is_exercise"] is expected
 
 
-@pytest.mark.parametrize("command", [["detectors", "--site", "site.csv"]], ids=["detectors"])
+@pytest.mark.parametrize("command", [["detectors", "--site", "site.csv"], ["detector"]])
 def test_plan_of_real_detectors_takes_no_played_counts(tmp_path, command):
     write_plan(tmp_path, DETECTOR_IDS, "--hosts", "hosts.csv")
     (tmp_path / "counts.txt").write_text("30\n" * 10)

@@ -9,6 +9,7 @@ import typer
 
 from gammamesh.cli.node import ControlOption, NameOption, PlanOption, read_role_plan, select_runner
 from gammamesh.model.errors import InputError
+from gammamesh.planning.deployment.exercise import require_exercise
 from gammamesh.runtime.instrument.lines import parse_counts
 from gammamesh.runtime.instrument.port import open_serial_port, read_descriptor, read_serial_port
 from gammamesh.runtime.real_detector import run_real_detector
@@ -43,6 +44,8 @@ def run_command(
         chunks = read_descriptor(sys.stdin.fileno())
     else:
         chunks = read_serial_port(open_serial_port(serial_path, baud_rate))
+    if is_paced:
+        require_exercise(plan_directory, plan, control_directory)
     batches = parse_counts(chunks)
     if lost_count := run_real_detector(plan, batches, select_runner(control_directory), is_paced):
         print(f"gammamesh: {lost_count} readings were not acknowledged", file=sys.stderr)
