@@ -11,6 +11,15 @@ from gammamesh.model.site import RegionLayout
 
 CELL_M = 10.0
 MAX_CELL_COUNT = 6400
+MIN_CELLS_PER_SPACING = 3
+TEST_FIELD_HEIGHT_SPACINGS = 0.3
+"""[physics] Detectors closer together than they are high are a test field with default heights."""
+
+MIN_HEIGHT_SPACINGS = 0.03
+"""[physics] A detector's own size, which keeps its response to a source finite."""
+
+SHARED_POSITION_SPACINGS = 1 / 15
+"""[physics] Detectors this close together, 2.6 m at the design spacing, share a mounting."""
 
 
 @compile_kernel
@@ -45,6 +54,7 @@ class Geometry:
     """A region's detectors. `positions` is [slots, 4]: x_m, y_m, height above a source, efficiency.
 
     Slots with the same value in `groups` share a mast or a position, and can fail together.
+    Each row of `nearest_slots` [slots, slots] orders the slots by their distance from that one.
     """
 
     def __init__(self, layout: RegionLayout, config: DetectionConfig) -> None:
@@ -58,20 +68,23 @@ class Geometry:
         self.efficiency = self.positions[:, 3].copy()
         self.active = np.array([not spec.retired for spec in specs])
         self.own = self.active & np.array([spec.region == layout.region for spec in specs])
+        self.is_yard = self.active & np.array([spec.is_yard for spec in specs])
         heights_m = self.positions[:, 2]
         if self.spacing_m < np.median(heights_m):
-            # Detectors closer together than they are high are a test field with default heights.
-            np.minimum(heights_m, 0.3 * self.spacing_m, out=heights_m)
+            np.minimum(heights_m, TEST_FIELD_HEIGHT_SPACINGS * self.spacing_m, out=heights_m)
         heights_m -= np.minimum(PARAMETERS.source_height_m, heights_m / 2)
-        np.maximum(heights_m, 0.03 * self.spacing_m, out=heights_m)
+        np.maximum(heights_m, MIN_HEIGHT_SPACINGS * self.spacing_m, out=heights_m)
         width_m, depth_m = np.subtract(self.bounds_m[2:], self.bounds_m[:2])
         self.area_m2 = max(float(width_m * depth_m), self.spacing_m**2)
-        self.cell_m = max(min(CELL_M, self.spacing_m / 3), math.sqrt(self.area_m2 / MAX_CELL_COUNT))
+        self.cell_m = max(
+            min(CELL_M, self.spacing_m / MIN_CELLS_PER_SPACING),
+            math.sqrt(self.area_m2 / MAX_CELL_COUNT),
+        )
         masts = np.array([spec.mast for spec in specs])
         is_together = (masts[:, None] == masts) & (masts != "")
-        is_together |= (
-            self.compute_squared_distances_m2(self.positions) < (self.spacing_m / 15) ** 2
-        )
+        squares_m2 = self.compute_squared_distances_m2(self.positions)
+        is_together |= squares_m2 < (SHARED_POSITION_SPACINGS * self.spacing_m) ** 2
+        self.nearest_slots = squares_m2.argsort(axis=1)
         self.groups = is_together.argmax(axis=1)
 
     def compute_responses(

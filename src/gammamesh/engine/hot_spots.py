@@ -1,27 +1,40 @@
-"""Finds sources that were already there when the background was learned."""
+"""Compares each detector's learned level with those of its neighbors."""
 
 import numpy as np
 
 from gammamesh.engine.arrays import Floats
 from gammamesh.engine.geometry import Geometry
 
-RING_COUNT = 16
-MIN_SIGMAS = 5.0
-MIN_RATIO = 1.25
+NEIGHBOR_COUNT = 16
+MIN_LEARNED_COUNT = 8
+"""Fewer levels do not measure the spread of siting."""
+
+MAD_TO_SD = 1.4826
+"""The standard deviation of a normal distribution over its median absolute deviation."""
+
+MIN_SIGMAS, MIN_RATIO = 5.0, 1.25
+"""[tuned] A hot spot exceeds its neighbors' median by both."""
+
+
+def compute_log_ratios(geometry: Geometry, levels_cps: Floats) -> tuple[Floats, float]:
+    """Return log(level / median of the nearest levels) [slots], and its robust spread.
+
+    `levels_cps` are those of nominal detectors. One of 0 is unlearned, and has a log ratio of 0.
+    """
+    is_learned = levels_cps > 0
+    logs = np.log(np.where(is_learned, levels_cps, np.median(levels_cps[is_learned])))
+    medians = np.median(logs[geometry.nearest_slots[:, :NEIGHBOR_COUNT]], axis=1)
+    log_ratios = (logs - medians) * is_learned
+    return log_ratios, MAD_TO_SD * float(np.median(np.abs(log_ratios[is_learned])))
 
 
 def find_hot_spots(geometry: Geometry, levels_cps: Floats) -> tuple[int, ...]:
     """Return the own slots whose level stands out from their neighbors' more than siting explains.
 
-    A level is compared with the median of the nearest detectors, in units of the region's robust
-    spread of that ratio. A source that adds less than the spread cannot be told from siting.
+    One such detector may be larger than declared, so it is an inspection item and no more.
     """
-    is_learned = levels_cps > 0
-    if np.count_nonzero(is_learned) < 8:
+    if np.count_nonzero(levels_cps) < MIN_LEARNED_COUNT:
         return ()
-    log_levels = np.log(np.where(is_learned, levels_cps, np.median(levels_cps[is_learned])))
-    slots, _ = geometry.compute_nearest_responses(geometry.positions[:, :2].copy(), RING_COUNT)
-    log_ratios = log_levels - np.median(log_levels[slots], axis=1)
-    spread = 1.48 * np.median(np.abs(log_ratios[is_learned]))
+    log_ratios, spread = compute_log_ratios(geometry, levels_cps)
     is_hot = log_ratios > max(MIN_SIGMAS * spread, np.log(MIN_RATIO))
-    return tuple(np.flatnonzero(is_hot & geometry.own & is_learned).tolist())
+    return tuple(np.flatnonzero(is_hot & geometry.own).tolist())
