@@ -6,7 +6,7 @@ from hypothesis.extra.numpy import arrays
 
 from gammamesh.model.errors import InputError
 from gammamesh.planning.files.count_file import open_counts, read_counts
-from gammamesh.planning.files.counts import batches
+from gammamesh.planning.files.counts import blocks
 from tests.planning.sites import UNEVEN_SITES
 
 SITE = UNEVEN_SITES["pair"]
@@ -31,7 +31,7 @@ def read_content(tmp_path_factory):
         ("d0,note,time_s,d1\n0,x,3,7\n3E+01,,0,NaN\n-1,,1,1200.0\n", 0),
         ("time_s,d0,d1\n0,30\n1,,1200\n2,,\n3,0,7", 0),
         (
-            "time_s,d0,d1\n1970-01-02T00:00:00Z,30,\n1970-01-02 00:00:01,,1200\n"
+            "time_s,d0,d1\n1970-01-02T00:00:00Z,30,\n1970-01-02 00:00:01 UTC,,1200\n"
             "1970-01-02T01:00:03+01:00,0,7\n",
             86_400,
         ),
@@ -50,7 +50,7 @@ def test_saved_forms_give_the_same_counts(read_content, content, expected_first_
         ("time_s,d0\n0,1\n", "line 1: no column for detector 'd1'"),
         ("time_s,d0,d1,d0\n0,1,2,3\n", "line 1: column 'd0' appears twice"),
         ("time_s,a,b\n0,1,2\n", "line 1: no column is named after a detector"),
-        ("time_s,d0,d1\n0,1,2\n1,1,-2\n", "line 3: count '-2' .*column 'd1'"),
+        ("time_s,d0,d1\n0,1,-2\n1,1,-2\n", "line 2: count '-2' .*column 'd1'"),
         ("time_s,d0,d1\n0,1.5,2\n", "line 2: detector 'd0' has a fractional count"),
         ("time_s;d0;d1\n0;1.000;2\n", "line 2: count '1.000'"),
         ("time_s,d0,d1\n0,4294967297,2\n", "line 2: count '4294967297'"),
@@ -59,12 +59,12 @@ def test_saved_forms_give_the_same_counts(read_content, content, expected_first_
         ("time_s,d0,d1\n0,1,2,3\n", "line 2: 4 cells"),
         ("time_s,d0,d1\n0,1,2\n1,1,2\n0,1,3\n", "line 2: .*'d1' has different counts.*line 4"),
         ("time_s,d0,d1\n0,1,2\n0.1,1,2\n", "line 3: .*0.1 s apart; sum them"),
-        ("time_s,d0,d1\n01/02/2026 10:00,1,2\n", "line 2: timestamp .*ISO 8601"),
-        ("time_s,d0,d1\n-5,1,2\n", "line 2: timestamp .*outside the range"),
+        ("time_s,d0,d1\n01/02/2026 10:00,1,2\n", "line 2: .*01 February .*or 02 January"),
+        ("time_s,d0,d1\n-5,1,2\n", "line 2: timestamp '-5' is not a time"),
         ("time_s,d0,d1\n0,1,2\n10000000,1,2\n", "line 3: .*10,000,000 s apart"),
         ("time_s,d0,d1\n0,1,2\n1,1,2\n10000000,1,2\n", "line 4: .*10,000,000 s after .*line 2"),
-        ("timestamp,detector_id,count\n0,d0,1\n1,,1\n", "line 3: detector_id is empty"),
-        ("timestamp,detector_id,count\n0,d0,1\n,d1,1\n", "line 3: timestamp ''"),
+        ("timestamp,detector_id,count\n0,,1\n1,,1\n", "line 2: detector_id is empty"),
+        ("timestamp,detector_id,count\n,d0,1\n,d1,1\n", "line 2: timestamp ''"),
         ("time_s,d0,d1\n0,1,2\n1,1.000,2\n", "line 3: count '1.000' is ambiguous"),
     ],
 )
@@ -74,10 +74,10 @@ def test_invalid_file_names_the_line_and_cause(read_content, content, expected_m
 
 
 def test_line_numbers_continue_across_blocks(read_content, monkeypatch):
-    monkeypatch.setattr(batches, "MAX_BLOCK_LENGTH", 9)
+    monkeypatch.setattr(blocks, "MAX_BLOCK_LENGTH", 9)
     rows = "".join(f"{time_s},1,2\n" for time_s in range(10))
-    with pytest.raises(InputError, match="line 14: count 'x'"):
-        read_content(f"Title\ntime_s,d0,d1\n{rows}\n10,x,2\n")
+    with pytest.raises(InputError, match=r"line 14: count '1\.000'"):
+        read_content(f"Title\ntime_s,d0,d1\n{rows}\n10,1.000,2\n")
 
 
 @settings(max_examples=60)
@@ -128,7 +128,7 @@ def test_header_without_rows_is_refused(read_content):
 
 
 def test_quoted_line_breaks_do_not_end_a_block(read_content, monkeypatch):
-    monkeypatch.setattr(batches, "MAX_BLOCK_LENGTH", 3)
+    monkeypatch.setattr(blocks, "MAX_BLOCK_LENGTH", 3)
     counts = read_content('time_s,note,d0,d1\n0,"a\n7,,8,9\nb",1,2\n1,,3,4\n')[1]
     assert counts.tolist() == [[1, 2], [3, 4]]
 

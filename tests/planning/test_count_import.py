@@ -12,7 +12,7 @@ from hypothesis import strategies as st
 
 from gammamesh.model.errors import InputError
 from gammamesh.planning.files.count_file import CountFormat, open_counts
-from gammamesh.planning.files.counts import batches, spool
+from gammamesh.planning.files.counts import blocks, spool
 from gammamesh.planning.files.counts.format import CountUnit
 from tests.planning.sites import build_lattice, build_site
 
@@ -260,7 +260,7 @@ def test_repeated_daylight_saving_hour_is_refused(path):
 
 def test_overlapping_files_of_all_formats_merge(tmp_path, monkeypatch):
     monkeypatch.setattr(spool, "RUN_READING_COUNT", 150)
-    monkeypatch.setattr(batches, "MAX_BLOCK_LENGTH", 700)
+    monkeypatch.setattr(blocks, "MAX_BLOCK_LENGTH", 700)
     sums = draw_sums(5)
     rows = list_rows(sums, 5)
     times_s, ids, values = zip(*rows[900:], strict=True)
@@ -270,7 +270,7 @@ def test_overlapping_files_of_all_formats_merge(tmp_path, monkeypatch):
         "count": values,
     }
     pyarrow.parquet.write_table(pa.table(columns), tmp_path / "a.parquet")
-    write_rows(tmp_path / "b.csv.gz", [*rows[300:950], (0, "spare", 1)])
+    write_rows(tmp_path / "b.csv.gz", [*rows[300:950], (10**9, "spare", 1)])
     write_wide(tmp_path / "c.csv", sums[:60], 5)
     check_sums(read_all(tmp_path), sums, 5)
     assert open_counts([tmp_path], SITE).notes == [
@@ -295,8 +295,8 @@ def test_wide_parquet_takes_nulls_and_mixed_types(tmp_path):
     pyarrow.parquet.write_table(pa.table({"time_s": [7, 8], **columns}), path)
     assert read_all(path)[1][:, :3].tolist() == [[-1, -1, 3], [1, -1, 4]]
     pyarrow.parquet.write_table(pa.table({"time_s": [7, 8], **columns, "d4": [1, -7]}), path)
-    with pytest.raises(InputError, match=r"counts.parquet, row 2: count '-7.*'d4'"):
-        read_all(path)
+    assert read_all(path)[1][:, 4].tolist() == [1, -1]
+    assert "counts.parquet, row 2: count '-7' is not" in open_counts([path], SITE).notes[-1]
 
 
 @pytest.mark.parametrize(

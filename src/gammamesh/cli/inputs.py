@@ -13,7 +13,7 @@ from gammamesh.planning.files import site_columns
 from gammamesh.planning.files.count_file import open_counts
 from gammamesh.planning.files.counts import format as count_format
 from gammamesh.planning.files.counts.count_log import CountLog
-from gammamesh.planning.files.counts.format import MAX_INTERVAL_S, CountFormat, CountUnit
+from gammamesh.planning.files.counts.format import MAX_INTERVAL_S, CountFormat, CountUnit, DateOrder
 from gammamesh.planning.files.site_file import read_site
 
 FIELDS = (*site_columns.COLUMN_NAMES, *count_format.COLUMN_NAMES)
@@ -49,6 +49,21 @@ UnitOption = Annotated[
         help="What a logged value is. Default: from the values' dispersion.", rich_help_panel=PANEL
     ),
 ]
+TimeZoneOption = Annotated[
+    str | None,
+    typer.Option(
+        metavar="ZONE",
+        help="The zone of timestamps that state none, such as Europe/Amsterdam, UTC or +01:00.",
+        rich_help_panel=PANEL,
+    ),
+]
+DateOrderOption = Annotated[
+    DateOrder | None,
+    typer.Option(
+        help="The order in dates such as 01/02/2026. Default: the only one that fits all dates.",
+        rich_help_panel=PANEL,
+    ),
+]
 
 print_note = partial(typer.echo, err=True)
 
@@ -67,9 +82,13 @@ def load_counts(
     columns: Sequence[str] | None,
     interval_s: int | None,
     unit: CountUnit | None,
+    time_zone: str | None = None,
+    date_order: DateOrder | None = None,
+    head_s: int | None = None,
 ) -> CountLog:
     """Open count files, and print how they were read on stderr."""
-    log = open_counts(paths, site, CountFormat(_parse_columns(columns), interval_s, unit))
+    options = CountFormat(_parse_columns(columns), interval_s, unit, time_zone, date_order, head_s)
+    log = open_counts(paths, site, options)
     for note in log.notes:
         print_note(note)
     return log

@@ -8,7 +8,7 @@ from typing import Literal, get_args
 from msgspec import Struct
 
 from gammamesh.model.errors import InputError
-from gammamesh.planning.files.table import Table, open_table
+from gammamesh.planning.files.table import Header, Table, open_table
 
 MAX_SIZE_BYTES = 64 << 20
 REQUIRED_COLUMNS = ("name", "role", "host", "udp_port")
@@ -39,7 +39,7 @@ class Host(Struct, frozen=True):
 
 def read_hosts(path: Path) -> list[Host]:
     expected_header = ",".join((*REQUIRED_COLUMNS, "failure_domain"))
-    with open_table(path, set(REQUIRED_COLUMNS).issubset, expected_header, MAX_SIZE_BYTES) as table:
+    with open_table(path, _is_hosts_header, expected_header, MAX_SIZE_BYTES) as table:
         columns = {name: table.find_column(name) for name in REQUIRED_COLUMNS + OPTIONAL_COLUMNS}
         hosts = [
             _parse_host(
@@ -61,6 +61,10 @@ def is_loopback(host: str) -> bool:
         return ipaddress.ip_address(host).is_loopback
     except ValueError:
         return host == "localhost"
+
+
+def _is_hosts_header(header: Header) -> bool:
+    return all(map(header.has_column, REQUIRED_COLUMNS))
 
 
 def _is_valid_host(host: str) -> bool:

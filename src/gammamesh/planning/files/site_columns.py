@@ -5,7 +5,13 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 from gammamesh.planning.files.numbers import NumberParser
-from gammamesh.planning.files.table import ColumnNames, Table, unescape_formula
+from gammamesh.planning.files.table import (
+    ColumnNames,
+    Header,
+    Table,
+    normalize_name,
+    unescape_formula,
+)
 
 MAX_DETECTOR_COUNT = 2_000_000
 MAX_ID_LENGTH = 64
@@ -76,18 +82,17 @@ class SiteColumns:
     srids: set[str] = field(default_factory=set)
 
 
-def is_site_header(names: ColumnNames, cells: set[str]) -> bool:
-    present = {name for name, aliases in names.items() if cells.intersection(aliases)}
+def is_site_header(names: ColumnNames, header: Header) -> bool:
+    present = {name for name, aliases in names.items() if header.has_column(*aliases)}
     return "id" in present and any(map(present.issuperset, POSITION_FIELDS))
 
 
 def read_columns(table: Table, names: ColumnNames, mapping: Mapping[str, str]) -> SiteColumns:
     """Read the rows of `table`. A position that `mapping` names has priority over others."""
-    present = [name for name in names if not set(names[name]).isdisjoint(table.normalized_names)]
-    for name in names.keys() & mapping.keys() - set(present):
-        if mapping[name]:
-            cause = f"no column {mapping[name]!r}, which --column names for {name}"
-            raise table.build_error(table.header_line, cause)
+    present = [name for name, aliases in names.items() if table.has_column(*aliases)]
+    for name in sorted(names.keys() - set(present)):
+        if mapping.get(name):
+            raise table.build_mapping_error(name, mapping[name])
     complete = [fields for fields in POSITION_FIELDS if set(present).issuperset(fields)]
     position = min(complete, key=mapping.keys().isdisjoint)
     axes = ("x", "y") if position == ("wkt",) else (position[0], position[-1])
@@ -96,8 +101,9 @@ def read_columns(table: Table, names: ColumnNames, mapping: Mapping[str, str]) -
     columns = table.find_columns(
         {name: names[name] for name in ("id", *position, *optional, *texts, "yard")}
     )
+    unit_factors = {normalize_name(name): factor for name, factor in UNIT_FACTORS.items()}
     factors = {
-        name: UNIT_FACTORS.get(table.normalized_names[columns[name]], 1) for name in optional
+        name: unit_factors.get(table.normalized_names[columns[name]], 1) for name in optional
     }
     result = SiteColumns(axes, {name: [] for name in (*axes, *optional)}, {n: [] for n in texts})
     parser = NumberParser(table)

@@ -2,7 +2,6 @@
 
 import csv
 import gzip
-import io
 import math
 import re
 import zlib
@@ -11,36 +10,47 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
-from typing import TextIO
+from typing import NamedTuple, TextIO
 
 from gammamesh.model.errors import InputError
+from gammamesh.planning.files.quotes import MAX_CELL_LINE_COUNT, close_quotes
 
 DELIMITERS = ",;\t|"
-MAX_TITLE_LINE_COUNT = 20
+MAX_TITLE_LINE_COUNT = 100
+MAX_TITLE_LENGTH = 1000
 MAX_LINE_LENGTH = 16 << 20
 MAX_BLANK_LINE_COUNT = 1 << 21
 """In excess of the data rows. A spreadsheet can save up to 2**20 empty rows."""
-MAX_CELL_LINE_COUNT = 100
+NAME_PUNCTUATION_PATTERN = re.compile(r"[\W_]+")
 FORMULA_PATTERN = re.compile(r"'*[=+\-@]")
 
 Row = tuple[int, list[str]]
 """(line number, cells without surrounding whitespace)."""
 ColumnNames = Mapping[str, tuple[str, ...]]
-"""Each field's normalized column names, in order of preference."""
+"""Each field's column names, in order of preference."""
+
+
+class MissingHeaderError(InputError):
+    """None of a file's first lines is the expected header."""
 
 
 def normalize_name(name: str) -> str:
-    """Return a column name in snake case: "Height (m)" becomes "height_m"."""
-    return re.sub(r"[\W_]+", "_", name.casefold().replace("%", "_percent")).strip("_")
+    """Return the letters and digits of a column name: "Height (m)" and "height_m" are "heightm"."""
+    return NAME_PUNCTUATION_PATTERN.sub("", name.casefold().replace("%", "percent"))
 
 
 def apply_mapping(names: ColumnNames, mapping: Mapping[str, str]) -> ColumnNames:
-    """Replace the names of each field in `mapping`, and keep other fields off its column."""
-    mapped = {field: (normalize_name(mapping[field]),) for field in names if field in mapping}
+    """Replace the names of each field in `mapping`, and keep other fields off its column.
+
+    A field that is mapped to "" has no column.
+    """
+    taken = {normalize_name(mapping[field]) for field in names if field in mapping}
     return {
-        field: tuple(name for name in aliases if (name,) not in mapped.values())
+        field: tuple(filter(None, [mapping[field]]))
+        if field in mapping
+        else tuple(name for name in aliases if normalize_name(name) not in taken)
         for field, aliases in names.items()
-    } | mapped
+    }
 
 
 def escape_formula(text: str) -> str:
@@ -75,11 +85,18 @@ class Header:
     def find_column(self, *names: str) -> int | None:
         """Return the index of the column with the first of `names` that the header has."""
         for name in names:
-            if self.normalized_names.count(name) > 1:
+            if (count := self.normalized_names.count(normalize_name(name))) > 1:
                 raise self.build_error(self.header_line, f"column {name} appears twice")
-            if name in self.normalized_names:
-                return self.normalized_names.index(name)
+            if count:
+                return self.normalized_names.index(normalize_name(name))
         return None
+
+    def has_column(self, *names: str) -> bool:
+        return not {normalize_name(name) for name in names}.isdisjoint(self.normalized_names)
+
+    def build_mapping_error(self, field: str, name: str) -> InputError:
+        cause = f"no column {name!r}, which --column names for {field}"
+        return self.build_error(self.header_line, cause)
 
     def find_columns(self, names: ColumnNames) -> dict[str, int]:
         """Return the column index of each field that the header has."""
@@ -87,11 +104,20 @@ class Header:
         return {field: column for field, column in columns.items() if column is not None}
 
 
+class TextBlock(NamedTuple):
+    """Whole rows: the `line_count` lines that follow line number `line_offset`."""
+
+    text: str
+    line_offset: int
+    line_count: int
+
+
 @dataclass
 class Table(Header):
-    """An open CSV file, positioned after its header."""
+    """An open CSV file, positioned after its header. `title_lines` are those before the header."""
 
     delimiter: str
+    title_lines: list[str]
     file: TextIO
     max_length: float
     _blank_excess: int = 0
@@ -100,71 +126,75 @@ class Table(Header):
         """Return the separator that usually goes with the delimiter."""
         return "," if self.delimiter == ";" else "."
 
-    def read_blocks(self, block_length: int) -> Iterator[tuple[int, str]]:
-        """Yield (preceding line number, text) of whole rows, about `block_length` characters."""
+    def read_blocks(self, block_length: int) -> Iterator[TextBlock]:
+        """Yield blocks of about `block_length` characters."""
         line, length = self.header_line, 0
         while text := self.file.read(block_length):
-            parts, quote_count = [text], text.count('"')
+            parts, quote_count = [text], text.count('"') if '"' in text else 0
             last_line = line + text.count("\n")
             # The block ends with a line that is outside a quoted cell.
-            for number in range(last_line + 1, last_line + MAX_CELL_LINE_COUNT):
-                parts.append(_read_line(self.path, self.file, number))
+            while len(parts) < MAX_CELL_LINE_COUNT:
+                parts.append(_read_line(self.path, self.file, last_line + 1))
+                last_line += parts[-1].endswith("\n")
                 quote_count += parts[-1].count('"')
                 if quote_count % 2 == 0 or len(parts[-1]) > MAX_LINE_LENGTH / MAX_CELL_LINE_COUNT:
                     break
             text = "".join(parts)
-            _check_text(self.path, text, line + 1)
             if (length := length + len(text)) > self.max_length:
                 raise self.build_error(0, f"its text exceeds the limit of {self.max_length:,}")
-            yield line, text
-            line = number
+            yield TextBlock(text, line, last_line - line + (not text.endswith("\n")))
+            line = last_line
 
     def read_rows(self) -> Iterator[Row]:
-        for line_offset, text in self.read_blocks(1 << 20):
-            rows = list(self.parse_rows(text, line_offset))
-            self.check_blank_lines(text, line_offset, len(rows))
-            yield from rows
-
-    def parse_rows(self, text: str, line_offset: int) -> Iterator[Row]:
-        """Yield the data rows of `text`, which follows line number `line_offset`.
-
-        Blank rows and repeats of the header are skipped. Rows are padded to the header's width.
-        """
-        reader = csv.reader(io.StringIO(text), delimiter=self.delimiter, skipinitialspace=True)
+        """Yield the data rows, padded to the header's width. Refuse a row with more cells."""
         width = len(self.header)
-        try:
-            for row in filter(any, reader):
-                line = line_offset + reader.line_num
-                cells = [cell.strip() for cell in row]
-                if not any(cells) or cells[:width] == self.header:
-                    continue
+        for block in self.read_blocks(1 << 20):
+            rows = list(self.parse_rows(self.close_quotes(block)))
+            self.check_blank_lines(block, len(rows))
+            for line, cells in rows:
                 if any(cells[width:]):
-                    raise self.build_error(
-                        line,
-                        f"{len(cells)} cells, but the header has {width}; "
-                        f"quote values that contain {self.delimiter!r}",
-                    )
+                    raise self.build_error(line, describe_width(self, len(cells)))
                 yield line, cells + [""] * (width - len(cells))
-        except csv.Error as error:
-            raise self.build_error(line_offset + reader.line_num, f"invalid CSV: {error}") from None
 
-    def check_blank_lines(self, text: str, line_offset: int, row_count: int) -> None:
+    def close_quotes(self, block: TextBlock) -> TextBlock:
+        """Return `block` with each row on one line."""
+        if '"' not in block.text:
+            return block
+        return block._replace(text=close_quotes(block.text, self.delimiter, len(self.header)))
+
+    def parse_rows(self, block: TextBlock) -> Iterator[Row]:
+        """Yield the rows of a result of `close_quotes`, except blank ones and repeated headers."""
+        lines = block.text.split("\n")
+        reader = csv.reader(lines, delimiter=self.delimiter, skipinitialspace=True)
+        try:
+            for count, row in enumerate(reader, 1):
+                if reader.line_num != count:
+                    raise self.build_error(block.line_offset + count, "a quote is never closed")
+                cells = [cell.strip() for cell in row]
+                if any(cells) and cells[: len(self.header)] != self.header:
+                    yield block.line_offset + count, cells
+        except csv.Error as error:
+            line = block.line_offset + reader.line_num
+            raise self.build_error(line, f"invalid CSV: {error}") from None
+
+    def check_blank_lines(self, block: TextBlock, row_count: int) -> None:
         """Account for a block that has `row_count` data rows."""
-        self._blank_excess += text.count("\n") - 2 * row_count
+        self._blank_excess += block.line_count - 2 * row_count
         if self._blank_excess > MAX_BLANK_LINE_COUNT:
             raise self.build_error(
-                line_offset + text.count("\n"), f"more than {MAX_BLANK_LINE_COUNT:,} blank lines"
+                block.line_offset + block.line_count,
+                f"more than {MAX_BLANK_LINE_COUNT:,} blank lines",
             )
 
 
 @contextmanager
 def open_table(
     path: Path,
-    is_header: Callable[[set[str]], bool],
+    is_header: Callable[[Header], bool],
     expected_header: str,
     max_size_bytes: float = math.inf,
 ) -> Iterator[Table]:
-    """Open `path` at the first line whose normalized cells satisfy `is_header`.
+    """Open `path` at the first line that satisfies `is_header`.
 
     Bytes that are not UTF-8 become U+FFFD, so they matter only in cells that the caller uses.
     """
@@ -181,6 +211,25 @@ def open_table(
         raise InputError(f"{path}: {error.strerror}") from None
 
 
+def describe_width(header: Header, cell_count: int) -> str:
+    cause = f"{cell_count} cell{'s' * int(cell_count > 1)}, but the header has {len(header.header)}"
+    return cause + "; quote values that contain the delimiter" * int(
+        cell_count > len(header.header)
+    )
+
+
+def split_line(text: str, delimiter: str) -> list[str]:
+    """Return the cells of one line up to the last that is not empty, or none if it is not CSV."""
+    try:
+        row = next(csv.reader([text], delimiter=delimiter, skipinitialspace=True))
+    except csv.Error:
+        return []
+    cells = [cell.strip() for cell in row]
+    while cells and not cells[-1]:
+        cells.pop()
+    return cells
+
+
 def _read_line(path: Path, file: TextIO, line: int) -> str:
     text = file.readline(MAX_LINE_LENGTH)
     if len(text) == MAX_LINE_LENGTH:
@@ -188,30 +237,20 @@ def _read_line(path: Path, file: TextIO, line: int) -> str:
     return text
 
 
-def _check_text(path: Path, text: str, first_line: int) -> None:
-    if (index := text.find("\0")) >= 0:
-        line = first_line + text.count("\n", 0, index)
-        raise InputError(f"{path}, line {line}: not UTF-8 text; save the file as CSV UTF-8")
-
-
 def _find_header(
-    path: Path, file: TextIO, is_header: Callable[[set[str]], bool], expected_header: str
-) -> tuple[list[str], int, str]:
-    """Return the header's cells, line number and delimiter."""
-    first_text = ""
+    path: Path, file: TextIO, is_header: Callable[[Header], bool], expected_header: str
+) -> tuple[list[str], int, str, list[str]]:
+    """Return the header's cells, line number and delimiter, and the lines before it."""
+    title_lines: list[str] = []
     for line in range(1, MAX_TITLE_LINE_COUNT + 2):
         text = _read_line(path, file, line)
-        _check_text(path, text, line)
-        first_text = first_text or text.strip()[:80]
+        if "\0" in text:
+            raise InputError(f"{path}, line {line}: not UTF-8 text; save the file as CSV UTF-8")
         for delimiter in (delimiter for delimiter in DELIMITERS if delimiter in text):
-            try:
-                row = next(csv.reader([text], delimiter=delimiter, skipinitialspace=True))
-            except csv.Error:
-                continue
-            cells = [cell.strip() for cell in row]
-            if is_header({normalize_name(cell) for cell in cells}):
-                while not cells[-1]:
-                    cells.pop()
-                return cells, line, delimiter
+            cells = split_line(text, delimiter)
+            if is_header(Header(path, cells, line)):
+                return cells, line, delimiter, title_lines
+        title_lines.append(text.strip()[:MAX_TITLE_LENGTH])
+    first_text = next(filter(None, title_lines), "")[:80]
     found = f"found {first_text!r}" if first_text else "the file is empty"
-    raise InputError(f"{path}, line 1: expected a header with {expected_header}; {found}")
+    raise MissingHeaderError(f"{path}, line 1: expected a header with {expected_header}; {found}")

@@ -1,9 +1,6 @@
-"""Arrow columns of times and counts as NumPy arrays. Text is parsed once per distinct value."""
+"""Arrow columns of counts and durations as NumPy arrays. Text is parsed once per distinct value."""
 
-import re
 from collections.abc import Callable
-from contextlib import suppress
-from datetime import UTC, datetime
 from typing import Any
 
 import numpy as np
@@ -12,16 +9,13 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from gammamesh.model.reading import MAX_COUNT, NO_READING
-from gammamesh.planning.files.numbers import AMBIGUOUS_PATTERN
+from gammamesh.planning.files.counts.quantities import SECONDS_BY_UNIT, parse_duration
+from gammamesh.planning.files.numbers import AMBIGUOUS_PATTERN, GROUPED_PATTERN
 
-MAX_TIME_S = 2**33
-"""The year 2242. A larger number is in milliseconds, microseconds or nanoseconds."""
-MIN_UNIX_TIME_S = 10**8
-MISSING_MARKERS = ("", "-", "na", "n/a", "#n/a", "nan", "null", "none")
+UNREADABLE = -2
+"""In place of a count or a duration: its cell is neither empty nor valid."""
+MISSING_MARKERS = ("", "-", "na", "n/a", "#n/a", "nan", "null", "none", "\\n")
 NUMBER_PATTERN = r"^[+-]?(\d{1,19}([.,]\d{0,30})?|[.,]\d{1,30})([eE][+-]?\d{1,2})?$"
-DOTTED_DATE_PATTERN = re.compile(r"^(\d\d)\.(\d\d)\.(\d{4})")
-SERIAL_DAY_RANGE = (36_526, 73_051)
-"""The years 2000 to 2099 as spreadsheets number their days."""
 
 Times = NDArray[np.float64]
 Values = NDArray[Any]
@@ -29,7 +23,7 @@ Values = NDArray[Any]
 
 
 class CellError(Exception):
-    """The cell at `index` of a column is invalid."""
+    """The cell at `index` of a column makes its file unusable."""
 
     def __init__(self, index: int, cause: str) -> None:
         super().__init__(cause)
@@ -37,7 +31,7 @@ class CellError(Exception):
 
 
 def narrow_type(values: Values) -> Values:
-    """Return `values`, which are at least NO_READING, in the smallest exact type."""
+    """Return `values`, which are at least UNREADABLE, in the smallest exact type."""
     if values.dtype.kind == "f" and (values != np.rint(values)).any():
         return values
     return np.asarray(values, np.min_scalar_type(-int(values.max(initial=0)) - 1))
@@ -49,129 +43,100 @@ def is_text(column: pa.Array) -> bool:
 
 
 def map_texts(column: pa.Array, parse: Callable[[pa.Array], Values]) -> Values:
-    """Apply `parse` to the distinct trimmed texts of `column`, and expand its result."""
+    """Apply `parse` to the distinct trimmed texts of `column`, and expand its last axis."""
     encoded = column.cast(pa.string()).fill_null("").dictionary_encode()
     codes = encoded.indices.to_numpy()
     try:
-        return np.asarray(parse(pc.utf8_trim_whitespace(encoded.dictionary)).take(codes))
+        return np.asarray(parse(pc.utf8_trim_whitespace(encoded.dictionary)).take(codes, axis=-1))
     except CellError as error:
-        raise CellError(int(np.argmax(codes == error.index)), str(error)) from None
+        raise type(error)(int(np.argmax(codes == error.index)), str(error)) from None
 
 
-def parse_times(column: pa.Array, is_milliseconds: bool) -> Times:
-    """Return seconds from numbers or timestamps, which are UTC unless they have an offset."""
-    if pa.types.is_string(column.type) and str(column[0]).isdecimal():
-        with suppress(pa.ArrowInvalid):
-            column = column.cast(pa.int64())
-    if pa.types.is_timestamp(column.type):
-        times_s = _convert_timestamps(column)
-    elif is_text(column):
-        times_s = map_texts(column, lambda texts: _parse_time_texts(texts, is_milliseconds))
-    else:
-        times_s = _scale_times(_convert_numbers(column), is_milliseconds)
-    _check_cells(
-        (times_s > -1) & (times_s < MAX_TIME_S),
-        column,
-        f"timestamp {{}} is outside the range 0 to {MAX_TIME_S} seconds",
-    )
-    return times_s
+def quote_cell(column: pa.Array, index: int) -> str:
+    """Return a cell's text for a message."""
+    return repr(str(column[index : index + 1].cast(pa.string()).fill_null("")[0]).strip()[:40])
 
 
-def parse_values(column: pa.Array, decimal_separator: str) -> Values:
-    """Return counts or rates. `decimal_separator` is the one that is usual for the file."""
-    if is_text(column):
-        return map_texts(column, lambda texts: _parse_value_texts(texts, decimal_separator))
-    return _check_values(_convert_numbers(column), column)
-
-
-def _check_cells(is_valid: Any, column: pa.Array, cause: str) -> None:
+def check_cells(is_valid: Any, column: pa.Array, cause: str) -> None:
     """Raise CellError at the first invalid cell, whose text replaces {} in `cause`."""
     if not (is_valid := np.asarray(is_valid)).all():
         index = int(is_valid.argmin())
-        raise CellError(index, cause.format(repr(str(column[index])[:40])))
+        raise CellError(index, cause.replace("{}", quote_cell(column, index), 1))
 
 
-def _convert_numbers(column: pa.Array) -> NDArray[np.float64]:
+def convert_numbers(column: pa.Array) -> NDArray[np.float64]:
     """Nulls become NaN."""
     if is_text(column):
         column = pc.replace_substring(column, ",", ".")
     return np.asarray(column.cast(pa.float64(), safe=False))
 
 
-def _convert_timestamps(column: pa.Array) -> Times:
-    ticks_per_s = {"s": 1, "ms": 1e3, "us": 1e6, "ns": 1e9}[column.type.unit]
-    return _divide_ticks(_convert_numbers(column.cast(pa.int64())), ticks_per_s)
+def convert_ticks(column: pa.Array) -> Times:
+    """Return the seconds of a column of timestamps or durations."""
+    return round_times(convert_numbers(column.cast(pa.int64())) * SECONDS_BY_UNIT[column.type.unit])
 
 
-def _divide_ticks(ticks: Times, ticks_per_s: float | Times) -> Times:
+def round_times(times_s: Times) -> Times:
     """Round to milliseconds, since float64 cannot hold Unix nanoseconds exactly."""
-    return np.rint(ticks / ticks_per_s * 1e3) / 1e3
+    return np.rint(times_s * 1e3) / 1e3
 
 
-def _scale_times(numbers: Times, is_milliseconds: bool) -> Times:
-    ticks_per_s = np.full(len(numbers), 1e3 if is_milliseconds else 1.0)
-    for factor in (1e3, 1e6, 1e9):
-        ticks_per_s[numbers >= max(MIN_UNIX_TIME_S * factor, MAX_TIME_S)] = factor
-    return _divide_ticks(numbers, ticks_per_s)
+def parse_values(column: pa.Array, decimal_separator: str) -> Values:
+    """Return counts or rates. `decimal_separator` is the one that is usual for the file."""
+    if is_text(column):
+        return map_texts(column, lambda texts: _parse_value_texts(texts, decimal_separator))
+    return _mark_values(convert_numbers(column))
 
 
-def _parse_time_texts(texts: pa.Array, is_milliseconds: bool) -> Times:
-    if pc.all(pc.match_substring_regex(texts, NUMBER_PATTERN)).as_py():
-        return _scale_times(_parse_time_numbers(texts), is_milliseconds)
-    for zone in ("UTC", None):
-        with suppress(pa.ArrowInvalid):
-            return _convert_timestamps(texts.cast(pa.timestamp("ns", zone)))
-    is_number = np.asarray(pc.match_substring_regex(texts, NUMBER_PATTERN))
-    times_s = np.array([_parse_date_time(text) for text in texts.to_pylist()])
-    _check_cells(
-        is_number | ~np.isnan(times_s),
-        texts,
-        "timestamp {} is neither seconds, Unix milliseconds nor an ISO 8601 timestamp "
-        "such as 2026-03-01T14:05:00Z",
-    )
-    numbers = _convert_numbers(texts.filter(is_number))
-    times_s[is_number] = _scale_times(numbers, is_milliseconds)
-    return times_s
+def parse_durations(column: pa.Array, unit_s: float) -> Times:
+    """Return seconds: NaN for an empty cell, and a negative number for an unreadable one."""
+
+    def parse_texts(texts: pa.Array) -> Times:
+        is_number = pc.match_substring_regex(texts, NUMBER_PATTERN)
+        durations_s = convert_numbers(pc.if_else(is_number, texts, None)) * unit_s
+        for index in np.flatnonzero(np.isnan(durations_s) & ~_find_missing(texts)).tolist():
+            duration_s = parse_duration(texts[index].as_py(), unit_s)
+            durations_s[index] = UNREADABLE if duration_s is None else duration_s
+        return durations_s
+
+    if pa.types.is_duration(column.type):
+        return convert_ticks(column)
+    return map_texts(column, parse_texts) if is_text(column) else convert_numbers(column) * unit_s
 
 
-def _parse_time_numbers(texts: pa.Array) -> Times:
-    """Refuse the numbers that only look like fractional seconds."""
-    numbers = _convert_numbers(texts)
-    is_grouped = np.asarray(pc.match_substring_regex(texts, f"^{AMBIGUOUS_PATTERN.pattern}$"))
-    if is_grouped.any() and not pc.any(pc.match_substring_regex(texts, r"^\d{3}[.,]")).as_py():
-        has_hundreds = pc.any(pc.match_substring_regex(texts, r"^[1-9]\d\d$")).as_py()
-        _check_cells(~(is_grouped & has_hundreds), texts, "timestamp {} has a thousands separator")
-    low, high = SERIAL_DAY_RANGE
-    if low < numbers.min() < numbers.max() < min(high, numbers.min() + len(numbers) / 90):
-        raise CellError(0, f"timestamp {texts[0]} is a spreadsheet's day number; save it as a date")
-    return numbers
+def parse_percentages(column: pa.Array) -> NDArray[np.float64]:
+    """Return the numbers from 0 to below 100, and 0 for any other cell."""
+    numbers = map_texts(column, lambda texts: parse_durations(pc.utf8_rtrim(texts, " %"), 1))
+    return np.where((numbers > 0) & (numbers < 100), numbers, 0)
 
 
-def _parse_date_time(text: str) -> float:
-    """Return NaN if `text` is not a timestamp, or if its day and month could be swapped."""
-    text = DOTTED_DATE_PATTERN.sub(r"\3-\2-\1", text.removesuffix(" UTC").replace("/", "-"))
-    try:
-        timestamp = datetime.fromisoformat(text)
-    except ValueError:
-        return np.nan
-    return timestamp.replace(tzinfo=timestamp.tzinfo or UTC).timestamp()
+def scale_values(values: Values, factors: float | NDArray[np.float64]) -> Values:
+    """Multiply the readings, up to MAX_COUNT. Rounding keeps 0.031 kcps a whole number of cps."""
+    scaled = np.minimum(np.round(values * factors, 6), MAX_COUNT)
+    return narrow_type(np.where(values == NO_READING, NO_READING, scaled))
+
+
+def clear_cells(column: pa.Array, is_cleared: NDArray[np.bool_]) -> pa.Array:
+    return pc.if_else(is_cleared, None, column)
+
+
+def _find_missing(texts: pa.Array) -> NDArray[np.bool_]:
+    return np.asarray(pc.is_in(pc.utf8_lower(texts), pa.array(MISSING_MARKERS)))
 
 
 def _parse_value_texts(texts: pa.Array, decimal_separator: str) -> Values:
-    is_missing = pc.is_in(pc.utf8_lower(texts), pa.array(MISSING_MARKERS))
-    texts = pc.if_else(is_missing, str(NO_READING), pc.replace_substring(texts, "\u2212", "-"))
-    _check_cells(
-        pc.match_substring_regex(texts, NUMBER_PATTERN),
-        texts,
-        "count {} is not a plain number without units or thousands separators",
-    )
-    values = _check_values(_convert_numbers(texts), texts)
+    texts = pc.replace_substring(texts, "\N{MINUS SIGN}", "-")
+    texts = pc.if_else(_find_missing(texts), str(NO_READING), texts)
+    is_other = pc.invert(pc.match_substring_regex(texts, NUMBER_PATTERN))
+    if others := texts.filter(is_other).to_pylist():
+        texts = pc.replace_with_mask(texts, is_other, pa.array(map(_remove_grouping, others)))
+    values = _mark_values(convert_numbers(texts))
     is_ambiguous = np.asarray(pc.match_substring_regex(texts, f"^{AMBIGUOUS_PATTERN.pattern}$"))
     for separator in ".," if is_ambiguous.any() else "":
         has_separator = np.asarray(pc.match_substring(texts, separator))
         is_fixed_point = separator == decimal_separator and has_separator[values > 0].all()
         if not is_fixed_point and not (has_separator & ~is_ambiguous).any():
-            _check_cells(
+            check_cells(
                 ~has_separator,
                 texts,
                 "count {} is ambiguous; remove thousands separators, or write decimals with "
@@ -180,8 +145,13 @@ def _parse_value_texts(texts: pa.Array, decimal_separator: str) -> Values:
     return values
 
 
-def _check_values(values: NDArray[np.float64], column: pa.Array) -> Values:
+def _remove_grouping(text: str) -> str:
+    """Return a number such as "1 200" in plain digits, and other text as UNREADABLE."""
+    grouped = GROUPED_PATTERN.fullmatch(text)
+    return text.replace(grouped["group"], "") if grouped else str(UNREADABLE)
+
+
+def _mark_values(values: NDArray[np.float64]) -> Values:
     values = np.where(np.isnan(values), NO_READING, values)
     is_valid = ((values >= 0) & (values <= MAX_COUNT)) | (values == NO_READING)
-    _check_cells(is_valid, column, f"count {{}} is outside the range 0 to {MAX_COUNT}")
-    return narrow_type(values)
+    return narrow_type(values if is_valid.all() else np.where(is_valid, values, UNREADABLE))

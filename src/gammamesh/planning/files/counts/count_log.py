@@ -2,6 +2,7 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
+from datetime import UTC, tzinfo
 from pathlib import Path
 
 import numpy as np
@@ -17,11 +18,17 @@ Columns = Sequence[int] | NDArray[np.intp]
 
 
 class CountLog(ABC):
-    """The counts of site time [`first_s`, `end_s`). `notes` say how the files were read."""
+    """The counts of site time [`first_s`, `end_s`). `notes` say how the files were read.
+
+    Times are shown in `zone`, which is None if the timestamps have none. `max_interval_s` is the
+    longest logging interval of any detector.
+    """
 
     def __init__(self, first_s: int, end_s: int, detector_count: int) -> None:
         self.first_s, self.end_s, self.detector_count = first_s, end_s, detector_count
         self.notes: list[str] = []
+        self.zone: tzinfo | None = UTC
+        self.max_interval_s = 1
 
     def read_seconds(self, first_s: int, end_s: int, columns: Columns | None = None) -> Counts:
         """Return [seconds, site rows or `columns`] of the part of the range that the log has."""

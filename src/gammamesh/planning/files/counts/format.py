@@ -18,29 +18,53 @@ class CountUnit(StrEnum):
         return {"sum": 1.0, "cps": interval_s, "cpm": interval_s / 60}[self]
 
 
-MILLISECOND_NAMES = ("time_ms", "timestamp_ms", "unix_ms", "epoch_ms")
-UNIT_BY_NAME = {
-    **dict.fromkeys(("cps", "count_cps", "rate_cps", "count_rate_cps"), CountUnit.CPS),
-    **dict.fromkeys(("cpm", "count_cpm", "rate_cpm", "count_rate_cpm"), CountUnit.CPM),
-    "counts_per_second": CountUnit.CPS,
-    "counts_per_minute": CountUnit.CPM,
-}
+class DateOrder(StrEnum):
+    DMY = "dmy"
+    MDY = "mdy"
+    YMD = "ymd"
+
+
+START_NAMES = ("start_time", "start", "time_start", "interval_start", "begin", "from")
 COLUMN_NAMES = {
     "timestamp": (
-        *("time_s", "timestamp", "time", "datetime", "date_time", "timestamp_utc", "time_utc"),
-        *("unix_time", "epoch", "ts", *MILLISECOND_NAMES),
+        *("time_s", "timestamp", "time", "date_time", "unix_time", "unix_timestamp", "unix"),
+        *("epoch", "epoch_time", "ts", "utc", "utc_time", "local_time", *START_NAMES),
+        *("created_at", "recorded_at", "measured_at", "date"),
     ),
+    "date": ("date",),
+    "end_time": ("end_time", "end", "time_end", "interval_end", "stop_time", "stop", "to"),
+    "time_zone": ("time_zone", "tz", "utc_offset"),
     "detector_id": (
         *("detector_id", "detector", "sensor_id", "sensor", "device_id", "device", "id", "name"),
     ),
-    "count": ("count", "counts", *UNIT_BY_NAME, "count_rate", "rate", "value"),
+    "count": (
+        *("count", "counts", "gross_count", "gross_counts", "gamma_count", "gamma_counts"),
+        *("pulses", "cps", "cpm", "kcps", "count_rate", "rate", "gross", "gamma", "value"),
+    ),
+    "unit": ("unit", "units", "count_unit", "uom", "unit_of_measure", "unit_of_measurement"),
+    "live_time": ("live_time", "live"),
+    "duration": (
+        *("duration", "real_time", "integration_time", "integration", "acquisition_time"),
+        *("acq_time", "count_time", "counting_time", "measuring_time", "measurement_time"),
+        *("measurement_duration", "exposure_time", "dwell_time", "dwell", "gate_time"),
+        *("sample_time", "interval", "period", "window", "exposure"),
+    ),
+    "dead_time_percent": ("dead_time_percent", "dead_time_pct", "dead_percent"),
 }
+"""A name may be followed by a unit or a time zone, as in `live_time_ms` and `Time (CET)`."""
 
 
 @dataclass(frozen=True)
 class CountFormat:
-    """`columns` maps keys of COLUMN_NAMES to header cells. What is not given is inferred."""
+    """`columns` maps keys of COLUMN_NAMES to header cells. What is not given is inferred.
+
+    `time_zone` is that of the timestamps for which the files state none. With `head_s`, the
+    caller needs only so many first seconds, and later rows may be left unread.
+    """
 
     columns: Mapping[str, str] = field(default_factory=dict)
     interval_s: int | None = None
     unit: CountUnit | None = None
+    time_zone: str | None = None
+    date_order: DateOrder | None = None
+    head_s: int | None = None

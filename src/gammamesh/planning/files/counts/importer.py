@@ -13,14 +13,12 @@ from gammamesh.model.errors import InputError
 from gammamesh.model.reading import NO_READING
 from gammamesh.model.site import Site
 from gammamesh.planning.files.counts import timing, units
-from gammamesh.planning.files.counts.batches import read_batches
 from gammamesh.planning.files.counts.cells import Times
-from gammamesh.planning.files.counts.format import COLUMN_NAMES, CountFormat, CountUnit
-from gammamesh.planning.files.counts.schema import Batch, DetectorIds
+from gammamesh.planning.files.counts.format import CountFormat, CountUnit
+from gammamesh.planning.files.counts.reader import CountReader
 from gammamesh.planning.files.counts.spool import Series, Spool
 from gammamesh.planning.files.counts.table_log import TableLog
 from gammamesh.planning.files.counts.timing import ReadingError
-from gammamesh.planning.files.table import apply_mapping
 
 SURVEY_TIME_COUNT = 128
 SAMPLE_VALUE_COUNT = 1024
@@ -44,16 +42,17 @@ class Survey(NamedTuple):
 
 class Importer:
     def __init__(self, paths: Sequence[Path], site: Site, count_format: CountFormat) -> None:
-        self._paths, self._site, self._format = paths, site, count_format
+        self._site, self._format = site, count_format
         self._label = ", ".join(map(str, paths[:3])) + (", ..." if len(paths) > 3 else "")
-        self._ids = DetectorIds(site)
+        self._reader = CountReader(paths, site, count_format)
+        self._ids = self._reader.ids
         self._spool = Spool(len(site.ids))
         self._has_unit = {unit: np.zeros(len(site.ids) + 1, bool) for unit in (None, *CountUnit)}
         self._min_s, self._max_s = np.inf, -np.inf
         self._has_long_table = False
 
     def import_tables(self) -> TableLog:
-        for batch in self._read_batches():
+        for batch in self._reader.read_batches():
             self._spool.add_batch(batch)
             # UNKNOWN_DETECTOR indexes the spare last item.
             self._has_unit[batch.unit][batch.detectors] = True
@@ -83,12 +82,10 @@ class Importer:
         ):
             if ids:
                 log.notes.append(f"{label} ({len(ids):,}): {_format_ids(ids)}")
+        log.notes += self._reader.notes
+        log.zone = self._reader.get_zone()
+        log.max_interval_s = max(group.interval_s for group in kinds)
         return log
-
-    def _read_batches(self) -> Iterator[Batch]:
-        names = apply_mapping(COLUMN_NAMES, self._format.columns)
-        for path in self._paths:
-            yield from read_batches(path, names, self._ids)
 
     def _survey_detectors(self) -> dict[int, Survey]:
         surveys = {}
@@ -129,7 +126,7 @@ class Importer:
             raise InputError(f"{self._label}: no counts follow the header")
         if silent_ids and not self._has_long_table:
             raise InputError(
-                f"{next(self._read_batches()).locate_row(None)}: no column for detector "
+                f"{next(self._reader.read_batches()).locate_row(None)}: no column for detector "
                 f"{silent_ids[0]!r} ({len(silent_ids)} of the site's {len(self._site.ids)} "
                 "detectors have none); add an empty column for a silent detector"
             )
@@ -204,7 +201,7 @@ class Importer:
             ) from None
 
     def _find_lines(self, time_s: float, detector: int | None = None) -> Iterator[str]:
-        for batch in self._read_batches():
+        for batch in self._reader.read_batches():
             is_match = np.abs(batch.times_s - time_s) < 0.00075
             if detector is not None:
                 is_detector = batch.detectors == detector

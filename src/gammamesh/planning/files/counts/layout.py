@@ -1,0 +1,276 @@
+"""The meaning of a count table's columns, from its header, its row of units and its metadata."""
+
+import re
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+from gammamesh.model.errors import InputError
+from gammamesh.planning.files.counts.detector_ids import UNKNOWN_DETECTOR, DetectorIds
+from gammamesh.planning.files.counts.format import (
+    COLUMN_NAMES,
+    START_NAMES,
+    CountUnit,
+)
+from gammamesh.planning.files.counts.labels import Label, match_labels, split_label
+from gammamesh.planning.files.counts.metadata import Metadata
+from gammamesh.planning.files.counts.quantities import (
+    SECONDS_BY_UNIT,
+    UNSTATED,
+    StatedUnit,
+    is_dose_unit,
+    parse_unit,
+)
+from gammamesh.planning.files.counts.timestamps import TimeFormat
+from gammamesh.planning.files.table import Header, apply_mapping, normalize_name
+
+EXPECTED_HEADER = (
+    "time_s and one column per detector id, or timestamp,detector_id,count "
+    "(--column FIELD=NAME names another column)"
+)
+DOSE_CAUSE = "a dose or an activity, which has no counting statistics; export the counts"
+DATED_NAME_PATTERN = re.compile(r"[ _.-]+\d{4}-?\d\d-?\d\d.*")
+"""The end of a file name such as "gate-7_2026-03-01"."""
+
+
+class DurationColumn(NamedTuple):
+    position: int
+    unit_s: float
+
+
+class ValueColumn(NamedTuple):
+    """`detector` is UNKNOWN_DETECTOR if each row has its own id."""
+
+    position: int
+    detector: int
+    unit: StatedUnit
+    duration: DurationColumn | None = None
+
+
+class Vocabulary:
+    """The names of the fields and of the site's detectors."""
+
+    def __init__(self, mapping: Mapping[str, str], ids: DetectorIds) -> None:
+        self.mapping, self.ids = mapping, ids
+        self.names = apply_mapping(COLUMN_NAMES, mapping)
+
+    def has_timestamp(self, header: Header) -> bool:
+        return any(self._has_field(cell, "timestamp") for cell in header.header)
+
+    def is_header(self, header: Header) -> bool:
+        """Return whether `header` names a time and counts, unlike the metadata "Time,10:00"."""
+        return self.has_timestamp(header) and any(
+            self._has_field(cell, "count")
+            or any(self.ids.find_row(name) != UNKNOWN_DETECTOR for name, _ in split_label(cell))
+            for cell in header.header
+        )
+
+    def _has_field(self, cell: str, field: str) -> bool:
+        return bool(match_labels([(0, cell)], {field: self.names[field]})[field])
+
+
+def is_unit_row(cells: Sequence[str]) -> bool:
+    """Return whether `cells`, which follow the header, hold its units."""
+    texts = [cell.strip("()[]") for cell in cells]
+    return not any(re.match(r"\d(?!/)", text) for text in texts) and any(
+        parse_unit(text) or is_dose_unit(text) or text in SECONDS_BY_UNIT for text in texts
+    )
+
+
+class Layout:
+    """`positions` has the column of each field that is read, and `columns` all that are needed.
+
+    Where statements differ, a cell overrides its column's name, which overrides the metadata.
+    """
+
+    def __init__(
+        self,
+        header: Header,
+        vocabulary: Vocabulary,
+        metadata: Metadata,
+        unit_cells: Sequence[str] = (),
+    ) -> None:
+        self.header, self.vocabulary, self.metadata = header, vocabulary, metadata
+        self._unit_cells = {i: cell.strip("()[]") for i, cell in enumerate(unit_cells) if cell}
+        detectors = list(map(vocabulary.ids.find_row, header.header))
+        others = [
+            (position, header.header[position])
+            for position, detector in enumerate(detectors)
+            if detector == UNKNOWN_DETECTOR
+        ]
+        self._labels = match_labels(others, vocabulary.names)
+        self.positions: dict[str, int] = {}
+        self.time_format = self._find_time_columns()
+        self.values = self._find_detector_columns(detectors, others)
+        self.is_wide = bool(self.values)
+        self.values = self.values or [self._find_count_column()]
+        self.duration = self._find_duration_column()
+        durations = [self.duration, *(column.duration for column in self.values)]
+        self.columns = sorted(
+            {*self.positions.values(), *(c.position for c in [*self.values, *durations] if c)}
+        )
+
+    def _build_error(self, cause: str) -> InputError:
+        return self.header.build_error(self.header.header_line, cause)
+
+    def _choose_label(self, field: str) -> Label | None:
+        labels, name = self._labels[field], self.vocabulary.mapping.get(field)
+        if name and not labels:
+            raise self.header.build_mapping_error(field, name)
+        if len(labels) > 1 and labels[0][:2] == labels[1][:2]:
+            raise self._build_error(f"column {labels[0].text} appears twice")
+        return labels[0] if labels else None
+
+    def _add_position(self, field: str) -> None:
+        if label := self._choose_label(field):
+            self.positions[field] = label.position
+
+    def _qualify_label(self, label: Label) -> Label:
+        """Return `label` with its cell of the row of units."""
+        unit = self._unit_cells.get(label.position)
+        return label._replace(text=f"{label.text} ({unit})") if unit else label
+
+    def _find_time_columns(self) -> TimeFormat:
+        # Of a local and a UTC column, only the second is unambiguous.
+        self._labels["timestamp"].sort(
+            key=lambda label: (label.rank > 0, not label.get_zone_name())
+        )
+        is_date = {label.position for label in self._labels["date"]}.__contains__
+        self._labels["timestamp"].sort(key=lambda label: is_date(label.position))
+        if not (time := self._choose_label("timestamp")):
+            raise self._build_error(f"expected {EXPECTED_HEADER}")
+        self.positions["timestamp"] = time.position
+        self._add_position("time_zone")
+        if not is_date(time.position):
+            self._add_position("date")
+        starts = match_labels([(0, time.text)], {"timestamp": START_NAMES})["timestamp"]
+        if starts or self.vocabulary.mapping.get("end_time"):
+            self._add_position("end_time")
+        time = self._qualify_label(time)
+        zone_names = [label.get_zone_name() for label in (time, *self._labels["date"][:1])]
+        return TimeFormat(
+            time.get_unit_s(), next(filter(None, zone_names), self.metadata.zone_name)
+        )
+
+    def _find_duration_column(self) -> DurationColumn | None:
+        if not (label := self._choose_label("live_time")):
+            self._add_position("dead_time_percent")
+            label = self._choose_label("duration")
+        if label is None:
+            return None
+        return DurationColumn(label.position, self._qualify_label(label).get_unit_s())
+
+    def _find_detector_columns(
+        self, detectors: list[int], others: list[tuple[int, str]]
+    ) -> list[ValueColumn]:
+        """Return the columns "ID" or else "ID (UNIT)", each with its "ID live time" if any."""
+        texts: dict[int, tuple[int, str]] = {}
+        for position, detector in enumerate(detectors):
+            if (
+                detector != UNKNOWN_DETECTOR
+                and texts.setdefault(detector, (position, ""))[0] != position
+            ):
+                raise self._build_error(f"column {self.header.header[position]!r} appears twice")
+        suffixes = [
+            (position, detector, suffix)
+            for position, cell in others
+            for name, suffix in split_label(cell)
+            if suffix and (detector := self.vocabulary.ids.find_row(name)) != UNKNOWN_DETECTOR
+        ]
+        labels = match_labels(enumerate(item[2] for item in suffixes), self.vocabulary.names)
+        named = [suffixes[label.position] for label in labels["count"]]
+        units = [item for item in suffixes if parse_unit(item[2])]
+        doses = [item for item in suffixes if is_dose_unit(item[2])]
+        for position, detector, suffix in named + units + doses:
+            texts.setdefault(detector, (position, suffix))
+        durations = {
+            suffixes[label.position][1]: DurationColumn(
+                suffixes[label.position][0], label.get_unit_s()
+            )
+            for label in reversed(labels["live_time"] + labels["duration"])
+        }
+        if texts and not durations:
+            self._add_unit_column(has_alternative=False, value_position=None)
+        return [
+            ValueColumn(
+                position, detector, self._find_unit(position, text), durations.get(detector)
+            )
+            for detector, (position, text) in texts.items()
+        ]
+
+    def _find_count_column(self) -> ValueColumn:
+        self._labels["count"].sort(key=lambda label: is_dose_unit(label.qualifier))
+        doses = [
+            cell
+            for cell in self.header.header
+            if any(map(is_dose_unit, [cell, *(text for _, text in split_label(cell))]))
+        ]
+        if not (label := self._choose_label("count")):
+            found = ",".join(self.header.header[:8])[:80]
+            raise self._build_error(
+                f"column {doses[0]!r} is {DOSE_CAUSE}"
+                if doses
+                else "no column is named after a detector of the site; "
+                f"expected {EXPECTED_HEADER}; found {found!r}"
+            )
+        has_alternative = len(self._labels["count"]) + len(doses) > 1
+        unit = self._find_unit(label.position, label.text, has_alternative)
+        if self._find_unit(label.position, label.text, True) == UNSTATED:
+            self._add_unit_column(has_alternative, label.position)
+        detector = self._find_file_detector()
+        if detector == UNKNOWN_DETECTOR or self._labels["detector_id"]:
+            self._add_position("detector_id")
+        if detector == UNKNOWN_DETECTOR and "detector_id" not in self.positions:
+            raise self._build_error(
+                "no detector_id column, and the file is not named after a detector of the site; "
+                f"expected {EXPECTED_HEADER}"
+            )
+        return ValueColumn(label.position, detector, unit)
+
+    def _add_unit_column(self, has_alternative: bool, value_position: int | None) -> None:
+        """With another measured column, a unit column belongs to the one that it follows."""
+        positions = [label.position for label in self._labels["unit"]]
+        if value_position is not None and value_position + 1 in positions:
+            self.positions["unit"] = value_position + 1
+        elif not has_alternative or self.vocabulary.mapping.get("unit"):
+            self._add_position("unit")
+
+    def _find_file_detector(self) -> int:
+        path = self.header.path
+        stem = path.name.removesuffix(".gz").rpartition(".")[0]
+        names = stem, self.metadata.detector_id, DATED_NAME_PATTERN.sub("", stem), path.parent.name
+        rows = map(self.vocabulary.ids.find_row, names)
+        return next((row for row in rows if row != UNKNOWN_DETECTOR), UNKNOWN_DETECTOR)
+
+    def _find_unit(self, position: int, label: str, has_alternative: bool = False) -> StatedUnit:
+        """Return the unit that a column's `label`, the row of units or the metadata states.
+
+        The name "counts" states none, since loggers put rates under it too.
+        """
+        default = "" if has_alternative else self.metadata.unit
+        if not (label or self._unit_cells or default):
+            return UNSTATED
+        parts = [label, *(part for pair in split_label(label) for part in reversed(pair))]
+        texts = [
+            part for part in parts if normalize_name(part) not in ("count", "counts", "pulses")
+        ]
+        texts = [*texts, self._unit_cells.get(position, "")]
+        if not any(parse_unit(text) or is_dose_unit(text) for text in texts):
+            texts = [default]
+            if default and not (parse_unit(default) or is_dose_unit(default) or is_label(default)):
+                raise self.header.build_error(0, describe_unknown_unit(repr(default[:40])))
+        if not (units := list(filter(None, map(parse_unit, texts)))):
+            if dose := next(filter(is_dose_unit, texts), None):
+                name = self.header.header[position]
+                raise self._build_error(f"column {name!r} is in {dose[:40]}, {DOSE_CAUSE}")
+            return UNSTATED
+        rate = next((unit for unit in units if unit.unit != CountUnit.SUM), units[0])
+        return rate._replace(duration_s=next(filter(None, (u.duration_s for u in units)), None))
+
+
+def is_label(text: str) -> bool:
+    """Return whether the "unit" `text` numbers a device, as "RPM-7" does."""
+    return text[-1:].isdigit()
+
+
+def describe_unknown_unit(quoted_text: str) -> str:
+    return f"unit {quoted_text} is not counts, cps or cpm; --column unit= ignores it"

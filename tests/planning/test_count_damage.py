@@ -1,0 +1,145 @@
+"""Each row of a damaged table is read, or counted in a message with its line."""
+
+import re
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from gammamesh.model.errors import InputError
+from gammamesh.planning.files.count_file import open_counts
+from gammamesh.planning.files.counts import blocks
+from gammamesh.planning.files.site_file import read_site
+from tests.planning.readings import LONG_HEADER, SITE, Reading, read_lines
+
+FIRST_S = 1_772_373_900
+NOTES = st.sampled_from(
+    [
+        *("", "ok", '"a, b"', '"two\nlines"', '"say ""hi"""', ' "spaced, quoted"'),
+        *('"mast bent', '12"', '12" pipe', '"', '"bent, see log', '"a" b', 'a "b" c'),
+    ]
+)
+
+
+@pytest.fixture(scope="module")
+def directory(tmp_path_factory):
+    return tmp_path_factory.mktemp("tables")
+
+
+def list_rows(row_count=10):
+    return [f"{FIRST_S + row},d0,{30 + row}" for row in range(row_count)]
+
+
+@settings(max_examples=300)
+@given(st.lists(NOTES, min_size=1, max_size=8), st.integers(0, 3), st.sampled_from(["", '"']))
+def test_quotes_in_an_ignored_column_lose_no_row(directory, notes, position, quote):
+    def join_cells(cells, note):
+        cells = [f"{quote}{cell}{quote}" for cell in cells]
+        return ",".join([*cells[:position], note, *cells[position:]])
+
+    rows = [join_cells([row, 30 + row, 60 + row], note) for row, note in enumerate(notes)]
+    reader, readings = read_lines(directory, join_cells(["time_s", "d0", "d1"], "note"), *rows)
+    assert readings == [
+        Reading(row, detector, 30 + 30 * detector + row)
+        for row in range(len(notes))
+        for detector in (0, 1)
+    ]
+    assert reader.notes == []
+
+    rows = [join_cells([f"d{row}", row, 40], note) for row, note in enumerate(notes)]
+    path = directory / "site.csv"
+    path.write_text("\n".join([join_cells(["id", "x_m", "y_m"], "note"), *rows]))
+    assert read_site(path).x_m.tolist() == list(range(len(notes)))
+
+
+@pytest.mark.parametrize("block_length", [200, 1 << 20])
+def test_unclosed_quote_keeps_every_count(tmp_path, monkeypatch, block_length):
+    monkeypatch.setattr(blocks, "MAX_BLOCK_LENGTH", block_length)
+    rows = [f"{row},{row % 7},{row % 5}," + '"mast bent' * (row == 3) for row in range(500)]
+    (tmp_path / "counts.csv").write_text("\n".join(["time_s,d0,d1,note", *rows]))
+    counts = open_counts([tmp_path / "counts.csv"], SITE).read_seconds(0, 500)
+    assert counts.tolist() == [[row % 7, row % 5] for row in range(500)]
+
+
+def test_quotes_after_spaces_are_not_part_of_a_cell(tmp_path):
+    assert read_lines(tmp_path, LONG_HEADER, '0, "d1", "31"')[1] == [Reading(0, 1, 31)]
+
+
+@pytest.mark.parametrize("text", ["ERR", "#VALUE!", "-999", "4294967295", "inf", "3\0\0", ">9999"])
+def test_unreadable_cell_is_one_missing_reading(tmp_path, text):
+    path = tmp_path / "counts.csv"
+    path.write_text(f"time_s,d0,d1\n0,30,31\n\n1,{text},32\n2,33,34\n")
+    log = open_counts([path], SITE)
+    assert log.read_seconds(0, 3).tolist() == [[30, 31], [-1, 32], [33, 34]]
+    assert log.notes[-1].startswith(
+        f"Unreadable cells, taken as missing readings (1): {path}, line 4: count {text!r}"
+    )
+
+
+@pytest.mark.parametrize(
+    "damaged",
+    [
+        "ERR,d0,30",
+        ",d0,30",
+        "# logger restarted",
+        "Total,,345",
+        "17723",
+        "5,d0,30",
+        f"{FIRST_S},,30",
+        f"{FIRST_S},d0",
+        f"{FIRST_S},d0,3{FIRST_S},d0,30",
+        f"\0\0\0{FIRST_S},d0,30",
+    ],
+)
+def test_unreadable_row_is_skipped_and_reported(tmp_path, damaged):
+    rows = list_rows()
+    reader, readings = read_lines(tmp_path, LONG_HEADER, *rows[:4], damaged, *rows[4:], damaged)
+    assert readings == [Reading(FIRST_S + row, 0, 30 + row) for row in range(10)]
+    (note,) = reader.notes
+    assert re.fullmatch(r"Unreadable rows, skipped \(2\): .*csv, line 6: .*; also line 13", note)
+
+
+def test_blank_rows_and_repeated_headers_are_not_reported(tmp_path):
+    rows = list_rows()
+    reader, readings = read_lines(tmp_path, LONG_HEADER, *rows[:4], ",,", LONG_HEADER, *rows[4:])
+    assert (len(readings), reader.notes) == (10, [])
+
+
+@pytest.mark.parametrize("line", ["time_s,d1,d0", "d1,d0,x,time_s", "# unit: cpm"])
+def test_appended_table_of_another_form_is_refused(tmp_path, line):
+    with pytest.raises(InputError, match=r"line 4: .* starts a table with other columns"):
+        read_lines(tmp_path, "time_s,d0,d1", "0,1,2", "1,1,2", line, "2,2,1", "3,2,1")
+
+
+@pytest.mark.parametrize(
+    ("lines", "expected_message"),
+    [
+        (
+            ["time_s,d0,d1", "0,30,31", "1,30,31 cps", "2,30,29 cps"],
+            "line 3: count '31 cps' is not a plain number.*'d1'.*2 of that column's 3 cells",
+        ),
+        ([LONG_HEADER, "0,d0,30", "1,d0,30,5", "2,d0,29,5"], "line 3: 4 cells.*2 of 3 rows"),
+        ([LONG_HEADER, "10:00:00,d0,30"], "line 2: timestamp '10:00:00' has no date"),
+    ],
+)
+def test_mostly_unreadable_file_is_refused(tmp_path, lines, expected_message):
+    with pytest.raises(InputError, match=expected_message):
+        read_lines(tmp_path, *lines)
+
+
+def test_wholly_unreadable_file_is_refused_before_its_end(tmp_path, monkeypatch):
+    monkeypatch.setattr(blocks, "MAX_BLOCK_LENGTH", 100_000)
+    with pytest.raises(InputError, match=r"line 2: timestamp 'x' .* 14,286 of 14,286 rows"):
+        read_lines(tmp_path, LONG_HEADER, *["x,d0,1"] * 50_000)
+
+
+def test_cells_of_other_devices_are_not_unreadable(tmp_path):
+    reader, readings = read_lines(tmp_path, LONG_HEADER, "0,door,open", "0,d0,3", "1,door,shut")
+    assert (readings, reader.notes) == ([Reading(0, 0, 3)], [])
+    assert list(reader.ids.unknown_ids) == ["door"]
+
+
+@pytest.mark.parametrize("text", ["1 200", "1'200", "1\u202f200", '"1,200.0"'])
+def test_high_count_with_clear_grouping_is_read(tmp_path, text):
+    readings = read_lines(tmp_path, LONG_HEADER, "0,d0,30", f"1,d0,{text}", "2,d0,31")[1]
+    assert [reading.value for reading in readings] == [30, 1200, 31]
