@@ -10,9 +10,9 @@ from typing import NamedTuple
 import numpy as np
 
 from gammamesh.engine.arrays import Floats, Indexes
+from gammamesh.engine.evidence import ESTIMATE_WINDOW_S, convert_to_estimate, convert_to_source
 from gammamesh.engine.fit import SLOT_COUNT, Measurement, SourceFit, predict_excess
 from gammamesh.engine.geometry import Geometry
-from gammamesh.engine.incidents import convert_to_estimate, convert_to_source
 from gammamesh.engine.monitor import load_state
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.smoother import FIELD, MAX_DRIFT_S, REFERENCE, predict_rates
@@ -62,14 +62,15 @@ def recompute_sources(
     is_cited = np.zeros(len(table), bool)
     for batch in decision.batches:
         is_cited |= (slots == batch.slot) & (times_s >= batch.first_s) & (times_s <= batch.last_s)
-    onset_s = min(source.first_s for source in decision.sources)
+    onset_s = min(source.onset_s for source in decision.sources)
     state = None if calibration is None else load_state(layout, calibration)
     background = estimate_background(
         geometry, table[~is_cited & (times_s < onset_s - ONSET_MARGIN_S)], state, onset_s
     )
     fits = []
     for source in decision.sources:
-        rows = table[is_cited & (times_s >= source.first_s) & (times_s <= source.last_s)]
+        first_s = max(source.first_s, source.last_s + 1 - ESTIMATE_WINDOW_S)
+        rows = table[is_cited & (times_s >= first_s) & (times_s <= source.last_s)]
         others = [
             other
             for other in decision.sources

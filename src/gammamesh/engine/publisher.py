@@ -2,22 +2,47 @@
 
 import math
 
+import numpy as np
 from msgspec.structs import replace
 
 from gammamesh.engine.arrays import Point
-from gammamesh.engine.evidence import build_batches
-from gammamesh.engine.incidents import Incidents, Publication
+from gammamesh.engine.association import LATE_S
+from gammamesh.engine.evidence import CitedReadings, build_batches, convert_to_source
+from gammamesh.engine.history import History
+from gammamesh.engine.incidents import REVISION_S, Incidents
+from gammamesh.engine.lifecycle import (
+    END_REASONS,
+    LISTED_STATES,
+    Incident,
+    State,
+    build_incident_id,
+)
+from gammamesh.engine.parameters import PARAMETERS
+from gammamesh.engine.state import EngineState
+from gammamesh.engine.track import Track, TrackState
 from gammamesh.engine.verdict import Condition, choose_verdict
 from gammamesh.engine.verification import Assessment
-from gammamesh.model.decision import Cause, Decision, Reason, Verdict
+from gammamesh.model.decision import (
+    Cause,
+    Decision,
+    EndedIncident,
+    EndReason,
+    Reason,
+    Source,
+    Verdict,
+)
+from gammamesh.model.reading import NO_READING
 from gammamesh.model.site import RegionLayout
 
 COVERAGE_CHANGE = 0.15
-"""A change of the covered or blind fraction by this much repeats a standing `clear`."""
-
-DETAIL_INTERVAL_S = 60
-"""The least time between two decisions that differ only in coverage, cause or items."""
-
+"""[spec] A change of the covered or blind fraction by this much repeats a standing `clear`."""
+DETAIL_INTERVAL_S, REASON_INTERVAL_S, UPDATE_INTERVAL_S = 60, 15, 4
+"""[spec] For the radio: the least time between decisions that differ only in coverage, cause or
+items; only in one of `_STANDING_REASONS`; only in an estimate."""
+SUSPECT_STEP, POSITION_STEP, RADIUS_STEP = 2.0, 0.25, 0.05
+"""[spec] In spacings: the least changes of a suspect's position, a source's, and its radius."""
+MIN_STRENGTH_CHANGE, STRENGTH_CHANGE_SIGMAS = 0.3, 2.5
+"""[spec] A change of the log strength is published once it exceeds both."""
 
 _STANDING_REASONS = {
     Reason.SUSPECT,
@@ -26,77 +51,198 @@ _STANDING_REASONS = {
     Reason.NEIGHBOR_SOURCE,
     Reason.UNVERIFIED,
 }
-"""These can alternate every second during a backfill, so changes among them are spaced out."""
+"""These can alternate every second during a backfill."""
+
+
+def restate_decision(last: Decision | None, region: int, reason: Reason, time_s: int) -> Decision:
+    """Return the successor of `last`, with its verdict and open incidents. It needs no engine."""
+    if last is None:
+        return _build_decision(None, region, Verdict.UNDECIDED, reason, None, Assessment(), time_s)
+    sources = tuple(source for source in last.sources if source.merged_into is None)
+    merged = [source.incident for source in last.sources if source.merged_into]
+    decision = replace(
+        last,
+        sequence=last.sequence + 1,
+        time_s=max(time_s, last.time_s),
+        reason=reason,
+        sources=sources,
+        ended=tuple(EndedIncident(incident=item, reason=EndReason.MERGED) for item in merged),
+        gap_s=None,
+        acceptance=None,
+    )
+    if merged and not sources:
+        return replace(mark_outage(decision), batches=(), evidence_checksum=0)
+    return decision
+
+
+def mark_outage(decision: Decision) -> Decision:
+    """Return `decision` for a region that lacks evidence. An alarm stays one."""
+    verdict, cause = (
+        (Verdict.ALARM, None) if decision.sources else (Verdict.UNDECIDED, Cause.OUTAGE)
+    )
+    return replace(decision, verdict=verdict, cause=cause, excluded_strength_cps=None)
+
+
+def _build_decision(
+    last: Decision | None,
+    region: int,
+    verdict: Verdict,
+    reason: Reason,
+    cause: Cause | None,
+    assessment: Assessment,
+    time_s: int,
+) -> Decision:
+    return Decision(
+        region=region,
+        sequence=last.sequence + 1 if last else 1,
+        time_s=max(time_s, last.time_s) if last else time_s,
+        verdict=verdict,
+        reason=reason,
+        covered_fraction=round(assessment.covered_fraction, 3),
+        slow_fraction=round(assessment.slow_fraction, 3),
+        blind_fraction=round(assessment.blind_fraction, 3),
+        excluded_strength_cps=None if verdict is Verdict.ALARM else assessment.limit_cps,
+        cause=cause,
+        unverified=assessment.items,
+    )
 
 
 class Publisher:
     """`last` is the region's newest decision."""
 
-    def __init__(self, layout: RegionLayout, incidents: Incidents) -> None:
-        self._layout = layout
-        self._incidents = incidents
+    def __init__(
+        self, layout: RegionLayout, state: EngineState, history: History, incidents: Incidents
+    ) -> None:
+        self._layout, self._state = layout, state
+        self._history, self._incidents = history, incidents
         self.last: Decision | None = None
 
     @property
     def is_alarm(self) -> bool:
         return self.last is not None and self.last.verdict is Verdict.ALARM
 
-    def publish_alarm(
-        self, publication: Publication, assessment: Assessment, time_s: int
-    ) -> Decision:
-        tracks, reason = publication
-        decision = self._build(
-            Verdict.ALARM, reason or Reason.INCIDENT_UPDATED, None, assessment, time_s
+    def list_incidents(self) -> list[Incident]:
+        """Return the incidents of the next decision. A merged one is listed once more."""
+        return [
+            item
+            for item in self._state.incidents
+            if (item.state in LISTED_STATES and (item.record or _get_citation(item)))
+            or (item.state is State.MERGED and item.record and not item.record.merged_into)
+        ]
+
+    def list_ended(self) -> tuple[EndedIncident, ...]:
+        listed = self.list_incidents()
+        return tuple(
+            EndedIncident(
+                incident=item.record.incident,
+                reason=END_REASONS.get(item.state, EndReason.SIGNAL_LOST),
+                acceptance_key=item.acceptance_key,
+            )
+            for item in self._state.incidents
+            if item.record and item not in listed
         )
-        citations = [track.citation for track in tracks if track.citation is not None]
-        batches, checksum = build_batches(citations)
-        if not batches and self.last is not None:
-            batches, checksum = self.last.batches, self.last.evidence_checksum
-        sources = self._incidents.publish(tracks, decision.sequence)
-        self.last = replace(decision, sources=sources, batches=batches, evidence_checksum=checksum)
+
+    def publish_alarm(self, assessment: Assessment, reason: Reason | None) -> Decision | None:
+        """Return the decision that lists the incidents, for `reason` or a material change."""
+        listed = self.list_incidents()
+        if (reason := reason or self._find_alarm_reason(listed)) is None:
+            return None
+        decision = self._build(Verdict.ALARM, reason, None, assessment)
+        for index, incident in enumerate(item for item in listed if item.id is None):
+            incident.id = build_incident_id(decision.region, decision.sequence, index)
+        sources, citations = zip(*map(self._describe_incident, listed), strict=True)
+        carried = None if all(citations) else self.last
+        batches, checksum = build_batches([item for item in citations if item], carried)
+        self._commit(
+            replace(decision, sources=sources, batches=batches, evidence_checksum=checksum)
+        )
+        for incident, citation in zip(listed, citations, strict=True):
+            incident.citation = citation
         return self.last
 
     def publish_condition(
-        self, condition: Condition, suspect: Point | None, time_s: int
+        self, condition: Condition, suspect: Point | None, reason: Reason | None
     ) -> Decision | None:
-        """Return the decision of a region without an incident, if it differs from the last."""
-        decision = self._build(*choose_verdict(condition), condition.assessment, time_s)
+        """Return the decision of a region that lists nothing, for `reason` or a material change."""
+        assessment = condition.assessment
+        if reason is not None:
+            return self._commit(
+                self._build(Verdict.UNDECIDED, reason, assessment.cause, assessment)
+            )
+        decision = self._build(*choose_verdict(condition), assessment)
         if suspect is not None and decision.reason is Reason.SUSPECT:
             decision = replace(decision, suspect_m=(round(suspect[0], 2), round(suspect[1], 2)))
-        if (
-            self.last is not None
-            and not self.is_alarm
-            and not self._is_material(self.last, decision, time_s)
-        ):
-            return None
-        self._incidents.publish([], decision.sequence)
+        last = None if self.is_alarm else self.last
+        is_material = last is None or self._is_material(last, decision, self._state.time_s)
+        return self._commit(decision) if is_material else None
+
+    def _build(
+        self, verdict: Verdict, reason: Reason, cause: Cause | None, assessment: Assessment
+    ) -> Decision:
+        region, time_s = self._layout.region, self._state.time_s
+        decision = _build_decision(self.last, region, verdict, reason, cause, assessment, time_s)
+        return replace(decision, ended=self.list_ended())
+
+    def _commit(self, decision: Decision) -> Decision:
         self.last = decision
+        self._incidents.apply_decision(decision, None)
         return decision
 
-    def publish_without_incidents(
-        self, reason: Reason, assessment: Assessment, time_s: int
-    ) -> Decision:
-        self.last = self._build(Verdict.UNDECIDED, reason, assessment.cause, assessment, time_s)
-        self._incidents.publish([], self.last.sequence)
-        return self.last
+    def _find_alarm_reason(self, listed: list[Incident]) -> Reason | None:
+        time_s, last = self._state.time_s, self.last
+        new = [item for item in listed if item.record is None]
+        if any(item.state is State.MERGED for item in listed):
+            return Reason.INCIDENT_MERGED
+        if any(item.report is None for item in new):
+            is_past = all(item.track and item.track.last_s < time_s - LATE_S for item in new)
+            return Reason.PAST_SOURCE if is_past else Reason.THRESHOLD_CROSSED
+        if last is None or new or self.list_ended():
+            return Reason.INCIDENT_UPDATED
+        is_due = time_s >= last.time_s + UPDATE_INTERVAL_S and any(map(self._has_changed, listed))
+        return Reason.INCIDENT_UPDATED if is_due else None
 
-    def publish_notice(
-        self, reason: Reason, cause: Cause, assessment: Assessment, time_s: int
-    ) -> Decision:
-        """Return a decision that logs an event and leaves the open incidents as they are."""
-        decision = self._build(Verdict.UNDECIDED, reason, cause, assessment, time_s)
-        if self.last is not None and self.is_alarm:
-            sources = tuple(source for source in self.last.sources if source.merged_into is None)
-            decision = replace(
-                decision,
-                verdict=Verdict.ALARM,
-                cause=None,
-                sources=sources or self.last.sources,
-                batches=self.last.batches,
-                evidence_checksum=self.last.evidence_checksum,
-            )
-        self.last = decision
-        return decision
+    def _has_changed(self, incident: Incident) -> bool:
+        record, track, spacing_m = incident.record, incident.track, self._layout.spacing_m
+        if not (record and track and track.citation and incident.state is State.OPEN):
+            return False
+        estimate, is_moving = track.estimate, track.state is TrackState.MOVING
+        distance_m = math.dist(estimate.point, (record.x_m, record.y_m))
+        strength_change = abs(math.log(estimate.strength_cps / record.strength_cps))
+        return track.citation.last_s > record.last_s and (
+            record.last_s < track.found_s + REVISION_S <= track.citation.last_s
+            or is_moving != record.is_moving
+            or distance_m > max(estimate.radius_m * (not is_moving), POSITION_STEP * spacing_m)
+            or estimate.radius_m < record.radius_m / 2 - RADIUS_STEP * spacing_m
+            or strength_change > max(STRENGTH_CHANGE_SIGMAS * estimate.log_sd, MIN_STRENGTH_CHANGE)
+        )
+
+    def _describe_incident(self, incident: Incident) -> tuple[Source, CitedReadings | None]:
+        """Return its record and citation. Without a citation, the last decision's batches stand."""
+        record, track, citation = incident.record, incident.track, _get_citation(incident)
+        if record and (incident.state is not State.OPEN or citation is None):
+            merged_into = incident.merged_into if incident.state is State.MERGED else None
+            return replace(record, merged_into=merged_into), incident.citation
+        assert track and citation and incident.id, "`list_incidents` requires a record or citation"
+        if record is None and track.changed_s == track.first_s:
+            citation = self._extend_citation(citation, track)
+        known_onset_s = incident.source.onset_s if incident.source else track.first_s
+        first_s = int(citation.first_s)
+        source = convert_to_source(track.estimate, incident.id, first_s, int(citation.last_s))
+        is_moving = track.state is TrackState.MOVING
+        return replace(
+            source,
+            is_moving=is_moving,
+            speed_m_s=round(math.hypot(*track.velocity_m_s), 1) * is_moving,
+            prior_duration_s=first_s - int(min(known_onset_s, track.first_s, first_s)),
+        ), citation
+
+    def _extend_citation(self, citation: CitedReadings, track: Track) -> CitedReadings:
+        """Add the readings since the onset, which the alarm's test used, if they are held."""
+        slots, end_s, counts = citation
+        first_s = min(max(track.first_s, end_s - PARAMETERS.history_s), end_s)
+        earlier = self._history.read_counts(first_s, end_s)[:, slots]
+        earlier = earlier[np.logical_or.accumulate((earlier != NO_READING).any(axis=1))]
+        return CitedReadings(slots, end_s - len(earlier), np.concatenate([earlier, counts]))
 
     def _is_material(self, last: Decision, decision: Decision, time_s: int) -> bool:
         if decision.reason is not last.reason:
@@ -104,17 +250,19 @@ class Publisher:
             if (
                 is_detail
                 and decision.reason in _STANDING_REASONS
-                and time_s < last.time_s + DETAIL_INTERVAL_S / 4
+                and time_s < last.time_s + REASON_INTERVAL_S
             ):
                 return False
             is_waiting = decision.reason is Reason.GATHERING_EVIDENCE
             return not (
                 is_waiting
                 and last.reason is Reason.SIGNAL_LOST
-                and time_s < last.time_s + 3 * DETAIL_INTERVAL_S
+                and time_s < last.time_s + PARAMETERS.covered_deadline_s
             )
         if decision.suspect_m is not None and last.suspect_m is not None:
-            return math.dist(decision.suspect_m, last.suspect_m) > 2 * self._layout.spacing_m
+            distance_m = math.dist(decision.suspect_m, last.suspect_m)
+            if distance_m > SUSPECT_STEP * self._layout.spacing_m:
+                return True
         coverage_change = max(
             abs(decision.covered_fraction - last.covered_fraction),
             abs(decision.blind_fraction - last.blind_fraction),
@@ -134,24 +282,8 @@ class Publisher:
             for new in decision.unverified
         )
 
-    def _build(
-        self,
-        verdict: Verdict,
-        reason: Reason,
-        cause: Cause | None,
-        assessment: Assessment,
-        time_s: int,
-    ) -> Decision:
-        return Decision(
-            region=self._layout.region,
-            sequence=self.last.sequence + 1 if self.last else 1,
-            time_s=max(time_s, self.last.time_s) if self.last else time_s,
-            verdict=verdict,
-            reason=reason,
-            covered_fraction=round(assessment.covered_fraction, 3),
-            slow_fraction=round(assessment.slow_fraction, 3),
-            blind_fraction=round(assessment.blind_fraction, 3),
-            excluded_strength_cps=None if verdict is Verdict.ALARM else assessment.limit_cps,
-            cause=cause,
-            unverified=assessment.items,
-        )
+
+def _get_citation(incident: Incident) -> CitedReadings | None:
+    """Return the readings behind the estimate of the incident's track, if there are any."""
+    citation = incident.track.citation if incident.track else None
+    return citation if citation and (citation.counts != NO_READING).any() else None

@@ -18,6 +18,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gammamesh.engine.monitor import RegionMonitor
+from gammamesh.engine.publisher import mark_outage, restate_decision
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.decision import Acceptance, Decision, Reason, Source, Verdict
 from gammamesh.model.reading import MAX_FUTURE_S, Reading
@@ -34,7 +35,6 @@ from gammamesh.protocol.codec.packed import (
     pack_readings,
 )
 from gammamesh.region.engine_checkpoint import EngineCheckpoint
-from gammamesh.region.restatement import mark_unscored, restate_decision
 from gammamesh.region.timeline import correct_decision
 
 FOLLOWER_PERIOD_S = 10
@@ -231,10 +231,8 @@ class Scorer:
 
     def declare_log_gap(self, first_s: int, last_s: int) -> Decision:
         """Return the decision that records an interval whose commits may have been lost."""
-        decision = mark_unscored(
-            self._restate(Reason.LOG_GAP, 0 if self._is_log_unscored() else last_s)
-        )
-        self._decisions.append(replace(decision, reason=Reason.LOG_GAP, gap_s=(first_s, last_s)))
+        decision = self._restate(Reason.LOG_GAP, 0 if self._is_log_unscored() else last_s)
+        self._decisions.append(replace(mark_outage(decision), gap_s=(first_s, last_s)))
         return self._decisions[-1]
 
     def accept_background(self, acceptance: Acceptance) -> Decision | None:
@@ -287,7 +285,7 @@ class Scorer:
 
     def _build_fault_decision(self, time_s: int) -> Decision:
         """`time_s` is used if the log has no earlier second."""
-        return mark_unscored(self._restate(Reason.SCORING_FAULT, self._first_unscored_s or time_s))
+        return mark_outage(self._restate(Reason.SCORING_FAULT, self._first_unscored_s or time_s))
 
     def _extend_checkpoint(self, sequence: int) -> EngineCheckpoint:
         """Return the previous checkpoint with its decision, later acceptances and `sequence`."""
@@ -365,7 +363,7 @@ class Scorer:
             return
         # During a rebuild, a `clear` for an earlier second would stand over later readings.
         marked = [
-            mark_unscored(item)
+            replace(mark_outage(item), reason=Reason.SCORING_FAULT)
             if item.verdict is Verdict.CLEAR and (item.time_s < time_s or not is_last)
             else item
             for item in decisions

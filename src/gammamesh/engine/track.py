@@ -1,0 +1,39 @@
+"""A source as the counts show it. Its incident is in `lifecycle`."""
+
+from enum import StrEnum
+
+from msgspec import Struct
+
+from gammamesh.engine.arrays import Floats
+from gammamesh.engine.evidence import CitedReadings
+from gammamesh.engine.fit import Estimate
+
+
+class TrackState(StrEnum):
+    STANDING = "standing"
+    MOVING = "moving"
+    ENDED = "ended"
+
+
+class Track(Struct, eq=False, kw_only=True):
+    """One source. `change_id` is its change while it stands, and `signal` [slots] its excess.
+
+    The counts support it from `first_s` through `last_s`. It was found at `found_s`, last grew or
+    moved at `changed_s`, and was found to have left at `ended_s`.
+    `is_doubtful`: it may be the fringe of a larger source whose own readings are late.
+    `is_external`: it was taken from a neighbor's report or the log, not found in these counts.
+    """
+
+    state: TrackState
+    estimate: Estimate
+    signal: Floats
+    first_s: int
+    last_s: int
+    found_s: int
+    changed_s: int
+    change_id: int = -1
+    ended_s: int | None = None
+    velocity_m_s: tuple[float, float] = (0.0, 0.0)
+    is_external: bool = False
+    is_doubtful: bool = False
+    citation: CitedReadings | None = None
