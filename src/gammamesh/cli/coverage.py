@@ -55,6 +55,8 @@ def run_command(
     columns: inputs.ColumnsOption = None,
     interval_s: inputs.IntervalOption = None,
     count_unit: inputs.UnitOption = None,
+    time_zone: inputs.TimeZoneOption = None,
+    date_order: inputs.DateOrderOption = None,
     is_json: Annotated[bool, typer.Option("--json", help="Print JSON.")] = False,
 ) -> None:
     """Draw the weakest source found in 90 s at each position, and suggest more detectors."""
@@ -65,7 +67,16 @@ def run_command(
     site, config = inputs.load_site(site_path, crs, columns), read_config(config_path)
     backgrounds_cps = np.full(len(site.ids), background_cps)
     if counts_paths:
-        log = inputs.load_counts(counts_paths, site, columns, interval_s, count_unit)
+        log = inputs.load_counts(
+            counts_paths,
+            site,
+            columns,
+            interval_s,
+            count_unit,
+            time_zone,
+            date_order,
+            MAX_BACKGROUND_S,
+        )
         backgrounds_cps = _measure_backgrounds(log)
     layouts = plan_regions(site, config.planner)
     geography = Geography(layouts, site.crs)

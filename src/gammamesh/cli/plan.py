@@ -92,6 +92,8 @@ def run_command(
     columns: inputs.ColumnsOption = None,
     interval_s: inputs.IntervalOption = None,
     count_unit: inputs.UnitOption = None,
+    time_zone: inputs.TimeZoneOption = None,
+    date_order: inputs.DateOrderOption = None,
 ) -> None:
     """Turn a site file into per-process configuration, keys and systemd units."""
     mode_count = template + local + (hosts_path is not None)
@@ -139,7 +141,9 @@ def run_command(
         master = create_master(network, hosts, previous, set(replaced_names or ()))
     calibration = None
     if counts_paths:
-        log = inputs.load_counts(counts_paths, site, columns, interval_s, count_unit)
+        log = inputs.load_counts(
+            counts_paths, site, columns, interval_s, count_unit, time_zone, date_order
+        )
         calibration = _build_calibration_inputs(network, site, log, calibration_s)
     _print_lines(describe_network(network, master), template)
     if not (directory and master and is_written):
