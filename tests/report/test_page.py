@@ -93,3 +93,26 @@ def test_a_bad_report_path_is_refused_and_no_input_is_overwritten(directory, nam
     with pytest.raises(InputError, match=f"--report .*{name}"):
         run_replay(directory, "--report", directory / name)
     assert (directory / "counts.csv").read_bytes() == data
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_zone", "expected_shift_s"),
+    [([], "", 3600), (["--time-zone", "Europe/Amsterdam"], " CET", 0)],
+)
+def test_local_times_are_shown_as_logged(directory, options, expected_zone, expected_shift_s):
+    header, *rows = (directory / "counts.csv").read_text("utf-8").splitlines()
+    del rows[2100:2200]
+    for index, (time_s, _, cells) in enumerate(row.partition(",") for row in rows):
+        rows[index] = f"{np.datetime64(int(time_s) + 3600, 's')},{cells}"
+    (directory / "counts.csv").write_text("\n".join([header, *rows]), "utf-8")
+    result = run_replay(directory, "--report", directory / "report.html", *options)
+    page = lxml.html.parse(directory / "report.html").getroot()
+
+    first_s = json.loads(result.stdout.splitlines()[0])["time_s"] - expected_shift_s
+    assert 0 <= first_s - FIRST_S - CALIBRATION_S < 100
+    period = f"from 2027-01-15 09:35:00{expected_zone} to 2027-01-15 09:36:39{expected_zone}"
+    assert list_rows(page, "//*[@id='outages']") == [[period, "100 s"]]
+    ((detector_id, *_, seen),) = list_rows(page, "//*[@class='faults']")
+    assert detector_id == IDS[DEAD_ROW]
+    assert seen.startswith(f"from 2027-01-15 09:33:20{expected_zone} to ")
+    assert f"Site outage: no detector works {period}." in result.stderr

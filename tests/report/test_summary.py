@@ -8,6 +8,7 @@ from gammamesh.desk.geography import Geography
 from gammamesh.model.decision import Decision, Reason, Source, Verdict
 from gammamesh.model.site import DetectorSpec, RegionLayout
 from gammamesh.model.status import FAULT_DESCRIPTIONS, DetectorFault, EngineHealth
+from gammamesh.report.conditions import ConditionLog
 from gammamesh.report.figures import compute_mean_rates
 from gammamesh.report.summary import MAX_TRACK_POINT_COUNT, SEVERITIES, ReplaySummary
 from gammamesh.report.text import format_share, list_summary_lines
@@ -42,6 +43,15 @@ def build_decision(time_s, verdict, region=0, source=SOURCE):
     )
 
 
+def create_summary(layouts, start_s, end_s, interval_s=1, counts=None):
+    """`counts` default to those of detectors that never miss a second."""
+    conditions = ConditionLog(layouts, start_s, interval_s)
+    counts = np.zeros((end_s - start_s, len(DETECTORS)), np.int32) if counts is None else counts
+    for row in range(0, len(counts), 77):
+        conditions.add_counts(start_s + row, counts[row : row + 77])
+    return ReplaySummary(layouts, start_s, end_s, conditions)
+
+
 def list_lines(summary):
     summary.finish()
     return list(list_summary_lines(summary, Geography(LAYOUTS, None)))
@@ -49,7 +59,7 @@ def list_lines(summary):
 
 @given(st.dictionaries(st.integers(100, 2799), st.sampled_from(Verdict), max_size=20))
 def test_totals_and_bins_equal_those_of_each_seconds_verdict(verdicts):
-    summary = ReplaySummary(LAYOUTS[:1], 100, 2800)
+    summary = create_summary(LAYOUTS[:1], 100, 2800)
     expected = np.full(2700, SEVERITIES.index(Verdict.UNDECIDED))
     for time_s, verdict in sorted(verdicts.items()):
         summary.add_decision(build_decision(time_s, verdict))
@@ -61,7 +71,7 @@ def test_totals_and_bins_equal_those_of_each_seconds_verdict(verdicts):
 
 
 def test_an_incident_ends_when_no_region_lists_it():
-    summary = ReplaySummary(LAYOUTS, 0, 100)
+    summary = create_summary(LAYOUTS, 0, 100)
     summary.add_decision(build_decision(10, Verdict.ALARM))
     summary.add_decision(build_decision(20, Verdict.ALARM, region=1))
     summary.add_decision(build_decision(21, Verdict.UNDECIDED))
@@ -73,7 +83,7 @@ def test_an_incident_ends_when_no_region_lists_it():
 
 
 def test_a_long_incident_keeps_a_bounded_track_of_its_whole_duration():
-    summary = ReplaySummary(LAYOUTS, 0, 50_000)
+    summary = create_summary(LAYOUTS, 0, 50_000)
     for time_s in range(0, 50_000, 5):
         summary.add_decision(
             build_decision(time_s, Verdict.ALARM, source=replace(SOURCE, x_m=time_s))
@@ -86,18 +96,59 @@ def test_a_long_incident_keeps_a_bounded_track_of_its_whole_duration():
 
 
 def test_messages_name_each_fault_once_and_group_a_common_one():
-    summary = ReplaySummary(LAYOUTS, 0, 100)
+    summary = create_summary(LAYOUTS, 0, 100)
     common = [(slot, DetectorFault.COUNTS_PER_MINUTE) for slot in range(25)]
     halo_fault = (55, DetectorFault.HIGH)
     faults = ((30, DetectorFault.STUCK), halo_fault, *common)
-    for time_s, silent_slots in [(10, (40, 41)), (50, (41,)), (90, (41, 42))]:
-        health = EngineHealth(detector_faults=faults, silent_slots=silent_slots)
-        summary.add_health(0, time_s, health)
-    stuck, group, silent = list_lines(summary)[1:]
+    for time_s in (10, 50, 90):
+        summary.add_health(0, time_s, EngineHealth(detector_faults=faults))
+    stuck, group = list_lines(summary)[1:]
     assert stuck == "Detector d30 repeats one count (seen from 10 s to 90 s)."
     assert group.startswith(f"Each of 25 detectors {FAULT_DESCRIPTIONS[common[0][1]]}")
     assert group.endswith("d18, d19 and 5 more (--report lists all).")
-    assert silent == "Detector d41 sends no readings (seen from 50 s to 90 s)."
+
+
+def list_silence_lines(counts, interval_s=1):
+    return list_lines(create_summary(LAYOUTS, 0, len(counts), interval_s, counts))[1:]
+
+
+@pytest.mark.parametrize("death_s", [100, 400, 800])
+def test_site_outage_is_one_line_and_a_dead_detector_has_its_true_time(death_s):
+    counts = np.where(np.random.default_rng(0).random((1000, 60)) < 0.02, -1, 30)
+    counts[[death_s - 1, 399, 600]] = 30
+    counts[400:600], counts[380:630, :20], counts[death_s:, 41] = -1, -1, -1
+    assert list_silence_lines(counts) == [
+        "Site outage: no detector works from 400 s to 599 s.",
+        f"Detector d41 sends no readings (seen from {death_s} s to 999 s).",
+    ]
+
+
+def test_outage_of_one_gateway_hides_no_other_detector():
+    counts = np.full((1000, 60), 30)
+    counts[400:600, :30], counts[200:, 7], counts[100:200, 50], counts[700:780, 50] = -1, -1, -1, -1
+    dead, gateway, intermittent = list_silence_lines(counts)
+    assert dead == "Detector d7 sends no readings (seen from 200 s to 999 s)."
+    assert gateway.startswith("Each of 29 detectors sends no readings (seen from 400 s to 599 s)")
+    assert intermittent.endswith("(seen from 100 s to 199 s, from 700 s to 779 s).")
+
+
+def test_pauses_between_samples_are_no_silence():
+    counts = np.full((3000, 60), -1)
+    counts[::300] = 30
+    assert list_silence_lines(counts, interval_s=300) == []
+
+
+def test_zeros_of_the_whole_site_are_one_outage():
+    summary = create_summary(LAYOUTS, 0, 1000)
+    for time_s in range(0, 1000, 50):
+        slots = range(60) if 400 <= time_s <= 600 else [41] * (time_s >= 100)
+        health = EngineHealth(detector_faults=tuple((slot, DetectorFault.LOW) for slot in slots))
+        for region in (0, 1):
+            summary.add_health(region, time_s, health)
+    assert list_lines(summary)[1:] == [
+        "Site outage: no detector works from 400 s to 600 s.",
+        "Detector d41 reads far below its background (seen from 100 s to 950 s).",
+    ]
 
 
 @pytest.mark.parametrize(

@@ -20,6 +20,7 @@ from gammamesh.model.record import build_decision_record
 from gammamesh.model.site import RegionLayout
 from gammamesh.planning.files.config_file import read_config
 from gammamesh.planning.topology.regions import list_unreachable_ids, plan_regions
+from gammamesh.report.conditions import ConditionLog
 from gammamesh.report.summary import ReplaySummary
 from gammamesh.report.text import list_summary_lines
 
@@ -72,7 +73,10 @@ def run_command(
             else None
         )
 
-    summary = ReplaySummary(layouts, start_s, log.end_s)
+    conditions = ConditionLog(layouts, log.first_s, log.max_interval_s)
+    for first_s in range(log.first_s, start_s, CHUNK_S):
+        conditions.add_counts(first_s, log.read_seconds(first_s, min(first_s + CHUNK_S, start_s)))
+    summary = ReplaySummary(layouts, start_s, log.end_s, conditions, log.zone)
     with ThreadPoolExecutor(workers) as executor, _create_progress_bar() as progress:
         states = list(
             progress.track(
@@ -83,6 +87,7 @@ def run_command(
         chunk_s = min(max((log.end_s - start_s) // HEALTH_SAMPLE_COUNT, MIN_CHUNK_S), CHUNK_S)
         for first_s in progress.track(range(start_s, log.end_s, chunk_s), description="Scoring"):
             counts = log.read_seconds(first_s, first_s + chunk_s)
+            conditions.add_counts(first_s, counts)
             for scored in network.process_counts(first_s, counts):
                 decision = msgspec.structs.replace(
                     scored, time_s=log.get_available_s(scored.time_s)

@@ -4,7 +4,7 @@ import base64
 import io
 import math
 from collections.abc import Callable, Sequence
-from datetime import UTC, datetime
+from datetime import UTC, datetime, tzinfo
 
 import numpy as np
 from matplotlib import dates, rc_context
@@ -50,8 +50,10 @@ def draw_site_map(summary: ReplaySummary) -> str:
             _label_point(axes, f"region {layout.region}", min_x_m, min_y_m, DETECTOR_COLOR)
     size = min(9, 20_000 / len(detectors))
     axes.scatter(x_m, y_m, size, DETECTOR_COLOR, linewidths=0, rasterized=True, label="detector")
-    if spans := [span for group in summary.conditions.values() for span in group.values()]:
-        x_m, y_m = np.array([(span.detector.x_m, span.detector.y_m) for span in spans]).T
+    if faulty := [
+        item.detector for items in summary.conditions.findings.values() for item in items
+    ]:
+        x_m, y_m = np.array([(spec.x_m, spec.y_m) for spec in faulty]).T
         axes.scatter(x_m, y_m, 30, FAULT_COLOR, marker="x", rasterized=True, label="detector fault")
     for index, (_, item) in enumerate(summary.list_unverified_items()):
         circle = Circle((item.x_m, item.y_m), item.radius_m, color=UNDECIDED_COLOR, alpha=0.5)
@@ -71,7 +73,8 @@ def draw_timeline(summary: ReplaySummary) -> str:
     verdict_height_in = min(0.6 + 0.2 * region_count, 5)
     figure = Figure((WIDTH_IN, verdict_height_in + 2), layout="constrained")
     verdict_axes, rain_axes = figure.subplots(2, sharex=True, height_ratios=(verdict_height_in, 1))
-    edges = _convert_times(rain_axes, np.linspace(summary.start_s, summary.end_s, bin_count + 1))
+    edges_s = np.linspace(summary.start_s, summary.end_s, bin_count + 1)
+    edges = _convert_times(rain_axes, edges_s, summary.zone)
     colors = CLEAR_COLOR, UNDECIDED_COLOR, ALARM_COLOR
     verdict_axes.imshow(
         summary.severities,
@@ -98,6 +101,7 @@ def draw_incident(
     detectors: Sequence[DetectorSpec],
     read_counts: CountReader,
     span_s: tuple[int, int],
+    zone: tzinfo | None,
 ) -> str:
     """`detectors` are sorted by distance. `span_s` is [first, end) of the count files."""
     figure = Figure((WIDTH_IN, 3.3), layout="constrained")
@@ -108,8 +112,8 @@ def draw_incident(
     end_s = min(incident.end_s or span_s[1], incident.alarm_s + MAX_PLOT_DURATION_S)
     first_s, end_s = max(onset_s - PLOT_MARGIN_S, span_s[0]), min(end_s + PLOT_MARGIN_S, span_s[1])
     counts = read_counts(first_s, end_s, [spec.index for spec in plotted])
-    _draw_rates(rate_axes, counts, first_s, incident)
-    _draw_strength(strength_axes, incident, span_s[1])
+    _draw_rates(rate_axes, counts, first_s, incident, zone)
+    _draw_strength(strength_axes, incident, span_s[1], zone)
     return _encode_figure(figure)
 
 
@@ -136,23 +140,25 @@ def _draw_incident_map(axes: Axes, incident: Incident, detectors: Sequence[Detec
     axes.set_title("Track, 95% circle and detectors", loc="left", fontsize=10)
 
 
-def _draw_rates(axes: Axes, counts: NDArray[np.int32], first_s: int, incident: Incident) -> None:
+def _draw_rates(
+    axes: Axes, counts: NDArray[np.int32], first_s: int, incident: Incident, zone: tzinfo | None
+) -> None:
     bin_s = math.ceil(len(counts) / RATE_POINT_COUNT)
     rates_cps = compute_mean_rates(counts, bin_s)
-    times = _convert_times(axes, first_s + bin_s * (np.arange(len(rates_cps)) + 0.5))
+    times = _convert_times(axes, first_s + bin_s * (np.arange(len(rates_cps)) + 0.5), zone)
     for column_cps, color in zip(rates_cps.T, SERIES_COLORS, strict=False):
         axes.plot(times, column_cps, color=color, linewidth=1.1)
     alarm_end_s = min(incident.end_s or math.inf, first_s + len(counts))
-    alarm_times = _convert_times(axes, [incident.alarm_s, alarm_end_s])
+    alarm_times = _convert_times(axes, [incident.alarm_s, alarm_end_s], zone)
     axes.axvspan(*alarm_times, color=ALARM_COLOR, alpha=0.08)
     axes.set_ylabel("cps")
     axes.set_title(f"Raw counts, means of {bin_s} s; alarm shaded", loc="left", fontsize=10)
 
 
-def _draw_strength(axes: Axes, incident: Incident, end_s: int) -> None:
+def _draw_strength(axes: Axes, incident: Incident, end_s: int, zone: tzinfo | None) -> None:
     """Each estimate stands until the next one."""
     times_s = [point.time_s for point in incident.points]
-    times = _convert_times(axes, [*times_s, max(incident.end_s or end_s, times_s[-1] + 1)])
+    times = _convert_times(axes, [*times_s, max(incident.end_s or end_s, times_s[-1] + 1)], zone)
     sources = [*(point.source for point in incident.points), incident.source]
     lows, highs = [s.strength_low_cps for s in sources], [s.strength_high_cps for s in sources]
     axes.fill_between(times, lows, highs, step="post", color=ALARM_COLOR, alpha=0.2, linewidth=0)
@@ -161,7 +167,7 @@ def _draw_strength(axes: Axes, incident: Incident, end_s: int) -> None:
     axes.set_title("Strength and 95% interval", loc="left", fontsize=10)
 
 
-def _convert_times(axes: Axes, times_s: ArrayLike) -> NDArray[np.float64]:
+def _convert_times(axes: Axes, times_s: ArrayLike, zone: tzinfo | None) -> NDArray[np.float64]:
     """Return site times in the unit of the x axis, which this formats."""
     times = np.asarray(times_s, np.float64)
     if int(times[0]) not in UNIX_TIMES_S:
@@ -170,9 +176,10 @@ def _convert_times(axes: Axes, times_s: ArrayLike) -> NDArray[np.float64]:
         axes.ticklabel_format(axis="x", style="plain", useOffset=False)
         return times
     tick_count = 12 if axes.get_position().width > 0.5 else 6
-    locator = dates.AutoDateLocator(UTC, 2, tick_count)  # type: ignore[no-untyped-call]
-    formatter = dates.ConciseDateFormatter(locator, UTC)  # type: ignore[no-untyped-call]
-    axes.xaxis.set(major_locator=locator, major_formatter=formatter, label_text="UTC")
+    locator = dates.AutoDateLocator(zone or UTC, 2, tick_count)  # type: ignore[no-untyped-call]
+    formatter = dates.ConciseDateFormatter(locator, zone or UTC)  # type: ignore[no-untyped-call]
+    label = str(zone or "time as logged")
+    axes.xaxis.set(major_locator=locator, major_formatter=formatter, label_text=label)
     epoch: float = dates.date2num(datetime.fromtimestamp(0, UTC))  # type: ignore[no-untyped-call]
     return epoch + times / 86_400
 

@@ -54,7 +54,7 @@ def render_page(summary: ReplaySummary, geography: Geography, inputs: ReplayInpu
             incident.region, source.x_m, source.y_m, MAPPED_DETECTOR_COUNT
         )
         span_s = inputs.first_s, summary.end_s
-        image = figures.draw_incident(incident, detectors, inputs.read_counts, span_s)
+        image = figures.draw_incident(incident, detectors, inputs.read_counts, span_s, summary.zone)
         plots[name] = image, list(zip(detectors, figures.SERIES_COLORS, strict=False))
     return environment.get_template("page.html").render(
         summary=summary,

@@ -1,21 +1,21 @@
-"""Accumulates a replay's decisions and health. Memory does not grow with its duration."""
+"""Accumulates a replay's decisions and health. Memory grows only with what happens in it."""
 
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass, field
-from typing import Literal, NamedTuple
+from datetime import UTC, tzinfo
+from typing import NamedTuple
 
 import numpy as np
 
 from gammamesh.model.decision import Decision, Source, UnverifiedItem, Verdict
-from gammamesh.model.site import DetectorSpec, RegionLayout
-from gammamesh.model.status import DetectorFault, EngineHealth
+from gammamesh.model.site import RegionLayout
+from gammamesh.model.status import EngineHealth
+from gammamesh.report.conditions import ConditionLog
 
 MAX_BIN_COUNT = 900
 MAX_TRACK_POINT_COUNT = 256
 SEVERITIES = (Verdict.CLEAR, Verdict.UNDECIDED, Verdict.ALARM)
-
-DetectorCondition = DetectorFault | Literal["silent", "hot_spot"]
 
 
 class TrackPoint(NamedTuple):
@@ -48,25 +48,24 @@ class Incident:
             self.min_step_s = (point.time_s - self.alarm_s) // len(points)
 
 
-@dataclass(slots=True)
-class ConditionSpan:
-    """The first and last health sample in which a detector had a condition."""
-
-    detector: DetectorSpec
-    first_s: int
-    last_s: int
-
-
 class ReplaySummary:
     """Covers the seconds [`start_s`, `end_s`). Call `finish` after the last decision.
 
     `severities` [regions, bins] holds the highest index in SEVERITIES that stood in each bin, and
     `rain_fractions` the highest sampled rise of any region, or NaN. `verdict_seconds` and
-    `undecided_seconds` (by cause, or else reason) sum over regions.
+    `undecided_seconds` (by cause, or else reason) sum over regions. Times are shown in `zone`,
+    or as the files have them if it is None.
     """
 
-    def __init__(self, layouts: Sequence[RegionLayout], start_s: int, end_s: int) -> None:
-        self.layouts = layouts
+    def __init__(
+        self,
+        layouts: Sequence[RegionLayout],
+        start_s: int,
+        end_s: int,
+        conditions: ConditionLog,
+        zone: tzinfo | None = UTC,
+    ) -> None:
+        self.layouts, self.conditions, self.zone = layouts, conditions, zone
         self.start_s, self.end_s = start_s, end_s
         bin_count = min(MAX_BIN_COUNT, end_s - start_s)
         self.severities = np.zeros((len(layouts), bin_count), np.int8)
@@ -74,7 +73,6 @@ class ReplaySummary:
         self.verdict_seconds: Counter[Verdict] = Counter()
         self.undecided_seconds: Counter[str] = Counter()
         self.incidents: dict[str, Incident] = {}
-        self.conditions: dict[DetectorCondition, dict[int, ConditionSpan]] = {}
         self.last_decisions: dict[int, Decision] = {}
         self.last_health: dict[int, EngineHealth] = {}
 
@@ -98,23 +96,13 @@ class ReplaySummary:
                 incident.end_s = None if incident.regions else time_s
 
     def add_health(self, region: int, time_s: int, health: EngineHealth) -> None:
-        """A detector counts as silent only if the region's previous sample lists it too."""
-        previous = self.last_health.get(region, EngineHealth())
         self.last_health[region] = health
-        silent_slots = set(previous.silent_slots).intersection(health.silent_slots)
         index = self._get_bin(time_s)
         self.rain_fractions[index] = np.fmax(self.rain_fractions[index], health.rain_fraction)
-        conditions: list[tuple[int, DetectorCondition]] = [*health.detector_faults]
-        conditions += [(slot, "silent") for slot in silent_slots]
-        conditions += [(slot, "hot_spot") for slot in health.hot_spot_slots]
-        for slot, condition in conditions:
-            detector = self.layouts[region].detectors[slot]
-            if detector.region == region:
-                spans = self.conditions.setdefault(condition, {})
-                span = spans.setdefault(detector.index, ConditionSpan(detector, time_s, time_s))
-                span.last_s = time_s
+        self.conditions.add_health(region, time_s, health)
 
     def finish(self) -> None:
+        self.conditions.finish(self.end_s)
         for layout in self.layouts:
             self._close_verdict(layout.region, self.end_s)
 

@@ -1,22 +1,24 @@
 """A replay's summary in words, for stderr and for the page."""
 
-from collections.abc import Iterator
-from datetime import UTC, datetime
+from collections.abc import Iterator, Sequence
+from datetime import UTC, datetime, tzinfo
 
 from gammamesh.desk.geography import Geography
 from gammamesh.desk.wording import describe_location
 from gammamesh.model.decision import Verdict
 from gammamesh.model.limit import round_limit
 from gammamesh.model.status import FAULT_DESCRIPTIONS
-from gammamesh.report.summary import DetectorCondition, Incident, ReplaySummary
+from gammamesh.report.conditions import DetectorCondition, Span, group_findings
+from gammamesh.report.summary import Incident, ReplaySummary
 
 UNIX_TIMES_S = range(10**8, 10**11)
 """Site times in this range (from 1973 on) are shown as dates."""
 
 MAX_LINE_COUNT = 10
-"""Further incidents are counted, and a larger group of detectors shares one line."""
+"""Further incidents, and further detectors with one condition, are counted."""
 
 MAX_GROUP_ID_COUNT = 20
+MAX_SPAN_COUNT = 3
 CONDITION_DESCRIPTIONS: dict[DetectorCondition, str] = {
     **dict(FAULT_DESCRIPTIONS.items()),
     "silent": "sends no readings",
@@ -24,16 +26,30 @@ CONDITION_DESCRIPTIONS: dict[DetectorCondition, str] = {
 }
 
 
-def format_time(time_s: int) -> str:
-    if time_s in UNIX_TIMES_S:
-        return f"{datetime.fromtimestamp(time_s, UTC):%Y-%m-%d %H:%M:%S} UTC"
-    return f"{time_s:,} s"
+def format_time(time_s: int, zone: tzinfo | None) -> str:
+    """Without `zone`, return the wall-clock time that the files had, and name no zone."""
+    if time_s not in UNIX_TIMES_S:
+        return f"{time_s:,} s"
+    time = datetime.fromtimestamp(time_s, zone or UTC)
+    return f"{time:%Y-%m-%d %H:%M:%S}" + (f" {time:%Z}" if zone else "")
 
 
-def format_span(first_s: int, last_s: int) -> str:
+def format_span(first_s: int, last_s: int, zone: tzinfo | None) -> str:
     if first_s == last_s:
-        return f"at {format_time(first_s)}"
-    return f"from {format_time(first_s)} to {format_time(last_s)}"
+        return f"at {format_time(first_s, zone)}"
+    return f"from {format_time(first_s, zone)} to {format_time(last_s, zone)}"
+
+
+def format_spans(spans: Sequence[Span], zone: tzinfo | None) -> str:
+    """Return the longest of `spans` in time order, and how long the others are in all."""
+    ranked = sorted(spans, key=lambda span: span.first_s - span.last_s)
+    text = ", ".join(format_span(*span, zone) for span in sorted(ranked[:MAX_SPAN_COUNT]))
+    if others := ranked[MAX_SPAN_COUNT:]:
+        total_s = sum(span.last_s - span.first_s + 1 for span in others)
+        text += (
+            f", and for {format_duration(total_s)} in {format_count(len(others), 'other period')}"
+        )
+    return text
 
 
 def format_duration(duration_s: int) -> str:
@@ -64,12 +80,12 @@ def describe_position(geography: Geography, region: int, x_m: float, y_m: float)
     return describe_location(x_m, y_m, detector)
 
 
-def describe_outcome(incident: Incident) -> str:
+def describe_outcome(incident: Incident, zone: tzinfo | None) -> str:
     if incident.source.merged_into is not None:
         return f"merged into {incident.source.merged_into}"
     if incident.end_s is None:
         return "still in alarm at the end"
-    return f"signal lost at {format_time(incident.end_s)}"
+    return f"signal lost at {format_time(incident.end_s, zone)}"
 
 
 def list_summary_lines(summary: ReplaySummary, geography: Geography) -> Iterator[str]:
@@ -83,10 +99,10 @@ def list_summary_lines(summary: ReplaySummary, geography: Geography) -> Iterator
     for name, incident in list(summary.incidents.items())[:MAX_LINE_COUNT]:
         source = incident.source
         yield (
-            f"Incident {name} at {format_time(incident.alarm_s)}: "
+            f"Incident {name} at {format_time(incident.alarm_s, summary.zone)}: "
             f"{'at least ' if source.saturated else ''}{source.strength_cps:,.1f} cps, "
             f"{describe_position(geography, incident.region, source.x_m, source.y_m)}; "
-            f"{describe_outcome(incident)}."
+            f"{describe_outcome(incident, summary.zone)}."
         )
     if (omitted_count := len(summary.incidents) - MAX_LINE_COUNT) > 0:
         yield f"{format_count(omitted_count, 'further incident')}: --report lists all."
@@ -96,16 +112,22 @@ def list_summary_lines(summary: ReplaySummary, geography: Geography) -> Iterator
 
 
 def _list_condition_lines(summary: ReplaySummary) -> Iterator[str]:
-    for condition, spans_by_index in summary.conditions.items():
+    conditions = summary.conditions
+    if conditions.outages:
+        yield f"Site outage: no detector works {format_spans(conditions.outages, summary.zone)}."
+    for condition, findings in conditions.findings.items():
         description = CONDITION_DESCRIPTIONS[condition]
-        spans = [span for _, span in sorted(spans_by_index.items())]
-        if len(spans) <= MAX_LINE_COUNT:
-            for span in spans:
-                seen = format_span(span.first_s, span.last_s)
-                yield f"Detector {span.detector.id} {description} (seen {seen})."
-            continue
-        ids = ", ".join(span.detector.id for span in spans[:MAX_GROUP_ID_COUNT])
-        if (omitted_count := len(spans) - MAX_GROUP_ID_COUNT) > 0:
-            ids += f" and {omitted_count:,} more (--report lists all)"
-        seen = format_span(min(span.first_s for span in spans), max(span.last_s for span in spans))
-        yield f"Each of {len(spans):,} detectors {description} (seen {seen}): {ids}."
+        groups = group_findings(findings, conditions.tolerance_s)
+        for group in groups[:MAX_LINE_COUNT]:
+            seen = format_spans(group[0].spans, summary.zone)
+            if len(group) == 1:
+                yield f"Detector {group[0].detector.id} {description} (seen {seen})."
+                continue
+            specs = sorted((finding.detector for finding in group), key=lambda spec: spec.index)
+            ids = ", ".join(spec.id for spec in specs[:MAX_GROUP_ID_COUNT])
+            if (omitted_count := len(group) - MAX_GROUP_ID_COUNT) > 0:
+                ids += f" and {omitted_count:,} more (--report lists all)"
+            yield f"Each of {len(group):,} detectors {description} (seen {seen}): {ids}."
+        if omitted_count := sum(map(len, groups[MAX_LINE_COUNT:])):
+            further = format_count(omitted_count, "further detector")
+            yield f"{further} with that fault: --report lists all."
