@@ -10,12 +10,16 @@ from gammamesh.simulator.composed.events import (
     CounterFault,
     Obstruction,
     Point,
+    Scenario,
     Shower,
 )
 from gammamesh.simulator.composed.scenarios import WEEK_S
 from gammamesh.simulator.composed.sites import CITY_DETECTOR_COUNT
 
 NEARBY_M = 100.0
+BESIDE_M = 60.0
+SEEING_S = 900
+"""The time that an engine gets to notice a new obstruction: a slow cell's deadline."""
 DEPARTURE_WINDOW_S = 1800
 """An alarm is attributed to a departure within this time in preference to an older one."""
 
@@ -45,17 +49,27 @@ def check_stack_departures(timeline: Timeline, findings: Findings) -> None:
     """
     scenario = timeline.scenario
     departures = [e for e in scenario.list_events(Obstruction) if e.end_s < scenario.end_s]
-    incidents: dict[bool, list[Incident]] = {False: [], True: []}
-    for incident in timeline.list_false_alarms():
-        departure = _find_departure(departures, incident)
-        incidents[departure is None or _is_seen(departure)].append(incident)
-    for is_seen in incidents:
-        metric = (
-            f"alarms a departure: {'seen' if is_seen else 'unseen'}, "
-            f"{'declared' if scenario.is_yard else 'undeclared'} yard"
-        )
+    causes = [(item, _find_departure(departures, item)) for item in timeline.list_false_alarms()]
+    yard = "declared yard" if scenario.is_yard else "undeclared yard"
+    for name, is_seen in (("seen", True), ("unseen", False)):
+        incidents = [item for item, cause in causes if (not cause or _is_seen(cause)) == is_seen]
         departure_count = sum(_is_seen(departure) == is_seen for departure in departures)
-        _add_false_alarms(timeline, findings, metric, incidents[is_seen], departure_count)
+        metric = f"alarms a departure: {name}, {yard}"
+        _add_false_alarms(timeline, findings, metric, incidents, departure_count)
+    if not scenario.is_yard:
+        warned = [e for e in departures if not _is_seen(e) and _follows_arrival(scenario, e)]
+        metric = f"alarms a departure: unseen beside a seen stack, {yard}"
+        findings.add_tally(metric, sum(cause in warned for _, cause in causes), len(warned))
+
+
+def _follows_arrival(scenario: Scenario, departure: Obstruction) -> bool:
+    """Return whether a stack arrived within `BESIDE_M`, `SEEING_S` or more before `departure`."""
+    return any(
+        _is_seen(item)
+        and item.first_s + item.ramp_s + SEEING_S <= min(departure.end_s, item.end_s)
+        and _measure_distance(item, departure.start_m) <= BESIDE_M
+        for item in scenario.list_events(Obstruction)
+    )
 
 
 def _is_seen(obstruction: Obstruction) -> bool:

@@ -44,6 +44,7 @@ GATES = {
     "alarms a departure: seen, declared yard": Gate(0.001, 3000),
     "alarms a departure: unseen, declared yard": Gate(0.02, 1000),
     "alarms a departure: seen, undeclared yard": Gate(0.001, 3000),
+    "alarms a departure: unseen beside a seen stack, undeclared yard": Gate(0.02),
     "dry time not clear": Gate(0.02),
     "dry time not clear: after a day": Gate(0.02),
 }
@@ -65,6 +66,10 @@ INVARIANTS = {
     "incident takeover": Gate(0.001, 1000),
     "second id of a standing source": Gate(0),
     "last_s long after a removal": Gate(0),
+    "alarm after an acceptance": Gate(0),
+    "clear over a source beside an accepted one": Gate(0),
+    "no alarm after a revocation": Gate(0),
+    "second id after a revocation": Gate(0),
 }
 
 TARGET_LAYOUT = "grid"

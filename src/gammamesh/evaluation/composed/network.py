@@ -1,26 +1,68 @@
-"""Region monitors under late data, outages, restarts and leader changes, without the protocol."""
+"""The nodes' `Scorer` under late data, outages, failovers and surveys, without the protocol."""
 
+import math
 from collections.abc import Sequence
-from itertools import pairwise
+from itertools import pairwise, product
 
-import numpy as np
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
 from gammamesh.engine.monitor import RegionMonitor
-from gammamesh.evaluation.composed.delivery import HALO_RETENTION_S, NEVER_S, compute_arrival_times
+from gammamesh.evaluation.composed.delivery import HALO_RETENTION_S, Delivery
 from gammamesh.model.config.detection import DetectionConfig
-from gammamesh.model.decision import Decision, Source
+from gammamesh.model.decision import Acceptance, Decision, Source
 from gammamesh.model.site import RegionLayout
-from gammamesh.simulator.composed.counters import NO_READING
-from gammamesh.simulator.composed.events import CALIBRATION_S, Counts, Failover, Outage, Scenario
+from gammamesh.protocol.codec.packed import (
+    NO_READINGS,
+    TIME_MASK,
+    PackedReadings,
+    join_readings,
+    sort_readings,
+    unpack_readings,
+)
+from gammamesh.region.engine_checkpoint import EngineCheckpoint
+from gammamesh.region.scoring import LogSegment, Scorer
+from gammamesh.simulator.composed.events import (
+    CALIBRATION_S,
+    Counts,
+    Failover,
+    Outage,
+    Scenario,
+    Survey,
+)
 
 CHECKPOINT_INTERVAL_S = 256
-FOLLOWER_LAG_S = 14
-DEFAULT_RESUME_AGE_S = 600
 EXCHANGE_INTERVAL_S = 2
 SHORT_BLOCK_S = 10
 """In blocks up to this long, neighbors exchange incidents every `EXCHANGE_INTERVAL_S`."""
+SURVEY_RADIUS_M = 60.0
+"""An operator accepts the incidents within this distance of the surveyed position."""
+MIN_ACCEPTED_RADIUS_M = 15.0
+"""As at the desk."""
+
+
+class RegionLog:
+    """A region's committed entries, as a `CommittedLog`. A decision's entry has no readings."""
+
+    def __init__(self) -> None:
+        self.entries: list[PackedReadings] = []
+        self.decisions: list[Decision] = []
+        self.time_s = CALIBRATION_S - 1
+
+    def append_decision(self, decision: Decision) -> Decision:
+        self.entries.append(NO_READINGS)
+        self.decisions.append(replace(decision, log_index=len(self.entries)))
+        return self.decisions[-1]
+
+    def read_readings(self, first_s: int, last_s: int) -> list[tuple[int, int, int]]:
+        readings = join_readings(self.entries)
+        times_s = readings[0] & TIME_MASK
+        return unpack_readings(
+            sort_readings(readings[:, (first_s <= times_s) & (times_s <= last_s)])
+        )
+
+    def read_segment(self, after_index: int) -> LogSegment:
+        readings = join_readings(self.entries[after_index:])
+        return LogSegment(readings, len(self.entries), self.time_s, True)
 
 
 class ReplicaGroup:
@@ -30,31 +72,29 @@ class ReplicaGroup:
         self, scenario: Scenario, layout: RegionLayout, config: DetectionConfig, state: bytes
     ) -> None:
         self.layout, self._config = layout, config
+        self.log = RegionLog()
+        self.pending_acceptances: list[Acceptance] = []
         region = layout.region
         self._outages = [e for e in scenario.list_events(Outage) if e.region == region]
         self._failovers = [e for e in scenario.list_events(Failover) if e.region == region]
-        self.leader = RegionMonitor(layout, config, state)
-        self._followers = [
-            RegionMonitor(layout, config, state) for e in self._failovers if not e.is_restart
-        ]
+        self._delivery = Delivery(scenario, layout)
+        self._neighbor_sources: dict[int, tuple[Source, ...]] = {}
+        self._checkpoint = EngineCheckpoint(
+            state=state, log_index=0, time_s=self.log.time_s, sequence=0, decisions=()
+        )
         self._checkpoint_times_s = {
             (event.first_s - 1) // CHECKPOINT_INTERVAL_S * CHECKPOINT_INTERVAL_S
             for event in self._failovers
             if event.is_restart
         }
-        self._checkpoint = (CALIBRATION_S - 1, state)
-        # The newest decision at the checkpoint, and those since.
-        self._recent_decisions: list[Decision] = []
-        self._neighbor_sources: dict[int, tuple[Source, ...]] = {}
-        self._scored_s = CALIBRATION_S - 1
-        self._columns = [spec.index for spec in layout.detectors]
-        self._arrivals_s = compute_arrival_times(scenario, layout)
-        self._counts = np.full(self._arrivals_s.shape, NO_READING, np.int32)
-        self._times_s = np.arange(scenario.end_s)[:, None]
-        late = np.argwhere((self._arrivals_s > self._times_s) & (self._arrivals_s != NEVER_S))
-        late_arrivals_s = self._arrivals_s[late[:, 0], late[:, 1]].astype(np.int64)
-        order = late_arrivals_s.argsort(kind="stable")
-        self._late_cells, self._late_arrivals_s = late[order], late_arrivals_s[order]
+        self._leader = self._start_scorer()
+        self._leader.take_over([], self.log.time_s)
+        self._followers = [self._start_scorer() for e in self._failovers if not e.is_restart]
+
+    def get_monitor(self) -> RegionMonitor:
+        """Return the leader's engine, whose cell classes `Scorer` does not expose."""
+        (monitor,) = (v for v in vars(self._leader).values() if isinstance(v, RegionMonitor))
+        return monitor
 
     def list_boundaries(self) -> set[int]:
         """Return the seconds with which a call of `process_counts` must begin."""
@@ -62,71 +102,69 @@ class ReplicaGroup:
         return outage_times_s | self._checkpoint_times_s | {e.first_s for e in self._failovers}
 
     def process_counts(self, first_s: int, site_counts: Counts) -> list[Decision]:
-        end_s = first_s + len(site_counts)
-        self._counts[first_s:end_s] = site_counts[:, self._columns]
+        log, sequence = self.log, len(self.log.decisions)
+        own_readings, halo_readings = self._delivery.deliver_counts(first_s, site_counts)
         if first_s in self._checkpoint_times_s:
-            self._checkpoint = (first_s - 1, self.leader.export_state())
-            del self._recent_decisions[:-1]
+            self._checkpoint = self._leader.export_checkpoint(
+                len(log.entries), log.time_s, sequence
+            )
         for failover in self._failovers:
             if failover.first_s == first_s:
                 is_restart = failover.is_restart
-                self.leader = (
-                    self._restore_monitor(first_s) if is_restart else self._followers.pop()
+                self._leader = (
+                    self._restart_scorer(first_s) if is_restart else self._followers.pop()
                 )
+                self._leader.take_over([], log.time_s)
         if any(outage.first_s <= first_s < outage.end_s for outage in self._outages):
             return []
-        decisions = [
-            self.leader.declare_gap(outage.first_s, outage.end_s - 1)
-            for outage in self._outages
-            if outage.end_s == first_s
-        ]
-        self._deliver_readings(first_s, end_s)
-        self._scored_s = end_s - 1
-        decisions += self.leader.advance(self._scored_s)
+        for outage in self._outages:
+            if outage.end_s == first_s:
+                self._commit_decision(self._leader.declare_gap(outage.first_s, outage.end_s - 1))
+        while self.pending_acceptances:
+            if decision := self._leader.accept_background(self.pending_acceptances.pop(0)):
+                self._commit_decision(decision)
+        log.entries.append(own_readings)
+        log.time_s = first_s + len(site_counts) - 1
+        for scorer in (self._leader, *self._followers):
+            scorer.add_halo_readings(halo_readings)
         for follower in self._followers:
-            for decision in decisions:
-                follower.adopt(decision)
-            follower.follow(self._scored_s - FOLLOWER_LAG_S)
-        self._recent_decisions += decisions
-        return decisions
+            follower.follow_readings(own_readings, log.time_s)
+        for decision in self._leader.score([own_readings], log.time_s):
+            self._commit_decision(decision)
+        return log.decisions[sequence:]
 
     def observe_neighbor(self, region: int, sources: tuple[Source, ...]) -> None:
         self._neighbor_sources[region] = sources
-        for monitor in (self.leader, *self._followers):
-            monitor.observe_neighbor(region, sources)
+        for scorer in (self._leader, *self._followers):
+            scorer.observe_neighbor(region, sources)
 
-    def _deliver_readings(self, first_s: int, end_s: int) -> None:
-        is_prompt = self._arrivals_s[first_s:end_s] == self._times_s[first_s:end_s]
-        prompt_counts = np.where(is_prompt, self._counts[first_s:end_s], NO_READING)
-        start, stop = self._late_arrivals_s.searchsorted([first_s, end_s])
-        for monitor in (self.leader, *self._followers):
-            monitor.add_counts(first_s, prompt_counts)
-            if start < stop:
-                self._add_readings(monitor, self._late_cells[start:stop])
+    def _commit_decision(self, decision: Decision) -> None:
+        decision = self.log.append_decision(decision)
+        for follower in self._followers:
+            follower.follow_decision(decision)
 
-    def _restore_monitor(self, time_s: int) -> RegionMonitor:
-        """Return a monitor that has caught up from the last checkpoint before `time_s`."""
-        checkpoint_s, state = self._checkpoint
-        monitor = RegionMonitor(self.layout, self._config, state)
-        resume_s = getattr(monitor, "resume_s", checkpoint_s - DEFAULT_RESUME_AGE_S)
-        is_retained = np.where(
-            [spec.region == self.layout.region for spec in self.layout.detectors],
-            (self._arrivals_s > checkpoint_s) | (self._times_s >= resume_s),
-            self._times_s >= time_s - HALO_RETENTION_S,
+    def _start_scorer(self) -> Scorer:
+        """Return a scorer that has the checkpoint, and has applied the committed log after it."""
+        log, checkpoint = self.log, self._checkpoint
+        scorer = Scorer(self.layout, self._config, _raise_fault)
+        scorer.load(checkpoint, log)
+        for decision in log.decisions[checkpoint.sequence :]:
+            scorer.follow_decision(decision)
+        scorer.restore(len(log.decisions), log.time_s)
+        return scorer
+
+    def _restart_scorer(self, time_s: int) -> Scorer:
+        scorer = self._start_scorer()
+        scorer.add_halo_readings(
+            self._delivery.list_halo_readings(time_s - HALO_RETENTION_S, time_s)
         )
-        self._add_readings(monitor, np.argwhere(is_retained & (self._arrivals_s < time_s)))
-        for decision in self._recent_decisions:
-            monitor.adopt(decision)
         for region, sources in self._neighbor_sources.items():
-            monitor.observe_neighbor(region, sources)
-        monitor.follow(self._scored_s - FOLLOWER_LAG_S)
-        return monitor
+            scorer.observe_neighbor(region, sources)
+        return scorer
 
-    def _add_readings(self, monitor: RegionMonitor, cells: NDArray[np.int64]) -> None:
-        """Pass the readings at `cells` [readings, (second, slot)] that exist."""
-        counts = self._counts[cells[:, 0], cells[:, 1]].astype(np.int64)
-        times_s, slots = cells[counts != NO_READING].T.copy()
-        monitor.add_readings(slots, times_s, counts[counts != NO_READING])
+
+def _raise_fault(fault: str, error: Exception) -> None:
+    raise error
 
 
 class ReplicatedNetwork:
@@ -140,10 +178,13 @@ class ReplicatedNetwork:
             for layout in scenario.layouts
         ]
         self._boundaries_s = set[int]().union(*(group.list_boundaries() for group in self._groups))
+        self._surveys = scenario.list_events(Survey)
+        self._boundaries_s.update(*((survey.first_s, survey.end_s) for survey in self._surveys))
+        self._acceptances: list[tuple[Survey, ReplicaGroup, Acceptance]] = []
 
     @property
     def monitors(self) -> dict[int, RegionMonitor]:
-        return {group.layout.region: group.leader for group in self._groups}
+        return {group.layout.region: group.get_monitor() for group in self._groups}
 
     def process_counts(self, first_s: int, counts: Counts) -> list[Decision]:
         """Return the decisions. None has a `time_s` before the step that published it."""
@@ -154,6 +195,7 @@ class ReplicatedNetwork:
         for start_s, stop_s in pairwise(
             sorted({*range(first_s, end_s, step_s), end_s} | boundaries_s)
         ):
+            self._operate_desk(start_s)
             block = counts[start_s - first_s : stop_s - first_s]
             decisions = [d for group in self._groups for d in group.process_counts(start_s, block)]
             for decision in decisions:
@@ -161,3 +203,24 @@ class ReplicatedNetwork:
                     self._groups[neighbor].observe_neighbor(decision.region, decision.sources)
                 published.append(replace(decision, time_s=max(decision.time_s, start_s)))
         return published
+
+    def _operate_desk(self, time_s: int) -> None:
+        """Accept the incidents of each survey that begins, and revoke those of each that ends."""
+        for survey, group, acceptance in self._acceptances:
+            if survey.end_s == time_s:
+                group.pending_acceptances.append(replace(acceptance, is_revoked=True))
+        for survey, group in product(self._surveys, self._groups):
+            if survey.first_s != time_s or not group.log.decisions:
+                continue
+            for source in group.log.decisions[-1].sources:
+                distance_m = math.dist((source.x_m, source.y_m), survey.position_m)
+                if source.merged_into is None and distance_m <= SURVEY_RADIUS_M:
+                    acceptance = Acceptance(
+                        key=len(self._acceptances),
+                        x_m=source.x_m,
+                        y_m=source.y_m,
+                        radius_m=max(source.radius_m, MIN_ACCEPTED_RADIUS_M),
+                        time_s=time_s - 1,
+                    )
+                    self._acceptances.append((survey, group, acceptance))
+                    group.pending_acceptances.append(acceptance)

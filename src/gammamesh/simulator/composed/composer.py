@@ -164,7 +164,7 @@ class Composer:
 
     def add_hotspot(self, position_m: Point, first_s: int, end_s: int = FOREVER_S) -> None:
         strength_cps = draw_log_uniform(self.generator, 300, 20_000)
-        self.add_emitter("strong", position_m, strength_cps, first_s, end_s)
+        self.add_emitter("hotspot", position_m, strength_cps, first_s, end_s)
 
     def add_shower(self, first_s: int) -> Shower:
         shower = Shower(

@@ -152,6 +152,12 @@ class Failover(ClusterEvent, frozen=True, kw_only=True):
     is_restart: bool
 
 
+class Survey(ClusterEvent, frozen=True, kw_only=True):
+    """An operator accepts the incident at `position_m` as background, until `end_s`."""
+
+    position_m: Point
+
+
 EventType = TypeVar("EventType", bound=Event)
 
 

@@ -18,6 +18,7 @@ from gammamesh.simulator.composed.events import (
     FaultKind,
     Point,
     Scenario,
+    Survey,
 )
 from gammamesh.simulator.composed.fields import draw_log_uniform
 
@@ -28,6 +29,8 @@ DRY_WATCH_S = 2 * 3600
 """Sources are watched for a false `clear` until this long after the last shower has decayed."""
 DELAY_WATCH_S = 900
 FIRST_SHOWER_WATCH_S = 4 * 3600
+MAX_SHOWER_AGE_S = 4 * 3600
+"""A longer dry spell is cut to this, to save its simulation."""
 SPEED_RANGE_M_S = (0.5, 12)
 STRONG_RANGE_CPS = (20, 100)
 WEATHERS = (Condition.DRY, Condition.FIRST_SHOWER, Condition.LEARNED_SHOWER)
@@ -126,6 +129,27 @@ def compose_removals(composer: Composer, index: int) -> Scenario:
     return composer.build_scenario(max(time_s + 120, composer.get_dry_time()) + STALE_S + 60)
 
 
+def compose_survey(composer: Composer, index: int) -> Scenario:
+    """An operator accepts a source as background. She revokes that, or a second source joins it.
+
+    Half of the scenarios have a restart or leader change after the acceptance.
+    """
+    time_s = add_weather(composer, Condition.DRY)
+    position_m = composer.draw_position()
+    composer.add_emitter("accepted", position_m, composer.draw_strength(), time_s)
+    accepted_s = time_s + composer.draw_integer(600, 1800)
+    changed_s = accepted_s + composer.draw_duration(60, 3600)
+    is_revoked = index % 3 != 2
+    end_s = changed_s if is_revoked else FOREVER_S
+    composer.events.append(Survey(first_s=accepted_s, end_s=end_s, position_m=position_m))
+    if not is_revoked:
+        composer.add_emitter("beside_accepted", position_m, composer.draw_strength(), changed_s)
+    if composer.draw_boolean(0.5):
+        failover_s = composer.draw_integer(accepted_s + 1, changed_s + 300)
+        composer.add_failover(position_m, failover_s, composer.draw_boolean(0.5))
+    return composer.build_scenario(changed_s + 1500)
+
+
 def compose_standing_sources(composer: Composer, index: int) -> Scenario:
     """Two sources that stand for 25 hours of natural weather and faults."""
     time_s = add_weather(composer, Condition.DRY)
@@ -187,6 +211,17 @@ def compose_weather_sources(composer: Composer, index: int) -> Scenario:
     return composer.build_scenario(
         end_s + (FIRST_SHOWER_WATCH_S if is_first_shower else DELAY_WATCH_S)
     )
+
+
+def compose_any_weather(composer: Composer, index: int) -> Scenario:
+    """Target sources at a uniform time of a week with a shower a day, without its dry spells."""
+    is_first_day = composer.draw_boolean(DAY_S / WEEK_S)
+    time_s = READY_S if is_first_day else composer.add_earlier_showers()
+    composer.add_shower(time_s)
+    time_s += min(round(composer.generator.exponential(DAY_S)), MAX_SHOWER_AGE_S)
+    for position_m in composer.draw_separate_positions(4):
+        composer.add_emitter("any_weather", position_m, TARGET_STRENGTH_CPS, time_s)
+    return composer.build_scenario(time_s + DELAY_WATCH_S)
 
 
 def compose_hotspot_neighbors(composer: Composer, index: int) -> Scenario:
