@@ -87,7 +87,19 @@ def test_merge_refuses_conflicting_and_truncated_results(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "arguments", [["wet"], ["merge"], ["dry", "--seeds", "5:5"], ["dry", "--seeds", "x"]]
+    "arguments",
+    [
+        ["wet"],
+        ["merge"],
+        ["dry", "--seeds", "5:5"],
+        ["dry", "--seeds", "x"],
+        ["scorecard", "--parts", "wet"],
+        ["scorecard", "--parts", "dry=0"],
+        ["scorecard", "--size", "-1"],
+        ["scorecard", "--size", "0", "--reference", "none"],
+        ["scorecard", "--first-seed", "3"],
+        ["scorecard", "--shard", "2/2"],
+    ],
 )
 def test_bad_arguments_are_refused(arguments):
     with pytest.raises(InputError):

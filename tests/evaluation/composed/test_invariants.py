@@ -11,7 +11,15 @@ from gammamesh.evaluation.composed.runner import Trace
 from gammamesh.evaluation.composed.timeline import Timeline
 from gammamesh.model.decision import Decision, Reason, Source, Verdict
 from gammamesh.simulator.composed.composer import FOREVER_S, Composer
-from gammamesh.simulator.composed.events import Backlog, Emitter, Failover, Outage, Shower
+from gammamesh.simulator.composed.events import (
+    Backlog,
+    Emitter,
+    Failover,
+    Obstruction,
+    Outage,
+    Shower,
+    Survey,
+)
 from gammamesh.simulator.composed.sites import SiteLayout
 
 CLEAR, UNDECIDED = Verdict.CLEAR, Verdict.UNDECIDED
@@ -205,6 +213,132 @@ def test_standing_source_stays_in_alarm(log, expected_s):
     timeline = build_timeline([EMITTER], log, end_s=93_000)
     expected = [] if expected_s is None else [("standing source lost", expected_s)]
     assert list_violations(invariants.check_standing_sources, timeline) == expected
+
+
+def test_blind_cell_excuses_no_clear_over_a_standing_source_that_has_alarmed():
+    log = [(3050, ALARM), (80_000, CLEAR), (80_001, ALARM)]
+    timeline = build_timeline([EMITTER], log, classes=(BLIND, BLIND), end_s=93_000)
+    expected = [("clear over a standing source", 80_000)]
+    assert list_violations(invariants.check_standing_sources, timeline) == expected
+
+
+def test_container_source_has_its_own_rate():
+    timeline = build_timeline([replace(EMITTER, kind="container")], [(2000, CLEAR)])
+    tallies = run_check(invariants.check_false_clears, timeline).tallies
+    assert tallies["false clear in a container"] == (1, 1)
+    assert "false clear in the open" not in tallies
+
+
+@pytest.mark.parametrize(
+    ("suspect_m", "next_entry", "expected"),
+    [(HERE_M, CLEAR, (1, 1)), (HERE_M, ALARM, (0, 1)), (FAR_M, CLEAR, None)],
+)
+def test_suspicion_over_a_source_is_not_followed_by_clear(suspect_m, next_entry, expected):
+    timeline = build_timeline([EMITTER], [(2000, CLEAR), (3020, UNDECIDED), (3030, next_entry)])
+    timeline.trace.decisions[1] = replace(timeline.trace.decisions[1], suspect_m=suspect_m)
+    tallies = run_check(invariants.check_suspicions, timeline).tallies
+    assert tallies.get("clear after a suspicion") == expected
+
+
+@pytest.mark.parametrize(
+    ("sources", "violation_count"),
+    [
+        (ALARM, 0),
+        ([build_source("0-3")], 1),
+        ([build_source("0-3"), build_source("0-2", merged_into="0-3")], 0),
+    ],
+)
+@pytest.mark.parametrize(("travel_s", "name"), [(0, "standing"), (100, "moving")])
+def test_source_keeps_one_id(sources, violation_count, travel_s, name):
+    emitter = replace(EMITTER, travel_s=travel_s, origin_m=(100.0, 140.0))
+    timeline = build_timeline([emitter], [(3050, ALARM), (3500, UNDECIDED), (4000, sources)])
+    expected = [(f"second id of a {name} source", 4000)] * violation_count
+    assert list_violations(invariants.check_incident_ids, timeline) == expected
+
+
+@pytest.mark.parametrize(
+    ("cell_class", "last_s", "violation_count"),
+    [(COVERED, 4180, 0), (COVERED, 4181, 1), (SLOW, 4900, 0), (SLOW, 4901, 1)],
+)
+def test_last_seen_time_ends_with_the_source(cell_class, last_s, violation_count):
+    log = [(3050, ALARM), (5000, [replace(ALARM[0], last_s=last_s)]), (5001, CLEAR)]
+    timeline = build_timeline([replace(EMITTER, end_s=4000)], log, classes=(cell_class,) * 2)
+    expected = [("last_s long after a removal", 5000)] * violation_count
+    assert list_violations(invariants.check_last_seen_times, timeline) == expected
+
+
+@pytest.mark.parametrize(("end_s", "violation_count"), [(3559, 0), (3560, 1)])
+@pytest.mark.parametrize("position_m", [HERE_M, FAR_M])
+def test_ghost_or_duplicate_is_timed_from_the_end_of_the_outage(position_m, end_s, violation_count):
+    outage = Outage(first_s=3000, end_s=3500, region=0, backlog_delay_s=0)
+    merged = [build_source("1-1", position_m, merged_into="0-2")]
+    neighbor_log = [(3002, [build_source("1-1", position_m)]), (end_s, merged)]
+    timeline = build_timeline([EMITTER, outage], [(3500, ALARM)], neighbor_log)
+    assert run_check(invariants.check_hotspots, timeline).tallies[LASTING] == (violation_count, 1)
+
+
+@pytest.mark.parametrize(("end_s", "violation_count"), [(17_100, 0), (17_101, 1)])
+def test_dry_minutes_start_when_the_shower_has_decayed(end_s, violation_count):
+    events = [Shower(first_s=3500, end_s=4500, peak_rise=0.3), replace(EMITTER, end_s=4000)]
+    timeline = build_timeline(events, [(3050, ALARM), (end_s, CLEAR)], end_s=18_000)
+    tallies = run_check(invariants.check_stale_alarms, timeline).tallies
+    assert tallies == {"stale alarm": (1, 1), "alarm after 30 dry minutes": (violation_count, 1)}
+
+
+@pytest.mark.parametrize(
+    ("suffix", "expected"),
+    [
+        ([(4000, CLEAR), (5000, ALARM)], []),
+        ([], [("alarm after an acceptance", 4010)]),
+        ([(4000, CLEAR)], [("no alarm after a revocation", 5010)]),
+        ([(4000, CLEAR), (5000, [build_source("0-4")])], [("second id after a revocation", 5000)]),
+    ],
+)
+def test_acceptance_ends_an_incident_until_it_is_revoked(suffix, expected):
+    survey = Survey(first_s=4000, end_s=5000, position_m=HERE_M)
+    timeline = build_timeline([EMITTER, survey], [(3050, ALARM), *suffix])
+    assert list_violations(invariants.check_acceptances, timeline) == expected
+
+
+@pytest.mark.parametrize(("alarm_s", "violation_count"), [(5180, 0), (5181, 1)])
+def test_acceptance_covers_no_further_source(alarm_s, violation_count):
+    survey = Survey(first_s=4000, end_s=FOREVER_S, position_m=HERE_M)
+    log = [(3050, ALARM), (4000, CLEAR), (alarm_s, [build_source("0-4")])]
+    timeline = build_timeline([EMITTER, survey, replace(EMITTER, first_s=5000)], log)
+    expected = [("clear over a source beside an accepted one", 5180)] * violation_count
+    assert list_violations(invariants.check_acceptances, timeline) == expected
+
+
+def build_stack(position_m, first_s, end_s):
+    return Obstruction(
+        first_s=first_s,
+        end_s=end_s,
+        start_m=position_m,
+        stop_m=(position_m[0] + 10, position_m[1]),
+        depth=0.3,
+        half_distance_m=10,
+        ramp_s=10,
+    )
+
+
+@pytest.mark.parametrize(
+    ("position_m", "time_s", "seen_count", "unseen_count"),
+    [(HERE_M, 4100, 0, 1), (FAR_M, 4100, 1, 0), (HERE_M, 3900, 1, 0)],
+)
+def test_false_alarm_counts_against_the_departure_before_it(
+    position_m, time_s, seen_count, unseen_count
+):
+    stacks = [
+        build_stack(HERE_M, -FOREVER_S, 4000),
+        build_stack(FAR_M, 3000, 4000),
+        build_stack((100.0, 150.0), 3000, FOREVER_S),
+    ]
+    timeline = build_timeline(stacks, [(time_s, [build_source("0-1", position_m)])])
+    assert run_check(false_alarms.check_stack_departures, timeline).tallies == {
+        "alarms a departure: seen, undeclared yard": (seen_count, 1),
+        "alarms a departure: unseen, undeclared yard": (unseen_count, 1),
+        "alarms a departure: unseen beside a seen stack, undeclared yard": (unseen_count, 1),
+    }
 
 
 def test_false_alarms_count_incidents_per_city_week():

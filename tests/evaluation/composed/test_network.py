@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 
 from gammamesh.evaluation.composed.delivery import NEVER_S, compute_arrival_times
-from gammamesh.evaluation.composed.runner import run_scenario
+from gammamesh.evaluation.composed.runner import declare_yard, run_scenario
 from gammamesh.evaluation.composed.timeline import Timeline
 from gammamesh.simulator.composed.composer import Composer
-from gammamesh.simulator.composed.events import Backlog, Outage
+from gammamesh.simulator.composed.events import Backlog, Outage, Survey
 from gammamesh.simulator.composed.physics import RandomPhysics
 from gammamesh.simulator.composed.sites import SiteLayout
 
@@ -51,3 +51,16 @@ def test_failover_continues_the_log_and_the_incident(composer, is_restart):
     assert sequences == list(range(1, len(sequences) + 1))
     assert len(timeline.incidents) == 1
     assert timeline.compute_alarm_mask(timeline.emitters[0])[2130:].all()
+
+
+def test_operator_accepts_an_incident_and_revokes_that(composer):
+    composer.add_emitter("dry", POSITION_M, 50, 2100)
+    composer.events.append(Survey(first_s=2301, end_s=2451, position_m=POSITION_M))
+    trace = run_scenario(composer.build_scenario(2500), RandomPhysics)
+    actions = [(d.time_s, d.acceptance.is_revoked) for d in trace.decisions if d.acceptance]
+    assert actions == [(2301, False), (2451, True)]
+
+
+def test_declared_yard_reaches_every_detector(composer):
+    layouts = declare_yard(composer.build_scenario(2000)).layouts
+    assert all(spec.is_yard for layout in layouts for spec in layout.detectors)

@@ -23,6 +23,7 @@ from gammamesh.region.engine_checkpoint import EngineCheckpoint
 from gammamesh.region.scoring import LogSegment, Scorer
 from gammamesh.simulator.composed.events import (
     CALIBRATION_S,
+    SURVEY_RADIUS_M,
     Counts,
     Failover,
     Outage,
@@ -34,8 +35,6 @@ CHECKPOINT_INTERVAL_S = 256
 EXCHANGE_INTERVAL_S = 2
 SHORT_BLOCK_S = 10
 """In blocks up to this long, neighbors exchange incidents every `EXCHANGE_INTERVAL_S`."""
-SURVEY_RADIUS_M = 60.0
-"""An operator accepts the incidents within this distance of the surveyed position."""
 MIN_ACCEPTED_RADIUS_M = 15.0
 """As at the desk."""
 

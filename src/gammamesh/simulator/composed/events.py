@@ -21,6 +21,8 @@ DRYING_S = 3 * 3600
 """A shower's rise has decayed to a few percent of its peak after this long."""
 TARGET_STRENGTH_CPS = 3.5
 REFERENCE_DISTANCE_M = 25.0
+SURVEY_RADIUS_M = 60.0
+"""An operator accepts the incidents within this distance of the surveyed position."""
 
 Floats = NDArray[np.float64]
 Counts = NDArray[np.int32]
