@@ -138,8 +138,8 @@ def test_displacement_inside_a_wide_first_circle_sounds(virtual_desk):
 @pytest.fixture
 def moving_desk(desk):
     """The source drives east at 6 m/s, and is acknowledged at x = 160 m."""
-    desk.report(x_m=130.0)
-    desk.report(x_m=160.0)
+    desk.report(x_m=130.0, is_moving=True)
+    desk.report(x_m=160.0, is_moving=True)
     assert desk["a"].is_moving
     desk.respond()
     return desk
@@ -147,10 +147,10 @@ def moving_desk(desk):
 
 def test_response_to_a_moving_source_covers_its_track_across_a_border(moving_desk):
     for x_m in range(190, 400, 30):
-        moving_desk.report(x_m=float(x_m), strength_cps=2.5 + x_m % 60 / 8)
+        moving_desk.report(x_m=float(x_m), strength_cps=2.5 + x_m % 60 / 8, is_moving=True)
     moving_desk.drop_all(after_s=2)
     for x_m in range(400, 600, 30):
-        moving_desk.report(region=1, after_s=4, x_m=float(x_m))
+        moving_desk.report(region=1, after_s=4, x_m=float(x_m), is_moving=True)
     incident = moving_desk["a"]
     assert (get_cell(incident), incident.regions, incident.x_m) == (
         ("active", "acknowledged"),
@@ -170,7 +170,7 @@ def test_response_to_a_moving_source_covers_its_track_across_a_border(moving_des
     ids=["jump", "after-rest", "jump-at-border", "stronger"],
 )
 def test_response_to_a_moving_source_covers_nothing_else(moving_desk, fields):
-    moving_desk.report(**fields)
+    moving_desk.report(**fields, is_moving=True)
     assert moving_desk["a"].needs_attention
 
 

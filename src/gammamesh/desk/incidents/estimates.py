@@ -16,7 +16,7 @@ LIKELY_STRENGTH_FACTOR = 1.5
 CERTAIN_STRENGTH_FACTOR = 2.0
 MAX_SPEED_M_S = 20.0
 MOTION_TIMEOUT_S = 60
-"""A source that has not been displaced for this long is stationary."""
+"""Estimates that are farther apart in time are not of one continuous track."""
 
 METRES_PER_LOG_STRENGTH = 40.0
 """Makes a significant change of strength as long as a significant displacement, for thinning."""

@@ -82,7 +82,7 @@ def select_best_sighting(sightings: Sequence[Sighting]) -> Sighting:
         (
             source.last_s
             for source in (item.source for item in candidates)
-            if source.merged_into is None and source.last_s - source.first_s >= MIN_ESTABLISHED_S
+            if source.merged_into is None and source.last_s - source.onset_s >= MIN_ESTABLISHED_S
         ),
         default=-math.inf,
     )

@@ -10,14 +10,14 @@ from collections.abc import Iterator, Mapping
 from msgspec import Struct, structs
 
 from gammamesh.desk.incidents.estimates import (
-    MOTION_TIMEOUT_S,
     Estimate,
     compute_distance_m,
     is_displaced,
     is_reachable,
     remove_least_detour,
 )
-from gammamesh.model.decision import Decision, Source
+from gammamesh.desk.incidents.released_logs import infer_acceptance_key
+from gammamesh.model.decision import Decision, Source, Verdict
 
 MAX_ESTIMATE_COUNT = 128
 UPDATE_DISTANCE_M = 25.0
@@ -43,9 +43,9 @@ class Presence(Struct, frozen=True, kw_only=True):
 
 
 class Motion(Struct, frozen=True, kw_only=True):
-    """`anchor` is the position of the last displacement, the `step_count`th of a continuous track.
+    """`anchor` is the position from which a displacement is measured.
 
-    `jump` is the last displacement that began from rest, or that no vehicle could make.
+    `jump` is the last start from rest, or the last displacement that no vehicle could make.
     """
 
     anchor: Estimate
@@ -57,7 +57,7 @@ class Sighting(Struct, frozen=True, kw_only=True):
     """`source` is from decision `last_sequence`, and is the last of `estimates`.
 
     `announced` is the last estimate that differed enough from its predecessor for a notice.
-    `acceptance_key` names the acceptance whose decision ended the sighting.
+    `acceptance_key` names the acceptance that ended the sighting.
     `epoch` is that of the newest decision that listed it, and `epoch_sequence` is the first such
     decision of that epoch: from there on, an earlier epoch may have used the same sequences.
     """
@@ -103,7 +103,7 @@ def update_sightings(sightings: Mapping[str, Sighting], receipt: Receipt) -> Ite
     listed_incidents = {source.incident for source in receipt.decision.sources}
     for incident, sighting in sightings.items():
         if sighting.is_active and incident not in listed_incidents:
-            yield _end_sighting(sighting, receipt)
+            yield from _end_sighting(sighting, receipt)
     for source in receipt.decision.sources:
         previous, decision = sightings.get(source.incident), receipt.decision
         epoch_sequence = decision.sequence
@@ -116,22 +116,37 @@ def update_sightings(sightings: Mapping[str, Sighting], receipt: Receipt) -> Ite
         )
 
 
-def _end_sighting(sighting: Sighting, receipt: Receipt) -> Sighting:
-    decision, source = receipt.decision, sighting.source
-    acceptance_key = None
-    if (acceptance := decision.acceptance) is not None and not acceptance.is_revoked:
-        distance_m = math.hypot(acceptance.x_m - source.x_m, acceptance.y_m - source.y_m)
-        if distance_m <= acceptance.radius_m + source.radius_m:
-            acceptance_key = acceptance.key
+def _end_sighting(sighting: Sighting, receipt: Receipt) -> Iterator[Sighting]:
+    """Yield the ended `sighting`, unless the log has lost its incident and not yet decided anew."""
+    decision, source, acceptance_key = receipt.decision, sighting.source, None
+    if ended := next((item for item in decision.ended if item.incident == source.incident), None):
+        acceptance_key = ended.acceptance_key
+    elif decision.epoch <= sighting.epoch:
+        acceptance_key = infer_acceptance_key(decision, source)
+    elif successor := _find_successor(sighting, receipt):
+        source = structs.replace(source, merged_into=source.merged_into or successor.incident)
+    elif decision.verdict is not Verdict.CLEAR and not (source.is_moving and decision.sources):
+        return
     presence = structs.replace(
         sighting.presences[-1], end_s=decision.time_s, end_sequence=decision.sequence
     )
-    return structs.replace(
+    yield structs.replace(
         sighting,
+        source=source,
         updated_at=receipt.received_at,
         presences=(*sighting.presences[:-1], presence),
         acceptance_key=acceptance_key,
     )
+
+
+def _find_successor(sighting: Sighting, receipt: Receipt) -> Source | None:
+    """Return the source that a resumed log lists where it has lost the incident of `sighting`."""
+    decision = receipt.decision
+    for source in decision.sources:
+        estimate = Estimate.from_source(source, decision.sequence, receipt.received_at)
+        if not is_displaced(sighting.estimates[-1], estimate):
+            return source
+    return None
 
 
 def _extend_sighting(previous: Sighting | None, source: Source, receipt: Receipt) -> Sighting:
@@ -141,7 +156,7 @@ def _extend_sighting(previous: Sighting | None, source: Source, receipt: Receipt
         region=decision.region,
         source=source,
         last_sequence=decision.sequence,
-        first_s=source.first_s,
+        first_s=source.onset_s,
         updated_at=receipt.received_at,
         peak_strength_cps=source.strength_cps,
         estimates=(estimate,),
@@ -160,7 +175,7 @@ def _extend_sighting(previous: Sighting | None, source: Source, receipt: Receipt
     sighting = structs.replace(
         sighting,
         source=source,
-        first_s=min(previous.first_s, source.first_s),
+        first_s=min(previous.first_s, source.onset_s),
         peak_strength_cps=max(previous.peak_strength_cps, source.strength_cps),
         estimates=estimates,
     )
@@ -174,20 +189,19 @@ def _extend_sighting(previous: Sighting | None, source: Source, receipt: Receipt
     return structs.replace(
         sighting,
         presences=previous.presences,
-        motion=_advance_motion(previous.motion, previous.estimates[-1], estimate),
+        motion=_advance_motion(previous, source, estimate),
         announced=estimate if is_update_due else previous.announced,
     )
 
 
-def _advance_motion(motion: Motion, previous: Estimate, estimate: Estimate) -> Motion:
-    anchor = motion.anchor
-    if not is_displaced(anchor, estimate):
-        if estimate.radius_m >= ANCHOR_REFINEMENT_FACTOR * anchor.radius_m:
-            return motion
-        return structs.replace(motion, anchor=structs.replace(estimate, time_s=anchor.time_s))
-    if estimate.time_s - anchor.time_s <= MOTION_TIMEOUT_S and is_reachable(previous, estimate):
-        return structs.replace(motion, anchor=estimate, step_count=motion.step_count + 1)
-    return Motion(anchor=estimate, step_count=1, jump=estimate)
+def _advance_motion(previous: Sighting, source: Source, estimate: Estimate) -> Motion:
+    motion, was_moving = previous.motion, previous.source.is_moving
+    if was_moving and is_reachable(previous.estimates[-1], estimate):
+        return structs.replace(motion, anchor=estimate, step_count=2 * source.is_moving)
+    if is_displaced(motion.anchor, estimate) or (source.is_moving and not was_moving):
+        return Motion(anchor=estimate, jump=estimate, step_count=2 * source.is_moving)
+    is_refined = estimate.radius_m < ANCHOR_REFINEMENT_FACTOR * motion.anchor.radius_m
+    return structs.replace(motion, anchor=estimate) if is_refined else motion
 
 
 def _is_update_due(announced: Estimate, estimate: Estimate) -> bool:
