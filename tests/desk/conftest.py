@@ -5,7 +5,7 @@ import threading
 
 import pytest
 
-from tests.desk.scripted_desk import ScriptedDesk, build_plan, start_clock, wait_until
+from tests.desk.scripted_desk import IsolatedPair, ScriptedDesk, build_plan, start_clock, wait_until
 from tests.desk.virtual_desk import VirtualClock, VirtualDesk
 from tests.desk.webhook_receiver import WebhookReceiver
 
@@ -42,6 +42,11 @@ def desk_pair(create_desk):
     return first, second
 
 
+@pytest.fixture
+def isolated_pair(create_desk) -> IsolatedPair:
+    return IsolatedPair([create_desk(plan=build_plan(desk_index=i)).start() for i in range(2)])
+
+
 def require_program(name: str) -> None:
     """Skip the test without the program `name`, except in CI, where that is a failure."""
     if shutil.which(name) is None:
@@ -66,7 +71,8 @@ def browser():
 def page(browser):
     """A page that fails its test on any script error or violation of the security policy."""
     errors = []
-    page = browser.new_page(viewport={"width": 1440, "height": 900}, reduced_motion="reduce")
+    context = browser.new_context(viewport={"width": 1440, "height": 900}, reduced_motion="reduce")
+    page = context.new_page()
     page.on("pageerror", lambda error: errors.append(error.stack))
     page.on("console", lambda entry: "Security Policy" in entry.text and errors.append(entry.text))
     yield page

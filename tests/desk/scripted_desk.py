@@ -3,10 +3,12 @@
 import asyncio
 import contextlib
 import functools
+import itertools
 import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import NamedTuple
 from urllib.parse import urlsplit
 
 import httpx
@@ -236,3 +238,16 @@ class ScriptedDesk:
 
     def post_action(self, path: str, operator="Operator 1", **fields):
         return self.http.post(path, json={"operator": operator, **fields}).raise_for_status().json()
+
+    def merge_records(self, records) -> None:
+        asyncio.run_coroutine_threadsafe(self.desk.log.merge(records), self._loop).result()
+
+
+class IsolatedPair(NamedTuple):
+    """Two desks that copy each other's records only on request."""
+
+    desks: list[ScriptedDesk]
+
+    def exchange_records(self) -> None:
+        for desk, other in itertools.permutations(self.desks):
+            desk.merge_records(list(other.desk.log.records))

@@ -1,16 +1,19 @@
 """Known sources: their areas, limits, hours and edits."""
 
+import itertools
 import math
 import time
 from datetime import datetime
 from zoneinfo import ZoneInfo
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.desk.incidents.limits import KnownSourceLimits, Schedule
+from gammamesh.desk.incidents.limits import KnownSourceLimits
+from gammamesh.desk.incidents.schedule import Schedule
 from tests.desk.scripted_desk import build_decision, build_source
-from tests.desk.virtual_desk import build_estimate
+from tests.desk.virtual_desk import VirtualDesk, build_estimate
 
 CLINIC = KnownSourceLimits(
     name="Clinic", x_m=100, y_m=120, radius_m=40, max_strength_cps=10, expires_at=20_000
@@ -74,7 +77,7 @@ def test_registration_never_quiets_a_threat_or_an_earlier_visit(virtual_desk):
     virtual_desk.report("b", after_s=60)
     virtual_desk.respond("b", "threat")
     virtual_desk.append_record("known_source", limits=CLINIC)
-    assert [virtual_desk[name].attention for name in "ab"] == ["alarm", "threat"]
+    assert [virtual_desk[name].attention for name in "ab"] == ["escalated", "threat"]
 
 
 def test_known_source_covers_successive_visits_but_no_other_position(virtual_desk, clock):
@@ -131,6 +134,52 @@ def test_schedule_finds_the_end_of_its_hours(weekdays, start, end, now, expected
     assert schedule.find_end_time(get_time(now)) == (get_time(expected) if expected else math.inf)
 
 
+@pytest.mark.parametrize(
+    ("zone_name", "day"),
+    [
+        ("Europe/Amsterdam", "2026-03-29"),
+        ("Europe/Amsterdam", "2026-10-25"),
+        ("Australia/Lord_Howe", "2026-10-04"),
+        ("America/Santiago", "2026-04-05"),
+        ("America/Santiago", "2026-09-06"),
+    ],
+)
+def test_schedule_follows_the_wall_clock_through_a_change_of_offset(zone_name, day):
+    zone = ZoneInfo(zone_name)
+    midnight = datetime.fromisoformat(day).replace(tzinfo=zone).timestamp()
+    times = [midnight + 900 * step for step in range(-16, 200)]
+    walls = [datetime.fromtimestamp(item, zone).strftime("%H:%M") for item in times]
+    boundaries = ("22:00", "23:30", "00:30", "02:00", "02:15", "02:30", "03:00", "06:00")
+    for start, end in itertools.permutations(boundaries, 2):
+        schedule = Schedule(weekdays=tuple(range(7)), start=start, end=end, time_zone=zone_name)
+        inside = [start <= w < end if start < end else not end <= w < start for w in walls]
+        for index in range(48):
+            assert schedule.find_end_time(times[index]) == times[inside.index(False, index)]
+
+
+@pytest.mark.parametrize(
+    ("name", "expected"), [("localtime", "Asia/Tokyo"), ("posixrules", None), ("right/UTC", "UTC")]
+)
+def test_stored_machine_zone_opens_and_is_replaced_at_its_own_desk(
+    clock, tmp_path, monkeypatch, name, expected
+):
+    for path in (tmp_path / "Asia/Tokyo", tmp_path / "right/UTC"):
+        path.parent.mkdir()
+        path.touch()
+    (tmp_path / "localtime").symlink_to(tmp_path / "Asia/Tokyo")
+    monkeypatch.setattr("zoneinfo.TZPATH", (tmp_path,))
+    stored = msgspec.to_builtins(LANE) | {"schedule": HOURS | {"time_zone": name}}
+    first, second = VirtualDesk(clock, 0), VirtualDesk(clock, 1)
+    first.append_record("known_source", limits=msgspec.convert(stored, KnownSourceLimits))
+    second.copy_records(first)
+    for desk in (second, first, first):
+        desk.update()
+    second.copy_records(first)
+    assert len(second.log.records) == 2
+    valid = second.supervisor.known_sources.list_valid(clock.time_s)
+    assert [known.limits.schedule.time_zone for known in valid] == [expected] * bool(expected)
+
+
 def test_visit_sounds_outside_the_hours(virtual_desk, clock):
     schedule = Schedule(weekdays=(3,), start="02:00", end="03:00", time_zone="UTC")
     virtual_desk.append_record("known_source", limits=replace(LANE, schedule=schedule))
@@ -174,12 +223,57 @@ def test_registration_from_an_incident_tests_the_strength_that_was_shown(desk):
     assert desk.get_json(INCIDENT)["attention"] == "explained"
 
 
+def list_covers(desk, limits):
+    incidents = desk.http.post(f"{PATH}/preview", json={"limits": limits}).json()
+    return {incident["incident"]: incident["revision"] for incident in incidents}
+
+
+def test_registration_quiets_only_the_open_alarms_that_it_names(desk):
+    near, far = build_source("0-1"), build_source("far", x_m=300.0)
+    desk.publish(build_decision(0, 1, near, far))
+    limits = build_limits(source_count=2, max_strength_cps=100)
+    covers = list_covers(desk, limits)
+    path = f"{PATH}/{post_limits(desk, limits).json()['id']}"
+    assert (list(covers), desk.get_json(INCIDENT)["needs_attention"]) == (["0-1"], True)
+    later = build_source("later", y_m=80.0, first_s=9000, last_s=9030)
+    desk.publish(build_decision(0, 2, replace(near, strength_cps=40.0), far, later))
+    assert desk.get_json("/api/incidents/later")["attention"] == "explained"
+    assert post_limits(desk, limits, path, covers=covers).status_code == 409
+    post_limits(desk, limits, path, covers=list_covers(desk, limits)).raise_for_status()
+    post_limits(desk, limits | {"name": "Renamed"}, path).raise_for_status()
+    desk.restart()
+    sounding = [item for item in desk.get_json("/api/incidents") if item["needs_attention"]]
+    assert [item["incident"] for item in sounding] == ["far"]
+
+
+def test_registration_at_a_desk_that_lacks_the_alarm_does_not_quiet_it(isolated_pair):
+    first, second = isolated_pair.desks
+    first.publish(build_decision(0, 1, build_source("0-1")))
+    post_limits(second, build_limits()).raise_for_status()
+    isolated_pair.exchange_records()
+    assert first.get_json(INCIDENT)["needs_attention"]
+
+
+def test_edit_that_exposes_old_evidence_starts_the_escalation_timeout(virtual_desk, clock):
+    known = virtual_desk.append_record("known_source", limits=CLINIC)
+    virtual_desk.report()
+    clock.time_s += 3000
+    edited_at, limits = clock.time_s, replace(CLINIC, max_strength_cps=1)
+    virtual_desk.append_record("known_source", known.id, limits=limits, covers=("a",))
+    for age_s, expected in ((59, "alarm"), (60, "escalated")):
+        clock.time_s = edited_at + age_s
+        for desk in (virtual_desk, virtual_desk.build_restarted()):
+            assert (desk["a"].attention, desk["a"].attention_at) == (expected, edited_at)
+
+
 def test_edit_keeps_the_id_and_refuses_a_stale_revision(desk):
     known_id = post_limits(desk, build_limits()).json()["id"]
     desk.publish(build_decision(0, 1, build_source("0-1", strength_cps=20.0)))
     assert desk.get_json(INCIDENT)["needs_attention"]
     path = f"{PATH}/{known_id}"
-    post_limits(desk, build_limits(max_strength_cps=30), path, revision=known_id).raise_for_status()
+    limits = build_limits(max_strength_cps=30)
+    covers = list_covers(desk, limits)
+    post_limits(desk, limits, path, revision=known_id, covers=covers).raise_for_status()
     assert desk.get_json(INCIDENT)["known_source"] == "Clinic"
     assert post_limits(desk, build_limits(), path, revision=known_id).status_code == 409
     post_limits(desk, build_limits(y_m=300), path).raise_for_status()
@@ -191,7 +285,7 @@ def test_edit_keeps_the_id_and_refuses_a_stale_revision(desk):
 
 def test_revocation_sounds_once_and_stays_searchable(desk):
     desk.publish(build_decision(0, 1, build_source("0-1")))
-    known_id = post_limits(desk, build_limits(), text="Permit 7").json()["id"]
+    known_id = post_limits(desk, build_limits(), text="Permit 7", incident="0-1").json()["id"]
     post_limits(desk, build_limits(name="Scanner", x_m=300))
     assert not desk.get_json(INCIDENT)["needs_attention"]
     assert desk.get_json("/api/regions/0")["verdict"] == "alarm"
@@ -222,6 +316,8 @@ def test_invalid_limits_are_refused_in_a_sentence(desk):
         (NO_CIRCLE | {"polygon_m": [[0, 0], [9e3, 0], [0, 9e3]]}, "square metres"),
         ({"schedule": HOURS | {"start": "6 am"}}, "a time of day such as 06:30"),
         ({"schedule": HOURS | {"time_zone": "Mars"}}, "such as Europe/Amsterdam"),
+        ({"schedule": HOURS | {"time_zone": "localtime"}}, "such as Europe/Amsterdam"),
+        ({"schedule": HOURS | {"time_zone": "posix/UTC"}}, "such as Europe/Amsterdam"),
     ]:
         response = post_limits(desk, build_limits(**fields))
         assert response.status_code == 422

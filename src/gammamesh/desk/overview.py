@@ -3,6 +3,7 @@
 import math
 import operator
 import time
+from collections import Counter
 
 import msgspec
 
@@ -10,6 +11,7 @@ from gammamesh.desk.health import build_region_health, list_impaired_nodes
 from gammamesh.desk.mirror.statuses import StatusSnapshot
 from gammamesh.desk.schema import (
     AcceptedBackground,
+    Conflict,
     Incident,
     InspectionItem,
     KnownSource,
@@ -43,18 +45,23 @@ get_row_fields = operator.attrgetter(*RegionRow.__struct_fields__)
 
 
 class HealthSummary(msgspec.Struct):
-    """`rain_fractions` and `coverage_versions` are indexed by region."""
+    """`rain_fractions` and `coverage_versions` are indexed by region.
+
+    No leader answers for `unreported_regions`, so their `silent_detectors` are unknown.
+    """
 
     rain_fractions: list[float]
     coverage_versions: list[int]
     silent_detectors: list[str]
     impaired_nodes: list[str]
+    unreported_regions: list[int]
 
 
 class Overview(msgspec.Struct, kw_only=True):
     """`revision` changes with every decision and record. `regions` is indexed by region.
 
     `incidents` are in order of danger. Only this desk holds `unreplicated_record_ids`.
+    `handover_counts` has the number of handovers that each operator has signed.
     """
 
     revision: int
@@ -63,6 +70,7 @@ class Overview(msgspec.Struct, kw_only=True):
     attention: SiteAttention
     regions: list[RegionRow]
     incidents: list[Incident]
+    conflicts: list[Conflict]
     inspections: list[InspectionItem]
     known_sources: list[KnownSource]
     unverified: list[UnverifiedRecord]
@@ -71,6 +79,7 @@ class Overview(msgspec.Struct, kw_only=True):
     problems: list[str]
     peers: list[Peer]
     unreplicated_record_ids: list[str]
+    handover_counts: dict[str, int]
 
 
 class OverviewCache:
@@ -78,7 +87,7 @@ class OverviewCache:
         self._desk = desk
         self._inputs: tuple[StatusSnapshot, int, int] | None = None
         self._data = b""
-        self._health = HealthSummary([], [], [], [])
+        self._health = HealthSummary([], [], [], [], [])
         self._health_expiry = -math.inf
         self._blind_regions: list[int] = []
 
@@ -96,6 +105,7 @@ class OverviewCache:
                 attention=desk.build_attention(snapshot.statuses),
                 regions=[RegionRow(*get_row_fields(status)) for status in snapshot.statuses],
                 incidents=desk.incidents.list_by_danger(),
+                conflicts=desk.list_conflicts(),
                 inspections=desk.inspections.list_items(),
                 known_sources=desk.supervisor.known_sources.list_valid(time.time()),
                 unverified=desk.list_unverified(),
@@ -104,6 +114,7 @@ class OverviewCache:
                 problems=desk.list_problems(),
                 peers=desk.list_peers(),
                 unreplicated_record_ids=desk.log.list_unreplicated_ids(MAX_UNREPLICATED_COUNT),
+                handover_counts=Counter(item.operator for item in desk.log.by_kind["handover"]),
             )
             self._data = msgspec.json.encode(overview)
         return self._data
@@ -113,7 +124,7 @@ class OverviewCache:
         if time.monotonic() < self._health_expiry and blind_regions == self._blind_regions:
             return self._health
         self._blind_regions = blind_regions
-        summary = HealthSummary([], [], [], [])
+        summary = HealthSummary([], [], [], [], [])
         impaired_nodes: set[str] = set()
         for region, status in enumerate(self._desk.statuses.list_link_statuses()):
             record = build_region_health(self._desk.plan, region, status)
@@ -121,7 +132,10 @@ class OverviewCache:
             summary.coverage_versions.append(
                 self._desk.build_conditions(region, status).get_version()
             )
-            summary.silent_detectors += record.silent_detectors
+            if record.is_current:
+                summary.silent_detectors += record.silent_detectors
+            else:
+                summary.unreported_regions.append(region)
             impaired_nodes.update(list_impaired_nodes(record))
         summary.impaired_nodes = sorted(impaired_nodes)
         self._health, self._health_expiry = summary, time.monotonic() + HEALTH_LIFETIME_S

@@ -6,7 +6,15 @@ from msgspec import Struct
 
 from gammamesh.desk.incidents.limits import KnownSourceLimits
 from gammamesh.desk.incidents.records import Disposition, Record, Role
-from gammamesh.model.decision import Acceptance, Cause, Reason, Source, UnverifiedItem, Verdict
+from gammamesh.model.decision import (
+    Acceptance,
+    Cause,
+    EndedIncident,
+    Reason,
+    Source,
+    UnverifiedItem,
+    Verdict,
+)
 from gammamesh.model.site import Bounds
 from gammamesh.model.status import DetectorFault
 
@@ -17,10 +25,29 @@ Sound = Literal["escalated", "alarm", "outage"]
 
 InspectionCause = Literal["quarantined", "hot_spot", "silent", "fault"]
 AcceptanceState = Literal["pending", "accepted", "revoking", "revoked"]
+VoidCause = Literal["overruled", "replaced", "lapsed", "revoked"]
+"""It lost to a concurrent record, a later one replaced it, evidence exceeded it, or it ended."""
 
 
 class ErrorBody(Struct):
     detail: str
+
+
+class Conflict(Struct, frozen=True, kw_only=True):
+    """`overruled` lost to `standing`, which its author had not seen, or which was a threat."""
+
+    id: str
+    title: str
+    detail: str
+    overruled: Record
+    standing: Record
+    acknowledged_by: tuple[str, ...] = ()
+
+
+class ActionRecord(Record, frozen=True, kw_only=True):
+    """An action's record. `conflict` is present if another record has already overruled it."""
+
+    conflict: Conflict | None = None
 
 
 class RegionStatusRecord(Struct, frozen=True, kw_only=True, gc=False):
@@ -91,6 +118,7 @@ class DecisionRecord(Struct, kw_only=True, forbid_unknown_fields=True):
     time_correction_s: int
     received_s: float
     received_at: float
+    ended: list[EndedIncident]
     epoch: int = 0
     replaces: "list[DecisionRecord]" = []
 
@@ -108,7 +136,8 @@ class Incident(Struct, frozen=True, kw_only=True):
     Pass `revision` back with an action. `needs_attention` means that `attention` is `alarm` or
     `escalated`, as it has been since `attention_at`. `changes` then says what earlier responses
     do not cover. `violation` says why a known source or an all-clear no longer applies.
-    `track` holds (time_s, x_m, y_m, radius_m).
+    `track` holds (time_s, x_m, y_m, radius_m). `related_records` are its known sources' versions
+    and all revocations. `void_records` says by id why a disposition or acceptance does not stand.
     """
 
     incident: str
@@ -116,7 +145,7 @@ class Incident(Struct, frozen=True, kw_only=True):
     state: IncidentState
     attention: Attention
     needs_attention: bool
-    attention_at: float | None
+    attention_at: float | None = None
     headline: str
     changes: list[str]
     region: int
@@ -149,11 +178,14 @@ class Incident(Struct, frozen=True, kw_only=True):
     acknowledged_by: str | None
     escalated: bool
     disposition: Disposition | None
+    disposition_by: str | None
     acceptance: str | None
     can_accept: bool
     suggested_max_strength_cps: float
     suggested_radius_m: float
     records: list[Record]
+    related_records: list[Record] = []
+    void_records: dict[str, VoidCause] = {}
 
 
 class StaleRevisionBody(ErrorBody):
@@ -179,7 +211,8 @@ class HistoryEntry(Struct, kw_only=True):
 class KnownSource(Struct, frozen=True, kw_only=True):
     """`valid_until` is the expiry, or the time of an earlier revocation.
 
-    `revision`, `operator` and `text` are those of the newest edit.
+    `revision`, `operator` and `text` are those of the version that stands. `records` has every
+    version and revocation, and `void_records` says by id why a version does not stand.
     """
 
     id: str
@@ -189,7 +222,10 @@ class KnownSource(Struct, frozen=True, kw_only=True):
     text: str
     created_at: float
     valid_until: float
+    registered_by: str
     revoked_by: str | None
+    records: list[Record]
+    void_records: dict[str, VoidCause]
 
 
 class UnverifiedRecord(UnverifiedItem, frozen=True, kw_only=True):
@@ -221,6 +257,7 @@ class AcceptedBackground(Struct, frozen=True, kw_only=True):
     operator: str
     text: str
     created_at: float
+    revoked_by: str | None
 
 
 class Login(Struct, frozen=True, kw_only=True):
@@ -273,7 +310,10 @@ class Peer(Struct):
 
 
 class InspectionItem(Struct, frozen=True, kw_only=True):
-    """A detector to visit. One that disagrees with its neighbors may see a collimated source."""
+    """A detector to visit. One that disagrees with its neighbors may see a collimated source.
+
+    `findings` has every operator's closing record. The first stands, and gives `finding`.
+    """
 
     id: str
     cause: InspectionCause
@@ -289,6 +329,7 @@ class InspectionItem(Struct, frozen=True, kw_only=True):
     closed_by: str | None
     closed_at: float | None
     finding: str | None
+    findings: list[Record]
 
 
 class NodeHealth(Struct):
@@ -359,6 +400,7 @@ class Handover(Struct, kw_only=True):
 
     created_at: float
     conditions: list[Condition]
+    conflicts: list[Conflict] = []
     incidents: list[Incident]
     unverified: list[UnverifiedRecord]
     acceptances: list[AcceptedBackground]

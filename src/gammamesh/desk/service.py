@@ -1,10 +1,13 @@
 """One desk: its components and background tasks."""
 
 import asyncio
+import itertools
 import ssl
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
+
+from msgspec import structs
 
 from gammamesh.desk.conditions import build_site_attention
 from gammamesh.desk.credentials import Credentials
@@ -26,7 +29,13 @@ from gammamesh.desk.mirror.store import DeskStore
 from gammamesh.desk.outputs.notices import Outbox
 from gammamesh.desk.outputs.webhook import WebhookSender
 from gammamesh.desk.places import Places
-from gammamesh.desk.schema import Peer, RegionStatusRecord, SiteAttention, UnverifiedRecord
+from gammamesh.desk.schema import (
+    Conflict,
+    Peer,
+    RegionStatusRecord,
+    SiteAttention,
+    UnverifiedRecord,
+)
 from gammamesh.desk.site_map import Outline
 from gammamesh.model.config import Config
 from gammamesh.model.decision import Acceptance, Reason
@@ -202,6 +211,20 @@ class Desk:
             if decision is not None and decision.unverified
             for item in self.supervisor.acceptances.list_unverified(decision, self.places)
         ]
+
+    def list_conflicts(self) -> list[Conflict]:
+        """Return the overruled records whose authors have not acknowledged that, oldest first."""
+        groups = (
+            *self.incidents.conflicts.values(),
+            *self.inspections.conflicts.values(),
+            self.supervisor.known_sources.conflicts,
+        )
+        conflicts = []
+        for item in itertools.chain(*groups):
+            names = tuple(record.operator for record in self.log.by_subject.get(item.id, ()))
+            if item.overruled.operator not in names:
+                conflicts.append(structs.replace(item, acknowledged_by=names))
+        return sorted(conflicts, key=lambda item: (item.overruled.created_at, item.id))
 
     def list_peers(self) -> list[Peer]:
         return [Peer(peer.url, peer.last_error is None) for peer in self.peers]

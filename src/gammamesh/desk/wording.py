@@ -45,6 +45,12 @@ CAUSE_TEXTS = {
     Cause.POSSIBLE_SOURCE: "Raised counts may be a source",
     Cause.STARTUP: "Not enough readings yet",
 }
+DISPOSITION_LABELS = {
+    "false": "False alarm",
+    "innocent": "Innocent source",
+    "threat": "Threat",
+    "resolved": "Threat resolved",
+}
 DISPOSITION_HEADLINES = {
     "false": "All clear: false alarm",
     "innocent": "All clear: innocent source",

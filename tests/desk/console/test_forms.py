@@ -185,6 +185,10 @@ def test_unverified_item_is_accepted_as_background_and_revoked(screen):
     screen.open_view("known")
     expect(screen.panel.locator(".card.acceptance")).to_contain_text("New granite paving")
     screen.get_button("Revoke").click()
+    screen.get_button("Cancel").click()
+    assert screen.list_records("revocation") == []
+    screen.get_button("Revoke").click()
+    screen.get_button("Revoke the acceptance").click()
     expect(screen.toast).to_contain_text("Revocation recorded")
     (acceptance,) = screen.desk.get_json("/api/acceptances", all="true")
     assert acceptance["state"] in ("revoking", "revoked")

@@ -165,6 +165,7 @@ def test_double_click_revokes_one_registration_and_signs_once(screen):
     expect(screen.panel.locator(".card.known")).to_have_count(3)
     center = screen.wait_for_center(screen.get_button("Revoke").first)
     screen.page.mouse.click(*center)
+    screen.get_button("Revoke the registration").click()
     expect(screen.panel.locator(".card.known")).to_have_count(2)
     screen.wait_for_center(screen.get_button("Revoke").first)
     screen.page.mouse.down(click_count=2)

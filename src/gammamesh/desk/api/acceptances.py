@@ -9,6 +9,7 @@ from fastapi import APIRouter, HTTPException, Request, Response
 from gammamesh.desk.api.access import ViewerDesk
 from gammamesh.desk.api.actions import (
     Action,
+    Author,
     IncidentAction,
     Operator,
     describe_action,
@@ -52,11 +53,15 @@ def build_fields(
     return {"acceptance": acceptance, "regions": tuple(sorted(set(regions)))}
 
 
-def find_pending_record(desk: Desk, acceptance_id: str | None) -> Record | None:
-    background = desk.supervisor.acceptances.backgrounds.get(acceptance_id or "")
+def find_repeat(author: Author, acceptance_id: str | None, action: Action) -> Record | None:
+    """Return the pending acceptance that `action` repeats. Raise if another one is pending."""
+    background = author.desk.supervisor.acceptances.backgrounds.get(acceptance_id or "")
     if background is None or background.state != "pending":
         return None
-    records = desk.log.by_subject[background.subject]
+    if (background.operator, background.text) != (author.get_name(action), action.text):
+        message = f"An acceptance by {background.operator} is pending. Revoke it first."
+        raise HTTPException(409, message)
+    records = author.desk.log.by_subject[background.subject]
     return next(record for record in reversed(records) if record.acceptance is not None)
 
 
@@ -70,8 +75,8 @@ async def accept_incident(author: Operator, incident_id: str, request: Request) 
         entry = require_entry(desk, incident_id)
         seen = resolve_revision(entry, action.revision)
         if not entry.incident.can_accept:
-            if record := find_pending_record(desk, entry.incident.acceptance):
-                if record.text == action.text and not entry.incident.needs_attention:
+            if record := find_repeat(author, entry.incident.acceptance, action):
+                if not entry.incident.needs_attention:
                     return record
                 raise HTTPException(409, "An earlier acceptance is pending. Revoke it first.")
             message = "Only a source that is present, stationary and no threat can be background."
@@ -98,7 +103,9 @@ async def accept_unverified(author: Operator, item_id: str, request: Request) ->
         item = next((item for item in desk.list_unverified() if item.id == item_id), None)
         if item is None:
             raise HTTPException(404, f"The unverified item {item_id} has changed or ended.")
-        return find_pending_record(desk, item.acceptance) or build_fields(desk, item, [item.region])
+        return find_repeat(author, item.acceptance, action) or build_fields(
+            desk, item, [item.region]
+        )
 
     return await author.submit_record("acceptance", item_id, action, check_item)
 

@@ -5,17 +5,18 @@ from dataclasses import dataclass
 from typing import Annotated, Any
 
 from fastapi import Depends, Header, HTTPException, Request, Response
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, structs
 
 from gammamesh.desk.api.access import BearerToken, require_role
 from gammamesh.desk.api.errors import IDEMPOTENCY_KEY_PATTERN, StaleRevisionError
 from gammamesh.desk.api.support import build_json_response, describe_route
 from gammamesh.desk.incidents.board import Entry
-from gammamesh.desk.incidents.records import Record, RecordKind
+from gammamesh.desk.incidents.records import SYSTEM_OPERATOR, Record, RecordKind, sort_records
 from gammamesh.desk.incidents.revisions import Revision, decode_revision
 from gammamesh.desk.incidents.text import Name, Text
 from gammamesh.desk.incidents.transitions import list_stale_causes
 from gammamesh.desk.logins import Identity
+from gammamesh.desk.schema import ActionRecord
 from gammamesh.desk.service import Desk
 
 REPLICATION_TIMEOUT_S = 2.0
@@ -51,6 +52,8 @@ class Author:
             return self.identity.login.name
         if action.operator is None:
             raise HTTPException(422, "With the shared token, give your name in the field operator.")
+        if action.operator.strip().casefold() == SYSTEM_OPERATOR:
+            raise HTTPException(422, f"The name {SYSTEM_OPERATOR} is for the desk's own records.")
         return action.operator
 
     async def append_record(
@@ -75,7 +78,9 @@ class Author:
         log = self.desk.log
         if log.has_recent_reader or any(peer.is_reachable for peer in self.desk.list_peers()):
             await log.wait_for_replication(record, REPLICATION_TIMEOUT_S)
-        return build_json_response(body or record, None, 200 if log.is_replicated(record) else 202)
+        conflicts = (item for item in self.desk.list_conflicts() if item.overruled.id == record.id)
+        body = body or ActionRecord(**structs.asdict(record), conflict=next(conflicts, None))
+        return build_json_response(body, None, 200 if log.is_replicated(record) else 202)
 
     async def submit_record(
         self, kind: RecordKind, subject: str, action: Action, check: Check = dict, **fields: Any
@@ -83,12 +88,28 @@ class Author:
         record = await self.append_record(kind, subject, action, check, **fields)
         return await self.confirm_record(record)
 
-    async def submit_revocation(self, subject: str, action: Action) -> Response:
+    def find_repeat(self, kind: RecordKind, subject: str, action: Action) -> Record | None:
+        """Return an operator's record of `kind`, if `action` has no text or repeats its own."""
+        repeats = (
+            record
+            for record in sort_records(self.desk.log.by_subject.get(subject, ()))
+            if record.kind == kind
+            and record.operator != SYSTEM_OPERATOR
+            and (
+                not action.text
+                or (record.operator, record.text) == (self.get_name(action), action.text)
+            )
+        )
+        return next(repeats, None)
+
+    async def submit_revocation(
+        self, subject: str, action: Action, check: Check = dict
+    ) -> Response:
         return await self.submit_record(
             "revocation",
             subject,
             action,
-            lambda: self.desk.log.find_record(subject, "revocation") or {},
+            lambda: self.find_repeat("revocation", subject, action) or check(),
         )
 
 
@@ -102,7 +123,7 @@ async def authorize_author(
 Operator = Annotated[Author, Depends(authorize_author)]
 
 
-def describe_action(body_type: Any, response_type: Any = Record) -> dict[str, Any]:
+def describe_action(body_type: Any, response_type: Any = ActionRecord) -> dict[str, Any]:
     options = describe_route(response_type, body_type)
     responses = options["responses"]
     responses[202] = {**responses[200], "description": "Only this desk holds the record"}

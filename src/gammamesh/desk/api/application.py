@@ -11,6 +11,7 @@ from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from gammamesh.desk.api import (
     acceptances,
+    conflicts,
     console,
     evidence,
     exercise,
@@ -81,6 +82,7 @@ def build_application(desk: Desk) -> ASGIApp:
         operations,
         known_sources,
         acceptances,
+        conflicts,
         logins,
     ):
         application.include_router(module.router)

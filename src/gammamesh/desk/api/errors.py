@@ -9,7 +9,7 @@ from fastapi import Request, Response
 from fastapi.exceptions import RequestValidationError
 from fastapi.responses import JSONResponse
 
-from gammamesh.desk.incidents.limits import TIME_OF_DAY_PATTERN
+from gammamesh.desk.incidents.schedule import TIME_OF_DAY_PATTERN
 from gammamesh.desk.incidents.text import NAME_PATTERN, TEXT_PATTERN
 from gammamesh.desk.schema import Incident, StaleRevisionBody
 from gammamesh.storage.errors import StorageError

@@ -4,9 +4,9 @@ import time
 from typing import Any
 
 from fastapi import APIRouter, HTTPException, Request, Response
-from msgspec import structs
+from msgspec import Struct, field, structs
 
-from gammamesh.desk.api.access import ViewerDesk
+from gammamesh.desk.api.access import OperatorDesk, ViewerDesk
 from gammamesh.desk.api.actions import (
     Action,
     IncidentAction,
@@ -24,10 +24,13 @@ from gammamesh.desk.api.support import (
     filter_by_words,
     read_body,
 )
-from gammamesh.desk.incidents.known_sources import find_mismatch
+from gammamesh.desk.incidents.board import Entry
+from gammamesh.desk.incidents.known_sources import KnownSourceRegistry, find_mismatch
 from gammamesh.desk.incidents.limits import KnownSourceLimits
-from gammamesh.desk.incidents.records import Record
-from gammamesh.desk.schema import KnownSource
+from gammamesh.desk.incidents.records import SYSTEM_OPERATOR, Record
+from gammamesh.desk.incidents.revisions import Revision
+from gammamesh.desk.incidents.schedule import PORTABLE_ZONES
+from gammamesh.desk.schema import Incident, KnownSource
 from gammamesh.desk.service import Desk
 
 EXPIRY_TOLERANCE_S = 60.0
@@ -36,19 +39,24 @@ EXPIRY_TOLERANCE_S = 60.0
 router = APIRouter(prefix="/api/known-sources", tags=["operations"])
 
 
+class Proposal(Struct, kw_only=True, forbid_unknown_fields=True):
+    limits: KnownSourceLimits
+
+
 class Registration(IncidentAction, kw_only=True):
-    """With `incident`, the limits must hold its estimate in `revision`, and apply from there."""
+    """With `incident`, the limits must hold its estimate in `revision`, and apply from there.
+
+    Any other open alarm keeps sounding, unless `covers` maps its id to the revision that was seen.
+    """
 
     limits: KnownSourceLimits
     incident: str | None = None
+    covers: dict[str, RevisionText] = field(default_factory=dict)
 
 
-class Edit(Action, kw_only=True):
+class Edit(Registration, kw_only=True):
     """`revision` is the known source's."""
 
-    limits: KnownSourceLimits
-    revision: RevisionText | None = None
-    incident: str | None = None
     incident_revision: RevisionText | None = None
 
 
@@ -58,34 +66,71 @@ def require_known_source(desk: Desk, known_source_id: str) -> KnownSource:
     return known
 
 
-def check_limits(
-    desk: Desk, limits: KnownSourceLimits, incident_id: str | None, revision_text: str | None
-) -> dict[str, Any]:
-    """Return the record's further fields."""
+def supersede_versions(desk: Desk, known_source_id: str) -> dict[str, Any]:
+    """Return the field that lists the versions that this desk holds."""
+    records = require_known_source(desk, known_source_id).records
+    return {"supersedes": tuple(item.id for item in records if item.kind == "known_source")}
+
+
+def check_limits(desk: Desk, limits: KnownSourceLimits) -> None:
     if limits.expires_at <= time.time():
         raise HTTPException(422, f"The field expires_at, {limits.expires_at:.0f}, is in the past.")
-    if incident_id is None:
-        if not any(limits.is_near(layout.bounds_m) for layout in desk.plan.layouts):
-            raise HTTPException(422, "The area is outside the site. Give it in site metres.")
-        return {}
+    if limits.schedule is not None and limits.schedule.time_zone not in PORTABLE_ZONES:
+        name = limits.schedule.time_zone
+        raise HTTPException(422, f"time_zone {name!r} is not a name such as Europe/Amsterdam.")
+    if not any(limits.is_near(layout.bounds_m) for layout in desk.plan.layouts):
+        raise HTTPException(422, "The area is outside the site. Give it in site metres.")
+
+
+def require_seen(desk: Desk, incident_id: str, revision_text: str | None) -> tuple[Entry, Revision]:
     entry = require_entry(desk, incident_id)
     seen = resolve_revision(entry, revision_text)
     if entry.incident.disposition == "threat":
         raise HTTPException(409, f"Incident {incident_id} is a threat. Resolve it first.")
-    for estimate in (seen.estimate, entry.revision.estimate):
-        if mismatch := find_mismatch(limits, estimate):
-            raise HTTPException(422, f"{mismatch}.")
-    return {"seen": seen}
+    return entry, seen
 
 
-def is_repeat(desk: Desk, known: KnownSource, action: Registration | Edit) -> bool:
-    """Equal limits are no repeat if they are to cover an incident that has exceeded them."""
-    limits, entry = action.limits, desk.incidents.find_entry(action.incident or "")
+def build_fields(
+    desk: Desk,
+    action: Registration,
+    revision_text: str | None,
+    previous: KnownSourceLimits | None = None,
+) -> dict[str, Any]:
+    """Return the record's further fields. `previous` are the limits that an edit replaces.
+
+    An incident that a known source already explains needs no confirmation.
+    """
+    check_limits(desk, action.limits)
+    fields: dict[str, Any] = {}
+    entries = [require_seen(desk, *item)[0] for item in action.covers.items()]
+    for entry in list_open_entries(desk):
+        if (limits := entry.evidence.match.limits) is not None:
+            estimate = entry.revision.estimate
+            if limits == previous or find_mismatch(action.limits, estimate) is None:
+                entries.append(entry)
+    if action.incident is not None:
+        entry, fields["seen"] = require_seen(desk, action.incident, revision_text)
+        entries.append(entry)
+        for estimate in (fields["seen"].estimate, entry.revision.estimate):
+            if mismatch := find_mismatch(action.limits, estimate):
+                raise HTTPException(422, f"{mismatch}.")
+    ids = {item.source.incident for entry in entries for item in entry.evidence.sightings}
+    return {"covers": tuple(sorted(ids)), **fields}
+
+
+def list_open_entries(desk: Desk) -> list[Entry]:
+    return [desk.incidents.entries[item.incident] for item in desk.incidents.list_by_danger()]
+
+
+def is_repeat(desk: Desk, known: KnownSource, action: Registration) -> bool:
+    """Equal limits are no repeat if they are to cover an incident that they do not explain."""
+    limits, incident_ids = action.limits, filter(None, (action.incident, *action.covers))
+    entries = map(desk.incidents.find_entry, incident_ids)
     return (
         abs(known.limits.expires_at - limits.expires_at) <= EXPIRY_TOLERANCE_S
         and structs.replace(known.limits, expires_at=limits.expires_at) == limits
         and action.text in ("", known.text)
-        and (action.incident is None or (entry is not None and bool(entry.incident.known_source)))
+        and all(entry is not None and entry.incident.known_source for entry in entries)
     )
 
 
@@ -108,11 +153,28 @@ async def register_known_source(author: Operator, request: Request) -> Response:
         for known in desk.supervisor.known_sources.list_valid(time.time()):
             if is_repeat(desk, known, action):
                 return desk.log.by_id[known.id]
-        return check_limits(desk, action.limits, action.incident, action.revision)
+        return build_fields(desk, action, action.revision)
 
     return await author.submit_record(
         "known_source", "", action, check_registration, limits=action.limits
     )
+
+
+@router.post("/preview", **describe_route(list[Incident], Proposal))
+async def preview_known_source(desk: OperatorDesk, request: Request) -> Response:
+    """The open incidents that these limits would quiet if `covers` named them. Stores nothing."""
+    limits = (await read_body(request, Proposal)).limits
+    check_limits(desk, limits)
+    record = desk.log.build_record("known_source", "", SYSTEM_OPERATOR, None, limits=limits)
+    registry = KnownSourceRegistry([record], [], desk.clock)
+    incidents = [
+        incident
+        for incident, _, evidence, _ in list_open_entries(desk)
+        if incident.disposition != "threat"
+        and evidence.match.limits is None
+        and registry.match_incident(evidence.sightings, desk.incidents.index, time.time()).limits
+    ]
+    return build_json_response(incidents)
 
 
 @router.post("/{known_source_id}", **describe_action(Edit))
@@ -129,10 +191,9 @@ async def edit_known_source(author: Operator, known_source_id: str, request: Req
         if action.revision not in (None, known.revision):
             message = f"{known.operator} has edited {known.limits.name} since you saw it."
             raise HTTPException(409, message)
-        edits = desk.log.by_subject.get(known.id, ())
-        supersedes = (known.id, *(edit.id for edit in edits if edit.kind == "known_source"))
-        fields = check_limits(desk, action.limits, action.incident, action.incident_revision)
-        return {"supersedes": supersedes, **fields}
+        return build_fields(
+            desk, action, action.incident_revision, known.limits
+        ) | supersede_versions(desk, known_source_id)
 
     return await author.submit_record(
         "known_source", known_source_id, action, check_edit, limits=action.limits
@@ -143,4 +204,7 @@ async def edit_known_source(author: Operator, known_source_id: str, request: Req
 async def revoke_known_source(author: Operator, known_source_id: str, request: Request) -> Response:
     """End a registration before its expiry."""
     require_known_source(author.desk, known_source_id)
-    return await author.submit_revocation(known_source_id, await read_body(request, Action))
+    action = await read_body(request, Action)
+    return await author.submit_revocation(
+        known_source_id, action, lambda: supersede_versions(author.desk, known_source_id)
+    )

@@ -2,21 +2,26 @@
 
 import { requestJson, RequestError, sendRequest } from "./api.js";
 import { requireConfirmation, showDialog, showToast } from "./dialogs.js";
-import { deleteDraft, getDraft, updateDraft } from "./drafts.js";
-import { formatStrength } from "./format.js";
+import { deleteDraft, getDraft, listUnsentDrafts, updateDraft } from "./drafts.js";
+import { formatCount, formatStrength } from "./format.js";
 import {
   addDraftPoint,
   convertDraftToLimits,
+  describeLimits,
   getKnownSourceDraftKey,
 } from "./known-source-draft.js";
-import { getSeenIncident, notifyChange, state } from "./state.js";
+import { openPeer, signOut, storeOperator, storeToken } from "./session.js";
+import { findIncident, findKnownSource, getSeenIncident, notifyChange, state } from "./state.js";
 import { DISPOSITION_LABELS } from "./views/parts.js";
+import { describeConflict } from "./views/records.js";
 
 const ACCEPTANCE_EFFECT =
   "will count as background and will no longer be reported. Do this only after a survey. You can revoke it under Known sources.";
+const SERVICE_UNAVAILABLE = 503;
 const unconfirmedKeys = new Map();
 
 export function describeFailure(error) {
+  if (error.status === SERVICE_UNAVAILABLE) return `Not confirmed: ${error.message}`;
   if (error instanceof RequestError) return `Not done: ${error.message}`;
   return "The desk did not answer, so this may not be saved. Try again.";
 }
@@ -30,10 +35,41 @@ async function postRecord(path, fields, confirmation) {
   const body = { operator: state.operator, ...fields };
   const request = JSON.stringify([path, body]);
   if (!unconfirmedKeys.has(request)) unconfirmedKeys.set(request, crypto.randomUUID());
-  const { status } = await sendRequest(path, { body, key: unconfirmedKeys.get(request) });
+  const response = await sendRequest(path, { body, key: unconfirmedKeys.get(request) });
+  const record = await response.json();
   unconfirmedKeys.delete(request);
-  if (status === 202) showToast(`${confirmation}. Only this desk holds the record.`, "warning");
+  const conflict =
+    record.conflict ?? state.overview.conflicts.find((item) => item.overruled.id === record.id);
+  if (conflict) showToast(describeConflict(conflict), "error");
+  else if (record.operator !== body.operator)
+    showToast(`${record.operator} had already done this, so nothing was added.`, "warning");
+  else if (response.status === 202)
+    showToast(`${confirmation}. Only this desk holds the record.`, "warning");
   else showToast(confirmation);
+  return record;
+}
+
+const describeIncident = (incident) =>
+  `Incident ${incident.incident} (${incident.location_text}; ${formatStrength(incident)})`;
+
+/** Ask before `limits` quiet any open alarm but `incidentId`. Return the field `covers`. */
+async function confirmCoverage(limits, incidentId) {
+  const covered = await requestJson("api/known-sources/preview", { body: { limits } });
+  const others = covered.filter((item) => !findIncident(incidentId, [item]));
+  if (others.length > 0) {
+    const lines = [`${limits.name} would also explain:`, ...others.map(describeIncident)];
+    await requireConfirmation(`Quiet ${formatCount(others.length, "open alarm")}`, lines.join("\n"));
+  }
+  return Object.fromEntries(others.map((item) => [item.incident, item.revision]));
+}
+
+/** Return the revision that an edit replaces. Ask if a colleague made it after `draft` began. */
+async function confirmReplacement(known, draft) {
+  if (known.revision !== draft.revision) {
+    const text = `After you began, ${known.operator} set it to: ${describeLimits(known.limits)}.`;
+    await requireConfirmation("Replace that edit", text);
+  }
+  return known.revision;
 }
 
 /** The launcher reports the outcome, which the exercise tools then show. */
@@ -44,24 +80,25 @@ const buildPath = (collection, id, action) =>
 
 export const actions = {
   signIn({ token }) {
-    sessionStorage.setItem("token", token.trim());
+    storeToken(token.trim());
     location.reload();
   },
-  signOut() {
-    sessionStorage.clear();
-    location.reload();
+  async signOut() {
+    const drafts = listUnsentDrafts();
+    if (drafts.length > 0) {
+      const lines = drafts.map(([, draft]) => draft.text ?? draft.name);
+      await requireConfirmation("Discard and sign out", ["Not sent:", ...lines].join("\n"));
+    }
+    for (const [key] of drafts) deleteDraft(key);
+    await signOut();
   },
   changeOperator: askOperatorName,
   setOperator({ operator }) {
-    state.operator = operator.trim();
-    sessionStorage.setItem("operator", state.operator);
+    storeOperator(operator.trim());
+    document.querySelector("#operator-dialog form").reset();
     document.getElementById("operator-dialog").close();
   },
-  /** The desks of a site accept the same tokens. A fragment is never sent to a server. */
-  openPeer({ url }) {
-    const fragment = new URLSearchParams({ token: sessionStorage.getItem("token") });
-    window.open(`${url}#${fragment}`, "_blank", "noopener");
-  },
+  openPeer: ({ url }) => openPeer(url),
   acknowledge({ id }) {
     const { revision } = getSeenIncident(id);
     const path = buildPath("incidents", id, "acknowledge");
@@ -72,7 +109,7 @@ export const actions = {
   async respond({ id, text, response }) {
     if (!response) return postRecord(buildPath("incidents", id, "notes"), { text }, "Note saved");
     const incident = getSeenIncident(id);
-    const subject = `Incident ${id} (${incident.location_text}; ${formatStrength(incident)})`;
+    const subject = describeIncident(incident);
     const fields = { text, revision: incident.revision };
     if (response === "accept") {
       await requireConfirmation("Accept as background", `${subject} ${ACCEPTANCE_EFFECT}`);
@@ -91,29 +128,51 @@ export const actions = {
     await requireConfirmation("Accept as background", consequence);
     await postRecord(buildPath("unverified", id, "accept"), { text }, "Acceptance recorded");
   },
-  revokeAcceptance: ({ id }) =>
-    postRecord(buildPath("acceptances", id, "revoke"), {}, "Revocation recorded"),
+  async revokeAcceptance({ id, location }) {
+    const consequence = `What stands at ${location} will no longer count as background, and may raise an alarm. To accept it again, you need a survey's finding.`;
+    await requireConfirmation("Revoke the acceptance", consequence);
+    await postRecord(buildPath("acceptances", id, "revoke"), {}, "Revocation recorded");
+  },
+  acknowledgeConflict: ({ id }) =>
+    postRecord(buildPath("conflicts", id, "acknowledge"), {}, "Dismissed"),
+  discardText: ({ draft }) => deleteDraft(draft),
   async saveKnownSource({ id }) {
     const key = getKnownSourceDraftKey();
     const draft = getDraft(key);
     const limits = convertDraftToLimits(draft);
+    const fields = { limits };
+    if (id) fields.revision = await confirmReplacement(findKnownSource(id), draft);
+    else if (findIncident(draft.incident))
+      Object.assign(fields, { incident: draft.incident, revision: draft.revision });
+    fields.covers = await confirmCoverage(limits, fields.incident);
     const path = `api/known-sources${id ? `/${encodeURIComponent(id)}` : ""}`;
-    const fields = { limits, incident: draft.incident, revision: draft.revision };
-    try {
-      await postRecord(path, fields, `${limits.name} ${id ? "updated" : "registered"}`);
-    } catch (error) {
+    const confirmation = `${limits.name} ${id ? "updated" : "registered"}`;
+    const record = await postRecord(path, fields, confirmation).catch((error) => {
       // The refusal tells the operator what changed, so her next attempt covers that.
-      if (error.body?.incident) updateDraft(key, { revision: error.body.incident.revision });
+      const incident = error.body?.incident;
+      if (incident && findIncident(draft.incident, [incident]))
+        updateDraft(key, { revision: incident.revision });
       throw error;
+    });
+    const latest = getDraft(key, () => draft);
+    deleteDraft(key);
+    const knownId = record.subject || record.id;
+    const hasUnsentChanges = latest !== draft;
+    if (hasUnsentChanges) {
+      updateDraft(`edit:${knownId}`, { ...latest, incident: null, revision: record.id });
+      showToast(`${confirmation}, without your changes since. Save again for those.`, "warning");
     }
-    location.hash = "#/known";
+    if (key === getKnownSourceDraftKey())
+      location.hash = hasUnsentChanges ? `#/edit/${knownId}` : "#/known";
   },
   discardDraft() {
     deleteDraft(getKnownSourceDraftKey());
     location.hash = "#/known";
   },
-  revokeKnownSource: ({ id, name }) =>
-    postRecord(buildPath("known-sources", id, "revoke"), {}, `${name} revoked`),
+  async revokeKnownSource({ id, name }) {
+    await requireConfirmation("Revoke the registration", `Alarms of ${name} will sound again.`);
+    await postRecord(buildPath("known-sources", id, "revoke"), {}, `${name} revoked`);
+  },
   closeInspection: ({ id, text }) =>
     postRecord(buildPath("inspections", id, "close"), { text }, "Finding saved"),
   signHandover: ({ text }) => postRecord("api/handover", { text }, "Handover signed"),

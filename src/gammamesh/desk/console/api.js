@@ -16,7 +16,7 @@ export class RequestError extends Error {
 export async function sendRequest(path, { body, timeoutMs = REQUEST_TIMEOUT_MS, key } = {}) {
   const token = sessionStorage.getItem("token");
   // fetch() rejects some other characters in a header with the same error as a network failure.
-  if (!/^[!-~]+$/.test(token))
+  if (!/^[!-~]+$/.test(token ?? ""))
     throw new RequestError("A token has only unaccented letters, digits, - and _.", 401);
   const headers = { Authorization: `Bearer ${token}` };
   if (key) headers["Idempotency-Key"] = key;

@@ -51,7 +51,8 @@ export function updateChildren(parent, ...children) {
   for (const node of [...candidates.values()].flat()) node.remove();
   let next = parent.firstChild;
   for (const target of targets) {
-    if (target === next) next = next.nextSibling;
+    // Moving a node would take the keyboard focus from it, so the others move around that one.
+    if (target === next || target.contains(document.activeElement)) next = target.nextSibling;
     else parent.insertBefore(target, next);
   }
 }

@@ -25,6 +25,29 @@ export function deleteDraft(key) {
   storeDrafts();
 }
 
+export const isEdited = (key) => edited.has(key);
+
+/** Return `[key, draft]` for each form in which the operator has typed a text or a name. */
+export const listUnsentDrafts = () =>
+  [...edited].filter(([key, draft]) => key !== "search" && (draft.text ?? draft.name)?.trim());
+
+/** Remove what was `submitted` from a draft, and keep what has been typed since. */
+export function finishDraft(key, submitted) {
+  if (edited.get(key)?.text === undefined) return;
+  const [text, sentText] = [edited.get(key).text, submitted.text ?? ""];
+  const unsentText = text.startsWith(sentText) ? text.slice(sentText.length).trimStart() : text;
+  if (unsentText) updateDraft(key, { text: unsentText });
+  else deleteDraft(key);
+}
+
+/** Append the text of the draft `sourceKey`, whose form no longer exists, to that of `key`. */
+export function moveDraftText(sourceKey, key) {
+  if (!edited.has(sourceKey)) return;
+  const texts = [getDraft(key).text, getDraft(sourceKey).text];
+  deleteDraft(sourceKey);
+  updateDraft(key, { text: texts.filter(Boolean).join("\n") });
+}
+
 export function saveInput({ target }) {
   const key = target.form?.dataset.draft;
   const value = target.type === "checkbox" ? target.checked : target.value;

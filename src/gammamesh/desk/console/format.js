@@ -1,10 +1,17 @@
 // Text forms of numbers and times.
 
 const timeFormat = new Intl.DateTimeFormat("en-GB", { timeStyle: "medium" });
+const dayFormat = new Intl.DateTimeFormat("en-GB", { day: "numeric", month: "short" });
 const dateTimeFormat = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium", timeStyle: "long" });
 const strengthFormat = new Intl.NumberFormat("en", { maximumSignificantDigits: 2 });
 
-export const formatTime = (unixTime) => timeFormat.format(unixTime * 1000);
+/** Return the time of day, with its date unless that is today. */
+export function formatTime(unixTime) {
+  const date = new Date(unixTime * 1000);
+  const isToday = date.toDateString() === new Date().toDateString();
+  return `${isToday ? "" : `${dayFormat.format(date)} `}${timeFormat.format(date)}`;
+}
+
 export const formatDateTime = (unixTime) => dateTimeFormat.format(unixTime * 1000);
 
 /** Return local time as the value of a datetime-local input. */

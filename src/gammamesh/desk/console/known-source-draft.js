@@ -2,7 +2,7 @@
 
 import { RequestError } from "./api.js";
 import { getDraft, updateDraft } from "./drafts.js";
-import { formatDateTimeInput } from "./format.js";
+import { formatCount, formatDateTimeInput, formatMeters } from "./format.js";
 import { getUnixTime, state } from "./state.js";
 
 export const WEEKDAYS = ["Mon", "Tue", "Wed", "Thu", "Fri", "Sat", "Sun"];
@@ -34,6 +34,7 @@ export function convertLimitsToDraft(limits) {
     max_strength_cps: limits.max_strength_cps,
     source_count: limits.source_count ?? 1,
     expiry: formatDateTimeInput(limits.expires_at ?? getUnixTime() + DEFAULT_DURATION_S),
+    expires_at: limits.expires_at,
     is_recurring: limits.is_recurring,
     has_schedule: Boolean(schedule),
     start: schedule?.start ?? "06:00",
@@ -65,6 +66,12 @@ export function parseArea({ shape, x_m, y_m, points, radius_m, margin_m }) {
   return { [`${shape}_m`]: parsePoints(points).filter(Boolean), ...radius };
 }
 
+/** An unchanged field keeps its exact time: a local time in the repeated autumn hour has two. */
+function parseExpiry({ expiry, expires_at }) {
+  const isUnchanged = expires_at && formatDateTimeInput(expires_at) === expiry;
+  return isUnchanged ? expires_at : new Date(expiry).getTime() / 1000;
+}
+
 export function convertDraftToLimits(draft) {
   const { shape, start, end, time_zone } = draft;
   if (shape !== "circle") {
@@ -84,7 +91,7 @@ export function convertDraftToLimits(draft) {
     ...parseArea(draft),
     max_strength_cps: Number(draft.max_strength_cps),
     source_count: Number(draft.source_count),
-    expires_at: new Date(draft.expiry).getTime() / 1000,
+    expires_at: parseExpiry(draft),
     is_recurring: Boolean(draft.is_recurring),
     schedule: draft.has_schedule ? { weekdays, start, end, time_zone } : null,
   };
@@ -95,4 +102,21 @@ export function addDraftPoint(key, xM, yM) {
   const { shape, points } = getDraft(key);
   if (shape === "circle") updateDraft(key, { x_m: xM.toFixed(1), y_m: yM.toFixed(1) });
   else updateDraft(key, { points: `${points ?? ""}\n${formatPoint([xM, yM])}`.trim() });
+}
+
+export function describeLimits(limits) {
+  const { radius_m, max_strength_cps, source_count, schedule } = limits;
+  const areas = {
+    circle: `within ${formatMeters(radius_m)}`,
+    polygon: `inside a polygon${radius_m > 0 ? ` or within ${formatMeters(radius_m)} of it` : ""}`,
+    route: `within ${formatMeters(radius_m)} of a route`,
+  };
+  const parts = [
+    `${formatCount(source_count, "source")} of up to ${max_strength_cps} cps`,
+    areas[getShape(limits)],
+    limits.is_recurring && "recurring",
+    schedule &&
+      `${schedule.weekdays.map((day) => WEEKDAYS[day]).join(" ")} from ${schedule.start} to ${schedule.end} (${schedule.time_zone})`,
+  ];
+  return parts.filter(Boolean).join(", ");
 }

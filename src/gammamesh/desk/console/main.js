@@ -5,9 +5,10 @@ import { requestJson } from "./api.js";
 import { getSound } from "./attention.js";
 import { showToast } from "./dialogs.js";
 import { updateChildren } from "./dom.js";
-import { clearDraftDefaults, deleteDraft, restoreDrafts, saveInput } from "./drafts.js";
+import { clearDraftDefaults, finishDraft, getDraft, restoreDrafts, saveInput } from "./drafts.js";
 import { guardUpdate, lockControl, rejectUnintendedClick } from "./guard.js";
 import { MapView } from "./map/view.js";
+import { followSignOuts, storeToken, updateOperator } from "./session.js";
 import { enableSound, setSound } from "./sound.js";
 import { changes, expireVerdicts, followOverview, notifyChange, sleep, state } from "./state.js";
 import { renderBanner, summarizeSite } from "./views/banner.js";
@@ -19,6 +20,7 @@ import { renderKnownSourceEditor, renderRegistration } from "./views/known-sourc
 import { renderKnownSources } from "./views/known-sources.js";
 import { renderMapControls } from "./views/map-controls.js";
 import { renderQueue } from "./views/queue.js";
+import { describeConflict, listConflicts } from "./views/records.js";
 import { renderRegion } from "./views/region.js";
 import { renderReport } from "./views/report.js";
 import { renderTopBar } from "./views/top-bar.js";
@@ -38,11 +40,26 @@ const PAGES = {
   report: renderReport,
 };
 const getElement = (id) => document.getElementById(id);
+const announcedConflictIds = new Set();
 let map = null;
 
 function render() {
   setSound(getSound());
+  if (state.overview !== null) {
+    updateOperator();
+    announceConflicts();
+  }
   guardUpdate(updatePage);
+}
+
+/** This replaces the toast that confirmed the operator's own record before it was overruled. */
+function announceConflicts() {
+  for (const conflict of listConflicts()) {
+    if (conflict.overruled.operator !== state.operator || announcedConflictIds.has(conflict.id))
+      continue;
+    announcedConflictIds.add(conflict.id);
+    showToast(describeConflict(conflict), "error");
+  }
 }
 
 function updatePage() {
@@ -65,7 +82,7 @@ function updatePage() {
 function adoptRoute() {
   const token = new URLSearchParams(location.hash.slice(1)).get("token");
   if (token) {
-    sessionStorage.setItem("token", token);
+    storeToken(token);
     history.replaceState(null, "", "#/map");
     if (state.site || getElement("sign-in").open) location.reload();
   }
@@ -113,7 +130,8 @@ function attachListeners() {
     const { submit, draft } = form.dataset;
     const fields = Object.fromEntries(new FormData(form, event.submitter));
     const controls = form.querySelectorAll("[data-guard]");
-    if (submit) runAction(submit, fields, controls, () => deleteDraft(draft));
+    const submitted = getDraft(draft);
+    if (submit) runAction(submit, fields, controls, () => finishDraft(draft, submitted));
   });
   addEventListener("keydown", ({ key }) => {
     if (key === "Escape") runAction("selectTool", { tool: null });
@@ -152,26 +170,33 @@ function showRefusal(error) {
   getElement("sign-in").querySelector(".error").textContent = text;
 }
 
-attachListeners();
-adoptRoute();
-if (await loadSite()) {
-  map = new MapView(getElement("viewport"), (position) => runAction("clickMap", position));
-  Object.assign(actions, {
-    zoomMap: ({ factor }) => map.zoomBy(Number(factor)),
-    fitMap: () => map.fitSite(),
-    locate({ x, y }) {
-      if (state.route.view in PAGES) {
-        history.pushState(null, "", "#/map");
-        adoptRoute();
-      }
-      map.focusOn(Number(x), Number(y));
-      document.querySelector("main").scrollTop = 0;
-    },
-  });
-  // Browsers count a click on the link that opened this page as permission to play sound.
-  enableSound(notifyChange);
-  showRefusal(await followOverview());
+async function runConsole() {
+  attachListeners();
+  adoptRoute();
+  const signIn = getElement("sign-in");
+  signIn.querySelector(".error").textContent = sessionStorage.getItem("sign-in-message");
+  sessionStorage.removeItem("sign-in-message");
+  if (await loadSite()) {
+    map = new MapView(getElement("viewport"), (position) => runAction("clickMap", position));
+    Object.assign(actions, {
+      zoomMap: ({ factor }) => map.zoomBy(Number(factor)),
+      fitMap: () => map.fitSite(),
+      locate({ x, y }) {
+        if (state.route.view in PAGES) {
+          history.pushState(null, "", "#/map");
+          adoptRoute();
+        }
+        map.focusOn(Number(x), Number(y));
+        document.querySelector("main").scrollTop = 0;
+      },
+    });
+    // Browsers count a click on the link that opened this page as permission to play sound.
+    enableSound(notifyChange);
+    showRefusal(await followOverview());
+  }
+  if (state.isSigningOut) return;
+  signIn.addEventListener("cancel", (event) => event.preventDefault());
+  signIn.showModal();
 }
-const signIn = getElement("sign-in");
-signIn.addEventListener("cancel", (event) => event.preventDefault());
-signIn.showModal();
+
+if (!followSignOuts()) await runConsole();

@@ -29,7 +29,8 @@ export const state = {
   conditions: [],
   isOperator: false,
   hasPersonalLogin: false,
-  operator: sessionStorage.getItem("operator"),
+  operator: null,
+  isSigningOut: false,
   isConnected: false,
   isDisconnectionSilenced: false,
   updateTime: 0,
@@ -137,6 +138,8 @@ export const isExplained = (incident) => ["explained", "closed"].includes(incide
 
 export const findIncident = (id, incidents = state.incidents) =>
   incidents.find((item) => item.incident === id || item.merged_incidents.includes(id));
+
+export const findKnownSource = (id) => state.overview.known_sources.find((item) => item.id === id);
 
 function discardOldScreens() {
   while (screens.length > 1 && screens[1].time <= performance.now() - REACTION_TIME_MS)

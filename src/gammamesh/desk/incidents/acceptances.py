@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator, Mapping
 
 from msgspec import structs
 
-from gammamesh.desk.incidents.records import Record
+from gammamesh.desk.incidents.records import Record, sort_records
 from gammamesh.desk.places import Places
 from gammamesh.desk.schema import AcceptanceState, AcceptedBackground, UnverifiedRecord
 from gammamesh.model.decision import Acceptance, Decision
@@ -32,7 +32,7 @@ class AcceptanceRegistry:
     ) -> None:
         self.backgrounds: dict[str, AcceptedBackground] = {}
         self.requests: list[tuple[int, Acceptance]] = []
-        revoked_ids = {record.subject for record in revocations}
+        revokers = {item.subject: item.operator for item in reversed(sort_records(revocations))}
         acceptances = {key: acceptance for (_, key), acceptance in logged.items()}
         regions: defaultdict[int, set[int]] = defaultdict(set)
         for region, key in logged:
@@ -48,7 +48,7 @@ class AcceptanceRegistry:
                 continue
             background_id, record = format_acceptance_id(key), records_by_key.get(key)
             states = {region: logged.get((region, key)) for region in sorted(regions[key])}
-            is_revoked = background_id in revoked_ids or any(
+            is_revoked = background_id in revokers or any(
                 state and state.is_revoked for state in states.values()
             )
             requests = [
@@ -69,6 +69,7 @@ class AcceptanceRegistry:
                 operator=record.operator if record else "",
                 text=record.text if record else "",
                 created_at=clock.convert_site_time(acceptance.time_s),
+                revoked_by=revokers.get(background_id),
             )
 
     def list_current(self) -> list[AcceptedBackground]:

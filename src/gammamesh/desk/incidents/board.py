@@ -4,7 +4,10 @@ import math
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
-from gammamesh.desk.incidents.acceptances import AcceptanceRegistry
+from msgspec import structs
+
+from gammamesh.desk.incidents.acceptances import AcceptanceRegistry, format_acceptance_id
+from gammamesh.desk.incidents.conflicts import build_conflict, find_void_causes
 from gammamesh.desk.incidents.known_sources import KnownSourceRegistry
 from gammamesh.desk.incidents.records import Record, sort_records
 from gammamesh.desk.incidents.revisions import (
@@ -22,7 +25,7 @@ from gammamesh.desk.incidents.sighting_index import (
 from gammamesh.desk.incidents.sightings import Sighting
 from gammamesh.desk.incidents.transitions import Assessment, Evidence, Response, assess_incident
 from gammamesh.desk.places import Places
-from gammamesh.desk.schema import AcceptedBackground, Incident, TrackPoint
+from gammamesh.desk.schema import AcceptedBackground, Conflict, Incident, TrackPoint
 from gammamesh.desk.wording import DISPOSITION_HEADLINES, describe_strength
 
 MIN_TRACK_STEP_M = 3.0
@@ -60,6 +63,7 @@ class IncidentBoard:
         self.index = SightingIndex()
         self.entries: dict[str, Entry] = {}
         self.open_incidents: dict[str, Incident] = {}
+        self.conflicts: dict[str, list[Conflict]] = {}
 
     def add_sightings(self, sightings: Iterable[Sighting]) -> None:
         first_s = math.inf
@@ -89,10 +93,11 @@ class IncidentBoard:
         return self.entries.get(self.index.list_members(incident_id)[0])
 
     def list_by_danger(self) -> list[Incident]:
-        """Return the open incidents: those that sound first, then threats, then by strength."""
+        """Return the open incidents: escalated, then sounding, then threats, then by strength."""
         return sorted(
             self.open_incidents.values(),
             key=lambda item: (
+                not item.escalated,
                 not item.needs_attention,
                 item.disposition != "threat",
                 item.attention == "explained",
@@ -116,21 +121,30 @@ class IncidentBoard:
         changed_ids = []
         for members in sorted(groups):
             incident_id = members[0]
-            for absorbed_id in members[1:]:
-                self.entries.pop(absorbed_id, None)
-                self.open_incidents.pop(absorbed_id, None)
             sightings = self.index.list_sightings(incident_id)
             match = known_sources.match_incident(sightings, self.index, unix_time)
-            entry = self._build_entry(members, Evidence(sightings, match), acceptances)
+            evidence = Evidence(sightings, match)
+            entry = self._build_entry(members, evidence, known_sources, acceptances, unix_time)
             if entry != self.entries.get(incident_id):
                 changed_ids.append(incident_id)
+            for absorbed_id in members[1:]:
+                for mapping in (self.entries, self.open_incidents, self.conflicts):
+                    mapping.pop(absorbed_id, None)
             self.entries[incident_id], self.open_incidents[incident_id] = entry, entry.incident
             if entry.incident.state == "closed":
                 del self.open_incidents[incident_id]
+            self.conflicts.pop(incident_id, None)
+            if conflicts := _list_conflicts(entry):
+                self.conflicts[incident_id] = conflicts
         return changed_ids
 
     def _build_entry(
-        self, members: Sequence[str], evidence: Evidence, acceptances: AcceptanceRegistry
+        self,
+        members: Sequence[str],
+        evidence: Evidence,
+        known_sources: KnownSourceRegistry,
+        acceptances: AcceptanceRegistry,
+        unix_time: float,
     ) -> Entry:
         sightings = evidence.sightings
         records = sort_records(
@@ -152,6 +166,21 @@ class IncidentBoard:
         incident = self._build_incident(
             members, evidence, records, assessment, revision, background
         )
+        subjects = {format_acceptance_id(key) for key in keys if key is not None}
+        revocations = (item for key in subjects for item in self._records_by_subject.get(key, ()))
+        incident = structs.replace(
+            incident,
+            related_records=sort_records((*known_sources.list_records(members), *revocations)),
+            void_records=find_void_causes(records, assessment.disposition, acceptances),
+        )
+        if incident.needs_attention:
+            earlier = (self.open_incidents[item] for item in members if item in self.open_incidents)
+            attention_at = min(
+                _find_attention_time(incident, assessment),
+                unix_time,
+                *(item.attention_at for item in earlier if item.attention_at is not None),
+            )
+            incident = structs.replace(incident, attention_at=attention_at)
         return Entry(incident, revision, evidence, assessment)
 
     def _build_incident(
@@ -180,7 +209,6 @@ class IncidentBoard:
             state=assessment.state,
             attention=assessment.attention,
             needs_attention=needs_attention,
-            attention_at=_get_attention_time(assessment, opened_at) if needs_attention else None,
             headline=f"{_describe_state(assessment, evidence)}: {location_text}",
             changes=describe_changes(assessment.changes, revision.estimate),
             region=best.region,
@@ -213,6 +241,7 @@ class IncidentBoard:
             acknowledged_by=acknowledgement.operator if acknowledgement else None,
             escalated=assessment.attention == "escalated",
             disposition=disposition,
+            disposition_by=assessment.disposition.operator if assessment.disposition else None,
             acceptance=background.id if background else None,
             can_accept=evidence.is_active
             and not (disposition == "threat" or revision.is_moving or is_being_accepted),
@@ -227,8 +256,26 @@ class IncidentBoard:
         )
 
 
-def _get_attention_time(assessment: Assessment, opened_at: float) -> float:
-    return min((change.received_at for change in assessment.changes), default=opened_at)
+def _find_attention_time(incident: Incident, assessment: Assessment) -> float:
+    """Return the Unix time of the first uncovered change, or of a later record that exposed it.
+
+    An edit or a revocation can make an incident sound for evidence that is hours old.
+    """
+    responses = [record for record in incident.records if record.seen is not None]
+    return max(
+        incident.opened_at,
+        min((change.received_at for change in assessment.changes), default=incident.opened_at),
+        *(record.created_at for record in (*responses, *incident.related_records)),
+    )
+
+
+def _list_conflicts(entry: Entry) -> list[Conflict]:
+    incident, standing = entry.incident, entry.assessment.disposition
+    return [
+        build_conflict(f"Incident {incident.incident}", record, standing)
+        for record in incident.records
+        if standing is not None and incident.void_records.get(record.id) == "overruled"
+    ]
 
 
 def _describe_state(assessment: Assessment, evidence: Evidence) -> str:

@@ -3,10 +3,11 @@
 from collections.abc import Iterator
 from typing import cast
 
+from gammamesh.desk.incidents.conflicts import build_conflict
 from gammamesh.desk.incidents.operator_log import OperatorLog
-from gammamesh.desk.incidents.records import SYSTEM_OPERATOR, Record, RecordKind
+from gammamesh.desk.incidents.records import SYSTEM_OPERATOR, Record, RecordKind, sort_records
 from gammamesh.desk.places import Places
-from gammamesh.desk.schema import InspectionCause, InspectionItem
+from gammamesh.desk.schema import Conflict, InspectionCause, InspectionItem
 from gammamesh.model.status import FAULT_DESCRIPTIONS, EngineHealth
 
 SILENCE_TIMEOUT_S = 60.0
@@ -32,6 +33,7 @@ class InspectionBoard:
         self._places = places
         self._log = log
         self._items: dict[str, InspectionItem] = {}
+        self.conflicts: dict[str, list[Conflict]] = {}
         self._rearmable_ids: dict[int, set[str]] = {}
         self._silence_times: dict[int, dict[str, float]] = {}
         self._handle_records(log.records)
@@ -90,6 +92,8 @@ class InspectionBoard:
         for record in records:
             if record.kind.startswith("inspection_") and (item := self._build_item(record.subject)):
                 self._items[item.id] = item
+                if len(item.findings) > 1:
+                    self.conflicts[item.id] = _list_conflicts(item.detector, *item.findings)
                 rearmable_ids = self._rearmable_ids.setdefault(int(item.id.split(".")[1]), set())
                 if self._is_rearmed(item.id):
                     rearmable_ids.discard(item.id)
@@ -106,11 +110,11 @@ class InspectionBoard:
             return None
         records = self._log.by_subject[item_id]
         opening = self._log.find_record(item_id, "inspection_opened")
-        closing = min(
-            (record for record in records if record.kind == "inspection_closed"),
-            key=lambda record: (record.operator == SYSTEM_OPERATOR, record.created_at),
-            default=None,
+        closings = sorted(
+            (record for record in sort_records(records) if record.kind == "inspection_closed"),
+            key=lambda record: (record.operator == SYSTEM_OPERATOR, not record.text),
         )
+        closing = next(iter(closings), None)
         latitude, longitude = geography.convert_to_degrees(detector.x_m, detector.y_m)
         place = self._places.find_place(int(region), detector.x_m, detector.y_m)
         description = (opening and opening.text) or CAUSE_DESCRIPTIONS[cause]
@@ -129,4 +133,13 @@ class InspectionBoard:
             closed_by=closing.operator if closing else None,
             closed_at=closing.created_at if closing else None,
             finding=closing.text if closing else None,
+            findings=[record for record in closings if record.operator != SYSTEM_OPERATOR],
         )
+
+
+def _list_conflicts(detector_id: str, standing: Record, *others: Record) -> list[Conflict]:
+    return [
+        build_conflict(f"Detector {detector_id}", record, standing)
+        for record in others
+        if record.operator != standing.operator and record.text not in ("", standing.text)
+    ]

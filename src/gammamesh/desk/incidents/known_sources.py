@@ -5,13 +5,14 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
+from gammamesh.desk.incidents.conflicts import build_conflict
 from gammamesh.desk.incidents.estimates import Estimate
 from gammamesh.desk.incidents.limits import KnownSourceLimits
 from gammamesh.desk.incidents.records import Record, list_current_records, sort_records
 from gammamesh.desk.incidents.revisions import Change, Revision, list_unseen_estimates
 from gammamesh.desk.incidents.sighting_index import SightingIndex
 from gammamesh.desk.incidents.sightings import Sighting
-from gammamesh.desk.schema import KnownSource
+from gammamesh.desk.schema import Conflict, KnownSource, VoidCause
 from gammamesh.runtime.clock import SiteClock
 
 
@@ -22,6 +23,7 @@ class Registration(NamedTuple):
     version_id: str
     limits: KnownSourceLimits
     seen: Revision | None
+    covers: tuple[str, ...] | None
     created_at: float
     valid_until: float
 
@@ -41,17 +43,22 @@ class KnownSourceRegistry:
     ) -> None:
         self._clock = clock
         self.known_sources: dict[str, KnownSource] = {}
+        self.conflicts: list[Conflict] = []
         self._registrations: list[Registration] = []
-        versions: defaultdict[str, list[Record]] = defaultdict(list)
-        for record in sort_records(records):
-            versions[record.subject or record.id].append(record)
-        first_revocations = {item.subject: item for item in reversed(sort_records(revocations))}
-        for known_source_id, items in versions.items():
-            self._add_versions(known_source_id, items, first_revocations.get(known_source_id))
+        self._ids_by_incident: defaultdict[str, set[str]] = defaultdict(set)
+        groups: defaultdict[str, list[Record]] = defaultdict(list)
+        for record in sort_records((*records, *revocations)):
+            groups[record.subject or record.id].append(record)
+        for known_source_id, items in groups.items():
+            if versions := [item for item in items if item.kind == "known_source"]:
+                self._add_versions(known_source_id, versions, items)
 
     def _add_versions(
-        self, known_source_id: str, versions: list[Record], revocation: Record | None
+        self, known_source_id: str, versions: list[Record], records: list[Record]
     ) -> None:
+        """Of concurrent edits the newest stands. `records` includes the revocations."""
+        first = next((item for item in versions if not item.subject), versions[0])
+        revocation = next((item for item in records if item.kind == "revocation"), None)
         current = list_current_records(versions)[-1]
         versions = [*(item for item in versions if item is not current), current]
         revoked_at = revocation.created_at if revocation else math.inf
@@ -59,23 +66,50 @@ class KnownSourceRegistry:
         for index, record in enumerate(versions):
             assert record.limits is not None, "a known_source record has limits"
             replaced_at = min((item.created_at for item in versions[index + 1 :]), default=math.inf)
-            valid_until = min(record.limits.expires_at, revoked_at, replaced_at)
             seen = record.seen or seen
             self._registrations.append(
                 Registration(
-                    known_source_id, record.id, record.limits, seen, record.created_at, valid_until
+                    known_source_id=known_source_id,
+                    version_id=record.id,
+                    limits=record.limits,
+                    seen=seen,
+                    covers=record.covers,
+                    created_at=record.created_at,
+                    valid_until=min(record.limits.expires_at, revoked_at, replaced_at),
                 )
             )
+            seen_ids = (key.rpartition("@")[0] for key in (seen.sequences if seen else ()))
+            for incident_id in (*seen_ids, *(record.covers or ())):
+                self._ids_by_incident[incident_id].add(known_source_id)
+        limits = self._registrations[-1].limits
+        conflicts = [
+            build_conflict(f"Known source {limits.name}", *pair)
+            for pair in _list_overruled_edits(versions, revocation)
+        ]
+        self.conflicts += conflicts
+        void_records: dict[str, VoidCause] = {item.id: "replaced" for item in versions[:-1]}
         self.known_sources[known_source_id] = KnownSource(
             id=known_source_id,
             revision=current.id,
-            limits=self._registrations[-1].limits,
+            limits=limits,
             operator=current.operator,
             text=current.text,
-            created_at=versions[0].created_at,
+            created_at=first.created_at,
             valid_until=self._registrations[-1].valid_until,
+            registered_by=first.operator,
             revoked_by=revocation.operator if revocation else None,
+            records=records,
+            void_records=void_records | {item.overruled.id: "overruled" for item in conflicts},
         )
+
+    def list_incident_ids(self, known_source_ids: set[str]) -> list[str]:
+        """Return the incidents to which operators applied any of `known_source_ids`."""
+        return [key for key, ids in self._ids_by_incident.items() if ids & known_source_ids]
+
+    def list_records(self, incident_ids: Iterable[str]) -> list[Record]:
+        """Return the records of the known sources that operators applied to `incident_ids`."""
+        ids = {key for item in incident_ids for key in self._ids_by_incident.get(item, ())}
+        return [record for key in ids for record in self.known_sources[key].records]
 
     def list_valid(self, unix_time: float) -> list[KnownSource]:
         """A revocation holds at once, even if the clock of its desk is ahead."""
@@ -113,18 +147,29 @@ class KnownSourceRegistry:
                     *_test_count(registration, sightings, index),
                 )
             }
-            if not found:
+            if not found and self._is_included(registration, sightings):
                 return Match(registration.limits, {})
-            violations[registration.known_source_id] = found
+            if found:
+                violations[registration.known_source_id] = found
         return Match(None, {key: item for one in violations.values() for key, item in one.items()})
+
+    def _is_included(self, registration: Registration, sightings: Sequence[Sighting]) -> bool:
+        """Return whether each sighting opened after the registration, or its author named it."""
+        created_s = self._clock.convert_unix_time(registration.created_at)
+        return registration.covers is None or all(
+            item.source.incident in registration.covers
+            or item.presences[0].start_s >= math.floor(created_s)
+            for item in sightings
+        )
 
     def _test_period(
         self, registration: Registration, opened_at: float, present_at: float
     ) -> Iterator[tuple[str, Change]]:
         limits = registration.limits
-        ends = [
-            ("period", registration.valid_until, f"The registration of {limits.name} has ended")
-        ]
+        text = f"The registration of {limits.name} has ended"
+        if self.known_sources[registration.known_source_id].valid_until > present_at:
+            text = f"An edit of {limits.name} does not cover this incident"
+        ends = [("period", registration.valid_until, text)]
         if limits.schedule is not None:
             closed_at = limits.schedule.find_end_time(max(opened_at, registration.created_at))
             ends.append(
@@ -133,6 +178,23 @@ class KnownSourceRegistry:
         for name, ended_at, text in ends:
             if ended_at <= present_at:
                 yield name, Change(self._clock.convert_unix_time(ended_at), ended_at, text)
+
+
+def _list_overruled_edits(
+    versions: list[Record], revocation: Record | None
+) -> Iterator[tuple[Record, Record]]:
+    """Yield (overruled, standing). Revocations without `supersedes` are ordered by their time."""
+    current = versions[-1]
+    for record in list_current_records(versions):
+        is_seen = revocation is None or (
+            record.id in revocation.supersedes
+            if revocation.supersedes
+            else record.created_at < revocation.created_at
+        )
+        if revocation is not None and not is_seen and record.subject:
+            yield record, revocation
+        elif record.limits != current.limits:
+            yield record, current
 
 
 def _get_interval_s(sightings: Sequence[Sighting]) -> tuple[float, float]:

@@ -1,56 +1,20 @@
 """The limits of a known source: its area, strength, count and hours."""
 
 import functools
-import math
-import zoneinfo
-from datetime import datetime, time, timedelta
 from typing import Annotated
 
 import shapely
 from msgspec import Meta, Struct
 from shapely.geometry.base import BaseGeometry
 
+from gammamesh.desk.incidents.schedule import Schedule
 from gammamesh.desk.incidents.text import Name
 from gammamesh.model.site import Bounds
 
 Coordinate = Annotated[float, Meta(ge=-1e8, le=1e8)]
 Points = tuple[tuple[Coordinate, Coordinate], ...]
-TIME_OF_DAY_PATTERN = r"^([01][0-9]|2[0-3]):[0-5][0-9](?!\n)$"
-TimeOfDay = Annotated[str, Meta(pattern=TIME_OF_DAY_PATTERN)]
 MAX_POLYGON_AREA_M2 = 1e6
 MAX_ALARM_REACH_M = 500.0
-DAYS_PER_WEEK = 7
-
-
-class Schedule(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """Weekly hours. Weekday 0 is Monday. If `end` is not after `start`, it is on the next day."""
-
-    weekdays: Annotated[
-        tuple[Annotated[int, Meta(ge=0, le=6)], ...], Meta(min_length=1, max_length=DAYS_PER_WEEK)
-    ]
-    start: TimeOfDay
-    end: TimeOfDay
-    time_zone: Annotated[str, Meta(max_length=64)]
-
-    def __post_init__(self) -> None:
-        try:
-            zoneinfo.ZoneInfo(self.time_zone)
-        except (zoneinfo.ZoneInfoNotFoundError, ValueError, OSError):
-            message = f"time_zone {self.time_zone!r} is not a name such as Europe/Amsterdam"
-            raise ValueError(message) from None
-
-    def find_end_time(self, unix_time: float) -> float:
-        """Return the first Unix time from `unix_time` on that is outside the hours."""
-        zone = zoneinfo.ZoneInfo(self.time_zone)
-        today = datetime.fromtimestamp(unix_time, zone).date()
-        start, end = time.fromisoformat(self.start), time.fromisoformat(self.end)
-        end_time = unix_time
-        for day in (today + timedelta(offset) for offset in range(-1, DAYS_PER_WEEK + 1)):
-            opens_at = datetime.combine(day, start, zone).timestamp()
-            closes_at = datetime.combine(day + timedelta(end <= start), end, zone).timestamp()
-            if day.weekday() in self.weekdays and opens_at <= end_time < closes_at:
-                end_time = closes_at
-        return math.inf if end_time == closes_at else end_time
 
 
 class KnownSourceLimits(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -25,7 +25,7 @@ class OperatorLog:
 
     def __init__(self, store: DeskStore, desk_index: int, records: Iterable[Record]) -> None:
         self._store = store
-        self._desk_index = desk_index
+        self.desk_index = desk_index
         self.epoch = uuid.uuid4().hex
         self.records: list[Record] = []
         self._offsets: dict[str, int] = {}
@@ -56,7 +56,7 @@ class OperatorLog:
             subject=subject,
             operator=operator,
             created_at=time.time(),
-            desk=self._desk_index,
+            desk=self.desk_index,
             **fields,
         )
 
@@ -75,7 +75,7 @@ class OperatorLog:
         return time.monotonic() - self._confirmed_at < READER_TIMEOUT_S
 
     def is_replicated(self, record: Record) -> bool:
-        return record.desk != self._desk_index or self._offsets[record.id] < self.replicated_count
+        return record.desk != self.desk_index or self._offsets[record.id] < self.replicated_count
 
     def list_unreplicated_ids(self, max_count: int) -> list[str]:
         """Return the newest operators' records that only this desk holds."""

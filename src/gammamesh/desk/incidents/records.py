@@ -45,8 +45,10 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     `login` is the id of the author's personal login. `seen` is the revision of the incident that
     the author saw; a response covers nothing else. `supersedes` lists the dispositions, or the
-    versions of a known source, that this record replaces. Only records of release 0.1.0 have
-    `while_quiet` and `peak_strength_cps`, from which `migration.py` derives their `seen`.
+    versions of a known source, that this record replaces. `covers` lists the already open
+    incidents to which a known source applies; in stored records without it, it applies to all.
+    Only records of release 0.1.0 have `while_quiet` and `peak_strength_cps`, from which
+    `migration.py` derives their `seen`.
     """
 
     id: str
@@ -61,6 +63,7 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
     disposition: Disposition | None = None
     supersedes: tuple[str, ...] = ()
     limits: KnownSourceLimits | None = None
+    covers: tuple[str, ...] | None = None
     acceptance: Acceptance | None = None
     regions: tuple[int, ...] = ()
     grant: LoginGrant | None = None

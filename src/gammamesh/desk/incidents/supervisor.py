@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterable, Mapping
 from gammamesh.desk.change_signal import ChangeSignal
 from gammamesh.desk.incidents.acceptances import AcceptanceRegistry
 from gammamesh.desk.incidents.board import Entry, IncidentBoard
+from gammamesh.desk.incidents.corrections import replace_machine_zones, revoke_threat_acceptances
 from gammamesh.desk.incidents.known_sources import KnownSourceRegistry
 from gammamesh.desk.incidents.operator_log import OperatorLog
 from gammamesh.desk.incidents.records import Record
@@ -53,16 +54,8 @@ class IncidentSupervisor:
         self.changed = ChangeSignal()
         self._index_known_sources()
         self._index_acceptances()
-        self._deadlines: dict[str, float] = {}
+        self._deadlines: dict[tuple[str, float], float] = {}
         self._refresh_board()
-        # Deadlines are monotonic. Only the wait before a restart is taken from the wall clock.
-        self._deadlines = {
-            item.incident: time.monotonic()
-            + self._escalation_s
-            - max(0.0, time.time() - item.attention_at)
-            for item in board.open_incidents.values()
-            if item.attention_at is not None
-        }
         log.listeners.append(self._handle_records)
 
     def handle_sightings(self, sightings: Iterable[Sighting]) -> None:
@@ -81,8 +74,8 @@ class IncidentSupervisor:
             first_s = self._clock.convert_unix_time(min(item.created_at for item in records))
             self._board.invalidate(self._board.index.list_nearby_in_time(first_s, float("inf")))
             self._board.invalidate(self._board.open_incidents)
-            seen_keys = (key for item in records if item.seen for key in item.seen.sequences)
-            self._board.invalidate(key.rpartition("@")[0] for key in seen_keys)
+            ids = {item.subject or item.id for item in records}
+            self._board.invalidate(self.known_sources.list_incident_ids(ids))
         if not kinds.isdisjoint(("acceptance", "revocation")):
             self._index_acceptances()
         self._refresh_board()
@@ -111,9 +104,6 @@ class IncidentSupervisor:
     def _refresh_board(self) -> bool:
         changed_ids = self._board.refresh(self.known_sources, self.acceptances, time.time())
         self._unannounced_ids.update(changed_ids)
-        for incident_id in changed_ids:
-            if not self._board.entries[incident_id].incident.needs_attention:
-                self._deadlines.pop(incident_id, None)
         return bool(changed_ids)
 
     async def run(self) -> None:
@@ -123,7 +113,10 @@ class IncidentSupervisor:
             await self.changed.wait_for_change(revision, TICK_INTERVAL_S)
 
     async def update_incidents(self) -> None:
-        """Apply what time alone changes: escalations, expiries and the renewal of notices."""
+        """Apply what no request causes: corrections, escalations, expiries and renewed notices."""
+        log, known_sources = self._log, self.known_sources.list_valid(time.time())
+        await log.merge(list(revoke_threat_acceptances(self._board.open_incidents.values(), log)))
+        await log.merge(list(replace_machine_zones(known_sources, log)))
         self._escalate_overdue()
         if self._refresh_board():
             self.changed.notify()
@@ -170,12 +163,17 @@ class IncidentSupervisor:
         return time.time() - unix_time < HISTORY_AGE_S
 
     def _escalate_overdue(self) -> None:
+        """Deadlines are monotonic. Only the wait before the first call is wall time."""
         now = time.monotonic()
-        self._deadlines = {
-            item.incident: self._deadlines.get(item.incident, now + self._escalation_s)
+        alarms = [
+            (item.incident, item.attention_at)
             for item in self._board.open_incidents.values()
-            if item.attention == "alarm"
+            if item.attention == "alarm" and item.attention_at is not None
+        ]
+        self._deadlines = {
+            alarm: self._deadlines.get(alarm, now + self._escalation_s - (time.time() - alarm[1]))
+            for alarm in alarms
         }
-        for incident_id, deadline in self._deadlines.items():
+        for (incident_id, _), deadline in self._deadlines.items():
             if deadline <= now:
                 self._board.mark_escalated(incident_id)

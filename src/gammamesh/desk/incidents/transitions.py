@@ -116,8 +116,10 @@ def assess_incident(evidence: Evidence, records: Sequence[Record], is_accepted: 
         disposition = None
     if attention != "alarm":
         responses = [record for record in records if record.seen is not None]
+        if response is Response.THREAT_SEEN_LOST:
+            responses = _list_loss_responses(records, dispositions)
         covering = (record for record in responses if evidence.is_covered([record]))
-        acknowledgement = next(covering, responses[0] if evidence.is_covered(records) else None)
+        acknowledgement = next(covering, responses[-1] if evidence.is_covered(records) else None)
         return Assessment(response, state, attention, disposition, acknowledgement, [])
     changes = evidence.list_uncovered(records)
     if disposition is not None and not evidence.is_active:
@@ -125,18 +127,23 @@ def assess_incident(evidence: Evidence, records: Sequence[Record], is_accepted: 
     return Assessment(response, state, attention, disposition, None, changes)
 
 
+def _list_loss_responses(records: Sequence[Record], dispositions: Sequence[Record]) -> list[Record]:
+    """Return the `records` whose authors saw a current threat without its signal."""
+    threat_ids = {record.id for record in dispositions if record.disposition == "threat"}
+    return [
+        record
+        for record in records
+        if record.seen is not None
+        and not record.seen.is_active
+        and not threat_ids.isdisjoint((record.id, *record.seen.dispositions))
+    ]
+
+
 def _select_response(
     evidence: Evidence, records: Sequence[Record], dispositions: Sequence[Record], is_accepted: bool
 ) -> Response:
-    if threat_ids := {record.id for record in dispositions if record.disposition == "threat"}:
-        saw_loss = [
-            record
-            for record in records
-            if record.seen is not None
-            and not record.seen.is_active
-            and not threat_ids.isdisjoint((record.id, *record.seen.dispositions))
-        ]
-        if evidence.is_covered(saw_loss):
+    if any(record.disposition == "threat" for record in dispositions):
+        if evidence.is_covered(_list_loss_responses(records, dispositions)):
             return Response.THREAT_SEEN_LOST
         is_answered = evidence.is_covered(records)
         return Response.THREAT_SEEN_ACTIVE if is_answered else Response.THREAT_UNANSWERED

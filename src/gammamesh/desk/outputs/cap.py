@@ -70,7 +70,7 @@ def _add_info(
     remarks = [
         f"Recorded as {record.disposition} by {record.operator}. {record.text}".rstrip()
         for record in incident.records
-        if record.disposition is not None
+        if record.disposition is not None and record.id not in incident.void_records
     ]
     causes = dict.fromkeys([incident.violation, *incident.changes])
     remarks += [f"{cause}." for cause in causes if cause is not None]

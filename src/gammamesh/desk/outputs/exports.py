@@ -48,7 +48,12 @@ def build_csv(incidents: Iterable[Incident]) -> bytes:
     writer.writerow([*CSV_FIELDS, "opened_utc", "notes", "place"])
     for incident in incidents:
         opened = datetime.fromtimestamp(incident.opened_at, UTC).isoformat(timespec="seconds")
-        notes = "\n".join(f"{item.operator}: {item.text}" for item in incident.records if item.text)
+        marks = {record_id: f" ({cause})" for record_id, cause in incident.void_records.items()}
+        notes = "\n".join(
+            f"{item.operator}{marks.get(item.id, '')}: {item.text}"
+            for item in incident.records
+            if item.text
+        )
         values = [
             *(getattr(incident, field) for field in CSV_FIELDS),
             opened,

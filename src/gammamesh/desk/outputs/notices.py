@@ -47,12 +47,16 @@ class NoticePayload(msgspec.Struct, kw_only=True):
 
 
 class Announcement(NamedTuple):
-    """No desk can have announced `summary` before `fact_time`, which is Unix time."""
+    """No desk can have announced `summary` before `fact_time`, which is Unix time.
+
+    `alarm_time` is the time of the evidence that began its current alarm.
+    """
 
     incident: Incident
     summary: Summary
     alarm_id: str | None
     fact_time: float
+    alarm_time: float
 
 
 class Outbox:
@@ -117,7 +121,7 @@ class Outbox:
         self.changed.notify()
 
     def _list_due_events(self, announcement: Announcement) -> list[NoticeEvent]:
-        incident, summary, alarm_id, _ = announcement
+        incident, summary, alarm_id, *_ = announcement
         history = self._by_incident.get(incident.incident, [])
         previous = history[-1].summary if history else None
         events: list[NoticeEvent] = [] if history else ["opened"]
@@ -140,7 +144,7 @@ class Outbox:
         self, announcement: Announcement, event: NoticeEvent, history: list[Notice], is_first: bool
     ) -> tuple[Notice, NoticePayload]:
         """`history` is the incident's notices. `is_first`: all of them are already stored."""
-        incident, summary, alarm_id, _ = announcement
+        incident, summary, alarm_id, *_ = announcement
         key, sent_at = self._derive_key(announcement, event, history, is_first)
         notice = Notice(
             key=key,
@@ -171,13 +175,13 @@ class Outbox:
         self, announcement: Announcement, event: NoticeEvent, history: list[Notice], is_first: bool
     ) -> tuple[str, int]:
         """Return the key and the CAP time."""
-        incident, summary, alarm_id, fact_time = announcement
+        incident, summary, alarm_id, fact_time, alarm_time = announcement
         prefix = f"{self._key_prefix}.{incident.incident}.{event}."
         if not history:
             return prefix + _compute_digest(summary, int(fact_time)), int(fact_time)
         previous = history[-1]
         if event == "escalated":
-            fact_time = max(fact_time, history[0].sent_at + self.escalation_s)
+            fact_time = max(fact_time, max(history[0].sent_at, alarm_time) + self.escalation_s)
         sent_at = max(int(fact_time), previous.sent_at + 1)
         key = prefix + _compute_digest(summary, alarm_id, sent_at)
         delivered_at = self._delivery_times.get(incident.incident, self._started_at)
@@ -253,4 +257,5 @@ def _build_announcement(entry: Entry, clock: SiteClock) -> Announcement:
     if incident.needs_attention:
         response_ids = [record.id for record in incident.records if record.seen is not None]
         alarm_id = _compute_digest(response_ids, revision.violations)
-    return Announcement(incident, summary, alarm_id, fact_time)
+    alarm_s = min((change.time_s for change in assessment.changes), default=min(start_times_s))
+    return Announcement(incident, summary, alarm_id, fact_time, clock.convert_site_time(alarm_s))

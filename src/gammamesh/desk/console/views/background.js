@@ -4,6 +4,7 @@ import { html } from "../dom.js";
 import { formatDateTime, formatMeters, formatPosition, formatTime } from "../format.js";
 import { convertSiteTime, state } from "../state.js";
 import {
+  includeUnsentItems,
   renderBadge,
   renderFindingForm,
   renderLocateButton,
@@ -26,6 +27,14 @@ export const describeUnverified = ({ cause, since_s }) =>
     ".",
   );
 
+/** An item that waits for its region has no form, so a finding that was typed for it is unsent. */
+export function listUnverified() {
+  const { unverified } = state.overview;
+  const openItems = unverified.filter((item) => !item.acceptance);
+  const items = includeUnsentItems("acceptUnverified", openItems);
+  return [...items, ...unverified.filter((item) => !items.some(({ id }) => id === item.id))];
+}
+
 export function renderUnverified(item) {
   return article(
     { class: "card unverified warning", "data-key": item.id },
@@ -36,6 +45,11 @@ export function renderUnverified(item) {
     h3(item.location_text),
     p(`${formatPosition(item)} · within ${formatMeters(item.radius_m)}`),
     p(describeUnverified(item)),
+    item.isGone &&
+      p(
+        { class: "notice warning" },
+        "This item has changed, ended or been accepted. Your finding is not saved.",
+      ),
     item.acceptance
       ? p({ class: "notice warning" }, "Accepted as background; waiting for the region.")
       : renderFindingForm("acceptUnverified", item, "Accept as background"),
@@ -51,7 +65,7 @@ export function renderAcceptance(item) {
     p(`Within ${formatMeters(item.radius_m)}: ${text}`),
     p(
       { class: "muted" },
-      `Accepted by ${operator} on ${formatDateTime(item.created_at)}`,
+      `Accepted by ${operator || "an operator whose record is not here"} on ${formatDateTime(item.created_at)}`,
       renderReplicationMark(id),
     ),
     div(
@@ -59,7 +73,12 @@ export function renderAcceptance(item) {
       renderLocateButton(item),
       item.state !== "revoking" &&
         renderOperatorButton(
-          { "data-action": "revokeAcceptance", "data-id": id, "data-guard": id },
+          {
+            "data-action": "revokeAcceptance",
+            "data-id": id,
+            "data-location": item.location_text,
+            "data-guard": id,
+          },
           "Revoke",
         ),
     ),

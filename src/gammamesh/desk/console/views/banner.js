@@ -18,6 +18,7 @@ import {
   renderOutageButton,
   renderPeerLink,
 } from "./parts.js";
+import { listConflicts, renderDismissButton } from "./records.js";
 
 const { a, button, div, h1, p, span, strong } = html;
 const APPEARANCES = {
@@ -88,36 +89,54 @@ export function renderBanner({ icon, title, detail, controls }) {
       div({ class: "controls" }, controls),
       state.isConnected && renderCounters(),
     ),
-    state.isConnected && renderSecondaryConditions(),
+    state.overview !== null && listStrips().map(renderStrip),
   ];
 }
 
-/** One line for each kind of danger that the headline would otherwise hide. */
-function renderSecondaryConditions() {
-  const [headline, ...others] = listConditions();
+/** Return one group of summaries for each kind of danger that the headline would otherwise hide. */
+function listStrips() {
+  const conditions = [...listConditions()];
+  const headline = state.isConnected ? conditions.shift() : {};
   const isThreat = (condition) => getConditionIncident(condition)?.disposition === "threat";
-  const isSoundingIncident = ({ kind, sound }) => kind === "incident" && sound;
+  const listSounding = (name) =>
+    headline.sound === name ? [] : conditions.filter(({ sound }) => sound === name);
   const groups = [
-    isSoundingIncident(headline) ? [] : others.filter(isSoundingIncident),
-    others.filter((condition) => isThreat(condition) && !condition.sound),
-    others.filter(({ kind }) => kind === "unwatched"),
-    others.filter(({ kind }) => kind === "desk_fault"),
+    listSounding("escalated").filter((condition) => !isThreat(condition)),
+    listSounding("alarm").filter((condition) => !isThreat(condition)),
+    conditions.filter(isThreat),
   ];
-  return groups
-    .filter((group) => group.length > 0)
-    .map(([condition, ...rest]) => {
-      const { status, icon, title, detail, controls } = summarizeCondition(condition);
-      return div(
-        { class: "strip", "data-status": status, "data-key": status },
-        renderIcon(icon),
-        p(
-          strong(title),
-          span({ class: "detail" }, ` ${detail}`),
-          rest.length > 0 && ` (and ${formatInteger(rest.length)} more)`,
-        ),
-        controls,
-      );
-    });
+  if (!state.isConnected) return groups.map((group) => group.map(summarizeLastKnown));
+  groups.push(
+    conditions.filter(({ kind }) => kind === "unwatched"),
+    conditions.filter(({ kind }) => kind === "desk_fault"),
+  );
+  const summaries = groups.map((group) => group.map(summarizeCondition));
+  return [...summaries, listConflicts().map(summarizeConflict)];
+}
+
+function summarizeLastKnown(condition) {
+  const { status, icon, title } = summarizeCondition(condition);
+  return { status, icon, title: `At the last update: ${title}`, detail: "" };
+}
+
+function summarizeConflict(conflict) {
+  const { title, detail } = conflict;
+  return { ...APPEARANCES.desk_fault, title, detail, controls: renderDismissButton(conflict) };
+}
+
+function renderStrip([summary, ...rest], index) {
+  if (!summary) return null;
+  const { status, icon, title, detail, controls } = summary;
+  return div(
+    { class: "strip", "data-status": status, "data-key": index },
+    renderIcon(icon),
+    p(
+      strong(title),
+      span({ class: "detail" }, ` ${detail}`),
+      rest.length > 0 && ` (and ${formatInteger(rest.length)} more)`,
+    ),
+    controls,
+  );
 }
 
 function renderCounters() {

@@ -17,18 +17,19 @@ import {
   renderBadge,
   renderFacts,
   renderOperatorButton,
-  renderRecord,
   renderResource,
   renderSection,
   renderTable,
 } from "./parts.js";
 import { getOldestEvidenceAge } from "./queue.js";
+import { listConflicts, renderConflict, renderRecord } from "./records.js";
 
 const { a, article, button, div, form, h1, p, textarea } = html;
 const MAX_ID_COUNT = 60;
 
 export function renderHandover() {
   const { inspections, known_sources, acceptances, problems, health, unix_time } = state.overview;
+  const conflicts = listConflicts();
   const unverifiedRows = state.overview.unverified.map((item) => [
     item.location_text,
     describeUnverified(item),
@@ -45,6 +46,7 @@ export function renderHandover() {
       `${state.site.name}, desk ${state.site.desk}. As of ${formatDateTime(unix_time)}.`,
     ),
     renderSection("Open incidents", renderIncidentTable(state.incidents)),
+    conflicts.length > 0 && renderSection("Overruled records", conflicts.map(renderConflict)),
     renderSection("Regions unwatched or not yet decided", renderRegionConditions()),
     renderSection("Unverified", renderTable(["Location", "Cause"], unverifiedRows)),
     renderSection("Detectors to inspect", renderInspectionTable(inspections)),
@@ -55,6 +57,10 @@ export function renderHandover() {
       renderFacts([
         ["Impaired nodes", renderIdList(health.impaired_nodes, MAX_ID_COUNT)],
         ["Silent detectors", renderIdList(health.silent_detectors, MAX_ID_COUNT)],
+        health.unreported_regions.length > 0 && [
+          "No report from regions",
+          renderIdList(health.unreported_regions, MAX_ID_COUNT),
+        ],
         ["Desk faults", renderIdList(problems)],
       ]),
     ),
@@ -80,7 +86,7 @@ function renderSignatures() {
   return [
     form(
       { "data-submit": "signHandover", "data-draft": "handover" },
-      textarea({ name: "text", rows: 2, maxlength: 4000, placeholder: label, "aria-label": label }),
+      textarea({ name: "text", rows: 2, placeholder: label, "aria-label": label }),
       div(
         { class: "buttons heading" },
         renderOperatorButton({ class: "primary", "data-guard": "handover" }, "Sign the handover"),

@@ -4,7 +4,7 @@ import { listConditions, listRegionStatuses } from "../attention.js";
 import { html } from "../dom.js";
 import { formatCount, formatDuration, formatInteger, formatPercent } from "../format.js";
 import { resources, state } from "../state.js";
-import { renderInspection } from "./inspections.js";
+import { listInspections, renderInspection } from "./inspections.js";
 import {
   describeExclusion,
   describeRegion,
@@ -65,36 +65,45 @@ export function renderLinkLoad(bytesPerS) {
 }
 
 export function renderHealth() {
-  if (!state.isConnected)
-    return [
-      h1("Health"),
-      p({ class: "empty" }, "Unknown while there is no connection to the desk."),
-    ];
-  const { problems, inspections } = state.overview;
+  const inspections = listInspections();
+  const resource = state.isConnected ? resources.get("api/health", getHealthVersion()) : {};
   return [
     h1("Health"),
-    problems.map((problem) => p({ class: "notice warning" }, problem)),
-    renderResource(resources.get("api/health", getHealthVersion()), (health) => [
-      renderTotals(health),
-      listConditions()
-        .filter(({ kind }) => kind === "unwatched")
-        .map(renderRegionCondition),
-      renderEquipment(health),
-      health.unreachable_detectors.length > 0 &&
-        p(
-          { class: "notice warning" },
-          "Out of radio range, and so not in use: ",
-          renderIdList(health.unreachable_detectors, 50),
-        ),
-      renderDetectorFaults(health.regions),
-      inspections.length > 0 &&
-        renderSection("To inspect", div({ class: "card-grid" }, inspections.map(renderInspection))),
-      renderSection("Regions", renderRegions(health.regions)),
-    ]),
+    state.isConnected
+      ? renderResource(resource, renderFaults)
+      : p({ class: "empty" }, "Unknown while there is no connection to the desk."),
+    inspections.length > 0 &&
+      renderSection("To inspect", div({ class: "card-grid" }, inspections.map(renderInspection))),
+    resource.value && renderSection("Regions", renderRegions(resource.value.regions)),
   ];
 }
 
-function renderEquipment({ peers, regions }) {
+function renderFaults(health) {
+  const reported = health.regions.filter((region) => region.is_current);
+  const unreportedCount = health.regions.length - reported.length;
+  return [
+    state.overview.problems.map((problem) => p({ class: "notice warning" }, problem)),
+    renderTotals(health, reported),
+    unreportedCount > 0 &&
+      p(
+        { class: "notice warning" },
+        `No leader answers for ${formatCount(unreportedCount, "region")}, whose detectors, clocks and links are unknown.`,
+      ),
+    listConditions()
+      .filter(({ kind }) => kind === "unwatched")
+      .map(renderRegionCondition),
+    renderEquipment(health.peers, reported),
+    health.unreachable_detectors.length > 0 &&
+      p(
+        { class: "notice warning" },
+        "Out of radio range, and so not in use: ",
+        renderIdList(health.unreachable_detectors, 50),
+      ),
+    renderDetectorFaults(reported),
+  ];
+}
+
+function renderEquipment(peers, regions) {
   const haloGaps = regions.flatMap(({ region, dropped_halo_regions }) =>
     dropped_halo_regions.map((neighbor) => `region ${region} from ${neighbor}`),
   );
@@ -123,27 +132,32 @@ export function renderDetectorFaults(regions) {
   return renderSection("Detector faults", renderTable(["Detector", "Region", "Fault"], rows));
 }
 
-function renderTotals({ regions, pending_webhook_count }) {
-  const sum = (getCount) => regions.reduce((total, region) => total + getCount(region), 0);
-  const busiest = Math.max(...regions.map((region) => region.busiest_link_bytes_per_s));
+/** A total of the `reported` regions is a lower bound while there are others. */
+function renderTotals({ regions, pending_webhook_count }, reported) {
+  const sum = (getCount) => reported.reduce((total, region) => total + getCount(region), 0);
+  const busiest = Math.max(0, ...reported.map((region) => region.busiest_link_bytes_per_s));
   const renderTotal = (label, value, isFaulty = value > 0) =>
     div({ class: `card ${isFaulty ? "warning" : ""}` }, strong(value), span(label));
+  const renderReported = (label, value, isFaulty = value > 0) =>
+    reported.length === regions.length
+      ? renderTotal(label, value, isFaulty)
+      : renderTotal(label, reported.length > 0 ? `≥ ${value}` : "?", true);
   return div(
     { class: "totals" },
-    renderTotal(
+    renderReported(
       "Regions calibrating",
-      sum((region) => region.is_current && region.calibration_fraction < 1),
+      sum((region) => region.calibration_fraction < 1),
     ),
     renderTotal("Nodes impaired", state.overview.health.impaired_nodes.length),
-    renderTotal(
+    renderReported(
       "Silent detectors",
       sum((region) => region.silent_detectors.length),
     ),
-    renderTotal(
+    renderReported(
       "Quarantined",
       sum((region) => region.quarantined_detectors.length),
     ),
-    renderTotal(
+    renderReported(
       "Bad clocks",
       sum(
         (region) =>
@@ -151,7 +165,7 @@ function renderTotals({ regions, pending_webhook_count }) {
           region.nodes.filter((node) => node.has_bad_clock).length,
       ),
     ),
-    renderTotal(
+    renderReported(
       `Busiest link, B/s of ${state.site.link_bytes_per_s}`,
       busiest,
       busiest > BUSY_LINK_FRACTION * state.site.link_bytes_per_s,
@@ -177,6 +191,7 @@ function renderRegions(regions) {
     const region = state.regions[health.region];
     const { verdict, evidence_age_s } = region;
     const impaired = health.nodes.filter((node) => !isHealthy(node));
+    const showIfCurrent = (cell) => (health.is_current ? cell : span({ class: "muted" }, "unknown"));
     return [
       renderRegionLink(health.region),
       [
@@ -185,18 +200,20 @@ function renderRegions(regions) {
       ],
       describeExclusion(region),
       evidence_age_s == null ? "none" : formatDuration(evidence_age_s),
-      span(
-        { class: "gauge" },
-        progress({ value: health.calibration_fraction }),
-        formatPercent(health.calibration_fraction),
+      showIfCurrent(
+        span(
+          { class: "gauge" },
+          progress({ value: health.calibration_fraction }),
+          formatPercent(health.calibration_fraction),
+        ),
       ),
       impaired.length === 0
-        ? span({ class: "muted" }, `all ${health.nodes.length} up`)
+        ? span({ class: "muted" }, `all ${health.nodes.length} up${health.is_current ? "" : ", without a majority"}`)
         : impaired.map((node) => div(`${node.name}: `, renderNodeState(node))),
       ...[health.silent_detectors, health.quarantined_detectors, health.bad_clock_detectors].map(
-        (ids) => renderIdList(ids, MAX_ID_COUNT),
+        (ids) => showIfCurrent(renderIdList(ids, MAX_ID_COUNT)),
       ),
-      renderLinkLoad(health.busiest_link_bytes_per_s),
+      showIfCurrent(renderLinkLoad(health.busiest_link_bytes_per_s)),
     ];
   };
   const listed = regions.length > MAX_ROW_COUNT ? regions.filter(hasFault) : regions;

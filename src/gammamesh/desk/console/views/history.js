@@ -3,23 +3,32 @@
 import { html } from "../dom.js";
 import { getDraft } from "../drafts.js";
 import { formatDateTime, formatMeters, formatStrength } from "../format.js";
+import { describeLimits } from "../known-source-draft.js";
 import { getUnixTime, resources, state } from "../state.js";
 import { ACCEPTANCE_STATES } from "./background.js";
 import { describeHandling, renderIncidentNotices } from "./incident-card.js";
-import { describeLimits } from "./known-sources.js";
+import { describeAuthors, renderVersions } from "./known-sources.js";
 import {
   describeIncidentStatus,
   renderBadge,
   renderDownloadButton,
   renderIncidentLink,
-  renderRecord,
   renderResource,
   renderSection,
   renderTable,
 } from "./parts.js";
+import { renderRecord } from "./records.js";
 
 const { div, form, h1, input, p } = html;
 const MAX_ROW_COUNT = 200;
+
+/** Return the disposition that stands and the last note after it. Older text may contradict it. */
+function listStandingRecords({ records, void_records }) {
+  const standing = records.filter((record) => !Object.hasOwn(void_records, record.id));
+  const dispositions = standing.filter((record) => record.disposition);
+  const later = standing.slice(standing.indexOf(dispositions.at(-1)) + 1);
+  return [...dispositions, ...later.filter((record) => record.text).slice(-1)];
+}
 
 export function renderIncidentTable(incidents) {
   const renderRow = (incident) => [
@@ -32,12 +41,21 @@ export function renderIncidentTable(incidents) {
     [incident.location_text, renderIncidentNotices(incident)],
     formatStrength(incident),
     describeHandling(incident),
-    incident.records.findLast((record) => record.text)?.text ?? "",
+    listStandingRecords(incident).map((record) => renderRecord(record)),
   ];
   return renderTable(
-    ["Incident", "State", "Opened", "Location", "Strength", "Response", "Last note"],
+    ["Incident", "State", "Opened", "Location", "Strength", "Response", "Latest records"],
     incidents.map(renderRow),
   );
+}
+
+function renderFindings({ finding, closed_by, closed_at, findings }) {
+  return [
+    finding,
+    div({ class: "muted" }, `${closed_by}, ${formatDateTime(closed_at)}`),
+    findings.length > 1 && p({ class: "caveat" }, "Also recorded:"),
+    findings.slice(1).map((record) => renderRecord(record)),
+  ];
 }
 
 export function renderInspectionTable(items) {
@@ -46,23 +64,20 @@ export function renderInspectionTable(items) {
     item.location_text,
     item.description,
     formatDateTime(item.opened_at),
-    item.closed_at
-      ? [
-          item.finding,
-          div({ class: "muted" }, item.closed_by, ", ", formatDateTime(item.closed_at)),
-        ]
-      : "Open",
+    item.closed_at ? renderFindings(item) : "Open",
   ];
   return renderTable(["Detector", "Location", "Cause", "Since", "Finding"], items.map(renderRow));
 }
 
 export function renderKnownSourceTable(items) {
-  const renderRow = ({ limits, operator, valid_until, revoked_by }) => [
-    div({ class: "wrap" }, limits.name),
-    describeLimits(limits),
-    operator,
-    formatDateTime(valid_until),
-    revoked_by ? `Revoked by ${revoked_by}` : valid_until > getUnixTime() ? "Valid" : "Expired",
+  const describeState = ({ valid_until, revoked_by }) =>
+    revoked_by ? `Revoked by ${revoked_by}` : valid_until > getUnixTime() ? "Valid" : "Expired";
+  const renderRow = (known) => [
+    div({ class: "wrap" }, known.limits.name),
+    [describeLimits(known.limits), renderVersions(known)],
+    describeAuthors(known),
+    formatDateTime(known.valid_until),
+    describeState(known),
   ];
   return renderTable(["Name", "Limits", "Registered by", "Until", "State"], items.map(renderRow));
 }
@@ -73,7 +88,7 @@ export function renderAcceptanceTable(items) {
     `${item.location_text}, within ${formatMeters(item.radius_m)}`,
     item.operator,
     item.text,
-    ACCEPTANCE_STATES[item.state],
+    [ACCEPTANCE_STATES[item.state], item.revoked_by && ` by ${item.revoked_by}`],
   ];
   return renderTable(["Accepted", "Location", "By", "Finding", "State"], items.map(renderRow));
 }

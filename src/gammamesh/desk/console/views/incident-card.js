@@ -13,6 +13,7 @@ import { getUnixTime, state } from "../state.js";
 import {
   describeIncidentStatus,
   describeRegion,
+  DISPOSITION_LABELS,
   formatAgo,
   renderAcknowledgeButton,
   renderBadge,
@@ -80,8 +81,10 @@ export function describeHandling(incident) {
     const dueTime = incident.attention_at + state.site.escalation_s / state.site.speed;
     return `Not acknowledged. Escalates in ${formatDuration(dueTime - getUnixTime())}`;
   }
+  const { disposition, disposition_by, acknowledged_by } = incident;
   const texts = [
-    incident.acknowledged_by && `Acknowledged by ${incident.acknowledged_by}`,
+    disposition && `${DISPOSITION_LABELS[disposition]}: recorded by ${disposition_by}`,
+    acknowledged_by && acknowledged_by !== disposition_by && `Acknowledged by ${acknowledged_by}`,
     incident.known_source && `Registered: ${incident.known_source}`,
   ];
   return [

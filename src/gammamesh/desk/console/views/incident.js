@@ -1,6 +1,7 @@
 // One incident in full, in the side panel.
 
 import { html } from "../dom.js";
+import { moveDraftText } from "../drafts.js";
 import {
   formatCount,
   formatDateTime,
@@ -37,12 +38,12 @@ import {
   renderDownloadButton,
   renderFacts,
   renderOperatorButton,
-  renderRecord,
   renderRegionLink,
   renderResource,
   renderSection,
   renderTable,
 } from "./parts.js";
+import { renderRecords } from "./records.js";
 
 const { a, article, button, details, div, form, h3, header, input, p, span, summary, textarea } =
   html;
@@ -55,9 +56,15 @@ const DISPOSITION_BUTTONS = {
   resolved: ["Resolved", "The threat has been dealt with"],
 };
 
+let lastLoaded = [];
+
+/** An incident that closes stays as it was until it has loaded, so its form keeps the focus. */
 export function loadIncident(id) {
-  const value = findIncident(id);
-  return value ? { value } : resources.get(`api/incidents/${id}`, state.overview.revision);
+  const open = findIncident(id);
+  const resource = open ? {} : resources.get(`api/incidents/${id}`, state.overview.revision);
+  const value = open ?? resource.value ?? findIncident(id, lastLoaded);
+  lastLoaded = value ? [value] : [];
+  return { value, error: resource.error };
 }
 
 export function loadHistory(incident) {
@@ -74,7 +81,7 @@ export function renderIncident(id) {
     renderResource(loadIncident(id), (incident) => {
       const status = describeIncidentStatus(incident);
       return div(
-        { "data-key": incident.incident },
+        { "data-key": id },
         article(
           { class: `card incident ${status.tone}` },
           header(
@@ -100,7 +107,7 @@ export function renderIncident(id) {
         ),
         renderSection(
           "Response",
-          incident.records.map((record) => renderRecord(record)),
+          renderRecords(incident),
           renderResponseForm(incident),
         ),
         renderSection("Evidence", renderCharts(incident)),
@@ -186,14 +193,15 @@ function renderResponseForm(incident) {
       },
       DISPOSITION_BUTTONS[value][0],
     );
+  const key = `respond:${incident.incident}`;
+  for (const id of incident.merged_incidents) moveDraftText(`respond:${id}`, key);
   return form(
-    { "data-submit": "respond", "data-draft": `respond:${incident.incident}` },
+    { "data-submit": "respond", "data-draft": key },
     input({ type: "hidden", name: "id", value: incident.incident }),
     textarea({
       name: "text",
       rows: 2,
       required: true,
-      maxlength: 4000,
       placeholder: "What was done or found",
       "aria-label": "Note",
     }),
@@ -235,9 +243,9 @@ export function renderCharts(incident) {
 }
 
 export function renderDecisionTable(history) {
-  const renderEntry = ({ region, sequence, received_at, reason, source }) => [
+  const renderEntry = ({ region, sequence, received_at, reason, source, is_lost }) => [
     formatTime(received_at),
-    `${region}/${sequence}`,
+    [`${region}/${sequence}`, is_lost && div({ class: "warning" }, "Lost by a resume")],
     source === null
       ? "No longer seen by this region"
       : [

@@ -2,9 +2,15 @@
 
 import { html } from "../dom.js";
 import { formatPosition } from "../format.js";
-import { formatAgo, renderFindingForm, renderIcon } from "./parts.js";
+import { state } from "../state.js";
+import { formatAgo, includeUnsentItems, renderFindingForm, renderIcon } from "./parts.js";
 
 const { article, header, p, span, strong } = html;
+
+export function listInspections(maxCount = Infinity) {
+  const { inspections } = state.overview;
+  return includeUnsentItems("closeInspection", inspections, inspections.slice(0, maxCount));
+}
 
 export function renderInspection(item) {
   return article(
@@ -16,6 +22,8 @@ export function renderInspection(item) {
     ),
     p(item.description),
     p({ class: "muted" }, `Region ${item.region} · ${formatPosition(item)}`),
-    renderFindingForm("closeInspection", item, "Close"),
+    item.isGone &&
+      p({ class: "notice warning" }, "This item has closed. Your finding is not saved yet."),
+    renderFindingForm("closeInspection", item, item.isGone ? "Save" : "Close"),
   );
 }

@@ -1,12 +1,17 @@
 // The form that registers or edits a known source.
 
 import { html } from "../dom.js";
-import { getDraft } from "../drafts.js";
-import { convertLimitsToDraft, getKnownSourceDraftKey, WEEKDAYS } from "../known-source-draft.js";
-import { findIncident, state } from "../state.js";
-import { renderOperatorButton, renderSection } from "./parts.js";
+import { getDraft, isEdited } from "../drafts.js";
+import {
+  convertLimitsToDraft,
+  describeLimits,
+  getKnownSourceDraftKey,
+  WEEKDAYS,
+} from "../known-source-draft.js";
+import { findIncident, findKnownSource } from "../state.js";
+import { renderOperatorButton } from "./parts.js";
 
-const { a, button, div, form, input, label, option, p, select, textarea } = html;
+const { a, button, div, form, h2, input, label, option, p, section, select, textarea } = html;
 const SHAPES = { circle: "Circle", polygon: "Polygon", route: "Route" };
 
 /** `incidentId`, if given, prefills the form. */
@@ -19,7 +24,7 @@ export function renderRegistration(incidentId) {
     const limits = { radius_m: suggested_radius_m, max_strength_cps: suggested_max_strength_cps };
     return { ...convertLimitsToDraft({ x_m, y_m, ...limits }), incident: incidentId, revision };
   };
-  return renderSection(
+  return renderFormSection(
     "Register a source",
     incident &&
       p(
@@ -31,28 +36,38 @@ export function renderRegistration(incidentId) {
 }
 
 export function renderKnownSourceEditor(id) {
-  const known = state.overview.known_sources.find((item) => item.id === id);
+  const known = findKnownSource(id);
   if (!known) return renderMissing("This registration has ended.");
   const createDefaults = () => ({
     ...convertLimitsToDraft(known.limits),
     revision: known.revision,
   });
   const isStale = getDraft(getKnownSourceDraftKey(), createDefaults).revision !== known.revision;
-  return renderSection(
+  return renderFormSection(
     "Edit a known source",
     isStale &&
       p(
         { class: "notice warning" },
-        "It was changed after you began. Discard this draft, then edit it again.",
+        `After you began, ${known.operator} set it to: ${describeLimits(known.limits)}.`,
       ),
     renderForm(createDefaults, id),
   );
 }
 
-const renderMissing = (text) => [
-  a({ href: "#/known", class: "back" }, "← Known sources"),
-  p({ class: "empty" }, text),
-];
+/** One key for all titles keeps the form, and the focus in it, when its subject ends. */
+const renderFormSection = (title, ...children) =>
+  section({ "data-key": "known-source" }, h2(title), children);
+
+/** What was typed for an incident or a registration that has ended can still be registered. */
+function renderMissing(text) {
+  if (!isEdited(getKnownSourceDraftKey()))
+    return [a({ href: "#/known", class: "back" }, "← Known sources"), p({ class: "empty" }, text)];
+  return renderFormSection(
+    "Register a source",
+    p({ class: "notice warning" }, `${text} You can still save this as a new registration.`),
+    renderForm(null, ""),
+  );
+}
 
 function renderField(text, name, attributes, isWide = false) {
   return label(
@@ -79,7 +94,7 @@ function renderForm(createDefaults, id) {
       { class: "muted wide" },
       "Its alarms are still logged and shown. They stay quiet only within these limits.",
     ),
-    renderField("Name", "name", { maxlength: 80, placeholder }, true),
+    renderField("Name", "name", { placeholder }, true),
     renderArea(draft.shape),
     renderNumber("Strength limit (cps)", "max_strength_cps", { min: 0.001 }),
     renderNumber("Sources at once", "source_count", { min: 1, max: 20, step: 1 }),

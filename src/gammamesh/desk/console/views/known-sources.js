@@ -1,8 +1,8 @@
 // The register of known sources and of accepted backgrounds.
 
 import { html } from "../dom.js";
-import { formatCount, formatDateTime, formatDuration, formatMeters } from "../format.js";
-import { getShape, WEEKDAYS } from "../known-source-draft.js";
+import { formatDateTime, formatDuration } from "../format.js";
+import { describeLimits } from "../known-source-draft.js";
 import { getUnixTime, state } from "../state.js";
 import { renderAcceptance } from "./background.js";
 import {
@@ -12,25 +12,9 @@ import {
   renderReplicationMark,
   renderSection,
 } from "./parts.js";
+import { renderRecords } from "./records.js";
 
-const { a, article, div, h3, header, p, span } = html;
-
-export function describeLimits(limits) {
-  const { radius_m, max_strength_cps, source_count, schedule } = limits;
-  const areas = {
-    circle: `within ${formatMeters(radius_m)}`,
-    polygon: `inside a polygon${radius_m > 0 ? ` or within ${formatMeters(radius_m)} of it` : ""}`,
-    route: `within ${formatMeters(radius_m)} of a route`,
-  };
-  const parts = [
-    `${formatCount(source_count, "source")} of up to ${max_strength_cps} cps`,
-    areas[getShape(limits)],
-    limits.is_recurring && "recurring",
-    schedule &&
-      `${schedule.weekdays.map((day) => WEEKDAYS[day]).join(" ")} from ${schedule.start} to ${schedule.end} (${schedule.time_zone})`,
-  ];
-  return parts.filter(Boolean).join(", ");
-}
+const { a, article, details, div, h3, header, p, span, summary } = html;
 
 export function renderKnownSources() {
   const { known_sources, acceptances } = state.overview;
@@ -50,7 +34,16 @@ export function renderKnownSources() {
   ];
 }
 
-function renderKnownSource({ id, limits, operator, valid_until }) {
+export const describeAuthors = ({ id, revision, registered_by, operator }) =>
+  revision === id ? registered_by : `${registered_by}, edited by ${operator}`;
+
+export function renderVersions(known) {
+  const hasHistory = known.records.slice(1).some((record) => record.limits || record.text);
+  return hasHistory && details(summary("All versions"), renderRecords(known));
+}
+
+function renderKnownSource(known) {
+  const { id, limits, valid_until } = known;
   const [x_m, y_m] = (limits.polygon_m ?? limits.route_m)?.[0] ?? [limits.x_m, limits.y_m];
   return article(
     { class: "card known quiet", "data-key": id },
@@ -62,9 +55,11 @@ function renderKnownSource({ id, limits, operator, valid_until }) {
     p(describeLimits(limits)),
     p(
       { class: "muted" },
-      `Registered by ${operator} until ${formatDateTime(valid_until)}`,
-      renderReplicationMark(id),
+      `Registered by ${describeAuthors(known)}. Valid until ${formatDateTime(valid_until)}`,
+      renderReplicationMark(...known.records.map((record) => record.id)),
     ),
+    known.text ? p(known.text) : null,
+    renderVersions(known),
     div(
       { class: "buttons" },
       renderLocateButton({ x_m, y_m }),

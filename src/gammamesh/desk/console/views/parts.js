@@ -1,7 +1,8 @@
 // Small pieces that several views share.
 
 import { html, svg } from "../dom.js";
-import { formatCps, formatDuration, formatTime } from "../format.js";
+import { getDraft, listUnsentDrafts } from "../drafts.js";
+import { formatCps, formatDuration } from "../format.js";
 import { getUnixTime, isExplained, state } from "../state.js";
 
 const { a, button, dd, div, dl, dt, form, h2, input, p, section, span } = html;
@@ -35,15 +36,6 @@ export const DISPOSITION_LABELS = {
   innocent: "Innocent source",
   threat: "Threat",
   resolved: "Threat resolved",
-};
-
-const RECORD_VERBS = {
-  acknowledgement: "acknowledged",
-  note: "noted",
-  handover: "handed over",
-  acceptance: "accepted it as background",
-  known_source: "registered it as known",
-  revocation: "revoked it",
 };
 
 export function describeIncidentStatus(incident) {
@@ -156,8 +148,10 @@ export function renderLocateButton(position) {
 /** A one-line form that sends what someone found at the located `item` to the action `submit`. */
 export function renderFindingForm(submit, item, label) {
   const { id, location_text } = item;
+  const key = `${submit}:${id}`;
+  getDraft(key, () => ({ item }));
   return form(
-    { class: "buttons", "data-submit": submit, "data-draft": `${submit}:${id}` },
+    { class: "buttons", "data-submit": submit, "data-draft": key },
     Object.entries({ id, location_text }).map(([name, value]) =>
       input({ type: "hidden", name, value }),
     ),
@@ -166,11 +160,21 @@ export function renderFindingForm(submit, item, label) {
       placeholder: "Finding",
       "aria-label": "Finding",
       required: true,
-      maxlength: 4000,
     }),
     renderOperatorButton(getGuardAttributes(id), label),
-    renderLocateButton(item),
+    item.isGone
+      ? button({ type: "button", "data-action": "discardText", "data-draft": key }, "Discard")
+      : renderLocateButton(item),
   );
+}
+
+/** Return `shownItems`, and each other item with an unsent finding. One not in `items` `isGone`. */
+export function includeUnsentItems(submit, items, shownItems = items) {
+  const isListed = (list, { id }) => list.some((other) => other.id === id);
+  const unsentItems = listUnsentDrafts()
+    .filter(([key, { item }]) => key.startsWith(`${submit}:`) && item)
+    .map(([, { item }]) => ({ ...item, isGone: !isListed(items, item) }));
+  return [...shownItems, ...unsentItems.filter((item) => !isListed(shownItems, item))];
 }
 
 export function renderPeerLink({ url }, text, classes) {
@@ -197,18 +201,4 @@ export function renderDownloadButton(label, path, name) {
 export function renderResource({ value, error }, renderValue, loadingText = "Loading…") {
   if (value !== undefined) return renderValue(value);
   return p({ class: "muted" }, error ? `Not available: ${error}` : loadingText);
-}
-
-export function renderRecord(record, formatStamp = formatTime) {
-  const verb = RECORD_VERBS[record.kind] ?? `recorded: ${DISPOSITION_LABELS[record.disposition]}`;
-  return div(
-    { class: "record" },
-    span({ class: "muted" }, formatStamp(record.created_at)),
-    div(
-      html.strong(record.operator),
-      ` ${verb}`,
-      renderReplicationMark(record.id),
-      record.text ? p(record.text) : null,
-    ),
-  );
 }

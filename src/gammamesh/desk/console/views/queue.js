@@ -4,17 +4,18 @@ import { listConditions } from "../attention.js";
 import { html } from "../dom.js";
 import { formatCount, formatDuration, formatEvidenceAge, formatInteger } from "../format.js";
 import { state } from "../state.js";
-import { renderUnverified } from "./background.js";
+import { listUnverified, renderUnverified } from "./background.js";
 import { renderIncidentCard } from "./incident-card.js";
-import { renderInspection } from "./inspections.js";
+import { listInspections, renderInspection } from "./inspections.js";
 import { REGION_STATUSES, renderBadge, renderFacts, renderSection } from "./parts.js";
+import { listConflicts, renderConflict } from "./records.js";
 
 const { a, article, div, h3, header, p, span } = html;
 const MAX_CHIP_COUNT = 12;
 const MAX_INSPECTION_COUNT = 20;
 
 export function renderQueue() {
-  const { problems, inspections, unverified } = state.overview;
+  const { problems, inspections } = state.overview;
   const emptyText = state.isConnected ? "No open incidents." : "None was open at the last update.";
   const renderItems = (title, items, renderItem) =>
     items.length > 0 && renderSection(title, items.map(renderItem));
@@ -26,11 +27,12 @@ export function renderQueue() {
       state.incidents.map(renderIncidentCard),
       state.incidents.length === 0 && p({ class: "empty" }, emptyText),
     ),
+    renderItems("Overruled records", listConflicts(), renderConflict),
     renderItems("Unwatched", selectConditions("unwatched"), renderRegionCondition),
     renderItems("Faults of this desk", problems, (text) => p({ class: "notice warning" }, text)),
-    renderItems("Unverified", unverified, renderUnverified),
+    renderItems("Unverified", listUnverified(), renderUnverified),
     renderItems("Not yet decided", selectConditions("undecided"), renderRegionCondition),
-    renderItems("To inspect", inspections.slice(0, MAX_INSPECTION_COUNT), renderInspection),
+    renderItems("To inspect", listInspections(MAX_INSPECTION_COUNT), renderInspection),
     inspections.length > MAX_INSPECTION_COUNT &&
       a({ href: "#/health" }, `All ${inspections.length} items`),
     state.isConnected && renderSection("Network", renderNetworkSummary()),
@@ -65,7 +67,8 @@ export function renderRegionCondition({ kind, cause, title, detail, regions }) {
 }
 
 function renderNetworkSummary() {
-  const { silent_detectors, impaired_nodes, rain_fractions } = state.overview.health;
+  const { silent_detectors, impaired_nodes, rain_fractions, unreported_regions } =
+    state.overview.health;
   const peakRain = Math.max(...rain_fractions);
   const unknownCount = state.regions.filter((region) => region.is_unwatched).length;
   const renderFaults = (count, total, text) =>
@@ -75,14 +78,15 @@ function renderNetworkSummary() {
       unknownCount > 0 && `; ${formatCount(unknownCount, "region")} unwatched`,
     );
   const nodeCount = new Set(state.site.node_names.flat()).size;
+  const dryText = unreported_regions.length > 0 ? "none reported" : "none";
   const oldestAgeS = getOldestEvidenceAge([...state.regions.keys()]);
   return renderFacts([
     ["Detectors", renderFaults(silent_detectors.length, state.site.detector_ids.length, "silent")],
-    ["Fusion nodes", renderFaults(impaired_nodes.length, nodeCount, "down or catching up")],
+    ["Fusion nodes", renderFaults(impaired_nodes.length, nodeCount, "down, silent or behind")],
     [
       "Oldest evidence",
       oldestAgeS === null ? "none from some regions" : formatDuration(oldestAgeS),
     ],
-    ["Rain", peakRain < 0.04 ? "none" : `background up to +${Math.round(peakRain * 100)}%`],
+    ["Rain", peakRain < 0.04 ? dryText : `background up to +${Math.round(peakRain * 100)}%`],
   ]);
 }

@@ -4,7 +4,7 @@ import { listRegionStatuses } from "../attention.js";
 import { html } from "../dom.js";
 import { formatDuration, formatEvidenceAge, formatPercent, formatTime } from "../format.js";
 import { resources, state } from "../state.js";
-import { renderUnverified } from "./background.js";
+import { listUnverified, renderUnverified } from "./background.js";
 import {
   getHealthVersion,
   renderDetectorFaults,
@@ -35,7 +35,7 @@ export function renderRegion(id) {
   if (!region) return [renderBackLink(), p({ class: "empty" }, `There is no region ${id}.`)];
   const verdict = REGION_STATUSES[listRegionStatuses()[region.index]];
   const incidents = state.incidents.filter((incident) => incident.regions.includes(region.index));
-  const unverified = state.overview.unverified.filter((item) => item.region === region.index);
+  const unverified = listUnverified().filter((item) => item.region === region.index);
   const health = resources.get(`api/regions/${region.index}/health`, getHealthVersion());
   const after = Math.max(0, region.sequence - RECENT_DECISION_COUNT);
   const decisions = resources.get(
@@ -77,6 +77,8 @@ export function renderRegion(id) {
 }
 
 function renderRegionHealth(health) {
+  const status = resources.get(`api/regions/${health.region}`, getHealthVersion()).value;
+  const awaitedNodes = status?.awaited_nodes ?? [];
   const renderNode = (node) => [
     node.name,
     renderNodeState(node),
@@ -91,6 +93,7 @@ function renderRegionHealth(health) {
     !health.is_current &&
       p({ class: "notice warning" }, "No leader answers. These figures are from its last report."),
     renderFacts([
+      awaitedNodes.length > 0 && ["Waiting for", renderIdList(awaitedNodes)],
       ["Scoring fault", health.scoring_fault],
       ["Calibration", formatPercent(health.calibration_fraction)],
       [

@@ -1,7 +1,7 @@
-// The incident report. Every part has a bounded size, so that it prints on one page.
+// The incident report. It has every record in full, and otherwise prints on one page.
 
 import { html } from "../dom.js";
-import { formatCount, formatDateTime } from "../format.js";
+import { formatDateTime } from "../format.js";
 import { state } from "../state.js";
 import { renderSketch } from "./charts.js";
 import { renderIncidentNotices } from "./incident-card.js";
@@ -14,18 +14,11 @@ import {
   renderDecisionTable,
   renderIncidentFacts,
 } from "./incident.js";
-import {
-  describeIncidentStatus,
-  renderBadge,
-  renderRecord,
-  renderResource,
-  renderSection,
-} from "./parts.js";
+import { describeIncidentStatus, renderBadge, renderResource, renderSection } from "./parts.js";
+import { renderRecords } from "./records.js";
 
 const { a, article, button, div, h1, h3, p } = html;
-const MAX_RECORD_COUNT = 6;
 const MAX_DECISION_COUNT = 4;
-const TEXT_BUDGET_CHARACTERS = 900;
 
 /** Return the first item and the newest ones, `count` in all. */
 const selectFirstAndNewest = (items, count) =>
@@ -56,7 +49,7 @@ export function renderReport(id) {
         renderSketch(incident),
       ),
       renderIncidentNotices(incident),
-      renderSection("Response", renderResponses(incident.records)),
+      renderSection("Response", renderResponses(incident)),
       renderSection(
         "Evidence",
         div({ class: "columns even" }, renderCharts(incident)),
@@ -69,27 +62,9 @@ export function renderReport(id) {
   );
 }
 
-/** The first response and the last disposition are always shown; the newest others fill up. */
-function renderResponses(records) {
-  if (records.length === 0) return p("No operator has responded.");
-  const required = [records[0], records.findLast((record) => record.disposition) ?? records[0]];
-  const selected = [...new Set([...required, ...records.toReversed()])].slice(0, MAX_RECORD_COUNT);
-  const shown = records.filter((record) => selected.includes(record));
-  const maxLength = Math.floor(TEXT_BUDGET_CHARACTERS / shown.filter(({ text }) => text).length);
-  const getLine = ({ text = "" }) => text.replace(/\s+/g, " ");
-  const shorten = (text) => (text.length > maxLength ? `${text.slice(0, maxLength)}…` : text);
-  const isAbridged =
-    shown.length < records.length || shown.some((record) => getLine(record).length > maxLength);
-  return [
-    shown.map((record) =>
-      renderRecord({ ...record, text: shorten(getLine(record)) }, formatDateTime),
-    ),
-    isAbridged &&
-      p(
-        { class: "caveat" },
-        `Abridged. The console shows ${formatCount(records.length, "record")} in full.`,
-      ),
-  ];
+function renderResponses(incident) {
+  const records = renderRecords(incident, formatDateTime);
+  return records.length > 0 ? records : p("No operator has responded.");
 }
 
 function renderDecisions(history) {

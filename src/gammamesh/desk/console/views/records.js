@@ -1,0 +1,86 @@
+// Operators' records, and the conflicts between them.
+
+import { html } from "../dom.js";
+import { formatDateTime, formatTime } from "../format.js";
+import { describeLimits } from "../known-source-draft.js";
+import { state } from "../state.js";
+import {
+  DISPOSITION_LABELS,
+  getGuardAttributes,
+  renderBadge,
+  renderOperatorButton,
+  renderReplicationMark,
+} from "./parts.js";
+
+const { article, div, h3, header, p, span, strong } = html;
+const RECORD_VERBS = {
+  acknowledgement: "acknowledged",
+  note: "noted",
+  handover: "handed over",
+  acceptance: "accepted it as background",
+  inspection_closed: "found",
+};
+const VOID_LABELS = {
+  overruled: "Overruled",
+  replaced: "Replaced",
+  lapsed: "No longer applies",
+  revoked: "Revoked",
+};
+
+function describeAction({ kind, subject, disposition, limits }) {
+  if (kind === "known_source") {
+    const until = formatDateTime(limits.expires_at);
+    return `${subject ? "edited" : "registered"} ${limits.name}: ${describeLimits(limits)}, until ${until}`;
+  }
+  if (kind === "revocation")
+    return `revoked the ${subject.startsWith("acceptance-") ? "acceptance" : "registration"}`;
+  return RECORD_VERBS[kind] ?? `recorded: ${DISPOSITION_LABELS[disposition]}`;
+}
+
+/** `voidCause` says why the record does not stand. */
+export function renderRecord(record, formatStamp = formatTime, voidCause = null) {
+  return div(
+    { class: `record ${voidCause ? "void" : ""}` },
+    span({ class: "muted" }, formatStamp(record.created_at)),
+    div(
+      strong(record.operator),
+      ` ${describeAction(record)}`,
+      voidCause && span({ class: "void-cause warning" }, ` (${VOID_LABELS[voidCause]})`),
+      renderReplicationMark(record.id),
+      record.text ? p(record.text) : null,
+    ),
+  );
+}
+
+/** Render every record of an incident or a known source, oldest first. */
+export function renderRecords({ records, related_records = [], void_records }, formatStamp) {
+  const voidCauses = new Map(Object.entries(void_records));
+  return [...records, ...related_records]
+    .sort((first, second) => first.created_at - second.created_at)
+    .map((record) => renderRecord(record, formatStamp, voidCauses.get(record.id)));
+}
+
+/** A colleague's acknowledgement hides a conflict from everyone but the overruled operator. */
+export const listConflicts = () =>
+  state.overview.conflicts.filter(
+    (item) => item.acknowledged_by.length === 0 || item.overruled.operator === state.operator,
+  );
+
+export const describeConflict = ({ title, detail }) => `${title}. ${detail}`;
+
+export const renderDismissButton = ({ id }) =>
+  renderOperatorButton(
+    { "data-action": "acknowledgeConflict", "data-id": id, ...getGuardAttributes(id) },
+    "Dismiss",
+  );
+
+export function renderConflict(conflict) {
+  return article(
+    { class: "card conflict warning", "data-key": conflict.id },
+    header(renderBadge({ label: "Overruled", tone: "warning", icon: "inspection" })),
+    h3(conflict.title),
+    renderRecord(conflict.standing),
+    renderRecord(conflict.overruled, formatTime, "overruled"),
+    div({ class: "buttons" }, renderDismissButton(conflict)),
+  );
+}

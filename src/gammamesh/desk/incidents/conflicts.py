@@ -1,0 +1,51 @@
+"""Records that lost to one that their author had not seen. Both are kept, and she is told."""
+
+from collections.abc import Sequence
+
+from gammamesh.desk.incidents.acceptances import AcceptanceRegistry, format_acceptance_id
+from gammamesh.desk.incidents.records import SYSTEM_OPERATOR, Record, list_current_records
+from gammamesh.desk.schema import Conflict, VoidCause
+from gammamesh.desk.wording import DISPOSITION_LABELS
+
+
+def format_conflict_id(record_id: str) -> str:
+    """Return the subject of the acknowledgements of the overruled record's conflict."""
+    return f"conflict.{record_id}"
+
+
+def build_conflict(subject_text: str, overruled: Record, standing: Record) -> Conflict:
+    return Conflict(
+        id=format_conflict_id(overruled.id),
+        title=f"{subject_text}: {_name_record(overruled)} was overruled",
+        detail=f"The {_name_record(standing)} stands. Both are kept.",
+        overruled=overruled,
+        standing=standing,
+    )
+
+
+def _name_record(record: Record) -> str:
+    nouns = {"inspection_closed": "finding", "known_source": "edit"}
+    noun = nouns.get(record.kind, record.kind)
+    if record.disposition is not None:
+        noun = f'"{DISPOSITION_LABELS[record.disposition]}"'
+    return f"{noun} by {record.operator}"
+
+
+def find_void_causes(
+    records: Sequence[Record], standing: Record | None, acceptances: AcceptanceRegistry
+) -> dict[str, VoidCause]:
+    """Return by id why an incident's `records` do not stand beside the disposition `standing`."""
+    dispositions = [record for record in records if record.disposition is not None]
+    causes: dict[str, VoidCause] = {record.id: "replaced" for record in dispositions}
+    for record in list_current_records(dispositions):
+        if standing is not None and record.disposition == standing.disposition:
+            del causes[record.id]
+        else:
+            causes[record.id] = "lapsed" if standing is None else "overruled"
+    is_threat = standing is not None and standing.disposition == "threat"
+    for record in records:
+        if record.acceptance and not acceptances.find_in_force([record.acceptance.key]):
+            background = acceptances.backgrounds.get(format_acceptance_id(record.acceptance.key))
+            is_automatic = background is not None and background.revoked_by == SYSTEM_OPERATOR
+            causes[record.id] = "overruled" if is_threat and is_automatic else "revoked"
+    return causes

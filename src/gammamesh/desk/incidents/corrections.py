@@ -1,0 +1,45 @@
+"""Records that a desk writes itself. Their ids are deterministic, so each is stored once."""
+
+from collections.abc import Iterable, Iterator
+
+from msgspec import structs
+
+from gammamesh.desk.incidents.operator_log import OperatorLog
+from gammamesh.desk.incidents.records import SYSTEM_OPERATOR, Record
+from gammamesh.desk.incidents.schedule import PORTABLE_ZONES, find_portable_zone
+from gammamesh.desk.schema import Incident, KnownSource
+
+
+def revoke_threat_acceptances(incidents: Iterable[Incident], log: OperatorLog) -> Iterator[Record]:
+    """A region must not treat a threat as background, whichever was recorded first."""
+    for incident in incidents:
+        if incident.disposition == "threat" and (subject := incident.acceptance) is not None:
+            text = f"Incident {incident.incident} is a threat."
+            record_id = f"revocation.{subject}"
+            yield log.build_record("revocation", subject, SYSTEM_OPERATOR, record_id, text=text)
+
+
+def replace_machine_zones(
+    known_sources: Iterable[KnownSource], log: OperatorLog
+) -> Iterator[Record]:
+    """Edit stored schedules in zones such as `localtime`, at the desk whose zone was meant.
+
+    A registration whose zone has no IANA name on that desk is revoked, so its alarms sound.
+    """
+    for known in known_sources:
+        schedule = known.limits.schedule
+        if schedule is None or schedule.time_zone in PORTABLE_ZONES:
+            continue
+        if log.by_id[known.revision].desk != log.desk_index:
+            continue
+        identity = known.id, SYSTEM_OPERATOR, f"time_zone.{known.revision}"
+        text = f"The time zone {schedule.time_zone} differs between machines."
+        supersedes = tuple(record.id for record in known.records)
+        if (time_zone := find_portable_zone(schedule.time_zone)) is None:
+            yield log.build_record("revocation", *identity, text=text, supersedes=supersedes)
+        else:
+            schedule = structs.replace(schedule, time_zone=time_zone)
+            limits = structs.replace(known.limits, schedule=schedule)
+            yield log.build_record(
+                "known_source", *identity, text=text, supersedes=supersedes, limits=limits
+            )
