@@ -50,6 +50,8 @@ def run_command(
     columns: inputs.ColumnsOption = None,
     interval_s: inputs.IntervalOption = None,
     count_unit: inputs.UnitOption = None,
+    time_zone: inputs.TimeZoneOption = None,
+    date_order: inputs.DateOrderOption = None,
 ) -> None:
     """Run one host of simulated detectors. Without --counts or --scenario the site is quiet."""
     if counts_paths and scenario_path:
@@ -61,7 +63,9 @@ def run_command(
     site = inputs.load_site(site_path, crs, columns)
     rows = _list_site_rows(plan, site, site_path)
     if counts_paths:
-        log = inputs.load_counts(counts_paths, site, columns, interval_s, count_unit)
+        log = inputs.load_counts(
+            counts_paths, site, columns, interval_s, count_unit, time_zone, date_order
+        )
         count_source = _create_file_source(log, log.first_s if first_s is None else first_s, rows)
     else:
         count_source = _create_scenario_source(scenario_path, site, rows)

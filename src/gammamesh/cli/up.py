@@ -50,10 +50,14 @@ def run_command(
     columns: inputs.ColumnsOption = None,
     interval_s: inputs.IntervalOption = None,
     count_unit: inputs.UnitOption = None,
+    time_zone: inputs.TimeZoneOption = None,
+    date_order: inputs.DateOrderOption = None,
 ) -> None:
     """Run a live cluster that plays a count file, and print decisions as the desk gets them."""
     config, site = read_config(config_path), inputs.load_site(site_path, crs, columns)
-    log = inputs.load_counts(counts_paths, site, columns, interval_s, count_unit)
+    log = inputs.load_counts(
+        counts_paths, site, columns, interval_s, count_unit, time_zone, date_order
+    )
     start_s = inputs.find_start_time(log, counts_paths, calibration_s, "play")
     site_inputs = SiteInputs(
         site=site,
