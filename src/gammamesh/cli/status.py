@@ -92,6 +92,12 @@ def build_table(statuses: list[dict[str, Any]]) -> Table:
             describe_reason(status["reason"]) + f" ({cause})" * bool(cause),
             "none" if age_s is None else f"{age_s:.0f} s",
             f"{status['covered_fraction']:.0%}",
-            Text(status["leader"] or "none"),
+            Text(status["leader"] or describe_wait(status.get("awaited_nodes", []))),
         )
     return table
+
+
+def describe_wait(node_names: list[str]) -> str:
+    return (
+        f"none: waits for {', '.join(node_names)}, or `gammamesh resume`" if node_names else "none"
+    )

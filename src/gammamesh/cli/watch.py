@@ -18,7 +18,7 @@ from gammamesh.cli.desk_access import (
 )
 from gammamesh.model.decision import Reason
 
-OUTAGE_REASONS = (Reason.NO_QUORUM, Reason.UNREACHABLE, Reason.LOG_GAP)
+OUTAGE_REASONS = (Reason.NO_QUORUM, Reason.UNREACHABLE, Reason.LOG_GAP, Reason.AWAITING_NODES)
 
 
 def run_command(
@@ -43,6 +43,8 @@ def run_command(
         region, is_outage = record["region"], record["reason"] in OUTAGE_REASONS
         if name == "decision":
             print(json.dumps(record) if as_json else format_decision(record), flush=True)
+        elif name == "replacement":
+            report_status(f"replaces a decision that a resume lost: {format_decision(record)}")
         elif is_outage or region in regions_in_outage:
             reason = describe_reason(record["reason"])
             report_status(f"region {region} is now {record['verdict'].upper()}: {reason}")

@@ -80,8 +80,9 @@ class DeskClient:
 
     def follow_decisions(self, start: str = "beginning") -> Iterator[dict[str, Any]]:
         """Yield each decision exactly once, through disconnections and desk restarts."""
-        for _, record in self.follow_events(lambda error: None, start=start):
-            yield record
+        for name, record in self.follow_events(lambda error: None, start=start):
+            if name == "decision":
+                yield record
 
     def follow_events(
         self, handle_disconnection: Callable[[str], None], **parameters: Any

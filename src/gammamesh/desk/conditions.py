@@ -34,6 +34,7 @@ CAUSE_TITLES = {
     Cause.RAIN: "rain",
     Cause.STARTUP: "gathering evidence",
 }
+MAX_NAMED_NODE_COUNT = 10
 MIN_SHOWN_SLOW_FRACTION = 0.005
 
 
@@ -130,6 +131,8 @@ def _describe_unwatched(
     advice = (
         "Call maintenance, and check the other desk" if needs_maintenance else "Use the other desk"
     )
+    if node_names := sorted({name for item in statuses for name in item.awaited_nodes}):
+        causes[f"Waiting for {', '.join(node_names[:MAX_NAMED_NODE_COUNT])}"] = None
     yield Condition(
         kind="unwatched",
         title=f"{_name_regions(statuses)} unwatched",

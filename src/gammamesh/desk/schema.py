@@ -386,13 +386,18 @@ class RecordPage(Struct):
 
 
 class DetectorReadings(Struct):
-    """`counts[i]` is the count of second `first_s + i`, or -1 for no reading."""
+    """`counts[i]` is the count of second `first_s + i`, or -1 for no reading.
+
+    Where a clock correction made a second pass twice, `counts` has the later count, and
+    `earlier_counts` the others as (time_s, count).
+    """
 
     detector: str
     x_m: float
     y_m: float
     first_s: int
     counts: list[int]
+    earlier_counts: list[tuple[int, int]] = []
 
 
 class Handover(Struct, kw_only=True):

@@ -28,6 +28,7 @@ REASON_TEXTS = {
     Reason.NEIGHBOR_SOURCE: "A source in an adjacent region raises the counts",
     Reason.EVIDENCE_GAP: "Recovering from an outage",
     Reason.LOG_GAP: "Lost disks may have held acknowledged readings or decisions",
+    Reason.AWAITING_NODES: "The first start of a region needs all of its fusion nodes",
     Reason.NO_QUORUM: "A majority of the fusion nodes is down or cut off",
     Reason.UNREACHABLE: "No fusion node answers this desk",
     Reason.CATCHING_UP: "Catching up with the decision log",

@@ -32,6 +32,7 @@ class Revision(Struct, frozen=True, kw_only=True):
     """`sequences` maps each sighting's key to its newest decision. `estimate` is the one shown.
 
     `dispositions` are record ids, and `violations` the keys of exceeded known-source limits.
+    `epochs` maps a sighting's key to its epoch, unless that is 0.
     """
 
     sequences: dict[str, int]
@@ -40,6 +41,14 @@ class Revision(Struct, frozen=True, kw_only=True):
     is_moving: bool
     dispositions: tuple[str, ...] = ()
     violations: tuple[str, ...] = ()
+    epochs: dict[str, int] = {}
+
+    def get_seen_sequence(self, sighting: Sighting) -> int:
+        """A later epoch may reuse the sequences that were seen, for other evidence."""
+        sequence = self.sequences.get(sighting.key, 0)
+        if sighting.epoch > self.epochs.get(sighting.key, 0):
+            return min(sequence, sighting.epoch_sequence - 1)
+        return sequence
 
 
 class Change(NamedTuple):
@@ -70,6 +79,7 @@ def build_revision(
         ),
         dispositions=tuple(sorted(dispositions)),
         violations=tuple(sorted(violations)),
+        epochs={item.key: item.epoch for item in sightings if item.epoch},
     )
 
 
@@ -83,7 +93,7 @@ def decode_revision(text: str) -> Revision:
 
 
 def list_unseen_estimates(revision: Revision, sighting: Sighting) -> list[Estimate]:
-    seen_sequence = revision.sequences.get(sighting.key, 0)
+    seen_sequence = revision.get_seen_sequence(sighting)
     return [item for item in sighting.estimates if item.sequence > seen_sequence]
 
 
@@ -94,7 +104,7 @@ def list_changes(
 
     Every estimate since the revision counts, so a change stays listed after it has reverted.
     """
-    seen_sequence = revision.sequences.get(sighting.key, 0)
+    seen_sequence = revision.get_seen_sequence(sighting)
     if sighting.last_sequence <= seen_sequence:
         return []
     estimates = list_unseen_estimates(revision, sighting)
@@ -159,7 +169,7 @@ def _list_returns(
     linked: list[tuple[str, Presence]] = []
     unlinked: list[tuple[str, Presence]] = []
     for sighting in sightings if presences else ():
-        seen_sequence = revision.sequences.get(sighting.key, 0)
+        seen_sequence = revision.get_seen_sequence(sighting)
         for item in sighting.presences:
             is_ended = item.end_sequence is not None and item.end_sequence <= seen_sequence
             if not is_ended:
