@@ -34,6 +34,7 @@ def read_content(tmp_path_factory):
         "X,Y,fid,Name\n1200.5,-3,1,a\n1240,7.25,2,b\n",
         "OBJECTID,Name,POINT_X,POINT_Y,POINT_Z\n1,a,1200.5,-3,31\n2,b,1240,7.25,31\n",
         'WKT,name\n"POINT (1200.5 -3)",a\nMultiPoint Z ((1240 7.25 9)),b\n',
+        "DetectorID,X (m),Y (m),Height\na,1200.5 m,-3m,4 m\nb,1240 m,7.25 m,400 cm\n",
         "id,x_m,y_m,note\na,1200.5,-3,café\nb,1240,7.25\n".encode("cp1252"),
     ],
 )
@@ -69,6 +70,9 @@ def test_saved_forms_give_the_same_site(read_content, content):
         ("Name,X,Y\na,4,52\nb,4.001,52\nc,0,0\n", "line 4: 1 of 3 detectors are at 0,0"),
         ('Name,WKT\na,"LINESTRING (4 52, 5 53)"\n', "line 2: wkt .*not one POINT"),
         ("id,x_m,y_m,place\na,1,2,\x1b[32mGate\n", "line 2: place .*control character"),
+        ("id,x_m,y_m\na,591200,5.75E+06\n", "line 2: y_m .*rounded by a spreadsheet"),
+        ("id,lat,lon\na,51.95,4.05\nb,51.95,4.05\n", "line 1: .*2 detectors share 1 positions"),
+        ("id,lat,lon\na,4.05 E,51.95 N\n", "line 2: longitude '51.95 N' is not"),
         ("id,latitude,longitude\na,95,4\n", "line 2: latitude 95 is outside"),
         ("id,lat,lon\na,52,4\nb,52.001,4\nc,4,52\n", "line 4: .*'c' is more than 500 km"),
         ("id,x_m,y_m\ncafé,1,2\n".encode("cp1252"), "line 2: .*not UTF-8"),
@@ -86,6 +90,22 @@ def test_degrees_are_projected_to_the_utm_zone(read_content):
     assert site.x_m == pytest.approx([500_000, 500_000])
     # One degree of latitude is 110,574 m at the equator, and UTM's scale is 0.9996.
     assert site.y_m == pytest.approx([0, 110.574 * 0.9996], abs=0.01)
+
+
+@pytest.mark.parametrize(
+    "cells",
+    [
+        "33.8625° S;70.5125° W",
+        "S 33,8625;W 70,5125",
+        "33°51'45\"S;70°30'45.0\"W",
+        "-33 51.75;-70 30.75",
+        "33:51:45S;70:30:45W",
+    ],
+)
+def test_degrees_may_have_minutes_and_a_hemisphere(read_content, cells):
+    expected = read_content("id,lat,lon\na,-33.8625,-70.5125\n")
+    site = read_content(f"id;Latitude (WGS 84);Longitude (°)\na;{cells}\n")
+    assert [*site.x_m, *site.y_m] == pytest.approx([*expected.x_m, *expected.y_m], abs=0.001)
 
 
 @pytest.mark.parametrize("crs", ["EPSG:4326", "EPSG:2263", "rotterdam"])
@@ -165,6 +185,7 @@ def test_height_is_read_under_its_usual_names(read_content, name, text):
 
 def test_efficiency_in_percent_is_converted(read_content):
     assert read_content("id,x_m,y_m,Efficiency (%)\na,1,2,80\n").efficiency == pytest.approx([0.8])
+    assert read_content("id,x_m,y_m,Efficiency\na,1,2,80%\n").efficiency == pytest.approx([0.8])
 
 
 def test_mapped_columns_replace_recognized_ones(tmp_path):
@@ -175,6 +196,11 @@ def test_mapped_columns_replace_recognized_ones(tmp_path):
     assert read_site(path, None, {"height_m": ""}).height_m.tolist() == [4]
     with pytest.raises(InputError, match="no column 'Mast 2', which --column names for mast"):
         read_site(path, None, {"mast": "Mast 2"})
+
+
+def test_ignored_field_is_not_read_from_an_unnamed_column(tmp_path):
+    (tmp_path / "site.csv").write_text(",id,x_m,y_m,height\n17,a,0,0,90\n")
+    assert read_site(tmp_path / "site.csv", None, {"height_m": ""}).height_m.tolist() == [4]
 
 
 def test_blank_lines_are_refused_before_the_file_ends(tmp_path):

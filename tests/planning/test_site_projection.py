@@ -1,13 +1,15 @@
 """Every accepted coordinate system gives true distances and bearings."""
 
 import math
+from dataclasses import replace
 
 import numpy as np
 import pyproj
 import pytest
 
+from gammamesh.desk.geography import Geography
 from gammamesh.model.errors import InputError
-from gammamesh.planning.files.site_file import read_site
+from gammamesh.planning.files.site_file import read_site, write_site
 
 ROTTERDAM, NEW_YORK, DURBAN, PRAGUE = (4.05, 51.95), (-74.0, 40.7), (31.02, -29.87), (14.4, 50.1)
 
@@ -93,3 +95,75 @@ def test_note_says_where_on_earth_the_site_is(tmp_path, header, expected_text):
     path = write_pair(tmp_path / "site.csv", ROTTERDAM, "EPSG:4326", header)
     read_site(path, report_note=notes.append)
     assert expected_text in notes[0]
+
+
+RD_WITHOUT_DATUM = (
+    "+proj=sterea +lat_0=52.1561605555556 +lon_0=5.38763888888889 +k=0.9999079 +x_0=155000 "
+    "+y_0=463000 +ellps=bessel"
+)
+
+
+@pytest.mark.parametrize(
+    ("origin", "crs", "expected_message"),
+    [
+        (
+            ROTTERDAM,
+            RD_WITHOUT_DATUM,
+            "datum 'Unknown based on Bessel 1841 ellipsoid', whose shift",
+        ),
+        ((-96.0, 50.0), "EPSG:2026", "needs the grid ca_nrc_MAY76V20.tif"),
+    ],
+)
+@pytest.mark.parametrize("is_in_degrees", [False, True])
+def test_ballpark_transformation_is_refused(tmp_path, origin, crs, expected_message, is_in_degrees):
+    path = write_pair(tmp_path / "site.csv", origin, "EPSG:4326" if is_in_degrees else crs)
+    with pytest.raises(InputError, match=expected_message):
+        read_site(path, crs)
+
+
+def test_prj_file_with_an_unknown_datum_is_refused(tmp_path):
+    wkt = pyproj.CRS("EPSG:28992").to_wkt("WKT1_ESRI").replace("Amersfoort", "Harbour")
+    (tmp_path / "site.prj").write_text(wkt.replace("RD_New", "Harbour_Grid"))
+    with pytest.raises(InputError, match=r"datum '\w*Harbour', whose shift"):
+        read_site(write_pair(tmp_path / "site.csv", ROTTERDAM, "EPSG:28992"))
+
+
+@pytest.mark.parametrize(
+    ("origin", "crs"),
+    [
+        (ROTTERDAM, "+proj=utm +zone=31 +ellps=WGS84"),
+        (ROTTERDAM, "+proj=utm +zone=31 +ellps=intl +towgs84=-87,-98,-121"),
+        ((120.3, 36.0), "EPSG:4549"),
+    ],
+)
+def test_datum_without_a_listed_transformation_may_still_be_exact(tmp_path, origin, crs):
+    check_pair(read_site(write_pair(tmp_path / "site.csv", origin, crs), crs), origin)
+
+
+def test_desk_gives_no_degrees_for_a_stored_ballpark_crs(capsys):
+    assert Geography([], RD_WITHOUT_DATUM).convert_to_degrees(63_073, 441_000) == (None, None)
+    assert "Bessel" in capsys.readouterr().err
+
+
+def test_revision_replaces_a_ballpark_crs_and_keeps_the_coordinates(tmp_path):
+    (tmp_path / "site.csv").write_text("id,x_m,y_m\na,63073,441000\n")
+    site = read_site(tmp_path / "site.csv", "EPSG:28992", target_crs=RD_WITHOUT_DATUM)
+    assert (site.crs, *site.x_m, *site.y_m) == ("EPSG:28992", 63_073, 441_000)
+
+
+@pytest.mark.parametrize("unit_name", ["Meter", "m"])
+def test_meters_are_recognized_by_their_length(tmp_path, unit_name):
+    wkt = pyproj.CRS("+proj=tmerc +lon_0=4 +datum=WGS84").to_wkt().replace("metre", unit_name)
+    site = read_site(write_pair(tmp_path / "site.csv", ROTTERDAM, wkt, "id,x_m,y_m"), wkt)
+    assert site.crs == wkt
+
+
+@pytest.mark.parametrize("crs", ["EPSG:28992", RD_WITHOUT_DATUM + " +towgs84=565.4,50.3,465.6"])
+def test_written_site_keeps_its_coordinate_system(tmp_path, crs):
+    site = read_site(write_pair(tmp_path / "site.csv", ROTTERDAM, crs), crs)
+    write_site(tmp_path / "copy.csv", site)
+    copy = read_site(tmp_path / "copy.csv")
+    assert np.array_equal([copy.x_m, copy.y_m], [site.x_m, site.y_m])
+    check_pair(copy, ROTTERDAM)
+    write_site(tmp_path / "copy.csv", replace(site, crs=None))
+    assert read_site(tmp_path / "copy.csv").crs is None

@@ -6,6 +6,8 @@ from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
 from gammamesh.model.site import DetectorSpec, RegionLayout
+from gammamesh.planning.files.projection import WGS84, DatumError, build_transformer
+from gammamesh.runtime.logs import log_event
 
 if TYPE_CHECKING:
     from pyproj import Transformer
@@ -18,13 +20,15 @@ class Geography:
         self.layouts = layouts
         self.transformer: Transformer | None = None
         if crs is not None:
-            import pyproj
-
-            self.transformer = pyproj.Transformer.from_crs(crs, "EPSG:4326", always_xy=True)
+            try:
+                self.transformer = build_transformer(crs, WGS84)
+            except DatumError as error:
+                # A stored plan, or a host without a grid: alarms matter more than their degrees.
+                log_event("degrees_unavailable", message=str(error))
         self.find_nearest_detectors = functools.lru_cache(4096)(self._find_nearest_detectors)
 
     def convert_to_degrees(self, x_m: float, y_m: float) -> tuple[float, float] | tuple[None, None]:
-        """Return WGS 84 (latitude, longitude), or (None, None) if the site has no CRS."""
+        """Return WGS 84 (latitude, longitude), or (None, None) without a usable CRS."""
         if self.transformer is None:
             return None, None
         longitude, latitude = self.transformer.transform(x_m, y_m)

@@ -3,6 +3,8 @@
 import functools
 import math
 import re
+import warnings
+from contextlib import suppress
 from importlib import resources
 from typing import TYPE_CHECKING, NamedTuple
 
@@ -12,7 +14,7 @@ from numpy.typing import NDArray
 from gammamesh.model.errors import InputError
 
 if TYPE_CHECKING:
-    from pyproj import CRS
+    from pyproj import CRS, Transformer
 
 WGS84 = "EPSG:4326"
 MAX_SCALE_ERROR = 0.01
@@ -21,8 +23,17 @@ AREA_MARGIN_DEGREES = 5.0
 """Countries use one UTM zone for land well outside it."""
 COMPASS_POINTS = ("N", "NE", "E", "SE", "S", "SW", "W", "NW")
 ZONE_PATTERN = re.compile(r"^\S+\t([+-]\d\d)(\d\d)\d*([+-]\d{3})(\d\d)\d*\t(\S+)", re.MULTILINE)
+EARTH_CENTERED_PATTERN = re.compile(
+    r"World Geodetic System 1984|Unknown based on WGS ?84 ellipsoid$|International Terrestrial"
+    r"|IG[Sb]\d|ETRS89|NAD83|North American Datum of 1983|SIRGAS|China 2000"
+)
+"""Datums within a few meters of WGS 84, for some of which PROJ lists no transformation."""
 
 Coordinates = NDArray[np.float64]
+
+
+class DatumError(InputError):
+    """A coordinate system cannot be related to WGS 84."""
 
 
 class Position(NamedTuple):
@@ -57,17 +68,74 @@ def parse_crs(crs: str) -> "CRS":
 
 
 def has_meter_axes(crs: str) -> bool:
-    return parse_crs(crs).axis_info[0].unit_name == "metre"
+    parsed = parse_crs(crs)
+    return parsed.is_projected and parsed.axis_info[0].unit_conversion_factor == 1
+
+
+@functools.cache
+def build_transformer(source: str, target: str) -> "Transformer":
+    """Return a transformer of (east, north) or (longitude, latitude).
+
+    Raise DatumError in place of PROJ's "ballpark" fallback, which ignores the shift between two
+    datums and is often over 100 m off.
+    """
+    import pyproj
+
+    systems = {crs: pyproj.CRS.from_user_input(crs).to_2d() for crs in (source, target)}
+    shifted = [crs for crs, system in systems.items() if not _is_earth_centered(system)]
+    try:
+        return pyproj.Transformer.from_crs(
+            systems[source], systems[target], always_xy=True, allow_ballpark=not shifted
+        )
+    except pyproj.exceptions.ProjError:
+        crs = shifted[0] if shifted else source
+        raise DatumError(_describe_missing_shift(crs, systems[crs])) from None
+
+
+def format_wkt(crs: str) -> str:
+    import pyproj
+
+    return pyproj.CRS.from_user_input(crs).to_wkt()
+
+
+def has_known_datum(crs: str) -> bool:
+    try:
+        build_transformer(crs, WGS84)
+    except DatumError:
+        return False
+    return True
+
+
+def _is_earth_centered(system: "CRS") -> bool:
+    name = system.datum.name if system.datum and not system.is_bound else ""
+    return bool(EARTH_CENTERED_PATTERN.match(name))
+
+
+def _describe_missing_shift(crs: str, system: "CRS") -> str:
+    import pyproj
+
+    grid_names = []
+    with warnings.catch_warnings(action="ignore"), suppress(pyproj.exceptions.ProjError):
+        group = pyproj.transformer.TransformerGroup(system, WGS84, allow_ballpark=False)
+        grid_names = [
+            grid.short_name for item in group.unavailable_operations for grid in item.grids
+        ]
+    if grid_names:
+        cause = f"needs the grid {grid_names[0]}; copy it to {pyproj.datadir.get_data_dir()}"
+    else:
+        datum_name = system.datum.name if system.datum else "unknown"
+        cause = (
+            f"has the datum {datum_name!r}, whose shift from WGS 84 is unknown; "
+            "pass its EPSG code as --crs, or a PROJ string with +towgs84"
+        )
+    return f"crs {crs[:80]!r} {cause}, or export the site as latitude,longitude in WGS 84"
 
 
 def transform_points(
     x: Coordinates, y: Coordinates, source: str, target: str
 ) -> tuple[Coordinates, Coordinates]:
     """Coordinates are (east, north), or (longitude, latitude)."""
-    import pyproj
-
-    transformer = pyproj.Transformer.from_crs(parse_crs(source), parse_crs(target), always_xy=True)
-    target_x, target_y = transformer.transform(x.tolist(), y.tolist())
+    target_x, target_y = build_transformer(source, target).transform(x.tolist(), y.tolist())
     return np.array(target_x), np.array(target_y)
 
 

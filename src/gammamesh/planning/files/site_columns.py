@@ -4,7 +4,8 @@ import re
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 
-from gammamesh.planning.files.numbers import NumberParser
+from gammamesh.planning.files.angles import HEMISPHERES, parse_angle
+from gammamesh.planning.files.numbers import PLAIN_PATTERN, NumberParser
 from gammamesh.planning.files.table import (
     ColumnNames,
     Header,
@@ -24,17 +25,28 @@ UNIT_FACTORS = {
     "height_mm": 0.001,
     "efficiency_percent": 0.01,
 }
+CELL_UNITS = {
+    **dict.fromkeys(("x_m", "y_m"), (("m", 1.0),)),
+    "height_m": (("cm", 0.01), ("mm", 0.001), ("m", 1.0), ("ft", 0.3048)),
+    "efficiency": (("%", 0.01),),
+}
+"""The units that may follow a field's number, and replace its column's."""
+DEGREE_SUFFIXES = ("", "_deg", "_degrees", "_dd", "_decimal", "_dms", "_wgs84")
 COLUMN_NAMES = {
     "id": ("id", "detector_id", "detector", "sensor_id", "device_id", "name"),
     "x_m": ("x_m", "easting_m"),
     "y_m": ("y_m", "northing_m"),
-    "latitude": ("latitude", "lat", "latitude_deg", "lat_deg"),
-    "longitude": ("longitude", "lon", "lng", "long", "longitude_deg", "lon_deg"),
-    "x": ("x", "point_x", "easting", "xcoord", "x_coord"),
-    "y": ("y", "point_y", "northing", "ycoord", "y_coord"),
+    "latitude": tuple(name + unit for name in ("latitude", "lat") for unit in DEGREE_SUFFIXES),
+    "longitude": tuple(
+        name + unit for name in ("longitude", "lon", "lng", "long") for unit in DEGREE_SUFFIXES
+    ),
+    "x": ("x", "point_x", "easting", "x_coord", "x_coordinate"),
+    "y": ("y", "point_y", "northing", "y_coord", "y_coordinate"),
     "wkt": ("wkt", "geometry", "geom", "the_geom", "wkt_geom"),
     "height_m": (
         *("height_m", "height", "height_meters", "height_metres", "height_agl", "height_agl_m"),
+        *("height_m_agl", "height_above_ground", "height_above_ground_m", "detector_height"),
+        "detector_height_m",
         *("mount_height", "mount_height_m", "mounting_height", "mounting_height_m"),
         *(name for name in UNIT_FACTORS if name.startswith("height")),
     ),
@@ -63,6 +75,8 @@ BOOLEAN_BY_TEXT = {
 """Spreadsheets translate TRUE and FALSE, and Access exports true as -1."""
 SUMMARY_IDS = frozenset({"total", "totals", "sum", "average", "mean"})
 CONTROL_PATTERN = re.compile(r"[\x00-\x1f\x7f-\x9f]")
+ROUNDED_PATTERN = re.compile(r"-?\d[.,]\d\d?E\+0[4-7]")
+"""How a spreadsheet saves a coordinate in its scientific format, or from a narrow column."""
 POINT_PATTERN = re.compile(
     r"(?:SRID=(\d{1,6});)?(?:MULTI)?POINT ?Z?M? ?"
     r"\(+ ?([^ (),]+) +([^ (),]+)(?: +[^ (),]+){0,2} ?\)+",
@@ -119,7 +133,7 @@ def read_columns(table: Table, names: ColumnNames, mapping: Mapping[str, str]) -
             if name in optional and not cells[name]:
                 values.append(DEFAULT_VALUES[name])
                 continue
-            value = parser.parse_number(line, name, cells[name]) * factors.get(name, 1)
+            value = _parse_quantity(parser, line, name, cells[name], factors.get(name, 1))
             minimum, maximum = VALUE_RANGES[name]
             if not minimum <= value <= maximum:
                 cause = f"{name} {cells[name][:40]} is outside the range {minimum:g} to {maximum:g}"
@@ -134,6 +148,21 @@ def read_columns(table: Table, names: ColumnNames, mapping: Mapping[str, str]) -
     if position in (("x_m", "y_m"), ("x", "y")):
         parser.check_unambiguous()
     return result
+
+
+def _parse_quantity(parser: NumberParser, line: int, name: str, cell: str, factor: float) -> float:
+    """Return a number in the unit of field `name`. `factor` converts that of its column."""
+    if not cell.replace(".", "", 1).isdecimal():
+        if ROUNDED_PATTERN.fullmatch(cell):
+            cause = f"{name} {cell} was rounded by a spreadsheet; save it with all its digits"
+            raise parser.table.build_error(line, cause)
+        is_angle = name in HEMISPHERES and not PLAIN_PATTERN.fullmatch(cell)
+        if is_angle and (degrees := parse_angle(name, cell)) is not None:
+            return degrees
+        for unit, unit_factor in CELL_UNITS.get(name, ()):
+            if cell.endswith(unit) and cell[: -len(unit)].rstrip()[-1:].isdecimal():
+                return parser.parse_number(line, name, cell[: -len(unit)].rstrip()) * unit_factor
+    return parser.parse_number(line, name, cell) * factor
 
 
 def _parse_boolean(table: Table, line: int, name: str, cell: str) -> bool:

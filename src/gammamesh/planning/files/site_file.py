@@ -26,6 +26,8 @@ MAX_DISTANCE_M = 500_000.0
 """The largest distance of a detector from the site's median position."""
 MIN_EXTENT_M = 0.5
 """Coordinates that span less are degrees."""
+MAX_ROUNDED_DIGITS, MAX_ROUNDED_SHARE = 3, 0.75
+"""Degrees with so few decimals, and so few positions a detector, were rounded."""
 EXPECTED_HEADER = (
     "id and either x_m,y_m or latitude,longitude or X,Y or WKT "
     "(--column FIELD=NAME names another column)"
@@ -43,17 +45,22 @@ def read_site(
     """Read a site file whose coordinates are in `crs`, if known.
 
     `columns` maps keys of COLUMN_NAMES to header cells. The result is in `target_crs` if given,
-    else in `crs` if that is true to scale at the site, else in the site's UTM zone.
+    else in `crs` if that is true to scale at the site, else in the site's UTM zone. `crs` replaces
+    a `target_crs` whose datum is unknown.
     `report_note` receives where on earth the site is, and what was assumed.
     """
     names = apply_mapping(COLUMN_NAMES, columns or {})
     with open_table(path, partial(is_site_header, names), EXPECTED_HEADER, MAX_SIZE_BYTES) as table:
         parsed = read_columns(table, names, columns or {})
+    if crs and target_crs and not projection.has_known_datum(target_crs):
+        target_crs = None
     numbers = {name: np.array(values) for name, values in parsed.numbers.items()}
     x, y = (numbers[axis] for axis in parsed.axes)
     source_crs = _find_source_crs(table, parsed, x, y, crs, target_crs)
     is_degrees = source_crs is not None and projection.parse_crs(source_crs).is_geographic
     _check_null_positions(table, parsed, x, y, is_degrees)
+    if is_degrees:
+        _check_precision(table, x, y)
     location = "in meters on the ground; --crs would place them on earth"
     if source_crs is not None:
         if is_degrees and crs and projection.parse_crs(crs).is_projected:
@@ -88,6 +95,11 @@ def read_site(
 
 
 def write_site(path: Path, site: Site) -> None:
+    """Write a site file, and beside it a .prj file if the site has a coordinate system."""
+    if site.crs:
+        _get_prj_path(path).write_text(projection.format_wkt(site.crs), encoding="utf-8")
+    else:
+        _get_prj_path(path).unlink(missing_ok=True)
     columns = {
         "id": [escape_formula(text) for text in site.ids],
         "x_m": site.x_m.tolist(),
@@ -119,7 +131,8 @@ def _find_source_crs(
     if parsed.axes[0] == "x_m":
         if crs and not projection.has_meter_axes(crs):
             raise InputError(f"crs {crs!r} is not a projection in meters, as x_m,y_m need")
-        return crs or target_crs
+        stated = None if crs else _read_prj(table.path)
+        return crs or (stated if stated and projection.has_meter_axes(stated) else target_crs)
     if len(parsed.srids) > 1:
         raise table.build_error(0, f"its points have the SRIDs {', '.join(sorted(parsed.srids))}")
     if parsed.axes[0] == "x":
@@ -139,9 +152,13 @@ def _find_source_crs(
     return crs if crs and projection.parse_crs(crs).is_geographic else WGS84
 
 
+def _get_prj_path(path: Path) -> Path:
+    return path.with_name(path.name.removesuffix(".gz")).with_suffix(".prj")
+
+
 def _read_prj(path: Path) -> str | None:
     """Return the system in the .prj file that a GIS tool wrote beside `path`."""
-    prj_path = path.with_name(path.name.removesuffix(".gz")).with_suffix(".prj")
+    prj_path = _get_prj_path(path)
     if not prj_path.is_file():
         return None
     try:
@@ -150,7 +167,8 @@ def _read_prj(path: Path) -> str | None:
         code = projection.parse_crs(text).to_epsg()
     except (OSError, InputError) as error:
         raise InputError(f"{prj_path}: {error}") from None
-    return f"EPSG:{code}" if code else text
+    # Without a datum, PROJ identifies a system by its ellipsoid, which many datums share.
+    return f"EPSG:{code}" if code and projection.has_known_datum(text) else text
 
 
 def _choose_target_crs(
@@ -185,6 +203,19 @@ def _check_null_positions(
             list(parsed.id_lines.values())[int(is_null.argmax())],
             f"{is_null.sum()} of {len(x)} detectors are at 0,0; fill in their positions",
         )
+
+
+def _check_precision(table: Table, longitudes: Coordinates, latitudes: Coordinates) -> None:
+    """Refuse degrees that were rounded until many detectors share a position."""
+    degrees = np.array([longitudes, latitudes])
+    if (np.abs(degrees - degrees.round(MAX_ROUNDED_DIGITS)) < 1e-9).all():
+        position_count = np.unique(degrees, axis=1).shape[1]
+        if position_count <= MAX_ROUNDED_SHARE * len(longitudes):
+            raise table.build_error(
+                table.header_line,
+                f"the degrees have at most {MAX_ROUNDED_DIGITS} decimals, or steps of 100 m, so "
+                f"{len(longitudes)} detectors share {position_count} positions; save 6 decimals",
+            )
 
 
 def _check_extent(table: Table, site: Site, id_lines: dict[str, int]) -> None:
