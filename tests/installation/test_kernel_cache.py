@@ -2,10 +2,14 @@
 
 import importlib.util
 import itertools
+import os
+import subprocess
 import sys
 
 import numba
 import pytest
+
+from gammamesh.model.kernel import compile_cached
 
 SOURCE = """
 from gammamesh.model.kernel import compile_cached
@@ -62,13 +66,72 @@ def test_file_of_another_signature_is_not_used(import_kernel, tmp_path):
     assert import_kernel()(1.25) == 2.5
 
 
-def test_cache_entry_follows_imported_constants(import_kernel, tmp_path, monkeypatch):
-    (tmp_path / "kernels.py").write_text(
-        SOURCE.replace("FACTORS = (2,)", "from sys import FACTORS")
-    )
-    for factor in (2, 3):
-        monkeypatch.setattr(sys, "FACTORS", (factor,), raising=False)
-        assert import_kernel()(7) == 7 * factor
+PACKAGE_SOURCES = {
+    "__init__.py": "",
+    "unrelated.py": "UNUSED = 1",
+    "constants.py": "FACTOR = 2",
+    "scale.py": "from .constants import FACTOR\n\nSCALE = 10 * FACTOR",
+    "callee.py": """
+from gammamesh.model.kernel import compile_cached
+
+@compile_cached
+def choose_value(a, b):
+    return min(a, b)
+""",
+    "caller.py": """
+from gammamesh.model.kernel import compile_cached
+from package import (
+    scale,
+)
+from package.callee import choose_value
+
+@compile_cached
+def compute_value(a, b):
+    return scale.SCALE * choose_value(a, b)
+""",
+}
+
+
+@pytest.fixture
+def run_package(tmp_path):
+    """Return a function that prints an expression in a new process."""
+    (tmp_path / "package").mkdir()
+    for name, source in PACKAGE_SOURCES.items():
+        (tmp_path / "package" / name).write_text(source)
+
+    def run_package(expression, **variables):
+        code = f"from package.caller import compute_value; print({expression})"
+        environment = os.environ | {"NUMBA_CACHE_DIR": str(tmp_path / "cache")} | variables
+        command = [sys.executable, "-B", "-c", code]
+        return subprocess.check_output(command, cwd=tmp_path, env=environment, text=True).strip()
+
+    return run_package
+
+
+def test_cache_follows_exactly_the_imported_sources(run_package, tmp_path):
+    expression = "compute_value(3, 4), compute_value.stats.cache_hits.total()"
+    assert run_package(expression) == "60 0"
+    for name, old, new, expected in [
+        ("unrelated.py", "1", "2", "60 1"),
+        ("callee.py", "min", "max", "80 0"),
+        ("constants.py", "2", "3", "120 0"),
+    ]:
+        (tmp_path / "package" / name).write_text(PACKAGE_SOURCES[name].replace(old, new))
+        assert run_package(expression) == expected
+
+
+def test_kernels_run_without_the_compiler(run_package):
+    assert run_package("compute_value(3, 4)", NUMBA_DISABLE_JIT="1") == "60"
+
+
+def test_cache_follows_the_options(import_kernel):
+    function = import_kernel().py_func
+    hit_counts = []
+    for options in ({}, {}, {"boundscheck": True}):
+        kernel = compile_cached(function, **options)
+        kernel(1)
+        hit_counts.append(kernel.stats.cache_hits.total())
+    assert hit_counts == [0, 1, 0]
 
 
 def test_cache_that_becomes_unwritable_is_ignored(import_kernel, tmp_path):

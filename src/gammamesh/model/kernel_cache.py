@@ -1,18 +1,21 @@
-"""Numba's disk cache, such that no state of the disk prevents a start."""
+"""Numba's disk cache, such that no state of the disk prevents a start or runs old code."""
 
 import contextlib
 import pickle
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import Any
 
-from numba.core import caching, serialize
+from numba.core import caching, config, serialize
+
+from gammamesh.model.source_digest import compute_source_digest
 
 
 class _CheckedFiles(caching.IndexDataCacheFile):
     """A damaged file is a miss, and is replaced. Numba does not sync them, so power loss does that.
 
-    Each entry repeats its key, because two processes may give two signatures the same file.
+    Each entry repeats its key and stamp, because two processes may give two signatures, or two
+    versions of the source, the same file.
     """
 
     def _load_index(self) -> Any:
@@ -26,26 +29,29 @@ class _CheckedFiles(caching.IndexDataCacheFile):
             checksum, payload = super().load(key)
             if zlib.crc32(payload) == checksum:
                 stored_key, data = pickle.loads(payload)
-                return data if stored_key == key else None
+                return data if stored_key == (key, self._source_stamp) else None
         return None
 
     def save(self, key: object, data: object) -> None:
-        payload = serialize.dumps((key, data))
+        payload = serialize.dumps(((key, self._source_stamp), data))
         super().save(key, (zlib.crc32(payload), payload))
 
 
 class _KernelCache(caching.FunctionCache):
-    def __init__(self, function: Callable[..., Any]) -> None:
+    """Numba stamps only the kernel's own file, but it compiles in callees and constants too."""
+
+    def __init__(self, function: Callable[..., Any], options: Mapping[str, object]) -> None:
         super().__init__(function)
-        source_stamp = self._impl.locator.get_source_stamp()
-        self._cache_file = _CheckedFiles(self.cache_path, self._impl.filename_base, source_stamp)
+        settings = sorted(options.items()), [vars(config)[name] for name in ("BOUNDSCHECK", "OPT")]
+        stamp = compute_source_digest(function.__module__), repr(settings)
+        self._cache_file = _CheckedFiles(self.cache_path, self._impl.filename_base, stamp)
 
     def save_overload(self, signature: object, data: object) -> None:
         with contextlib.suppress(OSError):
             super().save_overload(signature, data)
 
 
-def enable_caching(dispatcher: Any) -> None:
-    """Without a writable cache directory, `dispatcher` compiles in every process."""
-    with contextlib.suppress(RuntimeError):
-        dispatcher._cache = _KernelCache(dispatcher.py_func)
+def enable_caching(dispatcher: Any, options: Mapping[str, object]) -> None:
+    """Without its sources and a writable directory, `dispatcher` compiles in every process."""
+    with contextlib.suppress(RuntimeError, OSError):
+        dispatcher._cache = _KernelCache(dispatcher.py_func, options)
