@@ -1,0 +1,134 @@
+"""The checker accepts the documented losses, and catches each fault planted in a history."""
+
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from gammamesh.consensus.limits import LOG_GAP_TERM_JUMP, WITNESS_TERM_JUMP
+from gammamesh.consensus.types import Entry
+from gammamesh.evaluation.simulation.cluster import Cluster
+from gammamesh.evaluation.simulation.invariants import InvariantChecker
+from gammamesh.evaluation.simulation.liveness import check_archives
+from gammamesh.evaluation.simulation.records import InvariantError
+from gammamesh.evaluation.simulation.site import SiteSpec
+from gammamesh.model.config.radio import RadioConfig
+from gammamesh.model.decision import BatchReference
+from gammamesh.model.reading import LOG_START, LogPosition
+
+RECOVERED = WITNESS_TERM_JUMP + 1
+RESUMED = LOG_GAP_TERM_JUMP + 1
+RESUME, ROLLBACK, EXPOSE = "resume", "hidden rollback", "expose the log"
+
+
+class AppliedReplica:
+    """A replica in `term` that has applied `entries`."""
+
+    def __init__(self, entries, term):
+        self.raft = SimpleNamespace(log=self, term=term)
+        self.entries, self.term, self.base = entries, term, LOG_START
+        self.applied_index = len(entries)
+
+    def read_entries(self, log_index, byte_limit):
+        return [self.entries[log_index - 1]]
+
+    def get_position(self, log_index):
+        return LogPosition(self.entries[log_index - 1].term, log_index) if log_index else LOG_START
+
+
+def check_history(steps):
+    """Return the terms of the checker's log. A list is the terms of one replica's entries."""
+    checker = InvariantChecker([SimpleNamespace(region=0)], SimpleNamespace(time_s=0.0))
+    (record,) = checker.regions
+    for step in steps:
+        if step == RESUME:
+            checker.handle_resume(0)
+        elif step == ROLLBACK:
+            checker.handle_disk_loss(0, is_detected=False)
+        elif step == EXPOSE:
+            record.exposed_index = len(record.entries)
+        else:
+            entries = [Entry(index, term, b"") for index, term in enumerate(step, 1)]
+            checker.check_replica(0, AppliedReplica(entries, step[-1]))
+    return [entry.term for entry in record.entries]
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        [[1, 1], [1], [1, 1, 2]],
+        [[1, 1], EXPOSE, RESUME, [1, RESUMED]],
+        [[1, 1], ROLLBACK, [1, RECOVERED]],
+        [[1, 3], ROLLBACK, [1, RECOVERED]],
+        [[1, 1], RESUME, [1, RESUMED], [1, 1, 1], [1, RESUMED, RESUMED]],
+        [[1, 1], RESUME, [1, RESUMED], RESUME, [1, 1, 2 * RESUMED]],
+    ],
+)
+def test_documented_loss_leaves_the_newest_branch(steps):
+    assert check_history(steps) == steps[-1]
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        [[1, 1], [1, 2]],
+        [[1, 2], [1, 1]],
+        [[1, 1], [1, RECOVERED]],
+        [[1, 1], [1, RESUMED]],
+        [[1, 1], [1, 1, RESUMED]],
+        [[1, 1], RESUME, [1, 2]],
+        [[1, 1], RESUME, [1, RECOVERED]],
+        [[1, 1], ROLLBACK, [1, 2]],
+        [[1, 1], EXPOSE, ROLLBACK, [1, RECOVERED]],
+        [[1, 1], ROLLBACK, [1, RECOVERED], [1, RECOVERED + 1]],
+        [[1, 1], RESUME, [1, RESUMED], [1, RESUMED + 1]],
+        [[1, 1], RESUME, [1, RESUMED], [1, 1, RESUMED + 1]],
+        [[1, 1], RESUME, [1, RESUMED], [1, 2 * RESUMED]],
+        [[1, 1], RESUME, [1, RESUMED], [1, 1, RESUMED]],
+        [[1, 1], RESUME, [1, RESUMED, RESUMED], [1, 1, RESUMED]],
+        [[1, 1], RESUME, [1, RESUMED], [1, 2]],
+        [[1, 1], ROLLBACK, [1, RECOVERED], [1, 2]],
+    ],
+)
+def test_any_other_loss_is_caught(steps):
+    check_history(steps[:-1])
+    with pytest.raises(InvariantError, match="P1"):
+        check_history(steps)
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    cluster = Cluster(
+        SiteSpec(16, 8, 3, node_link_count=1, seed=3), 0, RadioConfig(loss_fraction=0)
+    )
+    cluster.run_for(30)
+    return cluster
+
+
+@pytest.mark.parametrize(
+    ("is_halo", "is_abandoned", "is_caught"),
+    [(False, False, True), (False, True, True), (True, False, True), (True, True, False)],
+)
+def test_only_a_neighbors_abandoned_reading_may_be_cited(
+    cluster, monkeypatch, is_halo, is_abandoned, is_caught
+):
+    owner, record = int(is_halo), cluster.checker.regions[0]
+    slot = cluster.layouts[0].list_owned_slots(owner)[0]
+    owner_slot = cluster.layouts[owner].detectors.index(cluster.layouts[0].detectors[slot])
+    decision = replace(record.decisions[0], batches=(BatchReference(slot, 5, 5),))
+    monkeypatch.setattr(record, "decisions", [decision])
+    abandoned_keys = {(owner_slot, 5 if is_abandoned else 6)}
+    monkeypatch.setattr(cluster.checker.regions[owner], "abandoned_keys", abandoned_keys)
+    if is_caught:
+        with pytest.raises(InvariantError, match="which no log holds"):
+            cluster.checker.check_published_decision(decision, 0)
+    else:
+        cluster.checker.check_published_decision(decision, 0)
+
+
+def test_archived_decision_that_the_log_lacks_is_caught(cluster, monkeypatch):
+    check_archives(cluster)
+    record = cluster.checker.regions[0]
+    monkeypatch.setattr(record, "decisions", [replace(d, time_s=0) for d in record.decisions])
+    with pytest.raises(InvariantError, match="archives decisions that the log lacks"):
+        check_archives(cluster)
