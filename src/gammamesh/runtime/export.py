@@ -106,7 +106,10 @@ def _build_site(specs: list[DetectorSpec]) -> Site:
         [(spec.x_m, spec.y_m, spec.height_m, spec.efficiency) for spec in specs]
     ).T
     masts, places = zip(*((spec.mast, spec.place) for spec in specs), strict=True)
-    return Site(ids, x_m, y_m, height_m, efficiency=efficiency, masts=masts, places=places)
+    yards = tuple(spec.is_yard for spec in specs)
+    return Site(
+        ids, x_m, y_m, height_m, efficiency=efficiency, masts=masts, places=places, yards=yards
+    )
 
 
 def _load_blocks(file: BinaryIO, block_count: int) -> Iterator[Block]:
