@@ -94,7 +94,7 @@ def audit_alarm(run, *options):
 
 def test_an_intact_alarm_is_confirmed_and_no_file_changes(tmp_path, run):
     write_nodes(tmp_path, run, run.counts)
-    contents = {path: path.read_bytes() for path in tmp_path.glob(f"*/{FILE_NAME}")}
+    contents = {path: path.read_bytes() for path in tmp_path.glob("node-*/*")}
     report = audit_alarm(run, "--nodes", tmp_path)
     assert report["mismatches"] == []
     logged, recomputed = report["sources"][0].values()
@@ -102,7 +102,7 @@ def test_an_intact_alarm_is_confirmed_and_no_file_changes(tmp_path, run):
     assert recomputed["strength_cps"] == pytest.approx(logged["strength_cps"], rel=0.25)
     text = invoke_audit(run.alarm.region, run.alarm.sequence, "--nodes", tmp_path).stdout
     assert "recomputed" in text and text.endswith("No mismatch.\n")
-    assert contents == {path: path.read_bytes() for path in contents}
+    assert contents == {path: path.read_bytes() for path in tmp_path.glob("node-*/*")}
 
 
 def test_a_source_soon_after_the_start_needs_the_calibration(tmp_path, run):

@@ -1,8 +1,10 @@
 """`gammamesh export` on node databases that hold known readings."""
 
+import dataclasses
 import json
 import math
 import shlex
+import shutil
 import sqlite3
 from contextlib import ExitStack, closing
 
@@ -220,3 +222,40 @@ def test_backup_of_a_node_is_exported(nodes, tmp_path):
         connection.execute("VACUUM INTO ?", [str(tmp_path / "backup" / FILE_NAME)])
     run_gammamesh("export night --plan plan --nodes backup")
     assert np.array_equal(read_export(tmp_path / "night")[2], counts)
+
+
+def read_files(directory):
+    return {path.name: path.read_bytes() for path in directory.iterdir()}
+
+
+@pytest.mark.parametrize("suffixes", [[""], ["", "-wal"], ["", "-wal", "-shm"]])
+def test_a_read_only_copy_is_exported_whole_and_no_file_is_created(nodes, tmp_path, suffixes):
+    """The copies are those of a stopped node, and of a killed one without and with its index."""
+    database, counts = nodes.databases["node-0"], draw_counts(70)
+    database.file.writer.execute("PRAGMA journal_mode = WAL")
+    nodes.append_counts(FIRST_S, counts)
+    if "-wal" not in suffixes:
+        database.close()
+    copy_directory = tmp_path / "copy"
+    copy_directory.mkdir()
+    for suffix in suffixes:
+        shutil.copy(tmp_path / "node-0" / f"{FILE_NAME}{suffix}", copy_directory)
+    for path in (*copy_directory.iterdir(), copy_directory):
+        path.chmod(0o555)
+    expected_files = read_files(copy_directory)
+    assert not run_gammamesh("export night --plan plan --nodes copy").stderr
+    assert np.array_equal(read_export(tmp_path / "night")[2], counts)
+    assert read_files(copy_directory) == expected_files
+    copy_directory.chmod(0o755)
+
+
+def test_export_keeps_the_coordinate_system(nodes, tmp_path):
+    crs = "EPSG:32631"
+    site = dataclasses.replace(SITE, x_m=SITE.x_m + 580_000, y_m=SITE.y_m + 5_750_000)
+    write_site(tmp_path / "site.csv", site)
+    run_gammamesh(f"plan site.csv located/plan --local --crs {crs}")
+    with ExitStack() as resources:
+        Nodes(tmp_path / "located", resources).append_counts(FIRST_S, draw_counts(5))
+    run_gammamesh("export night --nodes located")
+    exported_site = read_export(tmp_path / "night")[0]
+    assert (exported_site.crs, exported_site.x_m.tolist()) == (crs, site.x_m.tolist())

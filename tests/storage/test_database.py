@@ -20,6 +20,7 @@ from gammamesh.region.archive import read_archived_readings
 from gammamesh.region.store import Checkpoint, Keyframe, RegionWrite, decode_segment
 from gammamesh.storage.database import FILE_NAME, NodeDatabase
 from gammamesh.storage.errors import CorruptStorageError, DiskFullError, StorageError
+from gammamesh.storage.node_directories import NodeDirectories
 from gammamesh.storage.sqlite_file import compute_checksum
 from tests.storage.history import History
 
@@ -283,3 +284,14 @@ def test_an_empty_disk_stays_incomplete_across_restarts_until_a_write_clears_tha
         database = NodeDatabase.open_in_memory(CONFIG, database.export_image())
         state = database.get_store(0).load()[0]
         assert (len(state.entries), state.is_incomplete) == (index, is_incomplete)
+
+
+def test_a_node_that_starts_during_a_read_of_its_file_is_reported(tmp_path):
+    with closing(NodeDatabase.open(tmp_path, "site/node", StorageConfig())) as database:
+        History(database).append_seconds(3)
+    os.utime(tmp_path / FILE_NAME, (0, 0))
+    with closing(NodeDirectories("site", [()], [tmp_path])) as nodes:
+        assert nodes.open_stores(0) and not nodes.list_errors()
+        with closing(NodeDatabase.open(tmp_path, "site/node", StorageConfig())) as database:
+            History(database, region=1).append_seconds(3)
+        assert "started during the read" in nodes.list_errors()[0]

@@ -60,7 +60,7 @@ def run_command(
         reader = ArchiveReader(desk.layouts, nodes, regions)
         try:
             summary = write_export(
-                output_directory, reader, desk.layouts, regions, plan.config, (first_s, end_s - 1)
+                output_directory, reader, desk, regions, plan.config, (first_s, end_s - 1)
             )
         except OSError as error:
             raise InputError(f"{output_directory}: {error.strerror}") from None

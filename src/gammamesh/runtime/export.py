@@ -13,9 +13,10 @@ from gammamesh.model.config import Config
 from gammamesh.model.decision import Decision
 from gammamesh.model.errors import InputError
 from gammamesh.model.intervals import Interval
+from gammamesh.model.plan import DeskPlan
 from gammamesh.model.reading import NO_READING
 from gammamesh.model.record import build_decision_record
-from gammamesh.model.site import DetectorSpec, RegionLayout, Site
+from gammamesh.model.site import DetectorSpec, Site
 from gammamesh.planning.files.site_file import write_site
 from gammamesh.planning.files.table import escape_formula
 from gammamesh.planning.topology.network import list_active_specs
@@ -39,12 +40,13 @@ class ExportSummary(NamedTuple):
 def write_export(
     directory: Path,
     reader: ArchiveReader,
-    layouts: Sequence[RegionLayout],
+    desk: DeskPlan,
     regions: Sequence[int],
     config: Config,
     period_s: Interval,
 ) -> ExportSummary:
     """Write site.csv, counts.csv, config.toml and the decisions.jsonl of `regions`."""
+    layouts = desk.layouts
     directory.mkdir(parents=True, exist_ok=True)
     # The columns depend on all blocks, so the blocks wait in a file.
     with TemporaryFile(dir=directory) as scratch:
@@ -58,7 +60,7 @@ def write_export(
         if not spans_s:
             raise InputError("the nodes hold no reading of that period")
         columns = _select_columns(reader, reading_counts.tolist())
-        site = _build_site([reader.specs[column] for column in columns])
+        site = _build_site([reader.specs[column] for column in columns], desk.crs)
         scratch.seek(0)
         _write_counts(directory / "counts.csv", site, columns, _load_blocks(scratch, len(spans_s)))
     write_site(directory / "site.csv", site)
@@ -98,7 +100,7 @@ def _select_columns(reader: ArchiveReader, reading_counts: list[int]) -> list[in
     ]
 
 
-def _build_site(specs: list[DetectorSpec]) -> Site:
+def _build_site(specs: list[DetectorSpec], crs: str | None) -> Site:
     """A detector that moved during the period has the id `<id>@<index>` at its earlier position."""
     latest = {spec.id: spec for spec in sorted(specs, key=lambda spec: spec.index)}
     ids = tuple(spec.id if latest[spec.id] is spec else f"{spec.id}@{spec.index}" for spec in specs)
@@ -108,7 +110,7 @@ def _build_site(specs: list[DetectorSpec]) -> Site:
     masts, places = zip(*((spec.mast, spec.place) for spec in specs), strict=True)
     yards = tuple(spec.is_yard for spec in specs)
     return Site(
-        ids, x_m, y_m, height_m, efficiency=efficiency, masts=masts, places=places, yards=yards
+        ids, x_m, y_m, height_m, crs, efficiency=efficiency, masts=masts, places=places, yards=yards
     )
 
 

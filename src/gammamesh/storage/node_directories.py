@@ -44,7 +44,9 @@ class NodeDirectories:
         """Describe the files that could not be opened, and the damage that reads have met."""
         errors = list(self._open_errors)
         for directory, database in self._databases.items():
-            if database is not None and database.file.failure:
+            if database is not None and database.file.has_changed_without_lock():
+                errors.append(f"{directory}: its node started during the read; run this again")
+            elif database is not None and database.file.failure:
                 errors.append(str(database.file.failure))
             elif database is not None and database.has_damaged_rows():
                 errors.append(f"{directory}: an archived row fails its checksum")

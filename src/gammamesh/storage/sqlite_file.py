@@ -5,11 +5,13 @@ import fcntl
 import itertools
 import logging
 import os
+import shutil
 import sqlite3
 import zlib
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import NamedTuple
 
 import msgspec
@@ -79,6 +81,8 @@ class SqliteFile:
         self.failure: StorageError | None = None
         self.is_restored = False
         self._is_locked = False
+        self._uri = None if path is None else _build_read_only_uri(path)
+        self._immutable_mtime_ns: int | None = None
         self._expected_schema = FORMAT_SCHEMA
         self._resources = ExitStack()
 
@@ -116,10 +120,14 @@ class SqliteFile:
 
     @classmethod
     def open_read_only(cls, path: Path, file_format: FileFormat) -> "SqliteFile":
-        """Open a file of any identity, also while its process runs. It is not migrated."""
+        """Open a file of any identity, also while its process runs. It is not migrated.
+
+        Nothing in its directory is created or changed, so that may be read-only.
+        """
         file = cls(path)
         with file.close_on_error():
-            file.writer = file.reader = file._connect(get_read_only_uri(path))
+            file._uri = file._prepare_read_only_uri(path)
+            file.writer = file.reader = file._connect(file._uri)
             file._check_format(file_format, None)
         return file
 
@@ -135,6 +143,12 @@ class SqliteFile:
                 file.writer.deserialize(image)
                 file._check_format(file_format, None)
         return file
+
+    def has_changed_without_lock(self) -> bool:
+        """Return whether a process has written the file since it was opened as immutable."""
+        if self.path is None or self._immutable_mtime_ns is None:
+            return False
+        return self.path.stat().st_mtime_ns != self._immutable_mtime_ns
 
     def record_failure(self, error: Exception) -> StorageError:
         """Return the typed form of `error`, and keep it in `failure` if it is the first."""
@@ -191,8 +205,8 @@ class SqliteFile:
             expected_columns = list_columns(template)
             try:
                 connection = self.writer
-                if self.path is not None:  # Other threads may be using both connections.
-                    connection = sqlite3.connect(get_read_only_uri(self.path), uri=True)
+                if self._uri is not None:  # Other threads may be using both connections.
+                    connection = sqlite3.connect(self._uri, uri=True)
                     connections.enter_context(closing(connection))
                 (result,) = connection.execute("PRAGMA integrity_check(1)").fetchone()
                 columns = list_columns(connection)
@@ -200,6 +214,19 @@ class SqliteFile:
                 # These statements work on the template, so the file is what fails them.
                 return get_error_code(error) in CORRUPTION_CODES + STATEMENT_CODES
         return result != "ok" or bool(columns and expected_columns - columns)
+
+    def _prepare_read_only_uri(self, path: Path) -> str:
+        """Return a URI with which SQLite need not create the WAL or its index beside `path`."""
+        wal_path = Path(f"{path}-wal")
+        if not wal_path.exists():  # No process has the file open, and it holds every commit.
+            self._immutable_mtime_ns = path.stat().st_mtime_ns
+            return _build_read_only_uri(path) + "&immutable=1"
+        if Path(f"{path}-shm").exists():
+            return _build_read_only_uri(path) + "&readonly_shm=1"
+        directory = Path(self._resources.enter_context(TemporaryDirectory()))
+        for source in (path, wal_path):
+            shutil.copyfile(source, directory / source.name)
+        return _build_read_only_uri(directory / path.name)
 
     def _connect(self, name: str) -> sqlite3.Connection:
         connection = sqlite3.connect(
@@ -265,7 +292,7 @@ class SqliteFile:
         logging.getLogger(__name__).error("%s; set aside as %s", self.failure, target)
 
 
-def get_read_only_uri(path: Path) -> str:
+def _build_read_only_uri(path: Path) -> str:
     return f"{path.absolute().as_uri()}?mode=ro"
 
 
