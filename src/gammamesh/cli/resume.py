@@ -13,7 +13,9 @@ POLL_INTERVAL_S = 0.5
 
 
 def run_command(
-    region: Annotated[int, typer.Argument(min=0, help="A region with the reason log_gap.")],
+    region: Annotated[
+        int, typer.Argument(min=0, help="A region with the reason log_gap or awaiting_nodes.")
+    ],
     operator: Annotated[
         str | None, typer.Option(help="Your name. A personal login supplies its own.")
     ] = None,
@@ -22,7 +24,7 @@ def run_command(
     url: UrlOption = None,
     token: TokenOption = None,
 ) -> None:
-    """Have a region that waits at a log gap go on without the missing entries.
+    """Have a region that waits at a log gap, or at its first start, go on without a node.
 
     Readings and decisions that only its lost or unreachable disks hold are given up for good.
     If the unreachable node can be brought back, do that instead: nothing is lost then.
@@ -32,7 +34,11 @@ def run_command(
         deadline = time.monotonic() + TIMEOUT_S
         while (leader := client.get_json(f"/api/regions/{region}")["leader"]) is None:
             if time.monotonic() > deadline:
-                typer.echo(f"region {region} has no leader after {TIMEOUT_S:.0f} s", err=True)
+                typer.echo(
+                    f"region {region} has no leader after {TIMEOUT_S:.0f} s; without all of its nodes, "
+                    "it needs a majority of them and every desk",
+                    err=True,
+                )
                 raise typer.Exit(1)
             time.sleep(POLL_INTERVAL_S)
     typer.echo(f"region {region} has resumed under {leader} and logged the gap")

@@ -51,6 +51,17 @@ class Write(NamedTuple):
     is_incomplete: bool = False
 
 
+class LogGap(NamedTuple):
+    """Why a replica elects no leader: a commit through `term` may be missing.
+
+    The peers of `silent_ranks` may hold it. `is_first_start` if no log or witness knows any entry.
+    """
+
+    term: int
+    silent_ranks: tuple[int, ...]
+    is_first_start: bool
+
+
 class Outgoing(NamedTuple):
     """A message to a peer. Safety never depends on `is_reliable`, only efficiency.
 

@@ -27,7 +27,7 @@ from gammamesh.desk.api.support import (
 from gammamesh.desk.incidents.records import SYSTEM_OPERATOR, Disposition, Record, sort_records
 from gammamesh.desk.schema import Handover, InspectionItem, RecordPage
 from gammamesh.desk.service import Desk
-from gammamesh.model.decision import Reason, Verdict
+from gammamesh.model.decision import Verdict
 
 RECORD_PAGE_SIZE = 1000
 RECENT_HANDOVER_COUNT = 3
@@ -84,13 +84,13 @@ async def record_disposition(author: Operator, incident_id: str, request: Reques
 
 @router.post("/regions/{region}/resume", **describe_action(Action))
 async def resume_region(author: Operator, region: int, request: Request) -> Response:
-    """Have a region that waits with the reason log_gap go on without the missing commits."""
+    """Have a region that waits with the reason log_gap or awaiting_nodes go on as it is."""
     action, desk = await read_body(request, Action), author.desk
     check_region(desk, region)
 
     def resume_at_log_gap() -> dict[str, Any]:
         status = desk.get_link_status(region)
-        if status.reason is not Reason.LOG_GAP or status.leader_rank is not None:
+        if not status.can_resume:
             message = f"Region {region} does not wait at a log gap. Its reason is {status.reason}."
             raise HTTPException(409, message)
         desk.resume_region(region)

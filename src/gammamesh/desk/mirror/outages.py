@@ -13,7 +13,7 @@ START_TIMEOUT_S = 60.0
 """For the first contact with a region, and for catching up with its log."""
 
 MIN_RAIN_FRACTION = 0.05
-UNCONFIRMED_REASONS = (Reason.NO_QUORUM, Reason.UNREACHABLE)
+UNCONFIRMED_REASONS = (Reason.NO_QUORUM, Reason.UNREACHABLE, Reason.AWAITING_NODES)
 DEFAULT_CAUSES = {
     Reason.CALIBRATING: Cause.STARTUP,
     Reason.GATHERING_EVIDENCE: Cause.STARTUP,

@@ -142,7 +142,7 @@ class StatusBoard:
             # No report since this desk started: the last decision bounds the age from above.
             evidence_age_s = max(0.0, decision_age_s - 1)
         sources = decision.sources if decision else ()
-        leader_rank = status.leader_rank
+        leader_rank, node_names = status.leader_rank, self._plan.node_names[region]
         coverage: Decision | EngineHealth = decision or EngineHealth()
         if is_unwatched or status.reason in UNCONFIRMED_REASONS:
             coverage = EngineHealth()
@@ -164,12 +164,13 @@ class StatusBoard:
             slow_fraction=coverage.slow_fraction,
             blind_fraction=coverage.blind_fraction,
             open_incidents=sorted({source.merged_into or source.incident for source in sources}),
-            leader=None if leader_rank is None else self._plan.node_names[region][leader_rank],
+            leader=None if leader_rank is None else node_names[leader_rank],
             bounds_m=self._plan.layouts[region].bounds_m,
             suspect_m=decision.suspect_m if decision else None,
             cause=select_cause(status, reason) if verdict is Verdict.UNDECIDED else None,
             excluded_strength_cps=round_limit(limit_cps),
             is_unwatched=is_unwatched,
+            awaited_nodes=tuple(node_names[rank] for rank in status.awaited_ranks),
         )
 
 
