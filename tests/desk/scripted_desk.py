@@ -155,7 +155,7 @@ class ScriptedLink:
         self.request_count += 1
         callback(self.get_status(region, now))
 
-    def request_readings(self, region, slots, first_s, last_s, now, callback) -> None:
+    def request_readings(self, region, slots, first_s, last_s, now, callback, correction_s) -> None:
         self.request_count += 1
         seconds = range(first_s, last_s + 1)
         readings = [(slot, time_s, 30 + time_s % 7) for slot in slots for time_s in seconds]

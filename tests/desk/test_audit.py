@@ -161,7 +161,7 @@ def test_an_audit_through_the_desk_fetches_the_readings(create_desk, run):
     desk = create_desk(plan=run.desk_plan.desk).start()
     specs, counts = run.deployment.layouts[run.alarm.region].detectors, run.counts.copy()
 
-    def request_readings(region, slots, first_s, last_s, now, callback):
+    def request_readings(region, slots, first_s, last_s, now, callback, correction_s):
         seconds = range(first_s, last_s + 1)
         callback([(slot, s, int(counts[s, specs[slot].index])) for slot in slots for s in seconds])
 

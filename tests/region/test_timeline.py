@@ -3,7 +3,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from gammamesh.protocol.codec.packed import pack_readings, unpack_readings
-from gammamesh.region.timeline import Timeline, correct_decision
+from gammamesh.region.timeline import Dating, Timeline, correct_decision
 from tests.protocol.codec.test_decision_codec import DECISIONS
 
 START_S = 1_000_000
@@ -28,11 +28,12 @@ class Log:
             self.timeline = self.timeline.add_gap(self.log_s, self.log_s + round(jump_s) - 1)
             self.log_s += round(jump_s)
 
-    def read(self, first_s=0, last_s=2**32):
+    def read(self, first_s=0, last_s=2**32, pass_index=0):
         def read_log(first_log_s, last_log_s):
             return pack_readings([r for r in self.readings if first_log_s <= r[1] <= last_log_s])
 
-        return sorted(unpack_readings(self.timeline.read_site_readings(read_log, first_s, last_s)))
+        readings = self.timeline.read_site_readings(read_log, first_s, last_s, Dating(pass_index))
+        return sorted(unpack_readings(readings))
 
 
 @given(st.lists(st.integers(-5000, 5000).filter(lambda value: abs(value) > 2), max_size=12))
@@ -54,6 +55,10 @@ def test_site_time_follows_any_steps_while_log_time_never_falls(steps_s):
     times_s = [time_s for _, time_s, _ in log.read()]
     assert len(times_s) == len(set(times_s))
     assert all(any(first <= time_s <= last for first, last in spans) for time_s in times_s)
+    passes = [log.read(pass_index=index) for index in range(len(steps_s) + 1)]
+    assert sorted(count for readings in passes for *_, count in readings) == [
+        *range(START_S, log.true_s)
+    ]
 
 
 @pytest.mark.parametrize(

@@ -111,6 +111,11 @@ def _print_summary(directory: Path, summary: ExportSummary) -> None:
         f"Wrote {summary.reading_count:,} readings of {summary.detector_count:,} detectors, "
         f"seconds {first_s} to {last_s}, to {directory}"
     )
+    if summary.earlier_count:
+        typer.echo(
+            f"A clock correction made some seconds pass twice: {summary.earlier_count:,} of these "
+            "readings are in counts-earlier-*.csv"
+        )
     typer.echo(f"Logged incidents: {' '.join(summary.incident_ids) or 'none'}")
     if summary.incident_ids and not summary.quiet_s:
         typer.echo("A source was present from the start. To replay it, export from earlier on.")

@@ -35,8 +35,8 @@ def run_command(
         while (leader := client.get_json(f"/api/regions/{region}")["leader"]) is None:
             if time.monotonic() > deadline:
                 typer.echo(
-                    f"region {region} has no leader after {TIMEOUT_S:.0f} s; without all of its nodes, "
-                    "it needs a majority of them and every desk",
+                    f"region {region} has no leader after {TIMEOUT_S:.0f} s; without all of its "
+                    "nodes, it needs a majority of them and every desk",
                     err=True,
                 )
                 raise typer.Exit(1)

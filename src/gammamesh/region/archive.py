@@ -18,7 +18,7 @@ from gammamesh.protocol.codec.packed import (
 from gammamesh.region.entries import is_correction_entry
 from gammamesh.region.ledger import Ledger
 from gammamesh.region.store import RegionStore, decode_segment
-from gammamesh.region.timeline import Timeline
+from gammamesh.region.timeline import CURRENT_DATING, Dating, Timeline
 
 
 def _decode_packed(
@@ -37,7 +37,9 @@ def decode_entries(
     return unpack_readings(_decode_packed(ledger_state, entries, first_s, last_s))
 
 
-def read_stored_readings(store: RegionStore, first_s: int, last_s: int) -> PackedReadings:
+def read_stored_readings(
+    store: RegionStore, first_s: int, last_s: int, dating: Dating = CURRENT_DATING
+) -> PackedReadings:
     """Return the archived and logged readings of those site seconds, unsorted, maybe repeated."""
 
     def read_readings(first_log_s: int, last_log_s: int) -> PackedReadings:
@@ -45,18 +47,18 @@ def read_stored_readings(store: RegionStore, first_s: int, last_s: int) -> Packe
         parts.append(_read_log_tail(store))
         return join_readings([_decode_packed(*part, first_log_s, last_log_s) for part in parts])
 
-    return _read_timeline(store).read_site_readings(read_readings, first_s, last_s)
+    return read_timeline(store).read_site_readings(read_readings, first_s, last_s, dating)
 
 
 def list_stored_spans(store: RegionStore) -> list[Interval]:
     """Return intervals that hold the second of every reading of `read_stored_readings`."""
     tail = _decode_packed(*_read_log_tail(store), 0, TIME_MASK)
     spans = store.list_segment_spans() + ([extend_span(tail, TIME_MASK, 0)] if tail.size else [])
-    timeline = _read_timeline(store)
+    timeline = read_timeline(store)
     return [interval for span in spans for interval in timeline.list_site_intervals(*span)]
 
 
-def _read_timeline(store: RegionStore) -> Timeline:
+def read_timeline(store: RegionStore) -> Timeline:
     ledger_state, entries = _read_log_tail(store)
     ledger = Ledger.from_state(ledger_state)
     for data in filter(is_correction_entry, entries):

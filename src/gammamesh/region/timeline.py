@@ -14,7 +14,8 @@ from msgspec.structs import replace
 
 from gammamesh.model.decision import BatchReference, Decision, Source
 from gammamesh.model.intervals import Interval
-from gammamesh.protocol.codec.packed import TIME_MASK, PackedReadings, join_readings
+from gammamesh.model.reading import NO_READING
+from gammamesh.protocol.codec.packed import NO_READINGS, TIME_MASK, PackedReadings, join_readings
 
 TOLERANCE_S = 2.0
 """Clocks that are this close agree."""
@@ -34,6 +35,20 @@ class Correction(NamedTuple):
 
 
 NO_CORRECTION = Correction(0, 0, 0)
+
+
+class Dating(NamedTuple):
+    """Selects one reading for each slot and site second.
+
+    Where site time passed twice, `pass_index` 0 selects the latest count, 1 the one before it, and
+    so on. A `correction_s` replaces the timeline's corrections, as in a decision that states it.
+    """
+
+    pass_index: int = 0
+    correction_s: int | None = None
+
+
+CURRENT_DATING = Dating()
 
 
 class Timeline(Struct, frozen=True, array_like=True):
@@ -82,21 +97,29 @@ class Timeline(Struct, frozen=True, array_like=True):
         start_s = max(starts_s, default=next_log_s)
         return Correction(start_s, current_s - round(step_s), current_s), 0.0
 
-    def read_site_readings(
-        self, read_readings: Callable[[int, int], PackedReadings], first_s: int, last_s: int
-    ) -> PackedReadings:
-        """Return the readings of those site seconds. `read_readings` works in log time.
+    def get_correction_s(self, log_s: int) -> int:
+        """Return the correction that now applies to the second `log_s`."""
+        earlier = (item for item in reversed(self.corrections) if item.first_log_s <= log_s)
+        return next(earlier, NO_CORRECTION).correction_s
 
-        Where site time passed twice, the later reading of a slot and second is returned.
-        """
+    def read_site_readings(
+        self,
+        read_readings: Callable[[int, int], PackedReadings],
+        first_s: int,
+        last_s: int,
+        dating: Dating = CURRENT_DATING,
+    ) -> PackedReadings:
+        """Return the readings of those site seconds. `read_readings` works in log time."""
+        intervals = list(self._split_interval(first_s, last_s))
+        if dating.correction_s is not None:
+            intervals = [(first_s, last_s, dating.correction_s)]
+        if dating.pass_index >= len(intervals):
+            return NO_READINGS
         blocks = [
             _shift_readings(read_readings(start_s + shift_s, end_s + shift_s), -shift_s, 0)
-            for start_s, end_s, shift_s in self._split_interval(first_s, last_s)
+            for start_s, end_s, shift_s in intervals
         ]
-        readings = join_readings(blocks[::-1])
-        if len(blocks) > 1:
-            return readings.take(np.unique(readings[0], return_index=True)[1], axis=1)
-        return readings
+        return blocks[0] if len(blocks) == 1 else _select_pass(blocks, dating.pass_index)
 
     def list_site_intervals(self, first_log_s: int, last_log_s: int) -> list[Interval]:
         """Return the site seconds of those log seconds."""
@@ -123,6 +146,18 @@ class Timeline(Struct, frozen=True, array_like=True):
             start_s, end_s = max(start_s - shift_s, first_s, 0), min(end_s - shift_s, last_s)
             if start_s <= end_s:
                 yield start_s, end_s, shift_s
+
+
+def _select_pass(blocks: list[PackedReadings], pass_index: int) -> PackedReadings:
+    """Return each key's count from the `pass_index`th last of the `blocks` that have one.
+
+    A jump of log time fills the seconds that it skips with NO_READING, which must hide no count.
+    """
+    distinct = [block[:, np.unique(block[0], return_index=True)[1]] for block in reversed(blocks)]
+    readings = join_readings([block[:, block[1] != NO_READING] for block in distinct])
+    readings = readings[:, np.argsort(readings[0], kind="stable")]
+    pass_indexes = np.arange(readings.shape[1]) - np.searchsorted(readings[0], readings[0])
+    return np.ascontiguousarray(readings[:, pass_indexes == pass_index])
 
 
 def _shift_readings(readings: PackedReadings, shift_s: int, first_s: int) -> PackedReadings:

@@ -1,6 +1,7 @@
 """A period's readings and decisions from the disks of fusion nodes, as dense blocks."""
 
 from collections.abc import Iterator, Sequence
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -10,7 +11,8 @@ from gammamesh.model.intervals import Interval
 from gammamesh.model.reading import NO_READING
 from gammamesh.model.site import DetectorSpec, RegionLayout
 from gammamesh.protocol.codec.packed import MAX_SLOT, TIME_BITS, TIME_MASK, map_slots
-from gammamesh.region.archive import list_stored_spans, read_stored_readings
+from gammamesh.region.archive import list_stored_spans, read_stored_readings, read_timeline
+from gammamesh.region.timeline import Dating, correct_decision
 from gammamesh.storage.node_directories import NodeDirectories
 from gammamesh.storage.region_store import SqliteRegionStore
 
@@ -20,6 +22,13 @@ MAX_SEQUENCE = 1 << 60
 
 Block = tuple[NDArray[np.int64], NDArray[np.int32]]
 """(times_s, counts [times_s, columns])."""
+
+
+class DatedDecision(NamedTuple):
+    """`corrected` has the times of its readings, which a later clock correction may have moved."""
+
+    published: Decision
+    corrected: Decision
 
 
 class ArchiveReader:
@@ -49,13 +58,17 @@ class ArchiveReader:
                     nodes.open_stores(layout.region), key=_get_last_index, reverse=True
                 )
 
-    def read_blocks(self, period_s: Interval) -> Iterator[Block]:
-        """Yield the seconds of `period_s` that have a reading, in order."""
+    def read_blocks(self, period_s: Interval, pass_index: int) -> Iterator[Block]:
+        """Yield the seconds of `period_s` that have a reading, in order.
+
+        `pass_index` selects among the counts of a second that passed twice, as in `Dating`.
+        """
         block_s = min(BLOCK_CELL_COUNT // len(self.specs), MAX_BLOCK_S)
         block_numbers = {
             number
             for stores in self.stores.values()
             for store in stores
+            if pass_index < len(read_timeline(store).corrections)
             for first_s, last_s in list_stored_spans(store)
             for number in range(
                 max(first_s, period_s[0]) // block_s, min(last_s, period_s[1]) // block_s + 1
@@ -63,17 +76,25 @@ class ArchiveReader:
         }
         for number in sorted(block_numbers):
             first_s = max(number * block_s, period_s[0])
-            counts = self._read_counts(first_s, min((number + 1) * block_s - 1, period_s[1]))
+            last_s = min((number + 1) * block_s - 1, period_s[1])
+            counts = self._read_counts(first_s, last_s, Dating(pass_index))
             rows = np.flatnonzero(counts.max(axis=1) >= 0)
             if len(rows):
                 yield first_s + rows, counts[rows]
 
-    def read_decisions(self, region: int) -> list[Decision]:
+    def read_decisions(self, region: int) -> list[DatedDecision]:
         """Return all the decisions that the copies of `region` hold in sequence."""
         decisions: list[Decision] = []
         for store in self.stores[region] * 2:
             decisions += store.read_decisions(len(decisions), MAX_SEQUENCE)
-        return decisions
+        timeline = read_timeline(self.stores[region][0])
+        corrections_s = (
+            timeline.get_correction_s(item.time_s + item.time_correction_s) for item in decisions
+        )
+        return [
+            DatedDecision(decision, correct_decision(decision, correction_s))
+            for decision, correction_s in zip(decisions, corrections_s, strict=True)
+        ]
 
     def list_incomplete_regions(self) -> list[int]:
         """Return the regions of which every copy lacks a part of its archive."""
@@ -83,11 +104,11 @@ class ArchiveReader:
             if stores and all(store.get_gaps().log_indexes for store in stores)
         ]
 
-    def _read_counts(self, first_s: int, last_s: int) -> NDArray[np.int32]:
+    def _read_counts(self, first_s: int, last_s: int, dating: Dating) -> NDArray[np.int32]:
         counts = np.full((last_s + 1 - first_s, len(self.specs)), NO_READING, np.int32)
         for region, stores in self.stores.items():
             for store in stores:
-                readings = read_stored_readings(store, first_s, last_s)
+                readings = read_stored_readings(store, first_s, last_s, dating)
                 keys, values = map_slots(readings, self._columns[region], TIME_MASK)
                 has_count = values >= 0
                 keys = keys[has_count]

@@ -1,26 +1,28 @@
 """Writes a period of the archive as the site, count and configuration files of `replay`."""
 
 import csv
+import heapq
+import itertools
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from tempfile import TemporaryFile
-from typing import BinaryIO, NamedTuple
+from typing import Any, BinaryIO, NamedTuple
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from gammamesh.model.config import Config
-from gammamesh.model.decision import Decision
 from gammamesh.model.errors import InputError
 from gammamesh.model.intervals import Interval
 from gammamesh.model.plan import DeskPlan
 from gammamesh.model.reading import NO_READING
 from gammamesh.model.record import build_decision_record
-from gammamesh.model.site import DetectorSpec, Site
+from gammamesh.model.site import DetectorSpec, RegionLayout, Site
 from gammamesh.planning.files.site_file import write_site
 from gammamesh.planning.files.table import escape_formula
 from gammamesh.planning.topology.network import list_active_specs
-from gammamesh.runtime.archive_reader import ArchiveReader, Block
+from gammamesh.runtime.archive_reader import ArchiveReader, Block, DatedDecision
 
 MAX_CALIBRATION_S = 1800
 ONSET_MARGIN_S = 15
@@ -28,13 +30,25 @@ ONSET_MARGIN_S = 15
 
 
 class ExportSummary(NamedTuple):
-    """`quiet_s` counts the first seconds before any logged incident, up to MAX_CALIBRATION_S."""
+    """`quiet_s` counts the first seconds before any logged incident, up to MAX_CALIBRATION_S.
+
+    `earlier_count` of the readings are in the files of seconds that passed twice.
+    """
 
     span_s: Interval
     detector_count: int
     reading_count: int
+    earlier_count: int
     incident_ids: list[str]
     quiet_s: int
+
+
+class _SavedBlocks(NamedTuple):
+    """`reading_counts` has one number for each column."""
+
+    block_count: int
+    span_s: Interval
+    reading_counts: NDArray[np.int64]
 
 
 def write_export(
@@ -45,46 +59,58 @@ def write_export(
     config: Config,
     period_s: Interval,
 ) -> ExportSummary:
-    """Write site.csv, counts.csv, config.toml and the decisions.jsonl of `regions`."""
-    layouts = desk.layouts
+    """Write site.csv, counts.csv, config.toml and the decisions.jsonl of `regions`.
+
+    Where site time passed twice, counts-earlier-N.csv has the counts of the Nth last earlier pass.
+    """
     directory.mkdir(parents=True, exist_ok=True)
     # The columns depend on all blocks, so the blocks wait in a file.
     with TemporaryFile(dir=directory) as scratch:
-        reading_counts = np.zeros(len(reader.specs), np.int64)
-        spans_s = []
-        for times_s, counts in reader.read_blocks(period_s):
-            np.save(scratch, times_s)
-            np.save(scratch, counts)
-            reading_counts += (counts >= 0).sum(axis=0)
-            spans_s.append((int(times_s[0]), int(times_s[-1])))
-        if not spans_s:
+        passes: list[_SavedBlocks] = []
+        while saved := _save_blocks(scratch, reader.read_blocks(period_s, len(passes))):
+            passes.append(saved)
+        if not passes:
             raise InputError("the nodes hold no reading of that period")
-        columns = _select_columns(reader, reading_counts.tolist())
+        columns = _select_columns(reader, passes[0].reading_counts.tolist())
         site = _build_site([reader.specs[column] for column in columns], desk.crs)
         scratch.seek(0)
-        _write_counts(directory / "counts.csv", site, columns, _load_blocks(scratch, len(spans_s)))
+        for pass_index, saved in enumerate(passes):
+            name = f"counts-earlier-{pass_index}.csv" if pass_index else "counts.csv"
+            _write_counts(directory / name, site, columns, _load_blocks(scratch, saved.block_count))
     write_site(directory / "site.csv", site)
-    planned_count = sum(len(list_active_specs(layout)) for layout in layouts)
+    planned_count = sum(len(list_active_specs(layout)) for layout in desk.layouts)
     _write_config(directory / "config.toml", config, min(len(columns) / planned_count, 1.0))
-    span_s = spans_s[0][0], spans_s[-1][1]
-    decisions = [
-        decision
-        for region in regions
-        for decision in _select_decisions(reader.read_decisions(region), span_s)
-    ]
-    decisions.sort(key=lambda decision: decision.time_s)
-    records = [build_decision_record(item, layouts[item.region]) for item in decisions]
+    logs = [_select_decisions(reader.read_decisions(region), period_s) for region in regions]
+    decisions = list(heapq.merge(*logs, key=lambda item: item.corrected.time_s))
+    records = [_build_record(item, desk.layouts[item.published.region]) for item in decisions]
     (directory / "decisions.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(records))
-    sources = [source for decision in decisions for source in decision.sources]
-    onset_s = min((source.first_s - ONSET_MARGIN_S for source in sources), default=span_s[1])
+    span_s = passes[0].span_s
+    counted = itertools.chain(*(_select_decisions(log, span_s) for log in logs))
+    sources = [source for item in counted for source in item.corrected.sources]
+    onset_s = min((source.onset_s - ONSET_MARGIN_S for source in sources), default=span_s[1])
     quiet_s = onset_s - span_s[0] if sources else (onset_s - span_s[0]) // 2
+    reading_counts = [int(saved.reading_counts.sum()) for saved in passes]
     return ExportSummary(
         span_s,
         len(columns),
-        int(reading_counts.sum()),
+        sum(reading_counts),
+        sum(reading_counts[1:]),
         list(dict.fromkeys(source.incident for source in sources)),
         min(max(quiet_s, 0), MAX_CALIBRATION_S),
     )
+
+
+def _save_blocks(file: BinaryIO, blocks: Iterator[Block]) -> _SavedBlocks | None:
+    """Append `blocks` to `file`. Return None if there are none."""
+    spans_s, reading_counts = [], []
+    for times_s, counts in blocks:
+        np.save(file, times_s)
+        np.save(file, counts)
+        reading_counts.append((counts >= 0).sum(axis=0))
+        spans_s.append((int(times_s[0]), int(times_s[-1])))
+    if not spans_s:
+        return None
+    return _SavedBlocks(len(spans_s), (spans_s[0][0], spans_s[-1][1]), np.sum(reading_counts, 0))
 
 
 def _select_columns(reader: ArchiveReader, reading_counts: list[int]) -> list[int]:
@@ -144,7 +170,24 @@ def _write_config(path: Path, config: Config, budget_share: float) -> None:
     )
 
 
-def _select_decisions(decisions: list[Decision], span_s: Interval) -> list[Decision]:
-    """Return the decisions of `span_s`, after the one that stood at its start."""
-    earlier = [decision for decision in decisions if decision.time_s < span_s[0]]
-    return earlier[-1:] + [item for item in decisions if span_s[0] <= item.time_s <= span_s[1]]
+def _select_decisions(log: list[DatedDecision], period_s: Interval) -> list[DatedDecision]:
+    """Return the part of `log` that spans `period_s`, from the decision that stood at its start.
+
+    A decision is in the period by its published or its corrected time. Neither need ascend.
+    """
+    first_s, last_s = period_s
+    indexes = [
+        index
+        for index, versions in enumerate(log)
+        if any(first_s <= decision.time_s <= last_s for decision in versions)
+    ]
+    if not indexes:
+        return [item for item in log if item.corrected.time_s < first_s][-1:]
+    return log[max(indexes[0] - 1, 0) : indexes[-1] + 1]
+
+
+def _build_record(decision: DatedDecision, layout: RegionLayout) -> dict[str, Any]:
+    """Adding `time_shift_s` to the record's times gives the seconds of the exported counts."""
+    published, corrected = decision
+    record = build_decision_record(published, layout)
+    return record | {"time_shift_s": corrected.time_s - published.time_s}

@@ -27,7 +27,12 @@ async def fetch_evidence(
     evidence = Evidence(receipt.decision, desk.plan.layouts[region], desk.config.detection, [])
     for slots, first_s, last_s in list_evidence_ranges(evidence.decision, lead_s):
         series = await desk.readings.fetch_readings(
-            region, slots, first_s, last_s, keep_result=False
+            region,
+            slots,
+            first_s,
+            last_s,
+            keep_result=False,
+            correction_s=evidence.decision.time_correction_s,
         )
         if series is None:
             raise HTTPException(

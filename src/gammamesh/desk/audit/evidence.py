@@ -32,7 +32,7 @@ def list_evidence_ranges(decision: Decision, lead_s: int) -> list[ReadingRange]:
     slots = sorted({batch.slot for batch in decision.batches})
     first_s = min(batch.first_s for batch in decision.batches)
     ranges = [ReadingRange(slots, first_s, max(batch.last_s for batch in decision.batches))]
-    onset_s = min([first_s, *(source.first_s for source in decision.sources)])
+    onset_s = min([first_s, *(source.onset_s for source in decision.sources)])
     if lead_s and onset_s > 0:
         ranges.append(ReadingRange(slots, max(onset_s - lead_s, 0), onset_s - 1))
     return ranges

@@ -10,6 +10,7 @@ from gammamesh.model.plan import ProcessPlan
 from gammamesh.model.reading import Reading
 from gammamesh.protocol.codec.packed import unpack_readings
 from gammamesh.region.archive import map_owner_slots, read_stored_readings
+from gammamesh.region.timeline import Dating
 from gammamesh.storage.node_directories import NodeDirectories
 
 
@@ -42,18 +43,33 @@ class NodeFiles:
         layout = self._desk.layouts[region]
         evidence = Evidence(max(copies, key=copies.count), layout, self._plan.config.detection, [])
         for reading_range in list_evidence_ranges(evidence.decision, lead_s):
-            evidence.readings += self.read_range(region, reading_range)
+            evidence.readings += self.read_range(
+                region, reading_range, evidence.decision.time_correction_s
+            )
         self.mismatches += self._nodes.list_errors()
         return evidence
 
-    def read_range(self, region: int, reading_range: ReadingRange) -> list[Reading]:
+    def read_range(
+        self, region: int, reading_range: ReadingRange, correction_s: int | None
+    ) -> list[Reading]:
+        """Return the readings, the earlier passes of a second first.
+
+        `correction_s` dates the region's own readings as a decision with that correction does.
+        """
+        passes: list[list[Reading]] = []
+        while readings := self._read_pass(region, reading_range, Dating(len(passes), correction_s)):
+            passes.append(readings)
+        return [reading for readings in reversed(passes) for reading in readings]
+
+    def _read_pass(self, region: int, reading_range: ReadingRange, dating: Dating) -> list[Reading]:
         """Return each reading as most nodes hold it."""
         slots, first_s, last_s = reading_range
         copies: defaultdict[tuple[int, int], list[int]] = defaultdict(list)
         for owner, owner_slots in map_owner_slots(self._desk.layouts, region, slots).items():
+            owner_dating = dating if owner == region else Dating(dating.pass_index)
             for store in self._nodes.open_stores(owner):
-                readings = unpack_readings(read_stored_readings(store, first_s, last_s))
-                for slot, time_s, count in readings:
+                readings = read_stored_readings(store, first_s, last_s, owner_dating)
+                for slot, time_s, count in unpack_readings(readings):
                     if slot in owner_slots:
                         copies[owner_slots[slot], time_s].append(count)
         if conflicts := sorted(key for key, counts in copies.items() if len(set(counts)) > 1):

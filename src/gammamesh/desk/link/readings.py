@@ -5,6 +5,8 @@ import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from gammamesh.model.intervals import Interval
 from gammamesh.model.reading import LogPosition, Reading
 from gammamesh.protocol.codec.desk_messages import (
@@ -23,6 +25,7 @@ PAGE_TIMEOUT_S = 90.0
 BACKOFF_S = 30.0
 
 ReadingCallback = Callable[[list[Reading] | None], None]
+"""Takes readings sorted by slot and second. Those of a second that passed twice are in order."""
 
 
 @dataclass(eq=False, slots=True)
@@ -31,7 +34,7 @@ class ReadingQuery:
 
     callback: ReadingCallback
     page_count: int = 0
-    readings: set[Reading] = field(default_factory=set)
+    readings: list[Reading] = field(default_factory=list)
     has_failed: bool = False
 
     def fail(self) -> None:
@@ -42,20 +45,19 @@ class ReadingQuery:
     def complete_page(self) -> None:
         self.page_count -= 1
         if not self.page_count and not self.has_failed:
-            self.callback(sorted(self.readings))
+            self.callback(sorted(self.readings, key=lambda reading: reading[:2]))
 
 
 @dataclass(eq=False, slots=True)
 class Page:
-    """`slots` maps the owning region's slots to the caller's."""
+    """`slots` maps the owning region's slots to the caller's. `request` lacks its id."""
 
     query: ReadingQuery
     slots: dict[int, int]
-    first_s: int
-    second_count: int
-    position: LogPosition | None
+    request: ReadingRequest
     tried_ranks: set[int] = field(default_factory=set)
     readings: set[Reading] = field(default_factory=set)
+    earlier_readings: list[Reading] = field(default_factory=list)
 
 
 class ReadingFetcher:
@@ -81,6 +83,7 @@ class ReadingFetcher:
         slots: dict[int, int],
         span_s: Interval,
         position: LogPosition | None,
+        correction_s: int | None,
     ) -> None:
         """Replace one pending page of `query` with the pages of this region."""
         first_s, last_s = span_s
@@ -90,23 +93,26 @@ class ReadingFetcher:
             query.fail()
             return
         query.page_count += len(starts_s)
-        self._pages += [
-            Page(query, slots, s, min(step_s, last_s + 1 - s), position) for s in starts_s
-        ]
+        for start_s in starts_s:
+            second_count = min(step_s, last_s + 1 - start_s)
+            request = ReadingRequest(position, 0, start_s, second_count, tuple(slots), correction_s)
+            self._pages.append(Page(query, slots, request))
         query.complete_page()
 
     def receive_reply(self, rank: int, reply: ReadingReply) -> None:
         if rank not in self._requests or self._requests[rank][0] != reply.request_id:
             return
-        readings = decode_readings(reply.data)
-        page = self._requests.pop(rank)[1]
-        page.readings.update(
-            (page.slots[slot], time_s, count)
-            for slot, time_s, count in readings
-            if slot in page.slots
+        page = self._requests[rank][1]
+        *earlier_blocks, latest = (
+            [(page.slots[slot], s, count) for slot, s, count in readings if slot in page.slots]
+            for readings in map(decode_readings, reversed(reply.blocks))
         )
-        if reply.is_complete or len(page.readings) == len(page.slots) * page.second_count:
-            page.query.readings |= page.readings
+        del self._requests[rank]
+        page.readings.update(latest)
+        earlier_readings = list(itertools.chain(*earlier_blocks))
+        page.earlier_readings = max(earlier_readings, page.earlier_readings, key=len)
+        if reply.is_complete or len(page.readings) == len(page.slots) * page.request.second_count:
+            page.query.readings += [*page.earlier_readings, *page.readings]
             page.query.complete_page()
         else:
             self._retry_page(page, rank)
@@ -140,13 +146,7 @@ class ReadingFetcher:
                 self._pages.remove(page)
                 request_id = next(self._request_ids)
                 self._requests[idle[0]] = request_id, page, now
-                slots = tuple(page.slots)
-                yield (
-                    idle[0],
-                    ReadingRequest(
-                        page.position, request_id, page.first_s, page.second_count, slots
-                    ),
-                )
+                yield idle[0], replace(page.request, request_id=request_id)
 
     def _retry_page(self, page: Page, rank: int) -> None:
         page.tried_ranks.add(rank)

@@ -24,5 +24,8 @@ class StoredLink(DeskLink):
         last_s: int,
         now: float,
         callback: ReadingCallback,
+        correction_s: int | None = None,
     ) -> None:
-        callback(sorted(self._files.read_range(region, ReadingRange(list(slots), first_s, last_s))))
+        reading_range = ReadingRange(list(slots), first_s, last_s)
+        readings = self._files.read_range(region, reading_range, correction_s)
+        callback(sorted(readings, key=lambda reading: reading[:2]))

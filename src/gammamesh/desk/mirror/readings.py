@@ -12,7 +12,8 @@ from gammamesh.runtime.clock import SiteClock
 
 MAX_SHARED_RESULT_COUNT = 64
 
-Query = tuple[int, tuple[int, ...], int, int]
+Query = tuple[int, tuple[int, ...], int, int, int | None]
+"""(region, slots, first_s, last_s, correction_s)."""
 
 
 class ReadingCache:
@@ -32,10 +33,16 @@ class ReadingCache:
         self._results: dict[Query, asyncio.Future[list[Reading] | None]] = {}
 
     async def fetch_readings(
-        self, region: int, slots: Sequence[int], first_s: int, last_s: int, keep_result: bool
+        self,
+        region: int,
+        slots: Sequence[int],
+        first_s: int,
+        last_s: int,
+        keep_result: bool,
+        correction_s: int | None = None,
     ) -> list[DetectorReadings] | None:
         """Return None if the region does not answer. A kept result omits later backfill."""
-        query = (region, tuple(sorted(set(slots))), first_s, last_s)
+        query = (region, tuple(sorted(set(slots))), first_s, last_s, correction_s)
         future = self._results.get(query)
         if future is None or (future.done() and not (keep_result and future.result())):
             future = self._start_transfer(query)
@@ -43,13 +50,21 @@ class ReadingCache:
         if readings is None:
             return None
         counts = {slot: [NO_READING] * (last_s - first_s + 1) for slot in slots}
+        earlier_counts: dict[int, list[tuple[int, int]]] = {slot: [] for slot in slots}
         for slot, time_s, count in readings:
-            if slot in counts and first_s <= time_s <= last_s:
+            if slot in counts and first_s <= time_s <= last_s and count != NO_READING:
+                if (earlier_count := counts[slot][time_s - first_s]) != NO_READING:
+                    earlier_counts[slot].append((time_s, earlier_count))
                 counts[slot][time_s - first_s] = count
         detectors = self._layouts[region].detectors
         return [
             DetectorReadings(
-                detectors[slot].id, detectors[slot].x_m, detectors[slot].y_m, first_s, series
+                detectors[slot].id,
+                detectors[slot].x_m,
+                detectors[slot].y_m,
+                first_s,
+                series,
+                earlier_counts[slot],
             )
             for slot, series in counts.items()
         ]
@@ -59,7 +74,10 @@ class ReadingCache:
             del self._results[next(iter(self._results))]
         future = self._results[query] = asyncio.get_running_loop().create_future()
         self._link.request_readings(
-            *query, self._clock.get_now(), lambda readings: resolve_future(future, readings)
+            *query[:4],
+            self._clock.get_now(),
+            lambda readings: resolve_future(future, readings),
+            query[4],
         )
         self._wake_link()
         return future

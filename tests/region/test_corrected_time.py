@@ -1,0 +1,111 @@
+"""What the desk, `export` and `audit` return after wrong clocks have been corrected."""
+
+import json
+from random import Random
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from gammamesh.desk.audit.evidence import Evidence, list_evidence_ranges
+from gammamesh.desk.audit.verification import verify_readings
+from gammamesh.evaluation.simulation.cluster import Cluster
+from gammamesh.evaluation.simulation.measurements import plant_source
+from gammamesh.evaluation.simulation.site import START_S
+from gammamesh.model.config.radio import RadioConfig
+from gammamesh.protocol.codec.packed import TIME_MASK
+from gammamesh.runtime.archive_reader import ArchiveReader
+from gammamesh.runtime.export import write_export
+from tests.region.test_region_time import ONE_REGION, allow_wrong_time, set_clock_errors
+
+STEPS = {
+    "later": (30, 900),
+    "from the start": (0, 100),
+    "fractional": (30, 40.6),
+    "back": (30, -90),
+}
+"""(delay_s, error_s) of all node clocks."""
+
+
+@pytest.fixture(scope="module", params=STEPS)
+def cluster(request):
+    """A source arrives while the time is wrong. All readings are committed when it returns."""
+    delay_s, error_s = STEPS[request.param]
+    cluster = Cluster(ONE_REGION, 0, RadioConfig(loss_fraction=0))
+    cluster.has_stepped = delay_s > 0
+    allow_wrong_time(cluster)
+    if delay_s:
+        cluster.run_for(delay_s)
+    set_clock_errors(cluster, cluster.nodes[0], error_s)
+    cluster.run_for(130)
+    plant_source(cluster, Random(0), 0, 100.0)
+    cluster.run_for(20)
+    set_clock_errors(cluster, cluster.nodes[0], 0)
+    cluster.run_for(200)
+    assert abs(cluster.nodes[0][0].get_time_error_s()) < 2
+    assert len(cluster.checker.regions[0].corrections_s) == 2
+    for address in cluster.detectors.plans:
+        cluster.detectors.kill_detector(address)
+    cluster.run_for(10)
+    return cluster
+
+
+def list_logged_counts(cluster):
+    readings = cluster.checker.regions[0].readings
+    return sorted((slot, item.value) for (slot, _), item in readings.items() if item.value >= 0)
+
+
+def fetch_readings(cluster, slots, first_s, last_s, correction_s=None):
+    desk, results = cluster.desks[0], []
+    desk.link.request_readings(0, slots, first_s, last_s, desk.now, results.append, correction_s)
+    desk.host.wake(desk.link, desk.now)
+    desk.wake()
+    assert cluster.run_until(lambda: results, 120)
+    return results[0]
+
+
+def export_period(cluster, directory, period_s):
+    nodes = SimpleNamespace(open_stores=lambda _: [cluster.nodes[0][0].database.get_store(0)])
+    reader, config = ArchiveReader(cluster.layouts, nodes, [0]), cluster.environment.config
+    summary = write_export(directory, reader, cluster.desks[0].plan, [0], config, period_s)
+    lines = (directory / "decisions.jsonl").read_text().splitlines()
+    return summary, [json.loads(line) for line in lines]
+
+
+def test_the_desk_returns_every_logged_count(cluster):
+    readings = fetch_readings(cluster, range(9), START_S - 200, START_S + 1400)
+    counts = sorted((slot, count) for slot, _, count in readings if count >= 0)
+    assert counts == list_logged_counts(cluster)
+
+
+def test_export_writes_every_logged_count_and_decision(cluster, tmp_path):
+    summary, records = export_period(cluster, tmp_path, (0, TIME_MASK))
+    tables = [
+        np.genfromtxt(path, int, delimiter=",", skip_header=1, filling_values=-1, ndmin=2)[:, 1:]
+        for path in tmp_path.glob("counts*.csv")
+    ]
+    slots = np.argsort([spec.index for spec in cluster.layouts[0].detectors])
+    counts = [(slots[column], count) for (_, column), count in np.ndenumerate(np.vstack(tables))]
+    assert sorted(item for item in counts if item[1] >= 0) == list_logged_counts(cluster)
+    assert summary.reading_count == len(list_logged_counts(cluster))
+    published = cluster.checker.regions[0].decisions
+    assert [record["time_s"] for record in records] == [item.time_s for item in published]
+    assert summary.incident_ids
+
+
+def test_a_period_has_the_alarm_that_was_published_under_the_wrong_time(cluster, tmp_path):
+    received_s, alarm = next(item for item in cluster.desks[0].decisions[0] if item[1].sources)
+    # No step tells when an error began that was there from the start, so it stays in the archive.
+    center_s = int(received_s) if cluster.has_stepped else alarm.time_s
+    _, records = export_period(cluster, tmp_path, (center_s - 10, center_s + 10))
+    (record,) = (item for item in records if item["sequence"] == alarm.sequence)
+    assert record["time_s"] == alarm.time_s
+    assert record["time_s"] + record["time_shift_s"] == pytest.approx(center_s, abs=4)
+
+
+def test_an_alarm_that_was_published_under_the_wrong_time_passes_its_audit(cluster):
+    alarm = next(decision for _, decision in cluster.desks[0].decisions[0] if decision.sources)
+    (cited,) = list_evidence_ranges(alarm, 0)
+    readings = fetch_readings(cluster, *cited, alarm.time_correction_s)
+    evidence = Evidence(alarm, cluster.layouts[0], cluster.environment.config.detection, readings)
+    assert not verify_readings(evidence).mismatches
