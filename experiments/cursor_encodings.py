@@ -6,13 +6,13 @@ import zlib
 
 import numpy as np
 
-from gammamesh.desk.mirror.cursor import encode_cursor
+from gammamesh.desk.mirror.cursor import Cursor, encode_cursor
 
 ENCODERS = {
     "decimal list": lambda cursor: ",".join(map(str, cursor.tolist())),
     "uint32": lambda cursor: base64.b64encode(cursor.tobytes()),
     "uint32, zlib": lambda cursor: base64.b64encode(zlib.compress(cursor.tobytes())),
-    "byte planes, zlib": encode_cursor,
+    "byte planes, zlib": lambda cursor: encode_cursor(Cursor(cursor, np.zeros_like(cursor))),
 }
 
 

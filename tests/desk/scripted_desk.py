@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from gammamesh.desk.api.application import build_application
 from gammamesh.desk.credentials import create_credentials
 from gammamesh.desk.geography import Geography
+from gammamesh.desk.link.reconciler import Replacement
 from gammamesh.desk.link.status import RegionStatus
 from gammamesh.desk.mirror.decision_mirror import Mirror
 from gammamesh.desk.mirror.store import open_store
@@ -124,6 +125,13 @@ class ScriptedLink:
             assert decision.sequence == self.get_sequence(decision.region) + 1
             self.latest[decision.region] = decision
             self.mirror.handle_decision(decision, 0.0)
+
+    def replace_decisions(self, *decisions: Decision) -> None:
+        """`decisions` end at the desk's newest sequence."""
+        region, read_decision = decisions[0].region, self.mirror.read_decision
+        self.latest[region] = decisions[-1]
+        replacements = [Replacement(read_decision(region, d.sequence), d) for d in decisions]
+        self.mirror.handle_replacements(replacements, 0.0)
 
     def get_status(self, region, now) -> RegionStatus:
         decision, is_lost = self.latest[region], region in self.lost_regions
@@ -232,6 +240,11 @@ class ScriptedDesk:
         self.deliver(*decisions)
         sequences = self.desk.mirror.sequences
         wait_until(lambda: all(sequences[item.region] >= item.sequence for item in decisions))
+
+    def replace_decisions(self, *decisions: Decision) -> None:
+        self._loop.call_soon_threadsafe(self.link.replace_decisions, *decisions)
+        last = decisions[-1]
+        wait_until(lambda: self.desk.mirror.get_latest_decision(last.region) == last)
 
     def get_json(self, path: str, **parameters):
         return self.http.get(path, params=parameters or None).raise_for_status().json()

@@ -13,6 +13,8 @@ import pytest
 from typer.testing import CliRunner
 
 from gammamesh.cli.main import build_application
+from gammamesh.consensus.limits import LOG_GAP_TERM_JUMP
+from gammamesh.consensus.types import Entry, Write
 from gammamesh.engine.offline import OfflineNetwork, calibrate_regions
 from gammamesh.model.errors import InputError
 from gammamesh.planning.deployment.master import read_master
@@ -259,3 +261,19 @@ def test_export_keeps_the_coordinate_system(nodes, tmp_path):
     run_gammamesh("export night --nodes located")
     exported_site = read_export(tmp_path / "night")[0]
     assert (exported_site.crs, exported_site.x_m.tolist()) == (crs, site.x_m.tolist())
+
+
+def test_a_longer_log_that_a_resume_lost_is_left_out(nodes, tmp_path):
+    counts = draw_counts(30)
+    nodes.append_counts(FIRST_S, counts[:10])
+    for history in nodes.histories.values():
+        entry = Entry(history.log_index + 1, LOG_GAP_TERM_JUMP, b"")
+        write = RegionWrite(history.region, Write(entry.term, None, [entry]))
+        history.databases = [nodes.databases["node-0"]]
+        nodes.databases["node-1"].commit([write])
+    nodes.append_counts(FIRST_S + 10, counts[10:])
+    errors = run_gammamesh("export all --nodes .").stderr
+    assert "node-0: left out for region 2, which was resumed without it" in errors
+    assert np.array_equal(read_export(tmp_path / "all")[2], counts[:10])
+    run_gammamesh("export lost --plan plan --nodes node-0")
+    assert np.array_equal(read_export(tmp_path / "lost")[2], counts)

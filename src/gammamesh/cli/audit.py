@@ -60,7 +60,7 @@ def run_command(
         plan, _ = read_desk_plan(plan_directory)
         with closing(NodeFiles(plan, node_directories)) as files:
             evidence = files.read_evidence(region, sequence, lead_s)
-        file_mismatches = files.mismatches
+        file_mismatches, notes = files.mismatches, files.list_notes()
     else:
         plan_directory = plan_directory or (data_directory and data_directory / "plan")
         client = connect_desk(data_directory, url, token)
@@ -68,10 +68,18 @@ def run_command(
         path = f"/api/regions/{region}/decisions/{sequence}/evidence"
         document = client.get_json(path, timeout_s=FETCH_TIMEOUT_S, lead_s=lead_s)
         evidence, file_mismatches = msgspec.convert(document, Evidence), []
+        notes = [
+            f"this desk had also published a decision {sequence} with the verdict {lost.verdict}, "
+            "which a resume lost with its readings"
+            for lost in evidence.lost_decisions
+        ]
     if not evidence.decision.sources:
         raise InputError(
             f"decision {sequence} of region {region} is {evidence.decision.verdict}, not an alarm"
+            + "".join(f"; {note}" for note in notes)
         )
+    for note in notes:
+        print(f"Note: {note}", file=sys.stderr)
     report = verify_readings(evidence)
     if recompute:
         calibration = read_calibration(plan_directory, region) if plan_directory else None

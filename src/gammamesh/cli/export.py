@@ -67,6 +67,7 @@ def run_command(
         missing_regions = [str(region) for region, stores in reader.stores.items() if not stores]
         for line in (
             *nodes.list_errors(),
+            *nodes.list_outdated_copies(),
             *format_names(
                 "Neighbors without a node, whose detectors are left out", missing_regions
             ),

@@ -55,7 +55,9 @@ class ArchiveReader:
             if slot_columns.max() >= 0:
                 self._columns[layout.region] = slot_columns
                 self.stores[layout.region] = sorted(
-                    nodes.open_stores(layout.region), key=_get_last_index, reverse=True
+                    nodes.open_stores(layout.region),
+                    key=lambda store: store.log.get_last_position(),
+                    reverse=True,
                 )
 
     def read_blocks(self, period_s: Interval, pass_index: int) -> Iterator[Block]:
@@ -121,7 +123,3 @@ class ArchiveReader:
 
 def _get_identity(spec: DetectorSpec) -> tuple[str, float, float, float]:
     return spec.id, spec.x_m, spec.y_m, spec.height_m
-
-
-def _get_last_index(store: SqliteRegionStore) -> int:
-    return store.log.get_position().log_index + len(store.log.entries)

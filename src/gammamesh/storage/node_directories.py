@@ -5,6 +5,7 @@ from contextlib import ExitStack, closing
 from pathlib import Path
 
 from gammamesh.model.errors import InputError
+from gammamesh.region.forks import get_epoch
 from gammamesh.storage.database import FILE_NAME, NodeDatabase
 from gammamesh.storage.errors import StorageError
 from gammamesh.storage.region_store import SqliteRegionStore
@@ -24,21 +25,35 @@ class NodeDirectories:
         self._directories = list(directories)
         self._databases: dict[Path, NodeDatabase | None] = {}
         self._open_errors: list[str] = []
+        self._outdated: set[tuple[int, Path]] = set()
         self._resources = ExitStack()
 
     def close(self) -> None:
         self._resources.close()
 
     def open_stores(self, region: int) -> list[SqliteRegionStore]:
-        """Return the copies of `region` that were found."""
-        stores = []
+        """Return the copies of `region` that were found, unless they predate a resume."""
+        stores: dict[Path, SqliteRegionStore] = {}
         for root in self._directories:
             for directory in (root, *(root / name for name in self._node_names[region])):
                 if directory not in self._databases:
                     self._databases[directory] = self._open_database(directory)
                 if (database := self._databases[directory]) and region in database.list_regions():
-                    stores.append(database.get_store(region))
-        return stores
+                    stores[directory] = database.get_store(region)
+        epochs = {
+            path: get_epoch(store.log.get_last_position().term) for path, store in stores.items()
+        }
+        newest_epoch = max(epochs.values(), default=0)
+        self._outdated |= {(region, path) for path in stores if epochs[path] < newest_epoch}
+        return [store for path, store in stores.items() if epochs[path] == newest_epoch]
+
+    def list_outdated_copies(self) -> list[str]:
+        """Describe the copies that `open_stores` has left out."""
+        return [
+            f"{directory}: left out for region {region}, which was resumed without it; name it "
+            "alone to read what the resume lost"
+            for region, directory in sorted(self._outdated)
+        ]
 
     def list_errors(self) -> list[str]:
         """Describe the files that could not be opened, and the damage that reads have met."""

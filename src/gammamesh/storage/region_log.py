@@ -20,6 +20,11 @@ class RegionLog(Struct, array_like=True):
     def get_position(self) -> LogPosition:
         return self.checkpoint.position if self.checkpoint else LOG_START
 
+    def get_last_position(self) -> LogPosition:
+        if not self.entries:
+            return self.get_position()
+        return LogPosition(self.entries[-1].term, self.entries[-1].log_index)
+
     def append(self, term: int | None, entries: list[Entry], commit_index: int) -> None:
         """Set `term` unless it is None, and replace the log from `entries[0]` on."""
         self.commit_index = commit_index

@@ -45,6 +45,39 @@ def test_a_halo_is_published_across_a_log_gap(seed):
     assert result.failure is None, result.failure
 
 
+REGRESSION_SEEDS = {
+    "a second resume elects a lost log": (
+        1577,
+        7514,
+        7590,
+        9854,
+        17689,
+        5506,
+        6378,
+        11846,
+        11978,
+        13419,
+        19806,
+    ),
+    "one resume accepts two gaps": (3716, 4993),
+    "a relay forwards a lost acknowledgement": (2769, 6278, 9599),
+    "a snapshot leaves lost entries in the archive": (14370,),
+    "an alarm cites a neighbor's lost halo": (8886, 13277, 13471, 15630),
+    "a rollback is undetectable": (18332,),
+    "a snapshot carries a scoring fault": (19165,),
+    "two clocks disagree at a start": (4658, 6795, 12941),
+    "partial backfill passes for a disturbance": (13290,),
+    "a single replica loses power after its first write": (203804,),
+    "an empty disk passes for a new region": (211056, 211602),
+}
+
+
+@pytest.mark.parametrize("seed", [seed for seeds in REGRESSION_SEEDS.values() for seed in seeds])
+def test_a_seed_that_once_failed_keeps_the_promises(seed):
+    result = run_seed(seed)
+    assert result.failure is None, result.failure
+
+
 def test_seed_replays_exactly_in_another_process():
     expected = run_seed(1)
     replay = run_simulate("--seed", "1", hash_seed=7)

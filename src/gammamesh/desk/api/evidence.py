@@ -25,6 +25,8 @@ async def fetch_evidence(
     await check_sequence(desk, region, sequence)
     (receipt,) = await desk.mirror.read_receipts([(region, sequence, sequence)])
     evidence = Evidence(receipt.decision, desk.plan.layouts[region], desk.config.detection, [])
+    lost = desk.mirror.list_lost_receipts(region, sequence, sequence)
+    evidence.lost_decisions = [item.decision for item in lost]
     for slots, first_s, last_s in list_evidence_ranges(evidence.decision, lead_s):
         series = await desk.readings.fetch_readings(
             region,

@@ -3,7 +3,6 @@
 from collections.abc import AsyncIterator
 from typing import Annotated, Literal
 
-import numpy as np
 from fastapi import APIRouter, Header, HTTPException, Query, Response
 from fastapi.responses import StreamingResponse
 
@@ -44,11 +43,9 @@ async def check_sequence(desk: Desk, region: int, after: int) -> None:
 
 async def read_snapshot_after(desk: Desk, cursor: str | None) -> StatusSnapshot:
     snapshot = await desk.statuses.read_snapshot()
-    if cursor:
-        lagging_regions = np.flatnonzero(desk.mirror.sequences < parse_cursor(desk, cursor))
-        if len(lagging_regions):
-            message = f"this desk is behind the cursor in region {lagging_regions[0]}"
-            raise HTTPException(503, message, RETRY_HEADERS)
+    if cursor and (regions := parse_cursor(desk, cursor).find_regions_after(desk.mirror.position)):
+        message = f"this desk is behind the cursor in region {regions[0]}"
+        raise HTTPException(503, message, RETRY_HEADERS)
     return snapshot
 
 
@@ -56,7 +53,7 @@ async def read_snapshot_after(desk: Desk, cursor: str | None) -> StatusSnapshot:
 async def list_regions(desk: ViewerDesk, cursor: CursorText = None) -> Response:
     """Each region's status now. Pass the X-Cursor header back as `cursor`, to any desk."""
     snapshot = await read_snapshot_after(desk, cursor)
-    headers = {"X-Cursor": encode_cursor(desk.mirror.sequences)}
+    headers = {"X-Cursor": encode_cursor(desk.mirror.position)}
     return build_json_response(snapshot.json, headers)
 
 
@@ -107,18 +104,18 @@ async def follow_events(
     cursor: CursorText = None,
     last_event_id: Annotated[str | None, Header()] = None,
 ) -> Response:
-    """Server-sent `decision` events, and `status` events if `statuses` is set.
+    """Server-sent `decision` and `replacement` events, and `status` events if `statuses` is set.
 
     Without Last-Event-ID or `cursor`, `start` selects all decisions, each region's latest
     onwards, or only new ones.
     """
-    position = desk.mirror.sequences.copy()
+    position = Cursor(*(numbers.copy() for numbers in desk.mirror.position))
     if text := last_event_id or cursor:
         position = parse_cursor(desk, text)
     elif start == "beginning":
-        position[:] = 0
+        position.sequences[:] = 0
     elif start == "latest":
-        position[position > 0] -= 1
+        position.sequences[position.sequences > 0] -= 1
     events = stream_events(desk.mirror, position, desk.statuses if statuses else None)
     return StreamingResponse(
         stop_at_revocation(desk, authorization, events),

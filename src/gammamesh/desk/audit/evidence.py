@@ -11,12 +11,16 @@ from gammamesh.model.site import RegionLayout
 
 
 class Evidence(Struct):
-    """`readings` are (slot, time_s, count), with slots as in `layout.detectors`."""
+    """`readings` are (slot, time_s, count), with slots as in `layout.detectors`.
+
+    `lost_decisions` had the sequence of `decision` at this desk, until a resume lost them.
+    """
 
     decision: Decision
     layout: RegionLayout
     config: DetectionConfig
     readings: list[Reading]
+    lost_decisions: list[Decision] = []
 
 
 class ReadingRange(NamedTuple):

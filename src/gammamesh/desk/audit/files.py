@@ -27,13 +27,16 @@ class NodeFiles:
     def close(self) -> None:
         self._nodes.close()
 
+    def list_notes(self) -> list[str]:
+        return self._nodes.list_outdated_copies()
+
     def read_evidence(self, region: int, sequence: int, lead_s: int) -> Evidence:
         if region >= len(self._desk.layouts):
             raise InputError(f"no region {region}: regions are 0 to {len(self._desk.layouts) - 1}")
         stores = self._nodes.open_stores(region)
         copies = [item for store in stores for item in store.read_decisions(sequence - 1, 1)]
         if not copies:
-            causes = "".join(f"; {error}" for error in self._nodes.list_errors())
+            causes = "".join(f"; {text}" for text in self._nodes.list_errors() + self.list_notes())
             raise InputError(
                 f"none of {len(stores)} nodes found for region {region} holds decision "
                 f"{sequence}{causes}"

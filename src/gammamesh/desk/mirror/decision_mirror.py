@@ -2,23 +2,27 @@
 
 If the disk fails, they see it all the same: its region has committed it, and sends it again to a
 desk that restarts without it.
+
+After a resume, the log's own decisions replace any that it has lost. Those stay stored, and are
+shown in the records that replace them.
 """
 
 import asyncio
 import contextlib
 import time
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterable
+from typing import Any
 
 import msgspec
-import numpy as np
 
 from gammamesh.desk.change_signal import ChangeSignal
 from gammamesh.desk.geography import Geography
 from gammamesh.desk.incidents.sightings import Receipt, Sighting, update_sightings
+from gammamesh.desk.link.reconciler import Replacement
 from gammamesh.desk.mirror.cursor import Cursor, create_cursor
 from gammamesh.desk.mirror.store import DeskStore
-from gammamesh.model.decision import Decision
+from gammamesh.model.decision import Acceptance, Decision
 from gammamesh.model.reading import LogPosition
 from gammamesh.model.record import build_decision_record
 
@@ -32,7 +36,8 @@ WITNESS_FLUSH_INTERVAL_S = 1.0
 class Mirror:
     """The DeskLink's listener. `handle_sightings` runs as decisions are published.
 
-    `acceptances` holds the last logged state of each (region, key).
+    `acceptances` holds the last logged state of each (region, key). `position` is the cursor of a
+    reader who has seen everything, and `sequences` are its sequences.
     """
 
     def __init__(
@@ -47,24 +52,43 @@ class Mirror:
         self._read_clock = read_clock
         self._handle_sightings = handle_sightings
         regions = range(len(geography.layouts))
-        self.sequences = create_cursor(len(regions))
+        self.position = create_cursor(len(regions))
+        self.sequences = self.position.sequences
         self.changed = ChangeSignal()
         self.acceptances = dict(store.initial.acceptances)
         self._recent = [deque[Receipt](maxlen=RECENT_DECISION_COUNT) for _ in regions]
         self._recent_json: list[dict[int, bytes]] = [{} for _ in regions]
         self._sightings: list[dict[str, Sighting]] = [{} for _ in regions]
         self._pending_receipts: list[Receipt] = []
+        self._lost: list[defaultdict[int, list[Receipt]]] = [defaultdict(list) for _ in regions]
+        self._pending_lost: list[Receipt] = []
         self._pending_witnesses: dict[int, LogPosition] = {}
         self._has_receipts = asyncio.Event()
         self._stored_reads = asyncio.Semaphore(MAX_STORED_READ_COUNT)
         self._received_count = 0
         self._published_count = 0
-        self._index(store.initial.latest_receipts, store.initial.sightings)
+        self._index(
+            store.initial.latest_receipts, store.initial.lost_receipts, store.initial.sightings
+        )
 
     def handle_decision(self, decision: Decision, now: float) -> None:
         self._pending_receipts.append(Receipt(decision, round(self._read_clock(), 3), time.time()))
         self._received_count += 1
         self._has_receipts.set()
+
+    def handle_replacements(self, replacements: list[Replacement], now: float) -> None:
+        for lost, logged in replacements:
+            self._pending_lost.append(self._read_receipt(lost.region, lost.sequence))
+            self.handle_decision(logged, now)
+
+    def read_decision(self, region: int, sequence: int) -> Decision:
+        return self._read_receipt(region, sequence).decision
+
+    def _read_receipt(self, region: int, sequence: int) -> Receipt:
+        for receipt in reversed([*self._recent[region], *self._pending_receipts]):
+            if (receipt.decision.region, receipt.decision.sequence) == (region, sequence):
+                return receipt
+        return self._store.read_receipt(region, sequence)
 
     def handle_witness(self, region: int, position: LogPosition) -> None:
         self._pending_witnesses[region] = position
@@ -89,23 +113,36 @@ class Mirror:
             for sighting in update_sightings(self._sightings[region] | changed, receipt):
                 changed[sighting.source.incident] = sighting
         sightings = [sighting for changed in changes.values() for sighting in changed.values()]
-        await self._store.append_decisions(receipts, sightings, witnesses)
-        del self._pending_receipts[: len(receipts)]
+        lost = list(self._pending_lost)
+        acceptances = _list_acceptance_changes(receipts, lost)
+        await self._store.append_decisions(receipts, lost, sightings, acceptances, witnesses)
+        del self._pending_receipts[: len(receipts)], self._pending_lost[: len(lost)]
         self._pending_witnesses = dict(self._pending_witnesses.items() - witnesses.items())
+        for key, acceptance in acceptances.items():
+            if acceptance is None:
+                self.acceptances.pop(key, None)
+            else:
+                self.acceptances[key] = acceptance
         if receipts:
             self._published_count += len(receipts)
-            self._index(receipts, sightings)
+            self._index(receipts, lost, sightings)
             self._handle_sightings(sightings)
             self.changed.notify()
 
-    def _index(self, receipts: list[Receipt], sightings: list[Sighting]) -> None:
+    def _index(
+        self, receipts: list[Receipt], lost: list[Receipt], sightings: list[Sighting]
+    ) -> None:
         for receipt in receipts:
             region, sequence = receipt.decision.region, receipt.decision.sequence
-            self.sequences[region] = sequence
-            self._recent[region].append(receipt)
-            if (acceptance := receipt.decision.acceptance) is not None:
-                self.acceptances[region, acceptance.key] = acceptance
-            self._recent_json[region].pop(sequence - RECENT_DECISION_COUNT, None)
+            recent, recent_json = self._recent[region], self._recent_json[region]
+            if sequence <= self.sequences[region]:
+                recent.clear()
+                recent_json.clear()
+            self.sequences[region], self.position.epochs[region] = sequence, receipt.decision.epoch
+            recent.append(receipt)
+            recent_json.pop(sequence - RECENT_DECISION_COUNT, None)
+        for receipt in lost:
+            self._lost[receipt.decision.region][receipt.decision.sequence].append(receipt)
         for sighting in sightings:
             self._sightings[sighting.region][sighting.source.incident] = sighting
 
@@ -113,6 +150,9 @@ class Mirror:
         """Return once every decision received so far is published, or after `timeout_s`."""
         received_count = self._received_count
         await self.changed.wait_until(lambda: self._published_count >= received_count, timeout_s)
+
+    def has_pending_replacements(self, region: int) -> bool:
+        return any(receipt.decision.region == region for receipt in self._pending_lost)
 
     def get_latest_decision(self, region: int) -> Decision | None:
         recent = self._recent[region]
@@ -132,13 +172,42 @@ class Mirror:
                 receipts += await self._store.read_receipts(stored_ranges)
         return receipts
 
+    def list_lost_receipts(self, region: int, first: int, last: int) -> list[Receipt]:
+        """Return the decisions with those sequences that this desk published and a resume lost."""
+        lost = self._lost[region]
+        return [item for key in sorted(lost) if first <= key <= last for item in lost[key]]
+
+    async def find_first_replacement(self, region: int, epoch: int) -> int:
+        """Return the first sequence at which a log of the earlier `epoch` may differ from this.
+
+        If this log has no decision of `epoch`, the other one branched off in the epoch before.
+        """
+        sequence, shared_epoch = await self._find_epoch_end(region, epoch)
+        if shared_epoch < epoch:
+            sequence, _ = await self._find_epoch_end(region, shared_epoch - 1)
+        lost = self.list_lost_receipts(region, 1, sequence)
+        sequences = [item.decision.sequence for item in lost if item.decision.epoch == epoch]
+        return min([sequence + 1, *sequences])
+
+    async def _find_epoch_end(self, region: int, epoch: int) -> tuple[int, int]:
+        """Return the sequence and epoch of the last decision through `epoch`, or (0, 0)."""
+        low, low_epoch, high = 0, 0, int(self.sequences[region])
+        while low < high:
+            middle = (low + high + 1) // 2
+            (receipt,) = await self.read_receipts([(region, middle, middle)])
+            if receipt.decision.epoch <= epoch:
+                low, low_epoch = middle, receipt.decision.epoch
+            else:
+                high = middle - 1
+        return low, low_epoch
+
     async def read_page_after(self, cursor: Cursor) -> list[Receipt]:
         """Return about PAGE_SIZE decisions that follow `cursor`, each region's in order."""
-        regions = np.flatnonzero(self.sequences > cursor)[:PAGE_SIZE].tolist()
+        regions = self.position.find_regions_after(cursor)[:PAGE_SIZE]
         count = PAGE_SIZE // max(1, len(regions))
         ranges = []
         for region in regions:
-            seen, newest = int(cursor[region]), int(self.sequences[region])
+            seen, newest = int(cursor.sequences[region]), int(self.sequences[region])
             ranges.append((region, seen + 1, min(seen + count, newest)))
         return await self.read_receipts(ranges)
 
@@ -148,13 +217,35 @@ class Mirror:
         cache = self._recent_json[decision.region]
         if (data := cache.get(decision.sequence)) is not None:
             return data
+        record = self._build_record(receipt)
+        if lost := self._lost[decision.region].get(decision.sequence):
+            record["replaces"] = [self._build_record(item) for item in lost]
+        data = msgspec.json.encode(record)
+        if decision.sequence + RECENT_DECISION_COUNT > self.sequences[decision.region]:
+            cache[decision.sequence] = data
+        return data
+
+    def _build_record(self, receipt: Receipt) -> dict[str, Any]:
+        decision = receipt.decision
         record = build_decision_record(decision, self._geography.layouts[decision.region])
         record["received_s"], record["received_at"] = receipt.received_s, receipt.received_at
         if self._geography.transformer is not None:
             for source in record["sources"]:
                 degrees = self._geography.convert_to_degrees(source["x_m"], source["y_m"])
                 source["latitude"], source["longitude"] = degrees
-        data = msgspec.json.encode(record)
-        if decision.sequence + RECENT_DECISION_COUNT > self.sequences[decision.region]:
-            cache[decision.sequence] = data
-        return data
+        return record
+
+
+def _list_acceptance_changes(
+    receipts: list[Receipt], lost: list[Receipt]
+) -> dict[tuple[int, int], Acceptance | None]:
+    """Return the new state of each (region, key). None if the log has lost its acceptance."""
+    changes: dict[tuple[int, int], Acceptance | None] = {}
+    for decision in (receipt.decision for receipt in reversed(lost)):
+        if (acceptance := decision.acceptance) is not None:
+            restored = msgspec.structs.replace(acceptance, is_revoked=False)
+            changes[decision.region, acceptance.key] = restored if acceptance.is_revoked else None
+    for receipt in receipts:
+        if (acceptance := receipt.decision.acceptance) is not None and receipt not in lost:
+            changes[receipt.decision.region, acceptance.key] = acceptance
+    return changes

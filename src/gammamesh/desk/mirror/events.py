@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gammamesh.desk.mirror.cursor import Cursor, encode_cursor
-from gammamesh.desk.mirror.decision_mirror import Mirror
+from gammamesh.desk.mirror.decision_mirror import PAGE_SIZE, Mirror
 from gammamesh.desk.mirror.statuses import StatusBoard, StatusSnapshot
 
 HEARTBEAT_INTERVAL_S = 2.0
@@ -21,12 +21,17 @@ async def stream_events(
     """Yield every decision after `cursor`, and status changes if `statuses` is given.
 
     The stream has no queue: a slow reader only holds its cursor. A region in which this desk is
-    behind `cursor` yields nothing until the desk has caught up.
+    behind `cursor` yields nothing until the desk has caught up. Where `cursor` has passed
+    decisions that a resume lost, the log's own come first, as `replacement` events.
     """
-    sent_codes = np.full(len(cursor), -1)
+    sent_codes = np.full(len(cursor.sequences), -1)
     yield b"retry: 1000\nid: %s\n\n" % encode_cursor(cursor).encode()
     while True:
         revision = mirror.changed.revision
+        if (regions := np.flatnonzero(mirror.position.epochs > cursor.epochs)).size:
+            async for page in _encode_replacements(mirror, cursor, int(regions[0])):
+                yield page
+            continue
         if page := await _encode_next_page(mirror, cursor):
             yield page
             # Pages from memory never suspend, and must not starve the radio.
@@ -46,17 +51,34 @@ async def _encode_next_page(mirror: Mirror, cursor: Cursor) -> bytes:
     """Return the events that follow `cursor`, and advance it."""
     events = []
     for receipt in await mirror.read_page_after(cursor):
-        cursor[receipt.decision.region] = receipt.decision.sequence
+        cursor.sequences[receipt.decision.region] = receipt.decision.sequence
         event_id, data = encode_cursor(cursor).encode(), mirror.encode_receipt(receipt)
         events.append(b"id: %s\nevent: decision\ndata: %s\n\n" % (event_id, data))
     return b"".join(events)
+
+
+async def _encode_replacements(mirror: Mirror, cursor: Cursor, region: int) -> AsyncIterator[bytes]:
+    """Move `cursor` to the mirror's epoch of `region`.
+
+    The id follows the last event, so a reader that is cut off before it gets them all again.
+    """
+    epoch = mirror.position.epochs[region]
+    last = int(min(cursor.sequences[region], mirror.sequences[region]))
+    first = await mirror.find_first_replacement(region, int(cursor.epochs[region]))
+    for start in range(first, last + 1, PAGE_SIZE):
+        receipts = await mirror.read_receipts([(region, start, min(last, start + PAGE_SIZE - 1))])
+        yield b"".join(
+            b"event: replacement\ndata: %s\n\n" % mirror.encode_receipt(item) for item in receipts
+        )
+    cursor.sequences[region], cursor.epochs[region] = last, epoch
+    yield b"id: %s\n\n" % encode_cursor(cursor).encode()
 
 
 def _format_changes(
     snapshot: StatusSnapshot, cursor: Cursor, sent_codes: NDArray[np.int64]
 ) -> Iterator[bytes]:
     """Status events do not move the cursor, so they carry no id."""
-    is_due = (snapshot.sequences == cursor) & (snapshot.state_codes != sent_codes)
+    is_due = (snapshot.sequences == cursor.sequences) & (snapshot.state_codes != sent_codes)
     sent_codes[is_due] = snapshot.state_codes[is_due]
     for region in np.flatnonzero(is_due).tolist():
         yield b"event: status\ndata: %s\n\n" % msgspec.json.encode(snapshot.statuses[region])

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from gammamesh.desk.link.station import DeskLink
 from gammamesh.desk.link.status import CONFIRMATION_LIFETIME_S, RegionStatus
-from gammamesh.desk.mirror.cursor import Cursor
+from gammamesh.desk.mirror.cursor import RegionNumbers
 from gammamesh.desk.mirror.decision_mirror import Mirror
 from gammamesh.desk.mirror.outages import (
     UNCONFIRMED_REASONS,
@@ -40,7 +40,7 @@ class StatusSnapshot:
     """All regions' statuses, shared by the readers that ask until `expiry`."""
 
     statuses: list[RegionStatusRecord]
-    sequences: Cursor
+    sequences: RegionNumbers
     expiry: float
     stale_regions: set[int] = field(default_factory=set)
 
@@ -132,7 +132,9 @@ class StatusBoard:
         if is_half_silent(status, self._plan.layouts[region]):
             observed = msgspec.structs.replace(status, reason=Reason.DETECTORS_SILENT)
         is_unwatched = self.outages.observe_status(region, observed, decision, now)
-        is_current = status.sequence == sequence
+        is_current = status.sequence == sequence and not self._mirror.has_pending_replacements(
+            region
+        )
         if not is_current:
             verdict, reason = Verdict.UNDECIDED, Reason.CATCHING_UP
         elif is_gap_over(status, decision, decision_age_s):

@@ -26,6 +26,8 @@ VERSION_2_TABLES = (
     "CREATE TABLE acceptances (region INTEGER, key INTEGER, body BLOB, UNIQUE (region, key))",
     "CREATE TABLE counters (name TEXT PRIMARY KEY, value INTEGER)",
 )
+VERSION_3_TABLE = """CREATE TABLE lost_decisions (
+    region INTEGER, sequence INTEGER, epoch INTEGER, body BLOB, UNIQUE (region, sequence, epoch))"""
 SCHEMA = f"""
 CREATE TABLE decisions (region INTEGER, sequence INTEGER, body BLOB, UNIQUE (region, sequence));
 CREATE TABLE witnesses (region INTEGER PRIMARY KEY, body BLOB);
@@ -33,8 +35,10 @@ CREATE TABLE sightings (incident TEXT, region INTEGER, body BLOB, UNIQUE (incide
 CREATE TABLE records (id TEXT UNIQUE, body BLOB);
 CREATE TABLE notices (key TEXT UNIQUE, is_pending INTEGER, body BLOB, payload BLOB);
 {";".join(VERSION_2_TABLES)};
+{VERSION_3_TABLE};
 """
 PUT_DECISION = "INSERT OR REPLACE INTO decisions VALUES (?, ?, ?)"
+PUT_LOST_DECISION = "INSERT OR REPLACE INTO lost_decisions VALUES (?, ?, ?, ?)"
 PUT_SIGHTING = "INSERT OR REPLACE INTO sightings VALUES (?, ?, ?)"
 PUT_WITNESS = "INSERT OR REPLACE INTO witnesses VALUES (?, ?)"
 PUT_ACCEPTANCE = "INSERT OR REPLACE INTO acceptances VALUES (?, ?, ?)"
@@ -54,6 +58,7 @@ class StoredDesk(NamedTuple):
     """What the desk keeps in memory."""
 
     latest_receipts: list[Receipt]
+    lost_receipts: list[Receipt]
     witnesses: dict[int, LogPosition]
     sightings: list[Sighting]
     acceptances: dict[tuple[int, int], Acceptance]
@@ -92,7 +97,11 @@ def _migrate_version_1(connection: sqlite3.Connection) -> None:
         connection.executemany(PUT_SIGHTING, rows)
 
 
-FILE_FORMAT = FileFormat(2, SCHEMA, (_migrate_version_1,))
+def _migrate_version_2(connection: sqlite3.Connection) -> None:
+    connection.execute(VERSION_3_TABLE)
+
+
+FILE_FORMAT = FileFormat(3, SCHEMA, (_migrate_version_1, _migrate_version_2))
 
 
 class DeskStore:
@@ -122,6 +131,7 @@ class DeskStore:
                 for region in range(region_count)
                 for receipt in self._select(Receipt, latest, region)
             ],
+            lost_receipts=self._select(Receipt, "SELECT body FROM lost_decisions ORDER BY rowid"),
             witnesses={
                 region: _decode_row(body, LogPosition)
                 for region, body in execute("SELECT region, body FROM witnesses")
@@ -130,6 +140,7 @@ class DeskStore:
             acceptances={
                 (region, key): _decode_row(body, Acceptance)
                 for region, key, body in execute("SELECT region, key, body FROM acceptances")
+                if body is not None
             },
             records=self._select(Record, "SELECT body FROM records ORDER BY rowid"),
             replicated_count=execute(
@@ -154,18 +165,25 @@ class DeskStore:
     async def append_decisions(
         self,
         receipts: Sequence[Receipt],
+        lost_receipts: Sequence[Receipt],
         sightings: Iterable[Sighting],
+        acceptances: Mapping[tuple[int, int], Acceptance | None],
         witnesses: Mapping[int, LogPosition],
     ) -> None:
+        """Store all in one transaction. An acceptance of None deletes that (region, key)."""
         values: dict[tuple[Any, ...], object] = {}
         for receipt in receipts:
             decision = receipt.decision
             values[PUT_DECISION, decision.region, decision.sequence] = receipt
-            if (acceptance := decision.acceptance) is not None:
-                values[PUT_ACCEPTANCE, decision.region, acceptance.key] = acceptance
+        for receipt in lost_receipts:
+            decision = receipt.decision
+            values[PUT_LOST_DECISION, decision.region, decision.sequence, decision.epoch] = receipt
+        values |= {(PUT_ACCEPTANCE, *key): item for key, item in acceptances.items()}
         values |= {(PUT_SIGHTING, item.source.incident, item.region): item for item in sightings}
         values |= {(PUT_WITNESS, region): position for region, position in witnesses.items()}
-        await self._write({key: (_encode_row(value),) for key, value in values.items()})
+        await self._write(
+            {key: (None if value is None else _encode_row(value),) for key, value in values.items()}
+        )
 
     async def append_records(self, records: Iterable[Record]) -> None:
         await self._write(_build_record_rows(PUT_RECORD, records))
@@ -205,19 +223,20 @@ class DeskStore:
             lambda: [receipt for bounds in ranges for receipt in self._select_receipts(*bounds)]
         )
 
+    def read_receipt(self, region: int, sequence: int) -> Receipt:
+        """Blocks, for the link, which needs a few decisions after each resume."""
+        future = self._read_executor.submit(self._select_receipts, region, sequence, sequence)
+        return future.result()[0]
+
     def _select_receipts(self, region: int, first: int, last: int) -> list[Receipt]:
         """Memory is read first: a row leaves it only after its commit."""
         unwritten = self._unwritten
-        rows: list[tuple[Any, ...]] = []
-        while last >= first and (row := unwritten.get((PUT_DECISION, region, last))):
-            rows.append(row)
-            last -= 1
-        query = (
-            "SELECT body FROM decisions WHERE region = ? AND sequence BETWEEN ? AND ? "
-            "ORDER BY sequence"
-        )
+        rows = (unwritten.get((PUT_DECISION, region, item)) for item in range(first, last + 1))
+        newer = [_decode_row(row[0], Receipt) for row in rows if row]
+        query = "SELECT body FROM decisions WHERE region = ? AND sequence BETWEEN ? AND ?"
         stored = self._select(Receipt, query, region, first, last)
-        return stored + [_decode_row(body, Receipt) for (body,) in reversed(rows)]
+        receipts = {receipt.decision.sequence: receipt for receipt in stored + newer}
+        return [receipts[sequence] for sequence in sorted(receipts)]
 
     def _select(self, value_type: type[Value], query: str, *parameters: object) -> list[Value]:
         with self._file.convert_errors():

@@ -90,7 +90,10 @@ class SeededRun:
         cluster.run_for(max((fault.min_duration_s for fault in self._active_faults), default=0))
         for fault in list(self._active_faults):
             self._end_fault(fault)
-        return wait_for_recovery(cluster, self._source is not None)
+        recovery_s = wait_for_recovery(cluster, self._source is not None)
+        for desk in cluster.desks:
+            desk.check_decisions()
+        return recovery_s
 
     def _log_event(self, text: str) -> None:
         self.events.append(f"{self.cluster.time_s:8.2f} s  {text}")
