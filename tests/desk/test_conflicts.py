@@ -38,6 +38,7 @@ def test_overruled_disposition_is_kept_marked_and_reported_until_its_author_sees
         assert (incident["disposition"], incident["disposition_by"]) == ("threat", "Operator 2")
         assert incident["void_records"] == {lost["id"]: "overruled"}
         assert list_conflicts(desk) == [("Operator 1", "Operator 2")]
+        assert desk.get_json("/api/handover")["conflicts"] == desk.get_json("/api/conflicts")
         assert "Harmless" not in desk.http.get(f"{INCIDENT}/cap").text
         (row,) = csv.DictReader(io.StringIO(desk.http.get("/api/incidents.csv").text))
         assert row["notes"] == "Operator 1 (overruled): Harmless"

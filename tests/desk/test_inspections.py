@@ -63,3 +63,13 @@ def test_silent_detector_is_a_located_item_from_a_minute_on_until_it_returns(vir
     assert list_items(70) == list_items(80, 7) == []
     assert board.list_items(include_closed=True)[0].finding == "It sends readings again."
     assert len(list_items(140, 7)) == 1
+
+
+def test_equal_finding_of_another_operator_is_recorded_under_her_name(desk):
+    set_health(desk, quarantined_slots=(7,))
+    (item,) = wait_until(lambda: desk.get_json(PATH))
+    for name in "ABB":
+        assert desk.post_action(f"{PATH}/{item['id']}/close", name, text="OK")["operator"] == name
+    (item,) = desk.get_json(PATH, all=True)
+    assert [record["operator"] for record in item["findings"]] == ["A", "B"]
+    assert desk.get_json("/api/conflicts") == []

@@ -24,7 +24,7 @@ from gammamesh.desk.api.support import (
     filter_by_words,
     read_body,
 )
-from gammamesh.desk.incidents.records import SYSTEM_OPERATOR, Disposition, Record, sort_records
+from gammamesh.desk.incidents.records import Disposition, Record, sort_records
 from gammamesh.desk.schema import Handover, InspectionItem, RecordPage
 from gammamesh.desk.service import Desk
 from gammamesh.model.decision import Verdict
@@ -130,18 +130,12 @@ async def close_inspection(author: Operator, item_id: str, request: Request) -> 
     if author.desk.inspections.find_item(item_id) is None:
         raise HTTPException(404, f"There is no inspection item {item_id}.")
     action = await read_body(request, Action)
-
-    def find_repeat() -> dict[str, Any] | Record:
-        repeats = (
-            record
-            for record in author.desk.log.by_subject[item_id]
-            if record.kind == "inspection_closed"
-            and record.operator != SYSTEM_OPERATOR
-            and action.text in ("", record.text)
-        )
-        return next(repeats, None) or {}
-
-    return await author.submit_record("inspection_closed", item_id, action, find_repeat)
+    return await author.submit_record(
+        "inspection_closed",
+        item_id,
+        action,
+        lambda: author.find_repeat("inspection_closed", item_id, action) or {},
+    )
 
 
 def list_newest_handovers(desk: Desk) -> list[Record]:
@@ -155,6 +149,7 @@ async def get_handover(desk: ViewerDesk) -> Response:
     handover = Handover(
         created_at=time.time(),
         conditions=desk.build_attention(statuses).conditions,
+        conflicts=desk.list_conflicts(),
         incidents=desk.incidents.list_by_danger(),
         unverified=desk.list_unverified(),
         acceptances=desk.supervisor.acceptances.list_current(),
