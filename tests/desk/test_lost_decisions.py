@@ -59,6 +59,7 @@ def test_the_log_has_its_own_decisions_and_shows_the_lost_ones_in_them(lost_desk
 
 def test_the_incidents_of_both_logs_need_a_response(lost_desk):
     lost_desk.replace_decisions(*LOGGED)
+    lost_desk.publish(build_decision(0, 24, epoch=1))
     incidents = lost_desk.get_json("/api/incidents")
     assert [(item["incident"], item["state"], item["needs_attention"]) for item in incidents] == [
         ("0-11", "signal_lost", True),

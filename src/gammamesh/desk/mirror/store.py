@@ -13,6 +13,7 @@ from typing import Any, NamedTuple, TypeVar
 import msgspec
 
 from gammamesh.desk.incidents.records import Record
+from gammamesh.desk.incidents.released_logs import StoredSighting
 from gammamesh.desk.incidents.sightings import Receipt, Sighting, update_sightings
 from gammamesh.desk.outputs.summary import Notice
 from gammamesh.model.decision import Acceptance
@@ -98,7 +99,13 @@ def _migrate_version_1(connection: sqlite3.Connection) -> None:
 
 
 def _migrate_version_2(connection: sqlite3.Connection) -> None:
+    """Mark the sightings' sources as moving where version 2 had inferred that."""
     connection.execute(VERSION_3_TABLE)
+    for row_id, body in connection.execute("SELECT rowid, body FROM sightings").fetchall():
+        source = _decode_row(body, StoredSighting).restore_source()
+        sighting = msgspec.structs.replace(_decode_row(body, Sighting), source=source)
+        statement = "UPDATE sightings SET body = ? WHERE rowid = ?"
+        connection.execute(statement, (_encode_row(sighting), row_id))
 
 
 FILE_FORMAT = FileFormat(3, SCHEMA, (_migrate_version_1, _migrate_version_2))
