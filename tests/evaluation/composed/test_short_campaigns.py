@@ -14,6 +14,7 @@ SEED_COUNTS = {
     "hotspot": 4,
     "succession": 2,
     "removal": 2,
+    "operator": 3,
 }
 
 

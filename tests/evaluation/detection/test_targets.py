@@ -68,7 +68,7 @@ def test_faint_sources() -> None:
 
 @pytest.mark.parametrize(("case", "target"), [("first shower, rise", 0.5), ("learned, after", 0.8)])
 def test_sources_that_arrive_in_rain(case: str, target: float) -> None:
-    trials = run_suite("rain", 8, case)[case]
+    trials = run_suite("rain", 40, case)[case]
     assert_not_refuted(delay.measure_timely_share(trials), target)
     assert not any(trial.is_false_clear for trial in trials)
 
@@ -94,7 +94,7 @@ def test_a_day_with_weather_is_clear_without_a_false_alarm() -> None:
     assert false_alarms.count_alarms(watches) == 0
     dry_share, rain_share = false_alarms.measure_clear_shares(watches)
     assert dry_share >= 0.95
-    assert rain_share >= 0.28, "the target for a first shower"
+    assert rain_share >= 0.6
 
 
 def test_showers_and_faults_raise_no_alarm() -> None:
@@ -110,7 +110,7 @@ def test_a_lowered_threshold_raises_false_alarms() -> None:
 
 
 def test_regions_clear_after_start_up_and_removal() -> None:
-    rows = run_suite("clear", 6, "strength 3.5")["strength 3.5"]
+    rows = run_suite("clear", 30, "strength 3.5")["strength 3.5"]
     assert_not_refuted(measure_share_within((row.after_start_s for row in rows), 120), 0.7)
     assert compute_quantile((row.after_removal_s for row in rows), 0.5) <= 120
 
