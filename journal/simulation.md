@@ -49,3 +49,12 @@ failure points at its cause instead of at a later symptom.
   A control with no fault, only other radio timing, shows the same effect (p99 6 s, worst 25 s), and
   some alarms come 20 s earlier with the fault. Rescoring each past second when its late readings
   arrive should remove it; I have not tried that.
+
+## Is the checker with a tree of commits as strict?
+
+40,000 random histories of up to six steps (branches, term jumps, resumes, rollbacks) went through
+the checker with a single log and the one with a tree. The tree alone refused 2,300, and the single log
+alone 244. Some of those 244 were a real gap: after a term jump, any late commit of an earlier term
+was excused, also one that contradicted another commit of that earlier time. Now any two commits at
+one index need a documented loss between them. In each of the 153 histories that remain, a term jump
+separates every conflicting pair, which is the documented case that the single log got wrong.
