@@ -14,6 +14,7 @@ from gammamesh.desk.client import DeskClient, parse_events
 from gammamesh.desk.mirror.decision_mirror import PAGE_SIZE
 from gammamesh.desk.mirror.store import FILE_NAME, DeskStore
 from gammamesh.desk.schema import DecisionRecord
+from gammamesh.model.decision import Reason
 from gammamesh.model.errors import InputError
 from gammamesh.model.reading import LogPosition
 from tests.desk.scripted_desk import CREDENTIALS, HEALTHY, build_decision, build_source, wait_until
@@ -241,3 +242,35 @@ def test_openapi_types_every_response_and_resolves_every_reference(desk):
             assert all(item["schema"] for item in operation["responses"]["200"]["content"].values())
     references = json.dumps(document).split("#/components/schemas/")[1:]
     assert {text.split('"')[0] for text in references} <= document["components"]["schemas"].keys()
+
+
+@pytest.mark.parametrize("covered_fraction", [0.0, 0.3, 1.0])
+def test_a_clear_status_has_its_decisions_limit_and_area_whatever_the_health_says(
+    desk, covered_fraction
+):
+    """Health travels at a lower priority than decisions, and a follower reports no limit."""
+    engine = replace(HEALTHY.engine, covered_fraction=covered_fraction)
+    desk.link.health[0] = replace(HEALTHY, engine=engine)
+    desk.link.status_changes[0] = {"excluded_strength_cps": None}
+    desk.publish(build_decision(0, 1, excluded_strength_cps=3.25))
+    for status in (desk.get_json("/api/regions")[0], desk.get_json("/api/regions/0", confirm=True)):
+        assert status["verdict"] == "clear"
+        assert (status["excluded_strength_cps"], status["covered_fraction"]) == (3.25, 0.93)
+
+
+def test_earlier_counts_of_a_second_that_passed_twice_are_returned(desk):
+    def request_readings(region, slots, first_s, last_s, now, callback, correction_s):
+        callback([(slots[0], 5, 31), (slots[0], 5, 32), (slots[0], 5, 33), (slots[0], 7, 34)])
+
+    desk.link.request_readings = request_readings
+    series = desk.get_json("/api/regions/0/readings", first_s=5, last_s=7)[0]
+    assert (series["counts"], series["earlier_counts"]) == ([33, -1, 34], [[5, 31], [5, 32]])
+
+
+def test_a_first_start_names_the_awaited_node_and_can_be_resumed(desk):
+    waiting = {"reason": Reason.AWAITING_NODES, "leader_rank": None, "awaited_ranks": (2,)}
+    desk.link.status_changes[1] = waiting
+    status = desk.get_json("/api/regions/1")
+    assert (status["reason"], status["awaited_nodes"]) == ("awaiting_nodes", ["node-5"])
+    desk.post_action("/api/regions/1/resume")
+    assert desk.get_json("/api/regions/1")["awaited_nodes"] == []

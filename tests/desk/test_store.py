@@ -8,10 +8,11 @@ from pathlib import Path
 import pytest
 
 from gammamesh.desk.mirror.decision_mirror import RECENT_DECISION_COUNT
-from gammamesh.desk.mirror.store import FILE_NAME
+from gammamesh.desk.mirror.store import FILE_NAME, _decode_row, _encode_row
 from gammamesh.model.config import Config
 from gammamesh.model.config.desk import DeskConfig
 from gammamesh.runtime.clock import SiteClock
+from gammamesh.storage.sqlite_file import compute_checksum
 from tests.desk.scripted_desk import build_decision, build_source, wait_until
 
 RELEASED_PATH = Path(__file__).parent / "data" / "desk-0.1.0.sqlite.xz"
@@ -115,3 +116,20 @@ def test_records_of_a_corrupt_released_file_are_salvaged(released_desk):
         connection.execute("UPDATE decisions SET body = zeroblob(40) WHERE sequence = 1")
         connection.commit()
     assert len(released_desk.start().get_json("/api/records")["records"]) == 6
+
+
+def test_version_2_keeps_its_decisions_and_the_motion_of_its_incidents(desk):
+    desk.publish(build_decision(0, 1, build_source("0-1")))
+    expected_decisions = desk.get_json("/api/regions/0/decisions")
+    desk.stop()
+    with contextlib.closing(sqlite3.connect(desk.directory / FILE_NAME)) as connection, connection:
+        ((body,),) = connection.execute("SELECT body FROM sightings")
+        sighting = _decode_row(body, dict)
+        sighting["motion"]["step_count"] = 2
+        connection.execute("UPDATE sightings SET body = ?", [_encode_row(sighting)])
+        connection.execute("DROP TABLE lost_decisions")
+        checksum = compute_checksum(2, "test")
+        connection.execute("UPDATE format SET version = 2, checksum = ?", [checksum])
+    desk.start()
+    assert desk.get_json("/api/regions/0/decisions") == expected_decisions
+    assert desk.get_json("/api/incidents/0-1")["is_moving"]
