@@ -139,3 +139,53 @@ dropped a count that the new log still awaited. A replica now sends no acknowled
 nor while it or a detector knows of a term jump that its applied log lacks, and a detector ignores
 acknowledgements from an earlier term than its witness. A running node that is cut off
 together with detectors cannot know, and what it acknowledges is part of the accepted loss.
+
+## The 29 failing seeds
+
+Of 19,000 simulation seeds, 29 failed. With only the checker corrected 17 passed, and 12 showed faults of the
+product. No seed lost or repeated committed data through crashes alone, or through one lost disk alone: each
+needed a lost disk and an unreachable replica, and then a `resume`, a hidden rollback or a region's first second.
+
+| Seeds | Cause | Fault of | Fix |
+|---|---|---|---|
+| 8 apparent crashes; 3716, 4993, 5506, 6378, 11846, 11978, 13419, 19806 | A later `resume` elects the log that an earlier one lost. The checker spliced two branches, and its own ledger raised the exception. | Checker; it hid the next three rows | Commits are a tree. New rules: log matching, one command a gap, archived decisions equal the log. |
+| 5958, 3716, 4993 | One command accepted a second gap within 30 s. | Product | The request names the gap's term, and a new link session cancels it. |
+| 2769, 9599, 6278 | A relay forwarded a held acknowledgement of the lost log under the new term. | Product | The term fence |
+| 14370 | A snapshot cut the archive only at the sender's forks. | Product | Compare the forks of both logs. |
+| 8886, 13277, 13471, 15630 | An alarm cites halo readings that the neighbor later lost by `resume`. | Checker | Only those are admitted. |
+| 18332 | The documented hidden rollback, with a jump of 4,094 terms where the checker demanded 4,096. | Checker | Compare the numbers of jumps. |
+| 19165 | A snapshot passes a damaged node's scoring fault to an intact node. | Checker | Admit damage in the region, and require every engine to be rebuilt in the end. |
+| 4658, 6795, 12941 | The earlier of two clocks was taken at a start. | Product | region-time.md |
+| 13290 | Partial backfill was accepted as a disturbance, which absorbed the source. | Engine | Late readings withdraw it. |
+| 1216, and then 5958 | Detectors were dead around the onset, and a rain edge beat the source. | Engine | Not in this layer |
+
+The term jump already was an epoch, but each consumer had its own test of it, or none. One rule replaced them:
+acknowledgements, decisions and archive data are valid only in the term of the sender's applied position.
+Applying it everywhere found four more faults: desks and archive repair took lost decisions from a returning
+node; a desk that missed the `resume` did not show the next alarm; a `resume` also excused a disk that was lost
+after it; and power loss after a single replica's first write left a false gap (seed 203804). A later reading
+found a fifth message without the fence, the answer to an acceptance.
+
+Median seconds until commits resume, before / after: leader failure 4.6 / 4.6 (48 trials), second restart
+24.1 / 24.6 (16), power loss 5.7 / 4.1 (12).
+
+## First start
+
+Seeds 211056 and 211602 lost a region's first entries without an operator. A and B commit, A dies, B loses its
+disk, and C has received nothing yet. B and C then know of no entry, exactly as in a new region with A missing.
+
+| Option | Verdict |
+|---|---|
+| Weaken the guarantee for a region's first second | No witness had heard of the entries, but the rule would have an exception that nobody can observe. |
+| Have `plan` write a marker that the first start consumes | A replaced node is given the same files, so the marker returns with every empty disk. |
+| Need every node, or a `resume` | Chosen. It is the log gap rule without its exception. |
+
+It has a reason of its own, because "lost disks" would mislead an installer. The replica reports it without
+waiting for the witnesses, since a second desk may not be installed yet either.
+
+## The age of evidence at a paused desk
+
+A report gave the evidence's age, and the desk subtracted it from the time at which it read the report. After
+a pause that was up to 15 s late. Subtracting it from the time of the poll never understates, but adds the whole
+round trip of about 2 s to every status. So the report also says how long the replica has held the poll, which
+leaves the poll's one-way delay as the only error, on the safe side. It costs 2 to 4 B a report.

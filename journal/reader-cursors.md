@@ -46,3 +46,10 @@ burst would then see decisions twice. Every event has one.
   same reader had just read singly.
 * At 20,000 regions the id would be about 43 kB. It would then have to move into a request body, or
   the stream be split by district.
+
+## Epochs
+
+A `resume` can give one sequence two decisions, so a vector of sequences no longer says what a reader has
+seen. The id gained a second vector, of epochs, after a period. It is left out while all are 0, so the ids of
+a site that was never resumed, and all stored ones, are unchanged. With 2,000 regions, sequences up to a
+million and four epochs at random, the id stays under 8,000 B. journal/lost-decisions.md has the design.

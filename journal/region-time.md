@@ -77,6 +77,36 @@ changes since that release), as median / maximum in seconds.
 The longer backfill is probably the cost of sending no beacon before the first commit. I did not trace it,
 nor the acknowledgement lag.
 
+## Two clocks that disagree at a start
+
+With a node missing, the leader took the earlier of two clocks, because a later step forward loses no
+reading. If that was the wrong one, a minority had set the time (simulation seeds 4658, 6795 and 12941, 2 to
+19 s off). Two clocks cannot outvote each other, so a desk's clock now decides, limited to their range: a
+wrong desk then does no worse than the old guess. It rides on the polls that go to every replica.
+
+## Readings that a correction hid
+
+All three clocks ran 900 s fast for 150 s. After the correction, `export` lacked 923 of 10,823 acknowledged
+readings and 6 of 8 decisions.
+
+I guessed that the correction had missed the gap of the jump and so overlapped the old readings. It had
+found the gap. The cause was the backfill: detectors answer for the seconds that the jump skipped with
+NO_READING, a few of those lie after the gap's end, and once re-dated they were the "later reading" of
+seconds that had a count. The decisions were dropped because their times lay beyond the readings' span.
+
+Letting a count beat NO_READING fixes that case, but not its kind. Clocks that are fast from the first entry
+leave no gap, so site time passes twice over real counts, and a rounded correction can overlap a second.
+
+| Option for a second with two counts | Verdict |
+|---|---|
+| A query parameter for log time | Everything is reachable, but the default answer still omits counts without a word. |
+| Re-date from the log's first entry | Clocks that were set after a month of drift would shift a month of citations. |
+| Return the later count in its place, and the others beside it | Chosen. Old readers see what they saw, and `replay` gets one count a second. |
+
+Exported decisions keep their published times, since a decision is never rewritten, and carry the shift to
+their readings. An audit asks for seconds under the alarm's own correction, which is exact for the region's
+own detectors. A neighbor's correction at that time is not logged, so the halo stays in site time.
+
 ## Not solved
 
 When all nodes restart with clocks behind the log, log time resumes at the log's end and so loses the
