@@ -61,3 +61,40 @@ stream and statuses would still have had no alarm. Failed writes now wait in mem
 published. The regions have committed those decisions, so a restart is the case of an old disk, which
 reader cursors already handle. The cost: a reader without a cursor can see an older sequence, as
 `undecided`, after such a restart.
+
+## Telling the operator who lost
+
+Both desks agreed on the winner, but nothing showed the loser: an overruled "harmless" stood beside
+THREAT, and a second finding or edit was stored and never displayed.
+
+| Option | Verdict |
+|---|---|
+| Answer 409 to the loser | Impossible in general: a cut-off desk learns of the rival hours after its 202 |
+| A stored conflict record | Both desks would write one, and an older peer cannot decode a new record kind |
+| Derive conflicts from `supersedes`, and store only their acknowledgements | Chosen. It also finds the conflicts in stored logs. |
+
+A colleague's acknowledgement hides a conflict from everyone but its author; otherwise the winner
+could dismiss it before the loser saw it. An acceptance that races a threat was the worst case: the
+region learned the threat as background. The desk now revokes it with a deterministic record.
+
+## Alarms that are open at a registration
+
+Refusing the registration with 409 was the first plan. It breaks programs that register permits, and
+misses the alarm that only the other desk has. The record now lists the open incidents that it covers,
+and matching ignores any other that opened before it. The cost: an alarm decided just before the
+registration and received just after it sounds.
+
+## When an alarm began
+
+The display used the arrival of the uncovered evidence, and the timer the first tick after it. After
+an edit that lowered a limit, the evidence was hours old: "Escalates in 0 s" for a minute, and an
+immediate escalation after a restart. Noting the transition in memory would differ after a restart, so
+`attention_at` is derived: the later of that evidence and the newest record that could expose it. The
+timer starts from it. A late record from a cut-off desk can therefore escalate at once.
+
+## Signing out of two origins
+
+A sign-out record would silence every screen that shares the name, including a wall display, and
+needs a live desk. Window handles alone miss a tab that was opened from a bookmark. A popup of the
+other desk's origin reaches all of its tabs in this browser through a BroadcastChannel, and handles
+cover the tab of a dead desk. The message carries the token's digest, so another site cannot send it.

@@ -11,7 +11,15 @@ from functools import partial
 import httpx
 import pytest
 
-from gammamesh.planning.deployment.plan_files import MASTER_FILE_NAME, read_desk_plan
+from gammamesh.planning.deployment.plan_files import (
+    MASTER_FILE_NAME,
+    encode_record,
+    get_plan_path,
+    read_desk_plan,
+    read_process_plan,
+    write_deployment,
+)
+from gammamesh.planning.deployment.processes import Deployment
 from gammamesh.runtime.files import write_json
 from gammamesh.runtime.resources import PortAllocator
 from gammamesh.simulator.control import ControlDirectory
@@ -117,3 +125,10 @@ def test_stopping_desk_answers_a_waiting_request_with_503(tmp_path):
         response = waiting.result()
     assert (response.status_code, response.headers["Retry-After"]) == (503, "1")
     assert "stopping" in response.json()["detail"]
+
+
+def test_new_default_fields_change_no_released_plan_of_a_node(tmp_path):
+    directory = extract_release(tmp_path) / "plan"
+    plan = read_process_plan(directory, "node-0")
+    assert encode_record(plan) != get_plan_path(directory, "node-0").read_bytes()
+    assert write_deployment(directory, Deployment((), (plan,), ())) == []

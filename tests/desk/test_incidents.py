@@ -6,7 +6,7 @@ from hypothesis import strategies as st
 
 from gammamesh.desk.incidents.sightings import MAX_ESTIMATE_COUNT
 from gammamesh.desk.incidents.transitions import TRANSITIONS, Response
-from tests.desk.virtual_desk import VirtualClock, VirtualDesk, build_estimate
+from tests.desk.virtual_desk import VirtualClock, VirtualDesk, build_estimate, run_coroutine
 
 ALL_CLEARS = ["false", "innocent", "resolved"]
 
@@ -311,3 +311,22 @@ def test_long_track_is_bounded_and_keeps_its_corner(virtual_desk):
     positions = [(point.x_m, point.y_m) for point in virtual_desk["a"].track]
     assert len(positions) == MAX_ESTIMATE_COUNT
     assert {path[0], (745.0, 0.0), path[-1]} <= set(positions)
+
+
+def test_lost_threat_names_the_operator_who_acknowledged_the_loss(desk):
+    desk.respond("a", "threat")
+    desk.drop_all()
+    seen = desk.board.find_entry("a").revision
+    run_coroutine(desk.log.append("acknowledgement", "a", "Operator 2", None, seen=seen))
+    assert (desk["a"].disposition_by, desk["a"].acknowledged_by) == ("Operator 1", "Operator 2")
+
+
+def test_second_escalation_is_dated_from_the_second_alarm(desk, clock):
+    desk.respond()
+    desk.update()
+    desk.report(after_s=1000, strength_cps=400.0)
+    desk.update()
+    clock.time_s += 60
+    desk.update()
+    notice = desk.outbox.find_latest_notice("a")
+    assert (notice.event, notice.sent_at) == ("escalated", clock.time_s)

@@ -148,6 +148,17 @@ def test_note_and_focus_outlast_a_change_of_the_incident(screen, event):
     expect(screen.page.get_by_label("Note")).to_have_value("Team A")
 
 
+def test_handover_leads_to_the_unsent_note_of_a_closed_incident(screen):
+    screen.publish(SOURCE)
+    screen.open_view("incident/0-2")
+    screen.page.get_by_label("Note").fill("Check the gate")
+    screen.open_view("handover")
+    screen.publish()
+    screen.desk.post_action(f"{INCIDENT}/disposition", "Operator 2", disposition="false")
+    screen.page.get_by_role("link", name="Check the gate").click()
+    expect(screen.page.get_by_label("Note")).to_have_value("Check the gate")
+
+
 def test_overlong_text_is_refused_and_not_cut(screen):
     screen.open_view("handover")
     screen.page.get_by_label("Message for the next shift").focus()
@@ -190,10 +201,14 @@ def test_registration_asks_before_it_quiets_an_open_alarm(screen):
     expect_sound(page, "alarm")
     assert screen.desk.get_json("/api/known-sources") == []
     screen.get_button("Register").click()
+    screen.get_button("Save without that").click()
+    page.get_by_role("link", name="Edit").click()
+    assert screen.desk.get_json(INCIDENT)["needs_attention"]
+    screen.get_button("Save").click()
     screen.get_button("Quiet 1 open alarm").click()
     expect_silence(page)
     screen.open_view("report/0-2")
-    expect(page.locator(".report .record")).to_contain_text("Operator 1 registered Job")
+    expect(page.locator(".report .record")).to_contain_text(["registered Job", "edited Job"])
 
 
 def test_name_does_not_pass_to_the_next_shift_or_to_another_token(paired_screen):
@@ -284,3 +299,22 @@ def test_health_with_every_node_dead_counts_them_and_claims_nothing_else(screen)
     expect(totals.filter(has_text="Nodes impaired").locator("strong")).to_have_text("12")
     expect(totals.filter(has_text="Silent detectors").locator("strong")).to_have_text("?")
     expect(screen.page.locator("#page tbody tr").first).not_to_contain_text("none")
+
+
+def test_history_does_not_repeat_a_detection_for_another_incidents_alarm(screen):
+    screen.publish(SOURCE)
+    screen.publish(SOURCE, build_alarm_source("0-3", x_m=300.0))
+    screen.open_view("incident/0-2")
+    rows = screen.panel.locator("section[data-key=Decisions] tbody tr")
+    expect(rows).to_contain_text(["Still present", "Source detected"])
+
+
+def test_top_bar_of_an_exercise_with_a_dead_peer_has_one_row_at_1280_px(page, desk_pair):
+    desk_pair[0].options["is_drill"] = True
+    desk_pair[0].restart()
+    desk_pair[1].stop()
+    page.set_viewport_size({"width": 1280, "height": 720})
+    Screen(page, desk_pair[0])
+    bar = page.locator("#top-bar")
+    expect(bar).to_contain_text("Other desk is down")
+    assert bar.bounding_box()["height"] == bar.locator("nav").bounding_box()["height"]

@@ -56,10 +56,10 @@ const describeIncident = (incident) =>
 async function confirmCoverage(limits, incidentId) {
   const covered = await requestJson("api/known-sources/preview", { body: { limits } });
   const others = covered.filter((item) => !findIncident(incidentId, [item]));
-  if (others.length > 0) {
-    const lines = [`${limits.name} would also explain:`, ...others.map(describeIncident)];
-    await requireConfirmation(`Quiet ${formatCount(others.length, "open alarm")}`, lines.join("\n"));
-  }
+  if (others.length === 0) return {};
+  const question = `Quiet ${formatCount(others.length, "open alarm")}`;
+  const lines = [`${limits.name} would explain:`, ...others.map(describeIncident)];
+  if (!(await requireConfirmation(question, lines.join("\n"), "Save without that"))) return {};
   return Object.fromEntries(others.map((item) => [item.incident, item.revision]));
 }
 

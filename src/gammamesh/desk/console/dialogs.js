@@ -22,11 +22,18 @@ export async function showDialog(id) {
   return dialog.returnValue;
 }
 
-/** Throw unless the operator confirms `action`, which labels both the question and its button. */
-export async function requireConfirmation(action, consequence) {
+/**
+ * Ask about `action`, which labels both the question and its button. Throw if the operator cancels.
+ * Return false if she chooses the button `alternative` instead.
+ */
+export async function requireConfirmation(action, consequence, alternative = "") {
   const dialog = document.getElementById("confirmation-dialog");
   dialog.querySelector("h1").textContent = `${action}?`;
   dialog.querySelector("p").textContent = consequence;
   dialog.querySelector("[value=confirm]").textContent = action;
-  if ((await showDialog(dialog.id)) !== "confirm") throw new RequestError("You cancelled it.");
+  const alternativeButton = dialog.querySelector("[value=alternative]");
+  Object.assign(alternativeButton, { textContent: alternative, hidden: !alternative });
+  const answer = await showDialog(dialog.id);
+  if (!["confirm", "alternative"].includes(answer)) throw new RequestError("You cancelled it.");
+  return answer === "confirm";
 }

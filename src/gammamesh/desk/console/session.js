@@ -15,7 +15,8 @@ export function storeToken(token) {
   sessionStorage.setItem("token", token);
 }
 
-const countHandovers = (name) => new Map(Object.entries(state.overview.handover_counts)).get(name) ?? 0;
+const countHandovers = (name) =>
+  new Map(Object.entries(state.overview.handover_counts)).get(name) ?? 0;
 
 export function storeOperator(name) {
   state.operator = name;

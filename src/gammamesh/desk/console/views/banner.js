@@ -35,7 +35,9 @@ export function summarizeSite() {
     const detail = "Waiting for the desk. Nothing is known yet.";
     return { status: "starting", icon: "offline", title: "Connecting", detail };
   }
-  return state.isConnected ? summarizeCondition(listConditions()[0]) : summarizeDisconnection();
+  if (!state.isConnected) return summarizeDisconnection();
+  const waitingCount = state.incidents.filter((incident) => incident.needs_attention).length;
+  return summarizeCondition(listConditions()[0], waitingCount);
 }
 
 function summarizeDisconnection() {
@@ -53,10 +55,10 @@ function summarizeDisconnection() {
   };
 }
 
-function summarizeCondition(condition) {
+function summarizeCondition(condition, waitingCount = 1) {
   const { kind, title, detail, sound, cause } = condition;
   const incident = getConditionIncident(condition);
-  if (incident) return { title, detail, ...describeIncidentControls(incident) };
+  if (incident) return { title, detail, ...describeIncidentControls(incident, waitingCount) };
   const appearance = { ...(APPEARANCES[kind] ?? APPEARANCES.desk_fault) };
   if (kind === "undecided" && (cause === "possible_source" || condition.needs_maintenance))
     appearance.status = "warning";
@@ -64,10 +66,9 @@ function summarizeCondition(condition) {
   return { title, detail, controls, ...appearance };
 }
 
-function describeIncidentControls(incident) {
+function describeIncidentControls(incident, waitingCount) {
   const { incident: id, attention } = incident;
   const isLost = incident.state !== "active";
-  const waitingCount = state.incidents.filter((other) => other.needs_attention).length;
   const label = waitingCount > 1 ? `Acknowledge 1 of ${waitingCount}` : "Acknowledge";
   const statuses = { escalated: "escalated", alarm: "attention", threat: "alarm" };
   return {
@@ -110,7 +111,7 @@ function listStrips() {
     conditions.filter(({ kind }) => kind === "unwatched"),
     conditions.filter(({ kind }) => kind === "desk_fault"),
   );
-  const summaries = groups.map((group) => group.map(summarizeCondition));
+  const summaries = groups.map((group) => group.map((condition) => summarizeCondition(condition)));
   return [...summaries, listConflicts().map(summarizeConflict)];
 }
 

@@ -2,6 +2,7 @@
 
 import { listConditions } from "../attention.js";
 import { html } from "../dom.js";
+import { listUnsentDrafts } from "../drafts.js";
 import { formatDateTime, formatEvidenceAge } from "../format.js";
 import { resources, state } from "../state.js";
 import { describeUnverified } from "./background.js";
@@ -26,6 +27,7 @@ import { listConflicts, renderConflict, renderRecord } from "./records.js";
 
 const { a, article, button, div, form, h1, p, textarea } = html;
 const MAX_ID_COUNT = 60;
+const DRAFT_VIEWS = { respond: "incident", register: "register", edit: "edit" };
 
 export function renderHandover() {
   const { inspections, known_sources, acceptances, problems, health, unix_time } = state.overview;
@@ -64,8 +66,20 @@ export function renderHandover() {
         ["Desk faults", renderIdList(problems)],
       ]),
     ),
+    renderUnsentText(),
     renderSection("Signatures", renderSignatures()),
   );
+}
+
+/** The incident or registration of a draft may have ended, so that no other page leads to it. */
+function renderUnsentText() {
+  const renderLink = ([key, draft]) => {
+    const [form, id] = key.split(/:(.*)/);
+    const route = form in DRAFT_VIEWS ? [DRAFT_VIEWS[form], id].filter(Boolean).join("/") : "map";
+    return p({ class: "notice warning" }, a({ href: `#/${route}` }, draft.text ?? draft.name));
+  };
+  const drafts = listUnsentDrafts().filter(([key]) => key !== "handover");
+  return drafts.length > 0 && renderSection("Typed here, but not sent", drafts.map(renderLink));
 }
 
 function renderRegionConditions() {

@@ -242,21 +242,30 @@ export function renderCharts(incident) {
   ];
 }
 
-export function renderDecisionTable(history) {
+/** A decision's reason is about its region, so `threshold_crossed` may mean another incident. */
+function describeEntry(history, entry) {
+  const previous = history.findLast(
+    ({ region, sequence }) => region === entry.region && sequence < entry.sequence,
+  );
+  const isContinued = previous?.source && entry.reason === "threshold_crossed";
+  return isContinued ? "Still present" : describeReason(entry.reason);
+}
+
+export function renderDecisionTable(history, shownEntries = history) {
   const renderEntry = ({ region, sequence, received_at, reason, source, is_lost }) => [
     formatTime(received_at),
     [`${region}/${sequence}`, is_lost && div({ class: "warning" }, "Lost by a resume")],
     source === null
       ? "No longer seen by this region"
       : [
-          describeReason(reason),
+          describeEntry(history, { region, sequence, reason }),
           span(
             { class: "estimate muted" },
             ` ${formatStrength(source)}, within ${formatMeters(source.radius_m)}`,
           ),
         ],
   ];
-  return renderTable(["Received", "Log", "Decision"], history.toReversed().map(renderEntry));
+  return renderTable(["Received", "Log", "Decision"], shownEntries.toReversed().map(renderEntry));
 }
 
 export function describeBatches({ batches, region, sequence, log_index }) {

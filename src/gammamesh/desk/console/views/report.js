@@ -69,7 +69,7 @@ function renderResponses(incident) {
 
 function renderDecisions(history) {
   return [
-    renderDecisionTable(selectFirstAndNewest(history, MAX_DECISION_COUNT)),
+    renderDecisionTable(history, selectFirstAndNewest(history, MAX_DECISION_COUNT)),
     history.length > MAX_DECISION_COUNT &&
       p({ class: "caveat" }, "The first and the newest decisions. The console lists the others."),
   ];
