@@ -5,7 +5,6 @@ import pytest
 
 from gammamesh.engine.fit import Estimate, Measurement, SourceFit
 from gammamesh.engine.geometry import Geometry
-from gammamesh.engine.motion_filter import MAX_PRESENCE_NATS, MotionFilter
 from gammamesh.model.config import Config
 from gammamesh.planning.topology.regions import plan_regions
 from gammamesh.simulator.ground_truth.layouts import generate_site
@@ -52,25 +51,3 @@ def test_saturated_detectors_are_flagged_and_left_out() -> None:
     assert estimate.saturated
     assert math.dist(estimate.point, (200, 180)) < 5
     assert estimate.strength_cps == pytest.approx(100_000, rel=0.15)
-
-
-@pytest.mark.parametrize(("strength_cps", "speed_m_s"), [(7, 2), (20, 8), (2000, 8)])
-def test_the_motion_filter_follows_a_turn_and_notices_the_end(
-    strength_cps: float, speed_m_s: float
-) -> None:
-    generator = np.random.default_rng(0)
-    start = Estimate((60.0, 60.0), 10.0, strength_cps, 0.2, 50.0, GEOMETRY.attenuation_per_m)
-    motion = MotionFilter(GEOMETRY, start, time_s=0)
-    errors_m = []
-    for distance_m in np.arange(0, 500, speed_m_s):
-        point = 60 + min(distance_m, 250), 60 + max(distance_m - 250, 0)
-        motion.update(draw_window(generator, point, strength_cps, 1))
-        errors_m.append(math.dist(motion.get_point(), point))
-    assert np.median(errors_m) < 12
-    assert errors_m[-1] < 30
-    assert motion.presence_nats > MAX_PRESENCE_NATS / 2
-    presence_nats = []
-    for _ in range(30):
-        motion.update(draw_window(generator, point, 0, 1))
-        presence_nats.append(motion.presence_nats)
-    assert min(presence_nats) == 0

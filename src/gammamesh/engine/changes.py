@@ -34,6 +34,18 @@ class Change(Struct, eq=False, kw_only=True):
         return self.start[0] < time_s and (self.end is None or self.end[0] >= time_s)
 
 
+def build_transient(point: Point, excess: Floats, span: Span) -> Change:
+    """Return the change of a source that may add any part of `excess` within `span`."""
+    return Change(
+        kind=ChangeKind.SOURCE,
+        point=point,
+        excess=excess,
+        variance=0 * excess,
+        start=span,
+        end=span,
+    )
+
+
 def find_bins(edges_s: Indexes, span: Span) -> slice:
     """Return the bins that overlap `span`."""
     first = int(edges_s.searchsorted(span[0], "right")) - 1

@@ -2,9 +2,10 @@
 
 from enum import StrEnum
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from gammamesh.engine.arrays import Floats
+from gammamesh.engine.course import Course
 from gammamesh.engine.evidence import CitedReadings
 from gammamesh.engine.fit import Estimate
 
@@ -20,6 +21,7 @@ class Track(Struct, eq=False, kw_only=True):
 
     The counts support it from `first_s` through `last_s`. It was found at `found_s`, last grew or
     moved at `changed_s`, and was found to have left at `ended_s`.
+    `course` is set while it moves. `earlier_change_ids` are its past positions and passages.
     `is_doubtful`: it may be the fringe of a larger source whose own readings are late.
     `is_external`: it was taken from a neighbor's report or the log, not found in these counts.
     """
@@ -34,6 +36,8 @@ class Track(Struct, eq=False, kw_only=True):
     change_id: int = -1
     ended_s: int | None = None
     velocity_m_s: tuple[float, float] = (0.0, 0.0)
+    course: Course | None = None
+    earlier_change_ids: list[int] = field(default_factory=list)
     is_external: bool = False
     is_doubtful: bool = False
     citation: CitedReadings | None = None

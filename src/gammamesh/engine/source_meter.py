@@ -1,0 +1,141 @@
+"""Measures what a source adds to the counts: they, less the background and all other changes."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from gammamesh.engine import smoother
+from gammamesh.engine.arrays import Flags, Floats, Point
+from gammamesh.engine.changes import Change, split_excess
+from gammamesh.engine.fit import Estimate, Locator, Measurement
+from gammamesh.engine.geometry import Geometry
+from gammamesh.engine.history import Fit, History
+from gammamesh.engine.parameters import PARAMETERS
+from gammamesh.engine.readings import sum_rows
+from gammamesh.engine.state import EngineState, Track
+
+UNKNOWN_VARIANCE = 1e30
+MIN_NOISE_CPS = 0.3
+"""Keeps the variance of a count positive where the background is nearly zero."""
+
+TRAFFIC_SD = 0.03
+"""[physics] How much traffic modulates the excess of another source."""
+
+DWELL_S = 12
+"""[physics] For how long a moving source faces the same error of a detector's background."""
+
+
+class Seconds(NamedTuple):
+    """`excess` [seconds, slots] from `first_s` on, over `rates_cps`, with `variances` [slots]."""
+
+    first_s: int
+    excess: Floats
+    is_read: Flags
+    rates_cps: Floats
+    variances: Floats
+
+
+class Prediction(NamedTuple):
+    """Per slot: the rates without some changes, their variance, and what those changes add."""
+
+    rates_cps: Floats
+    variances: Floats
+    removed_cps: Floats
+
+
+def predict_without(
+    removed: list[Change], changes: list[Change], fit: Fit, first_s: int, known_s: int
+) -> Prediction:
+    """Predict the mean rates since `first_s` from the counts before `known_s`, less `removed`.
+
+    With b the background, E the excess of all standing changes and k the share of `removed` in it,
+    var(b + (1 - k) E) = (1 - k) var(b + E) + k var(b) - k (1 - k) var(E).
+    """
+    index = fit.find_bin(known_s)
+    rates_cps, total_variances, backgrounds_cps, variances = fit.predict_rates(first_s, known_s)
+    standing = [change for change in changes if change.is_standing(int(fit.edges_s[index]))]
+    share, removed_cps, prior_variances = np.zeros((3, len(rates_cps)))
+    for change in filter(standing.__contains__, removed):
+        own_share, own_cps = split_excess(change, standing, fit.states[index, smoother.EXCESS])
+        share, removed_cps = share + own_share, removed_cps + own_cps
+        prior_variances = prior_variances + change.variance
+    excess_variances = fit.states[index, smoother.P_EE]
+    variances = share * variances + (1 - share) * (
+        np.maximum(total_variances - share * excess_variances, 0) + prior_variances
+    )
+    rates_cps = np.maximum(rates_cps - removed_cps, backgrounds_cps / 2)
+    variances += (TRAFFIC_SD * (rates_cps - backgrounds_cps)) ** 2
+    return Prediction(rates_cps, variances, removed_cps)
+
+
+class SourceMeter:
+    def __init__(
+        self, geometry: Geometry, state: EngineState, history: History, locator: Locator
+    ) -> None:
+        self._geometry = geometry
+        self._state = state
+        self._history = history
+        self._locator = locator
+
+    def measure_mean(
+        self, track: Track, fit: Fit, first_s: int, end_s: int, known_s: int
+    ) -> Measurement:
+        """Return the mean excess from `first_s` up to `end_s`. See `_predict_background`."""
+        counts = self._history.read_counts(first_s, end_s)
+        totals, exposures = sum_rows(counts, np.array([0, len(counts)]))[:, 0]
+        rates_cps, variances = self._predict_background(track, fit, first_s, end_s, known_s)
+        exposures *= variances < UNKNOWN_VARIANCE
+        shares = 1 / np.maximum(exposures, 1)
+        variances += fit.dispersion * (rates_cps + MIN_NOISE_CPS) * shares
+        variances[exposures == 0] = UNKNOWN_VARIANCE
+        excess = (totals * shares - rates_cps) * (exposures > 0)
+        return Measurement(excess, variances, exposures, rates_cps)
+
+    def measure_seconds(self, track: Track | None, fit: Fit, first_s: int, end_s: int) -> Seconds:
+        """Return each second's excess. Without `track`, over everything that is known."""
+        counts = self._history.read_counts(first_s, end_s)
+        rates_cps, variances = self._predict_background(track, fit, first_s, end_s, first_s)
+        index = min(fit.find_bin(first_s), len(fit.outputs) - 1)
+        edges = fit.edges_s.searchsorted(np.arange(first_s, end_s), "right").clip(1)
+        rises = fit.states[edges, smoother.FIELD] - fit.outputs[index, smoother.MEAN_FIELD]
+        excess = counts - rates_cps - rises * fit.states[index, smoother.RESPONSE]
+        is_read = (counts >= 0) & (variances < UNKNOWN_VARIANCE)
+        variances = DWELL_S * variances + fit.dispersion * (rates_cps + MIN_NOISE_CPS)
+        return Seconds(first_s, excess, is_read, rates_cps + MIN_NOISE_CPS, variances)
+
+    def locate_source(
+        self, window: Measurement, point: Point, attenuation_per_m: float
+    ) -> Estimate | None:
+        """Fit the slots that `Locator.select_slots` gives for `point`, if they show a source."""
+        slots = self._locator.select_slots(window, point)
+        estimate = self._locator.locate(window.restrict(slots), point, attenuation_per_m)
+        return estimate if estimate and estimate.statistic >= PARAMETERS.support_nats else None
+
+    def _predict_background(
+        self, track: Track | None, fit: Fit, first_s: int, end_s: int, known_s: int
+    ) -> tuple[Floats, Floats]:
+        """Return the mean rates without `track`, and their variance.
+
+        Only the counts before `known_s` are used: later ones may hold an unknown part of it.
+        """
+        changes, edge_s = (
+            list(self._state.changes.values()),
+            int(fit.edges_s[fit.find_bin(known_s)]),
+        )
+        keys = [track.change_id, *track.earlier_change_ids] if track else []
+        own = [self._state.changes[key] for key in keys if key in self._state.changes]
+        absent = [c for c in changes if c.start[0] >= end_s or (c.end and c.end[1] <= first_s)]
+        rates_cps, variances, _ = predict_without(
+            list(dict.fromkeys(own + absent)), changes, fit, first_s, known_s
+        )
+        for change in changes:
+            if change in own or change in absent:
+                continue
+            is_known = change.is_standing(edge_s)
+            if change.start[1] > first_s or (change.end and change.end[0] < end_s):
+                variances = variances + change.excess**2 + change.variance
+            elif not is_known:
+                rates_cps, variances = rates_cps + change.excess, variances + change.variance
+        references_cps = fit.states[-1, smoother.REFERENCE]
+        variances = np.where(references_cps > 0, variances, UNKNOWN_VARIANCE)
+        return np.maximum(rates_cps, references_cps / 20), variances
