@@ -4,10 +4,11 @@ import numpy as np
 
 from gammamesh.engine import smoother
 from gammamesh.engine.arrays import Counts
+from gammamesh.engine.counters.calibration import clean_calibration
 from gammamesh.engine.field import FieldModel
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.history import History
-from gammamesh.engine.quarantine import Quarantines
+from gammamesh.engine.quarantine import adopt_findings
 from gammamesh.engine.readings import PAGE_S
 from gammamesh.engine.state import EngineState, build_empty_state
 
@@ -33,19 +34,14 @@ def calibrate_background(geometry: Geometry, counts: Counts, first_s: int) -> En
     start_s = -len(counts) % PAGE_S
     state = build_empty_state(geometry.slot_count, start_s)
     history = History(state, FieldModel(geometry), geometry.active)
-    quarantines = Quarantines(geometry, state, history)
+    counts, state.dispersion, findings = clean_calibration(geometry, counts)
     for chunk_s in range(0, start_s + len(counts), CHUNK_S):
         rows = counts[max(chunk_s - start_s, 0) : chunk_s + CHUNK_S - start_s]
         history.store.add_counts(max(chunk_s, start_s), rows, 0)
         state.time_s = max(chunk_s, start_s) + len(rows) - 1
-        for end_s in range(chunk_s + PAGE_S, state.time_s + 2, PAGE_S):
-            quarantines.check_counters(end_s, np.zeros(geometry.slot_count))
         history.update_bins()
         learn_bins(state, history)
         history.store.expire(state.time_s)
-        for slot, quarantine in list(state.quarantines.items()):
-            if slot not in quarantines.counter_faults:
-                quarantine.end_s = min(quarantine.end_s, state.time_s)
     end_s = first_s + len(counts)
     learned = build_empty_state(geometry.slot_count, end_s)
     learned.prior, learned.weather, learned.moments = state.prior, state.weather, state.moments
@@ -53,11 +49,7 @@ def calibrate_background(geometry: Geometry, counts: Counts, first_s: int) -> En
         state.dispersion,
         state.learned_s and max(state.learned_s, CALIBRATION_S),
     )
-    learned.quarantines = {
-        slot: q for slot, q in state.quarantines.items() if q.end_s > state.time_s
-    }
-    for quarantine in learned.quarantines.values():
-        quarantine.first_s = end_s
+    adopt_findings(learned, findings)
     # The first counts may have been wet, so the dry level is the lowest that the field has shown.
     dry_cps = (
         state.prior[smoother.LEVEL]

@@ -1,54 +1,63 @@
-"""Finds counters that misreport, and keeps faulty detectors' readings out until they recover."""
+"""Keeps faulty detectors' readings out until they recover, and lists their faults."""
+
+import math
 
 import numpy as np
 
 from gammamesh.engine import smoother
-from gammamesh.engine.arrays import NEVER_S, Counts, Floats, compile_kernel
+from gammamesh.engine.arrays import NEVER_S, Floats
+from gammamesh.engine.counters.cleaner import LOOKBACK_S, RUN_FAULTS
+from gammamesh.engine.counters.codes import mask_faults
+from gammamesh.engine.counters.diagnosis import Finding, list_findings, measure_dispersion
 from gammamesh.engine.geometry import Geometry
-from gammamesh.engine.history import MIN_LEVEL_CPS, Fit, History
-from gammamesh.engine.readings import PAGE_S, SPIKE_SQUARES, drop_spikes, sum_rows
+from gammamesh.engine.history import FINE_PAGE_COUNT, Fit, History
+from gammamesh.engine.readings import PAGE_S, sum_rows
 from gammamesh.engine.state import EngineState, Quarantine
 from gammamesh.model.status import DetectorFault
 
-# Rows of the statistics of pairs of consecutive readings.
-_PAIRS, _TOTAL, _RATIOS, _WILD, _RISES, _REPEATS, _SPIKES, _ROW_COUNT = range(8)
-MEMORY = 0.6
-MIN_PAIR_COUNT = 45
-HOLD_S, MAX_HOLD_S = 128, 86_400
-"""A detector returns after reading normally for HOLD_S, times four for each repeated failure."""
+CHECKED_S = FINE_PAGE_COUNT * PAGE_S - LOOKBACK_S
+"""With its context, the check reads the raw pages that a checkpoint holds, and no others."""
+HOLD_S, HOLD_FACTOR, MAX_HOLD_S = 120, 4.0, 86_400
+"""[tuned] A detector returns after reading normally for HOLD_S, times HOLD_FACTOR per repeat."""
+CONTINUATION_S = 120
+"""A failure this soon after a quarantine's end continues that quarantine."""
+NORMAL_SIGMAS = 3.0
+RESIDUAL_STEP_FRACTION = 1 / 3
+"""[tuned] A detector that keeps more of its upward step has not recovered."""
+SOURCE_LEVEL_FRACTION = 0.5
+"""[physics] A known source that adds more than this to a level can make a counter misreport."""
+OVERLOAD_CPS = 200.0
+"""[physics] From this rate on, a counter may wrap at 8 bits or a tube stop counting."""
+LISTED_S, SINGLE_LISTED_S = 600, 3600
+"""How long a fault stays listed after it has ended, and after a single bad reading."""
+DISPERSION_MEMORY = 1e5
+"""[tuned] The pairs of readings that the learned dispersion averages."""
 
-NOMINAL_CPS = 30.0
-SPIKE_REPORT_S = 3600
-_COUNTER_FAULTS = {
-    DetectorFault.STUCK,
-    DetectorFault.NOISY,
-    DetectorFault.RUNNING_TOTAL,
-    DetectorFault.COUNTS_PER_MINUTE,
-}
+_SINGLE_FAULTS = DetectorFault.CORRUPT_READINGS, DetectorFault.CATCH_UP_SUMS
 
 
-@compile_kernel
-def _add_pairs(counts: Counts, kept: Counts, statistics: Floats) -> None:
-    """(a - b)^2 / (a + b) of two Poisson counts has the mean 1, whatever their rate."""
-    sums = np.zeros((_ROW_COUNT, counts.shape[1]), np.float32)
-    for row in range(len(kept)):
-        for slot in range(counts.shape[1]):
-            before, value = np.float32(counts[row, slot]), np.float32(counts[row + 1, slot])
-            is_pair = np.float32((before >= 0) & (value >= 0))
-            square = (value - before) * (value - before)
-            ratio = square / max(value + before, np.float32(1))
-            sums[_PAIRS, slot] += is_pair
-            sums[_TOTAL, slot] += is_pair * value
-            sums[_RATIOS, slot] += is_pair * min(ratio, np.float32(9))
-            sums[_WILD, slot] += is_pair * np.float32(ratio > 9)
-            sums[_RISES, slot] += is_pair * np.float32(value > before)
-            sums[_REPEATS, slot] += is_pair * np.float32(value == before)
-            is_far = (kept[row, slot] < 0) & (ratio > 2 * SPIKE_SQUARES) & (row < len(kept) - 1)
-            sums[_SPIKES, slot] += is_pair * np.float32(is_far)
-    for row in range(_ROW_COUNT):
-        for slot in range(counts.shape[1]):
-            memory = 0.0 if row == _SPIKES else MEMORY if sums[_PAIRS, slot] > 0 else 1.0
-            statistics[row, slot] = memory * statistics[row, slot] + sums[row, slot]
+def list_fault(state: EngineState, finding: Finding, end_s: int) -> None:
+    """Keep `finding`, which was last seen before `end_s`, in the health report."""
+    is_single = finding.fault in _SINGLE_FAULTS
+    fault, until_s = state.counter_faults.get(finding.slot, (finding.fault, 0))
+    # The edges of a lasting fault can look like single bad readings. A stall's zeros are its own.
+    is_stall = finding.fault is DetectorFault.CATCH_UP_SUMS and fault in RUN_FAULTS
+    is_edge = is_single and fault not in _SINGLE_FAULTS and not is_stall
+    if not (is_edge and until_s > end_s + LISTED_S - CONTINUATION_S):
+        until_s = end_s + (SINGLE_LISTED_S if is_single else LISTED_S)
+        state.counter_faults[finding.slot] = finding.fault, until_s
+
+
+def adopt_findings(state: EngineState, findings: list[Finding]) -> None:
+    """List the faults of a calibration in the `state` after it, and quarantine those that last."""
+    end_s = state.time_s + 1
+    for finding in findings:
+        list_fault(state, finding, end_s)
+        if finding.is_current and not finding.is_used:
+            count = int(finding.fault not in RUN_FAULTS)
+            state.quarantines[finding.slot] = Quarantine(
+                fault=finding.fault, first_s=end_s, end_s=NEVER_S, count=count
+            )
 
 
 class Quarantines:
@@ -56,22 +65,20 @@ class Quarantines:
         self._geometry = geometry
         self._state = state
         self._history = history
-        self._statistics = np.zeros((_ROW_COUNT, geometry.slot_count))
-        self._spike_times_s = np.full(geometry.slot_count, -NEVER_S)
-        self.counter_faults: dict[int, DetectorFault] = {}
-        self._recoveries: dict[int, Floats] = {}
+        self._misreporting: set[int] = set()
+        self._page_sums = np.zeros((2, geometry.slot_count))
 
     def add(self, slot: int, fault: DetectorFault, first_s: int, step_cps: float = 0.0) -> None:
         """Stop using the readings of `slot` from `first_s` on."""
         quarantine = self._state.quarantines.get(slot)
         if quarantine is None or quarantine.end_s < first_s - MAX_HOLD_S:
             quarantine = Quarantine(fault=fault, first_s=first_s, end_s=first_s, count=0)
-        quarantine.count += quarantine.end_s != NEVER_S
-        is_continued = quarantine.end_s >= first_s - 4 * PAGE_S
+        quarantine.count += quarantine.end_s != NEVER_S and fault not in RUN_FAULTS
+        is_continued = quarantine.end_s >= first_s - CONTINUATION_S
         quarantine.first_s = min(quarantine.first_s, first_s) if is_continued else first_s
         quarantine.fault, quarantine.end_s, quarantine.step_cps = fault, NEVER_S, float(step_cps)
+        quarantine.normal_excess = quarantine.normal_s = 0.0
         self._state.quarantines[slot] = quarantine
-        self._recoveries.pop(slot, None)
         self._history.discard_readings(slot, first_s)
 
     def withdraw(self, slot: int) -> None:
@@ -86,7 +93,6 @@ class Quarantines:
         quarantine.count -= 1
         if quarantine.count <= 0:
             del state.quarantines[slot]
-        self._recoveries.pop(slot, None)
         store.changed_pages |= {number for number in store.pages if number >= first_s // PAGE_S}
         self._history.reopen((first_s, state.time_s + 1))
 
@@ -94,89 +100,93 @@ class Quarantines:
         return slot in self._state.quarantines and self._state.quarantines[slot].end_s == NEVER_S
 
     def list_faults(self) -> dict[int, DetectorFault]:
-        spiking = np.flatnonzero(self._spike_times_s > self._state.time_s - SPIKE_REPORT_S).tolist()
-        faults = dict.fromkeys(spiking, DetectorFault.CORRUPT_READINGS) | self.counter_faults
-        return faults | {
-            s: q.fault for s, q in self._state.quarantines.items() if q.end_s == NEVER_S
-        }
+        state = self._state
+        faults = {slot: fault for slot, (fault, _) in state.counter_faults.items()}
+        return faults | {s: q.fault for s, q in state.quarantines.items() if q.end_s == NEVER_S}
 
     def check_counters(self, end_s: int, excess_cps: Floats) -> None:
-        """Examine the page that ends at `end_s`. Sources may add up to `excess_cps` in it."""
-        state, statistics = self._state, self._statistics
-        counts = self._history.store.read(end_s - PAGE_S, end_s, end_s)
-        _add_pairs(counts, drop_spikes(counts), statistics)
-        levels_cps = state.prior[smoother.REFERENCE]
-        is_quiet = excess_cps <= levels_cps / 2
-        self._spike_times_s[(statistics[_SPIKES] > 0) & is_quiet] = end_s
-        pair_counts = statistics[_PAIRS] + 1e-9
-        means_cps, ratios, wild, rises, repeats = statistics[_TOTAL:_SPIKES] / pair_counts
-        is_measured = (pair_counts > MIN_PAIR_COUNT) & self._geometry.active & is_quiet
-        has_counts = np.maximum(means_cps, levels_cps) * pair_counts > 60
-        is_abnormal = is_measured & ((wild > 0.25) | (rises > 0.9) | ((ratios < 0.2) & has_counts))
-        is_normal = is_measured & ~is_abnormal & (means_cps > 5)
-        if is_normal.any():  # the cap at 9 lowers the mean of a ratio by 0.5%
-            dispersion = max(ratios[is_normal].mean() - 0.01, 1.0)
-            weight = is_normal.sum() * PAGE_S
-            state.dispersion += (dispersion - state.dispersion) * weight / (weight + 1e5)
-        is_abnormal |= is_measured & (levels_cps == 0) & (means_cps < MIN_LEVEL_CPS)
-        self.counter_faults = {}
-        for slot in np.flatnonzero(is_abnormal).tolist():
-            expected_cps = NOMINAL_CPS * self._geometry.efficiency[slot]
-            is_sixtyfold = (
-                20 < means_cps[slot] / min(levels_cps[slot] or np.inf, expected_cps) < 200
-            )
-            if repeats[slot] > 0.97:
-                fault = DetectorFault.STUCK
-            elif rises[slot] + repeats[slot] > 0.97 and means_cps[slot] > 100:
-                fault = DetectorFault.RUNNING_TOTAL
-            elif is_sixtyfold or (wild[slot] > 0.25 and self._are_multiples(counts[:, slot])):
-                fault = DetectorFault.COUNTS_PER_MINUTE
-            else:
-                fault = DetectorFault.NOISY if wild[slot] > 0.25 else DetectorFault.MOVING_AVERAGE
-            self.counter_faults[slot] = fault
-            if fault in _COUNTER_FAULTS:
-                self.add(slot, fault, end_s - 4 * PAGE_S)
-                if state.learned_s < 4 * PAGE_S:
-                    state.prior[smoother.REFERENCE, slot] = 0
+        """Examine the pages before `end_s`. Known sources may add up to `excess_cps` in them."""
+        state, first_s = self._state, end_s - CHECKED_S
+        values, codes = self._history.cleaner.find_codes(first_s, end_s, end_s)
+        page, page_codes = values[-PAGE_S:], codes[-PAGE_S:]
+        self._page_sums = sum_rows(mask_faults(page, page_codes), np.array([0, PAGE_S]))[:, 0]
+        is_lifted = excess_cps > SOURCE_LEVEL_FRACTION * state.prior[smoother.REFERENCE]
+        dispersion, pair_count = measure_dispersion(page, page_codes | is_lifted)
+        share = pair_count / (pair_count + DISPERSION_MEMORY)
+        state.dispersion = max(state.dispersion + share * (dispersion - state.dispersion), 1.0)
+        state.counter_faults = {s: f for s, f in state.counter_faults.items() if f[1] > end_s}
+        self._misreporting = set()
+        for finding in list_findings(values, codes):
+            if self._geometry.active[finding.slot]:
+                slot = finding.slot
+                self._apply_finding(finding, first_s, bool(is_lifted[slot]), excess_cps[slot])
+        for slot, quarantine in state.quarantines.items():
+            is_open_run = quarantine.end_s == NEVER_S and quarantine.fault in RUN_FAULTS
+            if is_open_run and slot not in self._misreporting and self._page_sums[1, slot] > 0:
+                resumed_row = CHECKED_S - int(self._page_sums[1, slot])
+                quarantine.end_s = max(first_s + resumed_row, quarantine.first_s)
+
+    def _apply_finding(
+        self, finding: Finding, first_s: int, is_lifted: bool, excess_cps: float
+    ) -> None:
+        """List `finding`, whose rows count from `first_s`, and quarantine a fault that lasts."""
+        state, slot, fault = self._state, finding.slot, finding.fault
+        if is_lifted and fault in _SINGLE_FAULTS:
+            return
+        if excess_cps > OVERLOAD_CPS:
+            if finding.is_current and fault is not DetectorFault.MOVING_AVERAGE:
+                self.add(slot, DetectorFault.OVERLOADED, first_s + finding.first_row)
+            return
+        if fault is DetectorFault.MOVING_AVERAGE:
+            list_fault(state, finding, first_s + finding.end_row)
+            return
+        if finding.is_used and not (is_lifted or self.is_quarantined(slot)):
+            return  # it may be saturated, which is for the classifier to judge
+        list_fault(state, finding, first_s + finding.end_row)
+        if finding.is_current:
+            self._misreporting.add(slot)
+            if not self.is_quarantined(slot) or state.quarantines[slot].fault is not fault:
+                self.add(slot, fault, first_s + finding.first_row)
 
     def release_recovered(self, fit: Fit) -> None:
-        """Compare the page at the end of `fit` with each quarantined slot's remembered rate."""
-        slots = [slot for slot, q in self._state.quarantines.items() if q.end_s == NEVER_S]
-        if not slots:
+        """Compare the page of `check_counters` with each quarantined slot's remembered rate."""
+        state = self._state
+        quarantines = [
+            (slot, quarantine)
+            for slot, quarantine in state.quarantines.items()
+            if quarantine.end_s == NEVER_S and quarantine.fault not in RUN_FAULTS
+        ]
+        if not quarantines:
             return
-        counts = self._history.store.read(fit.end_s - PAGE_S, fit.end_s, fit.end_s)
-        totals, exposures = sum_rows(drop_spikes(counts), np.array([0, PAGE_S]))[:, 0]
         rates_cps, variances = fit.predict_rates()[:2]
-        for slot in slots:
-            recovery = self._recoveries.setdefault(slot, np.zeros(2))
-            page = np.array([totals[slot] - exposures[slot] * rates_cps[slot], exposures[slot]])
-            recovery += page
-            is_learned = fit.states[-1, smoother.REFERENCE, slot] > 0
-            for excess, exposure in (page, recovery) if is_learned else ():
-                variance = (
-                    fit.dispersion * rates_cps[slot] * exposure + variances[slot] * exposure**2
-                )
-                if excess**2 > 9 * variance:
-                    recovery[:] = 0
-            quarantine = self._state.quarantines[slot]
-            excess_cps = sum(c.excess[slot] for c in self._state.changes.values() if c.end is None)
+        for slot, quarantine in quarantines:
+            rate_cps, (total, page_s) = float(rates_cps[slot]), self._page_sums[:, slot].tolist()
+            page = total - page_s * rate_cps, page_s
+            recovery = quarantine.normal_excess + page[0], quarantine.normal_s + page_s
+            is_abnormal = fit.states[-1, smoother.REFERENCE, slot] > 0 and any(
+                excess**2
+                > NORMAL_SIGMAS**2
+                * length_s
+                * (fit.dispersion * rate_cps + variances[slot] * length_s)
+                for excess, length_s in (page, recovery)
+            )
+            excess_cps = sum(c.excess[slot] for c in state.changes.values() if c.end is None)
             is_overloaded = (
-                quarantine.fault is DetectorFault.OVERLOADED and excess_cps > rates_cps[slot] / 2
+                quarantine.fault is DetectorFault.OVERLOADED
+                and excess_cps > SOURCE_LEVEL_FRACTION * rate_cps
             )
-            if is_overloaded or self.counter_faults.get(slot) in _COUNTER_FAULTS:
-                recovery[:] = 0
-            is_bursting = quarantine.fault is DetectorFault.BURSTING
-            is_still_high = (
-                quarantine.step_cps > 0 and recovery[0] > quarantine.step_cps / 3 * recovery[1]
-            )
-            if is_still_high and recovery[1] < MAX_HOLD_S:
-                continue
-            if recovery[1] >= min(
-                HOLD_S * 4.0 ** min(quarantine.count - 1 + is_bursting, 9), MAX_HOLD_S
-            ):
+            if is_abnormal or is_overloaded or slot in self._misreporting:
+                recovery = 0.0, 0.0
+            quarantine.normal_excess, quarantine.normal_s = recovery
+            if quarantine.normal_s >= _compute_hold_s(quarantine):
                 quarantine.end_s = fit.end_s
-                del self._recoveries[slot]
 
-    @staticmethod
-    def _are_multiples(counts: Counts) -> bool:
-        return bool(np.gcd.reduce(counts[counts > 0], initial=0) == 60)
+
+def _compute_hold_s(quarantine: Quarantine) -> float:
+    """Return for how long the detector must read normally."""
+    residual = RESIDUAL_STEP_FRACTION * quarantine.step_cps * quarantine.normal_s
+    if quarantine.step_cps > 0 and quarantine.normal_excess > residual:
+        return MAX_HOLD_S
+    repeat_count = quarantine.count - 1 + (quarantine.fault is DetectorFault.BURSTING)
+    max_repeat_count = math.log(MAX_HOLD_S / HOLD_S, HOLD_FACTOR)
+    return float(HOLD_S * HOLD_FACTOR ** min(max(repeat_count, 0), max_repeat_count))

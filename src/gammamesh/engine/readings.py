@@ -12,10 +12,6 @@ RETENTION_S = 640
 LATE_S = 16
 """A reading that is older than this when it arrives is tested as of its own time."""
 
-MAX_SPIKE_COUNT = 3
-SPIKE_SQUARES = 24.0
-"""(a - b)^2 / (a + b) of two Poisson counts exceeds this once in a million."""
-
 
 @compile_kernel
 def _store_readings(
@@ -29,31 +25,6 @@ def _store_readings(
             page[row, slot] = counts[index]
             oldest_s = min(oldest_s, times_s[index])
     return oldest_s
-
-
-@compile_kernel
-def drop_spikes(counts: Counts) -> Counts:
-    """Return rows 1 to -2 of `counts`, without readings far outside the two adjacent ones.
-
-    Neither rain nor a source changes a rate for one second only. A jump in the newest second
-    counts once the next reading confirms it, or at once if several detectors share it.
-    """
-    kept = np.empty((len(counts) - 2, counts.shape[1]), np.int32)
-    for row in range(len(kept)):
-        spike_count = 0
-        for slot in range(counts.shape[1]):
-            value = np.float32(counts[row + 1, slot])
-            before, after = np.float32(counts[row, slot]), np.float32(counts[row + 2, slot])
-            high = max(before, after)
-            low = high if min(before, after) < 0 else min(before, after)
-            nearest = min(max(value, low), high)
-            limit = np.float32(SPIKE_SQUARES) * (value + nearest)
-            is_spike = (high >= 0) & ((value - nearest) * (value - nearest) > limit)
-            kept[row, slot] = NO_READING if is_spike else counts[row + 1, slot]
-            spike_count += int(is_spike)
-        for slot in range(counts.shape[1] if spike_count > MAX_SPIKE_COUNT else 0):
-            kept[row, slot] = counts[row + 1, slot]
-    return kept
 
 
 @compile_kernel
@@ -100,7 +71,7 @@ class ReadingStore:
                 self._mark_written(number, first_s + max(offset, 0), now_s)
 
     def read(self, first_s: int, end_s: int, known_end_s: int) -> Counts:
-        """Return the counts from one second before `first_s` through `end_s`, for `drop_spikes`.
+        """Return the counts from one second before `first_s` through `end_s`.
 
         Seconds from `known_end_s` on are empty, so that a replay cannot look ahead.
         """

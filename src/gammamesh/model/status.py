@@ -27,6 +27,8 @@ class DetectorFault(StrEnum):
     RUNNING_TOTAL = "running_total"
     OVERLOADED = "overloaded"
     NOISY = "noisy"
+    OFFLINE_ZEROS = "offline_zeros"
+    CATCH_UP_SUMS = "catch_up_sums"
 
 
 FAULT_DESCRIPTIONS = {
@@ -38,8 +40,10 @@ FAULT_DESCRIPTIONS = {
     DetectorFault.COUNTS_PER_MINUTE: "appears to report counts per minute",
     DetectorFault.MOVING_AVERAGE: "appears to report a moving average",
     DetectorFault.RUNNING_TOTAL: "appears to report a running total",
-    DetectorFault.OVERLOADED: "wraps or reads zero beside a strong source",
+    DetectorFault.OVERLOADED: "wraps, clips or reads too little beside a strong source",
     DetectorFault.NOISY: "varies far more than Poisson counts do",
+    DetectorFault.OFFLINE_ZEROS: "reports 0 instead of no reading",
+    DetectorFault.CATCH_UP_SUMS: "reports the counts of a stall in one reading",
 }
 
 

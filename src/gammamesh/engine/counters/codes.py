@@ -1,0 +1,44 @@
+"""The code that the cleaning stage gives to each reading, as kernels can hold it."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from gammamesh.engine.arrays import Counts, compile_kernel
+from gammamesh.model.reading import NO_READING
+from gammamesh.model.status import DetectorFault
+
+Codes = NDArray[np.uint8]
+
+FAULTS = dict(enumerate(DetectorFault, 1))
+CODES = {fault: code for code, fault in FAULTS.items()}
+
+HEALTHY = 0
+STUCK = CODES[DetectorFault.STUCK]
+CORRUPT = CODES[DetectorFault.CORRUPT_READINGS]
+PER_MINUTE = CODES[DetectorFault.COUNTS_PER_MINUTE]
+SMOOTHED = CODES[DetectorFault.MOVING_AVERAGE]
+RUNNING_TOTAL = CODES[DetectorFault.RUNNING_TOTAL]
+NOISY = CODES[DetectorFault.NOISY]
+OFFLINE = CODES[DetectorFault.OFFLINE_ZEROS]
+CATCH_UP = CODES[DetectorFault.CATCH_UP_SUMS]
+WITHHELD = len(FAULTS) + 1
+"""The reading is not used until later ones show whether it is a fault."""
+
+USED = 128
+"""Added to a fault's code where the reading is used all the same, because it may show a source."""
+
+
+@compile_kernel
+def is_usable(value: int, code: int) -> bool:
+    return (value >= 0) & ((code == HEALTHY) | (code >= USED))
+
+
+@compile_kernel
+def mask_faults(values: Counts, codes: Codes) -> Counts:
+    """Return `values` [rows, slots] with NO_READING for each reading that `codes` rejects."""
+    kept = np.empty(values.shape, np.int32)
+    for row in range(len(values)):
+        for slot in range(values.shape[1]):
+            value = values[row, slot]
+            kept[row, slot] = value if is_usable(value, codes[row, slot]) else NO_READING
+    return kept

@@ -1,0 +1,213 @@
+"""Faults that one counter's series shows: zeros, repeats, catch-up sums and noise.
+
+Each function takes the counter's `values` [rows], marks `codes` [rows] in place, and leaves the
+readings that are already marked. `level` is its background in counts per row.
+"""
+
+import math
+
+from gammamesh.engine.arrays import Counts, compile_kernel
+from gammamesh.engine.counters.codes import (
+    CATCH_UP,
+    HEALTHY,
+    NOISY,
+    OFFLINE,
+    SMOOTHED,
+    STUCK,
+    USED,
+    WITHHELD,
+    Codes,
+    is_usable,
+)
+from gammamesh.engine.counters.signatures import compute_ratio, compute_repeat_nats
+from gammamesh.engine.parameters import PARAMETERS
+
+RUN_NATS = 9.0
+"""[tuned] Odds against a run of equal readings that mask it: 5 of 30, or 3 of 1,800."""
+MIN_RATE_FRACTION = 0.5
+"""[physics] Of its level, that an obstruction leaves to a detector."""
+SMOOTHED_RUN_ROWS = 96
+"""[physics] A moving average over a minute changes within this many readings."""
+PEAK_RATIO, SIGMAS = 1.8, 4.0
+"""[physics] A reading above PEAK_RATIO levels, by SIGMAS of its noise, is beyond any rain."""
+MIN_PASSAGE_S = 3
+"""[physics] A source in traffic lifts a detector for at least this long."""
+CONTEXT_COUNT = 4
+"""The readings on each side of a stall that give the rate there."""
+MAX_STALL_ROWS = 48
+MAX_SPREAD_S = 90
+"""[physics] Over a longer stall, rain can change a rate by as much as a source adds."""
+DEFICIT_FRACTION = 0.9
+"""[physics] Of the counts that a stall should hold. Vehicles take the rest."""
+RAIN_FRACTION = 0.3
+"""[spec] A shower's rise of the background."""
+LIFETIME_S = PARAMETERS.progeny_lifetime_s
+NOISY_RATIO, MAX_RATIO, NOISY_NATS = 5.0, 16.0, 20.0
+"""[tuned] The dispersion that is tested for, the cap on one pair's ratio, and the threshold.
+
+Adjacent pairs share a reading, so chance reaches it about as often as it would reach 11 nats.
+"""
+NOISY_END_NATS = 5.0
+"""[tuned] A noisy segment ends where the statistic has fallen by this much."""
+NOISY_SLOPE, NOISY_OFFSET = 0.5 * (1 - 1 / NOISY_RATIO), 0.5 * math.log(NOISY_RATIO)
+VALLEY_SIGMAS, MIN_VALLEY_SHARE, MIN_VALLEY_COUNT = 2.0, 0.04, 2
+"""[tuned] At a dispersion of 5, a tenth of the readings dip this far below the level."""
+
+
+@compile_kernel
+def compute_peak_limit(level: float) -> float:
+    return PEAK_RATIO * level + SIGMAS * math.sqrt(level + 1)
+
+
+@compile_kernel
+def mark_runs(values: Counts, codes: Codes, level: float, known_code: int) -> None:
+    """Mark runs of equal readings that Poisson counts give with odds below exp(-RUN_NATS).
+
+    The first run needs no odds if it continues `known_code`. A run far above `level` may be a
+    counter that a source has saturated, so it is marked as USED.
+    """
+    first, is_first_run = 0, True
+    while first < len(values):
+        value, end, count = values[first], first + 1, 1
+        if value < 0:
+            first = end
+            continue
+        while end < len(values) and (values[end] == value or values[end] < 0):
+            count += values[end] >= 0
+            end += 1
+        code, nats = OFFLINE, count * level * MIN_RATE_FRACTION
+        if value > 0:
+            code = STUCK
+            is_tested = count > (SMOOTHED_RUN_ROWS if known_code == SMOOTHED else 1)
+            nats = (count - 1) * compute_repeat_nats(value) if is_tested else 0.0
+        is_known = is_first_run and code == known_code and count > 1
+        if is_known or nats >= RUN_NATS:
+            code += USED if value > compute_peak_limit(level) and known_code != STUCK else 0
+            for row in range(first, end):
+                codes[row] = code if values[row] >= 0 else HEALTHY
+        first, is_first_run = end, False
+
+
+@compile_kernel
+def _measure_side(values: Counts, codes: Codes, row: int, step: int) -> tuple[float, float]:
+    """Return the first usable reading from `row` on, and the mean of several, or -1 twice."""
+    first, total, count = -1.0, 0.0, 0
+    while 0 <= row < len(values) and count < CONTEXT_COUNT:
+        if is_usable(values[row], codes[row]):
+            first = first if count else float(values[row])
+            total, count = total + values[row], count + 1
+        row += step
+    return first, total / count if count else -1.0
+
+
+@compile_kernel
+def mark_partial_rows(values: Counts, codes: Codes, level: float) -> None:
+    """Mark the low rows beside offline zeros: the counter was offline for a part of them."""
+    for row in range(len(values)):
+        for step in (-1, 1):
+            other = row + step
+            if 0 <= other < len(values) and values[other] == 0 and codes[other] == OFFLINE:
+                rate = _measure_side(values, codes, row - step, -step)[1]
+                rate = rate if rate >= 0 else level
+                if codes[row] == HEALTHY and 0 <= values[row] < rate - math.sqrt(rate):
+                    codes[row] = OFFLINE
+
+
+@compile_kernel
+def mark_catch_ups(values: Counts, codes: Codes, level: float, interval_s: int, step: int) -> None:
+    """Mark each reading that also holds the counts of the stalled rows before it.
+
+    With a `step` of -1 they follow it. Such a reading stands above the rates on both sides by
+    what the stalled rows lack. The stalled rows are marked too where the sum should be spread over
+    them: the stall is short, or the sum holds more than background. No source is as short as a
+    row below MIN_PASSAGE_S, so there any excess counts, and the newest one is withheld.
+    """
+    is_brief = interval_s < MIN_PASSAGE_S
+    for row in range(len(values)):
+        value, previous = float(values[row]), row - step
+        if not (0 <= previous < len(values) and codes[row] == HEALTHY and value > level):
+            continue
+        if is_brief and values[previous] > 0 and codes[previous] != STUCK:
+            continue
+        next_value, after = _measure_side(values, codes, row + step, step)
+        rate = after if after >= 0 else level
+        if value <= max(rate, next_value) + SIGMAS * math.sqrt(rate + 1):
+            continue
+        start, deficit, is_partial = row, 0.0, False
+        while 0 <= start - step < len(values) and abs(row - start) <= MAX_STALL_ROWS:
+            other = start - step
+            is_repeat = 0 <= other - step < len(values) and values[other] == values[other - step]
+            if values[other] <= 0 or is_repeat:
+                deficit += rate
+            elif values[other] < rate - SIGMAS * math.sqrt(rate) and not is_partial:
+                deficit, is_partial = deficit + rate - values[other], True
+            else:
+                break
+            start = other
+        last_value, before = _measure_side(values, codes, start - step, -step)
+        before = before if before >= 0 else rate
+        high = max(before, last_value, rate)
+        if start == row or value <= high + SIGMAS * math.sqrt(high + 1):
+            continue
+        if is_brief:
+            codes[row] = CATCH_UP if after >= 0 else WITHHELD
+            continue
+        row_count = 1 + deficit / max(rate, 1.0)
+        noise = SIGMAS * math.sqrt(row_count * high * (1 + row_count / CONTEXT_COUNT))
+        if value < min(before, rate) * (1 + DEFICIT_FRACTION * (row_count - 1)) - noise:
+            continue
+        span_s = (abs(row - start) + 1) * interval_s
+        rain = RAIN_FRACTION * (1 - math.exp(-span_s / LIFETIME_S))
+        has_excess = value > max(before, rate) * row_count * (1 + rain) + noise
+        if has_excess and is_partial and abs(row - start) == 1:
+            continue  # a vehicle's shadow, and then a source
+        codes[row] = CATCH_UP
+        is_bounded = abs(row - start) <= MAX_STALL_ROWS and 0 <= start - step < len(values)
+        if is_bounded and (has_excess or span_s <= MAX_SPREAD_S):
+            codes[min(start, row) : max(start, row) + 1] = CATCH_UP
+        elif is_partial:
+            for other in range(min(start, row), max(start, row)):
+                codes[other] = OFFLINE if other != row and values[other] > 0 else codes[other]
+
+
+@compile_kernel
+def _mark_valleys(values: Counts, codes: Codes, floor: float, first: int, end: int) -> None:
+    """Mark the rows from `first` up to `end` if enough readings dip alone below `floor`."""
+    valley_count, before, value = 0, -1, -1
+    for row in range(max(first - 1, 0), min(end + 1, len(values))):
+        if is_usable(values[row], codes[row]):
+            after = int(values[row])
+            top = min(before, after)
+            if 0 <= value < min(floor, top):
+                valley_count += compute_ratio(top, value) > VALLEY_SIGMAS**2
+            before, value = value, after
+    if valley_count >= max(MIN_VALLEY_COUNT, MIN_VALLEY_SHARE * (end - first)):
+        for row in range(first, end):
+            codes[row] = NOISY if is_usable(values[row], codes[row]) else codes[row]
+
+
+@compile_kernel
+def mark_noise(values: Counts, codes: Codes, level: float, dispersion: float) -> None:
+    """Mark the segments that vary NOISY_RATIO times as much as counts of `dispersion` do.
+
+    They are the excursions of a CUSUM of the pairs' log likelihood ratios. A passing source also
+    gives large differences, but no readings below the level, so a segment needs those too.
+    """
+    floor = level - VALLEY_SIGMAS * math.sqrt(dispersion * level)
+    nats = peak_nats = 0.0
+    first, end, previous = 0, 0, -1
+    for row in range(len(values) + 1):
+        is_last = row == len(values)
+        if not (is_last or is_usable(values[row], codes[row])):
+            continue
+        if not is_last and previous >= 0:
+            ratio = compute_ratio(values[previous], values[row]) / dispersion
+            first = first if nats > 0 else previous
+            nats += NOISY_SLOPE * min(ratio, MAX_RATIO) - NOISY_OFFSET
+            if nats > peak_nats:
+                peak_nats, end = nats, row + 1
+        if is_last or nats <= max(peak_nats - NOISY_END_NATS, 0.0):
+            if peak_nats >= NOISY_NATS:
+                _mark_valleys(values, codes, floor, first, row if is_last else end)
+            nats = peak_nats = 0.0
+        previous = row
