@@ -7,7 +7,7 @@ from gammamesh.model.status import DetectorFault
 
 def sum_window(rows, length):
     """Return the moving sums of `length` rows. The first rows stand in for earlier ones."""
-    totals = np.vstack([np.resize(rows[::-1], (length, rows.shape[1])), rows]).cumsum(axis=0)
+    totals = np.vstack([np.resize(rows[length::-1], (length, rows.shape[1])), rows]).cumsum(axis=0)
     return totals[length:] - totals[:-length]
 
 

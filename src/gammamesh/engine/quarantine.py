@@ -8,7 +8,12 @@ from gammamesh.engine import smoother
 from gammamesh.engine.arrays import NEVER_S, Floats
 from gammamesh.engine.counters.cleaner import LOOKBACK_S, RUN_FAULTS
 from gammamesh.engine.counters.codes import mask_faults
-from gammamesh.engine.counters.diagnosis import Finding, list_findings, measure_dispersion
+from gammamesh.engine.counters.diagnosis import (
+    OVERLOAD_CPS,
+    Finding,
+    list_findings,
+    measure_dispersion,
+)
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.history import FINE_PAGE_COUNT, Fit, History
 from gammamesh.engine.readings import PAGE_S, sum_rows
@@ -26,8 +31,6 @@ RESIDUAL_STEP_FRACTION = 1 / 3
 """[tuned] A detector that keeps more of its upward step has not recovered."""
 SOURCE_LEVEL_FRACTION = 0.5
 """[physics] A known source that adds more than this to a level can make a counter misreport."""
-OVERLOAD_CPS = 200.0
-"""[physics] From this rate on, a counter may wrap at 8 bits or a tube stop counting."""
 LISTED_S, SINGLE_LISTED_S = 600, 3600
 """How long a fault stays listed after it has ended, and after a single bad reading."""
 DISPERSION_MEMORY = 1e5

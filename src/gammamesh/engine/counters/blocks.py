@@ -6,10 +6,11 @@ from typing import NamedTuple
 import numpy as np
 
 from gammamesh.engine.arrays import Counts, Floats
-from gammamesh.engine.counters.codes import SMOOTHED, USED, Codes
+from gammamesh.engine.counters.codes import USED, Codes
 from gammamesh.engine.counters.runs import MAX_STALL_ROWS
 from gammamesh.engine.counters.stage import find_faults
 from gammamesh.engine.counters.surroundings import BASELINE_ROWS
+from gammamesh.model.signature import HEALTHY, PER_MINUTE, RUNNING_TOTAL, SMOOTHED
 
 BLOCK_ROWS = 256
 MARGIN_ROWS = MAX_STALL_ROWS + BASELINE_ROWS
@@ -25,14 +26,21 @@ class Block(NamedTuple):
 
 
 def judge_blocks(
-    read_rows: Callable[[int, int], Counts], row_count: int, positions: Floats, interval_s: int
+    read_rows: Callable[[int, int], Counts],
+    row_count: int,
+    positions: Floats,
+    interval_s: int = 1,
+    quantum: int = 1,
 ) -> Iterator[Block]:
     """Yield the rows up to `row_count`. `read_rows` returns those of a range, [rows, slots]."""
     levels, known_codes = np.zeros(len(positions)), np.zeros(len(positions), np.uint8)
     for first in range(0, row_count, BLOCK_ROWS):
         origin, end = max(first - MARGIN_ROWS, 0), min(first + BLOCK_ROWS, row_count)
         values = read_rows(origin, min(end + MARGIN_ROWS, row_count))
-        codes = find_faults(values, levels, known_codes, positions, interval_s)
-        known_codes[(codes == SMOOTHED + USED).any(axis=0)] = SMOOTHED
+        codes = find_faults(values, levels, known_codes, positions, interval_s, quantum)
+        is_smoothed = (known_codes == SMOOTHED) | (codes == SMOOTHED + USED).any(axis=0)
+        known_codes = codes[max(end - MARGIN_ROWS - origin, 0)].copy()
+        known_codes[(known_codes != PER_MINUTE) & (known_codes != RUNNING_TOTAL)] = HEALTHY
+        known_codes[is_smoothed & (known_codes == HEALTHY)] = SMOOTHED
         rows = slice(first - origin, end - origin)
         yield Block(first, values[rows], codes[rows])

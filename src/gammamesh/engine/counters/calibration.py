@@ -35,7 +35,7 @@ def clean_calibration(geometry: Geometry, counts: Counts) -> CleanCalibration:
     """Return `counts` [seconds, slots] without the readings that must not be learned."""
     values = np.ascontiguousarray(counts, np.int32)
     codes: Codes = np.empty(values.shape, np.uint8)
-    blocks = judge_blocks(lambda first, end: values[first:end], len(values), geometry.positions, 1)
+    blocks = judge_blocks(lambda first, end: values[first:end], len(values), geometry.positions)
     for block in blocks:
         codes[block.first_row :][: len(block.codes)] = block.codes
     kept, findings = mask_faults(values, codes), []
@@ -63,7 +63,8 @@ def _find_outlying_periods(
     """Return the periods [periods, slots] that weather does not explain, and rate / level.
 
     Weather explains a rise between none and twice the neighbors'. The level is the median rate, or
-    the first or last one if that differs and is more typical of the site.
+    the first or last one if that differs and is more typical of the site, or the first one if the
+    rate has dropped since, as under an obstruction.
     A moderate rise that lasts to the end stays in: it may be the side of a shower.
     """
     is_read = (exposures >= PERIOD_S / SIGMAS) & geometry.active
@@ -90,7 +91,10 @@ def _find_outlying_periods(
     for period in (first, last):
         other_cps = rates_cps[period] / (1 + rises[period])
         is_typical = np.abs(other_cps - typical_cps) < np.abs(levels_cps - typical_cps)
-        is_better = is_outlying[period] & is_typical & (other_cps > 0)
+        is_open = (
+            (period is first) & (levels_cps < other_cps) & (other_cps < LIFTED_RATIO * levels_cps)
+        )
+        is_better = is_outlying[period] & (is_typical | is_open) & (other_cps > 0)
         levels_cps = np.where(is_better, other_cps, levels_cps)
     (is_outlying, rises), ratios = compare_rates(levels_cps), rates_cps / levels_cps
     is_rising = is_outlying[last] & (ratios[last] > 1) & (ratios[last] < LIFTED_RATIO + rises[last])

@@ -3,13 +3,14 @@
 import numpy as np
 
 from gammamesh.engine.arrays import NEVER_S, Counts
-from gammamesh.engine.counters.codes import CODES, Codes, mask_faults
+from gammamesh.engine.counters.codes import Codes, mask_faults
 from gammamesh.engine.counters.stage import find_faults
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.readings import PAGE_S, ReadingStore
 from gammamesh.engine.smoother import REFERENCE
 from gammamesh.engine.state import EngineState
 from gammamesh.model.reading import NO_READING
+from gammamesh.model.signature import CODES
 from gammamesh.model.status import DetectorFault
 
 LOOKBACK_S, LOOKAHEAD_S = 32, 12
@@ -37,7 +38,9 @@ class Cleaner:
         for slot, quarantine in state.quarantines.items():
             if quarantine.end_s == NEVER_S and quarantine.fault in RUN_FAULTS:
                 known_codes[slot] = CODES[quarantine.fault]
-        codes = find_faults(raw, state.prior[REFERENCE], known_codes, self._geometry.positions, 1)
+        codes = find_faults(
+            raw, state.prior[REFERENCE], known_codes, self._geometry.positions, 1, 1
+        )
         rows = slice(LOOKBACK_S, end_s - origin_s)
         return raw[rows], codes[rows]
 

@@ -5,19 +5,12 @@ from numpy.typing import NDArray
 
 from gammamesh.engine.arrays import Counts, compile_kernel
 from gammamesh.model.reading import NO_READING
+from gammamesh.model.signature import CODES, FAULTS, HEALTHY
 from gammamesh.model.status import DetectorFault
 
 Codes = NDArray[np.uint8]
 
-FAULTS = dict(enumerate(DetectorFault, 1))
-CODES = {fault: code for code, fault in FAULTS.items()}
-
-HEALTHY = 0
-STUCK = CODES[DetectorFault.STUCK]
 CORRUPT = CODES[DetectorFault.CORRUPT_READINGS]
-PER_MINUTE = CODES[DetectorFault.COUNTS_PER_MINUTE]
-SMOOTHED = CODES[DetectorFault.MOVING_AVERAGE]
-RUNNING_TOTAL = CODES[DetectorFault.RUNNING_TOTAL]
 NOISY = CODES[DetectorFault.NOISY]
 OFFLINE = CODES[DetectorFault.OFFLINE_ZEROS]
 CATCH_UP = CODES[DetectorFault.CATCH_UP_SUMS]

@@ -1,32 +1,26 @@
 """Names each counter's fault from the codes of its readings, and measures the healthy ones."""
 
+import math
 from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
 
-from gammamesh.engine.arrays import Counts, compile_kernel
-from gammamesh.engine.counters.codes import (
-    CATCH_UP,
-    CORRUPT,
-    FAULTS,
-    HEALTHY,
-    NOISY,
-    OFFLINE,
-    STUCK,
-    USED,
-    WITHHELD,
-    Codes,
-)
-from gammamesh.engine.counters.signatures import compute_ratio
+from gammamesh.engine.arrays import Counts, Floats, compile_kernel
+from gammamesh.engine.counters.codes import CATCH_UP, CORRUPT, NOISY, OFFLINE, USED, WITHHELD, Codes
+from gammamesh.engine.counters.signatures import compute_ratio, compute_repeat_nats
+from gammamesh.model.signature import FAULTS, HEALTHY, STUCK
 from gammamesh.model.status import DetectorFault
 
-MIN_FAULT_ROWS = 16
-"""[tuned] A fault that lasts is named after this many readings. Shorter runs can be chance."""
-MIN_LOGGED_FAULT_ROWS = 6
-"""The same for a logger's rows, whose larger sums repeat less often."""
-NOISY_ROW_FACTOR = 3
-"""[tuned] Noise needs this many times the readings, because each says less."""
+MIN_FAULT_S = 16
+"""[tuned] A fault that lasts is named once its readings cover this time."""
+MIN_NOISY_S, MIN_NOISY_ROWS = 48, 10
+"""[tuned] Chance marks shorter segments as noisy now and then."""
+STUCK_NATS = 22.0
+"""[spec] A healthy detector in a city of 20,000 is named as stuck about once a week."""
+OVERLOAD_CPS, OVERLOAD_RATIO = 200.0, 4.0
+"""[physics] From this rate and multiple of its level, a counter may wrap or a tube stop."""
+OVERLOAD_NEIGHBOR_COUNT = 24
 MAX_RECOVERED_ROWS = 4
 """A wrong unit or noise has not ended before this many healthy readings."""
 MIN_PAIR_SUM = 10
@@ -50,7 +44,7 @@ class Finding(NamedTuple):
 
 
 def list_findings(
-    values: Counts, codes: Codes, min_rows: int = MIN_FAULT_ROWS
+    values: Counts, codes: Codes, interval_s: int = 1, quantum: int = 1
 ) -> Iterator[Finding]:
     """Yield the faults in `codes` [rows, slots]: a slot's single readings first, then by end."""
     for slot in np.flatnonzero(codes.any(axis=0)).tolist():
@@ -58,14 +52,18 @@ def list_findings(
         row_counts = np.bincount(column)
         for code in np.flatnonzero(row_counts).tolist():
             is_single = code in (CORRUPT, CATCH_UP)
-            min_count = 1 if is_single else min_rows * (NOISY_ROW_FACTOR if code == NOISY else 1)
+            min_s = 1 if is_single else MIN_NOISY_S if code == NOISY else MIN_FAULT_S
+            min_count = max(math.ceil(min_s / interval_s), MIN_NOISY_ROWS * (code == NOISY))
             if code in (HEALTHY, WITHHELD) or row_counts[code] < min_count:
                 continue
             rows = np.flatnonzero(column == code)
             is_run = code % USED in (STUCK, OFFLINE)
             if is_run:  # chance gives short runs, so only consecutive readings add up
                 ranks = np.cumsum((values[:, slot] >= 0) & (column != code))[rows]
-                rows = rows[np.bincount(ranks)[ranks] >= min_rows]
+                if code != OFFLINE:
+                    nats = compute_repeat_nats(float(values[rows[-1], slot]), quantum)
+                    min_count = max(min_count, math.ceil(STUCK_NATS / nats) + 1)
+                rows = rows[np.bincount(ranks)[ranks] >= min_count]
                 if len(rows) == 0:
                     continue
             later_count = int(np.count_nonzero(values[rows[-1] + 1 :, slot] >= 0))
@@ -73,6 +71,21 @@ def list_findings(
             span = int(rows[0]), int(rows[-1]) + 1
             findings.append(Finding(slot, FAULTS[code % USED], *span, is_current, code >= USED))
         yield from sorted(findings, key=lambda item: (item.is_current, item.end_row))
+
+
+def is_beside_source(
+    finding: Finding, values: Counts, codes: Codes, positions: Floats, interval_s: int
+) -> bool:
+    """Return whether `finding` is a run beside a healthy detector that a strong source lifts."""
+    if finding.fault not in (DetectorFault.STUCK, DetectorFault.OFFLINE_ZEROS):
+        return False
+    distances_m = np.hypot(*(positions[:, :2] - positions[finding.slot, :2]).T)
+    row = (finding.first_row + finding.end_row) // 2
+    slots = np.flatnonzero((values[row] > 0) & (codes[row] == HEALTHY))
+    nearest = slots[distances_m[slots].argsort()[:OVERLOAD_NEIGHBOR_COUNT]]
+    rates_cps = values[:, nearest] / interval_s
+    is_high = rates_cps[row] > np.maximum(OVERLOAD_CPS, OVERLOAD_RATIO * rates_cps.min(axis=0))
+    return bool(is_high.any())
 
 
 @compile_kernel

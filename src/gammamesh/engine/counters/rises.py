@@ -8,20 +8,9 @@ import math
 import numpy as np
 
 from gammamesh.engine.arrays import Counts, Floats, compile_kernel
-from gammamesh.engine.counters.codes import (
-    CORRUPT,
-    HEALTHY,
-    NOISY,
-    PER_MINUTE,
-    RUNNING_TOTAL,
-    SMOOTHED,
-    STUCK,
-    WITHHELD,
-    Codes,
-    is_usable,
-)
+from gammamesh.engine.counters.codes import CORRUPT, NOISY, WITHHELD, Codes, is_usable
 from gammamesh.engine.counters.runs import MIN_PASSAGE_S, compute_peak_limit
-from gammamesh.engine.counters.signatures import MINUTE_S, compute_ratio, find_signature
+from gammamesh.engine.counters.signatures import compute_ratio, compute_repeat_nats, find_signature
 from gammamesh.engine.counters.surroundings import (
     CONFIRMED,
     LIFTED_RATIO,
@@ -30,6 +19,7 @@ from gammamesh.engine.counters.surroundings import (
     RING_SIGMAS,
     judge_rise,
 )
+from gammamesh.model.signature import HEALTHY, MINUTE_S, PER_MINUTE, RUNNING_TOTAL, SMOOTHED, STUCK
 
 SPIKE_RATIO = 24.0
 """[spec] (a - b)^2 / (a + b) of two Poisson counts exceeds this once in a million."""
@@ -37,6 +27,8 @@ SEGMENT_NATS, LONG_SEGMENT_NATS = 5.0, 20.0
 """[tuned] The signature that a high segment needs if the ring refutes it, and if not."""
 HOLD_ROWS = 8
 """[tuned] A refuted segment is withheld until it has this many readings that are not a fault."""
+RESET_ROWS = 2
+"""[physics] A total that has wrapped is far above its level again after this many rows."""
 MANY_COUNT = 8
 """[spec] So many detectors that saturate together, at one ceiling, always alarm."""
 MIN_UNIT_RATIO, MAX_UNIT_RATIO = 0.7, 1.6
@@ -83,7 +75,13 @@ def withhold_flat_onset(values: Counts, codes: Codes) -> None:
 
 @compile_kernel
 def mark_spikes(
-    values: Counts, codes: Codes, levels: Floats, positions: Floats, interval_s: int, slot: int
+    values: Counts,
+    codes: Codes,
+    levels: Floats,
+    dispersion: float,
+    positions: Floats,
+    interval_s: int,
+    slot: int,
 ) -> None:
     """Mark single readings that lie far outside both adjacent ones.
 
@@ -101,7 +99,7 @@ def mark_spikes(
             after = before if is_last else float(values[following, slot])
             nearest = min(max(value, min(before, after)), max(before, after))
             is_brief = interval_s < MIN_PASSAGE_S
-            is_spike = compute_ratio(nearest, value) > SPIKE_RATIO
+            is_spike = compute_ratio(nearest, value) > SPIKE_RATIO * dispersion
             if is_spike and value > nearest:
                 outcome = judge_rise(values, levels, positions, interval_s, slot, row, row + 1)[0]
                 is_spike = outcome != CONFIRMED if is_brief else outcome <= QUIET
@@ -114,9 +112,11 @@ def mark_spikes(
 
 
 @compile_kernel
-def _name_segment(segment: Counts, level: float, interval_s: int, min_nats: float) -> int:
+def _name_segment(
+    segment: Counts, level: float, interval_s: int, quantum: int, min_nats: float
+) -> int:
     """Return the fault that a high `segment` resembles, or HEALTHY."""
-    code = find_signature(segment, interval_s, min_nats)
+    code = find_signature(segment, interval_s, quantum, min_nats)
     count, rise_count, outlier_count, total, before = 0, 0, 0, 0.0, -1.0
     for value in segment:
         if value > 0:
@@ -124,14 +124,16 @@ def _name_segment(segment: Counts, level: float, interval_s: int, min_nats: floa
                 rise_count += value > before + level / 2
                 outlier_count += compute_ratio(before, value) > OUTLIER_RATIO
             count, total, before = count + 1, total + value, float(value)
+    if code == STUCK and (count - 1) * compute_repeat_nats(before, quantum) < min_nats:
+        code = HEALTHY
     ratio = total / (count * max(level, 1e-9))
     if code == SMOOTHED and MIN_UNIT_RATIO < ratio * interval_s / MINUTE_S < MAX_UNIT_RATIO:
         return PER_MINUTE
-    if code != HEALTHY or min_nats > SEGMENT_NATS:
+    if min_nats > SEGMENT_NATS or (code != HEALTHY and count > 1):
         return code
     if rise_count >= max(MIN_TOTAL_COUNT, TOTAL_SHARE * (count - 1)):
         return RUNNING_TOTAL
-    if MIN_UNIT_RATIO < ratio / MINUTE_S < MAX_UNIT_RATIO:
+    if count > 1 and MIN_UNIT_RATIO < ratio / MINUTE_S < MAX_UNIT_RATIO:
         return PER_MINUTE
     if outlier_count > OUTLIER_SHARE * (count - 1):
         return NOISY if count >= HOLD_ROWS else CORRUPT
@@ -144,23 +146,24 @@ def _judge_segment(
     levels: Floats,
     positions: Floats,
     interval_s: int,
+    quantum: int,
     slot: int,
     first: int,
     end: int,
 ) -> int:
     """Return the code of the high rows [`first`, `end`)."""
     segment, level = values[first:end, slot].copy(), levels[slot]
-    code = _name_segment(segment, level, interval_s, SEGMENT_NATS)
+    code = _name_segment(segment, level, interval_s, quantum, SEGMENT_NATS)
     is_open = end == len(values) and interval_s < MIN_PASSAGE_S
     if code in (HEALTHY, SMOOTHED) or (code == WITHHELD and not is_open):
         return HEALTHY
     is_unit = code in (PER_MINUTE, RUNNING_TOTAL)
-    if is_unit and _name_segment(segment, level, interval_s, LONG_SEGMENT_NATS) == code:
+    if is_unit and _name_segment(segment, level, interval_s, quantum, LONG_SEGMENT_NATS) == code:
         return code
     if code == STUCK and (values[first] == values[first, slot]).sum() >= MANY_COUNT:
         return HEALTHY
     outcome, sigmas = judge_rise(values, levels, positions, interval_s, slot, first, end)
-    if outcome != REFUTED:
+    if outcome != REFUTED and not (is_unit and outcome == QUIET):
         return HEALTHY
     if code in (NOISY, CORRUPT) and sigmas < IMPOSSIBLE_SIGMAS:
         return WITHHELD if is_open and code == CORRUPT else HEALTHY
@@ -169,15 +172,23 @@ def _judge_segment(
 
 @compile_kernel
 def mark_high_segments(
-    values: Counts, codes: Codes, levels: Floats, positions: Floats, interval_s: int, slot: int
+    values: Counts,
+    codes: Codes,
+    levels: Floats,
+    positions: Floats,
+    interval_s: int,
+    quantum: int,
+    slot: int,
+    known_code: int,
 ) -> None:
     """Mark the segments far above the level that are not Poisson counts of a source.
 
-    Poisson counts are never marked for longer than HOLD_ROWS, whatever the ring shows.
+    Poisson counts are never marked for longer than HOLD_ROWS, whatever the ring shows. A wrong
+    unit, or the `known_code` of the rows before these, continues across a total's reset.
     """
     level = levels[slot]
     floor, peak = LIFTED_RATIO * level + RING_SIGMAS * math.sqrt(level), compute_peak_limit(level)
-    first, has_peak = -1, False
+    first, has_peak, last_code, last_end = -1, False, known_code, 0
     for row in range(len(values) + 1):
         if row < len(values):
             value = values[row, slot]
@@ -187,10 +198,17 @@ def mark_high_segments(
                 first, has_peak = row if first < 0 else first, has_peak or value > peak
                 continue
         if has_peak:
-            code = _judge_segment(values, levels, positions, interval_s, slot, first, row)
-            # A fault's first reading may lie below the floor.
-            first -= first > 0 and values[first - 1, slot] > level + math.sqrt(level)
-            for index in range(first, row if code != HEALTHY else first):
+            if last_code in (PER_MINUTE, RUNNING_TOTAL) and first <= last_end + RESET_ROWS:
+                code, first = last_code, last_end
+            else:
+                code = _judge_segment(
+                    values, levels, positions, interval_s, quantum, slot, first, row
+                )
+                # A fault's first reading may lie below the floor.
+                first -= first > 0 and values[first - 1, slot] > level + math.sqrt(level)
+            # So may the last reading of a total that has just been reset.
+            last_code, last_end = code, min(row + (code == RUNNING_TOTAL), len(values))
+            for index in range(first, last_end if code != HEALTHY else first):
                 is_marked = is_usable(values[index, slot], codes[index])
                 codes[index] = code if is_marked else codes[index]
         first, has_peak = -1, False

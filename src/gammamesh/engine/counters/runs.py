@@ -1,7 +1,8 @@
 """Faults that one counter's series shows: zeros, repeats, catch-up sums and noise.
 
 Each function takes the counter's `values` [rows], marks `codes` [rows] in place, and leaves the
-readings that are already marked. `level` is its background in counts per row.
+readings that are already marked. `level` is its background in counts per row, and `quantum` the
+multiple that its sums were rounded to. `dispersion` is the variance over the mean of most counters.
 """
 
 import math
@@ -9,18 +10,16 @@ import math
 from gammamesh.engine.arrays import Counts, compile_kernel
 from gammamesh.engine.counters.codes import (
     CATCH_UP,
-    HEALTHY,
     NOISY,
     OFFLINE,
-    SMOOTHED,
-    STUCK,
     USED,
     WITHHELD,
     Codes,
     is_usable,
 )
-from gammamesh.engine.counters.signatures import compute_ratio, compute_repeat_nats
+from gammamesh.engine.counters.signatures import compute_ratio, compute_repeat_nats, find_signature
 from gammamesh.engine.parameters import PARAMETERS
+from gammamesh.model.signature import HEALTHY, SMOOTHED, STUCK
 
 RUN_NATS = 9.0
 """[tuned] Odds against a run of equal readings that mask it: 5 of 30, or 3 of 1,800."""
@@ -28,6 +27,8 @@ MIN_RATE_FRACTION = 0.5
 """[physics] Of its level, that an obstruction leaves to a detector."""
 SMOOTHED_RUN_ROWS = 96
 """[physics] A moving average over a minute changes within this many readings."""
+SMOOTHED_ROWS, SMOOTHED_STRIDE, SMOOTHED_NATS = 20, 4, 17.0
+"""[tuned] Poisson rows pass for smoothed ones in one of 10^8 such windows."""
 PEAK_RATIO, SIGMAS = 1.8, 4.0
 """[physics] A reading above PEAK_RATIO levels, by SIGMAS of its noise, is beyond any rain."""
 MIN_PASSAGE_S = 3
@@ -47,6 +48,8 @@ NOISY_RATIO, MAX_RATIO, NOISY_NATS = 5.0, 16.0, 20.0
 
 Adjacent pairs share a reading, so chance reaches it about as often as it would reach 11 nats.
 """
+LOGGED_NOISY_NATS = 12.0
+"""[tuned] The threshold for a logger's rows, of which a few can raise an alarm."""
 NOISY_END_NATS = 5.0
 """[tuned] A noisy segment ends where the statistic has fallen by this much."""
 NOISY_SLOPE, NOISY_OFFSET = 0.5 * (1 - 1 / NOISY_RATIO), 0.5 * math.log(NOISY_RATIO)
@@ -60,7 +63,7 @@ def compute_peak_limit(level: float) -> float:
 
 
 @compile_kernel
-def mark_runs(values: Counts, codes: Codes, level: float, known_code: int) -> None:
+def mark_runs(values: Counts, codes: Codes, level: float, quantum: int, known_code: int) -> None:
     """Mark runs of equal readings that Poisson counts give with odds below exp(-RUN_NATS).
 
     The first run needs no odds if it continues `known_code`. A run far above `level` may be a
@@ -79,7 +82,7 @@ def mark_runs(values: Counts, codes: Codes, level: float, known_code: int) -> No
         if value > 0:
             code = STUCK
             is_tested = count > (SMOOTHED_RUN_ROWS if known_code == SMOOTHED else 1)
-            nats = (count - 1) * compute_repeat_nats(value) if is_tested else 0.0
+            nats = (count - 1) * compute_repeat_nats(value, quantum) if is_tested else 0.0
         is_known = is_first_run and code == known_code and count > 1
         if is_known or nats >= RUN_NATS:
             code += USED if value > compute_peak_limit(level) and known_code != STUCK else 0
@@ -114,7 +117,15 @@ def mark_partial_rows(values: Counts, codes: Codes, level: float) -> None:
 
 
 @compile_kernel
-def mark_catch_ups(values: Counts, codes: Codes, level: float, interval_s: int, step: int) -> None:
+def mark_catch_ups(
+    values: Counts,
+    codes: Codes,
+    level: float,
+    dispersion: float,
+    interval_s: int,
+    quantum: int,
+    step: int,
+) -> None:
     """Mark each reading that also holds the counts of the stalled rows before it.
 
     With a `step` of -1 they follow it. Such a reading stands above the rates on both sides by
@@ -122,7 +133,7 @@ def mark_catch_ups(values: Counts, codes: Codes, level: float, interval_s: int, 
     them: the stall is short, or the sum holds more than background. No source is as short as a
     row below MIN_PASSAGE_S, so there any excess counts, and the newest one is withheld.
     """
-    is_brief = interval_s < MIN_PASSAGE_S
+    is_brief, sigmas = interval_s < MIN_PASSAGE_S, SIGMAS * math.sqrt(dispersion)
     for row in range(len(values)):
         value, previous = float(values[row]), row - step
         if not (0 <= previous < len(values) and codes[row] == HEALTHY and value > level):
@@ -131,48 +142,62 @@ def mark_catch_ups(values: Counts, codes: Codes, level: float, interval_s: int, 
             continue
         next_value, after = _measure_side(values, codes, row + step, step)
         rate = after if after >= 0 else level
-        if value <= max(rate, next_value) + SIGMAS * math.sqrt(rate + 1):
+        if value <= max(rate, next_value) + sigmas * math.sqrt(rate + 1):
             continue
         start, deficit, is_partial = row, 0.0, False
         while 0 <= start - step < len(values) and abs(row - start) <= MAX_STALL_ROWS:
             other = start - step
             is_repeat = 0 <= other - step < len(values) and values[other] == values[other - step]
-            if values[other] <= 0 or is_repeat:
+            if values[other] <= 0 or (is_repeat and (quantum == 1 or codes[other] == STUCK)):
                 deficit += rate
-            elif values[other] < rate - SIGMAS * math.sqrt(rate) and not is_partial:
-                deficit, is_partial = deficit + rate - values[other], True
+            elif not is_partial:
+                beyond = _measure_side(values, codes, other - step, -step)[0]
+                full = min(rate, next_value if after >= 0 else rate, max(beyond, 0.0))
+                if values[other] >= full - sigmas * math.sqrt(full):
+                    break
+                deficit, is_partial = deficit + full - values[other], True
             else:
                 break
             start = other
         last_value, before = _measure_side(values, codes, start - step, -step)
         before = before if before >= 0 else rate
         high = max(before, last_value, rate)
-        if start == row or value <= high + SIGMAS * math.sqrt(high + 1):
+        if start == row or value <= high + sigmas * math.sqrt(high + 1):
             continue
         if is_brief:
             codes[row] = CATCH_UP if after >= 0 else WITHHELD
             continue
         row_count = 1 + deficit / max(rate, 1.0)
-        noise = SIGMAS * math.sqrt(row_count * high * (1 + row_count / CONTEXT_COUNT))
+        noise = sigmas * math.sqrt(row_count * high * (1 + row_count / CONTEXT_COUNT))
         if value < min(before, rate) * (1 + DEFICIT_FRACTION * (row_count - 1)) - noise:
             continue
         span_s = (abs(row - start) + 1) * interval_s
         rain = RAIN_FRACTION * (1 - math.exp(-span_s / LIFETIME_S))
         has_excess = value > max(before, rate) * row_count * (1 + rain) + noise
-        if has_excess and is_partial and abs(row - start) == 1:
-            continue  # a vehicle's shadow, and then a source
+        is_shadow = is_partial and abs(row - start) == 1  # a vehicle passed, and then a source
+        if has_excess and (is_shadow or value > PEAK_RATIO * high * row_count + noise):
+            continue  # the ring tells a source from a corrupt value
         codes[row] = CATCH_UP
         is_bounded = abs(row - start) <= MAX_STALL_ROWS and 0 <= start - step < len(values)
         if is_bounded and (has_excess or span_s <= MAX_SPREAD_S):
             codes[min(start, row) : max(start, row) + 1] = CATCH_UP
         elif is_partial:
-            for other in range(min(start, row), max(start, row)):
-                codes[other] = OFFLINE if other != row and values[other] > 0 else codes[other]
+            for other in range(min(start, row), max(start, row) + 1):
+                is_low = values[other] > 0 and codes[other] == HEALTHY
+                codes[other] = WITHHELD if is_low else codes[other]
 
 
 @compile_kernel
-def _mark_valleys(values: Counts, codes: Codes, floor: float, first: int, end: int) -> None:
-    """Mark the rows from `first` up to `end` if enough readings dip alone below `floor`."""
+def _mark_valleys(
+    values: Counts, codes: Codes, level: float, dispersion: float, first: int, end: int
+) -> None:
+    """Mark the rows from `first` up to `end` if enough readings dip alone below the background."""
+    before_rate = _measure_side(values, codes, first - 1, -1)[1]
+    after_rate = _measure_side(values, codes, end, 1)[1]
+    rate = max(before_rate, after_rate)
+    rate = rate if min(before_rate, after_rate) < 0 else min(before_rate, after_rate)
+    rate = min(max(rate, level), (1 + RAIN_FRACTION) * level)
+    floor = rate - VALLEY_SIGMAS * math.sqrt(dispersion * rate)
     valley_count, before, value = 0, -1, -1
     for row in range(max(first - 1, 0), min(end + 1, len(values))):
         if is_usable(values[row], codes[row]):
@@ -187,13 +212,14 @@ def _mark_valleys(values: Counts, codes: Codes, floor: float, first: int, end: i
 
 
 @compile_kernel
-def mark_noise(values: Counts, codes: Codes, level: float, dispersion: float) -> None:
+def mark_noise(
+    values: Counts, codes: Codes, level: float, dispersion: float, min_nats: float
+) -> None:
     """Mark the segments that vary NOISY_RATIO times as much as counts of `dispersion` do.
 
     They are the excursions of a CUSUM of the pairs' log likelihood ratios. A passing source also
     gives large differences, but no readings below the level, so a segment needs those too.
     """
-    floor = level - VALLEY_SIGMAS * math.sqrt(dispersion * level)
     nats = peak_nats = 0.0
     first, end, previous = 0, 0, -1
     for row in range(len(values) + 1):
@@ -207,7 +233,18 @@ def mark_noise(values: Counts, codes: Codes, level: float, dispersion: float) ->
             if nats > peak_nats:
                 peak_nats, end = nats, row + 1
         if is_last or nats <= max(peak_nats - NOISY_END_NATS, 0.0):
-            if peak_nats >= NOISY_NATS:
-                _mark_valleys(values, codes, floor, first, row if is_last else end)
+            if peak_nats >= min_nats:
+                last = row if is_last else min(end + CONTEXT_COUNT, row)
+                _mark_valleys(values, codes, level, dispersion, max(first - 1, 0), last)
             nats = peak_nats = 0.0
         previous = row
+
+
+@compile_kernel
+def mark_smoothed_rows(values: Counts, codes: Codes, interval_s: int, quantum: int) -> None:
+    """Mark moving averages of a logger's rows, which lag rain and sources by minutes."""
+    for first in range(0, len(values) - SMOOTHED_ROWS + 1, SMOOTHED_STRIDE):
+        end = first + SMOOTHED_ROWS
+        if find_signature(values[first:end], interval_s, quantum, SMOOTHED_NATS) == SMOOTHED:
+            for row in range(first, end):
+                codes[row] = SMOOTHED if is_usable(values[row], codes[row]) else codes[row]

@@ -9,14 +9,7 @@ import math
 import numpy as np
 
 from gammamesh.engine.arrays import Counts, Flags, Floats, compile_kernel
-from gammamesh.engine.counters.codes import (
-    HEALTHY,
-    PER_MINUTE,
-    RUNNING_TOTAL,
-    SMOOTHED,
-    USED,
-    Codes,
-)
+from gammamesh.engine.counters.codes import USED, Codes
 from gammamesh.engine.counters.rises import (
     SPIKE_RATIO,
     mark_high_segments,
@@ -24,6 +17,7 @@ from gammamesh.engine.counters.rises import (
     withhold_flat_onset,
 )
 from gammamesh.engine.counters.runs import (
+    LOGGED_NOISY_NATS,
     MAX_RATIO,
     MIN_PASSAGE_S,
     MIN_RATE_FRACTION,
@@ -37,25 +31,30 @@ from gammamesh.engine.counters.runs import (
     mark_noise,
     mark_partial_rows,
     mark_runs,
+    mark_smoothed_rows,
 )
-from gammamesh.engine.counters.signatures import TOTAL_RISE_SHARE, find_signature
+from gammamesh.engine.counters.signatures import find_signature
+from gammamesh.model.signature import HEALTHY, PER_MINUTE, RUNNING_TOTAL, SMOOTHED, TOTAL_RISE_SHARE
 
 WINDOW_NATS = 12.0
 """[tuned] The signature that a whole window needs."""
 MIN_PAIR_COUNT = 12
+MAX_DISPERSION = 400.0
+"""[physics] Of the longest rows in a shower. It caps a pair's part in the mean ratio."""
 SMOOTH_MEAN_RATIO = 0.25
 NOMINAL_CPS = 30.0
 """[spec] The background of a detector of efficiency 1."""
 MIN_MINUTE_RATIO, MAX_MINUTE_RATIO = 20.0, 200.0
 """[physics] A smoothed rate of this many nominal backgrounds is one per minute."""
-BLOCK_ROWS = 32
+BLOCK_ROWS, BLOCK_TOTAL = 32, 400
+"""A block ends with either many rows or counts, so that a fault spoils few blocks."""
 UNKNOWN_LEVEL_FRACTION = 0.25
 """[physics] Of the typical level, that a detector which has never counted would have at least."""
 MAX_LEVEL_RATIO = 4.0
 """[physics] Siting explains a level of up to this many typical ones."""
 
 _PREVIOUS, _ODDS, _NATS, _PAIRS, _RATIOS, _RISES, _FLAG, _ROW_COUNT = range(8)
-_MAX_ODDS = math.exp(2 * RUN_NATS)
+_MAX_ODDS = math.exp(2 * RUN_NATS - 1)
 
 
 @compile_kernel
@@ -94,7 +93,7 @@ def _screen_counters(values: Counts, levels: Floats) -> tuple[Flags, Floats]:
             flags[slot] += np.float32(is_flagged)
             odds[slot], nats[slot] = run, total
             pairs[slot] += is_pair
-            ratios[slot] += capped
+            ratios[slot] += min(ratio, np.float32(MAX_DISPERSION))
             rises[slot] += is_pair * np.float32(value > before)
             previous[slot] = value if is_read else before
     is_examined, means = np.empty(slot_count, np.bool_), np.zeros(slot_count)
@@ -116,13 +115,13 @@ def find_median(values: Floats) -> float:
 
 @compile_kernel
 def _average_blocks(values: Counts, slot: int) -> Floats:
-    """Return the mean of `slot` in each block of BLOCK_ROWS that it has readings in."""
-    means, block_count = np.empty(len(values) // BLOCK_ROWS + 1), 0
+    """Return the mean of `slot` in each block that it has readings in."""
+    means, block_count = np.empty(len(values)), 0
     total, count = 0.0, 0
     for row in range(len(values)):
         if values[row, slot] >= 0:
             total, count = total + values[row, slot], count + 1
-        if count == BLOCK_ROWS or (count and row == len(values) - 1):
+        if count == BLOCK_ROWS or total >= BLOCK_TOTAL or (count and row == len(values) - 1):
             means[block_count], block_count = total / count, block_count + 1
             total, count = 0.0, 0
     return means[:block_count]
@@ -157,40 +156,51 @@ def estimate_levels(values: Counts, levels: Floats, efficiencies: Floats) -> Flo
 
 @compile_kernel
 def find_faults(
-    values: Counts, levels: Floats, known_codes: Codes, positions: Floats, interval_s: int
+    values: Counts,
+    levels: Floats,
+    known_codes: Codes,
+    positions: Floats,
+    interval_s: int,
+    quantum: int,
 ) -> Codes:
     """Return the code [rows, slots] of each of `values`, the sums of `interval_s` seconds.
 
+    They are multiples of `quantum` where they were logged as rounded rates.
     `levels` are the backgrounds in counts per row, or 0 where they are to be estimated.
     `known_codes` are the faults that earlier rows ended with. `positions` are those of `Geometry`.
     """
     levels = estimate_levels(values, levels, positions[:, 3].copy())
     codes = np.zeros(values.shape, np.uint8)
     is_examined, mean_ratios = _screen_counters(values, levels)
-    dispersion = 0.0
+    is_logged, dispersion = interval_s >= MIN_PASSAGE_S, 0.0
     for slot in range(len(levels)):
         known_code, level = int(known_codes[slot]), levels[slot]
-        if not (is_examined[slot] or known_code != HEALTHY):
+        if not (is_examined[slot] or is_logged or known_code != HEALTHY):
             continue
         series, marks = values[:, slot].copy(), np.zeros(len(values), np.uint8)
-        signature = find_signature(series, interval_s, WINDOW_NATS)
+        signature = find_signature(series, interval_s, quantum, WINDOW_NATS)
         if signature == SMOOTHED:
             ratio = level / (NOMINAL_CPS * positions[slot, 3] * interval_s)
             signature = PER_MINUTE if MIN_MINUTE_RATIO < ratio < MAX_MINUTE_RATIO else SMOOTHED
-        mark_runs(series, marks, level, SMOOTHED if signature == SMOOTHED else known_code)
+        mark_runs(series, marks, level, quantum, SMOOTHED if signature == SMOOTHED else known_code)
         if signature not in (PER_MINUTE, RUNNING_TOTAL):
-            mark_catch_ups(series, marks, level, interval_s, 1)
-            if interval_s >= MIN_PASSAGE_S:
-                mark_catch_ups(series, marks, level, interval_s, -1)
+            dispersion = dispersion or find_median(mean_ratios) or 1.0
+            scale = max(dispersion, 1.0)
+            mark_high_segments(
+                values, marks, levels, positions, interval_s, quantum, slot, known_code
+            )
+            mark_noise(series, marks, level, scale, LOGGED_NOISY_NATS if is_logged else NOISY_NATS)
+            mark_catch_ups(series, marks, level, scale, interval_s, quantum, 1)
+            if is_logged:
+                mark_catch_ups(series, marks, level, scale, interval_s, quantum, -1)
                 mark_partial_rows(series, marks, level)
-            mark_high_segments(values, marks, levels, positions, interval_s, slot)
-            mark_spikes(values, marks, levels, positions, interval_s, slot)
-            dispersion = dispersion or max(find_median(mean_ratios), 1.0)
-            mark_noise(series, marks, level, dispersion)
+            mark_spikes(values, marks, levels, scale, positions, interval_s, slot)
+            if is_logged and dispersion > SMOOTH_MEAN_RATIO:
+                mark_smoothed_rows(series, marks, interval_s, quantum)
         rest = SMOOTHED + USED if signature == SMOOTHED else HEALTHY
         rest = signature if signature in (PER_MINUTE, RUNNING_TOTAL) else rest
         for row in range(len(values)):
             codes[row, slot] = marks[row] if marks[row] or series[row] < 0 else rest
-    if interval_s < MIN_PASSAGE_S:
+    if not is_logged:
         withhold_flat_onset(values, codes)
     return codes

@@ -3,7 +3,7 @@
 A source that adds e at a distance r from a detector adds at least e r^2 / (r + d)^2 at a distance d
 from that detector. r is at least the detector's height. Where two detectors are lifted, r is at
 least half of their separation for one of them. This bounds the excess of the ring: the nearest
-detectors that are not lifted.
+detectors that are not lifted. Rain lifts the whole ring alike, so it is fitted beside the source.
 """
 
 import math
@@ -12,12 +12,15 @@ import numpy as np
 
 from gammamesh.engine.arrays import Counts, Floats, Indexes, compile_kernel
 from gammamesh.engine.counters.runs import MIN_PASSAGE_S, RAIN_FRACTION, compute_peak_limit
+from gammamesh.engine.parameters import PARAMETERS
 
 REFUTED, QUIET, UNDECIDED, CONFIRMED = range(4)
 """The ring is far below the bound; no other detector rises; neither; the ring rises."""
 
-NEIGHBOR_COUNT, RING_COUNT = 48, 8
+NEIGHBOR_COUNT, RING_COUNT, NEAR_COUNT = 48, 24, 8
 BASELINE_ROWS = 16
+RISE_PER_S, RESPONSE_SD = PARAMETERS.max_rise_per_s / 4, PARAMETERS.response_sd
+"""[physics] The usual rise of a shower, and the spread of the detectors about it."""
 MEASURED_S, MIN_MEASURED_ROWS = 16, 4
 """The ring is measured at the start of a rise, before rain can change it."""
 LIFTED_RATIO, RING_SIGMAS = 1.5, 3.0
@@ -59,18 +62,45 @@ def _average_rows(values: Counts, slot: int, first: int, end: int) -> tuple[floa
 
 @compile_kernel
 def _measure_excess(
-    values: Counts, level: float, slot: int, first: int, end: int, has_onset: bool
+    values: Counts, level: float, slot: int, first: int, end: int, baseline_rows: int
 ) -> tuple[float, float, float]:
     """Return the mean excess of rows [`first`, `end`), its variance, and the baseline.
 
     The variance is 0 if there is no reading.
     """
     mean, count = _average_rows(values, slot, first, end)
-    baseline, baseline_count = _average_rows(values, slot, first - BASELINE_ROWS, first)
-    if not has_onset or baseline_count == 0 or baseline < level / 2:
+    baseline, baseline_count = _average_rows(values, slot, first - baseline_rows, first)
+    if baseline_count == 0 or baseline < level / 2:
         baseline, baseline_count = level, BASELINE_ROWS
     variance = (baseline + 1) * (1 / count + 1 / baseline_count) if count else 0.0
     return mean - baseline, variance, baseline
+
+
+@compile_kernel
+def _fit_ring(ring: Floats, offset_m: float, rain_sd: float) -> tuple[float, float, float]:
+    """Return a source's excess at 1 m, its error, and the highest z nearby, after the rain.
+
+    `ring` holds each detector's distance, excess, variance and baseline. The fit is weighted least
+    squares, with a normal prior of `rain_sd` on the common relative rise.
+    """
+    rise = min(abs(ring[:, 1].sum()) / ring[:, 3].sum(), rain_sd)
+    source_score = rain_score = source_weight = shared_weight = 0.0
+    rain_weight = 1 / rain_sd**2
+    for index in range(len(ring)):
+        ring[index, 2] += (RESPONSE_SD * rise * ring[index, 3]) ** 2
+        distance_m, excess, variance, baseline = ring[index]
+        response = 1 / (distance_m + offset_m) ** 2
+        source_score += response * excess / variance
+        rain_score += baseline * excess / variance
+        source_weight += response * response / variance
+        shared_weight += response * baseline / variance
+        rain_weight += baseline * baseline / variance
+    information = max(source_weight - shared_weight**2 / rain_weight, 1e-30)
+    strength = (source_score - shared_weight * rain_score / rain_weight) / information
+    peak_z = 0.0
+    for _, excess, variance, baseline in ring[:NEAR_COUNT]:
+        peak_z = max(peak_z, (excess - baseline * rain_score / rain_weight) / math.sqrt(variance))
+    return strength, 1 / math.sqrt(information), peak_z
 
 
 @compile_kernel
@@ -88,56 +118,52 @@ def judge_rise(
     Return the outcome, and the bound in standard errors of the ring. Where no ring is left, only
     a flat patch is REFUTED.
     """
-    has_onset = _average_rows(values, slot, first - BASELINE_ROWS, first)[1] > 0
-    end = min(end, first + max(MEASURED_S // interval_s, MIN_MEASURED_ROWS))
+    row_count = max(MEASURED_S // interval_s, MIN_MEASURED_ROWS)
+    baseline_rows = row_count * (_average_rows(values, slot, first - row_count, first)[1] > 0)
+    end = min(end, first + row_count)
     if interval_s >= MIN_PASSAGE_S:  # other loggers' rows may begin at other times
         first, end = first - 1, end + 1
-    own = _measure_excess(values, levels[slot], slot, first, end, has_onset)[0]
+    span_s = (end - first + row_count) * interval_s / 2
+    rain_sd = min(RISE_PER_S * span_s, RAIN_FRACTION) if baseline_rows else RAIN_FRACTION
+    own = _measure_excess(values, levels[slot], slot, first, end, baseline_rows)[0]
     own /= positions[slot, 3]
     square_m2 = positions[slot, 2] ** 2
     bound, offset_m = own * square_m2, positions[slot, 2]
-    lifted_count, ring_count, is_quiet, log_squares = 1, 0, True, 0.0
+    lifted_count, ring_count, log_squares = 1, 0, 0.0
     ring = np.empty((RING_COUNT, 4))
     slots, distances_m = _find_neighbors(positions, levels, slot)
     for index in range(len(slots)):
         other, distance_m = slots[index], distances_m[index]
         excess, variance, baseline = _measure_excess(
-            values, levels[other], other, first, end, has_onset
+            values, levels[other], other, first, end, baseline_rows
         )
         is_silent = excess < -baseline / 2 and excess * excess > RING_SIGMAS**2 * variance
         if variance == 0 or is_silent or baseline > compute_peak_limit(levels[other]):
             continue
         is_lifted = excess > (LIFTED_RATIO - 1) * baseline + RING_SIGMAS * math.sqrt(variance)
-        is_quiet &= excess < QUIET_SIGMAS * math.sqrt(variance)
         efficiency = positions[other, 3]
         excess, variance = excess / efficiency, variance / efficiency**2
         if is_lifted:
             lifted_count += 1
             log_squares += math.log(max(own, 1e-9) / excess) ** 2
             pair = min(own, excess) * (distance_m * distance_m / 4 + square_m2)
-            if pair > bound and index < RING_COUNT:
+            if pair > bound and index < NEAR_COUNT:
                 bound, offset_m = pair, distance_m / 2
             continue
         ring[ring_count] = distance_m, excess, variance, baseline / efficiency
         ring_count += 1
         if ring_count == RING_COUNT:
             break
-    score = information = rain = 0.0
-    for distance_m, excess, variance, baseline in ring[:ring_count]:
-        response = 1 / ((distance_m + offset_m) ** 2 + square_m2)
-        score += response * excess / variance
-        information += response * response / variance
-        rain += response * RAIN_FRACTION * baseline / variance
     if ring_count == 0:
-        is_flat = lifted_count > RING_COUNT and log_squares < FLAT_SD**2 * lifted_count
-        outcome = REFUTED if is_flat else CONFIRMED if lifted_count > 1 else UNDECIDED
-        return outcome, 0.0
-    strength, error = score / information, 1 / math.sqrt(information)
-    noise = RING_SIGMAS * error + (0.0 if has_onset else rain / information)
+        is_flat = lifted_count > NEAR_COUNT and log_squares < FLAT_SD**2 * lifted_count
+        return REFUTED if is_flat else CONFIRMED if lifted_count > 1 else UNDECIDED, 0.0
+    strength, error, peak_z = _fit_ring(ring[:ring_count], offset_m, rain_sd)
+    noise = RING_SIGMAS * error
     limit = min(SHIELDED_FRACTION * bound, max(noise, COLLIMATED_FRACTION * bound))
-    outcome = QUIET if is_quiet and strength < QUIET_SIGMAS * error else UNDECIDED
+    is_quiet = lifted_count == 1 and max(peak_z, strength / error) < QUIET_SIGMAS
+    outcome = QUIET if is_quiet else UNDECIDED
     if bound > noise and strength < limit:
         outcome = REFUTED
     elif strength > noise:
         outcome = CONFIRMED
-    return outcome, RING_SIGMAS * bound / noise
+    return outcome, bound / error

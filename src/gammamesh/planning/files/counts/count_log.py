@@ -4,12 +4,14 @@ from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
 from datetime import UTC, tzinfo
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from gammamesh.model.errors import InputError
 from gammamesh.model.reading import MAX_COUNT, NO_READING
+from gammamesh.model.status import DetectorFault
 
 CHUNK_CELL_COUNT = 1 << 23
 
@@ -17,16 +19,26 @@ Counts = NDArray[np.int32]
 Columns = Sequence[int] | NDArray[np.intp]
 
 
+class LoggedFault(NamedTuple):
+    """The rows of site file row `detector` show `fault` from `first_s` through `last_s`."""
+
+    detector: int
+    fault: DetectorFault
+    first_s: int
+    last_s: int
+
+
 class CountLog(ABC):
     """The counts of site time [`first_s`, `end_s`). `notes` say how the files were read.
 
     Times are shown in `zone`, which is None if the timestamps have none. `max_interval_s` is the
-    longest logging interval of any detector.
+    longest logging interval of any detector. `faults` are those found in rows of over a second.
     """
 
     def __init__(self, first_s: int, end_s: int, detector_count: int) -> None:
         self.first_s, self.end_s, self.detector_count = first_s, end_s, detector_count
         self.notes: list[str] = []
+        self.faults: list[LoggedFault] = []
         self.zone: tzinfo | None = UTC
         self.max_interval_s = 1
 

@@ -1,4 +1,7 @@
-"""Imports count tables in three passes: sort by detector, infer the format, deal out seconds."""
+"""Imports count tables in three passes: sort by detector, infer the format, split into seconds.
+
+Rows of over a second pass the cleaning stage before the split.
+"""
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
@@ -12,16 +15,19 @@ import numpy as np
 from gammamesh.model.errors import InputError
 from gammamesh.model.reading import NO_READING
 from gammamesh.model.site import Site
-from gammamesh.planning.files.counts import timing, units
+from gammamesh.model.status import FAULT_DESCRIPTIONS
+from gammamesh.planning.files.counts import exposures, timing, units
 from gammamesh.planning.files.counts.cells import Times
-from gammamesh.planning.files.counts.format import CountFormat, CountUnit
+from gammamesh.planning.files.counts.count_log import LoggedFault
+from gammamesh.planning.files.counts.exposures import Readings
+from gammamesh.planning.files.counts.format import MAX_INTERVAL_S, CountFormat, CountUnit
 from gammamesh.planning.files.counts.reader import CountReader
+from gammamesh.planning.files.counts.row_cleaner import RowCleaner
 from gammamesh.planning.files.counts.spool import Series, Spool
 from gammamesh.planning.files.counts.table_log import TableLog
 from gammamesh.planning.files.counts.timing import ReadingError
 
 SURVEY_TIME_COUNT = 128
-SAMPLE_VALUE_COUNT = 1024
 SAMPLE_DETECTOR_COUNT = 200
 MAX_EMPTY_RATIO = 10
 MAX_EMPTY_S = 3 * 86_400
@@ -38,6 +44,7 @@ class Survey(NamedTuple):
     has_fractions: bool
     sample: units.Sample | None
     example_s: float
+    stated_s: int | None
 
 
 class Importer:
@@ -47,17 +54,16 @@ class Importer:
         self._reader = CountReader(paths, site, count_format)
         self._ids = self._reader.ids
         self._spool = Spool(len(site.ids))
-        self._has_unit = {unit: np.zeros(len(site.ids) + 1, bool) for unit in (None, *CountUnit)}
+        self._has_unit = {unit: np.zeros(len(site.ids), bool) for unit in (None, *CountUnit)}
         self._min_s, self._max_s = np.inf, -np.inf
         self._has_long_table = False
 
     def import_tables(self) -> TableLog:
         for batch in self._reader.read_batches():
             self._spool.add_batch(batch)
-            # UNKNOWN_DETECTOR indexes the spare last item.
             self._has_unit[batch.unit][batch.detectors] = True
             self._has_long_table |= batch.values.ndim == 1
-            if (times_s := batch.select_known_times()).size:
+            if (times_s := batch.times_s).size:
                 self._min_s = min(self._min_s, times_s.min())
                 self._max_s = max(self._max_s, times_s.max())
         surveys = self._survey_detectors()
@@ -66,16 +72,13 @@ class Importer:
         kinds = self._choose_units(surveys, groups)
         self._check_span(groups)
         # Alignment moves a reading by up to an interval.
-        margin_s = 2 * max(group.interval_s for group in kinds)
+        margin_s = 2 * max(max(group.interval_s, kind.exposure_s) for group, kind in kinds.items())
         log = TableLog(
             int(self._min_s) - margin_s, int(self._max_s) + margin_s, len(self._site.ids)
         )
-        for series in self._spool.read_series():
-            group = groups[series.detector]
-            with self._locate_errors(series.detector):
-                self._add_series(log, series, group.interval_s, kinds[group])
-        formats = Counter((group.interval_s, kinds[group]) for group in groups.values())
+        formats = self._add_detectors(log, surveys, groups, kinds)
         log.notes += [_describe_format(*key, count) for key, count in formats.most_common()]
+        log.notes += self._describe_faults(log.faults)
         for label, ids in (
             ("Without readings", silent_ids),
             ("Not in the site file, so ignored", list(self._ids.unknown_ids)),
@@ -90,19 +93,24 @@ class Importer:
     def _survey_detectors(self) -> dict[int, Survey]:
         surveys = {}
         sample_counts: Counter[object] = Counter()
-        for detector, times_s, values in self._spool.read_series():
-            with self._locate_errors(detector):
-                times_s, values = timing.remove_duplicates(times_s, values)
-            interval_s = self._format.interval_s or timing.estimate_interval(times_s, values)
-            times_s, values = timing.remove_filler_rows(times_s, values, interval_s or 1)
+        for series in self._spool.read_series():
+            with self._locate_errors(detector := series.detector):
+                series = exposures.select_readings(series)
+            interval_s = self._format.interval_s or timing.estimate_interval(*series[1:3])
+            _, times_s, values, durations_s = _remove_filler_rows(series, interval_s or 1)
+            stated_s = None if durations_s is None else max(round(np.median(durations_s)), 1)
             has_fractions = values.dtype.kind == "f" and bool((values % 1).any())
             key = (round(interval_s or 0), self._get_named_unit(detector), has_fractions)
             sample, example_s = None, times_s[np.argmax(values % 1 != 0) if has_fractions else 0]
             if sample_counts[key] < SAMPLE_DETECTOR_COUNT and values.max() != NO_READING:
                 sample_counts[key] += 1
-                sample = units.measure_sample(values[values != NO_READING][:SAMPLE_VALUE_COUNT])
+                sample = units.measure_sample(
+                    values[values != NO_READING][: units.SAMPLE_VALUE_COUNT]
+                )
             first_times_s = times_s[:SURVEY_TIME_COUNT].copy()
-            surveys[detector] = Survey(first_times_s, interval_s, has_fractions, sample, example_s)
+            surveys[detector] = Survey(
+                first_times_s, interval_s, has_fractions, sample, example_s, stated_s
+            )
         return surveys
 
     def _get_named_unit(self, detector: int) -> CountUnit | None:
@@ -140,13 +148,25 @@ class Importer:
         common_s = min(votes, key=lambda value: (-votes[value], value), default=None)
         groups = {}
         for detector, survey in surveys.items():
-            with self._locate_errors(detector):
-                interval_s = self._format.interval_s or timing.choose_interval(
-                    survey.times_s, survey.interval_s, common_s
-                )
+            interval_s = self._format.interval_s or self._choose_interval(
+                detector, survey, common_s
+            )
+            stated_s = survey.stated_s
+            if stated_s and abs(stated_s - interval_s) <= exposures.OVERLAP_FRACTION * interval_s:
+                stated_s = interval_s
             named_unit = self._get_named_unit(detector)
-            groups[detector] = units.Group(interval_s, named_unit, survey.has_fractions)
+            groups[detector] = units.Group(interval_s, named_unit, survey.has_fractions, stated_s)
         return groups
+
+    def _choose_interval(self, detector: int, survey: Survey, common_s: int | None) -> int:
+        """Rows that state their durations need no regular interval."""
+        with self._locate_errors(detector):
+            try:
+                return timing.choose_interval(survey.times_s, survey.interval_s, common_s)
+            except ReadingError:
+                if not (survey.stated_s and survey.interval_s and survey.interval_s >= 1):
+                    raise
+                return min(round(survey.interval_s), MAX_INTERVAL_S)
 
     def _choose_units(
         self, surveys: dict[int, Survey], groups: dict[int, units.Group]
@@ -159,7 +179,7 @@ class Importer:
             samples = [sample for detector in detectors if (sample := surveys[detector].sample)]
             with self._locate_errors(detectors[0]):
                 kinds[group] = (
-                    units.ValueKind(self._format.unit, group.interval_s)
+                    units.ValueKind(self._format.unit, group.stated_s or group.interval_s)
                     if self._format.unit
                     else units.choose_unit(samples, group, surveys[detectors[0]].example_s)
                 )
@@ -177,16 +197,54 @@ class Importer:
                 f"{filled_s:,} s; correct the timestamp, or import each period separately"
             )
 
-    def _add_series(
-        self, log: TableLog, series: Series, interval_s: int, kind: units.ValueKind
-    ) -> None:
-        times_s, values = timing.remove_duplicates(series.times_s, series.values)
-        times_s, values = timing.remove_filler_rows(times_s, values, interval_s)
-        sums = units.convert_to_sums(times_s, values, kind)
-        timing.check_constant_interval(times_s, sums, interval_s)
-        starts_s = timing.align_times(times_s, interval_s)
-        detector_id = self._site.ids[series.detector]
-        log.add_readings(series.detector, detector_id, starts_s, sums, kind.exposure_s)
+    def _add_detectors(
+        self,
+        log: TableLog,
+        surveys: dict[int, Survey],
+        groups: dict[int, units.Group],
+        kinds: dict[units.Group, units.ValueKind],
+    ) -> Counter[tuple[int, units.ValueKind]]:
+        """Add all readings to `log`. Return the number of detectors in each format."""
+        site, medians = self._site, defaultdict(list)
+        efficiencies = np.ones(len(site.ids)) if site.efficiency is None else site.efficiency
+        for detector, survey in surveys.items():
+            if survey.sample:
+                medians[groups[detector]].append(survey.sample.median / efficiencies[detector])
+        typical_values = {group: float(np.median(values)) for group, values in medians.items()}
+        formats: Counter[tuple[int, units.ValueKind]] = Counter()
+        cleaners: dict[tuple[int, int, int], RowCleaner] = {}
+        for series in self._spool.read_series():
+            group = groups[detector := series.detector]
+            series = _remove_filler_rows(exposures.select_readings(series), group.interval_s)
+            kind = kinds[group]
+            if not (self._format.unit or group.named_unit):
+                typical_sum = typical_values.get(group, 0) * kind.unit.compute_scale(
+                    kind.exposure_s
+                )
+                kind = units.find_own_unit(
+                    series.values, kind, typical_sum * efficiencies[detector]
+                )
+            formats[group.interval_s, kind] += 1
+            with self._locate_errors(detector):
+                readings = _convert_series(series, group.interval_s, kind)
+            if group.interval_s == 1:  # the engine cleans seconds
+                log.add_readings(detector, site.ids[detector], readings)
+                continue
+            key = group.interval_s, kind.exposure_s, units.find_quantum(series.values, kind)
+            if key not in cleaners:
+                cleaners[key] = RowCleaner(site, *key)
+            cleaners[key].add_readings(detector, readings)
+        for cleaner in cleaners.values():
+            for detector, readings in cleaner.clean_readings():
+                log.add_readings(detector, site.ids[detector], readings)
+            log.faults += cleaner.faults.values()
+        return formats
+
+    def _describe_faults(self, faults: list[LoggedFault]) -> Iterator[str]:
+        for fault, description in FAULT_DESCRIPTIONS.items():
+            if ids := [self._site.ids[item.detector] for item in faults if item.fault is fault]:
+                label = f"In its logged rows, a detector {description}"
+                yield f"{label} ({len(ids):,}): {_format_ids(ids)}"
 
     @contextmanager
     def _locate_errors(self, detector: int) -> Iterator[None]:
@@ -207,6 +265,25 @@ class Importer:
                 is_detector = batch.detectors == detector
                 is_match &= is_detector if batch.values.ndim == 1 else is_detector.any()
             yield from map(batch.locate_row, np.flatnonzero(is_match).tolist())
+
+
+def _remove_filler_rows(series: Series, interval_s: float) -> Series:
+    rows = timing.list_measured_rows(series.times_s, series.values, interval_s)
+    return series if rows is None else series.select_rows(rows)
+
+
+def _convert_series(series: Series, interval_s: int, kind: units.ValueKind) -> Readings:
+    _, times_s, values, durations_s = series
+    sums = units.convert_to_sums(times_s, values, kind, durations_s)
+    if durations_s is None:
+        timing.check_constant_interval(times_s, sums, interval_s)
+        starts_s = timing.align_times(times_s, interval_s)
+        return Readings(starts_s, sums, np.full(len(sums), kind.exposure_s))
+    try:
+        starts_s = timing.align_times(times_s, interval_s)
+    except ReadingError:  # the stated durations hold without a regular interval
+        starts_s = np.rint(times_s).astype(np.int64)
+    return exposures.place_readings(starts_s, sums, durations_s, interval_s)
 
 
 def _describe_format(interval_s: int, kind: units.ValueKind, detector_count: int) -> str:

@@ -7,7 +7,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gammamesh.planning.files.counts.cells import Times, Values
-from gammamesh.planning.files.counts.detector_ids import UNKNOWN_DETECTOR as UNKNOWN_DETECTOR
 from gammamesh.planning.files.counts.format import CountUnit
 
 
@@ -26,12 +25,6 @@ class Batch(NamedTuple):
     unit: CountUnit | None
     locate_row: Callable[[int | None], str]
     durations_s: Times | None = None
-
-    def select_known_times(self) -> Times:
-        """Return the times of the rows that hold a detector of the site."""
-        if self.values.ndim == 2:
-            return self.times_s
-        return np.compress(self.detectors != UNKNOWN_DETECTOR, self.times_s)
 
     def select_rows(self, is_selected: NDArray[np.bool_]) -> "Batch":
         if is_selected.all():

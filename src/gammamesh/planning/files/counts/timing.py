@@ -54,7 +54,7 @@ def remove_duplicates(times_s: Times, values: Values) -> tuple[Times, Values]:
     raise ReadingError(
         times_s[conflicts[0]],
         "has different counts with one timestamp; timestamps need whole seconds and, "
-        "across a change of daylight saving time, a UTC offset",
+        "across a change of daylight saving time, a UTC offset or --time-zone",
     )
 
 
@@ -76,14 +76,12 @@ def estimate_interval(times_s: Times, values: Values) -> float | None:
     return interval_s
 
 
-def remove_filler_rows(times_s: Times, values: Values, interval_s: float) -> tuple[Times, Values]:
-    """Drop the empty cells if the table's rows are more frequent than `interval_s`."""
+def list_measured_rows(times_s: Times, values: Values, interval_s: float) -> Starts | None:
+    """Return the rows with a value if rows are more frequent than `interval_s`, else None."""
     if (len(times_s) - 1) * interval_s <= 1.5 * (times_s[-1] - times_s[0]):
-        return times_s, values
-    is_present = values != NO_READING
-    return (
-        (times_s[is_present], values[is_present]) if is_present.any() else (times_s[:1], values[:1])
-    )
+        return None
+    rows = np.flatnonzero(values != NO_READING)
+    return rows if len(rows) else np.zeros(1, np.int64)
 
 
 def _measure_common_step(steps_s: Times) -> float:

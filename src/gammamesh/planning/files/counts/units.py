@@ -14,6 +14,7 @@ from gammamesh.planning.files.counts.cells import Times, Values, narrow_type
 from gammamesh.planning.files.counts.format import CountUnit
 from gammamesh.planning.files.counts.timing import ReadingError
 
+SAMPLE_VALUE_COUNT = 1024
 MIN_PAIR_COUNT = 20
 MIN_FRACTIONAL_SHARE = 0.05
 """Rarer fractions among whole counts are typing errors, not a dead-time correction."""
@@ -23,21 +24,34 @@ MIN_DISPERSION, MAX_DISPERSION = 0.7, 3.0
 """Of a sum. Dead time lowers it, and weather during a long interval raises it."""
 
 
+MAX_LAG_RATIO = 1.5
+"""Independent values have a lag ratio of 1, and moving averages or sums of 2."""
+MIN_LAG_PAIR_COUNT = 200
+MAX_SITING_RATIO = 2.5
+"""A detector's rate is within this factor of the site's typical one, unless its unit differs."""
+
+
 class Sample(NamedTuple):
-    """What the first values of one detector show."""
+    """What the first values of one detector show.
+
+    `lag_ratio` is the dispersion of values two rows apart, over that of consecutive ones.
+    """
 
     dispersion: float
     pair_count: int
     divisor: int
     is_cumulative: bool
+    median: float
+    lag_ratio: float
 
 
 class Group(NamedTuple):
-    """Detectors that share a unit. `named_unit` is the one that their column's name states."""
+    """Detectors that share a unit. `named_unit` and `stated_s` are what their files state."""
 
     interval_s: int
     named_unit: CountUnit | None
     has_fractions: bool
+    stated_s: int | None
 
 
 class ValueKind(NamedTuple):
@@ -47,19 +61,32 @@ class ValueKind(NamedTuple):
     exposure_s: int
 
 
-def convert_to_sums(times_s: Times, values: Values, kind: ValueKind) -> Values:
+def convert_to_sums(
+    times_s: Times, values: Values, kind: ValueKind, durations_s: Times | None
+) -> Values:
     """Return each reading's whole number of counts, or NO_READING."""
     scale = kind.unit.compute_scale(kind.exposure_s)
-    if scale == 1 and values.dtype.kind == "i":
+    if durations_s is not None and kind.unit is not CountUnit.SUM:
+        values = np.where(values == NO_READING, values, values * (durations_s / kind.exposure_s))
+    elif scale == 1 and values.dtype.kind == "i":
         return values
     errors = np.abs(values - np.rint(values))
-    if scale == 1 and errors.max() > 0.2 and (errors > 0).mean() < MIN_FRACTIONAL_SHARE:
+    is_count = scale == 1 and (durations_s is None or kind.unit is CountUnit.SUM)
+    if is_count and errors.max() > 0.2 and (errors > 0).mean() < MIN_FRACTIONAL_SHARE:
         index = errors.argmax()
         raise ReadingError(times_s[index], f"has the count {values[index]:g} among whole numbers")
     sums = np.where(values == NO_READING, NO_READING, np.rint(values * float(scale)))
     if sums.max() > MAX_COUNT:
         raise ReadingError(times_s[sums.argmax()], f"has more than {MAX_COUNT} counts in a reading")
     return narrow_type(sums)
+
+
+def find_quantum(values: Values, kind: ValueKind) -> int:
+    """Return the counts that the last decimal digit of `values` stands for, or 1 if less."""
+    step, scale = 1.0, kind.unit.compute_scale(kind.exposure_s)
+    while step * scale > 1 and not np.allclose(values / step, np.rint(values / step), rtol=1e-7):
+        step /= 10
+    return max(round(step * scale), 1)
 
 
 def measure_sample(values: Values) -> Sample:
@@ -69,23 +96,59 @@ def measure_sample(values: Values) -> Sample:
     cancel, and the largest terms, which hold steps and bursts, are trimmed.
     """
     values = values.astype(np.float64)
-    steps, totals = np.diff(values), values[1:] + values[:-1]
-    terms = np.sort(steps[totals > 0] ** 2 / totals[totals > 0])
-    kept = terms[: math.ceil(KEPT_FRACTION * len(terms))]
+    steps, (dispersion, pair_count) = np.diff(values), _measure_dispersion(values, 1)
     return Sample(
-        dispersion=float(kept.mean()) / KEPT_MEAN if len(kept) else 0.0,
-        pair_count=len(terms),
+        dispersion=dispersion,
+        pair_count=pair_count,
         divisor=int(np.gcd.reduce(values.astype(np.int64))),
-        is_cumulative=len(terms) >= MIN_PAIR_COUNT
+        is_cumulative=pair_count >= MIN_PAIR_COUNT
         and (steps >= 0).mean() > 0.98
         and (steps > 0).mean() > 0.5
         and steps.std() > 0,
+        median=float(np.median(values)),
+        lag_ratio=_measure_dispersion(values, 2)[0] / dispersion if dispersion else 1.0,
     )
+
+
+def _measure_dispersion(values: Values, lag: int) -> tuple[float, int]:
+    steps, totals = values[lag:] - values[:-lag], values[lag:] + values[:-lag]
+    terms = np.sort(steps[totals > 0] ** 2 / totals[totals > 0])
+    kept = terms[: math.ceil(KEPT_FRACTION * len(terms))]
+    return float(kept.mean()) / KEPT_MEAN if len(kept) else 0.0, len(terms)
+
+
+def find_own_unit(values: Values, kind: ValueKind, typical_sum: float) -> ValueKind:
+    """Return `kind`, or the unit of a detector whose level and dispersion both point to another.
+
+    `typical_sum` is what the detector would count in a row if it were like the others.
+    """
+    values = values[:SAMPLE_VALUE_COUNT]
+    values = values[values > 0]
+
+    if len(values) <= MIN_PAIR_COUNT or typical_sum <= 0:
+        return kind
+    ratio = float(values.mean()) / typical_sum
+
+    def is_typical(unit: CountUnit) -> bool:
+        return 1 / MAX_SITING_RATIO < ratio * unit.compute_scale(kind.exposure_s) < MAX_SITING_RATIO
+
+    # A unit that changes within a log is a fault, which the cleaning stage finds.
+    if is_typical(kind.unit) or np.divide(*np.percentile(values, [99, 1])) > MAX_SITING_RATIO:
+        return kind
+    sample = measure_sample(values)
+    for unit in filter(is_typical, CountUnit):
+        dispersion = sample.dispersion * unit.compute_scale(kind.exposure_s)
+        if (
+            1 / MAX_SITING_RATIO < dispersion < MAX_SITING_RATIO
+            and sample.lag_ratio < MAX_LAG_RATIO
+        ):
+            return ValueKind(unit, kind.exposure_s)
+    return kind
 
 
 def choose_unit(samples: Sequence[Sample], group: Group, example_s: float) -> ValueKind:
     """Raise ReadingError at `example_s` if no unit explains the values of `group`."""
-    interval_s, named, has_fractions = group
+    interval_s, named, has_fractions = group.stated_s or group.interval_s, *group[1:3]
     if sum(sample.is_cumulative for sample in samples) > len(samples) / 2:
         raise ReadingError(
             example_s, "has values that only rise, as a running total does; log its differences"
@@ -108,6 +171,16 @@ def choose_unit(samples: Sequence[Sample], group: Group, example_s: float) -> Va
         return MIN_DISPERSION / slack <= ratio <= MAX_DISPERSION * slack
 
     sums, rates, minute_rates = (ValueKind(unit, interval_s) for unit in CountUnit)
+    # Varying durations, live times and weather only add to the dispersion of a stated unit.
+    if named and (group.stated_s or named is CountUnit.SUM):
+        if dispersion * named.compute_scale(interval_s) < MIN_DISPERSION / slack and interval_s > 1:
+            raise ReadingError(
+                example_s,
+                f"has values that vary too little for {named} over {interval_s} s, as its file "
+                f"states: their variance is {dispersion:.2g} times their mean. Pass --count-unit "
+                "if that is wrong; smoothed values cannot be used",
+            )
+        return ValueKind(named, interval_s)
     if named:
         # A counter's rate can also be a sample of the last second or minute alone.
         sample_s = min(interval_s, 60 if named == CountUnit.CPM else 1)
@@ -121,6 +194,13 @@ def choose_unit(samples: Sequence[Sample], group: Group, example_s: float) -> Va
         return sums
     else:
         candidates = [rates]
+    is_smoothed = np.median([sample.lag_ratio for sample in samples]) > MAX_LAG_RATIO
+    if is_smoothed and pair_count >= MIN_LAG_PAIR_COUNT and 1 < interval_s <= 60:
+        raise ReadingError(
+            example_s,
+            "has values that overlap, as moving averages and sums of the last minute do; state "
+            "their measuring time in a duration column, or log each interval's own counts",
+        )
     consistent = list(filter(is_consistent, candidates))
     if consistent:
         return min(

@@ -1,0 +1,72 @@
+"""Gives each reading the whole seconds that it was measured over, as its file states them."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from gammamesh.model.reading import MAX_COUNT, NO_READING
+from gammamesh.planning.files.counts.cells import Times, Values
+from gammamesh.planning.files.counts.format import MAX_INTERVAL_S
+from gammamesh.planning.files.counts.spool import Series
+from gammamesh.planning.files.counts.timing import ReadingError, Starts, remove_duplicates
+
+ROLLING_RATIO = 1.5
+"""Rows that are measured for this many steps between them overlap: they are rolling sums."""
+OVERLAP_FRACTION = 0.1
+"""Of a duration, by which jitter may make it overlap the next row."""
+
+
+class Readings(NamedTuple):
+    """One detector's sums, each of the `lengths_s` seconds from its start."""
+
+    starts_s: Starts
+    sums: Values
+    lengths_s: Starts
+
+
+def select_readings(series: Series) -> Series:
+    """Return `series` without repeated rows and, of rolling sums, those that do not overlap.
+
+    Where only some rows state a duration, the others get the median.
+    """
+    times_s, values = remove_duplicates(series.times_s, series.values)
+    if series.durations_s is None or not (is_stated := series.durations_s > 0).any():
+        return Series(series.detector, times_s, values)
+    stated_s, durations_s = series.times_s[is_stated], series.durations_s[is_stated]
+    typical_s = float(np.median(durations_s))
+    if typical_s > MAX_INTERVAL_S:
+        raise ReadingError(
+            stated_s[durations_s.argmax()],
+            f"is measured for {typical_s:,g} s a row; the longest interval is {MAX_INTERVAL_S} s",
+        )
+    indexes = np.minimum(stated_s.searchsorted(times_s), len(stated_s) - 1)
+    durations_s = np.where(stated_s[indexes] == times_s, durations_s[indexes], typical_s)
+    selected = Series(series.detector, times_s, values, durations_s)
+    if len(times_s) < 2 or typical_s < ROLLING_RATIO * (step_s := np.median(np.diff(times_s))):
+        return selected
+    rows, free_s = [], -np.inf
+    for row, (time_s, duration_s) in enumerate(zip(times_s, durations_s, strict=True)):
+        if time_s >= free_s:
+            rows.append(row)
+            free_s = time_s + duration_s - min(OVERLAP_FRACTION * duration_s, step_s / 2)
+    return selected.select_rows(np.array(rows))
+
+
+def place_readings(starts_s: Starts, sums: Values, durations_s: Times, interval_s: int) -> Readings:
+    """Return the `sums` of `durations_s` as sums of whole seconds, at the same rates.
+
+    A reading that is longer than `interval_s` fills the rows that are missing after it, and then
+    those before it. One that still does not fit is scaled to the seconds that are free.
+    """
+    lengths_s = np.clip(np.rint(durations_s), 1, None).astype(np.int64)
+    rows = np.flatnonzero(sums != NO_READING)
+    lengths_s[sums == NO_READING] = 1
+    firsts_s, stated_s = starts_s[rows], lengths_s[rows]
+    steps_s = np.diff(firsts_s, append=firsts_s[-1:] + interval_s)
+    forward_s = np.minimum(stated_s, np.maximum(steps_s, 1))
+    free_s = np.append(0, steps_s - forward_s)[:-1].clip(0)
+    backward_s = np.minimum(stated_s - forward_s, free_s)
+    starts_s, scaled = starts_s.copy(), sums.astype(np.int64)
+    starts_s[rows], lengths_s[rows] = firsts_s - backward_s, forward_s + backward_s
+    scaled[rows] = np.rint(sums[rows] * (lengths_s[rows] / durations_s[rows])).clip(0, MAX_COUNT)
+    return Readings(starts_s, scaled, lengths_s)
