@@ -145,3 +145,11 @@ def test_an_audit_of_a_lost_alarm_says_that_it_is_lost(lost_desk):
     lost_desk.replace_decisions(*LOGGED)
     with pytest.raises(InputError, match=r"undecided, not an alarm.*alarm, which a resume lost"):
         invoke_audit(0, 13, "--url", lost_desk.url, "--token", CREDENTIALS.viewer_token)
+
+
+def test_an_incidents_history_keeps_and_marks_its_lost_decisions(lost_desk):
+    lost_desk.replace_decisions(*LOGGED)
+    history = lost_desk.get_json("/api/incidents/0-11/history")
+    assert [(item["sequence"], item["is_lost"]) for item in history if item["source"]] == [
+        (item.sequence, True) for item in LOST
+    ]

@@ -82,17 +82,19 @@ async def list_incident_history(
     limit: Annotated[int, Query(ge=1, le=1000, description="The newest, per region.")] = 100,
 ) -> Response:
     """The decisions about an incident in all its regions, always including the first."""
-    entries: dict[tuple[int, int], HistoryEntry] = {}
+    entries: dict[tuple[int, int, int], HistoryEntry] = {}
     for sighting in reversed(require_entry(desk, incident_id).evidence.sightings):
         region, first = sighting.region, sighting.opening.sequence
         last = sighting.newest_sequence
         ranges = [(region, first, first), (region, max(first + 1, last - limit + 1), last)]
-        for receipt in await desk.mirror.read_receipts(ranges):
+        lost = [item for bounds in ranges for item in desk.mirror.list_lost_receipts(*bounds)]
+        for receipt in await desk.mirror.read_receipts(ranges) + lost:
             decision = receipt.decision
             sources = (s for s in decision.sources if s.incident == sighting.source.incident)
             source = next(sources, None)
-            if source is not None or (region, decision.sequence) not in entries:
-                entries[region, decision.sequence] = HistoryEntry(
+            key = region, decision.epoch, decision.sequence
+            if source is not None or key not in entries:
+                entries[key] = HistoryEntry(
                     region=region,
                     sequence=decision.sequence,
                     time_s=decision.time_s,
@@ -100,6 +102,7 @@ async def list_incident_history(
                     verdict=decision.verdict,
                     reason=decision.reason,
                     source=source,
+                    is_lost=receipt in lost,
                 )
     ordered = sorted(entries.values(), key=lambda item: (item.time_s, item.region, item.sequence))
     return build_json_response(ordered)

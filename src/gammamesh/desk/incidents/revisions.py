@@ -11,7 +11,6 @@ import msgspec
 from msgspec import Struct, structs
 
 from gammamesh.desk.incidents.estimates import (
-    MOTION_TIMEOUT_S,
     Estimate,
     compute_distance_m,
     is_displaced,
@@ -24,8 +23,6 @@ from gammamesh.desk.wording import format_strength
 
 REGION_HANDOVER_S = 5.0
 """A moving source may reach its next region's log this long after it left the last one's."""
-
-MOVING_STEP_COUNT = 2
 
 
 class Revision(Struct, frozen=True, kw_only=True):
@@ -67,16 +64,12 @@ class Change(NamedTuple):
 def build_revision(
     sightings: Sequence[Sighting], dispositions: Iterable[str] = (), violations: Iterable[str] = ()
 ) -> Revision:
-    estimate = select_best_sighting(sightings).estimates[-1]
+    best = select_best_sighting(sightings)
     return Revision(
         sequences={item.key: item.newest_sequence for item in sightings},
-        estimate=structs.replace(estimate, received_at=0.0),
+        estimate=structs.replace(best.estimates[-1], received_at=0.0),
         is_active=any(item.is_active for item in sightings),
-        is_moving=any(
-            item.motion.step_count >= MOVING_STEP_COUNT
-            and estimate.time_s - item.motion.anchor.time_s <= MOTION_TIMEOUT_S
-            for item in sightings
-        ),
+        is_moving=best.source.is_moving,
         dispositions=tuple(sorted(dispositions)),
         violations=tuple(sorted(violations)),
         epochs={item.key: item.epoch for item in sightings if item.epoch},
