@@ -102,15 +102,15 @@ def test_a_source_that_arrives_as_the_rain_rises_is_found():
 
 
 @pytest.mark.parametrize("strength_cps", [3.5, 6])
-def test_a_source_that_passes_for_a_first_rain_response_is_never_cleared(strength_cps):
+def test_a_source_that_passes_for_a_first_rain_response_is_found_and_never_cleared(strength_cps):
     site = SyntheticSite(9000)
     site.add_shower(START_S + 200)
     site.add_source(POINT, strength_cps, ONSET_S)
     _, decisions = site.replay()
-    assert get_standing_decision(decisions, ONSET_S + 180).verdict is not Verdict.CLEAR
-    assert Verdict.CLEAR not in {d.verdict for d in decisions if d.time_s > ONSET_S + 180}
-    assert len(list_incidents(decisions)) <= 1
-    assert decisions[-1].verdict is Verdict.ALARM or strength_cps == CONFIG.target_strength_cps
+    assert get_standing_decision(decisions, ONSET_S + 90).verdict is not Verdict.CLEAR
+    assert Verdict.CLEAR not in {d.verdict for d in decisions if d.time_s > ONSET_S}
+    assert len(list_incidents(decisions)) == 1
+    assert decisions[-1].verdict is Verdict.ALARM
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3])
@@ -119,7 +119,7 @@ def test_a_target_source_that_is_absorbed_as_the_rain_rises_prevents_clear(seed)
     site.add_shower(START_S + 200)
     site.add_source((195, 234), 3.5, START_S + 280)
     _, decisions = site.replay()
-    deadline_s = START_S + 280 + 180
+    deadline_s = START_S + 280 + 90
     assert get_standing_decision(decisions, deadline_s).verdict is not Verdict.CLEAR
     assert Verdict.CLEAR not in {d.verdict for d in decisions if d.time_s > deadline_s}
 

@@ -58,7 +58,7 @@ def test_a_source_that_a_shower_hides_stays_unverified_after_a_restart(is_compac
     restarted.adopt(decisions[-1])
     restarted.add_counts(restarted.resume_s, counts[restarted.resume_s :])
     decisions += restarted.advance(site.end_s - 1)
-    assert_never_clear(decisions, START_S + 280 + 180)
+    assert_never_clear(decisions, START_S + 280 + 90)
 
 
 @pytest.mark.parametrize("late_s", [700, 6000])

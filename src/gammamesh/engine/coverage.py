@@ -13,10 +13,13 @@ from gammamesh.engine.field import build_edges
 from gammamesh.engine.geometry import Geometry, build_grid
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.thresholds import Thresholds, compute_thresholds
+from gammamesh.engine.yards import MIN_STEP_RATIO
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.site import RegionLayout
 
 COVERED_S, SLOW_S = 80, 860
+HOUR_S = 3600
+MIN_BACKGROUND_CPS = 0.1
 TAP_COUNT = 16
 EXCLUSION_NATS = PARAMETERS.exclusion_nats
 DETECTION_MARGIN_SIGMAS = 2.33
@@ -27,6 +30,22 @@ MIXTURE_PENALTY_NATS = 3.0
 
 RAIN_EFFICIENCY = 0.65
 """The fraction of a source's information that remains once the field must be fitted too."""
+
+FULL_RAIN_FRACTION = 0.2
+"""The rise of the background from which RAIN_EFFICIENCY applies in full."""
+
+NO_LIMIT_CPS = 1e9
+CONTAINED_SHARE = 0.5
+"""[physics] The part of a source's excess that is left if its container hides much background."""
+
+MAX_EXCLUDED_SHARE = 0.33
+"""[tuned] No strength is excluded of which the counts show more than this part of it.
+
+Wald's test alone excludes up to a half, and so would clear a source of CONTAINED_SHARE.
+"""
+
+MAX_EDGE_SHARE, MAX_EDGE_COUNT = 0.2, 10
+"""The side of a shower competes with a source only while it reaches fewer detectors than these."""
 
 LAND_REACH = 1.5
 """In spacings. Cells farther from every detector may be water."""
@@ -42,12 +61,17 @@ Classes = NDArray[np.uint8]
 
 
 class Coverage(NamedTuple):
-    """Cells [len(y_m), len(x_m)]. The weakest strength is that found in 90 s at the desk."""
+    """Cells [len(y_m), len(x_m)]. The weakest strength is that found in 90 s at the desk.
+
+    The last two mark the cells that are covered without the yard margin, and with it.
+    """
 
     x_m: Floats
     y_m: Floats
     classes: Classes
     weakest_strength_cps: Floats
+    is_covered_in_open: Flags
+    is_covered_in_yard: Flags
 
 
 @compile_kernel
@@ -77,19 +101,16 @@ def _compute_weakest_squares(
 
 
 @compile_kernel
-def _lower_limits(
+def _project_cells(
     slots: Indexes,
     responses: Floats,
     scores: Floats,
     weights: Floats,
     leakage: Floats,
-    target_cps: float,
-    limits: Singles,
-) -> None:
-    hidden = np.empty(leakage.shape[1])
-    for cell in range(len(slots)):
-        if limits[cell] <= target_cps:
-            continue
+    cells: Indexes,
+) -> Floats:
+    out, hidden = np.empty((2, len(cells))), np.empty(leakage.shape[1])
+    for index, cell in enumerate(cells):
         score = information = 0.0
         for mode in range(len(hidden)):
             hidden[mode] = 0.0
@@ -101,11 +122,8 @@ def _lower_limits(
                 hidden[mode] += response * leakage[slot, mode]
         for mode in range(len(hidden)):
             information -= hidden[mode] * hidden[mode]
-        if information > 1e-12:
-            limit = (
-                score + math.sqrt(score * score + 2 * EXCLUSION_NATS * information)
-            ) / information
-            limits[cell] = min(limits[cell], limit)
+        out[0, index], out[1, index] = score * (information > 1e-12), max(information, 1e-30)
+    return out
 
 
 class CellTable:
@@ -120,12 +138,16 @@ class CellTable:
             squares_m2[:, geometry.active] < (LAND_REACH * geometry.spacing_m) ** 2
         ).any(axis=1)
         self._groups = geometry.groups
+        self.nearest_slots = np.where(geometry.active, squares_m2, np.inf).argmin(axis=1)
         self.target_cps = config.target_strength_cps
         templates, edges = (
             geometry.compute_responses(self.points) * geometry.active,
             build_edges(geometry),
         )
-        edges *= np.count_nonzero(edges, axis=1, keepdims=True) < min(geometry.active.sum() / 5, 10)
+        self._nearest_responses = templates[np.arange(len(templates)), self.nearest_slots]
+        edges *= np.count_nonzero(edges, axis=1, keepdims=True) < min(
+            MAX_EDGE_SHARE * geometry.active.sum(), MAX_EDGE_COUNT
+        )
         explained = (templates @ edges.T) ** 2 / ((edges**2).sum(axis=1) + 1e-30)
         self._distinct = 1 + 1e-6 - explained.max(axis=1) / ((templates**2).sum(axis=1) + 1e-300)
         margin = DETECTION_MARGIN_SIGMAS
@@ -138,18 +160,18 @@ class CellTable:
         )
         self._distinct *= self._rest_information / edge_information
 
-    def compute_weakest_squares(self, weights: Floats) -> Floats:
+    def compute_weakest_squares(self, weights: Floats, *, has_edges: bool = True) -> Floats:
         """Return the squared strength found with probability 0.99, from each slot's precision.
 
         A source of strength a has the information a^2 sum(response^2 weight). All of it must reach
         the alarm threshold. The part that neither one mast nor the side of a shower explains must
-        reach the corroboration threshold.
+        reach the corroboration threshold. Without `has_edges`, showers do not compete.
         """
         return _compute_weakest_squares(
             self.slots,
             self.responses,
             self._groups,
-            self._distinct,
+            self._distinct if has_edges else np.ones(len(self.points)),
             weights,
             self._total_information,
             self._rest_information,
@@ -159,28 +181,75 @@ class CellTable:
         return self.compute_weakest_squares(weights) <= self.target_cps**2
 
     def classify(self, weights: Floats) -> Classes:
-        """Return each cell's class from the `weights` [2, slots] of COVERED_S and SLOW_S."""
-        classes = self.find_detectable(weights[1]).astype(np.uint8)
+        """Return each cell's class from the `weights` [2, slots] of COVERED_S and SLOW_S.
+
+        The side of a shower delays an alarm but no exclusion, so it makes no cell blind.
+        """
+        squares = self.compute_weakest_squares(weights[1], has_edges=False)
+        classes = (squares <= self.target_cps**2).astype(np.uint8)
         classes[self.find_detectable(weights[0])] = CellClass.COVERED
         return classes
 
-    def build_coverage(self, weights: Floats) -> Coverage:
-        shape = len(self.y_m), len(self.x_m)
-        weakest_cps = np.sqrt(self.compute_weakest_squares(weights[0])).reshape(shape)
-        return Coverage(self.x_m, self.y_m, self.classify(weights).reshape(shape), weakest_cps)
+    def compute_yard_strengths(self, rates_cps: Floats) -> Floats:
+        """Return each cell's weakest strength that no obstruction's departure can pass for."""
+        steps_cps: Floats = MIN_STEP_RATIO * rates_cps[self.nearest_slots]
+        steps_cps /= self._nearest_responses + 1e-300
+        return steps_cps
 
-    def lower_limits(self, marginal: Marginal, limits: Singles, share: float) -> None:
+    def apply_yards(self, classes: Classes, yard_strengths_cps: Floats, is_yard: Flags) -> Classes:
+        """Return `classes` with the yard margin at the slots `is_yard`. It delays only alarms."""
+        is_delayed = is_yard[self.nearest_slots] & (yard_strengths_cps > self.target_cps)
+        return np.where(is_delayed, np.minimum(classes, CellClass.SLOW.value), classes)
+
+    def build_coverage(
+        self, weights: Floats, classes: Classes, yard_strengths_cps: Floats, is_yard: Flags
+    ) -> Coverage:
+        """`weights` [slots] are those of COVERED_S, and `classes` those without the yard margin."""
+        weakest_cps = np.sqrt(self.compute_weakest_squares(weights))
+        is_covered = classes == CellClass.COVERED
+        shape = len(self.y_m), len(self.x_m)
+        return Coverage(
+            self.x_m,
+            self.y_m,
+            self.apply_yards(classes, yard_strengths_cps, is_yard).reshape(shape),
+            np.maximum(weakest_cps, is_yard[self.nearest_slots] * yard_strengths_cps).reshape(
+                shape
+            ),
+            is_covered.reshape(shape),
+            (is_covered & (yard_strengths_cps <= self.target_cps)).reshape(shape),
+        )
+
+    def find_cells(self, points: Floats) -> Indexes:
+        """Return the cell that is nearest to each of `points`."""
+        columns = np.abs(points[:, :1] - self.x_m).argmin(axis=1)
+        rows = np.abs(points[:, 1:] - self.y_m).argmin(axis=1)
+        cells: Indexes = rows * len(self.x_m) + columns
+        return cells
+
+    def lower_limits(self, marginal: Marginal, limits: Singles, shares: Floats) -> None:
         """Lower the `limits` above the target to the strength that `marginal` excludes.
 
         That is the a at which a s - a^2 I / 2 falls to Wald's lower threshold, log(0.001). Only
-        `share` of a source's excess is taken to reach the scores.
+        `shares` [cells] of a source's excess are taken to reach the scores.
         """
-        scores, weights, leakage = (
-            share * marginal.scores,
-            share**2 * marginal.weights,
-            share * marginal.leakage,
+        cells = np.flatnonzero(limits > self.target_cps)
+        scores, informations = self._project(marginal, cells)
+        roots = scores + np.sqrt(scores * scores + 2 * EXCLUSION_NATS * informations)
+        excluded_cps = np.maximum(roots / shares[cells], scores / MAX_EXCLUDED_SHARE) / informations
+        limits[cells] = np.minimum(limits[cells], np.minimum(excluded_cps, NO_LIMIT_CPS))
+
+    def measure_excesses(self, marginal: Marginal) -> Floats:
+        """Return each cell's highest log likelihood ratio of a source that a container may hold."""
+        scores, informations = self._project(marginal, np.arange(len(self.points)))
+        strengths_cps = np.maximum(scores / informations, CONTAINED_SHARE * self.target_cps)
+        nats: Floats = strengths_cps * (scores - strengths_cps * informations / 2)
+        return nats
+
+    def _project(self, marginal: Marginal, cells: Indexes) -> Floats:
+        """Return [2, cells]: the score s and the information I of a source of strength 1."""
+        return _project_cells(
+            self.slots, self.responses, marginal.scores, marginal.weights, marginal.leakage, cells
         )
-        _lower_limits(self.slots, self.responses, scores, weights, leakage, self.target_cps, limits)
 
 
 def predict_weights(
@@ -193,7 +262,7 @@ def predict_weights(
     durations_s = np.array([[COVERED_S], [SLOW_S]])
     drift = drift_variance_per_s * levels_cps**2
     variances = rates_cps / durations_s + np.sqrt(drift * rates_cps) + drift * durations_s / 3
-    efficiency = 1 - (1 - RAIN_EFFICIENCY) * min(max(rain_fraction, 0) / 0.2, 1)
+    efficiency = 1 - (1 - RAIN_EFFICIENCY) * min(max(rain_fraction, 0) / FULL_RAIN_FRACTION, 1)
     weights: Floats = efficiency / (variances + 1e-12)
     return weights
 
@@ -207,14 +276,17 @@ def compute_coverage(
 ) -> Coverage:
     """Return the coverage of the `live` slots (default: all) once the background is learned.
 
-    A single `background_cps` is that of a nominal detector.
+    A single `background_cps` is that of a nominal detector. Declared yards have their margin.
     """
     geometry = Geometry(layout, config)
     scale = geometry.efficiency if np.ndim(background_cps) == 0 else 1.0
-    levels_cps = np.maximum(background_cps * scale, 0.1)
-    drift_variance = PARAMETERS.drift_sd_per_root_hour**2 / 3600
-    weights = predict_weights(
-        levels_cps * (1 + rain_fraction), levels_cps, drift_variance, rain_fraction
-    )
+    levels_cps = np.maximum(background_cps * scale, MIN_BACKGROUND_CPS)
+    drift_variance = PARAMETERS.drift_sd_per_root_hour**2 / HOUR_S
+    rates_cps = levels_cps * (1 + rain_fraction)
+    weights = predict_weights(rates_cps, levels_cps, drift_variance, rain_fraction)
     weights *= geometry.active if live is None else geometry.active & live
-    return CellTable(geometry, config, compute_thresholds(layout, config)).build_coverage(weights)
+    table = CellTable(geometry, config, compute_thresholds(layout, config))
+    yard_strengths_cps = table.compute_yard_strengths(rates_cps)
+    return table.build_coverage(
+        weights[0], table.classify(weights), yard_strengths_cps, geometry.is_yard
+    )

@@ -1,0 +1,78 @@
+"""`undecided` names what really keeps the region from `clear`, and only while it does."""
+
+import numpy as np
+import pytest
+
+from gammamesh.model.decision import Cause, Reason, Verdict
+from gammamesh.model.reading import NO_READING
+from tests.engine.synthetic import START_S, SyntheticSite, build_layout, get_standing_decision
+
+POINT, ONSET_S = (195.0, 234.0), START_S + 600
+
+
+def list_causes(decisions, first_s):
+    return {d.cause for d in decisions if d.time_s >= first_s and d.cause is not None}
+
+
+@pytest.mark.parametrize("gap_s", [50, 70, 400, 1500])
+@pytest.mark.parametrize("slots", [slice(None), slice(30, 60)])
+def test_the_recovery_from_an_outage_is_an_outage(gap_s, slots):
+    site = SyntheticSite(gap_s + 1800)
+    counts = site.draw_counts()
+    counts[ONSET_S : ONSET_S + gap_s, slots] = NO_READING
+    monitor = site.create_monitor(counts)
+    monitor.add_counts(START_S, counts[START_S:])
+    last = monitor.advance(ONSET_S)[-1]
+    causes = set()
+    for time_s in range(ONSET_S + 16, site.end_s, 16):
+        last = [last, *monitor.advance(time_s)][-1]
+        causes.add(monitor.get_health().cause)
+    assert causes == {Cause.OUTAGE, None}
+    assert last.verdict is Verdict.CLEAR
+
+
+@pytest.mark.parametrize("strength_cps", [5, 200])
+def test_a_source_that_has_left_is_no_strong_neighbor(strength_cps):
+    site = SyntheticSite(1500)
+    site.add_source(POINT, strength_cps, ONSET_S, ONSET_S + 200)
+    monitor = site.create_monitor(counts := site.draw_counts())
+    monitor.add_counts(START_S, counts[START_S:])
+    monitor.advance(ONSET_S + 200)
+    causes = set()
+    for time_s in range(ONSET_S + 208, site.end_s, 8):
+        monitor.advance(time_s)
+        causes.add(monitor.get_health().cause)
+    assert causes == {Cause.POSSIBLE_SOURCE, None}
+
+
+@pytest.mark.parametrize("side_count", [3, 4])
+@pytest.mark.parametrize("interval_s", [30, 60])
+def test_single_missing_rows_do_not_interrupt_clear_on_a_small_site(side_count, interval_s):
+    site = SyntheticSite(4200, 2, build_layout(side_count))
+    counts = site.draw_counts()
+    for slot, first_s in enumerate(range(ONSET_S, site.end_s, 410)):
+        counts[first_s : first_s + interval_s, slot] = NO_READING
+    _, decisions = site.replay(counts)
+    assert decisions[-1].verdict is Verdict.CLEAR
+    assert decisions[-1].time_s < ONSET_S
+
+
+def test_a_detector_that_stays_silent_on_a_small_site_is_lost_coverage():
+    site = SyntheticSite(900, 2, build_layout(3))
+    counts = site.draw_counts()
+    counts[ONSET_S:, 4] = NO_READING
+    standing = get_standing_decision(site.replay(counts)[1], ONSET_S + 135)
+    assert (standing.reason, standing.cause) == (Reason.COVERAGE_LOST, Cause.OUTAGE)
+
+
+def test_every_clear_has_its_excluded_strength_and_most_of_its_area_around_outages():
+    site = SyntheticSite(3000)
+    counts = site.draw_counts()
+    for first_s, gap_s in ((ONSET_S, 20), (ONSET_S + 600, 45), (ONSET_S + 1200, 300)):
+        returns_s = first_s + gap_s + np.random.default_rng(gap_s).integers(0, 40, 100)
+        times_s = np.arange(site.end_s)[:, None]
+        counts[(times_s >= first_s) & (times_s < returns_s)] = NO_READING
+    clears = [d for d in site.replay(counts)[1] if d.verdict is Verdict.CLEAR]
+    assert len(clears) >= 4
+    assert {d.excluded_strength_cps for d in clears} == {3.5}
+    assert min(d.covered_fraction for d in clears) >= 0.8 * clears[0].covered_fraction

@@ -1,0 +1,157 @@
+"""The yard margin applies per detector, and only until the open-ground level is known."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from gammamesh.engine.changes import Change, ChangeKind
+from gammamesh.engine.coverage import CellClass, compute_coverage
+from gammamesh.engine.geometry import Geometry
+from gammamesh.engine.state import build_empty_state
+from gammamesh.engine.yards import Yards
+from gammamesh.model.decision import Verdict
+from tests.engine.synthetic import (
+    CONFIG,
+    START_S,
+    SyntheticSite,
+    build_layout,
+    find_first_alarm,
+    list_incidents,
+)
+
+ONSET_S, HOUR_S, DAY_S = START_S + 600, 3600, 86_400
+YARD_END_M = 195
+
+
+def declare_yard(layout):
+    """Return `layout` with a yard in its western half."""
+    specs = tuple(replace(spec, is_yard=spec.x_m < YARD_END_M) for spec in layout.detectors)
+    return replace(layout, detectors=specs)
+
+
+def add_stack(site, point, first_s, end_s, depth=0.3):
+    site.rates[first_s:end_s] *= 1 - depth / (1 + ((site.points - point) ** 2).sum(axis=1) / 14**2)
+
+
+def count_departure_alarms(build_site):
+    """Return how many of 8 stacks that stood during the calibration alarm as they leave."""
+    count = 0
+    for seed in range(8):
+        site = build_site(seed)
+        add_stack(site, site.points[34] + (10, 8), 0, site.end_s - 600)
+        count += len(list_incidents(site.replay()[1]))
+    return count
+
+
+def test_unseen_stacks_leave_a_declared_yard_without_an_alarm():
+    def build_site(seed):
+        return SyntheticSite(900, seed, declare_yard(build_layout(seed=seed)))
+
+    assert count_departure_alarms(build_site) == 0
+    assert count_departure_alarms(lambda seed: SyntheticSite(900, seed)) > 0, "they can alarm"
+
+
+def test_a_stack_that_is_seen_applies_the_margin_around_it():
+    def build_site(seed):
+        site = SyntheticSite(2100, seed)
+        add_stack(site, site.points[35] + (3, 6), START_S + 300, START_S + 900)
+        return site
+
+    assert count_departure_alarms(build_site) == 0
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_source_outside_the_yard_is_found_as_fast_as_without_one(seed):
+    alarm_times_s = []
+    for layout in (build_layout(seed=seed), declare_yard(build_layout(seed=seed))):
+        site = SyntheticSite(800, seed, layout)
+        site.add_source((300, 200), 3.5, ONSET_S)
+        alarm_times_s.append(find_first_alarm(site.replay()[1]).time_s)
+    assert alarm_times_s[0] == alarm_times_s[1] < ONSET_S + 90
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_target_source_in_a_yard_is_never_under_clear(seed):
+    site = SyntheticSite(3000, seed, declare_yard(build_layout(seed=seed)))
+    site.add_source(site.points[34] + (10, 8), 3.5, ONSET_S)
+    _, decisions = site.replay()
+    assert decisions[-1].sources or decisions[-1].unverified
+    assert Verdict.CLEAR not in {d.verdict for d in decisions if d.time_s > ONSET_S + 90}
+
+
+def test_yard_cells_are_slow_in_the_plan_and_in_the_region():
+    layout = declare_yard(build_layout())
+    monitor, decisions = SyntheticSite(600, layout=layout).replay()
+    for coverage in (compute_coverage(layout, CONFIG), monitor.get_coverage()):
+        is_covered = coverage.classes == CellClass.COVERED
+        is_inside, is_outside = coverage.x_m < YARD_END_M - 20, coverage.x_m > YARD_END_M + 20
+        assert is_covered[:, is_inside].mean() < 0.4 < coverage.is_covered_in_open.mean()
+        assert (is_covered == coverage.is_covered_in_open)[:, is_outside].all()
+        assert ((coverage.weakest_strength_cps <= 3.5) == is_covered).all()
+        assert (coverage.classes[coverage.is_covered_in_open] != CellClass.BLIND).all()
+    assert decisions[-1].verdict is Verdict.CLEAR
+    assert decisions[-1].covered_fraction == pytest.approx(is_covered.mean(), abs=0.05)
+
+
+class YardClock:
+    """Drives `Yards` through days, without counts."""
+
+    def __init__(self, layout):
+        self.geometry = Geometry(layout, CONFIG)
+        self.state = build_empty_state(self.geometry.slot_count, 1)
+        self.yards = Yards(self.geometry, self.state)
+        self.yards.update()
+
+    def find_slots(self, time_s):
+        self.state.time_s = time_s
+        self.yards.update()
+        return self.yards.find_slots()
+
+    def observe_stack(self, slot, first_s, end_s):
+        zeros, point = np.zeros(self.geometry.slot_count), self.geometry.get_point(slot)
+        start = first_s, first_s + 1
+        key = self.state.add_change(
+            Change(
+                kind=ChangeKind.OBSTRUCTION, point=point, excess=zeros, variance=zeros, start=start
+            )
+        )
+        assert self.find_slots(end_s)[slot]
+        del self.state.changes[key]
+
+
+@pytest.mark.parametrize(
+    ("first_s", "end_s", "known_s"),
+    [
+        (HOUR_S, 2 * HOUR_S, DAY_S),
+        (HOUR_S, HOUR_S + DAY_S, 4 * DAY_S),
+        (5 * DAY_S, 5 * DAY_S + HOUR_S, 5 * DAY_S + HOUR_S + 900),
+    ],
+)
+def test_the_margin_ends_once_the_counts_have_outlasted_the_stacks(first_s, end_s, known_s):
+    clock = YardClock(build_layout())
+    assert not clock.find_slots(first_s).any()
+    clock.observe_stack(44, first_s, end_s)
+    distances_m = clock.geometry.compute_distances_m(clock.geometry.get_point(44))
+    is_yard = clock.find_slots(known_s - 60)
+    assert is_yard[distances_m < 75].all()
+    assert not is_yard[distances_m > 80].any()
+    assert not clock.find_slots(known_s + 60).any()
+    assert clock.state.site_memory.obstruction_sites == []
+
+
+def test_several_stacks_mark_the_ground_between_them():
+    clock = YardClock(build_layout())
+    for slot in (22, 26, 62):
+        clock.observe_stack(slot, 100, HOUR_S)
+    is_yard = clock.find_slots(2 * HOUR_S)
+    assert is_yard[44]
+    assert not is_yard[99]
+
+
+def test_a_declared_yard_is_known_after_16_days_except_at_its_new_detectors():
+    clock = YardClock(declare_yard(build_layout()))
+    assert (clock.find_slots(15 * DAY_S) == clock.geometry.is_yard).all()
+    clock.yards.record_new_slots(np.isin(np.arange(100), [11, 88]))
+    is_yard = clock.find_slots(17 * DAY_S)
+    assert is_yard[11]
+    assert not is_yard[[48, 88]].any()
