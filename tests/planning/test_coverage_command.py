@@ -1,3 +1,4 @@
+import dataclasses
 import json
 import math
 
@@ -56,6 +57,29 @@ def test_silent_detectors_of_a_count_file_are_not_counted(tmp_path):
     assert run_coverage("--counts counts.npy")["fractions"]["covered"] < 0.6
 
 
+def test_a_source_in_the_counts_is_reported(tmp_path):
+    points = np.vstack([LATTICE[~IS_IN_HOLE], (5000, 0)])
+    rates_cps = np.full((60, len(points)), 30.0)
+    np.save(tmp_path / "counts.npy", np.random.default_rng(0).poisson(rates_cps))
+    assert run_coverage("--counts counts.npy")["possible_sources"] == []
+    rates_cps += 50 * 25**2 / (((points - (75, 255)) ** 2).sum(axis=1) + 9)
+    np.save(tmp_path / "counts.npy", np.random.default_rng(0).poisson(rates_cps))
+    (source,) = run_coverage("--counts counts.npy")["possible_sources"]
+    assert math.dist((source["x_m"], source["y_m"]), (75, 255)) < 10
+    assert source["strength_cps"] == pytest.approx(50, rel=0.35)
+
+
+def test_the_cost_of_a_yard_is_reported(tmp_path):
+    plain = run_coverage("")
+    assert plain["fractions"]["covered"] == plain["covered_without_yard_margin"]
+    assert plain["covered_with_yard_margin"] < plain["covered_without_yard_margin"] - 0.3
+    site = build_site(LATTICE[~IS_IN_HOLE], [(5000, 0)])
+    write_site(tmp_path / "site.csv", dataclasses.replace(site, yards=(True,) * len(site.ids)))
+    fractions = run_coverage("")["fractions"]
+    assert fractions["covered"] == plain["covered_with_yard_margin"]
+    assert fractions["blind"] == plain["fractions"]["blind"]
+
+
 def test_unknown_picture_format_is_refused():
     with pytest.raises(InputError, match=r"expected \.png"):
         run_coverage("--output coverage.docx")
@@ -77,8 +101,7 @@ def test_water_between_islands_is_not_blind(tmp_path):
     islands = build_lattice(7, 7, 30.0), build_lattice(7, 7, 30.0, (700, 500))
     write_site(tmp_path / "site.csv", build_site(*islands))
     report = run_coverage("")
-    # Beyond each of the eight corner detectors, a source looks like the side of a shower.
-    assert report["fractions"]["blind"] * report["land_m2"] < 8 * 30**2
+    assert report["fractions"]["blind"] < 0.01
     assert 2 * 180**2 < report["land_m2"] < 2 * 240**2 < report["excluded_m2"]
     write_outlines(tmp_path / "land.geojson", ("yard", (-900, -900, 1900, 1900)))
     assert run_coverage("--outlines land.geojson")["fractions"]["blind"] > 0.3

@@ -147,6 +147,18 @@ def test_calibration_counts_are_matched_by_id_in_a_revision(tmp_path, monkeypatc
     assert read_calibration(tmp_path / "plan", 1) == expected
 
 
+def test_a_source_in_the_calibration_counts_is_reported_once(tmp_path):
+    site = generate_site("grid", 200, 1)
+    x_m, y_m = site.x_m.mean(), site.y_m.mean()
+    rates_cps = 30 + 100 * 25**2 / ((site.x_m - x_m) ** 2 + (site.y_m - y_m) ** 2 + 9)
+    np.save(tmp_path / "counts.npy", np.random.default_rng(1).poisson(rates_cps, (200, 200)))
+    output = run_plan("plan --local --counts counts.npy")
+    (position_m,) = re.findall(r"Possible source .* of x (\S+) m, y (\S+) m", output)
+    assert np.array(position_m, float) == pytest.approx((x_m, y_m), abs=15)
+    np.save(tmp_path / "counts.npy", np.random.default_rng(1).poisson(30, (200, 200)))
+    assert "Possible source" not in run_plan("other --local --counts counts.npy")
+
+
 def test_revision_restores_a_lost_plan_file(tmp_path):
     run_plan("plan --local")
     before = read_processes(tmp_path)

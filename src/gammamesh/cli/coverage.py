@@ -14,7 +14,9 @@ from numpy.typing import NDArray
 from gammamesh.cli import inputs
 from gammamesh.desk.geography import Geography
 from gammamesh.desk.site_map import Outline, read_outlines
+from gammamesh.engine.calibration_peaks import CalibrationPeak
 from gammamesh.model.errors import InputError
+from gammamesh.planning.deployment.summary import describe_calibration_peaks
 from gammamesh.planning.files.config_file import read_config
 from gammamesh.planning.files.counts.count_log import CountLog
 from gammamesh.planning.topology.coverage_picture import draw_coverage
@@ -26,6 +28,7 @@ from gammamesh.planning.topology.regions import list_unreachable_ids, plan_regio
 
 PICTURE_SUFFIXES = (".png", ".svg", ".pdf")
 MAX_BACKGROUND_S = 600
+FRACTION_DIGITS = 5
 
 
 def run_command(
@@ -93,26 +96,33 @@ def run_command(
         for coverage, is_land in zip(survey.maps, survey.is_land, strict=True)
     ]
     fractions = _format_fractions(survey)
+    open_m2, yard_m2 = survey.measure_yard_cost()
+    peaks = survey.list_calibration_peaks() if counts_paths else []
     suggestions = survey.add_detectors(added_count)
     lines = [points for outline in outlines for points in outline.paths]
     target_strength_cps = config.detection.target_strength_cps
     draw_coverage(output_path, site, layouts, maps, suggestions, lines, target_strength_cps)
-    records = []
-    for suggestion in suggestions:
-        x_m, y_m = round(suggestion.x_m, 1), round(suggestion.y_m, 1)
-        latitude, longitude = geography.convert_to_degrees(x_m, y_m)
-        degrees = {"latitude": latitude, "longitude": longitude} if site.crs else {}
-        gain = {"region": suggestion.region, "gain_m2": round(suggestion.gain_m2)}
-        records.append({"x_m": x_m, "y_m": y_m} | degrees | gain)
+    records = [
+        _format_position(geography, site.crs, suggestion.x_m, suggestion.y_m)
+        | {"region": suggestion.region, "gain_m2": round(suggestion.gain_m2)}
+        for suggestion in suggestions
+    ]
     report = {
         "fractions": fractions,
+        "covered_without_yard_margin": round(open_m2 / land_m2, FRACTION_DIGITS),
+        "covered_with_yard_margin": round(yard_m2 / land_m2, FRACTION_DIGITS),
+        "possible_sources": [
+            _format_position(geography, site.crs, *peak.point)
+            | {"radius_m": round(peak.radius_m, 1), "strength_cps": round(peak.strength_cps, 2)}
+            for peak in peaks
+        ],
         "land_m2": round(land_m2),
         "excluded_m2": round(survey.measure_excluded_area()),
         "unreachable_ids": list_unreachable_ids(site, layouts),
         "suggestions": records,
         "fractions_with_suggestions": _format_fractions(survey),
     }
-    typer.echo(json.dumps(report) if is_json else _format_report(report))
+    typer.echo(json.dumps(report) if is_json else _format_report(report, peaks))
     typer.echo(f"Wrote {output_path}", err=True)
 
 
@@ -134,19 +144,34 @@ def _list_areas(outlines: Sequence[Outline]) -> list[Area]:
     return areas
 
 
+def _format_position(
+    geography: Geography, crs: str | None, x_m: float, y_m: float
+) -> dict[str, Any]:
+    x_m, y_m = round(x_m, 1), round(y_m, 1)
+    latitude, longitude = geography.convert_to_degrees(x_m, y_m)
+    return {"x_m": x_m, "y_m": y_m} | (
+        {"latitude": latitude, "longitude": longitude} if crs else {}
+    )
+
+
 def _format_fractions(survey: CoverageSurvey) -> dict[str, float]:
     areas_m2 = survey.measure_areas()
     return {
-        key.name.lower(): round(areas_m2[key] / sum(areas_m2.values()), 5)
+        key.name.lower(): round(areas_m2[key] / sum(areas_m2.values()), FRACTION_DIGITS)
         for key in sorted(areas_m2, reverse=True)
     }
 
 
-def _format_report(report: dict[str, Any]) -> str:
+def _format_report(report: dict[str, Any], peaks: Sequence[CalibrationPeak]) -> str:
     def format_shares(key: str) -> str:
         return ", ".join(f"{name} {fraction:.2%}" for name, fraction in report[key].items())
 
     lines = [f"Area: {format_shares('fractions')} of {report['land_m2'] / 1e6:.3g} km2"]
+    lines.append(
+        f"Covered with the yard margin nowhere: {report['covered_without_yard_margin']:.2%}; "
+        f"everywhere: {report['covered_with_yard_margin']:.2%}"
+    )
+    lines += describe_calibration_peaks(peaks)
     if report["excluded_m2"]:
         lines.append(
             f"Water or beyond the detectors, so not counted: {report['excluded_m2'] / 1e6:.3g} km2"

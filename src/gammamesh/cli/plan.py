@@ -25,7 +25,12 @@ from gammamesh.planning.deployment.master import (
 )
 from gammamesh.planning.deployment.placement import extend_local_hosts, list_local_hosts
 from gammamesh.planning.deployment.planner import pause_garbage_collection, plan_network
-from gammamesh.planning.deployment.summary import describe_changes, describe_network, format_names
+from gammamesh.planning.deployment.summary import (
+    describe_calibration_peaks,
+    describe_changes,
+    describe_network,
+    format_names,
+)
 from gammamesh.planning.deployment.survey import write_hosts_template
 from gammamesh.planning.files.config_file import read_config
 from gammamesh.planning.files.counts.count_log import CountLog
@@ -150,7 +155,8 @@ def run_command(
         return
     changed_names, removed_names = write_plan_directory(directory, master)
     if calibration:
-        calibrate_cluster(directory, calibration, network.layouts)
+        peaks = calibrate_cluster(directory, calibration, network.layouts)
+        _print_lines(describe_calibration_peaks(peaks))
     typer.echo(f"Wrote revision {network.revision} to {directory}")
     if previous:
         old_names = set(previous.placement.list_process_names().values())

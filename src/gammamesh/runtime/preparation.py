@@ -8,13 +8,18 @@ import signal
 import socket
 from collections.abc import Callable
 from dataclasses import dataclass
+from itertools import chain
 from pathlib import Path
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from gammamesh.engine.calibration_peaks import CalibrationPeak, find_calibration_peaks, merge_peaks
+from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.monitor import calibrate_region
+from gammamesh.engine.smoother import REFERENCE
+from gammamesh.engine.state_codec import decode_state
 from gammamesh.model.config import Config
 from gammamesh.model.errors import InputError
 from gammamesh.model.plan import ProcessPlan
@@ -40,7 +45,7 @@ REGIONS_PER_WORKER = 8
 CalibrationSource = Callable[[list[int]], NDArray[np.int32]]
 """Returns the source-free counts [seconds, detectors] of the given site rows."""
 
-_worker_job: Callable[[int], None]
+_worker_job: Callable[[int], list[CalibrationPeak]]
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -104,22 +109,27 @@ def plan_cluster(
 
 def calibrate_cluster(
     directory: Path, inputs: SiteInputs, layouts: tuple[RegionLayout, ...]
-) -> None:
-    """Write each region's calibration into `directory`, on all cores."""
+) -> list[CalibrationPeak]:
+    """Write each region's calibration into `directory`, on all cores. Return possible sources."""
 
-    def calibrate(index: int) -> None:
-        layout = layouts[index]
+    def calibrate(index: int) -> list[CalibrationPeak]:
+        layout, config = layouts[index], inputs.config.detection
         counts = inputs.read_calibration_counts([spec.index for spec in layout.detectors])
         # A new district's counts must not replace the other regions' calibrations.
-        if (counts[:, layout.list_owned_slots(layout.region)] >= 0).any():
-            state = calibrate_region(layout, inputs.config.detection, counts, inputs.first_s)
-            write_calibration(directory, layout.region, state)
+        if not (counts[:, layout.list_owned_slots(layout.region)] >= 0).any():
+            return []
+        state = calibrate_region(layout, config, counts, inputs.first_s)
+        write_calibration(directory, layout.region, state)
+        levels_cps = decode_state(state).prior[REFERENCE]
+        return find_calibration_peaks(
+            Geometry(layout, config), levels_cps, config.target_strength_cps
+        )
 
     load_kernels()
     if inputs.start_s == inputs.first_s or not layouts:
-        return
+        return []
     # The first region loads every kernel, which the forked workers then share.
-    calibrate(0)
+    peaks = calibrate(0)
     worker_count = min(resources.count_cores(), math.ceil(len(layouts) / REGIONS_PER_WORKER))
     # A worker would lose a SIGTERM that came before it reset its handlers, and never be joined.
     previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT, signal.SIGTERM])
@@ -128,7 +138,7 @@ def calibrate_cluster(
     finally:
         signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)
     with pool:
-        pool.map(_run_worker_job, range(1, len(layouts)))
+        return merge_peaks(chain(peaks, *pool.map(_run_worker_job, range(1, len(layouts)))))
 
 
 def write_manifest(
@@ -190,7 +200,7 @@ def _compute_digest(directory: Path, inputs: SiteInputs, plans: tuple[ProcessPla
     return inputs.compute_digest(read_record(path, _EncodedPlan).config)
 
 
-def _start_worker(job: Callable[[int], None]) -> None:
+def _start_worker(job: Callable[[int], list[CalibrationPeak]]) -> None:
     global _worker_job
     _worker_job = job
     signal.signal(signal.SIGINT, signal.SIG_IGN)
@@ -198,5 +208,5 @@ def _start_worker(job: Callable[[int], None]) -> None:
     signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
 
 
-def _run_worker_job(index: int) -> None:
-    _worker_job(index)
+def _run_worker_job(index: int) -> list[CalibrationPeak]:
+    return _worker_job(index)

@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 
 from scipy.spatial.distance import pdist
 
+from gammamesh.engine.calibration_peaks import CalibrationPeak
 from gammamesh.planning.deployment.master import MasterPlan
 from gammamesh.planning.topology.network import Network, list_active_specs
 from gammamesh.planning.topology.revision import Changes
@@ -73,6 +74,15 @@ def _describe_radio_risks(network: Network) -> Iterator[str]:
         ],
         ", ",
     )
+
+
+def describe_calibration_peaks(peaks: Sequence[CalibrationPeak]) -> Iterator[str]:
+    for peak in peaks:
+        yield (
+            f"Possible source in the counts: about {peak.strength_cps:.3g} cps within "
+            f"{peak.radius_m:.0f} m of x {peak.point[0]:.0f} m, y {peak.point[1]:.0f} m; "
+            "its region is undecided until a survey accepts it"
+        )
 
 
 def describe_changes(previous: MasterPlan, network: Network, changes: Changes) -> Iterator[str]:

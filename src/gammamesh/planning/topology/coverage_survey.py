@@ -9,7 +9,9 @@ from numpy.typing import NDArray
 from scipy.ndimage import gaussian_filter
 from scipy.spatial import KDTree
 
+from gammamesh.engine.calibration_peaks import CalibrationPeak, find_calibration_peaks, merge_peaks
 from gammamesh.engine.coverage import CellClass, Coverage, compute_coverage
+from gammamesh.engine.geometry import Geometry
 from gammamesh.model.config import Config
 from gammamesh.model.site import Bounds, DetectorSpec, RegionLayout
 from gammamesh.planning.topology.geometry import Points, get_points, measure_rectangle_distances
@@ -58,6 +60,35 @@ class CoverageSurvey:
     def measure_areas(self) -> dict[CellClass, float]:
         """Return each class's square meters of land."""
         return {key: self._measure_class_area(key, range(len(self.layouts))) for key in CellClass}
+
+    def measure_yard_cost(self) -> tuple[float, float]:
+        """Return the covered square meters with the yard margin nowhere, and everywhere."""
+        open_m2, yard_m2 = np.sum(
+            [
+                np.mean(
+                    [coverage.is_covered_in_open & is_land, coverage.is_covered_in_yard & is_land],
+                    axis=(1, 2),
+                )
+                * _measure_area(layout.bounds_m)
+                for layout, coverage, is_land in zip(
+                    self.layouts, self.maps, self.is_land, strict=True
+                )
+            ],
+            axis=0,
+        )
+        return float(open_m2), float(yard_m2)
+
+    def list_calibration_peaks(self) -> list[CalibrationPeak]:
+        """Return the possible sources among the backgrounds."""
+        peaks, config = [], self._config.detection
+        for layout in self.layouts:
+            levels_cps = np.nan_to_num(
+                self._backgrounds_cps[[spec.index for spec in layout.detectors]]
+            )
+            peaks += find_calibration_peaks(
+                Geometry(layout, config), levels_cps, config.target_strength_cps
+            )
+        return merge_peaks(peaks)
 
     def measure_excluded_area(self) -> float:
         """Return the square meters of the regions' rectangles that are not land."""
