@@ -1,5 +1,6 @@
 """The launcher that `up` and `demo` share: a whole cluster on this machine."""
 
+import json
 import math
 import queue
 import signal
@@ -280,8 +281,12 @@ class Cluster:
         sequences: dict[int, int] = {}
         while True:
             with suppress(DeskError):
-                for record in client.follow_decisions():
-                    if record["sequence"] > sequences.get(record["region"], 0):
+                for name, record in client.follow_events(lambda _: None, start="beginning"):
+                    if name == "replacement":  # On stdout, a region's sequence rises by one.
+                        report_progress(
+                            f"Replaces a decision that a resume lost: {json.dumps(record)}"
+                        )
+                    elif record["sequence"] > sequences.get(record["region"], 0):
                         sequences[record["region"]] = record["sequence"]
                         self._decisions.put(record)
             time.sleep(DESK_RETRY_INTERVAL_S)
