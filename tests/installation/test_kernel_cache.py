@@ -121,7 +121,8 @@ def test_cache_follows_exactly_the_imported_sources(run_package, tmp_path):
 
 
 def test_kernels_run_without_the_compiler(run_package):
-    assert run_package("compute_value(3, 4)", NUMBA_DISABLE_JIT="1") == "60"
+    expression = "repr(compute_value(*__import__('numpy').array([3, 4])))"
+    assert run_package(expression, NUMBA_DISABLE_JIT="1") == "60"
 
 
 def test_cache_follows_the_options(import_kernel):

@@ -26,6 +26,13 @@ def directory(tmp_path_factory):
     return tmp_path_factory.mktemp("tables")
 
 
+@pytest.fixture(autouse=True, scope="module", params=[0, blocks.MAX_GRID_ROW_COUNT])
+def use_each_splitter(request):
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setattr(blocks, "MAX_GRID_ROW_COUNT", request.param)
+        yield
+
+
 def list_rows(row_count=10):
     return [f"{FIRST_S + row},d0,{30 + row}" for row in range(row_count)]
 
@@ -135,7 +142,9 @@ def test_wholly_unreadable_file_is_refused_before_its_end(tmp_path, monkeypatch)
 
 def test_cells_of_other_devices_are_not_unreadable(tmp_path):
     reader, readings = read_lines(tmp_path, LONG_HEADER, "0,door,open", "0,d0,3", "1,door,shut")
-    assert (readings, reader.notes) == ([Reading(0, 0, 3)], [])
+    assert readings == [Reading(0, 0, 3)]
+    (note,) = reader.notes
+    assert re.fullmatch(r"Rows of other detectors, skipped \(2\).* line 2: 'door' .* line 4", note)
     assert list(reader.ids.unknown_ids) == ["door"]
 
 
@@ -143,3 +152,11 @@ def test_cells_of_other_devices_are_not_unreadable(tmp_path):
 def test_high_count_with_clear_grouping_is_read(tmp_path, text):
     readings = read_lines(tmp_path, LONG_HEADER, "0,d0,30", f"1,d0,{text}", "2,d0,31")[1]
     assert [reading.value for reading in readings] == [30, 1200, 31]
+
+
+def test_files_that_a_directory_leaves_unread_are_listed(tmp_path):
+    for name, text in {"a.csv": "time_s,d0,d1\n0,1,2\n", "b.csv": "", "c.txt": "x"}.items():
+        (tmp_path / name).write_text(text)
+    log = open_counts([tmp_path], SITE)
+    assert log.read_seconds(0, 1).tolist() == [[1, 2]]
+    assert log.notes[-1].endswith(f"not read (2): {tmp_path / 'b.csv'}, {tmp_path / 'c.txt'}")

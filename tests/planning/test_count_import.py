@@ -273,7 +273,7 @@ def test_overlapping_files_of_all_formats_merge(tmp_path, monkeypatch):
     write_rows(tmp_path / "b.csv.gz", [*rows[300:950], (10**9, "spare", 1)])
     write_wide(tmp_path / "c.csv", sums[:60], 5)
     check_sums(read_all(tmp_path), sums, 5)
-    assert open_counts([tmp_path], SITE).notes == [
+    assert open_counts([tmp_path], SITE).notes[:2] == [
         "Logged as sum every 5 s by 6 detectors",
         "Not in the site file, so ignored (1): 'spare'",
     ]

@@ -183,6 +183,11 @@ def test_height_is_read_under_its_usual_names(read_content, name, text):
     assert read_content(f"id,x_m,y_m,{name}\na,1,2,{text}\n").height_m == pytest.approx([12.192])
 
 
+def test_row_of_units_is_applied(read_content):
+    site = read_content("id,x_m,y_m,height\n,m,m,[ft]\nGate\u00a07,1,2,40\n")
+    assert (site.ids, *site.height_m) == (("Gate 7",), pytest.approx(12.192))
+
+
 def test_efficiency_in_percent_is_converted(read_content):
     assert read_content("id,x_m,y_m,Efficiency (%)\na,1,2,80\n").efficiency == pytest.approx([0.8])
     assert read_content("id,x_m,y_m,Efficiency\na,1,2,80%\n").efficiency == pytest.approx([0.8])

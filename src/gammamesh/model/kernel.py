@@ -1,9 +1,11 @@
 """Numba compilation with a disk cache that notices changes in other files."""
 
+import functools
 from collections.abc import Callable
 from typing import Any, TypeVar, cast
 
 import numba
+import numpy as np
 
 from gammamesh.model.kernel_cache import enable_caching
 
@@ -13,13 +15,22 @@ Function = TypeVar("Function", bound=Callable[..., Any])
 def compile_cached(function: Function, **options: object) -> Function:
     """Compile `function` at its first call, with Numba's `options`.
 
-    With NUMBA_DISABLE_JIT=1, return it unchanged.
+    With NUMBA_DISABLE_JIT=1 it runs in Python, for debugging.
     """
     compile_function: Callable[..., object] = numba.njit
     dispatcher = compile_function(function, no_cfunc_wrapper=True, **options)
-    if dispatcher is not function:
-        enable_caching(dispatcher, options)
+    if dispatcher is function:
+        return cast(Function, functools.wraps(function)(lambda *a, **k: _box(function(*a, **k))))
+    enable_caching(dispatcher, options)
     return cast(Function, dispatcher)
+
+
+def _box(result: object) -> object:
+    """Return Python scalars, as compiled code does. Unsigned words keep their wraparound."""
+    if type(result) is tuple:
+        return tuple(map(_box, result))
+    is_scalar = isinstance(result, np.generic) and not isinstance(result, np.uint64)
+    return cast(np.generic, result).item() if is_scalar else result
 
 
 def compile_codec(function: Function) -> Function:

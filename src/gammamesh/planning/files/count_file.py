@@ -11,6 +11,7 @@ from gammamesh.planning.files.counts.format import CountFormat as CountFormat
 
 SUFFIXES = (".npy", ".csv", ".tsv", ".gz", ".parquet", ".pq")
 """Of the files that are read in a directory."""
+MAX_LISTED_FILE_COUNT = 5
 
 
 def open_counts(
@@ -18,7 +19,17 @@ def open_counts(
 ) -> CountLog:
     """Return the counts of `paths`. Tables merge by time; arrays follow one another."""
     count_format = count_format or CountFormat()
-    paths = [file for path in paths for file in _list_files(path)]
+    listings = [_list_files(path) for path in paths]
+    log = _open_files([file for files, _ in listings for file in files], site, count_format)
+    if others := [str(file) for _, files in listings for file in files]:
+        names = ", ".join(others[:MAX_LISTED_FILE_COUNT]) + ", ..." * (
+            len(others) > MAX_LISTED_FILE_COUNT
+        )
+        log.notes.append(f"Empty or of another type, so not read ({len(others):,}): {names}")
+    return log
+
+
+def _open_files(paths: Sequence[Path], site: Site, count_format: CountFormat) -> CountLog:
     arrays = [path for path in paths if path.suffix.lower() == ".npy"]
     if not arrays:
         # Only a process that reads tables loads their library.
@@ -38,14 +49,23 @@ def read_counts(path: Path, site: Site) -> tuple[int, Counts]:
     return log.first_s, log.read_seconds(log.first_s, log.end_s)
 
 
-def _list_files(path: Path) -> list[Path]:
-    """Return `path`, or the count files below it in name order, with day2 before day10."""
+def _list_files(path: Path) -> tuple[list[Path], list[Path]]:
+    """Return `path` or the count files below it, with day2 before day10, and the other files."""
     if not path.is_dir():
-        return [path]
-    files = [file for file in path.rglob("[!.]*") if file.suffix.lower() in SUFFIXES]
-    if not files:
+        return [path], []
+    count_files: list[Path] = []
+    others: list[Path] = []
+    for file in sorted(path.rglob("[!.]*"), key=_pad_numbers):
+        if not file.is_dir():
+            # Log rotation leaves empty tables. An empty array would shift those after it.
+            is_empty = file.suffix != ".npy" and file.exists() and not file.stat().st_size
+            (count_files if file.suffix.lower() in SUFFIXES and not is_empty else others).append(
+                file
+            )
+    if not count_files:
         raise InputError(f"{path}: holds no file that ends in {', '.join(SUFFIXES)}")
-    return sorted(
-        (file for file in files if not file.is_dir()),
-        key=lambda file: re.sub(r"\d+", lambda number: number[0].zfill(20), str(file)),
-    )
+    return count_files, others
+
+
+def _pad_numbers(path: Path) -> str:
+    return re.sub(r"\d+", lambda number: number[0].zfill(20), str(path))

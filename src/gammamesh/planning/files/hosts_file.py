@@ -79,8 +79,8 @@ def _parse_host(table: Table, line: int, cells: dict[str, str]) -> Host:
     name, host, port, region = (
         cells["name"],
         cells["host"].lower(),
-        cells["udp_port"],
-        cells["region"],
+        cells["udp_port"].removesuffix(".0"),
+        cells["region"].removesuffix(".0"),
     )
     roles: dict[str, HostRole] = {role: role for role in get_args(HostRole)}
     role = roles.get(cells["role"].lower())

@@ -21,10 +21,13 @@ class NumberParser:
     table: Table
     _separator: str | None = None
     _is_separator_certain: bool = False
+    _is_point_certain: bool = False
     _first_ambiguous: tuple[int, str, str] | None = None
 
     def parse_number(self, line: int, name: str, text: str) -> float:
         """Parse the cell `text` of column `name`."""
+        if self._is_point_certain and text.replace(".", "", 1).isdecimal() and text.isascii():
+            return float(text)
         plain = text.replace("\N{MINUS SIGN}", "-")
         match = PLAIN_PATTERN.fullmatch(plain)
         if match is None and (grouped := GROUPED_PATTERN.fullmatch(plain)):
@@ -66,4 +69,5 @@ class NumberParser:
         self._separator = separator
         if not self._is_separator_certain:
             self._is_separator_certain = not AMBIGUOUS_PATTERN.fullmatch(text)
+            self._is_point_certain = self._is_separator_certain and separator == "."
             self._first_ambiguous = self._first_ambiguous or (line, name, text)

@@ -1,7 +1,7 @@
 """The columns of a site file, as GIS tools and people name them, and their values."""
 
 import re
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
 from gammamesh.planning.files.angles import HEMISPHERES, parse_angle
@@ -10,6 +10,7 @@ from gammamesh.planning.files.table import (
     ColumnNames,
     Header,
     Table,
+    clean_id,
     normalize_name,
     unescape_formula,
 )
@@ -27,6 +28,7 @@ UNIT_FACTORS = {
 }
 CELL_UNITS = {
     **dict.fromkeys(("x_m", "y_m"), (("m", 1.0),)),
+    **dict.fromkeys(HEMISPHERES, (("deg", 1.0), ("degrees", 1.0), ("\N{DEGREE SIGN}", 1.0))),
     "height_m": (("cm", 0.01), ("mm", 0.001), ("m", 1.0), ("ft", 0.3048)),
     "efficiency": (("%", 0.01),),
 }
@@ -120,10 +122,15 @@ def read_columns(table: Table, names: ColumnNames, mapping: Mapping[str, str]) -
         name: unit_factors.get(table.normalized_names[columns[name]], 1) for name in optional
     }
     result = SiteColumns(axes, {name: [] for name in (*axes, *optional)}, {n: [] for n in texts})
-    parser = NumberParser(table)
+    parser, has_unit_row = NumberParser(table), False
     for line, row in table.read_rows():
         cells = {name: row[column] for name, column in columns.items()}
-        _add_id(table, line, unescape_formula(cells["id"]), result.id_lines)
+        if not (result.id_lines or has_unit_row) and (
+            units := _read_unit_row(cells, result.numbers)
+        ):
+            factors, has_unit_row = factors | units, True
+            continue
+        _add_id(table, line, clean_id(cells["id"]), result.id_lines)
         if "wkt" in cells:
             if not (point := POINT_PATTERN.fullmatch(cells["wkt"])):
                 raise table.build_error(line, f"wkt {cells['wkt'][:40]!r} is not one POINT (x y)")
@@ -148,6 +155,16 @@ def read_columns(table: Table, names: ColumnNames, mapping: Mapping[str, str]) -
     if position in (("x_m", "y_m"), ("x", "y")):
         parser.check_unambiguous()
     return result
+
+
+def _read_unit_row(cells: Mapping[str, str], fields: Iterable[str]) -> dict[str, float]:
+    """Return the factors of a row with known units in place of numbers, and else nothing."""
+    units = {name: cells.get(name, "").strip("()[]-").casefold() for name in fields}
+    factors = {
+        name: dict(CELL_UNITS.get(name, ())).get(unit) for name, unit in units.items() if unit
+    }
+    known = {name: factor for name, factor in factors.items() if factor}
+    return known if known == factors else {}
 
 
 def _parse_quantity(parser: NumberParser, line: int, name: str, cell: str, factor: float) -> float:

@@ -12,6 +12,8 @@ from functools import cached_property
 from pathlib import Path
 from typing import NamedTuple, TextIO
 
+import numpy as np
+
 from gammamesh.model.errors import InputError
 from gammamesh.planning.files.quotes import MAX_CELL_LINE_COUNT, close_quotes
 
@@ -61,6 +63,11 @@ def escape_formula(text: str) -> str:
 def unescape_formula(text: str) -> str:
     """Invert `escape_formula`."""
     return text.removeprefix("'") if FORMULA_PATTERN.match(text) else text
+
+
+def clean_id(cell: str) -> str:
+    """Undo what spreadsheets and web pages add to an id."""
+    return unescape_formula(cell).replace("\N{NO-BREAK SPACE}", " ")
 
 
 @dataclass
@@ -130,8 +137,9 @@ class Table(Header):
         """Yield blocks of about `block_length` characters."""
         line, length = self.header_line, 0
         while text := self.file.read(block_length):
-            parts, quote_count = [text], text.count('"') if '"' in text else 0
-            last_line = line + text.count("\n")
+            codes = np.frombuffer(text.encode(), np.uint8)
+            parts, quote_count = [text], np.count_nonzero(codes == ord('"'))
+            last_line = line + int(np.count_nonzero(codes == ord("\n")))
             # The block ends with a line that is outside a quoted cell.
             while len(parts) < MAX_CELL_LINE_COUNT:
                 parts.append(_read_line(self.path, self.file, last_line + 1))

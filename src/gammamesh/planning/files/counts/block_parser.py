@@ -6,12 +6,14 @@ from contextlib import suppress
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from gammamesh.model.errors import InputError
 from gammamesh.model.reading import MAX_COUNT, NO_READING
 from gammamesh.planning.files.counts import cells, time_columns
 from gammamesh.planning.files.counts.blocks import Block
+from gammamesh.planning.files.counts.cell_grid import CellGrid
 from gammamesh.planning.files.counts.cells import UNREADABLE, CellError, Times, Values, quote_cell
 from gammamesh.planning.files.counts.detector_ids import EMPTY_ID, UNKNOWN_DETECTOR
 from gammamesh.planning.files.counts.format import CountUnit
@@ -135,7 +137,7 @@ class BlockParser:
     def _is_new_format(self, row: Header) -> bool:
         vocabulary = self._layout.vocabulary
         with suppress(CellError):
-            metadata = parse_metadata([";".join(row.header)], vocabulary.names)
+            metadata = parse_metadata([";".join(row.header)], vocabulary.labels)
             if any(
                 new and new != old for new, old in zip(metadata, self._layout.metadata, strict=True)
             ):
@@ -155,7 +157,14 @@ class BlockParser:
             detectors[rows] = cells.map_texts(ids.take(rows), layout.vocabulary.ids.parse_ids)
         if detectors.min() < 0:
             self._skip_rows(Omission.ROW, detectors == EMPTY_ID, lambda _: "detector_id is empty")
-            self._is_kept &= detectors != UNKNOWN_DETECTOR
+            rows = np.flatnonzero(detectors == UNKNOWN_DETECTOR)
+            self._omissions.add_rows(
+                Omission.OTHER_DETECTOR,
+                self._block,
+                rows,
+                lambda row: f"{quote_cell(ids, row)} is not in the site file",
+            )
+            self._is_kept[rows] = False
         return detectors
 
     def _split_by_unit(self) -> dict[StatedUnit | None, Mask]:
@@ -188,19 +197,18 @@ class BlockParser:
     def _parse_values(self) -> Values:
         """Return [value columns, rows]. Rows that are not kept have NO_READING."""
         block, columns = self._block, self._layout.values
-        parts, row_count = [block.arrays[column.position] for column in columns], len(self._times_s)
-        if len({part.type for part in parts}) > 1:
-            common_type = pa.string() if any(map(cells.is_text, parts)) else pa.float64()
-            parts = [part.cast(common_type, safe=False) for part in parts]
-        joined = pa.concat_arrays(parts)
-        if not self._is_kept.all():
-            joined = cells.clear_cells(joined, np.tile(~self._is_kept, len(parts)))
+        positions = np.array([column.position for column in columns])
+        joined, shape = _join_columns(block, positions, self._is_kept)
+        is_grid = isinstance(block.arrays, CellGrid)
         try:
-            values = cells.parse_values(joined, block.decimal_separator).reshape(-1, row_count)
+            values = cells.parse_values(joined, block.decimal_separator).reshape(shape)
         except CellError as error:
-            index, row = divmod(error.index, row_count)
-            name = self._layout.header.header[columns[index].position]
-            raise CellError(row, f"{error} (column {name!r})") from None
+            major, minor = divmod(error.index, shape[1])
+            row, position = (major, minor) if is_grid else (minor, positions[major])
+            raise CellError(
+                row, f"{error} (column {self._layout.header.header[position]!r})"
+            ) from None
+        values = np.ascontiguousarray(values.take(positions, axis=1).T) if is_grid else values
         for index in np.flatnonzero(values.min(axis=1) == UNREADABLE).tolist():
             rows = np.flatnonzero(values[index] == UNREADABLE)
             self._add_cells(
@@ -252,6 +260,27 @@ class BlockParser:
                 else np.nan_to_num(durations_s, nan=default_s)
             )
         return batch._replace(values=values, unit=stated.unit, durations_s=durations_s)
+
+
+def _join_columns(
+    block: Block, positions: NDArray[np.intp], is_kept: Mask
+) -> tuple[pa.Array, tuple[int, int]]:
+    """Return the cells of the kept rows in `positions`, with nulls for others, and their shape.
+
+    That is [rows, all columns] for a CellGrid, and else [positions, rows].
+    """
+    if isinstance(block.arrays, CellGrid):
+        is_read = np.zeros(len(block.arrays), bool)
+        is_read[positions] = True
+        return block.arrays.select_cells(is_kept[:, None] & is_read), block.arrays.shape
+    parts = [block.arrays[position] for position in positions.tolist()]
+    if len({part.type for part in parts}) > 1:
+        common_type = pa.string() if any(map(cells.is_text, parts)) else pa.float64()
+        parts = [part.cast(common_type, safe=False) for part in parts]
+    joined = pa.concat_arrays(parts)
+    if not is_kept.all():
+        joined = pc.if_else(np.tile(is_kept, len(parts)), joined, None)
+    return joined, (len(parts), block.row_count)
 
 
 def _describe_timestamp(quoted_text: str) -> str:

@@ -2,8 +2,8 @@
 
 import functools
 import re
-from collections.abc import Callable, Iterator
-from contextlib import ExitStack, suppress
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import ExitStack
 from pathlib import Path
 from typing import NamedTuple
 
@@ -13,6 +13,7 @@ import pyarrow.csv
 from numpy.typing import NDArray
 
 from gammamesh.model.errors import InputError
+from gammamesh.planning.files.counts.cell_grid import split_cells
 from gammamesh.planning.files.counts.cells import CellError
 from gammamesh.planning.files.counts.layout import EXPECTED_HEADER, Layout, Vocabulary, is_unit_row
 from gammamesh.planning.files.counts.metadata import Metadata, parse_metadata
@@ -29,7 +30,9 @@ from gammamesh.planning.files.table import (
 BLOCK_LENGTH = 4 << 20
 MAX_BLOCK_LENGTH = 16 << 20
 BLOCK_LENGTH_PER_COLUMN = 1 << 11
-"""Arrow has a fixed cost per column and block, so a wide table takes longer blocks."""
+"""Each block has a fixed cost per column, so a wide table takes longer blocks."""
+MAX_GRID_ROW_COUNT = 2000
+"""Up to so many rows, Arrow's cost per call and per column exceeds what its parser saves."""
 PARQUET_CELL_COUNT = 1 << 22
 MAX_PARQUET_ROW_COUNT = 1 << 18
 
@@ -42,7 +45,8 @@ class Block(NamedTuple):
     """
 
     layout: Layout
-    arrays: dict[int, pa.Array]
+    arrays: Mapping[int, pa.Array]
+    row_count: int
     decimal_separator: str
     get_row: Callable[[int], Row]
     cell_counts: NDArray[np.int64] | None = None
@@ -70,7 +74,7 @@ def _read_csv(path: Path, vocabulary: Vocabulary) -> Iterator[Block]:
             # Layout then says what the line with a time column lacks.
             table = stack.enter_context(open_table(path, vocabulary.has_timestamp, EXPECTED_HEADER))
         try:
-            metadata = parse_metadata(table.title_lines, vocabulary.names)
+            metadata = parse_metadata(table.title_lines, vocabulary.labels)
         except CellError as error:
             raise table.build_error(error.index + 1, str(error)) from None
         block_length = max(BLOCK_LENGTH, BLOCK_LENGTH_PER_COLUMN * len(table.header))
@@ -84,17 +88,17 @@ def _read_csv(path: Path, vocabulary: Vocabulary) -> Iterator[Block]:
                 if unit_cells:
                     lines = lines._replace(text=lines.text[len(first_line) - 1 :])
             block = _split_block(table, layout, lines)
-            table.check_blank_lines(lines, len(block.arrays[layout.columns[0]]) if block else 0)
+            table.check_blank_lines(lines, block.row_count if block else 0)
             if block:
                 yield block
 
 
 def _split_block(table: Table, layout: Layout, lines: TextBlock) -> Block | None:
     """Split in Arrow or, if the rows differ in width, in Python."""
-    if block := _split_in_arrow(table, layout, lines):
+    if block := _split_uniform_rows(table, layout, lines):
         return block
     closed = table.close_quotes(lines)
-    if closed != lines and (block := _split_in_arrow(table, layout, closed)):
+    if closed != lines and (block := _split_uniform_rows(table, layout, closed)):
         return block
     rows, width = list(table.parse_rows(closed)), len(table.header)
     if not rows:
@@ -104,17 +108,19 @@ def _split_block(table: Table, layout: Layout, lines: TextBlock) -> Block | None
     cell_counts = np.array(
         [len(cells) if any(cells[width:]) else min(len(cells), width) for _, cells in rows]
     )
-    return Block(layout, arrays, table.get_decimal_separator(), rows.__getitem__, cell_counts)
+    return Block(
+        layout, arrays, len(rows), table.get_decimal_separator(), rows.__getitem__, cell_counts
+    )
 
 
-def _split_in_arrow(table: Table, layout: Layout, lines: TextBlock) -> Block | None:
+def _split_uniform_rows(table: Table, layout: Layout, lines: TextBlock) -> Block | None:
     """Return None unless each line that is not empty is one row of the header's width."""
-    text, names = lines.text, list(map(str, layout.columns))
-    if text.endswith(f"\n{table.delimiter * (len(table.header) - 1)}\n"):
+    text, width, has_quotes = lines.text, len(table.header), '"' in lines.text
+    if text.endswith(f"\n{table.delimiter * (width - 1)}\n"):
         return None  # A spreadsheet's blank rows, which the caller must count as blank.
-    if " " in text and '"' in text and ' "' in text:
+    if has_quotes and " " in text and ' "' in text:
         # Arrow sees no quoted cell after a space.
-        text = re.sub(f'(?<=[{re.escape(table.delimiter)}\n]) +"', '"', text)
+        text = re.sub(f'(?<![^{re.escape(table.delimiter)}\n]) +"', '"', text)
 
     @functools.cache
     def list_lines() -> list[tuple[int, str]]:
@@ -124,8 +130,26 @@ def _split_in_arrow(table: Table, layout: Layout, lines: TextBlock) -> Block | N
         line, row_text = list_lines()[row]
         return line, split_line(row_text, table.delimiter)
 
-    data = text.encode()
-    with suppress(pa.ArrowInvalid):
+    separator, is_short = table.get_decimal_separator(), lines.line_count <= MAX_GRID_ROW_COUNT
+    if (
+        is_short
+        and not has_quotes
+        and (grid := split_cells(text, table.delimiter, width, lines.line_count))
+    ):
+        return Block(layout, grid, lines.line_count, separator, get_row)
+    if not (arrays := _split_in_arrow(table, layout.columns, text)):
+        return None
+    row_count = len(arrays[layout.columns[0]])
+    # Arrow takes the lines after an unclosed quote for the rest of its cell.
+    if has_quotes and row_count != lines.line_count and row_count != _count_filled_lines(text):
+        return None
+    return Block(layout, arrays, row_count, separator, get_row)
+
+
+def _split_in_arrow(table: Table, columns: list[int], text: str) -> dict[int, pa.Array]:
+    """Return the text of `columns`, or nothing if there is no row or one of another width."""
+    data, names = text.encode(), list(map(str, columns))
+    try:
         parsed = pyarrow.csv.read_csv(
             pa.py_buffer(data),
             pyarrow.csv.ReadOptions(
@@ -140,13 +164,10 @@ def _split_in_arrow(table: Table, layout: Layout, lines: TextBlock) -> Block | N
                 check_utf8=False,
             ),
         )
-        # Arrow takes the lines after an unclosed quote for the rest of its cell.
-        is_whole = parsed.num_rows == lines.line_count or '"' not in text
-        if parsed.num_rows and (is_whole or parsed.num_rows == _count_filled_lines(text)):
-            columns = parsed.combine_chunks().to_batches()[0].columns
-            arrays = dict(zip(layout.columns, columns, strict=True))
-            return Block(layout, arrays, table.get_decimal_separator(), get_row)
-    return None
+    except pa.ArrowInvalid:
+        return {}
+    batches = parsed.combine_chunks().to_batches() if parsed.num_rows else []
+    return dict(zip(columns, batches[0].columns, strict=True)) if batches else {}
 
 
 def _count_filled_lines(text: str) -> int:
@@ -167,7 +188,9 @@ def _read_parquet(path: Path, vocabulary: Vocabulary) -> Iterator[Block]:
             selected = [cells[column] for column in layout.columns]
             for rows in source.iter_batches(row_count, columns=selected, use_threads=False):
                 arrays = dict(zip(layout.columns, rows.columns, strict=True))
-                yield Block(layout, arrays, ".", functools.partial(_number_row, row_offset))
+                yield Block(
+                    layout, arrays, len(rows), ".", functools.partial(_number_row, row_offset)
+                )
                 row_offset += len(rows)
     except (OSError, pa.ArrowException) as error:
         cause = getattr(error, "strerror", None) or f"not a Parquet file of counts: {error}"

@@ -16,6 +16,8 @@ UNREADABLE = -2
 """In place of a count or a duration: its cell is neither empty nor valid."""
 MISSING_MARKERS = ("", "-", "na", "n/a", "#n/a", "nan", "null", "none", "\\n")
 NUMBER_PATTERN = r"^[+-]?(\d{1,19}([.,]\d{0,30})?|[.,]\d{1,30})([eE][+-]?\d{1,2})?$"
+MAX_PLAIN_TEXT_COUNT = 1000
+"""So many distinct whole numbers parse sooner in Python than Arrow compiles its patterns."""
 
 Times = NDArray[np.float64]
 Values = NDArray[Any]
@@ -44,10 +46,12 @@ def is_text(column: pa.Array) -> bool:
 
 def map_texts(column: pa.Array, parse: Callable[[pa.Array], Values]) -> Values:
     """Apply `parse` to the distinct trimmed texts of `column`, and expand its last axis."""
-    encoded = column.cast(pa.string()).fill_null("").dictionary_encode()
+    encoded = column.cast(pa.string()).dictionary_encode("encode")
+    texts = pc.utf8_trim_whitespace(encoded.dictionary)
+    texts = texts.fill_null("") if texts.null_count else texts
     codes = encoded.indices.to_numpy()
     try:
-        return np.asarray(parse(pc.utf8_trim_whitespace(encoded.dictionary)).take(codes, axis=-1))
+        return np.asarray(parse(texts).take(codes, axis=-1))
     except CellError as error:
         raise type(error)(int(np.argmax(codes == error.index)), str(error)) from None
 
@@ -116,15 +120,16 @@ def scale_values(values: Values, factors: float | NDArray[np.float64]) -> Values
     return narrow_type(np.where(values == NO_READING, NO_READING, scaled))
 
 
-def clear_cells(column: pa.Array, is_cleared: NDArray[np.bool_]) -> pa.Array:
-    return pc.if_else(is_cleared, None, column)
-
-
 def _find_missing(texts: pa.Array) -> NDArray[np.bool_]:
     return np.asarray(pc.is_in(pc.utf8_lower(texts), pa.array(MISSING_MARKERS)))
 
 
 def _parse_value_texts(texts: pa.Array, decimal_separator: str) -> Values:
+    if (
+        len(texts) <= MAX_PLAIN_TEXT_COUNT
+        and "".join(plain := texts.to_pylist()).encode().isdigit()
+    ):
+        return _mark_values(np.array([text or NO_READING for text in plain], np.float64))
     texts = pc.replace_substring(texts, "\N{MINUS SIGN}", "-")
     texts = pc.if_else(_find_missing(texts), str(NO_READING), texts)
     is_other = pc.invert(pc.match_substring_regex(texts, NUMBER_PATTERN))

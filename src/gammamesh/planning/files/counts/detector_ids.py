@@ -6,7 +6,7 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from gammamesh.model.site import Site
-from gammamesh.planning.files.table import unescape_formula
+from gammamesh.planning.files.table import clean_id
 
 UNKNOWN_DETECTOR = -1
 EMPTY_ID = -2
@@ -26,7 +26,7 @@ class DetectorIds:
     def find_row(self, name: str) -> int:
         row = self._rows.get(self._normalize(name))
         if row is None:
-            row = self._rows.get(self._normalize(unescape_formula(name)), UNKNOWN_DETECTOR)
+            row = self._rows.get(self._normalize(clean_id(name)), UNKNOWN_DETECTOR)
         return row
 
     def parse_ids(self, texts: pa.Array) -> NDArray[np.int32]:

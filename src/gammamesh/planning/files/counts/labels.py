@@ -1,5 +1,7 @@
 """The field that a header cell or a metadata key names, and the unit or zone that follows it."""
 
+import bisect
+import functools
 import re
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
@@ -44,22 +46,33 @@ def split_label(text: str) -> Iterator[tuple[str, str]]:
     yield text, ""
 
 
-def match_labels(texts: Iterable[tuple[int, str]], names: ColumnNames) -> dict[str, list[Label]]:
-    """Return the labels of each field among the (position, text) of `texts`, best first."""
-    fields = defaultdict(list)
-    for field, aliases in names.items():
-        for rank, name in enumerate(aliases):
-            fields[normalize_name(name)].append((field, rank))
-    labels: dict[str, list[Label]] = {field: [] for field in names}
-    for position, text in texts:
-        matches = {}
-        for name, qualifier in split_label(text):
-            for field, rank in fields.get(key := normalize_name(name), ()):
-                if _is_qualifier(field, key, qualifier, text):
-                    matches[field] = Label(rank, qualifier, position, text)
-        for field, label in matches.items():
-            labels[field].append(label)
-    return {field: sorted(matches) for field, matches in labels.items()}
+class LabelIndex:
+    """Finds the fields of `names` among labels. Files of one log repeat theirs."""
+
+    def __init__(self, names: ColumnNames) -> None:
+        self.names = names
+        self._fields = defaultdict(list)
+        for field, aliases in names.items():
+            for rank, name in enumerate(aliases):
+                self._fields[normalize_name(name)].append((field, rank))
+        self.find_fields = functools.lru_cache(1024)(self._find_fields)
+
+    def match_labels(self, texts: Iterable[tuple[int, str]]) -> dict[str, list[Label]]:
+        """Return the labels of each field among the (position, text) of `texts`, best first."""
+        labels: dict[str, list[Label]] = {field: [] for field in self.names}
+        for position, text in texts:
+            for field, (rank, qualifier) in self.find_fields(text).items():
+                bisect.insort(labels[field], Label(rank, qualifier, position, text))
+        return labels
+
+    def _find_fields(self, text: str) -> dict[str, tuple[int, str]]:
+        """Return (rank, qualifier) for each field that `text` names, by its longest name."""
+        return {
+            field: (rank, qualifier)
+            for name, qualifier in split_label(text)
+            for field, rank in self._fields.get(normalize_name(name), ())
+            if _is_qualifier(field, normalize_name(name), qualifier, text)
+        }
 
 
 def _is_qualifier(field: str, name: str, text: str, label: str) -> bool:

@@ -11,7 +11,7 @@ from gammamesh.planning.files.counts.format import (
     START_NAMES,
     CountUnit,
 )
-from gammamesh.planning.files.counts.labels import Label, match_labels, split_label
+from gammamesh.planning.files.counts.labels import Label, LabelIndex, split_label
 from gammamesh.planning.files.counts.metadata import Metadata
 from gammamesh.planning.files.counts.quantities import (
     SECONDS_BY_UNIT,
@@ -27,6 +27,7 @@ EXPECTED_HEADER = (
     "time_s and one column per detector id, or timestamp,detector_id,count "
     "(--column FIELD=NAME names another column)"
 )
+START_LABELS = LabelIndex({"timestamp": START_NAMES})
 DOSE_CAUSE = "a dose or an activity, which has no counting statistics; export the counts"
 DATED_NAME_PATTERN = re.compile(r"[ _.-]+\d{4}-?\d\d-?\d\d.*")
 """The end of a file name such as "gate-7_2026-03-01"."""
@@ -51,28 +52,25 @@ class Vocabulary:
 
     def __init__(self, mapping: Mapping[str, str], ids: DetectorIds) -> None:
         self.mapping, self.ids = mapping, ids
-        self.names = apply_mapping(COLUMN_NAMES, mapping)
+        self.labels = LabelIndex(apply_mapping(COLUMN_NAMES, mapping))
 
     def has_timestamp(self, header: Header) -> bool:
-        return any(self._has_field(cell, "timestamp") for cell in header.header)
+        return any("timestamp" in self.labels.find_fields(cell) for cell in header.header)
 
     def is_header(self, header: Header) -> bool:
         """Return whether `header` names a time and counts, unlike the metadata "Time,10:00"."""
         return self.has_timestamp(header) and any(
-            self._has_field(cell, "count")
+            "count" in self.labels.find_fields(cell)
             or any(self.ids.find_row(name) != UNKNOWN_DETECTOR for name, _ in split_label(cell))
             for cell in header.header
         )
 
-    def _has_field(self, cell: str, field: str) -> bool:
-        return bool(match_labels([(0, cell)], {field: self.names[field]})[field])
-
 
 def is_unit_row(cells: Sequence[str]) -> bool:
     """Return whether `cells`, which follow the header, hold its units."""
-    texts = [cell.strip("()[]") for cell in cells]
-    return not any(re.match(r"\d(?!/)", text) for text in texts) and any(
-        parse_unit(text) or is_dose_unit(text) or text in SECONDS_BY_UNIT for text in texts
+    return not any(re.match(r"\d(?!/)", cell) for cell in cells) and any(
+        parse_unit(cell) or is_dose_unit(cell) or cell.strip("()[]") in SECONDS_BY_UNIT
+        for cell in cells
     )
 
 
@@ -97,7 +95,7 @@ class Layout:
             for position, detector in enumerate(detectors)
             if detector == UNKNOWN_DETECTOR
         ]
-        self._labels = match_labels(others, vocabulary.names)
+        self._labels = vocabulary.labels.match_labels(others)
         self.positions: dict[str, int] = {}
         self.time_format = self._find_time_columns()
         self.values = self._find_detector_columns(detectors, others)
@@ -142,8 +140,7 @@ class Layout:
         self._add_position("time_zone")
         if not is_date(time.position):
             self._add_position("date")
-        starts = match_labels([(0, time.text)], {"timestamp": START_NAMES})["timestamp"]
-        if starts or self.vocabulary.mapping.get("end_time"):
+        if START_LABELS.find_fields(time.text) or self.vocabulary.mapping.get("end_time"):
             self._add_position("end_time")
         time = self._qualify_label(time)
         zone_names = [label.get_zone_name() for label in (time, *self._labels["date"][:1])]
@@ -176,7 +173,7 @@ class Layout:
             for name, suffix in split_label(cell)
             if suffix and (detector := self.vocabulary.ids.find_row(name)) != UNKNOWN_DETECTOR
         ]
-        labels = match_labels(enumerate(item[2] for item in suffixes), self.vocabulary.names)
+        labels = self.vocabulary.labels.match_labels(enumerate(item[2] for item in suffixes))
         named = [suffixes[label.position] for label in labels["count"]]
         units = [item for item in suffixes if parse_unit(item[2])]
         doses = [item for item in suffixes if is_dose_unit(item[2])]

@@ -6,11 +6,9 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from gammamesh.planning.files.counts.cells import CellError
-from gammamesh.planning.files.counts.labels import DURATION_FIELDS, match_labels
+from gammamesh.planning.files.counts.labels import LabelIndex
 from gammamesh.planning.files.counts.quantities import SECONDS_BY_UNIT, parse_duration
-from gammamesh.planning.files.table import ColumnNames
 
-FIELDS = ("unit", "time_zone", "detector_id", *DURATION_FIELDS)
 SEPARATOR_PATTERN = re.compile(r"[;\t|]|(?<!\d),|,(?!\d)| {2,}(?=[^\s:=][^:=]*[:=])| (?=\w+=)")
 PAIR_PATTERN = re.compile(r"([^:=]+)[:=]\s*(.+)")
 UNIT_PHRASE_PATTERN = re.compile(
@@ -28,18 +26,18 @@ class Metadata(NamedTuple):
     duration_s: float | None = None
 
 
-def parse_metadata(lines: Sequence[str], names: ColumnNames) -> Metadata:
+def parse_metadata(lines: Sequence[str], label_index: LabelIndex) -> Metadata:
     """Raise CellError with the index of a line whose duration is unreadable."""
     pairs = [(index, *pair) for index, line in enumerate(lines) for pair in _split_pairs(line)]
     keys = enumerate(key for _, key, _ in pairs)
-    labels = match_labels(keys, {field: names[field] for field in FIELDS})
+    labels = label_index.match_labels(keys)
     texts = {field: pairs[found[0].position][2] for field, found in labels.items() if found}
     duration_s = None
     for label in (labels["live_time"] + labels["duration"])[:1]:
         index, key, text = pairs[label.position]
         if not (duration_s := parse_duration(text, label.get_unit_s())):
             raise CellError(index, f"{key} {text[:40]!r} is not a duration such as '10 s'")
-    phrase = UNIT_PHRASE_PATTERN.search("\n".join(lines)) if names["unit"] else None
+    phrase = UNIT_PHRASE_PATTERN.search("\n".join(lines)) if label_index.names["unit"] else None
     unit = texts.get("unit", (phrase[1] or phrase[2]) if phrase else "")
     return Metadata(unit, texts.get("time_zone", ""), texts.get("detector_id", ""), duration_s)
 

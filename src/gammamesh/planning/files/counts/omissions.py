@@ -19,6 +19,7 @@ MIN_EARLY_ROW_COUNT = 10_000
 class Omission(StrEnum):
     ROW = "Unreadable rows, skipped"
     CELL = "Unreadable cells, taken as missing readings"
+    OTHER_DETECTOR = "Rows of other detectors, skipped"
     OTHER_UNIT = "Rows that are not counts, skipped"
     REPEATED_HOUR = "Rows without a certain time, skipped"
 

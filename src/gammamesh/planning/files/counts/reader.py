@@ -71,7 +71,7 @@ class CountReader:
         first_number = file_index * ROW_NUMBERS_PER_FILE
         for block in read_blocks(self._paths[file_index], self._vocabulary):
             yield first_number, block
-            first_number += len(block.arrays[block.layout.columns[0]])
+            first_number += block.row_count
 
     def _read_all_blocks(self) -> Iterator[tuple[int, Block]]:
         for index in range(len(self._paths)):

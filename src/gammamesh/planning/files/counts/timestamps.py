@@ -81,14 +81,13 @@ class TimeParser:
         return _remove_invalid_times(instants)
 
     def _parse_texts(self, texts: pa.Array, time_format: TimeFormat) -> Instants:
+        for zone in ("UTC", None):
+            with suppress(pa.ArrowInvalid):
+                # Arrow takes long to reject a whole column.
+                texts[:1].cast(pa.timestamp("ns", zone))
+                timestamps = texts.cast(pa.timestamp("ns", zone))
+                return self._convert_timestamps(timestamps, texts, time_format)
         is_number = np.asarray(pc.match_substring_regex(texts, cells.NUMBER_PATTERN))
-        if not is_number.any():
-            for zone in ("UTC", None):
-                with suppress(pa.ArrowInvalid):
-                    # Arrow takes long to reject a whole column.
-                    texts[:1].cast(pa.timestamp("ns", zone))
-                    timestamps = texts.cast(pa.timestamp("ns", zone))
-                    return self._convert_timestamps(timestamps, texts, time_format)
         number_texts = pc.if_else(is_number, texts, None)
         numbers = cells.convert_numbers(number_texts)
         is_date = ~is_number | _is_compact_date(numbers)
