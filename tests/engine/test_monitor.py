@@ -98,4 +98,4 @@ def test_slots_that_a_plan_revision_added_calibrate_themselves(site, counts):
     decisions = monitor.advance(ONSET_S - 1)
     assert list_incidents(decisions) == []
     assert decisions[-1].verdict is Verdict.CLEAR
-    assert len(monitor.export_compact_state()) < 4000
+    assert len(monitor.export_compact_state()) < 2000

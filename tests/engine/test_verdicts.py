@@ -139,7 +139,7 @@ def test_a_hot_detector_is_a_suspect_and_then_an_inspection_item(excess_cps):
     monitor, decisions = site.replay()
     assert list_incidents(decisions) == []
     suspects = [decision.suspect_m for decision in decisions if decision.reason is Reason.SUSPECT]
-    assert suspects or excess_cps > 1000, "only the neighbors of a huge step refute it at once"
+    assert suspects
     assert all(math.dist(point, site.points[44]) < 30 for point in suspects)
     assert monitor.get_health().quarantined_slots == (44,)
 

@@ -115,7 +115,9 @@ def test_an_accepted_source_is_background_until_another_arrives():
 
     revoked = RegionMonitor(site.layout, CONFIG, monitor.export_state())
     revoked.adopt(quiet[-1])
-    assert revoked.accept_background(replace(acceptance, is_revoked=True)).verdict is Verdict.ALARM
+    revocation = revoked.accept_background(replace(acceptance, is_revoked=True))
+    assert revocation.verdict is Verdict.ALARM
+    assert [item.incident for item in revocation.sources] == [source.incident]
 
     (further,) = monitor.advance(site.end_s - 1)[-1].sources
     assert further.incident != source.incident

@@ -58,6 +58,7 @@ def migrate_version_2(state: EngineState, fields: bytes) -> None:
     An ended track had its `ended_s` in `found_s`. An accepted incident was a live track that had
     been published, and it becomes open here: the first review applies its acceptance again.
     """
+    state.weather = np.pad(state.weather, (0, smoother.WEATHER_COUNT - len(state.weather)))
     stored = msgspec.msgpack.decode(fields, type=_Version2)
     for track, flags in zip(state.tracks, stored.tracks, strict=True):
         is_ended = track.state is TrackState.ENDED

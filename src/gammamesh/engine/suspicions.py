@@ -16,6 +16,7 @@ from gammamesh.engine.state import EngineState
 from gammamesh.engine.tracker import Tracker
 from gammamesh.engine.verification import Verifier
 from gammamesh.model.decision import Cause, Decision, Verdict
+from gammamesh.model.status import DetectorFault
 
 MIN_EXPLAINING_CPS = 1.0
 """[physics] A distant change explains a suspicion if it adds this much to the nearest detector."""
@@ -28,7 +29,7 @@ class Suspicions:
         self._geometry, self._state = geometry, state
         self._tracker, self._verifier = tracker, verifier
         self._reach_m = PEAK_REACH * geometry.spacing_m
-        self._known_explanations = self._list_explanations().keys()
+        self._known_keys = set(self._list_explanations())
         for incident, suspicion in self._list_held():  # a plan revision may have moved the bounds
             if geometry.get_distance_outside_m(suspicion.point) > geometry.spacing_m:
                 self._end(incident)
@@ -40,16 +41,19 @@ class Suspicions:
     def update(self, evidence: tuple[Point, Cause] | None, fit: Fit) -> None:
         """Take the `evidence` of a review, and end the suspicions that the review has explained."""
         explanations = self._list_explanations()
-        new = [explanations[key] for key in explanations.keys() - self._known_explanations]
-        self._known_explanations = explanations.keys()
-        for incident, suspicion in self._list_held():
-            slot = self._geometry.compute_distances_m(suspicion.point).argmin()
-            if any(
-                math.dist(point, suspicion.point) < self._reach_m
-                or (excess is not None and excess[slot] >= MIN_EXPLAINING_CPS)
-                for point, excess in new
-            ):
+        new = {key: explanations[key] for key in explanations.keys() - self._known_keys}
+        self._known_keys, held = set(explanations), self._list_held()
+        for key, (point, excess) in new.items():
+            explained = [
+                item for item, suspicion in held if self._explains(point, excess, suspicion)
+            ]
+            for incident in explained:
                 self._end(incident)
+            is_inside = self._geometry.get_distance_outside_m(point) < 0
+            if key[-1] is DetectorFault.HIGH and is_inside and not explained:
+                # A step that is refuted in its first review is a suspect until the next one.
+                self._hold(point, Cause.DETECTOR, self._state.time_s, fit)
+                self._known_keys.remove(key)
         if evidence is not None:
             self._hold(*evidence, self._state.time_s, fit)
 
@@ -67,13 +71,18 @@ class Suspicions:
             if decision.verdict is Verdict.CLEAR and suspicion.last_s < decision.time_s:
                 self._end(incident)
 
+    def _explains(self, point: Point, excess: Floats | None, suspicion: Suspicion) -> bool:
+        slot = self._geometry.compute_distances_m(suspicion.point).argmin()
+        is_reached = excess is not None and bool(excess[slot] >= MIN_EXPLAINING_CPS)
+        return is_reached or math.dist(point, suspicion.point) < self._reach_m
+
     def _list_held(self) -> list[tuple[Incident, Suspicion]]:
         return [(item, item.suspicion) for item in self._state.incidents if item.suspicion]
 
-    def _list_explanations(self) -> dict[object, tuple[Point, Floats | None]]:
+    def _list_explanations(self) -> dict[tuple[object, ...], tuple[Point, Floats | None]]:
         """Return the position and excess of each start or end of a change, and each quarantine."""
         state = self._state
-        explanations: dict[object, tuple[Point, Floats | None]] = {
+        explanations: dict[tuple[object, ...], tuple[Point, Floats | None]] = {
             (key, change.end): (change.point, change.excess)
             for key, change in state.changes.items()
         }

@@ -1,0 +1,69 @@
+"""A region continues from the engine states that releases wrote. See record_engine_state.py."""
+
+import math
+from pathlib import Path
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from gammamesh.engine.lifecycle import State
+from gammamesh.engine.monitor import RegionMonitor
+from gammamesh.engine.state_codec import FORMAT_VERSION, decode_state
+from gammamesh.model.decision import Verdict
+from gammamesh.protocol.codec.decision_codec import decode_decision
+from tests.compatibility.record_engine_state import (
+    ACCEPTED_M,
+    OPEN_M,
+    RECORDED_S,
+    REPORT,
+    build_site,
+)
+from tests.engine.synthetic import CONFIG
+
+
+def restore_monitor(version, index):
+    """Return a monitor that has scored 500 s more, the release's decisions, and its own."""
+    path = Path(__file__).with_name(f"engine-state-{version}.msgpack")
+    recorded = msgspec.msgpack.decode(path.read_bytes())
+    state, site = recorded["states"][index], build_site()
+    assert state[0] == version
+    logged = [decode_decision(data, 0) for data in recorded["decisions"]]
+    monitor = RegionMonitor(site.layout, CONFIG, state)
+    monitor.adopt(logged[-1])
+    monitor.observe_neighbor(1, (REPORT,))
+    monitor.add_counts(monitor.resume_s, site.draw_counts()[monitor.resume_s :])
+    monitor.follow(RECORDED_S)
+    return monitor, logged, monitor.advance(RECORDED_S + 500)
+
+
+def find_incident(decisions, point):
+    sources = [source for decision in decisions for source in decision.sources]
+    (incident,) = {s.incident for s in sources if math.dist((s.x_m, s.y_m), point) < 25}
+    return incident
+
+
+def get_states(monitor):
+    data = monitor.export_state()
+    assert data[0] == FORMAT_VERSION == 3
+    return {incident.id: incident.state for incident in decode_state(data).incidents}
+
+
+@pytest.mark.parametrize("index", [0, 1], ids=["full", "compact"])
+def test_version_2_keeps_open_accepted_and_remote_incidents(index):
+    monitor, logged, decisions = restore_monitor(2, index)
+    opened, accepted = find_incident(logged, OPEN_M), find_incident(logged, ACCEPTED_M)
+    assert all([source.incident for source in d.sources] == [opened] for d in decisions)
+    expected = {opened: State.OPEN, accepted: State.ACCEPTED, REPORT.incident: State.REMOTE}
+    assert get_states(monitor) == expected
+    acceptance = next(decision.acceptance for decision in logged if decision.acceptance)
+    revocation = monitor.accept_background(replace(acceptance, is_revoked=True))
+    assert {source.incident for source in revocation.sources} == {opened, accepted}
+
+
+def test_version_1_keeps_the_incidents_of_its_log():
+    monitor, logged, decisions = restore_monitor(1, 0)
+    expected = {find_incident(logged, OPEN_M), find_incident(logged, ACCEPTED_M)}
+    assert all(decision.verdict is Verdict.ALARM for decision in decisions)
+    assert all({source.incident for source in d.sources} == expected for d in decisions)
+    assert get_states(monitor) == dict.fromkeys(expected, State.OPEN) | {"1-4": State.REMOTE}

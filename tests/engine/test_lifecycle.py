@@ -1,0 +1,289 @@
+"""The incident state machine: its table, and a leader and a follower under random events."""
+
+import numpy as np
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from hypothesis.stateful import RuleBasedStateMachine, invariant, precondition, rule
+from msgspec.structs import replace
+
+from gammamesh.engine.evidence import CitedReadings, convert_to_source
+from gammamesh.engine.fit import Estimate, predict_excess
+from gammamesh.engine.geometry import Geometry
+from gammamesh.engine.incidents import Incidents
+from gammamesh.engine.lifecycle import (
+    END_EVENTS,
+    END_REASONS,
+    LISTED_STATES,
+    TRANSITIONS,
+    Event,
+    Incident,
+    State,
+    apply_event,
+)
+from gammamesh.engine.publisher import Publisher, mark_outage, restate_decision
+from gammamesh.engine.state import build_empty_state
+from gammamesh.engine.state_codec import decode_state, encode_state
+from gammamesh.engine.track import Track, TrackState
+from gammamesh.engine.verdict import Condition
+from gammamesh.engine.verification import Assessment
+from gammamesh.model.decision import Acceptance, EndReason, Reason, Verdict
+from gammamesh.protocol.codec.decision_codec import decode_decision, encode_decision
+from tests.engine.synthetic import CONFIG, build_layout
+
+LAYOUT = replace(build_layout(), region=1)
+GEOMETRY = Geometry(LAYOUT, CONFIG)
+POINTS = [(60.0, 60.0), (70.0, 75.0), (120.0, 60.0), (300.0, 300.0), (385.0, 150.0), (420.0, 150.0)]
+
+
+def test_every_state_has_a_row_and_is_reachable_from_a_suspect():
+    assert TRANSITIONS.keys() == set(State)
+    assert {event for row in TRANSITIONS.values() for event in row} == set(Event)
+    reached = {State.SUSPECT}
+    for _ in State:
+        reached |= {target for state in reached for target in TRANSITIONS[state].values()}
+    assert reached == set(State)
+
+
+def test_a_follower_reaches_the_state_for_which_its_leader_omitted_an_incident():
+    for listed in LISTED_STATES:
+        for reason, event in END_EVENTS.items():
+            assert END_REASONS.get(TRANSITIONS[listed][event], EndReason.SIGNAL_LOST) is reason
+
+
+@given(st.lists(st.sampled_from(Event), max_size=12))
+def test_the_log_can_list_an_incident_after_any_events(events):
+    incident = Incident(since_s=0, id="1-2")
+    for time_s, event in enumerate([*events, Event.CONFIRMED], 1):
+        before = incident.state, incident.since_s
+        apply_event(incident, event, time_s)
+        assert incident.since_s == (before[1] if incident.state is before[0] else time_s)
+    assert (incident.state in LISTED_STATES, incident.id) == (True, "1-2")
+
+
+def build_estimate(point):
+    return Estimate(point, 8.0, 10.0, 0.1, 50.0, GEOMETRY.attenuation_per_m)
+
+
+class ScriptedReplica:
+    """`Incidents` and `Publisher`, with a tracker and a history that the test controls."""
+
+    def __init__(self, state):
+        self.state, self.fading = state, set()
+        self.incidents = Incidents(LAYOUT, GEOMETRY, state, self)
+        self.publisher = Publisher(LAYOUT, state, self, self.incidents)
+
+    @property
+    def end_s(self):
+        return self.state.time_s + 1
+
+    def read_counts(self, first_s, end_s):
+        return np.full((end_s - first_s, GEOMETRY.slot_count), 30, np.int32)
+
+    def add_track(self, estimate, steps, start, first_s, last_s, is_external=False):
+        signal, time_s = predict_excess(GEOMETRY, estimate), self.state.time_s
+        times_s = {"first_s": first_s, "last_s": last_s, "found_s": time_s, "changed_s": first_s}
+        track = Track(state=TrackState.STANDING, estimate=estimate, signal=signal, **times_s)
+        self.state.tracks.append(track)
+        return track
+
+    def support(self, track):
+        track.last_s = time_s = self.state.time_s
+        track.citation = CitedReadings(np.arange(3), time_s, np.full((1, 3), 30, np.int32))
+
+    def discard(self, track):
+        self.state.tracks.remove(track)
+
+    def replace_estimate(self, track, estimate, span, fit):
+        track.estimate, track.citation = estimate, None
+
+    def start_motion(self, track, velocity_m_s):
+        track.state = TrackState.MOVING
+
+    def find_start(self, estimate, fit, default):
+        return default
+
+    def is_fading(self, track):
+        return track in self.fading
+
+    def is_fringe(self, track, excess, onset):
+        return False
+
+    def review(self):
+        self.incidents.dequeue_due_reports(self)
+        if self.incidents.has_news:
+            self.incidents.apply_news(self)
+        while self.incidents.merge_tracks():
+            pass
+        self.incidents.update()
+
+    def publish(self, reason):
+        self.incidents.assign_ownership(self)
+        if self.publisher.list_incidents():
+            return self.publisher.publish_alarm(Assessment(), reason)
+        return self.publisher.publish_condition(Condition(Assessment()), None, reason)
+
+    def adopt(self, decision):
+        self.publisher.last = decision
+        self.incidents.queue_decision(decision, self)
+
+
+class ReplicatedIncidents(RuleBasedStateMachine):
+    """Each replica's tracker errs on its own. Whatever they do, the log stays consistent."""
+
+    replica_indexes = st.sampled_from([(0,), (1,), (0, 1)])
+
+    def __init__(self):
+        super().__init__()
+        states = [build_empty_state(GEOMETRY.slot_count, 1000) for _ in range(2)]
+        self.replicas = [ScriptedReplica(state) for state in states]
+        self.log, self.reports = [], {}
+
+    def list_live_tracks(self, indexes, number):
+        for replica in (self.replicas[index] for index in indexes):
+            if live := [t for t in replica.state.tracks if t.state is not TrackState.ENDED]:
+                yield replica, live[number % len(live)]
+
+    def append(self, reason=None):
+        leader, follower = self.replicas
+        while decision := leader.publish(reason):
+            self.log.append(decision)
+            follower.adopt(decode_decision(encode_decision(decision), LAYOUT.region))
+            if not any(source.merged_into for source in decision.sources):
+                return
+            reason = None
+
+    def review(self, duration_s=1):
+        for replica in self.replicas:
+            replica.state.time_s += duration_s
+            replica.review()
+        self.append()
+
+    @rule(duration_s=st.sampled_from([1, 7, 30, 50, 2000]))
+    def wait(self, duration_s):
+        self.review(duration_s)
+
+    @rule(indexes=replica_indexes, point=st.sampled_from(POINTS))
+    def find_source(self, indexes, point):
+        for replica in (self.replicas[index] for index in indexes):
+            time_s = replica.state.time_s
+            replica.support(replica.add_track(build_estimate(point), None, None, time_s, time_s))
+        self.review()
+
+    @rule(
+        indexes=replica_indexes,
+        number=st.integers(0, 3),
+        change=st.sampled_from(["support", "fade", "move", "grow", "end", "discard"]),
+        point=st.sampled_from(POINTS),
+    )
+    def change_source(self, indexes, number, change, point):
+        for replica, track in self.list_live_tracks(indexes, number):
+            replica.fading.discard(track)
+            if change in ("move", "grow"):
+                track.changed_s = replica.state.time_s
+            if change == "move":
+                track.state, track.estimate = TrackState.MOVING, build_estimate(point)
+            if change == "fade":
+                replica.fading.add(track)
+            elif change == "end":
+                track.state, track.ended_s = TrackState.ENDED, replica.state.time_s
+            elif change == "discard":
+                replica.discard(track)
+            else:
+                replica.support(track)
+        self.review()
+
+    @rule(region=st.sampled_from([0, 2]), points=st.sets(st.sampled_from(POINTS[3:]), max_size=2))
+    def report_sources(self, region, points):
+        time_s, listed = self.replicas[0].state.time_s, self.log[-1].sources if self.log else ()
+        names = {(source.x_m, source.y_m): source.incident for source in listed if region}
+        self.reports[region] = sources = tuple(
+            convert_to_source(
+                build_estimate(point),
+                names.get(point, f"{region}-{POINTS.index(point)}"),
+                time_s,
+                time_s,
+            )
+            for point in sorted(points)
+        )
+        for replica in self.replicas:
+            replica.incidents.observe_neighbor(region, sources, time_s)
+        self.review()
+
+    @rule(key=st.integers(0, 3), is_revoked=st.booleans())
+    def accept_background(self, key, is_revoked):
+        (x_m, y_m), time_s = POINTS[key], self.replicas[0].state.time_s
+        acceptance = Acceptance(key=key, x_m=x_m, y_m=y_m, radius_m=9, time_s=time_s)
+        accepted = {
+            incident.id
+            for incident in self.replicas[0].state.incidents
+            if incident.state is State.ACCEPTED and incident.acceptance_key == key
+        }
+        for replica in self.replicas:
+            known = replica.state.acceptances.get(key, acceptance)
+            replica.state.acceptances[key] = replace(
+                known, is_revoked=is_revoked or known.is_revoked
+            )
+        self.append(Reason.BACKGROUND_ACCEPTED)
+        for incident in self.replicas[0].state.incidents if is_revoked else ():
+            if incident.id in accepted and incident.live_track:
+                assert incident.state is not State.ENDED
+
+    @precondition(lambda self: self.log)
+    @rule()
+    def log_gap(self):
+        time_s = self.replicas[0].state.time_s
+        decision = mark_outage(restate_decision(self.log[-1], 1, Reason.LOG_GAP, time_s))
+        assert decision.sources == self.log[-1].sources
+        self.log.append(decision)
+        for replica in self.replicas:
+            replica.adopt(decision)
+
+    @rule()
+    def change_leader(self):
+        self.replicas.reverse()
+
+    @precondition(lambda self: self.log)
+    @rule(index=st.integers(0, 1))
+    def restart(self, index):
+        state = decode_state(encode_state(self.replicas[index].state))
+        self.replicas[index] = replica = ScriptedReplica(state)
+        replica.adopt(self.log[-1])
+        for region, sources in self.reports.items():
+            replica.incidents.observe_neighbor(region, sources, 0)
+
+    @invariant()
+    def the_log_accounts_for_every_incident(self):
+        previous, known = [], {f"{region}-{index}" for region in (0, 2) for index in range(6)}
+        for sequence, decision in enumerate(self.log, 1):
+            listed = [source.incident for source in decision.sources]
+            assert (decision.sequence, len(listed)) == (sequence, len(set(listed)))
+            assert bool(listed) == bool(decision.batches) == (decision.verdict is Verdict.ALARM)
+            assert sorted(item.incident for item in decision.ended) == sorted(
+                set(previous) - set(listed)
+            )
+            for item in decision.ended:
+                assert (item.acceptance_key is not None) == (item.reason is EndReason.ACCEPTED)
+            assert all(item.split(".")[0] == f"1-{sequence}" for item in set(listed) - known)
+            known |= set(listed)
+            assert all(
+                s.merged_into in known - {s.incident} for s in decision.sources if s.merged_into
+            )
+            previous = listed
+
+    @invariant()
+    def each_replica_has_the_records_of_the_log_and_one_incident_for_an_id_or_track(self):
+        listed = sorted(source.incident for source in self.log[-1].sources) if self.log else []
+        for replica in self.replicas:
+            incidents = replica.state.incidents
+            assert sorted(incident.id for incident in incidents if incident.record) == listed
+            for values in (
+                [i.id for i in incidents if i.id],
+                [i.track for i in incidents if i.track],
+            ):
+                assert len(values) == len(set(values))
+
+
+TestReplicatedIncidents = ReplicatedIncidents.TestCase
+TestReplicatedIncidents.settings = settings(
+    max_examples=60, stateful_step_count=40, derandomize=True, deadline=None
+)
