@@ -1,6 +1,6 @@
 """Writes a file that test_engine_states.py reads. Run it from the root with a release's sources:
 
-    PYTHONPATH=RELEASE/src:. python tests/compatibility/record_engine_state.py engine-state-N.msgpack
+    PYTHONPATH=RELEASE/src:. python tests/compatibility/record_engine_state.py OUTPUT_FILE
 
 The region has an open incident, a neighbor's, and, if the release can accept one, an accepted one.
 Release 0.1.0 needs aliases for its modules `decisions.monitor` and `wire.decision_codec`.

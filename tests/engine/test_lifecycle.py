@@ -110,8 +110,8 @@ class ScriptedReplica:
 
     def review(self):
         self.incidents.dequeue_due_reports(self)
-        if self.incidents.has_news:
-            self.incidents.apply_news(self)
+        if self.incidents.has_pending_reports:
+            self.incidents.apply_neighbor_reports(self)
         while self.incidents.merge_tracks():
             pass
         self.incidents.update()

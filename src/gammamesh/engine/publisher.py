@@ -194,7 +194,7 @@ class Publisher:
         if any(item.state is State.MERGED for item in listed):
             return Reason.INCIDENT_MERGED
         if any(item.report is None for item in new):
-            is_past = all(item.track and item.track.last_s < time_s - LATE_S for item in new)
+            is_past = all(item.track and _is_past(item.track) for item in new)
             return Reason.PAST_SOURCE if is_past else Reason.THRESHOLD_CROSSED
         if last is None or new or self.list_ended():
             return Reason.INCIDENT_UPDATED
@@ -281,6 +281,10 @@ class Publisher:
             )
             for new in decision.unverified
         )
+
+
+def _is_past(track: Track) -> bool:
+    return track.last_s < (track.ended_s or track.found_s) - LATE_S
 
 
 def _get_citation(incident: Incident) -> CitedReadings | None:

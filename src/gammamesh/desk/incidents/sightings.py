@@ -49,7 +49,6 @@ class Motion(Struct, frozen=True, kw_only=True):
     """
 
     anchor: Estimate
-    step_count: int = 0
     jump: Estimate | None = None
 
 
@@ -197,9 +196,9 @@ def _extend_sighting(previous: Sighting | None, source: Source, receipt: Receipt
 def _advance_motion(previous: Sighting, source: Source, estimate: Estimate) -> Motion:
     motion, was_moving = previous.motion, previous.source.is_moving
     if was_moving and is_reachable(previous.estimates[-1], estimate):
-        return structs.replace(motion, anchor=estimate, step_count=2 * source.is_moving)
+        return structs.replace(motion, anchor=estimate)
     if is_displaced(motion.anchor, estimate) or (source.is_moving and not was_moving):
-        return Motion(anchor=estimate, jump=estimate, step_count=2 * source.is_moving)
+        return Motion(anchor=estimate, jump=estimate)
     is_refined = estimate.radius_m < ANCHOR_REFINEMENT_FACTOR * motion.anchor.radius_m
     return structs.replace(motion, anchor=estimate) if is_refined else motion
 
