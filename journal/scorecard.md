@@ -42,9 +42,9 @@ With failovers, delivery and counts together took under 8%. So the harness was l
 
 ## The nodes' Scorer in place of an imitation
 
-Five seeds ran on both. Three logs were equal. In the others, a new leader's first decision had
+Six seeds ran on both. Four logs were equal. In the others, a new leader's first decision had
 another covered fraction (0.22 against 0.50), and the imitation had made a restarted region flicker
-to `undecided` and back within one second. The CPU time rose by up to 38%, and by about 15% in the mean.
+to `undecided` and back within one second. The CPU time rose by up to 38%, and by 18% in the sum.
 
 ## Reading the gates
 
