@@ -16,6 +16,11 @@ LOG_SCALE = PARAMETERS.strength_log_scale
 FAULT_LOG_DENSITY = PARAMETERS.fault_log_density
 FURTHER_FAULT_NATS = PARAMETERS.further_fault_nats
 MAX_FAULT_COUNT = PARAMETERS.max_fault_count
+CABLE_SHARE = PARAMETERS.cable_share
+CABLE_SDS, CABLE_NATS = PARAMETERS.cable_scatter_sds, PARAMETERS.cable_scatter_nats
+CABLE_SIZE_COUNT, CABLE_LOG_STEP = 8, 0.25
+"""The grid of a burst's log size, from one step above the highest detector's downward."""
+
 LOG_ROOT_TWO_PI = 0.5 * math.log(2 * math.pi)
 IMPOSSIBLE = -1e9
 
@@ -120,6 +125,38 @@ def integrate_faults(scores: Floats, information: Floats, groups: Indexes) -> Fl
             if groups[unit] == groups[best]:
                 costs[unit] = 0.5
     return firsts
+
+
+@compile_kernel
+def integrate_cable(scores: Floats, information: Floats, shape: Floats) -> float:
+    """Average over steps a * `shape` * (1 + scatter) of any subset of the detectors.
+
+    Each detector belongs to the subset with probability CABLE_SHARE, independently, and log(a) is
+    uniform. Only the diagonal of `information` is used.
+    """
+    highest_cps, count = 1e-9, len(scores)
+    for slot in range(count):
+        variance = 1 / (information[slot, slot] + 1e-30)
+        if scores[slot] ** 2 * variance > 1:
+            highest_cps = max(highest_cps, scores[slot] * variance / shape[slot])
+    nats = np.empty((len(CABLE_SDS), CABLE_SIZE_COUNT))
+    for row in range(len(CABLE_SDS)):
+        for column in range(CABLE_SIZE_COUNT):
+            size_cps = highest_cps * math.exp((1 - column) * CABLE_LOG_STEP)
+            total = FAULT_LOG_DENSITY + math.log(CABLE_LOG_STEP / CABLE_SHARE) - CABLE_NATS[row]
+            for slot in range(count):
+                mean, score, precision = (
+                    size_cps * shape[slot],
+                    scores[slot],
+                    information[slot, slot],
+                )
+                variance = (CABLE_SDS[row] * mean) ** 2
+                ratio = 1 + precision * variance
+                member = (score * score * variance + (2 * score - precision * mean) * mean) / ratio
+                member = (member - math.log(ratio)) / 2 + math.log(CABLE_SHARE)
+                total += np.logaddexp(member, math.log1p(-CABLE_SHARE))
+            nats[row, column] = total
+    return sum_logs(nats.ravel())
 
 
 def add_scatter(

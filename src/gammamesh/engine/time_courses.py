@@ -1,0 +1,103 @@
+"""Did a rise come at once, as a source's does, or gradually, as rain's and drift's do?
+
+A time course c, the fraction of a spatial template in each bin, is a sum of steps a = diff(c). With
+the scores s of those steps and their information matrix I, its amplitude has the z value
+a's / sqrt(a' I a). Under a log-uniform prior its Bayes factor is proportional to exp(z^2 / 2) / z
+(Laplace's method). Each family of courses is summed over its start, with one unit of weight a
+second, as the classifier sums a step.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from gammamesh.engine import smoother
+from gammamesh.engine.arrays import Floats, compile_kernel
+from gammamesh.engine.field import MAX_RISE
+from gammamesh.engine.history import Fit
+from gammamesh.engine.hypotheses import sum_logs
+from gammamesh.engine.parameters import PARAMETERS
+
+SLOT_COUNT = 12
+"""The highest entries of a template. They hold nearly all of a source's information."""
+
+COURSE_ERROR_SD = 0.07
+"""[tuned] Of a real course about the nearest of these. It outgrows the noise at z = 1 / this."""
+
+_NO_DECAY_S = 1e12
+
+# A course is a row of its rise time, its lifetime after that, and its greatest size relative to
+# the level. Rain may go on after the rise, or stop.
+_STEP_COURSES = np.array([(1.0, _NO_DECAY_S, 1e30)])
+_RAIN_COURSES = np.array(
+    [
+        (rise_s, lifetime_s, min(PARAMETERS.max_rise_per_s * rise_s, MAX_RISE))
+        for rise_s in PARAMETERS.rain_rises_s
+        for lifetime_s in (PARAMETERS.progeny_lifetime_s, _NO_DECAY_S)
+    ]
+)
+_DRIFT_COURSES = np.array(
+    [(rise_s, _NO_DECAY_S, PARAMETERS.max_drift_ratio) for rise_s in PARAMETERS.drift_rises_s]
+)
+
+
+class CourseOdds(NamedTuple):
+    """The log Bayes factors, against a step, of rain's rise and decay and of a detector's drift."""
+
+    rain_nats: float = 0.0
+    drift_nats: float = 0.0
+
+
+@compile_kernel
+def _integrate_courses(
+    edges_s: Floats, scores: Floats, information: Floats, courses: Floats
+) -> float:
+    """Average over `courses`, and sum over their starts at each edge and bin center."""
+    count = len(scores)
+    nats, steps = np.empty(2 * count * len(courses)), np.empty(count)
+    for number in range(len(nats)):
+        start, row = divmod(number, len(courses))
+        first, (rise_s, lifetime_s, max_size) = start // 2, courses[row]
+        half_s = (edges_s[first + 1] - edges_s[first]) / 2
+        start_s = edges_s[first] + half_s * (start % 2)
+        level = area_s = score = 0.0
+        precision = 1e-30
+        for index in range(first, count):
+            age_s, width_s = edges_s[index + 1] - start_s, edges_s[index + 1] - edges_s[index]
+            rising_s, decaying_s = min(age_s, rise_s), max(age_s - rise_s, 0.0)
+            total_s = rising_s**2 / (2 * rise_s) - lifetime_s * math.expm1(-decaying_s / lifetime_s)
+            steps[index] = step = (total_s - area_s) / width_s - level
+            level, area_s = level + step, total_s
+            cross = 0.0
+            for other in range(first, index):
+                cross += information[index, other] * steps[other]
+            score += step * scores[index]
+            precision += step * (2 * cross + step * information[index, index])
+        root = math.sqrt(max(precision, 1e-30))
+        sigmas = max(score / root, 1.0)
+        excess_sigmas = max(sigmas - max_size * root, 0.0)
+        nats[number] = (sigmas**2 - excess_sigmas**2) / 2 + math.log(half_s / sigmas / len(courses))
+    return sum_logs(nats)
+
+
+def compare_time_courses(fit: Fit, template: Floats) -> CourseOdds:
+    """Return the odds of the gradual courses of `template` [slots] in the counts of `fit`.
+
+    A source, too, may approach gradually, which bounds both.
+    """
+    slots = np.argsort(-template)[:SLOT_COUNT]
+    template = (
+        template * fit.states[-1, smoother.REFERENCE, slots].mean() / (template.max() + 1e-30)
+    )
+    scores = fit.outputs[:, smoother.SCORE, slots] @ template[slots]
+    whitened = smoother.whiten_steps(
+        fit.states, fit.scratches, fit.remaining, fit.inputs, slots, template
+    )
+    arguments = fit.edges_s.astype(float), scores, whitened @ whitened.T
+    step_nats = _integrate_courses(*arguments, _STEP_COURSES)
+    shortfalls = step_nats - np.array(
+        [_integrate_courses(*arguments, courses) for courses in (_RAIN_COURSES, _DRIFT_COURSES)]
+    )
+    shortfalls /= 1 + 2 * max(step_nats, 0) * COURSE_ERROR_SD**2
+    return CourseOdds(*(-np.logaddexp(shortfalls, -PARAMETERS.gradual_arrival_nats)).tolist())
