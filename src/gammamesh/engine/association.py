@@ -8,6 +8,7 @@ import math
 import numpy as np
 
 from gammamesh.engine.geometry import Geometry
+from gammamesh.engine.lifecycle import Incident
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.smoother import REFERENCE
 from gammamesh.engine.state import EngineState
@@ -35,10 +36,11 @@ OUTSIDE_ERROR_RATIO = 0.6
 """[tuned] The position error per metre outside the bounds, of an estimate from one side."""
 SETTLING_S = 45
 """[tuned] A source that has been seen for less than this may be moving."""
-MAX_SPEED_RATIO = 1.5
-"""[tuned] How much faster than its last estimate a source may move while it is not tracked."""
-MAX_UNTRACKED_S = 60
-"""[tuned] The longest interruption after which a track continues an incident."""
+MAX_SPEED_RATIO, MIN_SPEED_M_S = 1.5, 0.5
+"""[tuned] How much faster than its last estimate a source may move while it is not tracked:
+by this factor, and then by this much."""
+MAX_UNTRACKED_S, MAX_UNTRACKED_REACH = 180, 10.0
+"""[tuned] The longest interruption after which a track continues an incident, and its distance."""
 MAX_STRENGTH_RATIO = 4.0
 """[tuned] Between two short estimates of one source."""
 
@@ -74,19 +76,25 @@ class Ownership:
 
     def should_take_over(self, track: Track, report: Source) -> bool:
         """Return whether this region lists an incident that a neighbor lists as `report`."""
-        is_ahead = report.is_moving and track.last_s > report.last_s
-        margin = BORDER_MARGIN if is_ahead or self._is_inside(report) else BORDER_REACH
-        return self.measure_outside(track) < -margin
+        margin = BORDER_MARGIN if self._is_inside(report) else BORDER_REACH
+        return self.measure_outside(track) < -margin and not self._is_behind(track, report)
 
     def should_release(self, track: Track, report: Source, reporter: int) -> bool:
         """Return whether the region `reporter`, which lists the incident too, is its owner.
 
         If both place the source in neither region, the lower region number keeps it.
         """
+        if self._is_behind(track, report):
+            return True
         if self.measure_outside(track) <= 0 or self._is_inside(report):
             return False
         slot = int(self._geometry.compute_distances_m((report.x_m, report.y_m)).argmin())
         return reporter == self._layout.detectors[slot].region or reporter < self._layout.region
+
+    def _is_behind(self, track: Track, report: Source) -> bool:
+        """Return whether a neighbor has followed a moving source away from `track`."""
+        is_newer = report.is_moving and report.last_s > track.last_s + GRACE_S
+        return is_newer and measure_mismatch(self._geometry, track, report, is_named=True) > 1
 
     def _is_inside(self, source: Source) -> bool:
         return self._geometry.get_distance_outside_m((source.x_m, source.y_m)) < 0
@@ -106,23 +114,28 @@ def measure_mismatch(geometry: Geometry, track: Track, source: Source, is_named:
     return math.dist(estimate.point, (source.x_m, source.y_m)) / limit_m
 
 
-def can_continue(geometry: Geometry, source: Source, track: Track) -> bool:
-    """Return whether the source that was last described as `source` can have become `track`.
+def get_speed_bound(geometry: Geometry, incident: Incident) -> float:
+    """Return the speed in m/s that the source of `incident` may have had when it was last listed.
 
-    A source that has no speed, and has been seen only briefly, moved at most a spacing each way
-    in that time. Only a source that may move has its strength compared.
+    One that has been seen only briefly, and not as moving, went at most a spacing each way.
     """
-    duration_s, elapsed_s = source.last_s - source.onset_s + 1, track.last_s - source.last_s
-    speed_m_s = 0.0
-    if source.is_moving:
-        speed_m_s = MAX_SPEED_RATIO * source.speed_m_s or math.inf
-    elif duration_s < SETTLING_S:
-        speed_m_s = 2 * geometry.spacing_m / duration_s
+    source, moving = incident.source, incident.moving_source
+    if source and moving and source.last_s <= moving.last_s + MAX_UNTRACKED_S:
+        speed_m_s = MAX_SPEED_RATIO * math.hypot(*moving.velocity_m_s) + MIN_SPEED_M_S
+        return speed_m_s if any(moving.velocity_m_s) else PARAMETERS.max_speed_m_s
+    if source and (duration_s := source.last_s - source.onset_s + 1) < SETTLING_S:
+        return min(2 * geometry.spacing_m / duration_s, PARAMETERS.max_speed_m_s)
+    return 0.0
+
+
+def can_continue(geometry: Geometry, source: Source, speed_m_s: float, track: Track) -> bool:
+    """Return whether `source`, at up to `speed_m_s`, can have become `track`."""
+    if measure_mismatch(geometry, track, source, is_named=True) < 1:
+        return True
     ratio = track.estimate.strength_cps / source.strength_cps
     is_similar = 1 / MAX_STRENGTH_RATIO < ratio < MAX_STRENGTH_RATIO
     is_later = source.onset_s <= track.first_s <= source.last_s + MAX_UNTRACKED_S
-    if measure_mismatch(geometry, track, source, is_named=True) < 1:
-        return True
-    range_m = min(speed_m_s, PARAMETERS.max_speed_m_s) * min(abs(elapsed_s), MAX_UNTRACKED_S)
+    elapsed_s = min(abs(track.last_s - source.last_s), MAX_UNTRACKED_S)
+    reach = min(1 + speed_m_s * elapsed_s / geometry.spacing_m, MAX_UNTRACKED_REACH)
     distance_m = math.dist(track.estimate.point, (source.x_m, source.y_m))
-    return is_similar and is_later and distance_m < range_m + geometry.spacing_m
+    return is_similar and is_later and distance_m < reach * geometry.spacing_m

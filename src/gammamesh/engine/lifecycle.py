@@ -118,7 +118,8 @@ class Incident(Struct, eq=False, kw_only=True, omit_defaults=True):
     """An incident has been in `state` since `since_s`. A suspect has a `track` or a `suspicion`.
 
     `record` is its entry in the region's newest decision, `citation` the readings behind that, and
-    `report` its entry in a neighbor's. `source` is the newest of both, and outlasts them.
+    `report` its entry in a neighbor's. `source` is the newest of both, and outlasts them, as does
+    `moving_source`, the newest in which it moved.
     """
 
     state: State = State.SUSPECT
@@ -130,12 +131,18 @@ class Incident(Struct, eq=False, kw_only=True, omit_defaults=True):
     citation: CitedReadings | None = None
     report: Source | None = None
     source: Source | None = None
+    moving_source: Source | None = None
     merged_into: str | None = None
     acceptance_key: int | None = None
 
     @property
     def live_track(self) -> Track | None:
         return self.track if self.track and self.track.state is not TrackState.ENDED else None
+
+    def remember_source(self, source: Source) -> None:
+        if self.source is None or source.last_s >= self.source.last_s:
+            self.source = source
+            self.moving_source = source if source.is_moving else self.moving_source
 
 
 def apply_event(incident: Incident, event: Event, time_s: int) -> None:

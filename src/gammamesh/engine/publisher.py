@@ -207,11 +207,12 @@ class Publisher:
             return False
         estimate, is_moving = track.estimate, track.state is TrackState.MOVING
         distance_m = math.dist(estimate.point, (record.x_m, record.y_m))
+        travel_m = math.hypot(*track.velocity_m_s) * (track.citation.last_s - record.last_s)
         strength_change = abs(math.log(estimate.strength_cps / record.strength_cps))
         return track.citation.last_s > record.last_s and (
             record.last_s < track.found_s + REVISION_S <= track.citation.last_s
             or is_moving != record.is_moving
-            or distance_m > max(estimate.radius_m * (not is_moving), POSITION_STEP * spacing_m)
+            or distance_m > max(estimate.radius_m - travel_m, POSITION_STEP * spacing_m)
             or estimate.radius_m < record.radius_m / 2 - RADIUS_STEP * spacing_m
             or strength_change > max(STRENGTH_CHANGE_SIGMAS * estimate.log_sd, MIN_STRENGTH_CHANGE)
         )
@@ -229,10 +230,11 @@ class Publisher:
         first_s = int(citation.first_s)
         source = convert_to_source(track.estimate, incident.id, first_s, int(citation.last_s))
         is_moving = track.state is TrackState.MOVING
+        x_m_s, y_m_s = (round(float(speed), 1) * is_moving for speed in track.velocity_m_s)
         return replace(
             source,
             is_moving=is_moving,
-            speed_m_s=round(math.hypot(*track.velocity_m_s), 1) * is_moving,
+            velocity_m_s=(x_m_s, y_m_s),
             prior_duration_s=first_s - int(min(known_onset_s, track.first_s, first_s)),
         ), citation
 

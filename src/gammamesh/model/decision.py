@@ -66,7 +66,7 @@ class Source(Struct, frozen=True, kw_only=True):
     further incidents of that decision. `radius_m` and the strength interval are at 95%.
     `saturated` makes the strength a lower bound. `statistic` is the log likelihood ratio in nats.
     `first_s` through `last_s` is the interval of the cited readings. The source had been present
-    for `prior_duration_s` before it. `speed_m_s` is 0 unless it `is_moving` at a known speed.
+    for `prior_duration_s` before it. `velocity_m_s` is 0 unless it `is_moving` on a known course.
     """
 
     incident: str
@@ -82,7 +82,7 @@ class Source(Struct, frozen=True, kw_only=True):
     saturated: bool = False
     merged_into: str | None = None
     is_moving: bool = False
-    speed_m_s: float = 0.0
+    velocity_m_s: tuple[float, float] = (0.0, 0.0)
     prior_duration_s: int = 0
 
     @property

@@ -47,9 +47,9 @@ SOURCES = st.builds(
     saturated=st.booleans(),
     merged_into=st.none() | INCIDENTS,
     is_moving=st.booleans(),
-    speed_m_s=st.floats(0.1, 50),
+    velocity_m_s=st.tuples(*[st.floats(-50, 50)] * 2),
     prior_duration_s=st.just(0) | TIMES,
-).map(lambda source: replace(source, speed_m_s=source.speed_m_s * source.is_moving))
+).map(lambda source: source if source.is_moving else replace(source, velocity_m_s=(0.0, 0.0)))
 ENDED_INCIDENTS = st.builds(
     EndedIncident, incident=INCIDENTS, acceptance_key=st.none() | st.integers(0, 2**32 - 1)
 )
@@ -99,7 +99,7 @@ def test_decision_round_trip_is_exact_except_for_float_quantization(decision):
         assert abs(actual.x_m - expected.x_m) <= 0.011 * expected.radius_m
         assert actual.strength_cps == pytest.approx(expected.strength_cps, rel=0.005)
         assert math.isfinite(actual.statistic)
-        assert actual.speed_m_s == pytest.approx(expected.speed_m_s, rel=0.005)
+        assert actual.velocity_m_s == pytest.approx(expected.velocity_m_s, abs=0.051)
         assert (actual.is_moving, actual.onset_s) == (expected.is_moving, expected.onset_s)
         for name in ("incident", "merged_into", "first_s", "last_s", "saturated"):
             assert getattr(actual, name) == getattr(expected, name)

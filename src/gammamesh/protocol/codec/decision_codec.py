@@ -58,6 +58,7 @@ MAX_SOURCE_COUNT = 255
 MAX_BATCH_COUNT = 65_535
 MAX_UNVERIFIED_COUNT = 255
 SUSPECT_STEPS_PER_M = ACCEPTANCE_STEPS_PER_M = 100
+VELOCITY_STEPS_PER_M_S = 10
 INCIDENT_PATTERN = re.compile(r"(\d+)-(\d+)(?:\.(\d+))?")
 
 
@@ -243,9 +244,14 @@ def _write_source_details(writer: BitWriter, sources: Sequence[Source]) -> None:
     writer.write_bits(1, 1)
     for source in sources:
         writer.write_bits(source.is_moving, 1)
-        if source.is_moving:
-            write_decimal(writer, source.speed_m_s)
+        for speed_m_s in source.velocity_m_s if source.is_moving else ():
+            writer.write_signed(round(clamp_finite(speed_m_s) * VELOCITY_STEPS_PER_M_S), 5)
         writer.write_unsigned(source.prior_duration_s)
+
+
+def _read_velocity(reader: BitReader) -> tuple[float, float]:
+    x_m_s, y_m_s = (clamp_finite(reader.read_signed(5) / VELOCITY_STEPS_PER_M_S) for _ in range(2))
+    return x_m_s, y_m_s
 
 
 def _read_source_details(reader: BitReader, sources: tuple[Source, ...]) -> tuple[Source, ...]:
@@ -255,7 +261,7 @@ def _read_source_details(reader: BitReader, sources: tuple[Source, ...]) -> tupl
         replace(
             source,
             is_moving=(is_moving := bool(reader.read_bits(1))),
-            speed_m_s=read_decimal(reader) if is_moving else 0.0,
+            velocity_m_s=_read_velocity(reader) if is_moving else (0.0, 0.0),
             prior_duration_s=reader.read_unsigned(),
         )
         for source in sources

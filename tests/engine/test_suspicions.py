@@ -1,0 +1,79 @@
+"""A suspicion lasts until the counts exclude a source, explain it, or raise the alarm."""
+
+import math
+
+import pytest
+
+from gammamesh.engine.monitor import RegionMonitor
+from gammamesh.model.decision import Reason, Verdict
+from tests.engine.synthetic import CONFIG, START_S, SyntheticSite, list_incidents
+
+POINT, ONSET_S = (195.0, 234.0), START_S + 350
+
+
+def list_reasons(decisions):
+    """Return the reasons from the first suspicion on."""
+    reasons = [decision.reason for decision in decisions]
+    return reasons[reasons.index(Reason.SUSPECT) :]
+
+
+def find_first_suspicion(decisions):
+    return next(decision for decision in decisions if decision.reason is Reason.SUSPECT)
+
+
+@pytest.mark.parametrize("seed", [1, 2, 4, 8, 11, 22])
+def test_a_suspected_source_is_not_clear_before_its_alarm(seed):
+    site = SyntheticSite(700, seed)
+    site.add_source(POINT, 3.5, ONSET_S)
+    _, decisions = site.replay()
+    assert Reason.SOURCE_EXCLUDED not in list_reasons(decisions)
+    assert decisions[-1].verdict is Verdict.ALARM
+
+
+@pytest.mark.parametrize("successor", ["full state", "compact state", "log alone"])
+def test_a_suspicion_outlasts_a_restart_and_a_leader_change(successor):
+    site = SyntheticSite(900)
+    site.add_source(POINT, 3.5, ONSET_S)
+    counts = site.draw_counts()
+    suspect = find_first_suspicion(site.replay(counts)[1])
+    source_free = SyntheticSite(900).draw_counts()
+    counts[suspect.time_s + 1 :] = source_free[suspect.time_s + 1 :]
+    if successor == "log alone":
+        counts = source_free
+        monitor = site.create_monitor(counts)
+    else:
+        leader = site.create_monitor(counts)
+        leader.add_counts(START_S, counts[START_S : suspect.time_s + 1])
+        leader.advance(suspect.time_s)
+        is_full = successor == "full state"
+        state = leader.export_state() if is_full else leader.export_compact_state()
+        monitor = RegionMonitor(site.layout, CONFIG, state)
+    monitor.add_counts(monitor.resume_s, counts[monitor.resume_s :])
+    monitor.follow(suspect.time_s)
+    monitor.adopt(suspect)
+    decisions = monitor.advance(site.end_s - 1)
+    cleared = next(decision for decision in decisions if decision.verdict is Verdict.CLEAR)
+    # The source has left, but the counts need 30 s or more to exclude the target strength.
+    assert suspect.time_s + 30 < cleared.time_s < suspect.time_s + 300
+    assert {d.reason for d in decisions if d.time_s < cleared.time_s} <= {Reason.SUSPECT}
+
+
+def test_repeated_suspicions_are_logged_as_one():
+    """A source just strong enough to be suspected crosses that threshold again and again."""
+    for seed in (2, 12, 16, 22, 29):
+        site = SyntheticSite(700, seed)
+        site.add_source(POINT, 2.5, ONSET_S)
+        _, decisions = site.replay()
+        reasons = list_reasons(decisions)
+        assert reasons[:2] == [Reason.SUSPECT, Reason.THRESHOLD_CROSSED]
+        assert reasons.count(Reason.SUSPECT) == 1
+
+
+def test_a_quarantine_ends_the_suspicion_of_its_detector():
+    site = SyntheticSite(900)
+    site.rates[ONSET_S:, 44] += 100
+    monitor, decisions = site.replay()
+    suspect = find_first_suspicion(decisions)
+    assert math.dist(suspect.suspect_m, site.points[44]) < 30
+    assert (monitor.get_health().quarantined_slots, list_incidents(decisions)) == ((44,), [])
+    assert decisions[-1].verdict is Verdict.CLEAR
