@@ -36,6 +36,8 @@ from tests.planning.readings import Reading, read_lines
         ("Time,10:00\nIntegration time,10,s\ntime,id,count\n0,d0,30", (30, None, 10)),
         ("# unit=cps; live_time_ms=500\ntime,id,count\n0,d0,30", (30, "cps", 0.5)),
         ("Detector: d0\nDwell time: 0,5 s\ntime;count\n0;30", (30, None, 0.5)),
+        ("Duration: 24 h\nAcquisition time: 2026-03-01 10:00\ntime,d0\n0,30", (30, None, None)),
+        ("time,id,count,unit\n0,d0,30,NULL", (30, None, None)),
         ("time,d0 (cpm),d0 (uSv/h),d1\n0,30,0.1,", (30, "cpm", None)),
         ("time,d0_cps,d1_cps,duration_s\n0,30,,5", (30, "cps", 5)),
         ("time,d0,d0 live time,d1,d1 live time\n0,30,9.5,,7", (30, None, 9.5)),
@@ -63,6 +65,13 @@ def test_reading_without_a_valid_measuring_time_is_missing(tmp_path):
     assert "line 3: measuring time '0'" in reader.notes[0]
 
 
+@pytest.mark.parametrize(("stated_s", "expected_s"), [(60, None), (10, 10)])
+def test_metadata_duration_of_the_whole_log_is_not_that_of_a_row(tmp_path, stated_s, expected_s):
+    rows = [f"{time_s},d0,30" for time_s in range(0, 60, 10)]
+    readings = read_lines(tmp_path, f"Real time: {stated_s} s", "time,id,count", *rows)[1]
+    assert {reading.duration_s for reading in readings} == {expected_s}
+
+
 def test_interval_may_end_on_the_next_day(tmp_path):
     lines = "date,start,end,id,count", "2026-03-01,23:59:30,00:00:30,d0,30"
     assert read_lines(tmp_path, *lines)[1][0].duration_s == 60
@@ -79,6 +88,7 @@ def test_interval_may_end_on_the_next_day(tmp_path):
         ("Unit: nGy/h\ntime,d0,d1\n0,90,91", "line 2: .*is in nGy/h, a dose"),
         ("Title\nLive time: auto\ntime,d0,d1\n0,9,9", "line 2: Live time 'auto' is not a duration"),
         ("time,id,count,duration\n0,d0,30,short", "line 2: measuring time 'short'.*'duration'"),
+        (",d0,d1\n0,30,31", "line 2: no column is named timestamp"),
         ("time,count\n0,30", "line 1: no detector_id column"),
     ],
 )

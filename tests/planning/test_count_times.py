@@ -76,6 +76,8 @@ def test_zone_in_a_cell_overrides_the_given_zone(directory, text):
         ["# Time zone: Europe/Amsterdam", "time,d0,d1", "2026-03-24 14:05:00,30,"],
         ["time,tz,d0,d1", "2026-03-24 14:05:00,+01:00,30,"],
         ["Date (UTC),Time,d0,d1", "24/03/2026,1:05:00 PM,30,"],
+        [",d0,d1", "2026-03-24 14:05:00+01:00,30,"],
+        ["Datum;Uhrzeit (MEZ);d0;d1", "24.03.2026;14:05:00:000;30;"],
         ["date,time_utc,d0,d1", "20260324,130500,30,"],
     ],
 )

@@ -21,6 +21,7 @@ OUTAGE_CONDITIONS: tuple[DetectorCondition, ...] = (
     "silent",
     DetectorFault.LOW,
     DetectorFault.STUCK,
+    DetectorFault.OFFLINE_ZEROS,
 )
 """In an outage, a gateway writes nothing, zeros or the last values."""
 

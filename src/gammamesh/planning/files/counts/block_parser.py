@@ -32,6 +32,8 @@ from gammamesh.planning.files.table import Header, describe_width, normalize_nam
 
 MAX_INSPECTED_ROW_COUNT = 200
 """Of a block's rows without a time that hold text, so many are checked for a new header."""
+MIN_LOG_ROW_COUNT, LOG_SPAN_TOLERANCE = 5, 0.25
+"""The starts of so many rows span a log's duration to within this fraction."""
 REPEATED_HOUR_CAUSE = (
     "is in the hour that repeats when daylight saving time ends, and the order of the rows does "
     "not show in which pass"
@@ -138,6 +140,8 @@ class BlockParser:
         vocabulary = self._layout.vocabulary
         with suppress(CellError):
             metadata = parse_metadata([";".join(row.header)], vocabulary.labels)
+            if vocabulary.ids.find_row(metadata.detector_id) == UNKNOWN_DETECTOR:
+                metadata = metadata._replace(detector_id="")
             if any(
                 new and new != old for new, old in zip(metadata, self._layout.metadata, strict=True)
             ):
@@ -176,7 +180,7 @@ class BlockParser:
         def encode_unit(text: str) -> int:
             unit = parse_unit(text)
             is_other = unit is None and (
-                is_dose_unit(text) or (text.strip("-") and not is_label(text))
+                is_dose_unit(text) or not (is_label(text) or text.lower() in cells.MISSING_MARKERS)
             )
             return UNREADABLE if is_other else codes.setdefault(unit, len(codes))
 
@@ -240,6 +244,16 @@ class BlockParser:
         values[:, rows] = NO_READING
         return np.where(is_invalid, np.nan, durations_s)
 
+    def _get_metadata_duration(self, batch: Batch) -> float | None:
+        """Return None if the duration is about the span of the rows, and so that of the log."""
+        if not (duration_s := self._layout.metadata.duration_s):
+            return None
+        times_s, detectors = batch.times_s[self._is_kept], batch.detectors
+        if not self._layout.is_wide:
+            times_s = times_s[detectors[self._is_kept] == detectors[self._is_kept.argmax()]]
+        is_span = abs(np.ptp(times_s) / duration_s - 1) <= LOG_SPAN_TOLERANCE
+        return None if is_span and len(times_s) >= MIN_LOG_ROW_COUNT else duration_s
+
     def _apply_unit(self, batch: Batch, stated: StatedUnit) -> Batch:
         """Scale the values to `stated.unit`, and sums to what they would be without dead time."""
         values, durations_s = batch.values, batch.durations_s
@@ -253,7 +267,7 @@ class BlockParser:
         ):
             live_fractions = 1 - cells.parse_percentages(dead_times) / 100
             values = cells.narrow_type(np.rint(cells.scale_values(values, 1 / live_fractions)))
-        if default_s := stated.duration_s or self._layout.metadata.duration_s:
+        if default_s := stated.duration_s or self._get_metadata_duration(batch):
             durations_s = (
                 np.full(len(batch.times_s), default_s)
                 if durations_s is None

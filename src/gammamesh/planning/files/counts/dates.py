@@ -11,13 +11,14 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
+from gammamesh.planning.files.counts.cells import convert_numbers
 from gammamesh.planning.files.counts.format import DateOrder
 from gammamesh.planning.files.counts.zones import EPOCH, Times
 
 COMPACT_PATTERN = r"^(\d{8})[T_ -]?(\d\d)(\d\d)(\d\d)"
 DATE_TIME_PATTERN = (
     r"^(?P<date>.+?)(?:[ T_,-]*[ T_,](?P<hour>\d\d?)[:.-](?P<minute>\d\d)"
-    r"(?:[:.-](?P<second>\d\d(?:[.,]\d+)?))?(?P<suffix>.*))?$"
+    r"(?:[:.-](?P<second>\d\d(?:[.,]\d+|:\d{3})?))?(?P<suffix>.*))?$"
 )
 SUFFIX_PATTERN = re.compile(
     r"\s*(?:(?P<half>[ap])\.?m\b\.?)?\s*(?P<zone>\S*?)(?:\s*[\[(].*| [a-z]{3,5})?"
@@ -67,7 +68,7 @@ def split_date_times(texts: pa.Array, given_order: DateOrder | None) -> DateTime
         strict=True,
     )
     hours, minutes, seconds = (
-        np.asarray(pc.utf8_lpad(pc.replace_substring(part, ",", "."), 1, "0").cast(pa.float64()))
+        convert_numbers(pc.utf8_lpad(pc.replace_substring(part, ":", "."), 1, "0"))
         for part in clock
     )
     half_days = np.array(halves)[codes]

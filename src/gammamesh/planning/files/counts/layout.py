@@ -28,6 +28,8 @@ EXPECTED_HEADER = (
     "(--column FIELD=NAME names another column)"
 )
 START_LABELS = LabelIndex({"timestamp": START_NAMES})
+INDEX_NAMES = ("", "Unnamed: 0", "__index_level_0__")
+"""Of a data frame's index, which serves as the time column if it holds timestamps."""
 DOSE_CAUSE = "a dose or an activity, which has no counting statistics; export the counts"
 DATED_NAME_PATTERN = re.compile(r"[ _.-]+\d{4}-?\d\d-?\d\d.*")
 """The end of a file name such as "gate-7_2026-03-01"."""
@@ -59,7 +61,8 @@ class Vocabulary:
 
     def is_header(self, header: Header) -> bool:
         """Return whether `header` names a time and counts, unlike the metadata "Time,10:00"."""
-        return self.has_timestamp(header) and any(
+        has_time = self.has_timestamp(header) or not set(INDEX_NAMES).isdisjoint(header.header[:1])
+        return has_time and any(
             "count" in self.labels.find_fields(cell)
             or any(self.ids.find_row(name) != UNKNOWN_DETECTOR for name, _ in split_label(cell))
             for cell in header.header
@@ -90,15 +93,15 @@ class Layout:
         self.header, self.vocabulary, self.metadata = header, vocabulary, metadata
         self._unit_cells = {i: cell.strip("()[]") for i, cell in enumerate(unit_cells) if cell}
         detectors = list(map(vocabulary.ids.find_row, header.header))
-        others = [
+        self._others = [
             (position, header.header[position])
             for position, detector in enumerate(detectors)
             if detector == UNKNOWN_DETECTOR
         ]
-        self._labels = vocabulary.labels.match_labels(others)
+        self._labels = vocabulary.labels.match_labels(self._others)
         self.positions: dict[str, int] = {}
         self.time_format = self._find_time_columns()
-        self.values = self._find_detector_columns(detectors, others)
+        self.values = self._find_detector_columns(detectors)
         self.is_wide = bool(self.values)
         self.values = self.values or [self._find_count_column()]
         self.duration = self._find_duration_column()
@@ -134,7 +137,9 @@ class Layout:
         )
         is_date = {label.position for label in self._labels["date"]}.__contains__
         self._labels["timestamp"].sort(key=lambda label: is_date(label.position))
-        if not (time := self._choose_label("timestamp")):
+        indexes = [Label(0, "", i, "") for i, cell in self._others if cell in INDEX_NAMES]
+        self.is_index_time = not self._labels["timestamp"]
+        if not (time := self._choose_label("timestamp") or next(iter(indexes), None)):
             raise self._build_error(f"expected {EXPECTED_HEADER}")
         self.positions["timestamp"] = time.position
         self._add_position("time_zone")
@@ -156,9 +161,7 @@ class Layout:
             return None
         return DurationColumn(label.position, self._qualify_label(label).get_unit_s())
 
-    def _find_detector_columns(
-        self, detectors: list[int], others: list[tuple[int, str]]
-    ) -> list[ValueColumn]:
+    def _find_detector_columns(self, detectors: list[int]) -> list[ValueColumn]:
         """Return the columns "ID" or else "ID (UNIT)", each with its "ID live time" if any."""
         texts: dict[int, tuple[int, str]] = {}
         for position, detector in enumerate(detectors):
@@ -169,7 +172,7 @@ class Layout:
                 raise self._build_error(f"column {self.header.header[position]!r} appears twice")
         suffixes = [
             (position, detector, suffix)
-            for position, cell in others
+            for position, cell in self._others
             for name, suffix in split_label(cell)
             if suffix and (detector := self.vocabulary.ids.find_row(name)) != UNKNOWN_DETECTOR
         ]

@@ -6,8 +6,13 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from gammamesh.planning.files.counts.cells import CellError
-from gammamesh.planning.files.counts.labels import LabelIndex
-from gammamesh.planning.files.counts.quantities import SECONDS_BY_UNIT, parse_duration
+from gammamesh.planning.files.counts.format import MAX_INTERVAL_S
+from gammamesh.planning.files.counts.labels import DURATION_FIELDS, LabelIndex
+from gammamesh.planning.files.counts.quantities import (
+    SECONDS_BY_UNIT,
+    TIMESTAMP_PATTERN,
+    parse_duration,
+)
 
 SEPARATOR_PATTERN = re.compile(r"[;\t|]|(?<!\d),|,(?!\d)| {2,}(?=[^\s:=][^:=]*[:=])| (?=\w+=)")
 PAIR_PATTERN = re.compile(r"([^:=]+)[:=]\s*(.+)")
@@ -32,11 +37,17 @@ def parse_metadata(lines: Sequence[str], label_index: LabelIndex) -> Metadata:
     keys = enumerate(key for _, key, _ in pairs)
     labels = label_index.match_labels(keys)
     texts = {field: pairs[found[0].position][2] for field, found in labels.items() if found}
-    duration_s = None
-    for label in (labels["live_time"] + labels["duration"])[:1]:
-        index, key, text = pairs[label.position]
-        if not (duration_s := parse_duration(text, label.get_unit_s())):
-            raise CellError(index, f"{key} {text[:40]!r} is not a duration such as '10 s'")
+    durations_s = []
+    for field in DURATION_FIELDS:
+        for label in labels[field]:
+            index, key, text = pairs[label.position]
+            if duration_s := parse_duration(text, label.get_unit_s()):
+                durations_s.append(duration_s)
+            elif not TIMESTAMP_PATTERN.match(text):
+                cause = f"is not a duration such as '10 s'; --column {field}= ignores it"
+                raise CellError(index, f"{key} {text[:40]!r} {cause}")
+    # A longer one is that of the whole log.
+    duration_s = next((value for value in durations_s if value <= MAX_INTERVAL_S), None)
     phrase = UNIT_PHRASE_PATTERN.search("\n".join(lines)) if label_index.names["unit"] else None
     unit = texts.get("unit", (phrase[1] or phrase[2]) if phrase else "")
     return Metadata(unit, texts.get("time_zone", ""), texts.get("detector_id", ""), duration_s)

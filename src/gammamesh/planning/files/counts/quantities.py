@@ -29,6 +29,8 @@ DOSE_PATTERN = re.compile(
     r"[nu\u03bcm\ufffd]?(?:sv|gy|rem|rad|r(?=.))(?:[ _/]*(?:per[ _])?(?:h|hr|hour|s)(?:\^?-1)?)?"
     r"|[km]?bq.{0,4}|dose.*"
 )
+TIMESTAMP_PATTERN = re.compile(r"\s*(?:\d{9}|\d+[-/.]\d+[-/.]\d)")
+"""The start of a date or a Unix time. A "measurement time" can be that, or a duration."""
 DURATION_PATTERN = re.compile(rf"({NUMBER}(?:e[+-]?\d\d?)?) *({TIME_UNIT})?")
 CLOCK_DURATION_PATTERNS = (
     re.compile(rf"(?:0 days )?(\d\d?):(\d\d):({NUMBER})"),

@@ -10,17 +10,19 @@ from gammamesh.planning.files.counts import cells
 from gammamesh.planning.files.counts.blocks import Block
 from gammamesh.planning.files.counts.cells import UNREADABLE, CellError, Times
 from gammamesh.planning.files.counts.layout import DurationColumn
+from gammamesh.planning.files.counts.quantities import TIMESTAMP_PATTERN
 from gammamesh.planning.files.counts.timestamps import Instants, TimeParser
 from gammamesh.planning.files.counts.zones import find_zones
 
 DAY_S = 86_400
 CLOCK_PATTERN = re.compile(r"\s*\d\d?(?::\d\d|\.\d\d\.)")
 COMPACT_CLOCK_PATTERN = r"^([01]\d|2[0-3])([0-5]\d)([0-5]\d)$"
-TIMESTAMP_PATTERN = re.compile(r"\s*(?:\d{9}|\d+[-/.]\d+[-/.]\d)")
 
 
 def parse_instants(block: Block, parser: TimeParser, field: str = "timestamp") -> Instants:
     column, time_format = join_date(block, field), block.layout.time_format
+    if block.layout.is_index_time and not _has_timestamps(column):
+        raise CellError(0, "no column is named timestamp; --column timestamp=NAME names another")
     if (zone_column := block.get_field("time_zone")) is None:
         return parser.parse_times(column, time_format)
     zones = pc.utf8_trim_whitespace(zone_column.cast(pa.string()).fill_null(""))
@@ -59,7 +61,7 @@ def parse_duration_column(block: Block, column: DurationColumn) -> Times | None:
     """Return seconds, NaN or UNREADABLE; or None if the column holds timestamps instead."""
     array = block.arrays[column.position]
     is_numeric = pa.types.is_duration(array.type) or column.unit_s < 1
-    if not is_numeric and any(TIMESTAMP_PATTERN.match(str(c)) for c in _sample_cells(array)):
+    if not is_numeric and _has_timestamps(array):
         return None
     return _mark_durations(cells.parse_durations(array, column.unit_s))
 
@@ -73,6 +75,10 @@ def compute_spans(block: Block, parser: TimeParser, starts: Instants) -> Times:
 
 def _mark_durations(durations_s: Times) -> Times:
     return np.where((durations_s <= 0) | (durations_s > DAY_S), UNREADABLE, durations_s)
+
+
+def _has_timestamps(column: pa.Array) -> bool:
+    return any(TIMESTAMP_PATTERN.match(str(cell)) for cell in _sample_cells(column))
 
 
 def _sample_cells(column: pa.Array) -> list[pa.Scalar]:
