@@ -58,6 +58,7 @@ def test_local_time_is_read_in_the_given_zone(directory, text):
         "2026-03-24T14:05:00+01:00[Europe/Amsterdam]",
         "2026-03-24 14:05:00.000000000 +0100 CET",
         "Tue Mar 24 2026 14:05:00 GMT+0100 (Central European Standard Time)",
+        "24.03.2026 08:05-05",
         "1774357500",
     ],
 )
@@ -78,6 +79,7 @@ def test_zone_in_a_cell_overrides_the_given_zone(directory, text):
         ["Date (UTC),Time,d0,d1", "24/03/2026,1:05:00 PM,30,"],
         [",d0,d1", "2026-03-24 14:05:00+01:00,30,"],
         ["Datum;Uhrzeit (MEZ);d0;d1", "24.03.2026;14:05:00:000;30;"],
+        ["Time constant (s),UTC offset (h),time_ms,datetime,d0,d1", "5,1,7,1774357500,30,"],
         ["date,time_utc,d0,d1", "20260324,130500,30,"],
     ],
 )
@@ -119,6 +121,7 @@ def test_given_zone_settles_an_abbreviation(directory, name, text, zone, expecte
         (["24-03-26 10:00"], {}, "24 March 2026 .* or 26 March 2024"),
         (["24/03/2026 10:00", "03/25/2026 10:00"], {}, "line 3: .*no date in the order dmy"),
         (["03/25/2026 10:00"], {"date_order": DateOrder.DMY}, "order dmy of --date-order"),
+        (["2026-10-25 02:30"], {"time_zone": AMSTERDAM}, "line 2: .*the hour that repeats"),
         (["0"], {"time_zone": "localtime"}, "--time-zone localtime: expected a zone"),
     ],
 )

@@ -8,6 +8,7 @@ from gammamesh.desk.geography import Geography
 from gammamesh.model.decision import Decision, Reason, Source, Verdict
 from gammamesh.model.site import DetectorSpec, RegionLayout
 from gammamesh.model.status import FAULT_DESCRIPTIONS, DetectorFault, EngineHealth
+from gammamesh.planning.files.counts.count_log import LoggedFault
 from gammamesh.report.conditions import ConditionLog
 from gammamesh.report.figures import compute_mean_rates
 from gammamesh.report.summary import MAX_TRACK_POINT_COUNT, SEVERITIES, ReplaySummary
@@ -43,10 +44,14 @@ def build_decision(time_s, verdict, region=0, source=SOURCE):
     )
 
 
-def create_summary(layouts, start_s, end_s, interval_s=1, counts=None):
+def draw_counts(duration_s):
+    return np.random.default_rng(0).poisson(30, (duration_s, len(DETECTORS)))
+
+
+def create_summary(layouts, start_s, end_s, interval_s=1, counts=None, logged_faults=()):
     """`counts` default to those of detectors that never miss a second."""
-    conditions = ConditionLog(layouts, start_s, interval_s)
-    counts = np.zeros((end_s - start_s, len(DETECTORS)), np.int32) if counts is None else counts
+    conditions = ConditionLog(layouts, start_s, interval_s, logged_faults)
+    counts = draw_counts(end_s - start_s) if counts is None else counts
     for row in range(0, len(counts), 77):
         conditions.add_counts(start_s + row, counts[row : row + 77])
     return ReplaySummary(layouts, start_s, end_s, conditions)
@@ -114,7 +119,7 @@ def list_silence_lines(counts, interval_s=1):
 
 @pytest.mark.parametrize("death_s", [100, 400, 800])
 def test_site_outage_is_one_line_and_a_dead_detector_has_its_true_time(death_s):
-    counts = np.where(np.random.default_rng(0).random((1000, 60)) < 0.02, -1, 30)
+    counts = np.where(np.random.default_rng(0).random((1000, 60)) < 0.02, -1, draw_counts(1000))
     counts[[death_s - 1, 399, 600]] = 30
     counts[400:600], counts[380:630, :20], counts[death_s:, 41] = -1, -1, -1
     assert list_silence_lines(counts) == [
@@ -124,7 +129,7 @@ def test_site_outage_is_one_line_and_a_dead_detector_has_its_true_time(death_s):
 
 
 def test_outage_of_one_gateway_hides_no_other_detector():
-    counts = np.full((1000, 60), 30)
+    counts = draw_counts(1000)
     counts[400:600, :30], counts[200:, 7], counts[100:200, 50], counts[700:780, 50] = -1, -1, -1, -1
     dead, gateway, intermittent = list_silence_lines(counts)
     assert dead == "Detector d7 sends no readings (seen from 200 s to 999 s)."
@@ -138,10 +143,22 @@ def test_pauses_between_samples_are_no_silence():
     assert list_silence_lines(counts, interval_s=300) == []
 
 
-def test_zeros_of_the_whole_site_are_one_outage():
-    summary = create_summary(LAYOUTS, 0, 1000)
+def test_rows_that_the_importer_removed_have_its_fault():
+    counts = draw_counts(1000)
+    counts[300:600, 5] = -1
+    faults = [LoggedFault(5, DetectorFault.STUCK, 300, 599)]
+    assert list_lines(create_summary(LAYOUTS, 0, 1000, 60, counts, faults))[1:] == [
+        "Detector d5 repeats one count (seen from 300 s to 599 s)."
+    ]
+
+
+@pytest.mark.parametrize("is_frozen", [False, True])
+def test_zeros_or_frozen_counts_of_the_whole_site_are_one_outage(is_frozen):
+    counts = draw_counts(1000)
+    counts[400:601] = counts[399] * is_frozen
+    summary = create_summary(LAYOUTS, 0, 1000, counts=counts)
     for time_s in range(0, 1000, 50):
-        slots = range(60) if 400 <= time_s <= 600 else [41] * (time_s >= 100)
+        slots = range(60) if 450 <= time_s <= 800 else [41] * (time_s >= 100)
         health = EngineHealth(detector_faults=tuple((slot, DetectorFault.LOW) for slot in slots))
         for region in (0, 1):
             summary.add_health(region, time_s, health)

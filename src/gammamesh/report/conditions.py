@@ -7,8 +7,10 @@ from typing import Literal, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from gammamesh.engine.quarantine import LISTED_S
 from gammamesh.model.site import DetectorSpec, RegionLayout
 from gammamesh.model.status import DetectorFault, EngineHealth
+from gammamesh.planning.files.counts.count_log import LoggedFault
 
 MIN_SILENCE_S = 60
 MIN_SILENCE_INTERVALS = 1.5
@@ -41,16 +43,24 @@ class Finding(NamedTuple):
 class ConditionLog:
     """Silence is exact, from the counts. Faults run from the first health sample to the last.
 
-    After `finish`, `outages` has the periods in which no detector worked, and `findings` the
-    detectors' own periods: those that no outage explains to within `tolerance_s`.
+    After `finish`, `outages` has the periods in which no detector's count changed. `findings` has
+    the detectors' own periods: those that no outage explains to within `tolerance_s`.
     """
 
-    def __init__(self, layouts: Sequence[RegionLayout], first_s: int, interval_s: int = 1) -> None:
-        self._layouts = layouts
+    def __init__(
+        self,
+        layouts: Sequence[RegionLayout],
+        first_s: int,
+        interval_s: int = 1,
+        logged_faults: Sequence[LoggedFault] = (),
+    ) -> None:
+        self._layouts, self._logged_faults = layouts, logged_faults
         self._specs = {spec.index: spec for layout in layouts for spec in layout.detectors}
         self._indexes = np.array(sorted(self._specs))
         self._min_silence_s = max(MIN_SILENCE_S, round(MIN_SILENCE_INTERVALS * interval_s))
         self._last_readings_s = np.full(len(self._indexes), first_s - 1)
+        self._last_counts = np.full((1, len(self._indexes)), -1, np.int32)
+        self._last_change_s = first_s - 1
         self._samples_s: dict[int, int] = {}
         self._spans: dict[DetectorCondition, dict[int, list[Span]]] = defaultdict(dict)
         self.tolerance_s = self._min_silence_s
@@ -59,7 +69,11 @@ class ConditionLog:
 
     def add_counts(self, first_s: int, counts: NDArray[np.int32]) -> None:
         """`counts` [seconds, site detectors] follow those of the previous call."""
-        is_present = (counts >= 0)[:, self._indexes]
+        counts = counts.take(self._indexes, axis=1)
+        is_present = counts >= 0
+        is_changed = (counts > 0) & (counts != np.vstack([self._last_counts, counts[:-1]]))
+        self._add_changes(first_s + np.flatnonzero(is_changed.any(axis=1)))
+        self._last_counts = counts[-1:].copy()
         is_steady = is_present.all(axis=0) & (self._last_readings_s == first_s - 1)
         self._last_readings_s[is_steady] += len(counts)
         columns = np.flatnonzero(~is_steady)
@@ -70,7 +84,7 @@ class ConditionLog:
         )
         for row, column in np.argwhere(np.diff(last_rows, axis=0) > self._min_silence_s).tolist():
             span = Span(first_s + int(last_rows[row, column]) + 1, first_s + row - 1)
-            self.add_span("silent", int(self._indexes[columns[column]]), span)
+            self._add_span("silent", int(self._indexes[columns[column]]), span)
         self._last_readings_s[columns] = first_s + last_rows[-1]
 
     def add_health(self, region: int, time_s: int, health: EngineHealth) -> None:
@@ -86,7 +100,7 @@ class ConditionLog:
                 is_continued = spans and spans[-1].last_s == previous_s
                 spans.append(Span(spans.pop().first_s if is_continued else time_s, time_s))
 
-    def add_span(self, condition: DetectorCondition, index: int, span: Span) -> None:
+    def _add_span(self, condition: DetectorCondition, index: int, span: Span) -> None:
         if index in self._specs:
             self._spans[condition].setdefault(index, []).append(span)
 
@@ -95,31 +109,38 @@ class ConditionLog:
             self._indexes.tolist(), self._last_readings_s.tolist(), strict=True
         ):
             if end_s - last_s > self._min_silence_s:
-                self.add_span("silent", index, Span(last_s + 1, end_s - 1))
-        self.outages = self._find_outages()
+                self._add_span("silent", index, Span(last_s + 1, end_s - 1))
+        self._add_changes(np.array([end_s]))
+        for fault in self._logged_faults:
+            self._add_logged_fault(fault)
         for condition, spans_by_index in self._spans.items():
+            explained = self._list_explained_spans(condition)
             for index, spans in sorted(spans_by_index.items()):
-                own_spans = [s for s in _merge_spans(spans) if not self._is_outage(condition, s)]
+                own_spans = [span for span in sorted(spans) if not _is_within(span, explained)]
                 if own_spans:
                     finding = Finding(self._specs[index], own_spans)
                     self.findings.setdefault(condition, []).append(finding)
 
-    def _find_outages(self) -> list[Span]:
-        groups = [self._spans.get(condition, {}) for condition in OUTAGE_CONDITIONS]
-        edges = sorted(
-            edge
-            for index in self._specs
-            for span in _merge_spans(span for group in groups for span in group.get(index, ()))
-            for edge in ((span.first_s, 1), (span.last_s + 1, -1))
-        )
-        is_total = np.cumsum([step for _, step in edges]) == len(self._specs)
-        return [Span(edges[i][0], edges[i + 1][0] - 1) for i in np.flatnonzero(is_total).tolist()]
+    def _add_changes(self, times_s: NDArray[np.int64]) -> None:
+        times_s = np.append(self._last_change_s, times_s)
+        for index in np.flatnonzero(np.diff(times_s) > self._min_silence_s).tolist():
+            self.outages.append(Span(int(times_s[index]) + 1, int(times_s[index + 1]) - 1))
+        self._last_change_s = int(times_s[-1])
 
-    def _is_outage(self, condition: DetectorCondition, span: Span) -> bool:
-        return condition in OUTAGE_CONDITIONS and any(
-            first_s - self.tolerance_s <= span.first_s and span.last_s <= last_s + self.tolerance_s
-            for first_s, last_s in self.outages
-        )
+    def _add_logged_fault(self, fault: LoggedFault) -> None:
+        """The importer removes the rows of a fault, so it is the cause of the silence in it."""
+        extent = Span(fault.first_s - self.tolerance_s, fault.last_s + self.tolerance_s)
+        silences = self._spans["silent"].get(fault.detector, [])
+        removed = [span for span in silences if _is_within(span, [extent])]
+        silences[:] = [span for span in silences if span not in removed]
+        for span in removed or [Span(fault.first_s, fault.last_s)]:
+            self._add_span(fault.fault, fault.detector, span)
+
+    def _list_explained_spans(self, condition: DetectorCondition) -> list[Span]:
+        """The engine lists a fault for LISTED_S after its end."""
+        delay_s = self.tolerance_s + (0 if condition == "silent" else LISTED_S)
+        outages = self.outages if condition in OUTAGE_CONDITIONS else []
+        return _merge_spans(Span(a - self.tolerance_s, b + delay_s) for a, b in outages)
 
 
 def group_findings(findings: Sequence[Finding], tolerance_s: int) -> list[list[Finding]]:
@@ -139,6 +160,10 @@ def group_findings(findings: Sequence[Finding], tolerance_s: int) -> list[list[F
         else:
             groups.append([finding])
     return groups
+
+
+def _is_within(span: Span, extents: Sequence[Span]) -> bool:
+    return any(first_s <= span.first_s and span.last_s <= last_s for first_s, last_s in extents)
 
 
 def _merge_spans(spans: Iterable[Span]) -> list[Span]:

@@ -1,5 +1,6 @@
 """Turns one block's cells into batches of readings, and accounts for each cell that gives none."""
 
+import re
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import suppress
@@ -21,7 +22,7 @@ from gammamesh.planning.files.counts.layout import (
     DOSE_CAUSE,
     DurationColumn,
     describe_unknown_unit,
-    is_label,
+    is_device_name,
 )
 from gammamesh.planning.files.counts.metadata import parse_metadata
 from gammamesh.planning.files.counts.omissions import Omission, Omissions
@@ -34,6 +35,7 @@ MAX_INSPECTED_ROW_COUNT = 200
 """Of a block's rows without a time that hold text, so many are checked for a new header."""
 MIN_LOG_ROW_COUNT, LOG_SPAN_TOLERANCE = 5, 0.25
 """The starts of so many rows span a log's duration to within this fraction."""
+TIME_OF_DAY_PATTERN = re.compile(r"\d\d?:[\d:.,]+ ?(?:[AP]M)?")
 REPEATED_HOUR_CAUSE = (
     "is in the hour that repeats when daylight saving time ends, and the order of the rows does "
     "not show in which pass"
@@ -146,7 +148,8 @@ class BlockParser:
                 new and new != old for new, old in zip(metadata, self._layout.metadata, strict=True)
             ):
                 return True
-        return vocabulary.is_header(row)
+        has_time = self._layout.is_index_time or vocabulary.has_timestamp(row)
+        return has_time and vocabulary.is_header(row)
 
     def _parse_detectors(self) -> NDArray[np.int32]:
         """Return each row's detector in a long table, and leave out those of other sites."""
@@ -179,9 +182,8 @@ class BlockParser:
 
         def encode_unit(text: str) -> int:
             unit = parse_unit(text)
-            is_other = unit is None and (
-                is_dose_unit(text) or not (is_label(text) or text.lower() in cells.MISSING_MARKERS)
-            )
+            is_unstated = text.lower() in cells.MISSING_MARKERS or is_device_name(text)
+            is_other = unit is None and (is_dose_unit(text) or not is_unstated)
             return UNREADABLE if is_other else codes.setdefault(unit, len(codes))
 
         def describe_unit(row: int) -> str:
@@ -298,9 +300,7 @@ def _join_columns(
 
 
 def _describe_timestamp(quoted_text: str) -> str:
-    if time_columns.CLOCK_PATTERN.match(quoted_text[1:]) and len(quoted_text) < len(
-        "'1.1.26 0:00:00'"
-    ):
+    if TIME_OF_DAY_PATTERN.fullmatch(quoted_text[1:-1]):
         return f"timestamp {quoted_text} has no date; --column date=NAME names a column of dates"
     return (
         f"timestamp {quoted_text} is not a time of this log in seconds, Unix time or "

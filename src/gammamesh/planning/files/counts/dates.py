@@ -15,10 +15,11 @@ from gammamesh.planning.files.counts.cells import convert_numbers
 from gammamesh.planning.files.counts.format import DateOrder
 from gammamesh.planning.files.counts.zones import EPOCH, Times
 
-COMPACT_PATTERN = r"^(\d{8})[T_ -]?(\d\d)(\d\d)(\d\d)"
+COMPACT_PATTERN = r"^(\d{8}|[\d-]{10}[T_])[T_ -]?(\d\d)-?(\d\d)-?(\d\d)"
+"""A time without colons, as in file names."""
 DATE_TIME_PATTERN = (
-    r"^(?P<date>.+?)(?:[ T_,-]*[ T_,](?P<hour>\d\d?)[:.-](?P<minute>\d\d)"
-    r"(?:[:.-](?P<second>\d\d(?:[.,]\d+|:\d{3})?))?(?P<suffix>.*))?$"
+    r"^(?P<date>.+?)(?:[ T_,-]*[ T_,](?P<hour>\d\d?)[:.](?P<minute>\d\d)"
+    r"(?:[:.](?P<second>\d\d(?:[.,]\d+|:\d{3})?))?(?P<suffix>.*))?$"
 )
 SUFFIX_PATTERN = re.compile(
     r"\s*(?:(?P<half>[ap])\.?m\b\.?)?\s*(?P<zone>\S*?)(?:\s*[\[(].*| [a-z]{3,5})?"

@@ -83,7 +83,7 @@ def _is_qualifier(field: str, name: str, text: str, label: str) -> bool:
     if not text:
         return True
     if field in TIME_FIELDS:
-        is_bracketed = label.endswith((")", "]"))
+        is_bracketed = label.endswith((f"({text})", f"[{text}]"))
         return is_time_unit or is_bracketed or text.casefold() in ("local", "iso") or _is_zone(text)
     return field == "count" and bool(parse_unit(text) or parse_unit(label) or is_dose_unit(text))
 

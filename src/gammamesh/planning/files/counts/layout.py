@@ -6,11 +6,7 @@ from typing import NamedTuple
 
 from gammamesh.model.errors import InputError
 from gammamesh.planning.files.counts.detector_ids import UNKNOWN_DETECTOR, DetectorIds
-from gammamesh.planning.files.counts.format import (
-    COLUMN_NAMES,
-    START_NAMES,
-    CountUnit,
-)
+from gammamesh.planning.files.counts.format import COLUMN_NAMES, START_NAMES, CountUnit
 from gammamesh.planning.files.counts.labels import Label, LabelIndex, split_label
 from gammamesh.planning.files.counts.metadata import Metadata
 from gammamesh.planning.files.counts.quantities import (
@@ -30,6 +26,8 @@ EXPECTED_HEADER = (
 START_LABELS = LabelIndex({"timestamp": START_NAMES})
 INDEX_NAMES = ("", "Unnamed: 0", "__index_level_0__")
 """Of a data frame's index, which serves as the time column if it holds timestamps."""
+UNITLESS_NAMES = ("count", "counts", "pulses")
+"""As a column's name these state no unit, since loggers put rates under them too."""
 DOSE_CAUSE = "a dose or an activity, which has no counting statistics; export the counts"
 DATED_NAME_PATTERN = re.compile(r"[ _.-]+\d{4}-?\d\d-?\d\d.*")
 """The end of a file name such as "gate-7_2026-03-01"."""
@@ -71,7 +69,7 @@ class Vocabulary:
 
 def is_unit_row(cells: Sequence[str]) -> bool:
     """Return whether `cells`, which follow the header, hold its units."""
-    return not any(re.match(r"\d(?!/)", cell) for cell in cells) and any(
+    return not any(re.match(r"\d(?!/)|.*\d{4}", cell) for cell in cells) and any(
         parse_unit(cell) or is_dose_unit(cell) or cell.strip("()[]") in SECONDS_BY_UNIT
         for cell in cells
     )
@@ -131,19 +129,22 @@ class Layout:
         return label._replace(text=f"{label.text} ({unit})") if unit else label
 
     def _find_time_columns(self) -> TimeFormat:
-        # Of a local and a UTC column, only the second is unambiguous.
-        self._labels["timestamp"].sort(
-            key=lambda label: (label.rank > 0, not label.get_zone_name())
-        )
-        is_date = {label.position for label in self._labels["date"]}.__contains__
-        self._labels["timestamp"].sort(key=lambda label: is_date(label.position))
+        date_positions = {label.position for label in self._labels["date"]}
+
+        def rank_label(label: Label) -> tuple[bool, bool, int, bool]:
+            """Of a local and a UTC column, only the second is unambiguous."""
+            has_zone = bool(label.get_zone_name())
+            is_qualified = bool(label.qualifier) and not has_zone
+            return label.position in date_positions, is_qualified, label.rank, not has_zone
+
+        self._labels["timestamp"].sort(key=rank_label)
         indexes = [Label(0, "", i, "") for i, cell in self._others if cell in INDEX_NAMES]
         self.is_index_time = not self._labels["timestamp"]
         if not (time := self._choose_label("timestamp") or next(iter(indexes), None)):
             raise self._build_error(f"expected {EXPECTED_HEADER}")
         self.positions["timestamp"] = time.position
         self._add_position("time_zone")
-        if not is_date(time.position):
+        if time.position not in date_positions and time.text != "time_s":
             self._add_position("date")
         if START_LABELS.find_fields(time.text) or self.vocabulary.mapping.get("end_time"):
             self._add_position("end_time")
@@ -165,11 +166,10 @@ class Layout:
         """Return the columns "ID" or else "ID (UNIT)", each with its "ID live time" if any."""
         texts: dict[int, tuple[int, str]] = {}
         for position, detector in enumerate(detectors):
-            if (
-                detector != UNKNOWN_DETECTOR
-                and texts.setdefault(detector, (position, ""))[0] != position
-            ):
+            if detector in texts:
                 raise self._build_error(f"column {self.header.header[position]!r} appears twice")
+            if detector != UNKNOWN_DETECTOR:
+                texts[detector] = position, ""
         suffixes = [
             (position, detector, suffix)
             for position, cell in self._others
@@ -182,13 +182,11 @@ class Layout:
         doses = [item for item in suffixes if is_dose_unit(item[2])]
         for position, detector, suffix in named + units + doses:
             texts.setdefault(detector, (position, suffix))
-        durations = {
-            suffixes[label.position][1]: DurationColumn(
-                suffixes[label.position][0], label.get_unit_s()
-            )
-            for label in reversed(labels["live_time"] + labels["duration"])
-        }
-        if texts and not durations:
+        durations: dict[int, DurationColumn] = {}
+        for label in labels["live_time"] + labels["duration"]:
+            position, detector, _ = suffixes[label.position]
+            durations.setdefault(detector, DurationColumn(position, label.get_unit_s()))
+        if texts:
             self._add_unit_column(has_alternative=False, value_position=None)
         return [
             ValueColumn(
@@ -242,21 +240,18 @@ class Layout:
         return next((row for row in rows if row != UNKNOWN_DETECTOR), UNKNOWN_DETECTOR)
 
     def _find_unit(self, position: int, label: str, has_alternative: bool = False) -> StatedUnit:
-        """Return the unit that a column's `label`, the row of units or the metadata states.
-
-        The name "counts" states none, since loggers put rates under it too.
-        """
+        """Return the unit that a column's `label`, the row of units or the metadata states."""
         default = "" if has_alternative else self.metadata.unit
         if not (label or self._unit_cells or default):
             return UNSTATED
         parts = [label, *(part for pair in split_label(label) for part in reversed(pair))]
-        texts = [
-            part for part in parts if normalize_name(part) not in ("count", "counts", "pulses")
-        ]
-        texts = [*texts, self._unit_cells.get(position, "")]
+        texts = [part for part in parts if normalize_name(part) not in UNITLESS_NAMES]
+        texts.append(self._unit_cells.get(position, ""))
         if not any(parse_unit(text) or is_dose_unit(text) for text in texts):
             texts = [default]
-            if default and not (parse_unit(default) or is_dose_unit(default) or is_label(default)):
+            if default and not (
+                parse_unit(default) or is_dose_unit(default) or is_device_name(default)
+            ):
                 raise self.header.build_error(0, describe_unknown_unit(repr(default[:40])))
         if not (units := list(filter(None, map(parse_unit, texts)))):
             if dose := next(filter(is_dose_unit, texts), None):
@@ -267,7 +262,7 @@ class Layout:
         return rate._replace(duration_s=next(filter(None, (u.duration_s for u in units)), None))
 
 
-def is_label(text: str) -> bool:
+def is_device_name(text: str) -> bool:
     """Return whether the "unit" `text` numbers a device, as "RPM-7" does."""
     return text[-1:].isdigit()
 

@@ -89,6 +89,11 @@ class Omissions:
                 share = f"{count:,} of that column's {row_count:,} cells are"
                 raise _build_error(self._column_examples[position], share)
 
+    def check_empty_log(self) -> None:
+        """Raise InputError if skipped times are why the files gave no reading."""
+        if tally := self._totals.get(Omission.REPEATED_HOUR):
+            raise InputError(": ".join(tally.examples[0]))
+
     def list_notes(self) -> list[str]:
         notes = []
         for kind, tally in self._totals.items():

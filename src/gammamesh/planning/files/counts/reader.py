@@ -50,7 +50,7 @@ class CountReader:
         return self._time_parser.get_zone()
 
     def read_batches(self) -> Iterator[Batch]:
-        omissions = Omissions()
+        omissions, is_empty = Omissions(), True
         head = HeadFilter(self._head_s, self._detector_count) if self._head_s else None
         for index in range(len(self._paths)):
             omissions.start_file()
@@ -60,10 +60,13 @@ class CountReader:
                 kept = [head.select_rows(batch) for batch in batches] if head else batches
                 kept = [batch for batch in kept if len(batch.times_s)]
                 yield from kept
+                is_empty &= not kept
                 has_ids = "detector_id" in block.layout.positions
                 if batches and not kept and not (has_ids and is_sorted_by_detector(batches[0])):
                     break
             omissions.check_file(is_complete=True)
+        if is_empty:
+            omissions.check_empty_log()
         self.notes = omissions.list_notes() + [NO_ZONE_NOTE] * (self.get_zone() is None)
 
     def _number_blocks(self, file_index: int) -> Iterator[tuple[int, Block]]:
