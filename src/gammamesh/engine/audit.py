@@ -15,6 +15,7 @@ from gammamesh.engine.fit import SLOT_COUNT, Measurement, SourceFit, predict_exc
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.monitor import load_state
 from gammamesh.engine.parameters import PARAMETERS
+from gammamesh.engine.sizes import infer_sizes
 from gammamesh.engine.smoother import FIELD, MAX_DRIFT_S, REFERENCE, predict_rates
 from gammamesh.engine.state import EngineState
 from gammamesh.model.config.detection import DetectionConfig
@@ -56,6 +57,9 @@ def recompute_sources(
 
     `readings` hold the batches, and the cited slots' counts from before the first source appeared.
     """
+    state = None if calibration is None else load_state(layout, calibration)
+    if state is not None:
+        layout = infer_sizes(layout, config, state.prior[REFERENCE])
     geometry = Geometry(layout, config)
     table = np.array([item for item in readings if item[2] != NO_READING], np.int64).reshape(-1, 3)
     slots, times_s, _ = table.T
@@ -63,7 +67,6 @@ def recompute_sources(
     for batch in decision.batches:
         is_cited |= (slots == batch.slot) & (times_s >= batch.first_s) & (times_s <= batch.last_s)
     onset_s = min(source.onset_s for source in decision.sources)
-    state = None if calibration is None else load_state(layout, calibration)
     background = estimate_background(
         geometry, table[~is_cited & (times_s < onset_s - ONSET_MARGIN_S)], state, onset_s
     )
