@@ -144,3 +144,26 @@ def test_an_alarm_keeps_citing_the_readings_of_an_adopted_source_that_it_cannot_
     alarm = next(d for d in monitor.advance(site.end_s - 1) if len(d.sources) == 2)
     assert adopted.sources[0] in alarm.sources
     assert list_cited_readings(adopted, counts) < list_cited_readings(alarm, counts)
+
+
+@pytest.mark.parametrize("gap_s", [300, 1800])
+@pytest.mark.parametrize("seen_s", [5, 20])
+@pytest.mark.parametrize("is_late", [False, True])
+def test_a_source_that_is_seen_only_before_a_gap_is_alarmed_with_its_readings(
+    gap_s, seen_s, is_late
+):
+    site = SyntheticSite(200)
+    site.add_source(POINT, 60, ONSET_S)
+    counts, cut_s = site.draw_counts(), ONSET_S + seen_s
+    monitor = site.create_monitor(counts)
+    monitor.add_counts(START_S, counts[START_S:ONSET_S])
+    monitor.advance(cut_s + gap_s if is_late else ONSET_S - 1)
+    monitor.add_counts(ONSET_S, counts[ONSET_S:cut_s])
+    monitor.follow(cut_s + gap_s)
+    alarms = [decision for decision in monitor.advance(cut_s + gap_s + 100) if decision.sources]
+    assert len(list_incidents(alarms)) == 1
+    for alarm in alarms:
+        (source,) = alarm.sources
+        times_s = {time_s for _, time_s in list_cited_readings(alarm, counts)}
+        assert (min(times_s), max(times_s)) == (source.first_s, source.last_s)
+        assert ONSET_S < source.last_s < cut_s

@@ -33,6 +33,14 @@ class CitedReadings(NamedTuple):
     def last_s(self) -> int:
         return self.first_s + len(self.counts) - 1
 
+    def trim(self) -> "CitedReadings | None":
+        """Return these from the first reading through the last, or None if there is none."""
+        rows = np.flatnonzero((self.counts != NO_READING).any(axis=1)).tolist()
+        if not rows:
+            return None
+        counts = self.counts[rows[0] : rows[-1] + 1]
+        return CitedReadings(self.slots, int(self.first_s) + rows[0], counts)
+
 
 def convert_to_source(estimate: Estimate, incident: str, first_s: int, last_s: int) -> Source:
     factor = math.exp(NORMAL_95 * estimate.log_sd)

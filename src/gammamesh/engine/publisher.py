@@ -31,7 +31,6 @@ from gammamesh.model.decision import (
     Source,
     Verdict,
 )
-from gammamesh.model.reading import NO_READING
 from gammamesh.model.site import RegionLayout
 
 COVERAGE_CHANGE = 0.15
@@ -203,14 +202,15 @@ class Publisher:
 
     def _has_changed(self, incident: Incident) -> bool:
         record, track, spacing_m = incident.record, incident.track, self._layout.spacing_m
-        if not (record and track and track.citation and incident.state is State.OPEN):
+        citation = _get_citation(incident)
+        if not (record and track and citation and incident.state is State.OPEN):
             return False
         estimate, is_moving = track.estimate, track.state is TrackState.MOVING
         distance_m = math.dist(estimate.point, (record.x_m, record.y_m))
-        travel_m = math.hypot(*track.velocity_m_s) * (track.citation.last_s - record.last_s)
+        travel_m = math.hypot(*track.velocity_m_s) * (citation.last_s - record.last_s)
         strength_change = abs(math.log(estimate.strength_cps / record.strength_cps))
-        return track.citation.last_s > record.last_s and (
-            record.last_s < track.found_s + REVISION_S <= track.citation.last_s
+        return citation.last_s > record.last_s and (
+            record.last_s < track.found_s + REVISION_S <= citation.last_s
             or is_moving != record.is_moving
             or distance_m > max(estimate.radius_m - travel_m, POSITION_STEP * spacing_m)
             or estimate.radius_m < record.radius_m / 2 - RADIUS_STEP * spacing_m
@@ -227,8 +227,8 @@ class Publisher:
         if record is None and track.changed_s == track.first_s:
             citation = self._extend_citation(citation, track)
         known_onset_s = incident.source.onset_s if incident.source else track.first_s
-        first_s = int(citation.first_s)
-        source = convert_to_source(track.estimate, incident.id, first_s, int(citation.last_s))
+        first_s = citation.first_s
+        source = convert_to_source(track.estimate, incident.id, first_s, citation.last_s)
         is_moving = track.state is TrackState.MOVING
         x_m_s, y_m_s = (round(float(speed), 1) * is_moving for speed in track.velocity_m_s)
         return replace(
@@ -243,8 +243,7 @@ class Publisher:
         slots, end_s, counts = citation
         first_s = min(max(track.first_s, end_s - PARAMETERS.history_s), end_s)
         earlier = self._history.read_counts(first_s, end_s)[:, slots]
-        earlier = earlier[np.logical_or.accumulate((earlier != NO_READING).any(axis=1))]
-        return CitedReadings(slots, end_s - len(earlier), np.concatenate([earlier, counts]))
+        return CitedReadings(slots, first_s, np.concatenate([earlier, counts])).trim() or citation
 
     def _is_material(self, last: Decision, decision: Decision, time_s: int) -> bool:
         if decision.reason is not last.reason:
@@ -291,5 +290,5 @@ def _is_past(track: Track) -> bool:
 
 def _get_citation(incident: Incident) -> CitedReadings | None:
     """Return the readings behind the estimate of the incident's track, if there are any."""
-    citation = incident.track.citation if incident.track else None
-    return citation if citation and (citation.counts != NO_READING).any() else None
+    track = incident.track
+    return track.citation.trim() if track and track.citation else None
