@@ -167,3 +167,10 @@ def test_written_site_keeps_its_coordinate_system(tmp_path, crs):
     check_pair(copy, ROTTERDAM)
     write_site(tmp_path / "copy.csv", replace(site, crs=None))
     assert read_site(tmp_path / "copy.csv").crs is None
+
+
+def test_prj_file_of_other_columns_does_not_apply_to_local_meters(tmp_path):
+    (tmp_path / "site.prj").write_text(pyproj.CRS("EPSG:28992").to_wkt("WKT1_ESRI"))
+    (tmp_path / "site.csv").write_text("id,X,Y,x_m,y_m\na,63073,441000,10,20\n")
+    site = read_site(tmp_path / "site.csv")
+    assert (site.crs, *site.x_m, *site.y_m) == (None, 10, 20)

@@ -131,7 +131,9 @@ def _find_source_crs(
     if parsed.axes[0] == "x_m":
         if crs and not projection.has_meter_axes(crs):
             raise InputError(f"crs {crs!r} is not a projection in meters, as x_m,y_m need")
-        stated = None if crs else _read_prj(table.path)
+        # A GIS tool's .prj file describes its own columns, if the file has those too.
+        has_others = any(table.has_column(*COLUMN_NAMES[name]) for name in ("x", "wkt", "latitude"))
+        stated = None if crs or has_others else _read_prj(table.path)
         return crs or (stated if stated and projection.has_meter_axes(stated) else target_crs)
     if len(parsed.srids) > 1:
         raise table.build_error(0, f"its points have the SRIDs {', '.join(sorted(parsed.srids))}")
