@@ -7,6 +7,7 @@ import math
 
 import numpy as np
 
+from gammamesh.engine.classifier import PEAK_REACH
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.lifecycle import Incident
 from gammamesh.engine.parameters import PARAMETERS
@@ -132,10 +133,13 @@ def can_continue(geometry: Geometry, source: Source, speed_m_s: float, track: Tr
     """Return whether `source`, at up to `speed_m_s`, can have become `track`."""
     if measure_mismatch(geometry, track, source, is_named=True) < 1:
         return True
+    distance_m = math.dist(track.estimate.point, (source.x_m, source.y_m))
+    if track.ended_s and track.first_s <= source.last_s and source.onset_s <= track.last_s:
+        # Both are of one stay, and each may have been fitted to a part of a backfill.
+        return distance_m < PEAK_REACH * geometry.spacing_m + source.radius_m
     ratio = track.estimate.strength_cps / source.strength_cps
     is_similar = 1 / MAX_STRENGTH_RATIO < ratio < MAX_STRENGTH_RATIO
     is_later = source.onset_s <= track.first_s <= source.last_s + MAX_UNTRACKED_S
     elapsed_s = min(abs(track.last_s - source.last_s), MAX_UNTRACKED_S)
     reach = min(1 + speed_m_s * elapsed_s / geometry.spacing_m, MAX_UNTRACKED_REACH)
-    distance_m = math.dist(track.estimate.point, (source.x_m, source.y_m))
     return is_similar and is_later and distance_m < reach * geometry.spacing_m

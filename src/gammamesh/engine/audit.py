@@ -23,6 +23,7 @@ from gammamesh.model.decision import Decision, Source
 from gammamesh.model.reading import NO_READING, Reading
 from gammamesh.model.site import RegionLayout
 
+HOUR_S = 3600
 ONSET_MARGIN_S = 10
 MIN_DETECTOR_COUNT = 3
 MODEL_SCATTER = 0.3
@@ -100,7 +101,7 @@ def estimate_background(
     if calibration is not None:
         prior = calibration.prior
         rates_cps, variances = predict_rates(prior, calibration.weather, prior[FIELD], 0.0)[:2]
-        age_h = min(abs(onset_s - calibration.time_s), MAX_DRIFT_S) / 3600
+        age_h = min(abs(onset_s - calibration.time_s), MAX_DRIFT_S) / HOUR_S
         variances += (PARAMETERS.drift_sd_per_root_hour * rates_cps) ** 2 * age_h + 1e-9
         # After rain or a fault, the calibration no longer describes a detector.
         is_consistent = (rates_cps - means_cps) ** 2 * weights <= CALIBRATION_SIGMAS**2 * (

@@ -14,6 +14,8 @@ from gammamesh.engine.track import TrackState
 from gammamesh.model.decision import Source
 from gammamesh.model.status import DetectorFault
 
+_MIN_DRY_SHARE = 0.25
+"""[physics] No shower raises a rate more than fourfold."""
 _V1_HEADER = struct.Struct("<BqH6f")
 _V1_SLOT = np.dtype([("level", "<f4"), ("ratios", "<f2", 5), ("quarantine", "i1")])
 
@@ -38,7 +40,9 @@ def migrate_version_1(body: bytes) -> EngineState:
     responses, level_sds, response_sds = slots["ratios"].T[:3] * rates_cps
     covariances, prior = slots["ratios"].T[3] * level_sds * response_sds, state.prior
     prior[FIELD], prior[RESPONSE] = rain, responses
-    prior[LEVEL] = prior[REFERENCE] = np.maximum(rates_cps - rain * responses, rates_cps / 4)
+    prior[LEVEL] = prior[REFERENCE] = np.maximum(
+        rates_cps - rain * responses, _MIN_DRY_SHARE * rates_cps
+    )
     prior[P_LL] = level_sds**2 - 2 * rain * covariances + (rain * response_sds) ** 2
     prior[smoother.P_LR], prior[smoother.P_RR] = (
         covariances - rain * response_sds**2,
