@@ -166,6 +166,11 @@ node; a desk that missed the `resume` did not show the next alarm; a `resume` al
 after it; and power loss after a single replica's first write left a false gap (seed 203804). A later reading
 found a fifth message without the fence, the answer to an acceptance.
 
+The fence needs someone to have heard of the new term. In seed 911098 a relay held an acknowledgement for a
+detector that had left it, and passed it on 40 s later, when that detector returned: after the `resume`, and before
+the new term had reached the mesh. Held acknowledgements now expire. I first thought of dropping them when their
+child expires, but children are expired only while the relay has some, so a time limit is the simpler bound.
+
 Median seconds until commits resume, before / after: leader failure 4.6 / 4.6 (48 trials), second restart
 24.1 / 24.6 (16), power loss 5.7 / 4.1 (12).
 

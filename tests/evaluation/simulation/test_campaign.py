@@ -60,7 +60,7 @@ REGRESSION_SEEDS = {
         19806,
     ),
     "one resume accepts two gaps": (3716, 4993),
-    "a relay forwards a lost acknowledgement": (2769, 6278, 9599),
+    "a relay forwards a lost acknowledgement": (2769, 6278, 9599, 911098),
     "a snapshot leaves lost entries in the archive": (14370,),
     "an alarm cites a neighbor's lost halo": (8886, 13277, 13471, 15630),
     "a rollback is undetectable": (18332,),
@@ -68,6 +68,8 @@ REGRESSION_SEEDS = {
     "two clocks disagree at a start": (4658, 6795, 12941),
     "partial backfill passes for a disturbance": (13290,),
     "a single replica loses power after its first write": (203804,),
+    "a source arrives while readings are missing": (1216, 5958, 202965, 205115, 910278, 910308),
+    "an alarm has no batches after a jump of log time": (200704,),
     "an empty disk passes for a new region": (211056, 211602),
 }
 
