@@ -3,6 +3,7 @@
 import math
 
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
 from gammamesh.evaluation.detection.city import City
@@ -100,3 +101,33 @@ def test_a_shower_that_grazes_a_corner_of_the_site_is_no_source() -> None:
         replay = Replay(CALIBRATION, [CITY.find_region((0, 0))], scenario)
         replay.advance(START_S + 600)
         assert replay.history.list_incidents() == []
+
+
+@pytest.mark.parametrize("depth_m", [40, 70, 130])
+@pytest.mark.parametrize("lost_s", [0, 100])
+def test_a_hotspot_in_a_region_without_a_leader_becomes_one_located_incident(depth_m, lost_s):
+    """The neighbor alarms on the fringe. The owner returns without its first `lost_s` seconds."""
+    point, healed_s = (CORNER_M[0] - depth_m, 150), START_S + 200
+    replay = start_replay(build_source(*point, 4000))
+    owner, monitors = CITY.find_region(point).region, replay.network.monitors
+    counts, decisions = replay.world.draw_counts(START_S, 300), []
+    for time_s in range(START_S, START_S + 300):
+        for layout in replay.layouts:
+            columns, monitor = [spec.index for spec in layout.detectors], monitors[layout.region]
+            row = counts[[time_s - START_S]][:, columns]
+            if time_s < healed_s:
+                row[:, [spec.region == owner for spec in layout.detectors]] = NO_READING
+                if layout.region == owner:
+                    continue
+            elif time_s == healed_s and layout.region == owner:
+                monitor.add_counts(START_S + lost_s, counts[lost_s:200, columns])
+                monitor.follow(time_s - 1)
+            monitor.add_counts(time_s, row)
+            for decision in monitor.advance(time_s):
+                decisions.append(decision)
+                for neighbor in layout.neighbors:
+                    monitors[neighbor].observe_neighbor(layout.region, decision.sources)
+    history = History(decisions)
+    assert history.list_open_sources(healed_s - 1)
+    (source,) = history.list_open_sources(healed_s + 60)
+    assert math.dist((source.x_m, source.y_m), point) < 25

@@ -27,6 +27,9 @@ HALO_REACH, OPEN_REACH, ISOLATED_REACH = 1.25, 4.0, 12.0
 """[tuned] How far out a source is alarmed: in a neighbor's area, in none, without neighbors."""
 GRACE_S = 6
 """[spec] The transport time of a report, for which a source outside is left to its own region."""
+OWNER_TIMEOUT_S = 45
+"""[spec] An owner that has not reported a certain source by then is down: it waits 20 s for late
+readings, and a failover and the transport take 10 s each."""
 LATE_S = 30
 """[spec] Evidence of this age is no longer news: three times the p99 transport time."""
 MIN_DOUBLED_COUNT = 3
@@ -64,12 +67,14 @@ class Ownership:
             return False
         distances_m = geometry.compute_distances_m(track.estimate.point)
         distances_m[~geometry.active] = np.inf
-        if not geometry.own[distances_m.argmin()]:
-            return outside <= HALO_REACH
-        # Beyond the site's edge, only a sudden onset or a doubled rate rules out a shower.
         levels_cps = self._state.prior[REFERENCE]
         is_doubled = geometry.own & (track.signal > levels_cps) & (levels_cps > 0)
-        if np.count_nonzero(is_doubled) >= MIN_DOUBLED_COUNT or outside <= BORDER_REACH:
+        is_certain = np.count_nonzero(is_doubled) >= MIN_DOUBLED_COUNT
+        if not geometry.own[distances_m.argmin()]:
+            is_unreported = self._state.time_s >= track.found_s + OWNER_TIMEOUT_S
+            return outside <= HALO_REACH or bool(is_certain and is_unreported)
+        # Beyond the site's edge, only a sudden onset or a doubled rate rules out a shower.
+        if is_certain or outside <= BORDER_REACH:
             return True
         reach = OPEN_REACH if self._layout.neighbors else ISOLATED_REACH
         is_in_reach = outside <= HALO_REACH or distances_m.min() <= reach * geometry.spacing_m
