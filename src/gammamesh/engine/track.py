@@ -23,6 +23,7 @@ class Track(Struct, eq=False, kw_only=True):
     moved at `changed_s`, and was found to have left at `ended_s`.
     `course` is set while it moves. `earlier_change_ids` are its past positions and passages.
     `is_doubtful`: it may be the fringe of a larger source whose own readings are late.
+    `is_companion`: it was tested against the scatter of a strong source that arrived with it.
     `is_external`: it was taken from a neighbor's report or the log, not found in these counts.
     """
 
@@ -39,5 +40,6 @@ class Track(Struct, eq=False, kw_only=True):
     course: Course | None = None
     earlier_change_ids: list[int] = field(default_factory=list)
     is_external: bool = False
+    is_companion: bool = False
     is_doubtful: bool = False
     citation: CitedReadings | None = None
