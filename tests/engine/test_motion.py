@@ -57,7 +57,7 @@ def test_a_passing_source_alarms_in_seconds_and_gets_no_detector_quarantined(see
     assert find_first_alarm(decisions).time_s <= ONSET_S + 12
     assert len(list_incidents(decisions)) == 1
     assert not monitor._state.quarantines
-    assert 7 < [s for d in decisions for s in d.sources][-1].speed_m_s < 13
+    assert 7 < [s for d in decisions for s in d.sources][-1].velocity_m_s[0] < 13
 
 
 @pytest.mark.parametrize("seed", range(4))
