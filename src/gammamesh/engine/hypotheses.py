@@ -24,6 +24,16 @@ CABLE_SIZE_COUNT, CABLE_LOG_STEP = 8, 0.25
 LOG_ROOT_TWO_PI = 0.5 * math.log(2 * math.pi)
 IMPOSSIBLE = -1e9
 
+NEGLIGIBLE_NATS = 25.0
+MIN_REMAINING_SHARE = 1e-3
+"""A unit with less of its information left has already been stepped by the set."""
+
+SAME_MAST_NATS, PATH_END_NATS = 0.5, 2.0
+"""[tuned] Odds against a further fault on a failed mast, and the loss at which a set stops."""
+
+SUBSET_STEP, SUBSET_SD = 0.85, 0.25
+"""[tuned] The part of a remembered deficit that ends at once: mean and deviation."""
+
 
 @compile_kernel
 def sum_logs(values: Floats) -> float:
@@ -32,7 +42,7 @@ def sum_logs(values: Floats) -> float:
     for value in values:
         peak = max(peak, value)
     for value in values:
-        if value > peak - 25:
+        if value > peak - NEGLIGIBLE_NATS:
             total += math.exp(value - peak)
     return peak + math.log(total)
 
@@ -56,7 +66,7 @@ def integrate_normal(
 def compute_log_density(log_ratios: Floats) -> Floats:
     """Return the prior of log(strength / typical strength): a normal plus a Cauchy tail."""
     squares = log_ratios * log_ratios
-    core = np.exp(np.maximum(squares * (-0.5 / TARGET_SD**2), -30) - LOG_ROOT_TWO_PI) / TARGET_SD
+    core = np.exp(squares * (-0.5 / TARGET_SD**2) - LOG_ROOT_TWO_PI) / TARGET_SD
     tail = LOG_SCALE / np.pi / (LOG_SCALE**2 + squares)
     densities: Floats = np.log(TARGET_SHARE * core + (1 - TARGET_SHARE) * tail)
     return densities
@@ -96,7 +106,7 @@ def integrate_faults(scores: Floats, information: Floats, groups: Indexes) -> Fl
     firsts, ratios = np.empty(count), np.empty(count)
     costs, floors = np.zeros(count), np.empty(count)
     for unit in range(count):
-        floors[unit] = 1e-3 * information[unit, unit] + 1e-30
+        floors[unit] = MIN_REMAINING_SHARE * information[unit, unit] + 1e-30
     path, first = 0.0, 0
     for depth in range(MAX_FAULT_COUNT):
         best = 0
@@ -114,7 +124,7 @@ def integrate_faults(scores: Floats, information: Floats, groups: Indexes) -> Fl
                 firsts[unit], costs[unit] = ratios[unit], FURTHER_FAULT_NATS
         else:
             firsts[first] = sum_logs(np.array([firsts[first], sum_logs(ratios)]))
-        if ratios[best] < path - 2:
+        if ratios[best] < path - PATH_END_NATS:
             break
         path = ratios[best]
         pivot, score, column = information[best, best], scores[best], information[best].copy()
@@ -123,7 +133,7 @@ def integrate_faults(scores: Floats, information: Floats, groups: Indexes) -> Fl
             for other in range(count):
                 information[unit, other] -= column[unit] * column[other] / pivot
             if groups[unit] == groups[best]:
-                costs[unit] = 0.5
+                costs[unit] = SAME_MAST_NATS
     return firsts
 
 
@@ -181,6 +191,6 @@ def integrate_scatter(scores: Floats, information: Floats, sds: Floats) -> float
 
 def integrate_subsets(scores: Floats, information: Floats, steps: Floats, share: float) -> float:
     """Average over the non-empty sets of detectors that each make about their entry in `steps`."""
-    terms = integrate_normal(scores, information.diagonal(), 0.85 * steps, 0.25 * steps)
+    terms = integrate_normal(scores, information.diagonal(), SUBSET_STEP * steps, SUBSET_SD * steps)
     total = np.logaddexp(0, terms[steps > 0] + math.log(share)).sum()
     return float(total + np.log(1e-300 - np.expm1(-total)))

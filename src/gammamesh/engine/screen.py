@@ -17,6 +17,12 @@ SLOT_SIGMAS = 1.8
 CARRIED_AGES_S = np.array([8, 18, 32, 64, 128])
 NEW_ONSET_PERIOD_S = 8
 
+YOUNG_SQUARES = 6.0
+"""[tuned] Added to the newest onset's trigger, a squared z."""
+
+MARGIN_SPACINGS = 1.5
+"""How far beyond the region's bounds the screen has cells."""
+
 
 @compile_kernel
 def _score_cells(
@@ -105,7 +111,7 @@ def _find_trigger(
             if row < first_row or (onset < carried_count and (row + onset) % 2):
                 continue
             # A window of a few counts has a heavier upper tail than a normal has.
-            young = 6.0 if onset == carried_count + row // NEW_ONSET_PERIOD_S else 0.0
+            young = YOUNG_SQUARES * (onset == carried_count + row // NEW_ONSET_PERIOD_S)
             peak = _score_cells(
                 scores, informations, 1.0, starts, slots, responses, slot_sigmas, out
             )
@@ -128,7 +134,7 @@ class ScreenCells(NamedTuple):
 
 def build_screen_cells(geometry: Geometry, *, is_dense: bool) -> ScreenCells:
     step_m = geometry.cell_m * (1 if is_dense else 2)
-    points = build_grid(*geometry.build_axes(step_m, 1.5 * geometry.spacing_m))
+    points = build_grid(*geometry.build_axes(step_m, MARGIN_SPACINGS * geometry.spacing_m))
     slots, responses = geometry.compute_nearest_responses(points, TAP_COUNT)
     order = slots[:, 0].argsort(kind="stable")
     starts = slots[order, 0].searchsorted(np.arange(geometry.slot_count + 1))
