@@ -119,3 +119,14 @@ def test_a_state_with_fewer_weather_rows_is_padded():
     monitor._state.weather = monitor._state.weather[: smoother.UNOBSERVED_RISE]
     restored = type(monitor)(site.layout, CONFIG, monitor.export_state())
     assert restored._state.weather[smoother.UNOBSERVED_RISE :].tolist() == [0]
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_responses_that_change_between_showers_are_learned_as_unrepeatable(seed):
+    site = SyntheticSite(15_000, seed)
+    usual = site.generator.lognormal(0, 0.18, 100)
+    for first_s in range(START_S + 200, site.end_s, 3600):
+        add_uniform_shower(site, first_s, usual * site.generator.lognormal(0, 0.2, 100), 0.3)
+    monitor, decisions = site.replay()
+    assert monitor._history.get_variances()[1] ** 0.5 > PARAMETERS.repeat_sd
+    assert not list_incidents(decisions)
