@@ -161,24 +161,20 @@ class Quarantines:
         ]
         if not quarantines:
             return
-        rates_cps, variances = fit.predict_rates()[:2]
+        predictions = fit.predict_rates()
         for slot, quarantine in quarantines:
-            rate_cps, (total, page_s) = float(rates_cps[slot]), self._page_sums[:, slot].tolist()
+            # An overloaded counter can only be trusted once it reads the background alone.
+            rows = slice(2, 4) if quarantine.fault is DetectorFault.OVERLOADED else slice(2)
+            rate_cps, variance = predictions[rows, slot].tolist()
+            total, page_s = self._page_sums[:, slot].tolist()
             page = total - page_s * rate_cps, page_s
             recovery = quarantine.normal_excess + page[0], quarantine.normal_s + page_s
             is_abnormal = fit.states[-1, smoother.REFERENCE, slot] > 0 and any(
                 excess**2
-                > NORMAL_SIGMAS**2
-                * length_s
-                * (fit.dispersion * rate_cps + variances[slot] * length_s)
+                > NORMAL_SIGMAS**2 * length_s * (fit.dispersion * rate_cps + variance * length_s)
                 for excess, length_s in (page, recovery)
             )
-            excess_cps = sum(c.excess[slot] for c in state.changes.values() if c.end is None)
-            is_overloaded = (
-                quarantine.fault is DetectorFault.OVERLOADED
-                and excess_cps > SOURCE_LEVEL_FRACTION * rate_cps
-            )
-            if is_abnormal or is_overloaded or slot in self._misreporting:
+            if is_abnormal or slot in self._misreporting:
                 recovery = 0.0, 0.0
             quarantine.normal_excess, quarantine.normal_s = recovery
             if quarantine.normal_s >= _compute_hold_s(quarantine):

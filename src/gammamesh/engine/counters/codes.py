@@ -15,7 +15,7 @@ NOISY = CODES[DetectorFault.NOISY]
 OFFLINE = CODES[DetectorFault.OFFLINE_ZEROS]
 CATCH_UP = CODES[DetectorFault.CATCH_UP_SUMS]
 WITHHELD = len(FAULTS) + 1
-"""The reading is not used until later ones show whether it is a fault."""
+"""The reading is not used, but the evidence names no fault, or not yet."""
 
 USED = 128
 """Added to a fault's code where the reading is used all the same, because it may show a source."""

@@ -14,7 +14,7 @@ from gammamesh.model.status import DetectorFault
 
 MIN_FAULT_S = 16
 """[tuned] A fault that lasts is named once its readings cover this time."""
-MIN_NOISY_S, MIN_NOISY_ROWS = 48, 10
+MIN_NOISY_S = 48
 """[tuned] Chance marks shorter segments as noisy now and then."""
 STUCK_NATS = 22.0
 """[spec] A healthy detector in a city of 20,000 is named as stuck about once a week."""
@@ -53,7 +53,7 @@ def list_findings(
         for code in np.flatnonzero(row_counts).tolist():
             is_single = code in (CORRUPT, CATCH_UP)
             min_s = 1 if is_single else MIN_NOISY_S if code == NOISY else MIN_FAULT_S
-            min_count = max(math.ceil(min_s / interval_s), MIN_NOISY_ROWS * (code == NOISY))
+            min_count = math.ceil(min_s / interval_s)
             if code in (HEALTHY, WITHHELD) or row_counts[code] < min_count:
                 continue
             rows = np.flatnonzero(column == code)
@@ -76,11 +76,9 @@ def list_findings(
 def is_beside_source(
     finding: Finding, values: Counts, codes: Codes, positions: Floats, interval_s: int
 ) -> bool:
-    """Return whether `finding` is a run beside a healthy detector that a strong source lifts."""
-    if finding.fault not in (DetectorFault.STUCK, DetectorFault.OFFLINE_ZEROS):
-        return False
+    """Return whether `finding` lies beside a healthy detector that a strong source lifts."""
     distances_m = np.hypot(*(positions[:, :2] - positions[finding.slot, :2]).T)
-    row = (finding.first_row + finding.end_row) // 2
+    row = (finding.first_row + finding.end_row - 1) // 2
     slots = np.flatnonzero((values[row] > 0) & (codes[row] == HEALTHY))
     nearest = slots[distances_m[slots].argsort()[:OVERLOAD_NEIGHBOR_COUNT]]
     rates_cps = values[:, nearest] / interval_s

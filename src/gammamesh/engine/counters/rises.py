@@ -47,8 +47,8 @@ FLAT_COUNT, FLAT_RATIO, FLAT_ROWS = 6, 3.0, 4
 def withhold_flat_onset(values: Counts, codes: Codes) -> None:
     """Withhold the newest seconds of counters that have just risen together and by as much.
 
-    A running total begins that way, before any one counter shows it. Unlike the other functions,
-    this takes the `codes` of all slots.
+    A running total begins that way, before any one counter shows it, and cannot yet be above
+    FLAT_ROWS levels. Unlike the other functions, this takes the `codes` of all slots.
     """
     first = len(values) - FLAT_ROWS
     if first < HOLD_ROWS:
@@ -62,6 +62,8 @@ def withhold_flat_onset(values: Counts, codes: Codes) -> None:
     for slot in range(values.shape[1]):
         baseline = totals[slot] / max(counts[slot], 1)
         excess = values[-1, slot] - baseline
+        if excess > (FLAT_ROWS + 1) * baseline and counts[slot] > 0:
+            return
         if counts[slot] > 0 and excess > RING_SIGMAS * math.sqrt(baseline + 1):
             excesses[slot] = excess
     if (excesses > 0).sum() < FLAT_COUNT:
@@ -86,7 +88,7 @@ def mark_spikes(
     """Mark single readings that lie far outside both adjacent ones.
 
     A high one stays if the ring confirms it. In a row of MIN_PASSAGE_S or more it may be all that
-    a passing source leaves, so there it stays unless the ring refutes it or nothing else rises.
+    a passing source leaves, so there it stays unless the ring refutes it, or it doubles alone.
     """
     previous = row = -1
     for following in range(len(values) + 1):
@@ -102,7 +104,8 @@ def mark_spikes(
             is_spike = compute_ratio(nearest, value) > SPIKE_RATIO * dispersion
             if is_spike and value > nearest:
                 outcome = judge_rise(values, levels, positions, interval_s, slot, row, row + 1)[0]
-                is_spike = outcome != CONFIRMED if is_brief else outcome <= QUIET
+                is_alone = outcome == QUIET and value > compute_peak_limit(nearest)
+                is_spike = outcome != CONFIRMED if is_brief else outcome == REFUTED or is_alone
             else:
                 is_spike &= value < nearest / 2 and previous >= 0
             if is_spike:

@@ -50,6 +50,8 @@ Adjacent pairs share a reading, so chance reaches it about as often as it would 
 """
 LOGGED_NOISY_NATS = 12.0
 """[tuned] The threshold for a logger's rows, of which a few can raise an alarm."""
+NAMED_NOISY_NATS = 28.0
+"""[tuned] Below this a segment may be chance, and is masked without a name."""
 NOISY_END_NATS = 5.0
 """[tuned] A noisy segment ends where the statistic has fallen by this much."""
 NOISY_SLOPE, NOISY_OFFSET = 0.5 * (1 - 1 / NOISY_RATIO), 0.5 * math.log(NOISY_RATIO)
@@ -164,12 +166,12 @@ def mark_catch_ups(
         high = max(before, last_value, rate)
         if start == row or value <= high + sigmas * math.sqrt(high + 1):
             continue
-        if is_brief:
-            codes[row] = CATCH_UP if after >= 0 else WITHHELD
-            continue
         row_count = 1 + deficit / max(rate, 1.0)
         noise = sigmas * math.sqrt(row_count * high * (1 + row_count / CONTEXT_COUNT))
-        if value < min(before, rate) * (1 + DEFICIT_FRACTION * (row_count - 1)) - noise:
+        is_short = value < min(before, rate) * (1 + DEFICIT_FRACTION * (row_count - 1)) - noise
+        if is_brief:
+            codes[row] = CATCH_UP if after >= 0 and not is_short else WITHHELD
+        if is_brief or is_short:
             continue
         span_s = (abs(row - start) + 1) * interval_s
         rain = RAIN_FRACTION * (1 - math.exp(-span_s / LIFETIME_S))
@@ -189,7 +191,7 @@ def mark_catch_ups(
 
 @compile_kernel
 def _mark_valleys(
-    values: Counts, codes: Codes, level: float, dispersion: float, first: int, end: int
+    values: Counts, codes: Codes, level: float, dispersion: float, first: int, end: int, code: int
 ) -> None:
     """Mark the rows from `first` up to `end` if enough readings dip alone below the background."""
     before_rate = _measure_side(values, codes, first - 1, -1)[1]
@@ -208,7 +210,7 @@ def _mark_valleys(
             before, value = value, after
     if valley_count >= max(MIN_VALLEY_COUNT, MIN_VALLEY_SHARE * (end - first)):
         for row in range(first, end):
-            codes[row] = NOISY if is_usable(values[row], codes[row]) else codes[row]
+            codes[row] = code if is_usable(values[row], codes[row]) else codes[row]
 
 
 @compile_kernel
@@ -235,7 +237,8 @@ def mark_noise(
         if is_last or nats <= max(peak_nats - NOISY_END_NATS, 0.0):
             if peak_nats >= min_nats:
                 last = row if is_last else min(end + CONTEXT_COUNT, row)
-                _mark_valleys(values, codes, level, dispersion, max(first - 1, 0), last)
+                code = NOISY if peak_nats >= NAMED_NOISY_NATS else WITHHELD
+                _mark_valleys(values, codes, level, dispersion, max(first - 1, 0), last, code)
             nats = peak_nats = 0.0
         previous = row
 

@@ -25,6 +25,8 @@ MEASURED_S, MIN_MEASURED_ROWS = 16, 4
 """The ring is measured at the start of a rise, before rain can change it."""
 LIFTED_RATIO, RING_SIGMAS = 1.5, 3.0
 """[physics] A detector above LIFTED_RATIO baselines, by RING_SIGMAS of its noise, is lifted."""
+ENCLOSED_SHARE = 0.15
+"""[physics] Of a change of the rain, that a baseline on both sides of a rise leaves."""
 QUIET_SIGMAS = 2.5
 SHIELDED_FRACTION, COLLIMATED_FRACTION = 0.25, 0.03
 """[physics] Of the bound, that walls leave to a ring, and that scatter in the air always does."""
@@ -62,14 +64,17 @@ def _average_rows(values: Counts, slot: int, first: int, end: int) -> tuple[floa
 
 @compile_kernel
 def _measure_excess(
-    values: Counts, level: float, slot: int, first: int, end: int, baseline_rows: int
+    values: Counts, level: float, slot: int, first: int, end: int, before_rows: int, after_rows: int
 ) -> tuple[float, float, float]:
     """Return the mean excess of rows [`first`, `end`), its variance, and the baseline.
 
-    The variance is 0 if there is no reading.
+    The baseline is the mean of the rows on both sides. The variance is 0 if there is no reading.
     """
     mean, count = _average_rows(values, slot, first, end)
-    baseline, baseline_count = _average_rows(values, slot, first - baseline_rows, first)
+    before, before_count = _average_rows(values, slot, first - before_rows, first)
+    after, after_count = _average_rows(values, slot, end, end + after_rows)
+    baseline_count = before_count + after_count
+    baseline = (before * before_count + after * after_count) / max(baseline_count, 1)
     if baseline_count == 0 or baseline < level / 2:
         baseline, baseline_count = level, BASELINE_ROWS
     variance = (baseline + 1) * (1 / count + 1 / baseline_count) if count else 0.0
@@ -104,7 +109,7 @@ def _fit_ring(ring: Floats, offset_m: float, rain_sd: float) -> tuple[float, flo
 
 
 @compile_kernel
-def judge_rise(
+def _judge_rows(
     values: Counts,
     levels: Floats,
     positions: Floats,
@@ -113,19 +118,14 @@ def judge_rise(
     first: int,
     end: int,
 ) -> tuple[int, float]:
-    """Judge the rise of `slot` in rows [`first`, `end`) of `values` [rows, slots].
-
-    Return the outcome, and the bound in standard errors of the ring. Where no ring is left, only
-    a flat patch is REFUTED.
-    """
+    """Return what `judge_rise` does, for exactly these rows."""
     row_count = max(MEASURED_S // interval_s, MIN_MEASURED_ROWS)
-    baseline_rows = row_count * (_average_rows(values, slot, first - row_count, first)[1] > 0)
-    end = min(end, first + row_count)
-    if interval_s >= MIN_PASSAGE_S:  # other loggers' rows may begin at other times
-        first, end = first - 1, end + 1
-    span_s = (end - first + row_count) * interval_s / 2
-    rain_sd = min(RISE_PER_S * span_s, RAIN_FRACTION) if baseline_rows else RAIN_FRACTION
-    own = _measure_excess(values, levels[slot], slot, first, end, baseline_rows)[0]
+    before_rows = row_count * (_average_rows(values, slot, first - row_count, first)[1] > 0)
+    is_enclosed = before_rows > 0 and end <= min(first + row_count, len(values) - row_count)
+    after_rows, end = row_count * is_enclosed, min(end, first + row_count)
+    rain_sd = min(RISE_PER_S * (end - first + row_count) * interval_s / 2, RAIN_FRACTION)
+    rain_sd = rain_sd * ENCLOSED_SHARE**is_enclosed if before_rows else RAIN_FRACTION
+    own = _measure_excess(values, levels[slot], slot, first, end, before_rows, after_rows)[0]
     own /= positions[slot, 3]
     square_m2 = positions[slot, 2] ** 2
     bound, offset_m = own * square_m2, positions[slot, 2]
@@ -135,7 +135,7 @@ def judge_rise(
     for index in range(len(slots)):
         other, distance_m = slots[index], distances_m[index]
         excess, variance, baseline = _measure_excess(
-            values, levels[other], other, first, end, baseline_rows
+            values, levels[other], other, first, end, before_rows, after_rows
         )
         is_silent = excess < -baseline / 2 and excess * excess > RING_SIGMAS**2 * variance
         if variance == 0 or is_silent or baseline > compute_peak_limit(levels[other]):
@@ -167,3 +167,26 @@ def judge_rise(
     elif strength > noise:
         outcome = CONFIRMED
     return outcome, bound / error
+
+
+@compile_kernel
+def judge_rise(
+    values: Counts,
+    levels: Floats,
+    positions: Floats,
+    interval_s: int,
+    slot: int,
+    first: int,
+    end: int,
+) -> tuple[int, float]:
+    """Judge the rise of `slot` in rows [`first`, `end`) of `values` [rows, slots].
+
+    Return the outcome, and the bound in standard errors of the ring. Where no ring is left, only
+    a flat patch is REFUTED. Other loggers' rows may begin at other times, so there the adjacent
+    rows are tried too, and the outcome that favors a source holds.
+    """
+    outcome, sigmas = _judge_rows(values, levels, positions, interval_s, slot, first, end)
+    if interval_s >= MIN_PASSAGE_S and outcome != CONFIRMED:
+        wider = _judge_rows(values, levels, positions, interval_s, slot, first - 1, end + 1)[0]
+        outcome = CONFIRMED if wider == CONFIRMED else outcome
+    return outcome, sigmas

@@ -102,6 +102,8 @@ class RowCleaner:
     ) -> None:
         fault = finding.fault
         if is_beside_source(finding, block.values, block.codes, positions, self._exposure_s):
+            if fault in (DetectorFault.CORRUPT_READINGS, DetectorFault.CATCH_UP_SUMS):
+                return
             fault = DetectorFault.OVERLOADED
         elif finding.is_used and fault is not DetectorFault.MOVING_AVERAGE:
             return
