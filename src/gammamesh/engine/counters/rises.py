@@ -116,7 +116,7 @@ def mark_spikes(
 
 @compile_kernel
 def _name_segment(
-    segment: Counts, level: float, interval_s: int, quantum: int, min_nats: float
+    segment: Counts, level: float, interval_s: int, quantum: int, min_nats: float, has_onset: bool
 ) -> int:
     """Return the fault that a high `segment` resembles, or HEALTHY."""
     code = find_signature(segment, interval_s, quantum, min_nats)
@@ -136,7 +136,8 @@ def _name_segment(
         return code
     if rise_count >= max(MIN_TOTAL_COUNT, TOTAL_SHARE * (count - 1)):
         return RUNNING_TOTAL
-    if count > 1 and MIN_UNIT_RATIO < ratio / MINUTE_S < MAX_UNIT_RATIO:
+    # Without its onset, a Poisson rate of 60 levels may be a source that has always stood there.
+    if has_onset and count > 1 and MIN_UNIT_RATIO < ratio / MINUTE_S < MAX_UNIT_RATIO:
         return PER_MINUTE
     if outlier_count > OUTLIER_SHARE * (count - 1):
         return NOISY if count >= HOLD_ROWS else CORRUPT
@@ -156,12 +157,16 @@ def _judge_segment(
 ) -> int:
     """Return the code of the high rows [`first`, `end`)."""
     segment, level = values[first:end, slot].copy(), levels[slot]
-    code = _name_segment(segment, level, interval_s, quantum, SEGMENT_NATS)
+    has_onset = bool((values[:first, slot] > 0).any())
+    code = _name_segment(segment, level, interval_s, quantum, SEGMENT_NATS, has_onset)
     is_open = end == len(values) and interval_s < MIN_PASSAGE_S
     if code in (HEALTHY, SMOOTHED) or (code == WITHHELD and not is_open):
         return HEALTHY
     is_unit = code in (PER_MINUTE, RUNNING_TOTAL)
-    if is_unit and _name_segment(segment, level, interval_s, quantum, LONG_SEGMENT_NATS) == code:
+    if (
+        is_unit
+        and _name_segment(segment, level, interval_s, quantum, LONG_SEGMENT_NATS, False) == code
+    ):
         return code
     if code == STUCK and (values[first] == values[first, slot]).sum() >= MANY_COUNT:
         return HEALTHY

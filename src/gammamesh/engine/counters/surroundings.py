@@ -124,7 +124,7 @@ def _judge_rows(
     is_enclosed = before_rows > 0 and end <= min(first + row_count, len(values) - row_count)
     after_rows, end = row_count * is_enclosed, min(end, first + row_count)
     rain_sd = min(RISE_PER_S * (end - first + row_count) * interval_s / 2, RAIN_FRACTION)
-    rain_sd = rain_sd * ENCLOSED_SHARE**is_enclosed if before_rows else RAIN_FRACTION
+    rain_sd = rain_sd * ENCLOSED_SHARE if is_enclosed else rain_sd if before_rows else RAIN_FRACTION
     own = _measure_excess(values, levels[slot], slot, first, end, before_rows, after_rows)[0]
     own /= positions[slot, 3]
     square_m2 = positions[slot, 2] ** 2

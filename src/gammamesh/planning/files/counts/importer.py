@@ -8,7 +8,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from itertools import islice
 from pathlib import Path
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 
@@ -22,10 +22,12 @@ from gammamesh.planning.files.counts.count_log import LoggedFault
 from gammamesh.planning.files.counts.exposures import Readings
 from gammamesh.planning.files.counts.format import MAX_INTERVAL_S, CountFormat, CountUnit
 from gammamesh.planning.files.counts.reader import CountReader
-from gammamesh.planning.files.counts.row_cleaner import RowCleaner
 from gammamesh.planning.files.counts.spool import Series, Spool
 from gammamesh.planning.files.counts.table_log import TableLog
 from gammamesh.planning.files.counts.timing import ReadingError
+
+if TYPE_CHECKING:
+    from gammamesh.planning.files.counts.row_cleaner import RowCleaner
 
 SURVEY_TIME_COUNT = 128
 SAMPLE_DETECTOR_COUNT = 200
@@ -33,6 +35,8 @@ MAX_EMPTY_RATIO = 10
 MAX_EMPTY_S = 3 * 86_400
 MAX_EMPTY_CELL_COUNT = 1 << 26
 """These bound the seconds without a row, which take as long to score as others."""
+MAX_UNLABELLED_SHARE = 0.25
+"""Fewer rows without a unit have empty cells. More may be a file of sums beside one of rates."""
 MAX_LISTED_ID_COUNT = 10
 
 
@@ -54,14 +58,15 @@ class Importer:
         self._reader = CountReader(paths, site, count_format)
         self._ids = self._reader.ids
         self._spool = Spool(len(site.ids))
-        self._has_unit = {unit: np.zeros(len(site.ids), bool) for unit in (None, *CountUnit)}
+        self._unit_counts = {unit: np.zeros(len(site.ids), np.int64) for unit in (None, *CountUnit)}
         self._min_s, self._max_s = np.inf, -np.inf
         self._has_long_table = False
 
     def import_tables(self) -> TableLog:
         for batch in self._reader.read_batches():
             self._spool.add_batch(batch)
-            self._has_unit[batch.unit][batch.detectors] = True
+            row_count = batch.values.size // max(len(batch.detectors), 1)
+            np.add.at(self._unit_counts[batch.unit], batch.detectors, row_count)
             self._has_long_table |= batch.values.ndim == 1
             if (times_s := batch.times_s).size:
                 self._min_s = min(self._min_s, times_s.min())
@@ -114,7 +119,10 @@ class Importer:
         return surveys
 
     def _get_named_unit(self, detector: int) -> CountUnit | None:
-        named = [unit for unit, has_unit in self._has_unit.items() if has_unit[detector]]
+        counts = {unit: counts[detector] for unit, counts in self._unit_counts.items()}
+        if counts[None] < MAX_UNLABELLED_SHARE * sum(counts.values()) or counts[CountUnit.SUM]:
+            del counts[None]
+        named = [unit for unit, count in counts.items() if count]
         if len(named) > 1 and not self._format.unit:
             raise InputError(
                 f"{self._label}: the count columns of detector {self._site.ids[detector]!r} name "
@@ -232,7 +240,10 @@ class Importer:
                 continue
             key = group.interval_s, kind.exposure_s, units.find_quantum(series.values, kind)
             if key not in cleaners:
-                cleaners[key] = RowCleaner(site, *key)
+                # Only a process that cleans rows loads the compiler.
+                from gammamesh.planning.files.counts import row_cleaner
+
+                cleaners[key] = row_cleaner.RowCleaner(site, *key)
             cleaners[key].add_readings(detector, readings)
         for cleaner in cleaners.values():
             for detector, readings in cleaner.clean_readings():
