@@ -13,11 +13,8 @@ from hypothesis import strategies as st
 from gammamesh.model.reading import MAX_COUNT, NO_READING
 from gammamesh.runtime.instrument import port as port_module
 from gammamesh.runtime.instrument.lines import parse_counts
-from gammamesh.runtime.instrument.plausibility import PlausibilityCheck
 from gammamesh.runtime.instrument.port import open_serial_port, read_serial_port
 from gammamesh.runtime.instrument.timing import BurstAssembler
-
-POISSON_COUNTS = np.random.default_rng(1).poisson(30, 400)
 
 
 def parse_all(chunks):
@@ -152,35 +149,3 @@ def test_regular_lines_are_not_delayed_and_lost_ones_leave_a_gap():
     ended_at, released_at = date_lines([1, 2, 3, 7, 8, 9])
     assert ended_at.tolist() == [1, 2, 3, 7, 8, 9]
     assert released_at.tolist() == [1.6, 2, 3, 7.6, 8, 9]
-
-
-@pytest.mark.parametrize(
-    ("counts", "interval_s", "cause"),
-    [
-        (np.convolve(POISSON_COUNTS, np.ones(60, int), "valid"), 1, "counts per minute"),
-        (POISSON_COUNTS.cumsum(), 1, "running total"),
-        (POISSON_COUNTS, 5, "every 5 s"),
-        (POISSON_COUNTS[:4], 60, "every 60 s"),
-        (POISSON_COUNTS, 0.1, "more than one line"),
-    ],
-)
-def test_unlabelled_values_that_are_not_counts_per_second_are_reported_once(
-    counts, interval_s, cause, capsys
-):
-    check = PlausibilityCheck()
-    for index, count in enumerate(counts.tolist()):
-        check.observe_count(count, index * interval_s)
-    (line,) = capsys.readouterr().err.splitlines()
-    assert "values_are_not_counts_per_second" in line
-    assert cause in line
-
-
-@pytest.mark.parametrize("rate_cps", [0.3, 12, 30, 20_000])
-def test_a_day_of_poisson_counts_with_outages_is_not_reported(rate_cps, capsys):
-    random, check = np.random.default_rng(2), PlausibilityCheck()
-    times = np.cumsum(np.where(random.random(86_400) < 0.001, 100, 1))
-    for count, ended_at in zip(
-        random.poisson(rate_cps, 86_400).tolist(), times.tolist(), strict=True
-    ):
-        check.observe_count(count, ended_at)
-    assert capsys.readouterr().err == ""

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from gammamesh.model.errors import InputError
 from gammamesh.model.plan import ProcessPlan
 from gammamesh.protocol.mesh.detector import DetectorStation
-from gammamesh.runtime.instrument.plausibility import PlausibilityCheck
+from gammamesh.runtime.instrument.conversion import StreamConverter
 from gammamesh.runtime.instrument.timing import BurstAssembler, DatedCount
 from gammamesh.runtime.logs import log_event
 from gammamesh.runtime.threads import run_in_daemon_thread
@@ -25,7 +25,7 @@ class RealDetector:
         (detector,) = plan.detectors
         self._runner = runner
         self._is_paced = is_paced
-        self._plausibility = PlausibilityCheck()
+        self._converter = StreamConverter()
         self.abandoned_count = 0
         self.station = DetectorStation(
             detector,
@@ -39,6 +39,7 @@ class RealDetector:
         """Record `batches` until they end, then wait for their acknowledgement."""
         clock = self._runner.clock
         await (self._record_paced if self._is_paced else self._record_arrivals)(batches)
+        self._stamp_counts(self._converter.release_remaining())
         log_event("input_ended", unacknowledged_count=self.station.unacknowledged_count)
         timeout_at = clock.get_now() + DRAIN_TIMEOUT_S
         while self.station.unacknowledged_count and clock.get_now() < timeout_at:
@@ -69,10 +70,13 @@ class RealDetector:
                 return
             self._record_counts(assembler.add_counts(counts, clock.get_now()))
 
-    def _record_counts(self, counts: list[DatedCount]) -> None:
+    def _record_counts(self, lines: list[DatedCount]) -> None:
+        for line in lines:
+            self._stamp_counts(self._converter.convert_line(*line))
+
+    def _stamp_counts(self, counts: list[DatedCount]) -> None:
         now = self._runner.clock.get_now()
         for count, ended_at in counts:
-            self._plausibility.observe_count(count, ended_at)
             self.station.record_count(count, now, now - ended_at)
         self._runner.wake(self.station)
 

@@ -15,6 +15,9 @@ from gammamesh.simulator.processes import GAMMAMESH_COMMAND
 SPEED = 4
 TIMEOUT_S = 120
 
+COUNTS = list(dict.fromkeys(np.random.default_rng(0).poisson(1e6, 2000).tolist()))
+"""Distinct Poisson counts. A ramp would be taken for a running total."""
+
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
@@ -57,20 +60,21 @@ def test_counts_from_a_serial_port_reach_the_regions_log(cluster):
     deadline = time.monotonic() + TIMEOUT_S
     with subprocess.Popen(command) as process:
         try:
-            counts = []
+            counts, written_counts = [], []
             while sum(count >= 1000 for count in counts) < 10:
                 assert time.monotonic() < deadline and process.poll() is None
                 for _ in range(20):
                     time_s = int(cluster.clock.read_site_time())
                     cluster.sleep_until(time_s + 1)
-                    os.write(controller, b"%d\r\n" % (1000 + time_s))
+                    written_counts.append(COUNTS[len(written_counts)])
+                    os.write(controller, b"%d\r\n" % written_counts[-1])
                 counts = read_logged_counts(cluster, first_s)
         finally:
             process.terminate()
     os.close(controller)
     os.close(device)
     sent_counts = [count for count in counts if count >= 1000]
-    assert sent_counts == sorted(set(sent_counts))
+    assert sent_counts == [count for count in written_counts if count in sent_counts]
 
 
 @pytest.mark.live
@@ -107,10 +111,10 @@ def test_three_line_bursts_at_9600_baud_lose_no_count(cluster):
 @pytest.mark.live
 def test_a_file_on_stdin_is_played_and_acknowledged_before_exit(cluster, tmp_path):
     first_s = int(cluster.clock.read_site_time())
-    (tmp_path / "counts.txt").write_text("\n".join(map(str, range(100, 120))))
+    (tmp_path / "counts.txt").write_text("\n".join(map(str, COUNTS[:20])))
     with (tmp_path / "counts.txt").open() as file:
         subprocess.run(build_command(cluster), stdin=file, timeout=TIMEOUT_S, check=True)
-    assert read_logged_counts(cluster, first_s)[-15:] == list(range(105, 120))
+    assert read_logged_counts(cluster, first_s)[-15:] == COUNTS[5:20]
 
 
 @pytest.mark.live

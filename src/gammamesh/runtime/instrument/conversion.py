@@ -1,0 +1,223 @@
+"""Finds out what a counter's lines are, and lets only counts per second through.
+
+The first lines are held until they show their format, which takes about six lines of counts. A
+running total and a count times 60 are converted exactly. Anything else gives no reading.
+"""
+
+import math
+from collections import deque
+from collections.abc import Sequence
+from enum import StrEnum
+from itertools import pairwise
+
+from gammamesh.model.reading import NO_READING
+from gammamesh.model.signature import (
+    FAULTS,
+    HEALTHY,
+    MINUTE_S,
+    RUNNING_TOTAL,
+    SMOOTHED,
+    STUCK,
+    find_signature,
+)
+from gammamesh.runtime.instrument.timing import DatedCount
+from gammamesh.runtime.logs import log_event
+
+MIN_LINE_COUNT, RECENT_LINE_COUNT, MAX_LINE_COUNT = 4, 32, 128
+"""Lines that decide at the start, after a refusal, and at the latest."""
+CONSTANT_LINE_COUNT = 20
+"""A constant may be a saturated counter, so it is sent after this many lines."""
+EXCLUDED_NATS, FOUND_NATS, CHANGED_NATS = -6.0, 12.0, 24.0
+"""Odds that exclude another format, that find one, and that end a stream of counts."""
+MIN_FALL_COUNT, MIN_FALL_SHARE = 2, 0.25
+"""Counts fall in half of their changes, and a total only by half or more, at a reset."""
+MIN_STEP_S, MAX_STEP_S = 0.75, 1.5
+IRREGULAR_SHARE = 0.4
+MIN_RATE_RATIO, MAX_RATE_RATIO = 0.5, 2.0
+"""Within these, a smooth stream is the earlier counts in another format, and not saturation."""
+MIN_FILL_S, MAX_FILL_S = 40, 90
+"""A total of this many seconds may be a minute that is filling after power-up, so it is held."""
+
+
+class StreamFormat(StrEnum):
+    """The value of each that is not exact is the cause that is logged."""
+
+    COUNTS = "counts per second"
+    TOTAL = "a running total"
+    TIMES_60 = "each second's count times 60"
+    SMOOTHED = "the values vary too little, like counts per minute or another moving average"
+    SCALED = "all values are multiples of one number, like a rate that is scaled from a short sum"
+    FAST = "more than one line arrives each second"
+    SLOW = "lines arrive less often than once a second"
+
+
+EXACT_FORMATS = StreamFormat.COUNTS, StreamFormat.TOTAL, StreamFormat.TIMES_60
+
+
+class StreamConverter:
+    """Logs `values_are_converted` or `values_are_not_counts_per_second` for each new format."""
+
+    def __init__(self) -> None:
+        self._format = StreamFormat.COUNTS
+        self._is_holding = True
+        self._level = 0.0
+        self._lines: deque[DatedCount] = deque(maxlen=MAX_LINE_COUNT)
+
+    def convert_line(self, value: int, ended_at: float) -> list[DatedCount]:
+        """Return the counts that this line releases."""
+        self._lines.append((value, ended_at))
+        lines = list(self._lines)
+        if self._is_holding:
+            found = self._identify_lines(lines)
+            return [] if found is None else self._release_lines(found)
+        if not self._has_format_changed(lines):
+            return self._convert(lines[-2:])[-1:]
+        # A total that goes on needs the line before for its next step.
+        is_total = self._format is StreamFormat.TOTAL and value >= lines[-2][0]
+        self._lines, self._is_holding = deque(lines[-1 - is_total :], MAX_LINE_COUNT), True
+        return []
+
+    def release_remaining(self) -> list[DatedCount]:
+        """Return the held lines at the end of the input, unless they speak for another format."""
+        values = [value for value, _ in self._lines]
+        if not self._is_holding or self._format not in EXACT_FORMATS:
+            return []
+        signature = find_signature(values, 1, 1, FOUND_NATS / 2)
+        if self._format is StreamFormat.COUNTS and signature not in (HEALTHY, STUCK):
+            log_event("values_are_not_counts_per_second", cause=FAULTS[signature])
+            return []
+        return self._release_lines(self._format)
+
+    def _identify_lines(self, lines: list[DatedCount]) -> StreamFormat | None:
+        values = [value for value, _ in lines]
+        was_refused = self._format not in EXACT_FORMATS
+        if len(lines) < (RECENT_LINE_COUNT if was_refused else MIN_LINE_COUNT):
+            return None
+        found = _check_steps(lines) or _identify_values(values)
+        if found is StreamFormat.TOTAL and _is_near_minute(lines):
+            return None
+        if not was_refused or found not in EXACT_FORMATS:
+            return found
+        # A moving average stands still at times, and rises like a total when a source arrives.
+        is_relapse = found is StreamFormat.TOTAL or len(set(values)) == 1
+        half = len(lines) // 2
+        if (is_relapse and self._format is StreamFormat.SMOOTHED) or any(
+            _identify_values(part) is not found for part in (values[:half], values[half:])
+        ):
+            return self._format
+        self._lines = deque(lines[half:], MAX_LINE_COUNT)  # the older may be of the old format
+        return found
+
+    def _release_lines(self, found: StreamFormat) -> list[DatedCount]:
+        if found is not self._format:
+            if found in EXACT_FORMATS:
+                log_event("values_are_converted", format=found)
+            else:
+                log_event("values_are_not_counts_per_second", cause=found, effect="none is sent")
+        self._format, self._is_holding = found, found not in EXACT_FORMATS
+        if self._is_holding:
+            self._lines.clear()
+        counts = self._convert(list(self._lines))
+        values = [value for value, _ in counts if value != NO_READING]
+        self._level = self._level or sum(values) / max(len(values), 1)
+        return counts
+
+    def _convert(self, lines: list[DatedCount]) -> list[DatedCount]:
+        if self._format is StreamFormat.TOTAL:
+            return [
+                (
+                    value - before
+                    if 0 <= before <= value and ended_at - previous_at < MAX_STEP_S
+                    else NO_READING,
+                    ended_at,
+                )
+                for (before, previous_at), (value, ended_at) in pairwise(lines)
+            ]
+        divisor = MINUTE_S if self._format is StreamFormat.TIMES_60 else 1
+        return [(value // divisor, ended_at) for value, ended_at in lines]
+
+    def _has_format_changed(self, lines: list[DatedCount]) -> bool:
+        values = [value for value, _ in lines if value != NO_READING]
+        if _check_steps(lines[-MIN_LINE_COUNT - 1 :]) is not None:
+            return True
+        if lines[-1][0] == NO_READING:
+            return False
+        if self._format is StreamFormat.TIMES_60:
+            return values[-1] % MINUTE_S != 0
+        if self._format is StreamFormat.TOTAL:
+            return _is_near_minute(lines) or values[-1] < values[-2:][0]
+        recent = values[-RECENT_LINE_COUNT:]
+        signature = find_signature(recent, 1, 1, CHANGED_NATS)
+        if signature == RUNNING_TOTAL or _measure_divisor(recent)[1] >= CHANGED_NATS:
+            return True
+        if len(lines) == MAX_LINE_COUNT and signature != SMOOTHED:
+            signature = find_signature(values, 1, 1, FOUND_NATS)
+        return signature == SMOOTHED and any(
+            MIN_RATE_RATIO * level < recent[-1] < MAX_RATE_RATIO * level
+            for level in (self._level, MINUTE_S * self._level)
+        )
+
+
+def _check_steps(lines: Sequence[DatedCount]) -> StreamFormat | None:
+    """Return FAST or SLOW unless `lines` arrive once a second, but for gaps."""
+    steps_s = [second[1] - first[1] for first, second in pairwise(lines)]
+    if len(steps_s) < MIN_LINE_COUNT - 1:
+        return None
+    if sum(step_s < MIN_STEP_S for step_s in steps_s) >= IRREGULAR_SHARE * len(steps_s):
+        return StreamFormat.FAST
+    is_slow = all(step_s > MAX_STEP_S for step_s in steps_s[1 - MIN_LINE_COUNT :])
+    return StreamFormat.SLOW if is_slow else None
+
+
+def _is_near_minute(lines: Sequence[DatedCount]) -> bool:
+    """Return whether the running total in `lines` holds about a minute of its counts."""
+    values = [value for value, _ in lines if value != NO_READING]
+    rate = (values[-1] - values[0]) / max(len(values) - 1, 1)
+    return MIN_FILL_S * rate < values[-1] < MAX_FILL_S * rate
+
+
+def _measure_divisor(values: Sequence[int]) -> tuple[int, float]:
+    """Return the common divisor of `values`, and the odds against Poisson counts having it."""
+    divisor = math.gcd(*values) or 1
+    change_count = sum(0 < value != before for before, value in pairwise(values))
+    return divisor, change_count * math.log(divisor)
+
+
+def _identify_values(values: list[int]) -> StreamFormat | None:
+    """Return the format of `values`, which are a second apart, or None if they do not show it."""
+    is_last = len(values) >= MAX_LINE_COUNT - 1
+    values = [value for value in values if value != NO_READING]
+    if len(values) < MIN_LINE_COUNT or len(set(values)) == 1:
+        is_due = is_last or len(values) >= CONSTANT_LINE_COUNT
+        return StreamFormat.COUNTS if is_due else None
+    divisor, nats = _measure_divisor(values)
+    if divisor > 1 and nats < FOUND_NATS and not is_last:
+        return None
+    if nats >= FOUND_NATS and divisor % MINUTE_S:
+        return StreamFormat.SCALED
+    if nats >= FOUND_NATS:
+        found = _identify_values([value // MINUTE_S for value in values])
+        return (
+            StreamFormat.TIMES_60 if found is StreamFormat.COUNTS else found and StreamFormat.SCALED
+        )
+    steps = [value - before for before, value in pairwise(values) if value != before]
+    fall_count, signature = (
+        sum(step < 0 for step in steps),
+        find_signature(values, 1, 1, FOUND_NATS),
+    )
+    if fall_count < max(MIN_FALL_COUNT, MIN_FALL_SHARE * len(steps)):
+        is_rising = len(steps) - fall_count >= FOUND_NATS
+        is_rising &= not any(before / 2 < value < before for before, value in pairwise(values))
+        if is_rising and signature in (RUNNING_TOTAL, SMOOTHED):
+            increments = [b - a for a, b in pairwise(values) if b >= a]
+            found = _identify_values(increments)
+            return (
+                StreamFormat.TOTAL
+                if found is StreamFormat.COUNTS
+                else found and StreamFormat.SMOOTHED
+            )
+    elif signature == SMOOTHED:
+        return StreamFormat.SMOOTHED
+    elif 0 in values or find_signature(values, 1, 1, EXCLUDED_NATS) != SMOOTHED:
+        return StreamFormat.COUNTS
+    return StreamFormat.COUNTS if is_last else None
