@@ -137,7 +137,7 @@ def test_a_source_stays_in_alarm_through_a_shower_and_restarts() -> None:
 
 
 def test_a_fast_source_stays_one_incident() -> None:
-    for track in run_suite("moving", 2, "8 m/s, strength 20")["8 m/s, strength 20"]:
+    for track in run_suite("moving", 12, "8 m/s, strength 20")["8 m/s, strength 20"]:
         assert track.incident_count == 1
         assert track.error_m <= 30
 
