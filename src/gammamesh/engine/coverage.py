@@ -13,7 +13,7 @@ from gammamesh.engine.field import build_edges
 from gammamesh.engine.geometry import Geometry, build_grid
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.thresholds import Thresholds, compute_thresholds
-from gammamesh.engine.yards import MIN_STEP_RATIO
+from gammamesh.engine.yards import MARGIN_NATS
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.site import RegionLayout
 
@@ -24,6 +24,10 @@ TAP_COUNT = 16
 EXCLUSION_NATS = PARAMETERS.exclusion_nats
 DETECTION_MARGIN_SIGMAS = 2.33
 """The normal quantile of a detection probability of 0.99."""
+
+_DEPTH, _DEPTH_SD = PARAMETERS.obstruction_depth
+MIN_YARD_STEP_RATIO = _DEPTH + _DEPTH_SD * (math.sqrt(2 * MARGIN_NATS) + DETECTION_MARGIN_SIGMAS)
+"""A step of this part of the background is too high for a departure, by the yard margin."""
 
 MIXTURE_PENALTY_NATS = 3.0
 """How far the log of the mixture lies below the highest log likelihood ratio in it."""
@@ -144,7 +148,14 @@ class CellTable:
             geometry.compute_responses(self.points) * geometry.active,
             build_edges(geometry),
         )
-        self._nearest_responses = templates[np.arange(len(templates)), self.nearest_slots]
+        # A source may stand at its cell's far side, which matters this close to a detector.
+        rows = np.arange(len(templates))
+        squared_heights_m2 = geometry.positions[self.nearest_slots, 2] ** 2
+        distances_m = np.sqrt(squares_m2[rows, self.nearest_slots]) + np.array(
+            [[0], [geometry.cell_m / 2]]
+        )
+        center_m2, far_m2 = distances_m**2 + squared_heights_m2
+        self._nearest_responses = templates[rows, self.nearest_slots] * center_m2 / far_m2
         edges *= np.count_nonzero(edges, axis=1, keepdims=True) < min(
             MAX_EDGE_SHARE * geometry.active.sum(), MAX_EDGE_COUNT
         )
@@ -192,7 +203,7 @@ class CellTable:
 
     def compute_yard_strengths(self, rates_cps: Floats) -> Floats:
         """Return each cell's weakest strength that no obstruction's departure can pass for."""
-        steps_cps: Floats = MIN_STEP_RATIO * rates_cps[self.nearest_slots]
+        steps_cps: Floats = MIN_YARD_STEP_RATIO * rates_cps[self.nearest_slots]
         steps_cps /= self._nearest_responses + 1e-300
         return steps_cps
 

@@ -17,13 +17,8 @@ from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.site_memory import ObstructionSite
 from gammamesh.engine.state import EngineState
 
-MARGIN_NATS = 5.5
-"""[tuned] Keeps alarms below 2% of such departures (journal/yards.md)."""
-
-MIN_STEP_RATIO = PARAMETERS.obstruction_depth[0] + PARAMETERS.obstruction_depth[1] * math.sqrt(
-    2 * MARGIN_NATS
-)
-"""A step of this part of the background is too high for a departure, by the whole margin."""
+MARGIN_NATS = PARAMETERS.exclusion_nats
+"""[tuned] That of a remembered obstruction. Under 2% of departures alarm (journal/yards.md)."""
 
 MIN_DWELL_S, MAX_DWELL_S = 6 * 3600, 4 * 86_400
 """[physics] How long a stack stays: a shift in a transit yard, and days in a terminal."""
