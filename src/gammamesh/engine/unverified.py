@@ -6,9 +6,9 @@ from collections.abc import Iterable
 import numpy as np
 
 from gammamesh.engine import smoother
-from gammamesh.engine.arrays import Flags, Floats, Indexes, Point
+from gammamesh.engine.arrays import Flags, Floats, Indexes, Point, Span
 from gammamesh.engine.changes import Change, ChangeKind
-from gammamesh.engine.coverage import NO_LIMIT_CPS, CellTable
+from gammamesh.engine.coverage import CONTAINED_SHARE, NO_LIMIT_CPS, CellTable
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.history import Fit
 from gammamesh.engine.parameters import PARAMETERS
@@ -20,6 +20,10 @@ MAX_ITEM_COUNT = 4
 ITEM_REACH = 1.5
 """In spacings: the least radius of an acceptance, and half of the largest of an item."""
 
+HIGH_REACH = 0.7
+"""In spacings: a source that raises one detector far more than the others is this close to it."""
+
+ONSET_BIN_COUNT = 2
 NO_CHANGE = -1
 HIDING_VARIANCE_RATIO = 0.1
 """A variance of this times the squared target strength takes half of a detector's information."""
@@ -50,14 +54,18 @@ def build_item(point: Point, radius_m: float, since_s: int, cause: Cause) -> Unv
 
 
 def group_cells(geometry: Geometry, cells: list[OpenCell]) -> list[UnverifiedItem]:
-    """Cover `cells` with circles, oldest first. More follow as these are resolved."""
-    cells = sorted(cells, key=lambda cell: (cell.onset_s, -cell.limit_cps))
+    """Cover `cells` with circles: possible sources, then the oldest. More follow later."""
+    cells = sorted(
+        cells, key=lambda c: (c.cause is not Cause.POSSIBLE_SOURCE, c.onset_s, -c.limit_cps)
+    )
+    is_source = np.array([cell.cause is Cause.POSSIBLE_SOURCE for cell in cells])
     points = np.array([(cell.x_m, cell.y_m) for cell in cells]).reshape(-1, 2)
     is_left, items = np.ones(len(cells), bool), list[UnverifiedItem]()
     while is_left.any() and len(items) < MAX_ITEM_COUNT:
         first = int(is_left.argmax())
         reach_m = 2 * ITEM_REACH * geometry.spacing_m
         is_member = is_left & (np.hypot(*(points - points[first]).T) <= reach_m)
+        is_member &= is_source == is_source[first]
         x_m, y_m = center = points[is_member].mean(axis=0)
         radius_m = np.hypot(*(points[is_member] - center).T).max() + geometry.cell_m
         items.append(build_item((x_m, y_m), radius_m, cells[first].onset_s, cells[first].cause))
@@ -66,7 +74,13 @@ def group_cells(geometry: Geometry, cells: list[OpenCell]) -> list[UnverifiedIte
 
 
 def describe_cells(
-    table: CellTable, state: EngineState, fit: Fit, silent: Flags, index: int, cells: Indexes
+    geometry: Geometry,
+    table: CellTable,
+    state: EngineState,
+    fit: Fit,
+    silent: Flags,
+    index: int,
+    cells: Indexes,
 ) -> list[OpenCell]:
     """Name what takes most of the information of each of `cells` about an onset in bin `index`.
 
@@ -75,23 +89,17 @@ def describe_cells(
     """
     first_s, end_s = fit.edges_s[index : index + 2].tolist()
     is_wet = bool(fit.weathers[index:, smoother.PEAK].max() > PARAMETERS.dry_field)
-    is_masked, is_high = np.zeros((2, len(silent)), bool)
-    for slot, quarantine in state.quarantines.items():
-        is_masked[slot] = quarantine.end_s > first_s
-        is_high[slot] = is_masked[slot] and quarantine.fault is DetectorFault.HIGH
+    is_masked = np.zeros(len(silent), bool)
+    is_masked[[slot for slot, q in state.quarantines.items() if q.end_s > first_s]] = True
     missing = np.maximum(_measure_missing(fit, index), silent) * ~is_masked
     causes = [
         (Cause.RAIN if is_wet else Cause.POSSIBLE_SOURCE, NO_CHANGE),
         (Cause.DETECTOR, NO_CHANGE),
-        (Cause.POSSIBLE_SOURCE, NO_CHANGE),
         (Cause.OUTAGE, NO_CHANGE),
     ]
-    # Until its neighbors exclude a source for the onset of its step, a high detector may see one.
-    is_high &= np.isin(np.arange(len(silent)), list_high_slots(state, first_s, end_s))
     losses = [
         np.full(len(silent), RAIN_LOSS if is_wet else CHANCE_LOSS),
-        is_masked & ~is_high,
-        is_high,
+        is_masked,
         missing * (WET_OUTAGE_LOSS if is_wet and not silent.any() else 1),
     ]
     for key, change in state.changes.items():
@@ -108,6 +116,10 @@ def describe_cells(
             losses.append(variances / (variances + HIDING_VARIANCE_RATIO * table.target_cps**2))
     shares = table.responses[cells] ** 2
     choices = (np.array(losses)[:, table.slots[cells]] * shares).sum(axis=2).argmax(axis=0)
+    # Until its neighbors exclude a source for the onset of its step, a high detector may see one.
+    high_slots = list_high_slots(state, get_onset_span(fit, index))
+    choices[compute_shares(geometry, table, high_slots)[cells] < 1] = len(causes)
+    causes.append((Cause.POSSIBLE_SOURCE, NO_CHANGE))
     limits = state.limits[index, cells] if index < len(state.limits) else [math.inf] * len(cells)
     return [
         OpenCell(x_m, y_m, first_s, min(float(limit), NO_LIMIT_CPS), *causes[choice])
@@ -117,15 +129,34 @@ def describe_cells(
     ]
 
 
-def list_high_slots(state: EngineState, first_s: int, end_s: int) -> list[int]:
-    """Return the slots that still read high after a step about [`first_s`, `end_s`)."""
+def get_onset_span(fit: Fit, index: int) -> Span:
+    """Return when the quarantine of a step in bin `index` starts: up to ONSET_BIN_COUNT earlier."""
+    first = index - ONSET_BIN_COUNT
+    first_s = fit.edges_s[first] if first >= 0 else fit.edges_s[0] - PARAMETERS.history_s
+    return int(first_s), int(fit.edges_s[index + 1])
+
+
+def list_high_slots(state: EngineState, span: Span) -> list[int]:
+    """Return the slots that still read high, and whose quarantine starts in `span`."""
     return [
         slot
         for slot, quarantine in state.quarantines.items()
         if quarantine.fault is DetectorFault.HIGH
         and quarantine.end_s > state.time_s
-        and first_s - PARAMETERS.covered_deadline_s <= quarantine.first_s < end_s
+        and span[0] <= quarantine.first_s < span[1]
     ]
+
+
+def compute_shares(geometry: Geometry, table: CellTable, high_slots: list[int]) -> Floats:
+    """Return the part of a source's excess that each cell must exclude.
+
+    Each of `high_slots` may be beside a container, which hides a part of the source's fringe.
+    """
+    shares = np.ones(len(table.points))
+    for slot in high_slots:
+        distances_m = np.hypot(*(table.points - geometry.get_point(slot)).T)
+        shares[distances_m < HIGH_REACH * geometry.spacing_m] = CONTAINED_SHARE
+    return shares
 
 
 def _measure_missing(fit: Fit, index: int) -> Floats:
@@ -146,8 +177,12 @@ def _measure_missing(fit: Fit, index: int) -> Floats:
 
 def name_change(state: EngineState, change: Change, *, is_wet: bool) -> Cause:
     """While a known source stands, an excess that fits nothing may be its scatter."""
-    is_rise = change.kind is ChangeKind.SOURCE or change.excess.sum() > 0
-    if change.kind is ChangeKind.OBSTRUCTION or not is_rise:
+    kinds = {other.kind for other in state.changes.values()}
+    if change.kind is ChangeKind.DISTURBANCE and not change.excess.any():
+        # It passed for a departure, which is a likely cause only among other obstructions.
+        is_yard = ChangeKind.OBSTRUCTION in kinds or len(state.site_memory.obstruction_sites) > 1
+        return Cause.OBSTRUCTION if is_yard else Cause.POSSIBLE_SOURCE
+    if change.kind is ChangeKind.OBSTRUCTION or change.excess.sum() < 0:
         return Cause.OBSTRUCTION
     if any(
         other.kind is ChangeKind.SOURCE and other.end is None for other in state.changes.values()

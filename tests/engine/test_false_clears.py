@@ -1,0 +1,116 @@
+"""No `clear` over a target source whose container, or a distant hotspot, hides a part of it."""
+
+import math
+
+import numpy as np
+import pytest
+
+from gammamesh.engine.monitor import RegionMonitor
+from gammamesh.engine.offline import OfflineNetwork, calibrate_regions
+from gammamesh.model.config.planner import PlannerConfig
+from gammamesh.model.decision import Cause, Verdict
+from gammamesh.planning.topology.regions import plan_regions
+from tests.engine.synthetic import (
+    CONFIG,
+    START_S,
+    SyntheticSite,
+    build_layout,
+    get_standing_decision,
+)
+from tests.engine.test_verified_history import assert_never_clear
+from tests.planning.sites import build_site
+
+ONSET_S = START_S + 600
+
+
+def add_contained_source(site, point, share, first_s=ONSET_S):
+    """Add a target source whose container takes away all but `share` of its excess."""
+    site.add_source(point, 3.5 * share, first_s)
+
+
+def assert_located(decision, point):
+    circles = [(c.x_m, c.y_m, c.radius_m) for c in (*decision.sources, *decision.unverified)]
+    circles += [(*decision.suspect_m, 0)] if decision.suspect_m else []
+    assert any(math.dist((x_m, y_m), point) < max(r_m, 39) for x_m, y_m, r_m in circles)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_source_of_which_half_is_hidden_is_located_and_never_cleared(seed):
+    site, point = SyntheticSite(3600, seed), (195.0, 234.0)
+    add_contained_source(site, point, 0.5)
+    _, decisions = site.replay()
+    assert_never_clear(decisions, ONSET_S + 900)
+    assert_located(decisions[-1], point)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_contained_source_that_arrives_in_a_first_shower_is_never_cleared(seed):
+    site, point = SyntheticSite(16_000, seed), (195.0, 234.0)
+    site.add_shower(ONSET_S - 100)
+    add_contained_source(site, point, 0.7)
+    _, decisions = site.replay()
+    assert_never_clear(decisions, ONSET_S + 180)
+    assert_located(decisions[-1], point)
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_an_excess_that_shows_as_the_rain_decays_ends_clear_for_good(seed):
+    """So little is left of this source, midway between detectors, that it is excluded in rain."""
+    site, point = SyntheticSite(16_000, seed), (195.0, 234.0)
+    site.add_shower(ONSET_S - 100)
+    add_contained_source(site, point, 0.55)
+    counts, restart_s = site.draw_counts(), ONSET_S + 8000
+    monitor = site.create_monitor(counts)
+    monitor.add_counts(START_S, counts[START_S:restart_s])
+    decisions = monitor.advance(restart_s - 1)
+    monitor = RegionMonitor(site.layout, CONFIG, monitor.export_compact_state())
+    monitor.adopt(decisions[-1])
+    monitor.add_counts(monitor.resume_s, counts[monitor.resume_s :])
+    decisions += monitor.advance(site.end_s - 1)
+    assert_never_clear(decisions, ONSET_S + 5400)
+    assert_located(decisions[-1], point)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_source_whose_container_hides_its_fringe_is_no_detector_fault(seed):
+    site = SyntheticSite(3600, seed)
+    point = site.points[44] + (4, 3)
+    add_contained_source(site, point, 0.4)
+    site.rates[ONSET_S:, 44] += 30
+    _, decisions = site.replay()
+    assert_never_clear(decisions, ONSET_S + 90)
+    assert_located(decisions[-1], point)
+    assert decisions[-1].cause in (None, Cause.POSSIBLE_SOURCE)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_hot_detector_without_a_fringe_returns_to_clear(seed):
+    site = SyntheticSite(2700, seed)
+    site.rates[ONSET_S:, 44] += 40
+    _, decisions = site.replay()
+    assert get_standing_decision(decisions, ONSET_S + 1500).verdict is Verdict.CLEAR
+    assert decisions[-1].verdict is Verdict.CLEAR
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_the_scatter_of_a_distant_hotspot_hides_no_source_under_clear(seed):
+    site = SyntheticSite(1000, seed, build_layout(30, seed=seed))
+    hotspot = np.array([330.0, 350.0])
+    distances_m = np.hypot(*(site.points - hotspot).T) + 3
+    excess_cps = 12_000 * (25 / distances_m) ** 2 * np.exp((25 - distances_m) / 200)
+    site.rates[ONSET_S:] += excess_cps * site.generator.lognormal(0, 0.2, len(excess_cps))
+    points = []
+    for bearing in (0.0, 0.5, 1.05, 1.55):
+        offsets_m = site.points - hotspot - 490 * np.array([math.cos(bearing), math.sin(bearing)])
+        points.append(site.points[np.hypot(*offsets_m.T).argmin()] + 9)
+        site.add_source(points[-1], 3.5, ONSET_S)
+    layouts, counts = plan_regions(build_site(site.points), PlannerConfig()), site.draw_counts()
+    network = OfflineNetwork(layouts, CONFIG, calibrate_regions(layouts, CONFIG, counts[:START_S]))
+    decisions = network.process_counts(START_S, counts[START_S:])
+    for point in points:
+        (region,) = (
+            layout.region
+            for layout in layouts
+            if (point >= layout.bounds_m[:2]).all() and (point < layout.bounds_m[2:]).all()
+        )
+        assert_never_clear([d for d in decisions if d.region == region], ONSET_S + 90)
