@@ -130,3 +130,18 @@ def test_responses_that_change_between_showers_are_learned_as_unrepeatable(seed)
     monitor, decisions = site.replay()
     assert monitor._history.get_variances()[1] ** 0.5 > PARAMETERS.repeat_sd
     assert not list_incidents(decisions)
+
+
+def test_sources_that_arrive_as_a_first_shower_rises_are_found_by_its_end():
+    delays_s = []
+    for seed in range(6):
+        site, onset_s = SyntheticSite(14_400, seed), START_S + 300
+        add_uniform_shower(site, onset_s - 60, site.generator.lognormal(0, 0.2, 100), 0.5)
+        site.add_source(site.generator.uniform(100, 290, 2), 3.0, onset_s)
+        counts = site.draw_counts()
+        monitor = site.create_monitor(counts)
+        monitor.add_counts(START_S, counts[START_S:])
+        times_s = range(onset_s + 90, site.end_s, 300)
+        delays_s.append(next(s for s in times_s if list_incidents(monitor.advance(s))) - onset_s)
+        assert monitor.get_health().quarantined_slots == ()
+    assert max(delays_s) > 900, "no trial needed the rain to decay"
