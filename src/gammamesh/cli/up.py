@@ -2,6 +2,7 @@
 
 import sys
 from collections.abc import Iterable
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from typing import Annotated
@@ -84,7 +85,7 @@ def run_command(
     with stop_on_signals(), lock_directory(directory):
         cluster = Cluster(site_inputs, options)
         played_site_path.parent.mkdir(exist_ok=True)
-        write_site(played_site_path, site)
+        write_site(played_site_path, replace(site, crs=None))  # spares them loading PROJ
         if not log.list_array_paths():
             log.write_array(played_paths[0])
         with cluster.launch():
