@@ -1,6 +1,7 @@
 """Accepting incidents and unverified items as background."""
 
 import pytest
+from msgspec import structs
 
 from gammamesh.model.decision import Acceptance, Cause, Reason, UnverifiedItem, Verdict
 from tests.desk.scripted_desk import build_decision, build_source, wait_until
@@ -59,10 +60,13 @@ def test_revocation_reaches_the_region_and_reopens_the_incident(desk):
     desk.post_action(f"/api/acceptances/{desk.get_json(INCIDENT)['acceptance']}/revoke")
     ((_, revocation),) = wait_until(lambda: desk.link.acceptance_requests[1:])
     assert (revocation.key, revocation.is_revoked) == (acceptance.key, True)
-    assert (list_states(desk), get_cell(desk)[0]) == (["revoking"], "signal_lost")
+    assert (list_states(desk), get_cell(desk)[0]) == (["revoking"], "active")
+    incident = desk.get_json(INCIDENT)
+    assert (incident["headline"].split(":")[0], incident["can_accept"]) == ("Alarm", False)
     wait_until(lambda: "AllClear" not in desk.http.get(f"{INCIDENT}/cap").text)
     desk.publish(build_logged(3, revocation))
     assert (list_states(desk), desk.get_json("/api/acceptances")) == (["revoked"], [])
+    assert get_cell(desk)[0] == "signal_lost"  # the region did not list the incident again
 
 
 def test_logged_acceptance_closes_only_its_own_incident_even_without_the_record(desk):
@@ -71,7 +75,7 @@ def test_logged_acceptance_closes_only_its_own_incident_even_without_the_record(
     assert get_cell(desk) == ("closed", "closed")
     assert desk.get_json("/api/incidents/other")["state"] == "signal_lost"
     desk.post_action("/api/acceptances/acceptance-7/revoke")
-    assert get_cell(desk) == ("signal_lost", "alarm")
+    assert get_cell(desk) == ("active", "alarm")
 
 
 @pytest.mark.parametrize("event", ["stronger", "threat"])
@@ -84,6 +88,9 @@ def test_acceptance_does_not_close_what_its_author_did_not_see(desk, event):
     if event == "threat":
         desk.post_action(f"{INCIDENT}/disposition", disposition="threat")
     desk.publish(build_logged(3, acceptance))
+    if event == "threat":  # the desk has revoked the acceptance
+        assert get_cell(desk) == ("active", "threat")
+        desk.publish(build_logged(4, structs.replace(acceptance, is_revoked=True)))
     assert get_cell(desk) == ("signal_lost", "alarm")
 
 

@@ -77,11 +77,15 @@ class AcceptanceRegistry:
 
     def find_in_force(self, keys: Iterable[int | None]) -> AcceptedBackground | None:
         """Return the first of `keys` that is pending or accepted."""
+        backgrounds = self._list_backgrounds(keys)
+        return next((item for item in backgrounds if item.state in ("pending", "accepted")), None)
+
+    def is_any_revoking(self, keys: Iterable[int | None]) -> bool:
+        return any(item.state == "revoking" for item in self._list_backgrounds(keys))
+
+    def _list_backgrounds(self, keys: Iterable[int | None]) -> list[AcceptedBackground]:
         ids = (format_acceptance_id(key) for key in keys if key is not None)
-        backgrounds = (self.backgrounds.get(background_id) for background_id in ids)
-        return next(
-            (item for item in backgrounds if item and item.state in ("pending", "accepted")), None
-        )
+        return [self.backgrounds[item] for item in ids if item in self.backgrounds]
 
     def list_unverified(self, decision: Decision, places: Places) -> Iterator[UnverifiedRecord]:
         region = decision.region

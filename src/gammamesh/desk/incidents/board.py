@@ -123,7 +123,8 @@ class IncidentBoard:
             incident_id = members[0]
             sightings = self.index.list_sightings(incident_id)
             match = known_sources.match_incident(sightings, self.index, unix_time)
-            evidence = Evidence(sightings, match)
+            is_reopening = acceptances.is_any_revoking(_list_ending_keys(sightings))
+            evidence = Evidence(sightings, match, is_reopening)
             entry = self._build_entry(members, evidence, known_sources, acceptances, unix_time)
             if entry != self.entries.get(incident_id):
                 changed_ids.append(incident_id)
@@ -151,9 +152,7 @@ class IncidentBoard:
             record for member in members for record in self._records_by_subject.get(member, ())
         )
         keys: list[int | None] = [item.acceptance.key for item in records[::-1] if item.acceptance]
-        if not evidence.is_active:
-            last_end_s = max(item.end_s for item in sightings)
-            keys += [item.acceptance_key for item in sightings if item.end_s == last_end_s]
+        keys += _list_ending_keys(sightings)
         background = acceptances.find_in_force(keys)
         is_accepted = background is not None and background.state == "accepted"
         assessment = assess_incident(evidence, records, is_accepted)
@@ -202,7 +201,9 @@ class IncidentBoard:
         disposition = assessment.disposition.disposition if assessment.disposition else None
         limits = evidence.match.limits if disposition != "threat" else None
         acknowledgement = assessment.acknowledgement
-        is_being_accepted = background is not None and background.state == "pending"
+        is_awaiting_region = evidence.is_reopening or (
+            background is not None and background.state == "pending"
+        )
         return Incident(
             incident=members[0],
             revision=encode_revision(revision),
@@ -244,7 +245,7 @@ class IncidentBoard:
             disposition_by=assessment.disposition.operator if assessment.disposition else None,
             acceptance=background.id if background else None,
             can_accept=evidence.is_active
-            and not (disposition == "threat" or revision.is_moving or is_being_accepted),
+            and not (disposition == "threat" or revision.is_moving or is_awaiting_region),
             suggested_max_strength_cps=math.ceil(
                 max(source.strength_high_cps, SUGGESTED_LIMIT_FACTOR * source.strength_cps)
             ),
@@ -254,6 +255,14 @@ class IncidentBoard:
             ),
             records=records,
         )
+
+
+def _list_ending_keys(sightings: Sequence[Sighting]) -> list[int | None]:
+    """Return the keys of the acceptances that ended the last sightings, if none is active."""
+    if any(item.is_active for item in sightings):
+        return []
+    last_end_s = max(item.end_s for item in sightings)
+    return [item.acceptance_key for item in sightings if item.end_s == last_end_s]
 
 
 def _find_attention_time(incident: Incident, assessment: Assessment) -> float:

@@ -71,14 +71,18 @@ class Assessment(NamedTuple):
 
 
 class Evidence(NamedTuple):
-    """All that an incident's responses have to cover."""
+    """All that an incident's responses have to cover.
+
+    `is_reopening`: an acceptance ended the sightings, and its region has yet to log the revocation.
+    """
 
     sightings: Sequence[Sighting]
     match: Match
+    is_reopening: bool = False
 
     @property
     def is_active(self) -> bool:
-        return any(item.is_active for item in self.sightings)
+        return self.is_reopening or any(item.is_active for item in self.sightings)
 
     def list_uncovered(self, records: Sequence[Record]) -> list[Change]:
         return self.list_unseen([record.seen for record in records if record.seen is not None])
