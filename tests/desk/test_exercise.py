@@ -10,7 +10,10 @@ from functools import partial
 
 import httpx
 import pytest
+from msgspec import structs
 
+from gammamesh.model.errors import InputError
+from gammamesh.planning.deployment.exercise import is_exercise_plan, require_exercise
 from gammamesh.planning.deployment.plan_files import (
     MASTER_FILE_NAME,
     encode_record,
@@ -91,8 +94,10 @@ def test_desk_marks_an_exercise_from_its_plan_alone(tmp_path, real_ids, options,
         assert client.get("/api/site").json()["is_exercise"] is expected
 
 
+@pytest.mark.parametrize("options", [[], ["--control", "control"]])
 @pytest.mark.parametrize("command", [["detectors", "--site", "site.csv"], ["detector"]])
-def test_plan_of_real_detectors_takes_no_played_counts(tmp_path, command):
+def test_plan_of_real_detectors_takes_no_played_counts(tmp_path, command, options):
+    command = [*command, *options]
     write_plan(tmp_path, DETECTOR_IDS, "--hosts", "hosts.csv")
     (tmp_path / "counts.txt").write_text("30\n" * 10)
     with (tmp_path / "counts.txt").open() as file:
@@ -100,10 +105,22 @@ def test_plan_of_real_detectors_takes_no_played_counts(tmp_path, command):
     assert (result.returncode, "not an exercise" in result.stderr) == (2, True)
 
 
-def test_released_trial_plan_is_an_exercise(tmp_path):
+@pytest.mark.parametrize("has_master", [True, False])
+def test_released_trial_plan_is_an_exercise(tmp_path, has_master):
     release = extract_release(tmp_path)
+    if not has_master:
+        (release / "plan" / MASTER_FILE_NAME).unlink()
     with run_planned_desk(release) as (_, client):
         assert client.get("/api/site").json()["is_exercise"]
+
+
+def test_released_plan_on_several_machines_takes_no_played_counts(tmp_path):
+    directory = extract_release(tmp_path) / "plan"
+    plan = structs.replace(read_process_plan(directory, "detectors-0"), host="detectors.example")
+    with pytest.raises(InputError, match="not an exercise"):
+        require_exercise(directory, plan)
+    (directory / MASTER_FILE_NAME).unlink()
+    assert not is_exercise_plan(directory, plan)
 
 
 def test_console_of_a_finished_run_is_an_exercise(tmp_path):

@@ -22,7 +22,7 @@ from gammamesh.desk.process import run_desk
 from gammamesh.desk.server import open_listener
 from gammamesh.desk.service import DeskOptions
 from gammamesh.desk.site_map import read_outlines
-from gammamesh.planning.deployment.exercise import is_exercise_process
+from gammamesh.planning.deployment.exercise import is_exercise_plan
 from gammamesh.storage.errors import StorageError
 
 
@@ -74,7 +74,7 @@ def run_command(
         peer_tls_context=load_tls_context(peer_ca),
         webhook_tls_context=load_tls_context(webhook_ca, webhook_certificate, webhook_key),
         exercise_path=exercise,
-        is_drill=drill or is_exercise_process(plan_directory, plan, control_directory),
+        is_drill=drill or control_directory is not None or is_exercise_plan(plan_directory, plan),
         outlines=[] if outlines is None else read_outlines(outlines, geography),
     )
     try:

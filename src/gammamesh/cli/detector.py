@@ -45,7 +45,7 @@ def run_command(
     else:
         chunks = read_serial_port(open_serial_port(serial_path, baud_rate))
     if is_paced:
-        require_exercise(plan_directory, plan, control_directory)
+        require_exercise(plan_directory, plan)
     batches = parse_counts(chunks)
     if lost_count := run_real_detector(plan, batches, select_runner(control_directory), is_paced):
         print(f"gammamesh: {lost_count} readings were not acknowledged", file=sys.stderr)

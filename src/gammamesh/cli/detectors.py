@@ -59,7 +59,7 @@ def run_command(
     if record_history and data_directory is None:
         raise InputError("--record-history needs --data")
     plan = read_role_plan(plan_directory, name, "detectors")
-    require_exercise(plan_directory, plan, control_directory)
+    require_exercise(plan_directory, plan)
     site = inputs.load_site(site_path, crs, columns)
     rows = _list_site_rows(plan, site, site_path)
     if counts_paths:
