@@ -122,9 +122,11 @@ def test_appended_table_of_another_form_is_refused(tmp_path, line):
     ("lines", "expected_message"),
     [
         (
-            ["time_s,d0,d1", "0,30,31", "1,30,31 cps", "2,30,29 cps"],
-            "line 3: count '31 cps' is not a plain number.*'d1'.*2 of that column's 3 cells",
+            ["time_s,d0,d1", "0,30,31", "1,30 cps,31 cps", "2,30 cps,29 cps"],
+            "line 3: count '30 cps' is not a plain number.*'d0'.*4 of 6 readings",
         ),
+        (["time_s,d0,d1", "0,,31 cps", "1,,29 cps"], "line 2: count '31 cps'.*2 of 2 readings"),
+        ([LONG_HEADER, "0,d0,30", "1,d0,ERR", "2,d0,ERR"], "line 3: count 'ERR'.*2 of 3 readings"),
         ([LONG_HEADER, "0,d0,30", "1,d0,30,5", "2,d0,29,5"], "line 3: 4 cells.*2 of 3 rows"),
         ([LONG_HEADER, "10:00:00,d0,30"], "line 2: timestamp '10:00:00' has no date"),
     ],
@@ -132,6 +134,18 @@ def test_appended_table_of_another_form_is_refused(tmp_path, line):
 def test_mostly_unreadable_file_is_refused(tmp_path, lines, expected_message):
     with pytest.raises(InputError, match=expected_message):
         read_lines(tmp_path, *lines)
+
+
+@pytest.mark.parametrize("has_own_file", [False, True])
+def test_dead_detector_that_logs_errors_has_missing_readings(tmp_path, has_own_file):
+    columns = {"d0": [30, 31, 32, 33], "d1": [40, "ERR", "ERR", "ERR"]}
+    for names in [["d0"], ["d1"]] if has_own_file else [["d0", "d1"]]:
+        rows = [["time_s", *names], *zip(range(4), *map(columns.get, names), strict=True)]
+        text = "\n".join(",".join(map(str, row)) for row in rows)
+        (tmp_path / f"{names[0]}.csv").write_text(text)
+    log = open_counts([tmp_path], SITE)
+    assert log.read_seconds(0, 4).tolist() == [[30, 40], [31, -1], [32, -1], [33, -1]]
+    assert re.fullmatch(r"Unreadable cells.* \(3\): .*line 3: .*'d1'.*4; line 5", log.notes[-1])
 
 
 def test_wholly_unreadable_file_is_refused_before_its_end(tmp_path, monkeypatch):

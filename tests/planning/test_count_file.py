@@ -31,7 +31,7 @@ def read_content(tmp_path_factory):
         ("d0,note,time_s,d1\n0,x,3,7\n3E+01,,0,NaN\n-1,,1,1200.0\n", 0),
         ("time_s,d0,d1\n0,30\n1,,1200\n2,,\n3,0,7", 0),
         (
-            "time_s,d0,d1\n1970-01-02T00:00:00Z,30,\n1970-01-02 00:00:01 UTC,,1200\n"
+            "time_s,d0,d1\n1970-01-02T00:00:00Z,30,\n1970-01-02 00:00:01,,1200\n"
             "1970-01-02T01:00:03+01:00,0,7\n",
             86_400,
         ),
@@ -50,10 +50,10 @@ def test_saved_forms_give_the_same_counts(read_content, content, expected_first_
         ("time_s,d0\n0,1\n", "line 1: no column for detector 'd1'"),
         ("time_s,d0,d1,d0\n0,1,2,3\n", "line 1: column 'd0' appears twice"),
         ("time_s,a,b\n0,1,2\n", "line 1: no column is named after a detector"),
-        ("time_s,d0,d1\n0,1,-2\n1,1,-2\n", "line 2: count '-2' .*column 'd1'"),
+        ("time_s,d0,d1\n0,,-2\n1,1,-2\n", "line 2: count '-2' .*column 'd1'"),
         ("time_s,d0,d1\n0,1.5,2\n", "line 2: detector 'd0' has a fractional count"),
         ("time_s;d0;d1\n0;1.000;2\n", "line 2: count '1.000'"),
-        ("time_s,d0,d1\n0,4294967297,2\n", "line 2: count '4294967297'"),
+        ("time_s,d0,d1\n0,4294967297,\n", "line 2: count '4294967297'"),
         ("time,d0,d1\n46094.58681,1,2\n46094.5875,1,2\n", "line 2: .*spreadsheet's day number"),
         ('time_s,d0,d1\n999,1,2\n"1,000",1,2\n', "line 3: .*thousands separator"),
         ("time_s,d0,d1\n0,1,2,3\n", "line 2: 4 cells"),

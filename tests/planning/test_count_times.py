@@ -116,7 +116,12 @@ def test_given_zone_settles_an_abbreviation(directory, name, text, zone, expecte
         (["2026-07-01 14:00"], {"name": "Time (CET)"}, "line 2: .*zones called CET differ"),
         (["2026-01-05 14:00 CST"], {}, "line 2: .*zones called CST differ"),
         (["2026-03-29 02:30"], {"time_zone": AMSTERDAM}, "line 2: .*does not exist in Europe"),
-        (["2026-03-24 14:05", "2026-03-24 14:06Z"], {}, "line 3: .*has a time zone, unlike"),
+        (["2026-03-24 14:05", "2026-03-24 13:04Z"], {}, "14:05:00, are 1 h off those with one"),
+        (
+            ["2026-03-24 10:00Z", "2026-03-24 13:20Z", "2026-03-24 12:00", "2026-03-24 15:20"],
+            {},
+            "12:00:00 to 2026-03-24 15:20:00, are 2 h off those with one",
+        ),
         (["04/03/2026 23:59", "05/03/2026 00:00"], {}, r"line 2: .*04 March 2026 \(--date-order"),
         (["24-03-26 10:00"], {}, "24 March 2026 .* or 26 March 2024"),
         (["24/03/2026 10:00", "03/25/2026 10:00"], {}, "line 3: .*no date in the order dmy"),
@@ -128,6 +133,24 @@ def test_given_zone_settles_an_abbreviation(directory, name, text, zone, expecte
 def test_ambiguous_time_is_refused_with_its_cause(directory, texts, options, expected_message):
     with pytest.raises(InputError, match=expected_message):
         read_times(directory, *texts, **options)
+
+
+@pytest.mark.parametrize("zoned", ["2026-03-24T13:05Z", "2026-03-24 14:05+01:00", int(TIME_S)])
+def test_time_without_a_zone_among_others_is_utc(directory, zoned):
+    reader, readings = read_lines(directory, LONG_HEADER, f"{zoned},d0,3", "2026-03-24 13:06,d0,4")
+    assert readings == [Reading(TIME_S, 0, 3), Reading(TIME_S + 60, 0, 4)]
+    (note,) = reader.notes
+    assert note.startswith("Timestamps without a time zone, taken as UTC: 2026-03-24 13:06:00 to")
+
+
+@pytest.mark.parametrize("zone", [AMSTERDAM, "W. Europe Standard Time"])
+def test_time_without_a_zone_is_refused_if_a_file_names_a_local_zone(tmp_path, zone):
+    paths = [tmp_path / name for name in ("a.csv", "b.csv", "c.csv")]
+    paths[0].write_text(f"{LONG_HEADER}\n2026-03-24 13:05Z,d0,3\n")
+    paths[1].write_text(f"Time zone: {zone}\n{LONG_HEADER}\n2026-03-24 14:06,d0,3\n")
+    paths[2].write_text(f"{LONG_HEADER}\n2026-03-24 14:07,d0,3\n")
+    with pytest.raises(InputError, match="has no known time zone, unlike others"):
+        read_files(paths)
 
 
 @pytest.mark.parametrize(("order", "expected_month"), [(DateOrder.DMY, 3), (DateOrder.MDY, 4)])

@@ -171,8 +171,17 @@ def test_yard_is_false_without_its_column(read_content):
 
 
 def test_yard_that_is_not_boolean_is_refused(read_content):
+    with pytest.raises(InputError, match="line 2: yard 'yse' is neither yes nor no"):
+        read_content("id,x_m,y_m,yard\na,0,0,yse\nb,40,0,yes\nc,80,0,no\n")
+
+
+def test_column_of_yard_names_is_ignored_with_a_note(tmp_path):
+    path, notes = tmp_path / "site.csv", []
+    path.write_text("id,x_m,y_m,Yard\na,0,0,Block A\nb,40,0,\n")
+    assert read_site(path, report_note=notes.append).yards is None
+    assert notes[-1].startswith("Column 'Yard' holds names, so it is ignored")
     with pytest.raises(InputError, match="line 2: yard 'Block A' is neither yes nor no"):
-        read_content("id,x_m,y_m,yard\na,0,0,Block A\n")
+        read_site(path, columns={"yard": "Yard"})
 
 
 @pytest.mark.parametrize(

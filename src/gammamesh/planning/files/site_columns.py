@@ -96,6 +96,7 @@ class SiteColumns:
     yards: list[bool] = field(default_factory=list)
     id_lines: dict[str, int] = field(default_factory=dict)
     srids: set[str] = field(default_factory=set)
+    notes: list[str] = field(default_factory=list)
 
 
 def is_site_header(names: ColumnNames, header: Header) -> bool:
@@ -123,6 +124,7 @@ def read_columns(table: Table, names: ColumnNames, mapping: Mapping[str, str]) -
     }
     result = SiteColumns(axes, {name: [] for name in (*axes, *optional)}, {n: [] for n in texts})
     parser, has_unit_row = NumberParser(table), False
+    yard_cells: dict[int, str] = {}
     for line, row in table.read_rows():
         cells = {name: row[column] for name, column in columns.items()}
         if not (result.id_lines or has_unit_row) and (
@@ -149,12 +151,25 @@ def read_columns(table: Table, names: ColumnNames, mapping: Mapping[str, str]) -
         for name, column_texts in result.texts.items():
             column_texts.append(_parse_text(table, line, name, cells[name]))
         if "yard" in cells:
-            result.yards.append(_parse_boolean(table, line, "yard", cells["yard"]))
+            yard_cells[line] = cells["yard"]
     if not result.id_lines:
         raise table.build_error(table.header_line, "no detectors follow the header")
     if position in (("x_m", "y_m"), ("x", "y")):
         parser.check_unambiguous()
+    if "yard" not in mapping and _has_mostly_names(yard_cells.values()):
+        result.notes.append(
+            f"Column {table.header[columns['yard']]!r} holds names, so it is ignored; "
+            "a yard column of yes or no marks the detectors in container yards"
+        )
+    else:
+        result.yards = [_parse_boolean(table, n, "yard", cell) for n, cell in yard_cells.items()]
     return result
+
+
+def _has_mostly_names(cells: Iterable[str]) -> bool:
+    """Return whether at least half of the cells that are not empty are neither yes nor no."""
+    is_name = [cell.casefold() not in BOOLEAN_BY_TEXT for cell in cells if cell]
+    return any(is_name) and 2 * sum(is_name) >= len(is_name)
 
 
 def _read_unit_row(cells: Mapping[str, str], fields: Iterable[str]) -> dict[str, float]:

@@ -91,6 +91,8 @@ def read_site(
             report_note(
                 f"No height column, so {DEFAULT_HEIGHT_M:g} m; --column height_m=NAME names one"
             )
+        for note in parsed.notes:
+            report_note(note)
     return site
 
 

@@ -1,6 +1,6 @@
 """Counts the rows and cells that give no reading, so that none is dropped without a message."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from enum import StrEnum
@@ -9,7 +9,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gammamesh.model.errors import InputError
+from gammamesh.model.reading import NO_READING
 from gammamesh.planning.files.counts.blocks import Block
+from gammamesh.planning.files.counts.schema import Batch
 
 MAX_LISTED_LINE_COUNT = 10
 MIN_EARLY_ROW_COUNT = 10_000
@@ -41,18 +43,29 @@ class Tally:
 
 
 class Omissions:
-    """Of all files. A file, or a column of one, that is mostly unreadable is refused."""
+    """Of all files. A file that is mostly unreadable is refused.
+
+    A dead detector's logger may write only `ERR`, so the cells of files that each hold one
+    detector are judged together.
+    """
 
     def __init__(self) -> None:
         self._totals: dict[Omission, Tally] = defaultdict(Tally)
+        self._single_cells, self._single_reading_count = Tally(), 0
         self.start_file()
 
     def start_file(self) -> None:
         self.row_count = 0
         """Of the current file, apart from blank rows and those of other detectors."""
         self._file: dict[Omission, Tally] = defaultdict(Tally)
-        self._column_counts: Counter[int] = Counter()
-        self._column_examples: dict[int, tuple[str, str]] = {}
+        self._reading_count = 0
+        self._detectors: set[int] = set()
+
+    def add_batch(self, batch: Batch) -> None:
+        """Count the readings that the current file gave."""
+        self._reading_count += int(np.count_nonzero(batch.values != NO_READING))
+        if len(self._detectors) < 2 and len(batch.detectors):
+            self._detectors |= {int(batch.detectors.min()), int(batch.detectors.max())}
 
     def add_rows(
         self, kind: Omission, block: Block, rows: NDArray[np.intp], get_cause: Callable[[int], str]
@@ -63,15 +76,8 @@ class Omissions:
     def add_cells(
         self, block: Block, position: int, rows: NDArray[np.intp], get_cause: Callable[[int], str]
     ) -> None:
-        def describe(row: int) -> tuple[str, str]:
-            name = block.layout.header.header[position]
-            return block.locate_row(row), f"{get_cause(row)} (column {name!r})"
-
-        if len(rows):
-            self._totals[Omission.CELL].add_examples(rows, describe)
-            self._column_counts[position] += len(rows)
-            if position not in self._column_examples:
-                self._column_examples[position] = describe(int(rows[0]))
+        name = block.layout.header.header[position]
+        self.add_rows(Omission.CELL, block, rows, lambda row: f"{get_cause(row)} (column {name!r})")
 
     def check_file(self, is_complete: bool) -> None:
         """Raise InputError if most of the file, or before its end all of it, is unreadable."""
@@ -84,14 +90,20 @@ class Omissions:
             raise InputError(": ".join(others.examples[0]))
         if rows.count > limit:
             raise _build_error(rows.examples[0], f"{rows.count:,} of {row_count:,} rows are")
-        for position, count in self._column_counts.most_common(1) if is_complete else ():
-            if count > limit:
-                share = f"{count:,} of that column's {row_count:,} cells are"
-                raise _build_error(self._column_examples[position], share)
+        if not is_complete:
+            return
+        cells = self._file[Omission.CELL]
+        if len(self._detectors) > 1:
+            _check_cells(cells, self._reading_count)
+        else:
+            self._single_cells.count += cells.count
+            self._single_cells.examples += cells.examples[:1]
+            self._single_reading_count += self._reading_count
 
-    def check_empty_log(self) -> None:
-        """Raise InputError if skipped times are why the files gave no reading."""
-        if tally := self._totals.get(Omission.REPEATED_HOUR):
+    def check_log(self, is_empty: bool) -> None:
+        """Raise InputError if single detectors' files are mostly unreadable or have no time."""
+        _check_cells(self._single_cells, self._single_reading_count)
+        if is_empty and (tally := self._totals.get(Omission.REPEATED_HOUR)):
             raise InputError(": ".join(tally.examples[0]))
 
     def list_notes(self) -> list[str]:
@@ -104,6 +116,12 @@ class Omissions:
             also = f"; also {'; '.join(dict.fromkeys(places))}" if places else ""
             notes.append(f"{kind} ({tally.count:,}): {location}: {cause}{also}")
         return notes
+
+
+def _check_cells(cells: Tally, reading_count: int) -> None:
+    if cells.count > reading_count:
+        share = f"{cells.count:,} of {cells.count + reading_count:,} readings are"
+        raise _build_error(cells.examples[0], share)
 
 
 def _build_error(example: tuple[str, str], share: str) -> InputError:

@@ -25,10 +25,6 @@ from gammamesh.planning.files.counts.time_columns import parse_instants
 from gammamesh.planning.files.counts.timestamps import AmbiguousDateError, Instants, TimeParser
 
 ROW_NUMBERS_PER_FILE = 1 << 40
-NO_ZONE_NOTE = (
-    "The timestamps have no time zone, so time_s counts them as if they were UTC; "
-    "--time-zone gives true Unix times"
-)
 
 
 class CountReader:
@@ -56,6 +52,8 @@ class CountReader:
             omissions.start_file()
             for first_number, block in self._number_blocks(index):
                 batches = self._parse_block(first_number, block, omissions)
+                for batch in batches:
+                    omissions.add_batch(batch)
                 omissions.check_file(is_complete=False)
                 kept = [head.select_rows(batch) for batch in batches] if head else batches
                 kept = [batch for batch in kept if len(batch.times_s)]
@@ -65,9 +63,9 @@ class CountReader:
                 if batches and not kept and not (has_ids and is_sorted_by_detector(batches[0])):
                     break
             omissions.check_file(is_complete=True)
-        if is_empty:
-            omissions.check_empty_log()
-        self.notes = omissions.list_notes() + [NO_ZONE_NOTE] * (self.get_zone() is None)
+        omissions.check_log(is_empty)
+        self._time_parser.zone_usage.check_displacement()
+        self.notes = omissions.list_notes() + self._time_parser.zone_usage.list_notes()
 
     def _number_blocks(self, file_index: int) -> Iterator[tuple[int, Block]]:
         """Yield each block of a file with its first row's number among all files."""

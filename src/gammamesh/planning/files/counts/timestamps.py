@@ -14,6 +14,7 @@ from gammamesh.planning.files.counts import cells
 from gammamesh.planning.files.counts.cells import CellError, Times, check_cells
 from gammamesh.planning.files.counts.dates import Day, split_date_times
 from gammamesh.planning.files.counts.format import CountFormat, DateOrder
+from gammamesh.planning.files.counts.zone_usage import ZONE_ADVICE, ZONE_EXAMPLES, ZoneUsage
 from gammamesh.planning.files.counts.zones import Zones, convert_wall_times, find_zones
 from gammamesh.planning.files.numbers import AMBIGUOUS_PATTERN
 
@@ -24,7 +25,6 @@ SERIAL_DAY_RANGE = (36_526, 73_051)
 """The years 2000 to 2099 as spreadsheets number their days."""
 COMPACT_DATE_RANGE = (2000 * 10**10, 2100 * 10**10)
 """The same years as YYYYMMDDhhmmss. As Unix milliseconds, they are past MAX_TIME_S."""
-ZONE_EXAMPLES = "such as Europe/Amsterdam, UTC or +01:00"
 
 Instants = NDArray[np.float64]
 """[2, rows]: each row's earlier and later site time. They differ only in the hour that repeats
@@ -54,14 +54,15 @@ class TimeParser:
         if self._given_name and not self._given_zones:
             raise InputError(f"--time-zone {self._given_name}: expected a zone {ZONE_EXAMPLES}")
         self.date_orders = {self._given_order} if self._given_order else set(DateOrder)
-        self._has_zone: bool | None = None
+        self.zone_usage = ZoneUsage()
+        self._has_zone_name = False
         self._stated_zones: set[tzinfo] = set()
 
     def get_zone(self) -> tzinfo | None:
         """Return the zone in which to show the times parsed, or None if they have none."""
         if self._given_zones:
             return self._given_zones[0]
-        if self._has_zone is False:
+        if self.zone_usage.is_zoneless:
             return None
         return next(iter(self._stated_zones)) if len(self._stated_zones) == 1 else UTC
 
@@ -104,7 +105,7 @@ class TimeParser:
         for factor in (1e3, 1e6, 1e9) if time_format.unit_s in (1, 1e-3) else ():
             units_s[numbers >= max(MIN_UNIX_TIME_S * factor, MAX_TIME_S)] = 1 / factor
         times_s = cells.round_times(numbers * units_s)
-        self._record_zone(True, (times_s >= MIN_UNIX_TIME_S) & (times_s < MAX_TIME_S), texts)
+        self._record_zone(True, np.where(times_s >= MIN_UNIX_TIME_S, times_s, np.nan), texts)
         return _pair_times(times_s)
 
     def _convert_timestamps(
@@ -113,7 +114,7 @@ class TimeParser:
         times_s = cells.convert_ticks(timestamps)
         if timestamps.type.tz is None:
             return self._localize_times(times_s, texts, time_format)
-        self._record_zone(True, ~np.isnan(times_s), texts)
+        self._record_zone(True, times_s, texts)
         return _pair_times(times_s)
 
     def _parse_dates(self, texts: pa.Array, time_format: TimeFormat) -> Instants:
@@ -126,8 +127,9 @@ class TimeParser:
             if not name:
                 instants = np.fmax(instants, self._localize_times(named_s, texts, time_format))
             elif zones := find_zones(name, self._given_zones, is_exact=True):
-                self._record_zone(True, ~np.isnan(named_s), texts)
-                instants = np.fmax(instants, _convert_in_zones(named_s, texts, name, zones))
+                converted = _convert_in_zones(named_s, texts, name, zones)
+                self._record_zone(True, converted[0], texts)
+                instants = np.fmax(instants, converted)
         return instants
 
     def _choose_day_starts(
@@ -160,22 +162,21 @@ class TimeParser:
         name = time_format.zone_name
         zones = find_zones(name, self._given_zones)
         self._stated_zones.update(zones[:1])
+        self._has_zone_name |= bool(name) and zones != (UTC,)
         if not zones:
             name, zones = self._given_name or "", self._given_zones
-        self._record_zone(bool(zones), ~np.isnan(wall_s), texts)
-        return _convert_in_zones(wall_s, texts, name, zones) if zones else _pair_times(wall_s)
+        instants = _convert_in_zones(wall_s, texts, name, zones) if zones else _pair_times(wall_s)
+        self._record_zone(bool(zones), instants[0], texts)
+        return instants
 
-    def _record_zone(self, has_zone: bool, is_used: NDArray[np.bool_], texts: pa.Array) -> None:
-        """Refuse a mix of times with and without a zone, which could be hours apart."""
-        if self._has_zone is None and is_used.any():
-            self._has_zone = has_zone
-        if self._has_zone is not has_zone:
-            check_cells(
-                ~is_used,
-                texts,
-                f"timestamp {{}} has {'a' if has_zone else 'no'} time zone, unlike others; "
-                f"pass --time-zone for those without, {ZONE_EXAMPLES}",
-            )
+    def _record_zone(self, has_zone: bool, times_s: Times, texts: pa.Array) -> None:
+        """Refuse times without a zone in a log of which another part names one for its clock."""
+        times_s = np.where((times_s >= 0) & (times_s < MAX_TIME_S), times_s, np.nan)
+        self.zone_usage.add_times(has_zone, times_s)
+        if self.zone_usage.is_mixed and self._has_zone_name:
+            kind = "a" if has_zone else "no known"
+            cause = f"timestamp {{}} has {kind} time zone, unlike others; {ZONE_ADVICE}"
+            check_cells(np.isnan(times_s), texts, cause)
 
 
 def _pair_times(times_s: Times) -> Instants:
