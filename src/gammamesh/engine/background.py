@@ -35,6 +35,7 @@ def calibrate_background(geometry: Geometry, counts: Counts, first_s: int) -> En
     state = build_empty_state(geometry.slot_count, start_s)
     history = History(state, FieldModel(geometry), geometry.active)
     counts, state.dispersion, findings = clean_calibration(geometry, counts)
+    history.cleaner.is_bypassed = True
     for chunk_s in range(0, start_s + len(counts), CHUNK_S):
         rows = counts[max(chunk_s - start_s, 0) : chunk_s + CHUNK_S - start_s]
         history.store.add_counts(max(chunk_s, start_s), rows, 0)

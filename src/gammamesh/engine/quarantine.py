@@ -7,7 +7,6 @@ import numpy as np
 from gammamesh.engine import smoother
 from gammamesh.engine.arrays import NEVER_S, Floats
 from gammamesh.engine.counters.cleaner import LOOKBACK_S, RUN_FAULTS
-from gammamesh.engine.counters.codes import mask_faults
 from gammamesh.engine.counters.diagnosis import (
     OVERLOAD_CPS,
     Finding,
@@ -21,7 +20,10 @@ from gammamesh.engine.state import EngineState, Quarantine
 from gammamesh.model.status import DetectorFault
 
 CHECKED_S = FINE_PAGE_COUNT * PAGE_S - LOOKBACK_S
-"""With its context, the check reads the raw pages that a checkpoint holds, and no others."""
+"""With its context, the check reads the raw pages that a checkpoint holds, and no others.
+
+Without a fault, that much is read once in this time, and otherwise only the newest page.
+"""
 HOLD_S, HOLD_FACTOR, MAX_HOLD_S = 120, 4.0, 86_400
 """[tuned] A detector returns after reading normally for HOLD_S, times HOLD_FACTOR per repeat."""
 CONTINUATION_S = 120
@@ -109,10 +111,15 @@ class Quarantines:
 
     def check_counters(self, end_s: int, excess_cps: Floats) -> None:
         """Examine the pages before `end_s`. Known sources may add up to `excess_cps` in them."""
-        state, first_s = self._state, end_s - CHECKED_S
-        values, codes = self._history.cleaner.find_codes(first_s, end_s, end_s)
+        state = self._state
+        is_watching = any(q.end_s == NEVER_S for q in state.quarantines.values())
+        is_long = is_watching or state.counter_faults or end_s % CHECKED_S == 0
+        first_s = end_s - (CHECKED_S if is_long else PAGE_S)
+        _, values, codes, kept = self._history.cleaner.check_pages(first_s, end_s)
         page, page_codes = values[-PAGE_S:], codes[-PAGE_S:]
-        self._page_sums = sum_rows(mask_faults(page, page_codes), np.array([0, PAGE_S]))[:, 0]
+        self._page_sums = np.zeros((2, self._geometry.slot_count))
+        if is_watching:
+            self._page_sums = sum_rows(kept[-PAGE_S:], np.array([0, PAGE_S]))[:, 0]
         is_lifted = excess_cps > SOURCE_LEVEL_FRACTION * state.prior[smoother.REFERENCE]
         dispersion, pair_count = measure_dispersion(page, page_codes | is_lifted)
         share = pair_count / (pair_count + DISPERSION_MEMORY)
@@ -126,8 +133,8 @@ class Quarantines:
         for slot, quarantine in state.quarantines.items():
             is_open_run = quarantine.end_s == NEVER_S and quarantine.fault in RUN_FAULTS
             if is_open_run and slot not in self._misreporting and self._page_sums[1, slot] > 0:
-                resumed_row = CHECKED_S - int(self._page_sums[1, slot])
-                quarantine.end_s = max(first_s + resumed_row, quarantine.first_s)
+                resumed_s = end_s - int(self._page_sums[1, slot])
+                quarantine.end_s = max(resumed_s, quarantine.first_s)
 
     def _apply_finding(
         self, finding: Finding, first_s: int, is_lifted: bool, excess_cps: float

@@ -1,5 +1,7 @@
 """Applies the cleaning stage and the quarantines to a region's stored readings."""
 
+from typing import NamedTuple
+
 import numpy as np
 
 from gammamesh.engine.arrays import NEVER_S, Counts
@@ -20,14 +22,33 @@ RUN_FAULTS = DetectorFault.STUCK, DetectorFault.OFFLINE_ZEROS
 """These end with the first different reading, without waiting for the page's end."""
 
 
+class Window(NamedTuple):
+    """The raw `counts` [seconds, slots] from `first_s` on, their `codes`, and the `kept` counts."""
+
+    first_s: int
+    counts: Counts
+    codes: Codes
+    kept: Counts
+
+
 class Cleaner:
+    """With `is_bypassed`, the stored readings have already been cleaned."""
+
     def __init__(self, geometry: Geometry, state: EngineState, store: ReadingStore) -> None:
         self._geometry = geometry
         self._state = state
         self._store = store
+        self._checked: Window | None = None
+        self._checked_key = 0, -1
+        self.is_bypassed = False
 
-    def find_codes(self, first_s: int, end_s: int, known_end_s: int) -> tuple[Counts, Codes]:
-        """Return the raw counts [seconds, slots] and their codes, as known before `known_end_s`."""
+    def check_pages(self, first_s: int, end_s: int) -> Window:
+        """Judge the seconds before `end_s`. Reads within them reuse that until the next write."""
+        window = self._judge_seconds(first_s, end_s, end_s)
+        self._checked, self._checked_key = window, (end_s, self._store.revision)
+        return window
+
+    def _judge_seconds(self, first_s: int, end_s: int, known_end_s: int) -> Window:
         state, origin_s = self._state, first_s - LOOKBACK_S
         stop_s = max(min(end_s + LOOKAHEAD_S, known_end_s), end_s)
         raw = self._store.read(origin_s + 1, stop_s - 1, known_end_s)
@@ -42,11 +63,18 @@ class Cleaner:
             raw, state.prior[REFERENCE], known_codes, self._geometry.positions, 1, 1
         )
         rows = slice(LOOKBACK_S, end_s - origin_s)
-        return raw[rows], codes[rows]
+        return Window(first_s, raw[rows], codes[rows], mask_faults(raw[rows], codes[rows]))
 
     def read_counts(self, first_s: int, end_s: int, known_end_s: int) -> Counts:
         """Return the usable counts [seconds, slots], as known before `known_end_s`."""
-        counts = mask_faults(*self.find_codes(first_s, end_s, known_end_s))
+        if self.is_bypassed:
+            return self._store.read(first_s + 1, end_s - 1, known_end_s)
+        window = self._checked
+        is_checked = self._checked_key == (known_end_s, self._store.revision)
+        if window is not None and is_checked and window.first_s <= first_s <= end_s <= known_end_s:
+            counts = window.kept[first_s - window.first_s : end_s - window.first_s].copy()
+        else:
+            counts = self._judge_seconds(first_s, end_s, known_end_s).kept
         checked_s = (self._state.time_s + 1) // PAGE_S * PAGE_S
         for slot, quarantine in self._state.quarantines.items():
             last_s = quarantine.end_s

@@ -47,7 +47,7 @@ def list_findings(
     values: Counts, codes: Codes, interval_s: int = 1, quantum: int = 1
 ) -> Iterator[Finding]:
     """Yield the faults in `codes` [rows, slots]: a slot's single readings first, then by end."""
-    for slot in np.flatnonzero(codes.any(axis=0)).tolist():
+    for slot in np.flatnonzero(codes.max(axis=0, initial=0)).tolist():
         column, findings = codes[:, slot], []
         row_counts = np.bincount(column)
         for code in np.flatnonzero(row_counts).tolist():
