@@ -5,7 +5,8 @@ import math
 import pytest
 
 from gammamesh.engine.monitor import RegionMonitor
-from gammamesh.model.decision import Reason, Verdict
+from gammamesh.engine.reviewer import Reviewer
+from gammamesh.model.decision import Cause, Reason, Verdict
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite, list_incidents
 
 POINT, ONSET_S = (195.0, 234.0), START_S + 350
@@ -53,20 +54,36 @@ def test_a_suspicion_outlasts_a_restart_and_a_leader_change(successor):
     monitor.adopt(suspect)
     decisions = monitor.advance(site.end_s - 1)
     cleared = next(decision for decision in decisions if decision.verdict is Verdict.CLEAR)
-    # The source has left, but the counts need 30 s or more to exclude the target strength.
-    assert suspect.time_s + 30 < cleared.time_s < suspect.time_s + 300
+    assert suspect.time_s + 60 <= cleared.time_s < suspect.time_s + 300
     assert {d.reason for d in decisions if d.time_s < cleared.time_s} <= {Reason.SUSPECT}
 
 
-def test_repeated_suspicions_are_logged_as_one():
+def test_repeated_suspicions_are_logged_as_one(monkeypatch):
+    """Every 40 s, a review reports a suspect that the counts exclude at once."""
+    review = Reviewer.review
+
+    def review_with_suspect(reviewer, fit, **options):
+        fit = review(reviewer, fit, **options)
+        reviewer.due_s = min(reviewer.due_s, (fit.end_s // 10 + 1) * 10 - 1)
+        if ONSET_S <= fit.end_s < ONSET_S + 2000 and fit.end_s % 40 == 0:
+            reviewer.suspect = POINT, Cause.POSSIBLE_SOURCE
+        return fit
+
+    monkeypatch.setattr(Reviewer, "review", review_with_suspect)
+    _, decisions = SyntheticSite(3000).replay()
+    assert list_reasons(decisions) == [Reason.SUSPECT, Reason.SOURCE_EXCLUDED]
+
+
+def test_a_faint_source_is_one_suspicion_until_its_alarm():
     """A source just strong enough to be suspected crosses that threshold again and again."""
     for seed in (2, 12, 16, 22, 29):
         site = SyntheticSite(700, seed)
         site.add_source(POINT, 2.5, ONSET_S)
         _, decisions = site.replay()
         reasons = list_reasons(decisions)
-        assert reasons[:2] == [Reason.SUSPECT, Reason.THRESHOLD_CROSSED]
-        assert reasons.count(Reason.SUSPECT) == 1
+        assert set(reasons[: reasons.index(Reason.THRESHOLD_CROSSED)]) == {Reason.SUSPECT}
+        causes = [decision.cause for decision in decisions if decision.suspect_m]
+        assert len(causes) == len(set(causes))
 
 
 def test_a_quarantine_ends_the_suspicion_of_its_detector():

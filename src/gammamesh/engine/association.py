@@ -34,6 +34,8 @@ LATE_S = 30
 """[spec] Evidence of this age is no longer news: three times the p99 transport time."""
 MIN_DOUBLED_COUNT = 3
 """[physics] No shower doubles a rate, and no fault doubles this many."""
+NEAREST_SLOT_COUNT = 4
+"""[physics] Surround a point in a lattice."""
 MAX_MATCH_REACH = 1.75
 """[tuned] Caps the sum of two radii within which standing estimates are of one source."""
 OUTSIDE_ERROR_RATIO = 0.6
@@ -67,18 +69,28 @@ class Ownership:
             return False
         distances_m = geometry.compute_distances_m(track.estimate.point)
         distances_m[~geometry.active] = np.inf
-        levels_cps = self._state.prior[REFERENCE]
-        is_doubled = geometry.own & (track.signal > levels_cps) & (levels_cps > 0)
-        is_certain = np.count_nonzero(is_doubled) >= MIN_DOUBLED_COUNT
         if not geometry.own[distances_m.argmin()]:
             is_unreported = self._state.time_s >= track.found_s + OWNER_TIMEOUT_S
-            return outside <= HALO_REACH or bool(is_certain and is_unreported)
+            return outside <= HALO_REACH or (is_unreported and self.is_orphaned(track))
         # Beyond the site's edge, only a sudden onset or a doubled rate rules out a shower.
-        if is_certain or outside <= BORDER_REACH:
+        if self._is_certain(track) or outside <= BORDER_REACH:
             return True
         reach = OPEN_REACH if self._layout.neighbors else ISOLATED_REACH
         is_in_reach = outside <= HALO_REACH or distances_m.min() <= reach * geometry.spacing_m
         return bool(is_in_reach) and track.found_s - track.first_s <= LATE_S
+
+    def is_orphaned(self, track: Track) -> bool:
+        """Return whether `track` is certain, and no live region lies between it and this one."""
+        return self._is_certain(track) and not self._has_live_neighbor(track)
+
+    def should_leave(self, track: Track) -> bool:
+        """Return whether `track` is for a live neighbor to list, or for a region beyond that one.
+
+        The second is no neighbor of this region, so its report never arrives.
+        """
+        outside = self.measure_outside(track) - track.estimate.radius_m / self._layout.spacing_m
+        is_far = outside > HALO_REACH and track.state is TrackState.STANDING
+        return is_far and self._has_live_neighbor(track)
 
     def should_take_over(self, track: Track, report: Source) -> bool:
         """Return whether this region lists an incident that a neighbor lists as `report`."""
@@ -96,6 +108,18 @@ class Ownership:
             return False
         slot = int(self._geometry.compute_distances_m((report.x_m, report.y_m)).argmin())
         return reporter == self._layout.detectors[slot].region or reporter < self._layout.region
+
+    def _is_certain(self, track: Track) -> bool:
+        levels_cps = self._state.prior[REFERENCE]
+        is_doubled = self._geometry.own & (track.signal > levels_cps) & (levels_cps > 0)
+        return bool(np.count_nonzero(is_doubled) >= MIN_DOUBLED_COUNT)
+
+    def _has_live_neighbor(self, track: Track) -> bool:
+        """Return whether the slots nearest to `track` are a neighbor's, and have just read."""
+        geometry = self._geometry
+        slots = geometry.compute_distances_m(track.estimate.point).argsort()
+        slots = slots[geometry.active[slots]][:NEAREST_SLOT_COUNT]
+        return not geometry.own[slots].any() and bool(self._state.sums[1, -1:, slots].any())
 
     def _is_behind(self, track: Track, report: Source) -> bool:
         """Return whether a neighbor has followed a moving source away from `track`."""

@@ -18,6 +18,8 @@ from gammamesh.engine.verification import Verifier
 from gammamesh.model.decision import Cause, Decision, Verdict
 from gammamesh.model.status import DetectorFault
 
+MIN_HOLD_S = 60
+"""[spec] For the radio and the operator: evidence that recurs within this time is one suspicion."""
 MIN_EXPLAINING_CPS = 1.0
 """[physics] A distant change explains a suspicion if it adds this much to the nearest detector."""
 
@@ -59,7 +61,8 @@ class Suspicions:
 
     def end_excluded(self, fit: Fit) -> None:
         for incident, (point, _, onset, last_s) in self._list_held():
-            if last_s < self._state.time_s and self._verifier.is_excluded(fit, point, onset):
+            is_due = last_s + MIN_HOLD_S <= self._state.time_s
+            if is_due and self._verifier.is_excluded(fit, point, onset):
                 self._end(incident)
 
     def apply_decision(self, decision: Decision) -> None:
@@ -101,6 +104,7 @@ class Suspicions:
         if nearby:
             incident, held = nearby[0]
             onset, time_s = held.onset, max(time_s, held.last_s)
+            cause = held.cause if held.cause is Cause.POSSIBLE_SOURCE else cause
         else:
             state.incidents.append(incident := Incident(state=State.SUSPECT, since_s=time_s))
         if fit is not None:
