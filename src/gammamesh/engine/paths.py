@@ -148,7 +148,8 @@ class PathGrid:
         inputs = [
             np.ascontiguousarray(a, np.float32) for a in (responses, blurs, rates_cps, variances)
         ]
-        powers = np.hstack([is_read, residuals, residuals**2], dtype=np.float32)
+        # Scatter only adds counts, so it must not explain a drop.
+        powers = np.hstack([is_read, residuals, residuals.clip(0) ** 2], dtype=np.float32)
         maps = [
             powers
             @ _fill_terms(inputs[0], inputs[1], inputs[2], inputs[3], strength_cps).reshape(

@@ -104,12 +104,16 @@ class SourceMeter:
         return Seconds(first_s, excess, is_read, rates_cps + MIN_NOISE_CPS, variances)
 
     def locate_source(
-        self, window: Measurement, point: Point, attenuation_per_m: float
+        self,
+        window: Measurement,
+        point: Point,
+        attenuation_per_m: float,
+        min_nats: float = PARAMETERS.support_nats,
     ) -> Estimate | None:
         """Fit the slots that `Locator.select_slots` gives for `point`, if they show a source."""
         slots = self._locator.select_slots(window, point)
         estimate = self._locator.locate(window.restrict(slots), point, attenuation_per_m)
-        return estimate if estimate and estimate.statistic >= PARAMETERS.support_nats else None
+        return estimate if estimate and estimate.statistic >= min_nats else None
 
     def _predict_background(
         self, track: Track | None, fit: Fit, first_s: int, end_s: int, known_s: int
