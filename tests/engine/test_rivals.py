@@ -119,3 +119,16 @@ def test_a_vehicle_in_rising_rain_leaves_no_step(seed):
     outputs = monitor._history.fit(site.end_s, is_fine=True).outputs[:, :, 48]
     assert (outputs[:, smoother.SCORE] < 3.5 * np.sqrt(outputs[:, smoother.INFORMATION])).all()
     assert not list_incidents(decisions)
+
+
+@pytest.mark.parametrize("duration_s", [4, 5])
+def test_a_strong_burst_on_eight_detectors_is_not_taken_for_a_doubled_patch(duration_s):
+    site = SyntheticSite(400, duration_s)
+    site.rates[ONSET_S : ONSET_S + duration_s, 41:49] += 300
+    assert not list_incidents(site.replay()[1])
+
+
+def test_nine_detectors_that_stay_doubled_alarm_without_a_source_shape():
+    site = SyntheticSite(340)
+    site.rates[ONSET_S:, [33, 34, 35, 43, 44, 45, 53, 54, 55]] *= 100
+    assert find_first_alarm(site.replay()[1]).time_s < ONSET_S + 10
