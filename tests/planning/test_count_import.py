@@ -332,3 +332,21 @@ def test_arbitrary_rows_give_counts_or_an_input_error(path, rows):
         assert "counts.csv" in str(error)
     else:
         assert len(counts) and counts.min() >= -1
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_rolling_sums_are_read_without_their_overlap(path, seed):
+    sums = draw_sums(10, 605, seed)
+    rolling = np.lib.stride_tricks.sliding_window_view(sums, 6, axis=0).sum(axis=2)
+    write_rows(path, list_rows(rolling, 10), f"Integration time: 60 s\n{LONG_HEADER}")
+    counts = open_counts([path], SITE).read_seconds(FIRST_S, FIRST_S + 6000)
+    np.testing.assert_array_equal(counts.reshape(100, 60, -1).sum(axis=1), rolling[::6])
+
+
+@pytest.mark.parametrize("is_row_number", [False, True])
+def test_independent_rows_are_not_taken_for_rolling_sums(path, is_row_number):
+    rows = list_rows(draw_sums(10, 360), 10)
+    rows = [(*row, (row[0] - FIRST_S) // 10 + 1 if is_row_number else 300) for row in rows]
+    write_rows(path, rows, f"{LONG_HEADER},interval")
+    with pytest.raises(InputError, match=r"independent rows every 10 s.*--column duration="):
+        open_counts([path], SITE)

@@ -23,6 +23,8 @@ from tests.planning.readings import Reading, read_lines
         ("time,id,value,livetime\ns,,cps,ms\n0,d0,30,500", (30, "cps", 0.5)),
         ("# Units: cpm\ntime,id,value\n0,d0,30", (30, "cpm", None)),
         ("Gamma log (CPM)\nThreshold 200 cps\ntime,id,value\n0,d0,30", (30, "cpm", None)),
+        ("Alarm threshold (cps): 200\ntime,id,value\n0,d0,30", (30, None, None)),
+        ("Background [cps],31.2,\nLimit: 9 (cpm)\ntime,id,value\n0,d0,30", (30, None, None)),
         ("# Units: uSv/h\ntime,id,cps\n0,d0,30", (30, "cps", None)),
         ("time,id,count,live_time_s,real_time_s\n0,d0,30,58.7,60", (30, None, 58.7)),
         ("time,id,count,integrationTimeMs\n0,d0,30,10000", (30, None, 10)),

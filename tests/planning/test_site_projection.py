@@ -55,6 +55,16 @@ def test_crs_is_taken_from_a_prj_file(tmp_path):
     check_pair(read_site(write_pair(tmp_path / "site.csv", ROTTERDAM, "EPSG:3857")), ROTTERDAM)
 
 
+@pytest.mark.parametrize(
+    ("prj_crs", "column_crs"),
+    [("EPSG:4230", "EPSG:4230"), ("EPSG:23031", "EPSG:4326"), ("EPSG:2054", "EPSG:4326")],
+)
+def test_latitudes_take_the_datum_of_a_prj_file_in_degrees(tmp_path, prj_crs, column_crs):
+    (tmp_path / "site.prj").write_text(pyproj.CRS(prj_crs).to_wkt())
+    path = write_pair(tmp_path / "site.csv", ROTTERDAM, column_crs, "id,lon,lat")
+    check_pair(read_site(path), ROTTERDAM)
+
+
 def test_crs_is_taken_from_an_srid(tmp_path):
     row_format = "{},SRID=3857;POINT({} {})"
     path = write_pair(tmp_path / "site.csv", ROTTERDAM, "EPSG:3857", "id,geom", row_format)

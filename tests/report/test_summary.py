@@ -152,6 +152,15 @@ def test_rows_that_the_importer_removed_have_its_fault():
     ]
 
 
+def test_backlog_after_a_site_outage_is_no_detector_fault():
+    counts = draw_counts(1000)
+    counts[300:600] = -1
+    faults = [LoggedFault(index, DetectorFault.CATCH_UP_SUMS, 540, 599) for index in range(60)]
+    assert list_lines(create_summary(LAYOUTS, 0, 1000, 60, counts, faults))[1:] == [
+        "Site outage: no detector works from 300 s to 599 s."
+    ]
+
+
 @pytest.mark.parametrize("is_frozen", [False, True])
 def test_zeros_or_frozen_counts_of_the_whole_site_are_one_outage(is_frozen):
     counts = draw_counts(1000)

@@ -24,8 +24,9 @@ OUTAGE_CONDITIONS: tuple[DetectorCondition, ...] = (
     DetectorFault.LOW,
     DetectorFault.STUCK,
     DetectorFault.OFFLINE_ZEROS,
+    DetectorFault.CATCH_UP_SUMS,
 )
-"""In an outage, a gateway writes nothing, zeros or the last values."""
+"""In an outage, a gateway writes nothing, zeros or the last values, and after it the backlog."""
 
 
 class Span(NamedTuple):

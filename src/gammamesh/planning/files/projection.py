@@ -82,7 +82,7 @@ def build_transformer(source: str, target: str) -> "Transformer":
     import pyproj
 
     systems = {crs: pyproj.CRS.from_user_input(crs).to_2d() for crs in (source, target)}
-    shifted = [crs for crs, system in systems.items() if not _is_earth_centered(system)]
+    shifted = [crs for crs, system in systems.items() if not is_earth_centered(system)]
     try:
         return pyproj.Transformer.from_crs(
             systems[source], systems[target], always_xy=True, allow_ballpark=not shifted
@@ -106,7 +106,7 @@ def has_known_datum(crs: str) -> bool:
     return True
 
 
-def _is_earth_centered(system: "CRS") -> bool:
+def is_earth_centered(system: "CRS") -> bool:
     name = system.datum.name if system.datum and not system.is_bound else ""
     return bool(EARTH_CENTERED_PATTERN.match(name))
 

@@ -2,6 +2,7 @@
 
 import csv
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
@@ -153,6 +154,11 @@ def _find_source_crs(
         if not is_in_range.all():
             line = list(parsed.id_lines.values())[int(is_in_range.argmin())]
             raise table.build_error(line, "x,y is outside the range of longitude,latitude")
+    elif not (crs or any(table.has_column(*COLUMN_NAMES[name]) for name in ("x", "wkt"))):
+        with suppress(InputError):  # Only a .prj file in degrees can describe these columns.
+            stated = _read_prj(table.path)
+            if stated and not projection.is_earth_centered(projection.parse_crs(stated)):
+                crs = stated
     return crs if crs and projection.parse_crs(crs).is_geographic else WGS84
 
 

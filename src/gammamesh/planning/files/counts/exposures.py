@@ -14,6 +14,9 @@ ROLLING_RATIO = 1.5
 """Rows that are measured for this many steps between them overlap: they are rolling sums."""
 OVERLAP_FRACTION = 0.1
 """Of a duration, by which jitter may make it overlap the next row."""
+INDEPENDENT_SIGN_PRODUCT = -1 / 3
+"""The mean product of the signs of consecutive differences. For rolling sums it is 0."""
+SIGN_TEST_SIGMAS = 4.5
 
 
 class Readings(NamedTuple):
@@ -44,12 +47,28 @@ def select_readings(series: Series) -> Series:
     selected = Series(series.detector, times_s, values, durations_s)
     if len(times_s) < 2 or typical_s < ROLLING_RATIO * (step_s := np.median(np.diff(times_s))):
         return selected
+    if _are_independent(values[values != NO_READING]):
+        raise ReadingError(
+            times_s[0],
+            f"has independent rows every {step_s:g} s, which cannot each be measured for "
+            f"{typical_s:g} s; --column duration= or --column live_time= ignores that statement",
+        )
     rows, free_s = [], -np.inf
     for row, (time_s, duration_s) in enumerate(zip(times_s, durations_s, strict=True)):
         if time_s >= free_s:
             rows.append(row)
             free_s = time_s + duration_s - min(OVERLAP_FRACTION * duration_s, step_s / 2)
     return selected.select_rows(np.array(rows))
+
+
+def _are_independent(values: Values) -> bool:
+    """Return whether `values` reverse their direction too often to be rolling sums."""
+    signs = np.sign(np.diff(values.astype(np.float64)))
+    products = signs[1:] * signs[:-1]
+    limit = max(
+        -INDEPENDENT_SIGN_PRODUCT / 2 * len(products), SIGN_TEST_SIGMAS * len(products) ** 0.5
+    )
+    return bool(products.sum() < -limit)
 
 
 def place_readings(starts_s: Starts, sums: Values, durations_s: Times, interval_s: int) -> Readings:

@@ -17,9 +17,11 @@ from gammamesh.planning.files.counts.quantities import (
 SEPARATOR_PATTERN = re.compile(r"[;\t|]|(?<!\d),|,(?!\d)| {2,}(?=[^\s:=][^:=]*[:=])| (?=\w+=)")
 PAIR_PATTERN = re.compile(r"([^:=]+)[:=]\s*(.+)")
 UNIT_PHRASE_PATTERN = re.compile(
-    r"(?:\bin |[(\[])(k?cp[sm])\b|(?<![\d.] )\b(counts per (?:second|minute))", re.IGNORECASE
+    r"(?<![\d.] )(?:(?:\bin |[(\[])(k?cp[sm])\b|(?<![\d.] [(\[])\b(counts per (?:second|minute)))"
+    r"(?=[^\d:=\n]*:?$)",
+    re.IGNORECASE | re.MULTILINE,
 )
-"""A unit in a title: "Gamma log (CPM)", but not "Threshold 200 cps"."""
+"""A unit in a title: "Gamma log (CPM)", but not a setting's: "Threshold (cps): 200"."""
 
 
 class Metadata(NamedTuple):
