@@ -1,6 +1,7 @@
 """The incident state machine: its table, and a leader and a follower under random events."""
 
 import numpy as np
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, invariant, precondition, rule
@@ -303,3 +304,20 @@ def test_a_past_source_takes_the_id_of_a_neighbors_report_of_the_same_stay():
     replica.review()
     alarm = replica.publish(None)
     assert (alarm.reason, alarm.sources[0].incident) == (Reason.PAST_SOURCE, "2-9")
+
+
+@pytest.mark.parametrize("delay_s", [0, 14, 40])
+@pytest.mark.parametrize("is_withdrawn", [False, True])
+def test_a_standing_source_does_not_continue_a_distant_new_one(delay_s, is_withdrawn):
+    replica = ScriptedReplica(build_empty_state(GEOMETRY.slot_count, 1020))
+    report = convert_to_source(build_estimate((680.0, 200.0)), "2-9", 1000, 1015)
+    for sources in [(report,), ()][: 1 + is_withdrawn]:
+        replica.incidents.observe_neighbor(2, sources, 0)
+        replica.review()
+    track = replica.add_track(build_estimate((330.0, 200.0)), None, None, 1000 + delay_s, 1000)
+    for _ in range(20):
+        replica.state.time_s += 10
+        replica.support(track)
+        replica.review()
+        replica.publish(None)
+    assert [source.incident for source in replica.publisher.last.sources] == ["1-1"]

@@ -70,7 +70,7 @@ def test_repeated_suspicions_are_logged_as_one(monkeypatch):
         return fit
 
     monkeypatch.setattr(Reviewer, "review", review_with_suspect)
-    _, decisions = SyntheticSite(3000).replay()
+    _, decisions = SyntheticSite(3400).replay()
     assert list_reasons(decisions) == [Reason.SUSPECT, Reason.SOURCE_EXCLUDED]
 
 
@@ -86,7 +86,7 @@ def test_a_faint_source_is_one_suspicion_until_its_alarm():
         assert len(causes) == len(set(causes))
 
 
-def test_a_quarantine_ends_the_suspicion_of_its_detector():
+def test_the_neighbors_of_a_quarantined_detector_end_its_suspicion():
     site = SyntheticSite(900)
     site.rates[ONSET_S:, 44] += 100
     monitor, decisions = site.replay()

@@ -9,7 +9,7 @@ import numpy as np
 
 from gammamesh.engine.classifier import PEAK_REACH
 from gammamesh.engine.geometry import Geometry
-from gammamesh.engine.lifecycle import Incident
+from gammamesh.engine.lifecycle import Incident, State
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.smoother import REFERENCE
 from gammamesh.engine.state import EngineState
@@ -47,6 +47,8 @@ MAX_SPEED_RATIO, MIN_SPEED_M_S = 1.5, 0.5
 by this factor, and then by this much."""
 MAX_UNTRACKED_S, MAX_UNTRACKED_REACH = 180, 10.0
 """[tuned] The longest interruption after which a track continues an incident, and its distance."""
+ONSET_ERROR_S = 8
+"""[tuned] Of an estimated onset."""
 MAX_STRENGTH_RATIO = 4.0
 """[tuned] Between two short estimates of one source."""
 
@@ -144,16 +146,25 @@ def measure_mismatch(geometry: Geometry, track: Track, source: Source, is_named:
     return math.dist(estimate.point, (source.x_m, source.y_m)) / limit_m
 
 
+def is_refinement(before: Source, after: Source) -> bool:
+    """Return whether two estimates differ by no more than their errors."""
+    distance_m = math.dist((before.x_m, before.y_m), (after.x_m, after.y_m))
+    lowest_cps = max(before.strength_low_cps, after.strength_low_cps)
+    is_overlapping = lowest_cps <= min(before.strength_high_cps, after.strength_high_cps)
+    return is_overlapping and distance_m <= math.hypot(before.radius_m, after.radius_m)
+
+
 def get_speed_bound(geometry: Geometry, incident: Incident) -> float:
     """Return the speed in m/s that the source of `incident` may have had when it was last listed.
 
-    One that has been seen only briefly, and not as moving, went at most a spacing each way.
+    One that vanished after a brief stay, never seen as moving, went at most a spacing each way.
     """
     source, moving = incident.source, incident.moving_source
     if source and moving and source.last_s <= moving.last_s + MAX_UNTRACKED_S:
         speed_m_s = MAX_SPEED_RATIO * math.hypot(*moving.velocity_m_s) + MIN_SPEED_M_S
         return speed_m_s if any(moving.velocity_m_s) else PARAMETERS.max_speed_m_s
-    if source and (duration_s := source.last_s - source.onset_s + 1) < SETTLING_S:
+    is_gone = incident.state is State.ENDED and incident.live_track is None
+    if source and is_gone and (duration_s := source.last_s - source.onset_s + 1) < SETTLING_S:
         return min(2 * geometry.spacing_m / duration_s, PARAMETERS.max_speed_m_s)
     return 0.0
 
@@ -168,7 +179,12 @@ def can_continue(geometry: Geometry, source: Source, speed_m_s: float, track: Tr
         return distance_m < PEAK_REACH * geometry.spacing_m + source.radius_m
     ratio = track.estimate.strength_cps / source.strength_cps
     is_similar = 1 / MAX_STRENGTH_RATIO < ratio < MAX_STRENGTH_RATIO
-    is_later = source.onset_s <= track.first_s <= source.last_s + MAX_UNTRACKED_S
-    elapsed_s = min(abs(track.last_s - source.last_s), MAX_UNTRACKED_S)
+    earliest_s = source.onset_s + ONSET_ERROR_S * (not source.is_moving)
+    is_later = earliest_s <= track.first_s <= source.last_s + MAX_UNTRACKED_S
+    # A standing track has been at its position since its onset.
+    arrival_s = (
+        track.first_s + ONSET_ERROR_S if track.state is TrackState.STANDING else track.last_s
+    )
+    elapsed_s = min(max(arrival_s - source.last_s, ONSET_ERROR_S), MAX_UNTRACKED_S)
     reach = min(1 + speed_m_s * elapsed_s / geometry.spacing_m, MAX_UNTRACKED_REACH)
     return is_similar and is_later and distance_m < reach * geometry.spacing_m

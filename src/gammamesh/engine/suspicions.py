@@ -1,17 +1,20 @@
 """Holds each suspicion until its sequential test crosses a threshold.
 
 The suspicion threshold only starts the test. It ends when the counts exclude a target source at
-that position, or when a change, a quarantine or a track is accepted there.
+that position, or when a change or a track is accepted there. A quarantine takes the suspect
+detector out of the test, and the others must still exclude the source.
 """
 
 import math
 
-from gammamesh.engine.arrays import Floats, Point
+from gammamesh.engine.arrays import Point, Span
+from gammamesh.engine.changes import Change
 from gammamesh.engine.classifier import PEAK_REACH
 from gammamesh.engine.fit import Estimate
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.history import Fit
 from gammamesh.engine.lifecycle import Event, Incident, State, Suspicion, apply_event
+from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.state import EngineState
 from gammamesh.engine.tracker import Tracker
 from gammamesh.engine.verification import Verifier
@@ -31,7 +34,7 @@ class Suspicions:
         self._geometry, self._state = geometry, state
         self._tracker, self._verifier = tracker, verifier
         self._reach_m = PEAK_REACH * geometry.spacing_m
-        self._known_keys = set(self._list_explanations())
+        self._known_keys = self._list_keys()
         for incident, suspicion in self._list_held():  # a plan revision may have moved the bounds
             if geometry.get_distance_outside_m(suspicion.point) > geometry.spacing_m:
                 self._end(incident)
@@ -42,26 +45,24 @@ class Suspicions:
 
     def update(self, evidence: tuple[Point, Cause] | None, fit: Fit) -> None:
         """Take the `evidence` of a review, and end the suspicions that the review has explained."""
-        explanations = self._list_explanations()
-        new = {key: explanations[key] for key in explanations.keys() - self._known_keys}
-        self._known_keys, held = set(explanations), self._list_held()
-        for key, (point, excess) in new.items():
-            explained = [
-                item for item, suspicion in held if self._explains(point, excess, suspicion)
-            ]
-            for incident in explained:
-                self._end(incident)
-            is_inside = self._geometry.get_distance_outside_m(point) < 0
-            if key[-1] is DetectorFault.HIGH and is_inside and not explained:
-                # A step that is refuted in its first review is a suspect until the next one.
-                self._hold(point, Cause.DETECTOR, self._state.time_s, fit)
-                self._known_keys.remove(key)
+        state, geometry = self._state, self._geometry
+        known_keys, self._known_keys = self._known_keys, self._list_keys()
+        for key, change in state.changes.items():
+            for incident, suspicion in self._list_held():
+                if (key, change.end) not in known_keys and self._explains(change, suspicion):
+                    self._end(incident)
+        for slot, item in state.quarantines.items():
+            is_new = item.fault is DetectorFault.HIGH and (slot, item.first_s) not in known_keys
+            if is_new and geometry.own[slot]:  # it may have been refuted in its first review
+                self._hold(geometry.get_point(slot), Cause.DETECTOR, state.time_s, fit)
         if evidence is not None:
             self._hold(*evidence, self._state.time_s, fit)
 
     def end_excluded(self, fit: Fit) -> None:
         for incident, (point, _, onset, last_s) in self._list_held():
-            is_due = last_s + MIN_HOLD_S <= self._state.time_s
+            # An onset before the verified time can no longer be tested, so its evidence must lapse.
+            hold_s = MIN_HOLD_S if onset[0] >= fit.edges_s[0] else PARAMETERS.slow_deadline_s
+            is_due = last_s + hold_s <= self._state.time_s
             if is_due and self._verifier.is_excluded(fit, point, onset):
                 self._end(incident)
 
@@ -74,30 +75,25 @@ class Suspicions:
             if decision.verdict is Verdict.CLEAR and suspicion.last_s < decision.time_s:
                 self._end(incident)
 
-    def _explains(self, point: Point, excess: Floats | None, suspicion: Suspicion) -> bool:
+    def _explains(self, change: Change, suspicion: Suspicion) -> bool:
         slot = self._geometry.compute_distances_m(suspicion.point).argmin()
-        is_reached = excess is not None and bool(excess[slot] >= MIN_EXPLAINING_CPS)
-        return is_reached or math.dist(point, suspicion.point) < self._reach_m
+        is_near = math.dist(change.point, suspicion.point) < self._reach_m
+        return is_near or bool(change.excess[slot] >= MIN_EXPLAINING_CPS)
 
     def _list_held(self) -> list[tuple[Incident, Suspicion]]:
         return [(item, item.suspicion) for item in self._state.incidents if item.suspicion]
 
-    def _list_explanations(self) -> dict[tuple[object, ...], tuple[Point, Floats | None]]:
-        """Return the position and excess of each start or end of a change, and each quarantine."""
-        state = self._state
-        explanations: dict[tuple[object, ...], tuple[Point, Floats | None]] = {
-            (key, change.end): (change.point, change.excess)
-            for key, change in state.changes.items()
+    def _list_keys(self) -> set[tuple[int, Span | int | None]]:
+        """Return a key for each start or end of a change, and for each quarantine."""
+        changes, quarantines = self._state.changes.items(), self._state.quarantines.items()
+        return {(key, change.end) for key, change in changes} | {
+            (slot, quarantine.first_s) for slot, quarantine in quarantines
         }
-        for slot, quarantine in state.quarantines.items():
-            key = slot, quarantine.first_s, quarantine.fault
-            explanations[key] = self._geometry.get_point(slot), None
-        return explanations
 
     def _hold(self, point: Point, cause: Cause, time_s: int, fit: Fit | None) -> None:
-        """Without a `fit` that shows the onset, it may be anywhere in the open history."""
+        """Without a `fit` that shows the onset, it is within the slow deadline."""
         state, geometry = self._state, self._geometry
-        onset = min(int(state.edges_s[0]), time_s), time_s + 1
+        onset = max(int(state.edges_s[0]), time_s - PARAMETERS.slow_deadline_s), time_s + 1
         nearby = [
             pair for pair in self._list_held() if math.dist(pair[1].point, point) < self._reach_m
         ]
