@@ -77,9 +77,10 @@ def test_a_source_keeps_its_strength_when_rain_rises_in_a_gap(seed):
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_a_source_that_arrives_in_a_gap_of_a_small_site_is_not_taken_for_rain(seed):
+@pytest.mark.parametrize("point", [(78.0, 39.0), (92.0, 39.0)])
+def test_a_source_that_arrives_in_a_gap_of_a_small_site_is_not_taken_for_rain(seed, point):
     site = SyntheticSite(400, seed, build_layout(3, seed=seed))
-    site.add_source((78.0, 39.0), 30.0, START_S + 205)
+    site.add_source(point, 30.0, START_S + 205)
     counts = site.draw_counts()
     counts[START_S + 200 : START_S + 250] = NO_READING
     assert len(list_incidents(site.replay(counts)[1])) == 1
