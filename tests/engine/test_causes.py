@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from gammamesh.model.decision import Cause, Reason, Verdict
 from gammamesh.model.reading import NO_READING
@@ -63,6 +64,21 @@ def test_a_detector_that_stays_silent_on_a_small_site_is_lost_coverage():
     counts[ONSET_S:, 4] = NO_READING
     standing = get_standing_decision(site.replay(counts)[1], ONSET_S + 135)
     assert (standing.reason, standing.cause) == (Reason.COVERAGE_LOST, Cause.OUTAGE)
+
+
+def test_a_region_that_its_halo_covers_is_not_clear_without_it():
+    layout = build_layout()
+    specs = tuple(replace(spec, region=int(spec.index // 10 != 4)) for spec in layout.detectors)
+    layout = replace(layout, detectors=specs, bounds_m=(156.0, 0.0, 195.0, 390.0), neighbors=(1,))
+    site = SyntheticSite(1500, layout=layout)
+    counts = site.draw_counts()
+    counts[ONSET_S:, np.arange(100) // 10 != 4] = NO_READING
+    monitor, decisions = site.replay(counts)
+    usual = get_standing_decision(decisions, ONSET_S)
+    assert usual.verdict is Verdict.CLEAR
+    assert monitor.get_health().covered_fraction < usual.covered_fraction / 2
+    assert get_standing_decision(decisions, ONSET_S + 50) is decisions[-1]
+    assert (decisions[-1].reason, decisions[-1].cause) == (Reason.COVERAGE_LOST, Cause.OUTAGE)
 
 
 def test_every_clear_has_its_excluded_strength_and_most_of_its_area_around_outages():

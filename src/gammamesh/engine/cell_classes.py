@@ -19,8 +19,10 @@ MIN_USUAL_FRACTION = 0.5
 """[spec] Of the area that all detectors cover, those of the halo included."""
 
 RECLASSIFY_RATIO = 1.06
+"""The cells are classed again once a detector's precision has changed by this factor."""
+
 SILENCE_S = 18
-"""A detector without a reading for this long is silent: three times the p99 of the transport."""
+"""[tuned] A detector without a reading for this long is silent."""
 
 MAX_PAUSE_S, PAUSE_WINDOW_S = 100, 480
 """A detector whose neighbors all report may miss a minute's row and stay live, and its delivery is

@@ -1,0 +1,60 @@
+"""What a shower has left open is verified against the rates before it."""
+
+import numpy as np
+import pytest
+
+from gammamesh.engine.changes import Change, ChangeKind
+from gammamesh.engine.state import OpenCell
+from gammamesh.model.decision import Cause, Verdict
+from tests.engine.synthetic import START_S, SyntheticSite
+
+POINT, SHOWER_S = (195.0, 234.0), START_S + 600
+WET_S = SHOWER_S + 2400
+
+
+def run_shower(seed, edit_state, strength_cps=0.0):
+    """Return the monitor and last decision 4 hours after a shower in which `edit_state` ran."""
+    site = SyntheticSite(15_000, seed)
+    site.add_shower(SHOWER_S)
+    site.add_source(POINT, strength_cps, SHOWER_S + 100)
+    monitor = site.create_monitor(counts := site.draw_counts())
+    monitor.add_counts(START_S, counts[START_S:])
+    decisions = monitor.advance(WET_S)
+    edit_state(site, monitor)
+    return monitor, [*decisions, *monitor.advance(site.end_s - 1)][-1]
+
+
+def add_open_cell(site, monitor):
+    monitor._state.open_cells.append(OpenCell(*POINT, SHOWER_S + 100, 20.0, Cause.RAIN, -1))
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_cell_behind_the_verified_time_closes_in_dry_weather(seed):
+    monitor, last = run_shower(seed, add_open_cell)
+    assert monitor._state.open_cells == []
+    assert last.verdict is Verdict.CLEAR
+
+
+def test_a_cell_that_holds_a_source_does_not_close():
+    _, last = run_shower(0, add_open_cell, 2.5)
+    assert last.verdict is not Verdict.CLEAR
+
+
+def test_an_obstruction_that_only_the_rain_showed_ends():
+    def add_obstruction(site, monitor):
+        footprint = np.exp(-((site.points - POINT) ** 2).sum(axis=1) / (2 * 40**2))
+        start = WET_S - 600, WET_S - 500
+        monitor._state.add_change(
+            Change(
+                kind=ChangeKind.OBSTRUCTION,
+                point=POINT,
+                excess=-footprint,
+                variance=(4 * footprint) ** 2,
+                start=start,
+            )
+        )
+        monitor._history.reopen(start)
+
+    monitor, last = run_shower(0, add_obstruction)
+    assert all(change.end is not None for change in monitor._state.changes.values())
+    assert last.verdict is Verdict.CLEAR
