@@ -20,13 +20,13 @@ def compute_shadow(slot=SLOT, depth=0.25):
     return depth * OPEN_CPS / (1 + (distances_m / 12) ** 2)
 
 
-def compute_nats(steps, dry_cps, open_cps, duration_s=90):
+def compute_nats(steps, dry_cps, open_cps, duration_s=90, is_seen=False):
     """Return both Bayes factors of noise-free `steps`, less the highest that any model can have."""
     uncovering, information = Uncovering(GEOMETRY), np.eye(len(SLOTS)) * duration_s / 30
     scores, levels = information @ steps[SLOTS], Levels(dry_cps, 0 * dry_cps, open_cps)
     shadows = uncovering.build_shadows(SLOT, SLOTS)
     nats = uncovering.integrate_departures(
-        (scores, information), steps[SLOTS], levels, shadows, SLOT, SLOTS
+        (scores, information), steps[SLOTS], levels, shadows, SLOT, SLOTS, [-steps[SLOTS]] * is_seen
     )
     return np.array(nats) - scores @ steps[SLOTS] / 2
 
@@ -36,6 +36,10 @@ def test_a_return_to_the_remembered_level_needs_few_parameters():
     remembered, unknown = compute_nats(shadow, open_cps - shadow, open_cps)
     assert remembered > max(unknown, -7)
     assert compute_nats(shadow, open_cps, open_cps)[0] < IMPOSSIBLE / 2
+
+
+def test_a_seen_shadow_is_remembered_although_another_departure_has_restored_the_level():
+    assert compute_nats(compute_shadow(), OPEN_CPS, OPEN_CPS, is_seen=True)[0] > -5
 
 
 def test_a_level_below_the_neighbors_favors_an_unknown_obstruction():

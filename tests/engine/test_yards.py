@@ -60,6 +60,16 @@ def test_a_stack_that_is_seen_applies_the_margin_around_it():
     assert count_departure_alarms(build_site) == 0
 
 
+def test_a_stack_that_grows_too_slowly_to_be_accepted_is_seen_by_its_level():
+    site = SyntheticSite(20_000)
+    shadow = 0.12 * (np.arange(100) == 44)
+    site.rates[START_S:] *= 1 - np.linspace(0, 1, 20_000)[:, None] * shadow
+    monitor, _ = site.replay()
+    is_yard = Yards(Geometry(site.layout, CONFIG), monitor._state).find_slots()
+    assert is_yard[44]
+    assert is_yard.sum() < 20
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_a_source_outside_the_yard_is_found_as_fast_as_without_one(seed):
     alarm_times_s = []

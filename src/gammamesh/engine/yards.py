@@ -10,9 +10,12 @@ import math
 
 import numpy as np
 
+from gammamesh.engine import smoother
 from gammamesh.engine.arrays import Flags, Floats, Point
 from gammamesh.engine.changes import ChangeKind
 from gammamesh.engine.geometry import Geometry
+from gammamesh.engine.history import Fit
+from gammamesh.engine.hot_spots import MAD_TO_SD
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.site_memory import ObstructionSite
 from gammamesh.engine.state import EngineState
@@ -25,6 +28,9 @@ MIN_DWELL_S, MAX_DWELL_S = 6 * 3600, 4 * 86_400
 
 DWELL_COUNT = 4
 """[spec] After this many mean dwell times, 2% of the first obstructions are left."""
+
+DEFICIT_SIGMAS = 5.0
+"""A level this far below its own past, by the spread of the region's drifts, is obstructed."""
 
 REACH_SPACINGS, SPREAD_SPACINGS = 2.0, 2.5
 """[physics] How far one obstruction suggests others, and the deviation of the Gaussian kernel by
@@ -65,6 +71,23 @@ class Yards:
         for change in state.changes.values():
             if change.kind is ChangeKind.OBSTRUCTION and change.end is None:
                 self._record_site(change.point, self._get_end_s(state.time_s - change.start[0]))
+
+    def record_deficits(self, fit: Fit) -> None:
+        """Record the detectors that read well below their open-ground level, in dry weather.
+
+        An obstruction that arrives slowly, or among others, may never be accepted as one.
+        """
+        newest, weather = fit.states[-1], fit.weathers[-1]
+        slots = np.flatnonzero((newest[smoother.REFERENCE] > 0) & (fit.sums[1, -1] > 0))
+        if weather[smoother.PEAK] > PARAMETERS.dry_field or not len(slots):
+            return
+        rates_cps = newest[smoother.LEVEL] + newest[smoother.EXCESS]
+        rates_cps += newest[smoother.FIELD] * newest[smoother.RESPONSE]
+        ratios = rates_cps[slots] / newest[smoother.REFERENCE, slots]
+        deficits = np.median(ratios) - ratios
+        sd = max(MAD_TO_SD * float(np.median(np.abs(deficits))), PARAMETERS.open_level_sd)
+        for slot in slots[deficits > DEFICIT_SIGMAS * sd].tolist():
+            self._record_site(self._geometry.get_point(slot), self._get_end_s(0))
 
     def record_departure(self, point: Point) -> None:
         """Record that an obstruction has left `point`, where it may have stood all along."""
