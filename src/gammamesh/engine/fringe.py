@@ -1,0 +1,174 @@
+"""Fits the fringe of a strong source: the smooth level of its steps, and their scatter about it.
+
+A detector's step is d = model * exp(f + e) + noise. The Gaussian process f holds what the
+inverse-square `model` lacks: attenuation, buildup and beams. The independent normal e is each
+path's shielding. With c = sd(noise) / sd(e), asinh(d / c) is close to normal at any level (Johnson,
+Biometrika 36, 1949), so f is a Gaussian process regression, linearized about its last estimate.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from gammamesh.engine.arrays import Flags, Floats, Indexes, Point
+from gammamesh.engine.fit import Estimate, Measurement, predict_excess
+from gammamesh.engine.geometry import Geometry
+from gammamesh.engine.parameters import PARAMETERS
+
+MIN_SLOT_COUNT = 40
+"""[tuned] Fewer detectors do not determine a level and a scatter."""
+
+SCATTER_SDS = np.geomspace(0.08, 0.8, 21)
+"""[physics] The standard deviations of e that are considered: from open ground to buildings."""
+SCATTER_SLACK_NATS = 0.5
+"""[spec] The scatter is the highest within this of the likeliest: one standard error above it."""
+
+OUTLIER_SIGMAS = 3.5
+"""[tuned] A step this far from the level is left out of the fit."""
+LIFTED_SPACINGS = 1.6
+"""[physics] So are those this close to a high one, which a second source would lift too."""
+OUTLIER_VARIANCE = 1e4
+"""Added to the variance of asinh(d / c) to leave a step out."""
+
+SCALE_SD, TREND_SD, TREND_SPACINGS = 0.7, 0.5, 10.0
+"""[physics] Of f: its constant part, its trend, and the trend's correlation length."""
+PATCH_SPACINGS, RAY_RADIANS, BEAM_RADIANS = 2.5, 0.06, 0.25
+"""[physics] The correlation lengths of f in a district, along a street and across a beam."""
+STRUCTURE_SDS = np.array([[0.03, 0.03, 0.08], [0.3, 0.03, 0.08], [0.05, 0.3, 0.5], [0.3, 0.7, 1.0]])
+"""[tuned] Each row is a prior of f: its standard deviation at each of those three lengths."""
+DISTANT_SPACINGS = 12.0
+"""[physics] The assumed distance of an unknown source, which is two regions away."""
+
+ITERATION_COUNT = 4
+MAX_LOG_RATIO = 5.0
+"""Bounds f, so that an iteration on pure noise stays finite."""
+
+
+class Fringe(NamedTuple):
+    """`levels_cps` is for every slot. The other arrays are for the fitted `slots`.
+
+    `residuals` are asinh(`steps_cps` / `scales_cps`) less their prior mean, with `covariance`.
+    `sigmas` is each step's z given all other steps, and `is_outlier` those left out of the fit.
+    """
+
+    levels_cps: Floats
+    scatter_sd: float
+    slots: Indexes
+    steps_cps: Floats
+    scales_cps: Floats
+    residuals: Floats
+    covariance: Floats
+    sigmas: Floats
+    is_outlier: Flags
+
+    def compute_log_ratios(self, indexes: Indexes, templates: Floats) -> Floats:
+        """Return the log likelihood ratio of each of `templates` [..., indexes] of `slots`."""
+        is_outlier = self.is_outlier.copy()
+        is_outlier[indexes] = False
+        rows = _invert_covariance(self.covariance, is_outlier)[indexes]
+        ratios = (self.steps_cps / self.scales_cps)[indexes]
+        reduced = ratios - templates / self.scales_cps[indexes]
+        shifts = np.arcsinh(ratios) - np.arcsinh(reduced)
+        terms = shifts * (rows @ self.residuals - shifts @ rows[:, indexes] / 2)
+        log_jacobians = np.log((1 + ratios**2) / (1 + reduced**2)) / 2
+        log_ratios: Floats = (terms + log_jacobians).sum(axis=-1)
+        return log_ratios
+
+
+def fit_fringe(geometry: Geometry, steps: Measurement, source: Estimate) -> Fringe | None:
+    """Fit the fringe of `source` to the slots of `steps` that have readings, if enough do."""
+    slots = np.flatnonzero(steps.reading_count)
+    if len(slots) < MIN_SLOT_COUNT:
+        return None
+    steps_cps, variances = steps.excess[slots], steps.variance[slots]
+    squares = geometry.compute_squared_distances_m2(geometry.positions)[:, slots]
+    squares /= geometry.spacing_m**2
+    kernels = _build_kernels(geometry, source.point, slots, squares)
+    model_cps = predict_excess(geometry, source)
+    is_near = squares[slots] < LIFTED_SPACINGS**2
+    logs, scatter_sd = np.zeros(geometry.slot_count), PARAMETERS.source_scatter_sd
+    is_outlier = np.zeros(len(slots), bool)
+    for iteration in range(ITERATION_COUNT):
+        levels_cps, scales_cps = (model_cps * np.exp(logs))[slots], np.sqrt(variances) / scatter_sd
+        norms_cps = np.hypot(scales_cps, levels_cps)
+        slopes = levels_cps / norms_cps
+        residuals = np.arcsinh(steps_cps / scales_cps) - np.arcsinh(levels_cps / scales_cps)
+        residuals += slopes * logs[slots]
+        noises = (variances + (SCATTER_SDS[:, None] * levels_cps) ** 2) / norms_cps**2
+        covariances = kernels[:, slots] * np.outer(slopes, slopes)
+        covariances += scatter_sd**2 * np.eye(len(slots))
+        # The roughest prior comes first, so that a beam is not taken for a set of outliers.
+        best = _choose_covariance(covariances, residuals, is_outlier) if iteration else -1
+        precision = _invert_covariance(covariances[best], is_outlier)
+        weights = precision @ residuals
+        logs = (kernels[best] @ (slopes * weights)).clip(-MAX_LOG_RATIO, MAX_LOG_RATIO)
+        # Leave-one-out errors (Rasmussen and Williams, Gaussian Processes, section 5.4.2).
+        errors = weights / precision.diagonal()
+        error_variances = 1 / precision.diagonal() - OUTLIER_VARIANCE * is_outlier
+        sigmas = errors / np.sqrt(error_variances)
+        is_peak = sigmas > OUTLIER_SIGMAS
+        is_lifted = is_near[is_peak].any(axis=0)
+        is_outlier = is_lifted | (sigmas < -OUTLIER_SIGMAS)
+        if iteration < ITERATION_COUNT - 1:
+            scatter_sd = _choose_scatter(
+                errors[~is_lifted], (error_variances - scatter_sd**2 + noises)[:, ~is_lifted]
+            )
+    return Fringe(
+        model_cps * np.exp(logs),
+        scatter_sd,
+        slots,
+        steps_cps,
+        scales_cps,
+        residuals,
+        covariances[best],
+        sigmas,
+        is_outlier,
+    )
+
+
+def estimate_distant_source(geometry: Geometry, steps: Measurement) -> Estimate:
+    """Return a source up the gradient of `steps`, at their level."""
+    is_read = steps.reading_count > 0
+    points = geometry.positions[is_read, :2]
+    center, rises_cps = points.mean(axis=0), (steps.excess / geometry.efficiency)[is_read]
+    ranks = rises_cps.argsort().argsort()  # a second source must not turn the gradient
+    gradient = np.linalg.lstsq(points - center, ranks - ranks.mean(), rcond=None)[0]
+    bearing = np.arctan2(gradient[1], gradient[0])
+    direction = np.array([np.cos(bearing), np.sin(bearing)])
+    edge_m = ((points - center) @ direction).max()
+    distance_m = max(DISTANT_SPACINGS * geometry.spacing_m, 2 * edge_m)
+    point = center + direction * distance_m
+    responses = geometry.compute_responses(point[None])[0]
+    strength_cps = float(np.median(np.abs(steps.excess / responses)[is_read]))
+    x_m, y_m = point.tolist()
+    radius_m = float(distance_m - edge_m)
+    return Estimate((x_m, y_m), radius_m, strength_cps, SCALE_SD, 0.0, geometry.attenuation_per_m)
+
+
+def _build_kernels(geometry: Geometry, origin: Point, slots: Indexes, squares: Floats) -> Floats:
+    """Return the covariances of f [priors, all slots, `slots`], at `squares` in spacings."""
+    x_m, y_m = (geometry.positions[:, :2] - origin).T
+    bearings = np.arctan2(y_m, x_m)
+    angles = 2 - 2 * np.cos(bearings[:, None] - bearings[slots])
+    scaled = [squares / PATCH_SPACINGS**2, angles / RAY_RADIANS**2, angles / BEAM_RADIANS**2]
+    kernels: Floats = np.tensordot(STRUCTURE_SDS**2, np.exp(np.array(scaled) / -2), 1)
+    kernels += SCALE_SD**2 + TREND_SD**2 * np.exp(squares / (-2 * TREND_SPACINGS**2))
+    return kernels
+
+
+def _choose_covariance(covariances: Floats, residuals: Floats, is_outlier: Flags) -> int:
+    """Return the index of the covariance with the highest marginal likelihood."""
+    covariances = covariances + np.diag(OUTLIER_VARIANCE * is_outlier)
+    squares = np.linalg.solve(covariances, residuals[None, :, None])[..., 0] @ residuals
+    return int((squares + np.linalg.slogdet(covariances)[1]).argmin())
+
+
+def _choose_scatter(errors: Floats, variances: Floats) -> float:
+    """Return the one of SCATTER_SDS whose row of `variances` explains `errors`."""
+    nats = (np.minimum(errors**2 / variances, OUTLIER_SIGMAS**2) + np.log(variances)).sum(axis=1)
+    return float(SCATTER_SDS[nats / 2 <= nats.min() / 2 + SCATTER_SLACK_NATS].max())
+
+
+def _invert_covariance(covariance: Floats, is_outlier: Flags) -> Floats:
+    precision: Floats = np.linalg.inv(covariance + np.diag(OUTLIER_VARIANCE * is_outlier))
+    return precision
