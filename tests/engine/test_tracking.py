@@ -131,3 +131,24 @@ def test_a_hotspot_in_a_region_without_a_leader_becomes_one_located_incident(dep
     assert history.list_open_sources(healed_s - 1)
     (source,) = history.list_open_sources(healed_s + 60)
     assert math.dist((source.x_m, source.y_m), point) < 25
+
+
+@pytest.mark.parametrize("delay_s", [0, 1, 21])
+def test_a_past_source_on_a_border_is_one_incident(delay_s):
+    """Regions get the late readings `delay_s` apart, and hear only each other's newest decision."""
+    replay = start_replay(build_source(CORNER_M[0], 150, 20, end_s=START_S + 60))
+    counts, monitors = replay.world.draw_counts(START_S, 420), replay.network.monitors
+    decisions = []
+    for time_s in range(START_S + 300, START_S + 420):
+        for layout in replay.layouts:
+            columns, monitor = [spec.index for spec in layout.detectors], monitors[layout.region]
+            monitor.add_counts(time_s, counts[[time_s - START_S]][:, columns])
+            if time_s == START_S + 320 + delay_s * (layout.region > 0):
+                monitor.add_counts(START_S, counts[:300, columns])
+            decisions += monitor.advance(time_s)
+        for decision in History(decisions).get_standing(time_s).values() if time_s % 3 == 0 else ():
+            for neighbor in CITY.regions[decision.region].neighbors:
+                monitors[neighbor].observe_neighbor(decision.region, decision.sources)
+    history = History(decisions)
+    assert len(history.list_incidents()) == 1
+    assert history.list_open_sources(START_S + 420) == []
