@@ -108,6 +108,12 @@ def test_degrees_may_have_minutes_and_a_hemisphere(read_content, cells):
     assert [*site.x_m, *site.y_m] == pytest.approx([*expected.x_m, *expected.y_m], abs=0.001)
 
 
+def test_seconds_of_arc_may_be_rounded_up_to_60(read_content):
+    expected = read_content("id,lat,lon\na,-23.95,-46.3\n")
+    site = read_content("id;lat;lon\na;23°56'60.00\"S;46°17'60.00\"W\n")
+    assert [*site.x_m, *site.y_m] == pytest.approx([*expected.x_m, *expected.y_m], abs=0.001)
+
+
 @pytest.mark.parametrize("crs", ["EPSG:4326", "EPSG:2263", "rotterdam"])
 def test_crs_must_be_a_metric_projection(read_content, crs):
     with pytest.raises(InputError, match=crs):

@@ -27,6 +27,6 @@ def parse_angle(name: str, text: str) -> float | None:
         match["before"] or match["after"] or "+"
     )
     numbers = list(map(float, parts))
-    if sign is None or "." in "".join(parts[:-1]) or max(numbers[1:], default=0) >= 60:
+    if sign is None or "." in "".join(parts[:-1]) or max(numbers[1:], default=0) > 60:
         return None
     return sign * sum(number / 60**index for index, number in enumerate(numbers))

@@ -12,6 +12,7 @@ from gammamesh.planning.files.counts.zones import find_zones
 from gammamesh.planning.files.table import ColumnNames, normalize_name
 
 BOUNDARY_PATTERN = re.compile(r"[\s_(\[,:]+|[-./]|(?<=[a-z])(?=[A-Z])")
+FULL_WIDTH_BRACKETS = str.maketrans("\uff08\uff09\uff3b\uff3d", "()[]")
 MAX_LABEL_LENGTH = 120
 TIME_FIELDS = ("timestamp", "date", "end_time")
 DURATION_FIELDS = ("live_time", "duration")
@@ -41,6 +42,7 @@ class Label(NamedTuple):
 
 def split_label(text: str) -> Iterator[tuple[str, str]]:
     """Yield each (name, qualifier) of a text such as "Time (CET)" or "liveTimeMs", in order."""
+    text = text.translate(FULL_WIDTH_BRACKETS)
     for boundary in BOUNDARY_PATTERN.finditer(text, 1, MAX_LABEL_LENGTH):
         yield text[: boundary.start()], text[boundary.end() :].rstrip(" )]")
     yield text, ""

@@ -29,6 +29,10 @@ INDEX_NAMES = ("", "Unnamed: 0", "__index_level_0__")
 UNITLESS_NAMES = ("count", "counts", "pulses")
 """As a column's name these state no unit, since loggers put rates under them too."""
 DOSE_CAUSE = "a dose or an activity, which has no counting statistics; export the counts"
+MAX_SYMBOL_LENGTH = 4
+UNIT_WORD_PATTERN = re.compile(
+    r"/|\bper\b|count|cp[sm]|sievert|gray|ntgen|becquerel|volt|micro|milli|nano", re.IGNORECASE
+)
 DATED_NAME_PATTERN = re.compile(r"[ _.-]+\d{4}-?\d\d-?\d\d.*")
 """The end of a file name such as "gate-7_2026-03-01"."""
 
@@ -249,9 +253,8 @@ class Layout:
         texts.append(self._unit_cells.get(position, ""))
         if not any(parse_unit(text) or is_dose_unit(text) for text in texts):
             texts = [default]
-            if default and not (
-                parse_unit(default) or is_dose_unit(default) or is_device_name(default)
-            ):
+            is_name = is_device_name(default) or is_proper_name(default)
+            if default and not (parse_unit(default) or is_dose_unit(default) or is_name):
                 raise self.header.build_error(0, describe_unknown_unit(repr(default[:40])))
         if not (units := list(filter(None, map(parse_unit, texts)))):
             if dose := next(filter(is_dose_unit, texts), None):
@@ -265,6 +268,12 @@ class Layout:
 def is_device_name(text: str) -> bool:
     """Return whether the "unit" `text` numbers a device, as "RPM-7" does."""
     return text[-1:].isdigit()
+
+
+def is_proper_name(text: str) -> bool:
+    """Return whether the "unit" `text` looks like a name, such as "North", and not a symbol."""
+    is_word = len(text) > MAX_SYMBOL_LENGTH and not UNIT_WORD_PATTERN.search(text)
+    return is_word and not (parse_unit(text) or is_dose_unit(text))
 
 
 def describe_unknown_unit(quoted_text: str) -> str:

@@ -22,6 +22,7 @@ UNIT_PHRASE_PATTERN = re.compile(
     re.IGNORECASE | re.MULTILINE,
 )
 """A unit in a title: "Gamma log (CPM)", but not a setting's: "Threshold (cps): 200"."""
+LONG_DURATION_PATTERN = re.compile(r"\d ?(?:[hd]\b|h\d|hr|hour|day|week|month)", re.IGNORECASE)
 
 
 class Metadata(NamedTuple):
@@ -45,7 +46,7 @@ def parse_metadata(lines: Sequence[str], label_index: LabelIndex) -> Metadata:
             index, key, text = pairs[label.position]
             if duration_s := parse_duration(text, label.get_unit_s()):
                 durations_s.append(duration_s)
-            elif not TIMESTAMP_PATTERN.match(text):
+            elif _is_measuring_time(key, text):
                 cause = f"is not a duration such as '10 s'; --column {field}= ignores it"
                 raise CellError(index, f"{key} {text[:40]!r} {cause}")
     # A longer one is that of the whole log.
@@ -53,6 +54,12 @@ def parse_metadata(lines: Sequence[str], label_index: LabelIndex) -> Metadata:
     phrase = UNIT_PHRASE_PATTERN.search("\n".join(lines)) if label_index.names["unit"] else None
     unit = texts.get("unit", (phrase[1] or phrase[2]) if phrase else "")
     return Metadata(unit, texts.get("time_zone", ""), texts.get("detector_id", ""), duration_s)
+
+
+def _is_measuring_time(key: str, text: str) -> bool:
+    """Return whether `text` must be a row's duration, unlike "auto", a date or a log's length."""
+    has_number = any(map(str.isdigit, text)) and not TIMESTAMP_PATTERN.match(text)
+    return has_number and not (key.casefold() == "duration" and LONG_DURATION_PATTERN.search(text))
 
 
 def _split_pairs(line: str) -> Iterator[tuple[str, str]]:

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from contextlib import suppress
 
 import numpy as np
+import pyarrow as pa
 from numpy.typing import NDArray
 
 from gammamesh.model.errors import InputError
@@ -16,6 +17,7 @@ from gammamesh.planning.files.counts.layout import (
     DOSE_CAUSE,
     describe_unknown_unit,
     is_device_name,
+    is_proper_name,
 )
 from gammamesh.planning.files.counts.metadata import parse_metadata
 from gammamesh.planning.files.counts.omissions import Omission, Omissions
@@ -128,6 +130,11 @@ class RowSelector:
             return {None: self.is_kept}
         codes: dict[StatedUnit | None, int] = {}
 
+        def encode_units(texts: pa.Array) -> NDArray[np.int64]:
+            units = texts.to_pylist()
+            has_only_names = all(map(is_proper_name, filter(None, units)))
+            return np.array([encode_unit("" if has_only_names else text) for text in units])
+
         def encode_unit(text: str) -> int:
             unit = parse_unit(text)
             is_unstated = text.lower() in cells.MISSING_MARKERS or is_device_name(text)
@@ -142,9 +149,7 @@ class RowSelector:
                 else describe_unknown_unit(text)
             )
 
-        row_codes = cells.map_texts(
-            column, lambda texts: np.array([*map(encode_unit, texts.to_pylist())])
-        )
+        row_codes = cells.map_texts(column, encode_units)
         self._skip_rows(Omission.OTHER_UNIT, row_codes == UNREADABLE, describe_unit)
         return {unit: self.is_kept & (row_codes == code) for unit, code in codes.items()}
 
