@@ -68,7 +68,15 @@ REGRESSION_SEEDS = {
     "two clocks disagree at a start": (4658, 6795, 12941),
     "partial backfill passes for a disturbance": (13290,),
     "a single replica loses power after its first write": (203804,),
-    "a source arrives while readings are missing": (1216, 5958, 202965, 205115, 910278, 910308),
+    "a source arrives while readings are missing": (
+        1216,
+        5958,
+        202965,
+        205115,
+        910278,
+        910308,
+        912060,
+    ),
     "an alarm has no batches after a jump of log time": (200704,),
     "an empty disk passes for a new region": (211056, 211602),
 }
