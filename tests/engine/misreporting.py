@@ -74,3 +74,12 @@ MISREPORTS = {
 
 def find_nearest(site, point, count):
     return np.argsort(np.linalg.norm(site.points - point, axis=1))[:count]
+
+
+OVERLOADS = {
+    "zero": lambda rates, generator: np.where(rates > 8000, 0, generator.poisson(rates)),
+    "clip": lambda rates, generator: np.minimum(generator.poisson(rates), 4000),
+    "wrap": lambda rates, generator: generator.poisson(rates) % 4096,
+    "fold_back": lambda rates, generator: generator.poisson(rates * np.exp(-rates / 20_000)),
+}
+"""What counters read at true `rates` [seconds, counters] that overload them."""

@@ -5,7 +5,8 @@ import math
 import numpy as np
 
 from gammamesh.engine import smoother
-from gammamesh.engine.arrays import NEVER_S, Floats
+from gammamesh.engine.arrays import NEVER_S, Counts, Floats
+from gammamesh.engine.changes import ChangeKind
 from gammamesh.engine.counters.cleaner import LOOKBACK_S, RUN_FAULTS
 from gammamesh.engine.counters.diagnosis import (
     OVERLOAD_CPS,
@@ -13,6 +14,7 @@ from gammamesh.engine.counters.diagnosis import (
     list_findings,
     measure_dispersion,
 )
+from gammamesh.engine.counters.overload import find_overloaded
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.history import FINE_PAGE_COUNT, Fit, History
 from gammamesh.engine.readings import PAGE_S, sum_rows
@@ -130,11 +132,32 @@ class Quarantines:
             if self._geometry.active[finding.slot]:
                 slot = finding.slot
                 self._apply_finding(finding, first_s, bool(is_lifted[slot]), excess_cps[slot])
+        if excess_cps.max() > OVERLOAD_CPS:
+            self._check_overloads(self._history.read_counts(end_s - PAGE_S, end_s), end_s)
         for slot, quarantine in state.quarantines.items():
             is_open_run = quarantine.end_s == NEVER_S and quarantine.fault in RUN_FAULTS
             if is_open_run and slot not in self._misreporting and self._page_sums[1, slot] > 0:
                 resumed_s = end_s - int(self._page_sums[1, slot])
                 quarantine.end_s = max(resumed_s, quarantine.first_s)
+
+    def _check_overloads(self, counts: Counts, end_s: int) -> None:
+        """Compare the page `counts` with the standing sources, those of neighbors too."""
+        state = self._state
+        sources = [
+            change
+            for change in state.changes.values()
+            if change.kind is ChangeKind.SOURCE and change.end is None and change.start[1] < end_s
+        ]
+        if not sources:
+            return
+        row = max(max(change.start[1] for change in sources) - (end_s - PAGE_S), 0)
+        totals, exposures = sum_rows(counts, np.array([row, PAGE_S]))[:, 0]
+        model_cps = np.sum([change.excess for change in sources], axis=0) * (exposures > 0)
+        levels_cps = state.prior[smoother.REFERENCE]
+        excess_cps = totals / np.maximum(exposures, 1) - levels_cps
+        for slot in find_overloaded(model_cps, excess_cps, levels_cps).tolist():
+            first_s = max(sources, key=lambda change: change.excess[slot]).start[0]
+            self.add(slot, DetectorFault.OVERLOADED, max(first_s, end_s - CHECKED_S))
 
     def _apply_finding(
         self, finding: Finding, first_s: int, is_lifted: bool, excess_cps: float
@@ -145,7 +168,8 @@ class Quarantines:
             return
         if excess_cps > OVERLOAD_CPS:
             if finding.is_current and fault is not DetectorFault.MOVING_AVERAGE:
-                self.add(slot, DetectorFault.OVERLOADED, first_s + finding.first_row)
+                # Its readings so far stay: they may be all the evidence of the source.
+                self.add(slot, DetectorFault.OVERLOADED, first_s + finding.end_row)
             return
         if fault is DetectorFault.MOVING_AVERAGE:
             list_fault(state, finding, first_s + finding.end_row)

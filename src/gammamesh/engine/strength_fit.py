@@ -11,10 +11,9 @@ below it is equally likely, so only the detectors farther out locate the source.
 import math
 
 from gammamesh.engine.arrays import Floats, compile_kernel
+from gammamesh.engine.counters.overload import LINEAR_FRACTION
 
 ITERATION_COUNT = 4
-LINEAR_FRACTION = 0.7
-"""[physics] Of its highest reading, up to which a counter with dead time is within the scatter."""
 UNIFORM_VARIANCE = 1 / (2 * math.pi)
 """A normal density with this variance peaks at that of a uniform distribution of width 1."""
 CEILING_SPAN = 1.2

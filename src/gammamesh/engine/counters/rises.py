@@ -23,8 +23,11 @@ from gammamesh.model.signature import HEALTHY, MINUTE_S, PER_MINUTE, RUNNING_TOT
 
 SPIKE_RATIO = 24.0
 """[spec] (a - b)^2 / (a + b) of two Poisson counts exceeds this once in a million."""
-SEGMENT_NATS, LONG_SEGMENT_NATS = 5.0, 20.0
-"""[tuned] The signature that a high segment needs if the ring refutes it, and if not."""
+SEGMENT_NATS, LOGGED_SEGMENT_NATS, LONG_SEGMENT_NATS = 5.0, 8.0, 20.0
+"""[tuned] The signature that a high segment needs if the ring refutes it, and if not.
+
+A source's steady approach can pass for a total over seconds, but not over a logger's rows.
+"""
 HOLD_ROWS = 8
 """[tuned] A refuted segment is withheld until it has this many readings that are not a fault."""
 RESET_ROWS = 2
@@ -130,8 +133,13 @@ def _name_segment(
     if code == STUCK and (count - 1) * compute_repeat_nats(before, quantum) < min_nats:
         code = HEALTHY
     ratio = total / (count * max(level, 1e-9))
-    if code == SMOOTHED and MIN_UNIT_RATIO < ratio * interval_s / MINUTE_S < MAX_UNIT_RATIO:
-        return PER_MINUTE
+    if MIN_UNIT_RATIO < ratio * interval_s / MINUTE_S < MAX_UNIT_RATIO:
+        # Sums of a minute overlap less in longer rows, so there the ring must supply the rest.
+        if code == HEALTHY and count >= HOLD_ROWS and min_nats == SEGMENT_NATS:
+            is_smooth = find_signature(segment, interval_s, quantum, -count / 2) == SMOOTHED
+            code = SMOOTHED if is_smooth else code
+        if code == SMOOTHED:
+            return PER_MINUTE
     if min_nats > SEGMENT_NATS or (code != HEALTHY and count > 1):
         return code
     if rise_count >= max(MIN_TOTAL_COUNT, TOTAL_SHARE * (count - 1)):
@@ -162,11 +170,9 @@ def _judge_segment(
     is_open = end == len(values) and interval_s < MIN_PASSAGE_S
     if code in (HEALTHY, SMOOTHED) or (code == WITHHELD and not is_open):
         return HEALTHY
+    min_nats = LONG_SEGMENT_NATS if interval_s < MIN_PASSAGE_S else LOGGED_SEGMENT_NATS
     is_unit = code in (PER_MINUTE, RUNNING_TOTAL)
-    if (
-        is_unit
-        and _name_segment(segment, level, interval_s, quantum, LONG_SEGMENT_NATS, False) == code
-    ):
+    if is_unit and _name_segment(segment, level, interval_s, quantum, min_nats, False) == code:
         return code
     if code == STUCK and (values[first] == values[first, slot]).sum() >= MANY_COUNT:
         return HEALTHY

@@ -10,6 +10,7 @@ import math
 from gammamesh.engine.arrays import Counts, compile_kernel
 from gammamesh.engine.counters.codes import (
     CATCH_UP,
+    CORRUPT,
     NOISY,
     OFFLINE,
     USED,
@@ -27,7 +28,7 @@ MIN_RATE_FRACTION = 0.5
 """[physics] Of its level, that an obstruction leaves to a detector."""
 SMOOTHED_RUN_ROWS = 96
 """[physics] A moving average over a minute changes within this many readings."""
-SMOOTHED_ROWS, SMOOTHED_STRIDE, SMOOTHED_NATS = 20, 4, 17.0
+SMOOTHED_ROWS, SMOOTHED_STRIDE, SMOOTHED_NATS = 26, 2, 17.0
 """[tuned] Poisson rows pass for smoothed ones in one of 10^8 such windows."""
 PEAK_RATIO, SIGMAS = 1.8, 4.0
 """[physics] A reading above PEAK_RATIO levels, by SIGMAS of its noise, is beyond any rain."""
@@ -48,10 +49,12 @@ NOISY_RATIO, MAX_RATIO, NOISY_NATS = 5.0, 16.0, 20.0
 
 Adjacent pairs share a reading, so chance reaches it about as often as it would reach 11 nats.
 """
-LOGGED_NOISY_NATS = 12.0
-"""[tuned] The threshold for a logger's rows, of which a few can raise an alarm."""
-NAMED_NOISY_NATS = 28.0
+EARLY_NOISY_NATS = 10.0
+"""[tuned] The threshold for the newest seconds and a logger's rows: a few can raise an alarm."""
+NAMED_NOISY_NATS = 25.0
 """[tuned] Below this a segment may be chance, and is masked without a name."""
+PEAK_SIGMAS, TRACKING_SHARE = 3.5, 0.15
+"""[tuned] Readings are cut this far above a running mean, which takes this share of each."""
 NOISY_END_NATS = 5.0
 """[tuned] A noisy segment ends where the statistic has fallen by this much."""
 NOISY_SLOPE, NOISY_OFFSET = 0.5 * (1 - 1 / NOISY_RATIO), 0.5 * math.log(NOISY_RATIO)
@@ -115,7 +118,19 @@ def mark_partial_rows(values: Counts, codes: Codes, level: float) -> None:
                 rate = _measure_side(values, codes, row - step, -step)[1]
                 rate = rate if rate >= 0 else level
                 if codes[row] == HEALTHY and 0 <= values[row] < rate - math.sqrt(rate):
-                    codes[row] = OFFLINE
+                    codes[row] = WITHHELD
+
+
+@compile_kernel
+def _is_frozen(values: Counts, codes: Codes, row: int, step: int, quantum: int) -> bool:
+    """Return whether `row` repeats the one before it, in a run that is too long for chance."""
+    equal_count = 0
+    for other in (row - step, row - 2 * step, row + step):
+        is_equal = 0 <= other < len(values) and values[other] == values[row]
+        if other == row - step and not is_equal:
+            return False
+        equal_count += is_equal
+    return codes[row] == STUCK or (quantum == 1 and equal_count > 1)
 
 
 @compile_kernel
@@ -149,8 +164,7 @@ def mark_catch_ups(
         start, deficit, is_partial = row, 0.0, False
         while 0 <= start - step < len(values) and abs(row - start) <= MAX_STALL_ROWS:
             other = start - step
-            is_repeat = 0 <= other - step < len(values) and values[other] == values[other - step]
-            if values[other] <= 0 or (is_repeat and (quantum == 1 or codes[other] == STUCK)):
+            if values[other] <= 0 or _is_frozen(values, codes, other, step, quantum):
                 deficit += rate
             elif not is_partial:
                 beyond = _measure_side(values, codes, other - step, -step)[0]
@@ -204,43 +218,48 @@ def _mark_valleys(
     for row in range(max(first - 1, 0), min(end + 1, len(values))):
         if is_usable(values[row], codes[row]):
             after = int(values[row])
-            top = min(before, after)
-            if 0 <= value < min(floor, top):
-                valley_count += compute_ratio(top, value) > VALLEY_SIGMAS**2
+            if 0 <= value < min(floor, before, after):
+                valley_count += compute_ratio(max(before, after), value) > VALLEY_SIGMAS**2
             before, value = value, after
     if valley_count >= max(MIN_VALLEY_COUNT, MIN_VALLEY_SHARE * (end - first)):
         for row in range(first, end):
-            codes[row] = code if is_usable(values[row], codes[row]) else codes[row]
+            is_outlier = code == NOISY and codes[row] in (CORRUPT, CATCH_UP)
+            codes[row] = code if is_outlier or is_usable(values[row], codes[row]) else codes[row]
 
 
 @compile_kernel
 def mark_noise(
-    values: Counts, codes: Codes, level: float, dispersion: float, min_nats: float
+    values: Counts, codes: Codes, level: float, dispersion: float, is_logged: bool
 ) -> None:
     """Mark the segments that vary NOISY_RATIO times as much as counts of `dispersion` do.
 
     They are the excursions of a CUSUM of the pairs' log likelihood ratios. A passing source also
-    gives large differences, but no readings below the level, so a segment needs those too.
+    gives large differences, so peaks are cut, and a segment needs readings below the level too.
     """
     nats = peak_nats = 0.0
-    first, end, previous = 0, 0, -1
+    first, end, previous, before, rate = 0, 0, -1, 0.0, level
     for row in range(len(values) + 1):
         is_last = row == len(values)
         if not (is_last or is_usable(values[row], codes[row])):
             continue
+        value = 0.0
+        if not is_last:
+            limit = PEAK_SIGMAS * math.sqrt(dispersion * (rate + 1))
+            value = min(values[row], rate + limit)
+            rate += TRACKING_SHARE * max(value - rate, -limit)
         if not is_last and previous >= 0:
-            ratio = compute_ratio(values[previous], values[row]) / dispersion
+            ratio = compute_ratio(before, value) / dispersion
             first = first if nats > 0 else previous
             nats += NOISY_SLOPE * min(ratio, MAX_RATIO) - NOISY_OFFSET
             if nats > peak_nats:
                 peak_nats, end = nats, row + 1
         if is_last or nats <= max(peak_nats - NOISY_END_NATS, 0.0):
-            if peak_nats >= min_nats:
+            if peak_nats >= (EARLY_NOISY_NATS if is_last or is_logged else NOISY_NATS):
                 last = row if is_last else min(end + CONTEXT_COUNT, row)
                 code = NOISY if peak_nats >= NAMED_NOISY_NATS else WITHHELD
                 _mark_valleys(values, codes, level, dispersion, max(first - 1, 0), last, code)
             nats = peak_nats = 0.0
-        previous = row
+        previous, before = row, value
 
 
 @compile_kernel

@@ -10,8 +10,10 @@ import numpy as np
 from gammamesh.engine.arrays import Counts, Flags, Floats, Singles, compile_kernel
 from gammamesh.engine.counters.rises import SPIKE_RATIO
 from gammamesh.engine.counters.runs import (
+    EARLY_NOISY_NATS,
     MAX_RATIO,
     MIN_RATE_FRACTION,
+    NOISY_END_NATS,
     NOISY_NATS,
     NOISY_OFFSET,
     NOISY_SLOPE,
@@ -67,7 +69,7 @@ def _score_runs(values: Counts, befores: Singles, levels: Floats) -> Flags:
 
 @compile_kernel
 def _score_noise(ratios: Singles) -> Flags:
-    """Return the slots with a spike, or whose CUSUM of `mark_noise` reaches NOISY_NATS."""
+    """Return the slots with a spike, or whose CUSUM of `mark_noise` has reached a threshold."""
     nats, limit = np.zeros(ratios.shape[1], np.float32), np.float32(NOISY_NATS)
     for row in range(len(ratios)):
         for slot in range(ratios.shape[1]):
@@ -76,7 +78,7 @@ def _score_noise(ratios: Singles) -> Flags:
             new = max(old + step - np.float32(NOISY_OFFSET), _ZERO)
             new = limit if ratio > np.float32(SPIKE_RATIO) else new
             nats[slot] = old if (ratio < _ZERO) | (old >= limit) else new
-    return nats >= limit
+    return nats >= EARLY_NOISY_NATS - NOISY_END_NATS / 2
 
 
 @compile_kernel

@@ -14,9 +14,7 @@ from gammamesh.engine.counters.rises import (
     withhold_flat_onset,
 )
 from gammamesh.engine.counters.runs import (
-    LOGGED_NOISY_NATS,
     MIN_PASSAGE_S,
-    NOISY_NATS,
     mark_catch_ups,
     mark_noise,
     mark_partial_rows,
@@ -110,12 +108,12 @@ def find_faults(
             mark_high_segments(
                 values, marks, levels, positions, interval_s, quantum, slot, known_code
             )
-            mark_noise(series, marks, level, scale, LOGGED_NOISY_NATS if is_logged else NOISY_NATS)
             mark_catch_ups(series, marks, level, scale, interval_s, quantum, 1)
             if is_logged:
                 mark_catch_ups(series, marks, level, scale, interval_s, quantum, -1)
                 mark_partial_rows(series, marks, level)
             mark_spikes(values, marks, levels, scale, positions, interval_s, slot)
+            mark_noise(series, marks, level, scale, is_logged)
             if is_logged and dispersion > SMOOTH_MEAN_RATIO:
                 mark_smoothed_rows(series, marks, interval_s, quantum)
         rest = SMOOTHED + USED if signature == SMOOTHED else HEALTHY

@@ -1,0 +1,35 @@
+"""Finds the counters that a known source has driven past their range."""
+
+import numpy as np
+
+from gammamesh.engine.arrays import Floats, Indexes
+from gammamesh.engine.counters.diagnosis import OVERLOAD_CPS, OVERLOAD_RATIO
+
+LINEAR_FRACTION = 0.7
+"""[physics] Of its highest reading, up to which a counter with dead time is within the scatter."""
+MISREAD_RATIO, LOST_RATIO = 1.3, 4.0
+"""[tuned] The model over an overloaded counter's reading: with a fitted ceiling, and without."""
+FIT_ERROR_RATIO = 2.0
+"""[physics] A source's scatter leaves a detector within this factor of the model."""
+
+
+def find_overloaded(
+    model_cps: Floats, excess_cps: Floats, background_cps: Floats, *, has_ceiling: bool = False
+) -> Indexes:
+    """Return the slots that wrap, clip or fold back. `model_cps` is 0 where there is no reading.
+
+    A counter that reads far below a model which exceeds every reading shows a ceiling. Those near
+    that ceiling may read right for now, and wrap at the next fluctuation. If all are overloaded,
+    none is returned: their readings are the only evidence of the source.
+    """
+    ceiling_cps = excess_cps[model_cps > 0].max(initial=0)
+    if ceiling_cps < OVERLOAD_CPS / 4:  # the source may have left
+        return np.zeros(0, np.int64)
+    is_high = model_cps > np.maximum(OVERLOAD_CPS, OVERLOAD_RATIO * background_cps)
+    is_lost = is_high & (model_cps > LOST_RATIO * excess_cps)
+    is_misread = is_lost | (has_ceiling & (model_cps > MISREAD_RATIO * excess_cps))
+    if (is_misread & (model_cps > ceiling_cps)).any():
+        rates_cps = np.clip(excess_cps, model_cps, FIT_ERROR_RATIO * model_cps)
+        is_lost |= rates_cps > LINEAR_FRACTION * max(ceiling_cps, OVERLOAD_CPS)
+    is_everywhere = is_lost[model_cps > 0].all()
+    return np.flatnonzero(is_lost & ~is_everywhere)
