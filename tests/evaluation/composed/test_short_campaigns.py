@@ -2,7 +2,7 @@
 
 import pytest
 
-from gammamesh.evaluation.composed.campaigns import run_seed
+from gammamesh.evaluation.composed.campaigns import CAMPAIGNS, run_seed
 from gammamesh.simulator.composed import scenarios
 from gammamesh.simulator.composed.conditions import Condition
 from gammamesh.simulator.composed.events import DRYING_S
@@ -27,3 +27,19 @@ def test_seed_has_no_violation(kind, seed, monkeypatch):
     layout = list(SiteLayout)[seed % len(SiteLayout)]
     result, _ = run_seed(kind, "composed", layout, seed)
     assert result.findings.violations == []
+
+
+def test_no_departure_alarms_in_a_declared_yard(monkeypatch):
+    monkeypatch.setitem(CAMPAIGNS, "stacks", CAMPAIGNS["yard"])
+    result, _ = run_seed("stacks", "composed", SiteLayout.GRID, 0)
+    assert result.findings.violations == []
+    assert result.findings.tallies["alarms a departure: unseen, declared yard"][1] >= 10
+
+
+def test_no_departure_alarms_where_an_undeclared_yard_has_shown_itself():
+    """Elsewhere no count tells a departure from a source, which must alarm at its usual speed."""
+    result, _ = run_seed("stacks", "composed", SiteLayout.GRID, 0)
+    metrics = {violation.metric for violation in result.findings.violations}
+    assert metrics <= {"alarms a departure: unseen, undeclared yard"}
+    beside = "alarms a departure: unseen beside a seen stack, undeclared yard"
+    assert result.findings.tallies[beside][0] == 0
