@@ -12,8 +12,8 @@ demo: $(RUNNABLE)
 
 # Live tests run in real time, so they do not share the cores with the CPU-bound tests.
 test: $(INSTALLED)
-	$(BIN)/pytest -q -n auto -m "not live"
-	$(BIN)/pytest -q -n $$(( ($$(getconf _NPROCESSORS_ONLN) + 3) / 4 )) -m live
+	$(BIN)/pytest -q -n $$(nproc) -m "not live"
+	$(BIN)/pytest -q -n $$(( ($$(nproc) + 3) / 4 )) -m live
 
 lint: $(INSTALLED)
 	$(BIN)/ruff check .

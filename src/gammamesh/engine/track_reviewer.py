@@ -1,0 +1,126 @@
+"""Asks the change test about each standing source, and has the tracker apply its answer."""
+
+import math
+
+from gammamesh.engine import baselines
+from gammamesh.engine.companions import CompanionTest
+from gammamesh.engine.history import Fit
+from gammamesh.engine.incidents import REVISION_S, Incidents
+from gammamesh.engine.readings import PAGE_S
+from gammamesh.engine.rivals import RivalChanges
+from gammamesh.engine.source_changes import (
+    CHANGE_ODDS,
+    POSSIBLE_ODDS,
+    UNDECIDED,
+    ChangeTest,
+    Outcome,
+)
+from gammamesh.engine.state import EngineState
+from gammamesh.engine.track import Track, TrackState
+from gammamesh.engine.tracker import STEP_S, WINDOW_S, Tracker, is_past
+
+MIN_INTERVAL_S, MAX_INTERVAL_S = 4, 16
+"""[spec] Between the reviews of an own standing source. The interval grows with its age."""
+
+REFINE_SHARE, RETEST_SHARE = 1 / 3, 1 / 10
+"""[tuned] Of the age of a source, or of its possible change: the time to its next fit or test."""
+
+WATCHED_CPS = 3.0
+"""[tuned] A neighbor's source that adds less to every detector is tested only at page ends."""
+
+
+class TrackReviewer:
+    """`delay_s` is how soon the tracks that were reviewed need another review."""
+
+    def __init__(
+        self,
+        state: EngineState,
+        tracker: Tracker,
+        incidents: Incidents,
+        rivals: RivalChanges,
+        change_test: ChangeTest,
+        companions: CompanionTest,
+    ) -> None:
+        self._state = state
+        self._tracker = tracker
+        self._incidents = incidents
+        self._rivals = rivals
+        self._change_test = change_test
+        self._companions = companions
+        self.delay_s = math.inf
+
+    def accept_change(self, fit: Fit) -> bool:
+        """Apply one change of a standing source, if there is one."""
+        standing = [
+            track
+            for track in self._state.tracks
+            if track.state is TrackState.STANDING
+            and (
+                fit.end_s % PAGE_S == 0
+                or not self.is_foreign(track)
+                or track.signal.max() > WATCHED_CPS
+            )
+        ]
+        standing.sort(key=lambda track: -track.signal.max())
+        return any(self._review_track(track, fit) for track in standing)
+
+    def refine(self, track: Track, fit: Fit) -> None:
+        if track.state is TrackState.MOVING:
+            self._schedule(STEP_S)
+        if track.state is not TrackState.STANDING or self.is_foreign(track):
+            return
+        incidents, tracker = self._incidents, self._tracker
+        age_s = self._state.time_s - max(track.found_s, track.changed_s)
+        if incidents.get_report(track) is None or incidents.is_published(track):
+            self._schedule(min(MIN_INTERVAL_S + age_s / 2, MAX_INTERVAL_S))
+        is_due = fit.end_s - track.last_s > min(1 + age_s * REFINE_SHARE, WINDOW_S)
+        is_due |= track.last_s < track.found_s + REVISION_S < fit.end_s
+        is_due &= not (incidents.is_accepted(track) or tracker.is_fading(track))
+        is_withdrawn = incidents.is_withdrawn(track)
+        if track.citation is None or (is_due and (is_withdrawn or not tracker.is_final(track))):
+            tracker.refine(track, fit, is_confirmation=is_withdrawn)
+        track.is_doubtful |= self._companions.may_be_fringe(track, fit)
+
+    def is_foreign(self, track: Track) -> bool:
+        return self._incidents.has_incident(track) and self._incidents.is_remote(track)
+
+    def _review_track(self, track: Track, fit: Fit) -> bool:
+        """Apply what has happened to a standing source. Return whether the model has changed."""
+        tracker, report = self._tracker, self._incidents.get_report(track)
+        is_withdrawn, is_foreign = self._incidents.is_withdrawn(track), self.is_foreign(track)
+        # Another engine has ended it, or no reading since has shown it.
+        is_unconfirmed = is_withdrawn or (report is None and is_past(track))
+        if is_withdrawn and is_foreign:
+            result = self._change_test.confirm_ending(track, fit)
+        else:
+            min_odds = POSSIBLE_ODDS if is_unconfirmed else CHANGE_ODDS
+            result = self._change_test.classify_change(track, fit, min_odds)
+        if result.outcome in UNDECIDED and fit.end_s % baselines.PERIOD_S == 0:
+            absence = self._change_test.compare_dry_times(track, fit)
+            result = absence if absence.outcome is Outcome.ENDED else result
+        tracker.fading.discard(track)
+        if result.outcome is Outcome.UNCHANGED:
+            return False
+        if is_foreign and report and not is_withdrawn and result.span[1] <= report.last_s:
+            return False  # its owner has seen it since, so the fringe was overestimated
+        outcome: Outcome = result.outcome
+        if outcome is Outcome.CHANGED:
+            if not is_foreign and tracker.change(track, result.span, result.point, fit):
+                return True
+            outcome = result.fallback
+        if result.obstruction is not None:
+            self._rivals.add_obstruction(result.obstruction, fit)
+        elif result.course is not None:
+            tracker.move(track, result.span, result.course, fit)
+        elif outcome is Outcome.ENDED:
+            tracker.end(track, result.span, fit)
+        elif outcome is Outcome.REMEASURED or (is_foreign and result.outcome is Outcome.CHANGED):
+            tracker.remeasure(track, result.span)
+        else:
+            tracker.fading.add(track)
+            self._schedule(STEP_S + (fit.end_s - result.span[1]) * RETEST_SHARE)
+            return False
+        return True
+
+    def _schedule(self, delay_s: float) -> None:
+        self.delay_s = min(self.delay_s, delay_s)
