@@ -8,7 +8,8 @@ from gammamesh.engine.arrays import Point
 class Course(NamedTuple):
     """A source is within about `sd_m` of `point` at `time_s`, given the readings before that time.
 
-    It has kept `velocity_m_s` since `since_s`, as far as the readings tell.
+    Its readings since `since_s` belong to the path. `rest_point` is where it last was when its
+    track changed.
     """
 
     point: Point
@@ -17,6 +18,7 @@ class Course(NamedTuple):
     strength_cps: float
     time_s: int
     since_s: int
+    rest_point: Point | None = None
 
     def get_point(self, time_s: float) -> Point:
         (x_m, y_m), elapsed_s = self.point, time_s - self.time_s

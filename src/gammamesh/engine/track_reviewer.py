@@ -47,6 +47,7 @@ class TrackReviewer:
         self._rivals = rivals
         self._change_test = change_test
         self._companions = companions
+        self._refined_s: dict[Track, int] = {}
         self.delay_s = math.inf
 
     def accept_change(self, fit: Fit) -> bool:
@@ -73,12 +74,15 @@ class TrackReviewer:
         age_s = self._state.time_s - max(track.found_s, track.changed_s)
         if incidents.get_report(track) is None or incidents.is_published(track):
             self._schedule(min(MIN_INTERVAL_S + age_s / 2, MAX_INTERVAL_S))
-        is_due = fit.end_s - track.last_s > min(1 + age_s * REFINE_SHARE, WINDOW_S)
-        is_due |= track.last_s < track.found_s + REVISION_S < fit.end_s
+        refined_s = max(track.last_s, self._refined_s.get(track, 0))
+        is_due = fit.end_s - refined_s > min(1 + age_s * REFINE_SHARE, WINDOW_S)
+        is_due |= refined_s < track.found_s + REVISION_S < fit.end_s
         is_due &= not (incidents.is_accepted(track) or tracker.is_fading(track))
         is_withdrawn = incidents.is_withdrawn(track)
         if track.citation is None or (is_due and (is_withdrawn or not tracker.is_final(track))):
             tracker.refine(track, fit, is_confirmation=is_withdrawn)
+            known = {item: self._refined_s.get(item, 0) for item in self._state.tracks}
+            self._refined_s = known | {track: fit.end_s - 1}
         track.is_doubtful |= self._companions.may_be_fringe(track, fit)
 
     def is_foreign(self, track: Track) -> bool:
