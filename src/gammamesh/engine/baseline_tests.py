@@ -7,7 +7,7 @@ from gammamesh.engine.arrays import Flags, Indexes, Singles
 from gammamesh.engine.changes import ChangeKind
 from gammamesh.engine.contrast import Contrast, Marginal
 from gammamesh.engine.coverage import NO_LIMIT_CPS, CellTable
-from gammamesh.engine.excesses import update_excesses
+from gammamesh.engine.excesses import OPEN_NATS, update_excesses
 from gammamesh.engine.field import FieldModel
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.history import Fit, History
@@ -28,6 +28,8 @@ EXCESS_PERIOD_S = 128
 
 
 class BaselineTests:
+    """`has_open_excess`: in the newest test, in rain, an unverified cell reached OPEN_NATS."""
+
     def __init__(
         self,
         geometry: Geometry,
@@ -42,6 +44,7 @@ class BaselineTests:
         self._state = state
         self._history = history
         self._excess_due_s = 0
+        self.has_open_excess = False
 
     def test_excesses(self, fit: Fit, is_tested: Flags, *, is_excluded: bool) -> None:
         """Test for an excess since a shower or an open onset, before and during each `clear`."""
@@ -51,7 +54,7 @@ class BaselineTests:
             return
         if fit.end_s < self._excess_due_s:
             return
-        self._excess_due_s = fit.end_s + EXCESS_PERIOD_S
+        self._excess_due_s, self.has_open_excess = fit.end_s + EXCESS_PERIOD_S, False
         count = int(state.edges_s[1:].searchsorted(fit.end_s - PARAMETERS.slow_deadline_s))
         is_open = (state.limits[:count] > table.target_cps) & is_tested
         wet_s = fit.edges_s[:-1][fit.weathers[1:, smoother.PEAK] > PARAMETERS.dry_field]
@@ -70,6 +73,8 @@ class BaselineTests:
         nats[:, ~table.is_land] = -np.inf
         is_unverified = is_open.sum(axis=0) > 0
         is_unverified[self._find_open_cells()] = True
+        if fit.get_wetness() > baselines.MAX_WETNESS:
+            self.has_open_excess = bool((nats[:, is_unverified] > OPEN_NATS).any())
         memory.excess_items = update_excesses(
             self._geometry,
             memory.excess_items,
