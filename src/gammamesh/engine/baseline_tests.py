@@ -23,6 +23,9 @@ from gammamesh.engine.unverified import (
 OBSTRUCTED_SIGMAS, OBSTRUCTED_VARIANCE_RATIO = 3.0, 100.0
 """A detector this far below its baseline gets this many times its squared drop as a variance."""
 
+MEASURED_FRACTION = 0.75
+"""Of the window: the readings that a cell's nearest detector needs to end an excess."""
+
 EXCESS_PERIOD_S = 128
 """Between the tests for an excess while `clear` stands."""
 
@@ -75,6 +78,7 @@ class BaselineTests:
         is_unverified[self._find_open_cells()] = True
         if fit.get_wetness() > baselines.MAX_WETNESS:
             self.has_open_excess = bool((nats[:, is_unverified] > OPEN_NATS).any())
+        exposures_s = fit.sums[1, first:].sum(axis=0)
         memory.excess_items = update_excesses(
             self._geometry,
             memory.excess_items,
@@ -82,6 +86,7 @@ class BaselineTests:
             nats.max(axis=0),
             times_s[nats.argmax(axis=0)],
             is_unverified,
+            exposures_s[table.nearest_slots] > MEASURED_FRACTION * baselines.MIN_WINDOW_S,
         )
 
     def keep_baselines(self, fit: Fit, count: int) -> None:
