@@ -6,6 +6,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from gammamesh.desk.audit.verification import list_source_mismatches
+from gammamesh.engine.audit import recompute_sources
 from gammamesh.engine.monitor import RegionMonitor
 from gammamesh.model.checksum import compute_evidence_checksum
 from gammamesh.model.decision import Acceptance, EndReason, Reason, Verdict
@@ -120,6 +122,7 @@ def test_every_alarm_after_an_outage_cites_all_readings_of_its_interval(outage_s
     monitor.follow(healed_s)
     alarms = [decision for decision in monitor.advance(site.end_s - 1) if decision.sources]
     assert alarms[0].sources[0].first_s < ONSET_S + 60
+    readings = [(slot, time_s, count) for (time_s, slot), count in np.ndenumerate(counts)]
     for alarm in alarms:
         (source,) = alarm.sources
         assert source.onset_s == alarms[0].sources[0].first_s
@@ -129,6 +132,8 @@ def test_every_alarm_after_an_outage_cites_all_readings_of_its_interval(outage_s
             for time_s in range(source.first_s, source.last_s + 1)
             if counts[time_s, slot] != NO_READING
         }
+        (fit,) = recompute_sources(site.layout, CONFIG, alarm, readings, None)
+        assert list_source_mismatches(source, fit) == []
 
 
 def test_an_alarm_keeps_citing_the_readings_of_an_adopted_source_that_it_cannot_see():
