@@ -94,8 +94,8 @@ def test_a_moving_source_is_handed_over_with_its_id_and_speed(speed_m_s):
     assert set(list_endings(decisions)) == {(incident, EndReason.HANDED_OVER)}
     (last,) = replay.history.list_open_sources(replay.end_s)
     assert last.x_m > CORNER_M[0] + 50
-    assert last.is_moving
-    assert math.dist(last.velocity_m_s, (speed_m_s, 0)) < max(speed_m_s / 2, 0.5)
+    velocities_m_s = [s.velocity_m_s for d in decisions for s in d.sources if s.is_moving]
+    assert math.dist(np.median(velocities_m_s, axis=0), (speed_m_s, 0)) < max(speed_m_s / 4, 0.5)
 
 
 @pytest.mark.parametrize("hidden_s", [12, 25, 40])

@@ -181,10 +181,9 @@ def can_continue(geometry: Geometry, source: Source, speed_m_s: float, track: Tr
     is_similar = 1 / MAX_STRENGTH_RATIO < ratio < MAX_STRENGTH_RATIO
     earliest_s = source.onset_s + ONSET_ERROR_S * (not source.is_moving)
     is_later = earliest_s <= track.first_s <= source.last_s + MAX_UNTRACKED_S
-    # A standing track has been at its position since its onset.
-    arrival_s = (
-        track.first_s + ONSET_ERROR_S if track.state is TrackState.STANDING else track.last_s
-    )
+    # Unless the source is known to move, a standing track has been in place since its onset.
+    is_stationary = track.state is TrackState.STANDING and not source.is_moving
+    arrival_s = track.first_s + ONSET_ERROR_S if is_stationary else track.found_s
     elapsed_s = min(max(arrival_s - source.last_s, ONSET_ERROR_S), MAX_UNTRACKED_S)
     reach = min(1 + speed_m_s * elapsed_s / geometry.spacing_m, MAX_UNTRACKED_REACH)
     return is_similar and is_later and distance_m < reach * geometry.spacing_m
