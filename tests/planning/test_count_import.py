@@ -350,3 +350,21 @@ def test_independent_rows_are_not_taken_for_rolling_sums(path, is_row_number):
     write_rows(path, rows, f"{LONG_HEADER},interval")
     with pytest.raises(InputError, match=r"independent rows every 10 s.*--column duration="):
         open_counts([path], SITE)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_short_log_with_a_source_and_a_shower_is_no_moving_average(path, seed):
+    site, rates_cps = build_site(build_lattice(10, 5)), np.full((25, 50), 30.0)
+    rates_cps += np.clip(3 * np.arange(-7, 18), 0, 9)[:, None]
+    rates_cps[18:] += np.linspace(1, 10, 50)
+    sums = np.random.default_rng(seed).poisson(60 * rates_cps)
+    rows = [(60 * row, *cells) for row, cells in enumerate((sums / 60).round(3).tolist())]
+    log = open_counts([write_rows(path, rows, ",".join(["time_s", *site.ids]))], site)
+    assert log.notes[0] == "Logged as cps every 60 s by 50 detectors"
+
+
+def test_high_background_is_not_taken_for_another_unit(path):
+    sums = draw_sums(30, 600, rate_cps=np.array([90, 30, 30, 30, 30, 30]))
+    log = open_counts([write_wide(path, sums, 30)], SITE)
+    counts = log.read_seconds(FIRST_S, FIRST_S + 18_000)
+    np.testing.assert_array_equal(counts.reshape(600, 30, -1).sum(axis=1), sums)

@@ -27,6 +27,10 @@ MIN_DISPERSION, MAX_DISPERSION = 0.7, 3.0
 MAX_LAG_RATIO = 1.5
 """Independent values have a lag ratio of 1, and moving averages or sums of 2."""
 MIN_LAG_PAIR_COUNT = 200
+MAX_SMOOTHED_SIGN_PRODUCT = -1 / 6
+"""Independent values have a mean sign product of -1/3, and moving averages or sums of 0."""
+MAX_STEP_RATIO = 3.0
+"""A difference over so many times the median one, or 2 sigmas, may be a source or a shower."""
 MAX_SITING_RATIO = 2.5
 """A detector's rate is within this factor of the site's typical one, unless its unit differs."""
 
@@ -43,6 +47,7 @@ class Sample(NamedTuple):
     is_cumulative: bool
     median: float
     lag_ratio: float
+    sign_product: float
 
 
 class Group(NamedTuple):
@@ -107,7 +112,15 @@ def measure_sample(values: Values) -> Sample:
         and steps.std() > 0,
         median=float(np.median(values)),
         lag_ratio=_measure_dispersion(values, 2)[0] / dispersion if dispersion else 1.0,
+        sign_product=_measure_sign_product(steps),
     )
+
+
+def _measure_sign_product(steps: Values) -> float:
+    """Return the mean product of the signs of consecutive `steps`, without the largest."""
+    is_small = np.abs(steps) <= MAX_STEP_RATIO * np.median(np.abs(steps) if len(steps) else 0)
+    products = np.sign(steps[1:] * steps[:-1])[is_small[1:] & is_small[:-1]]
+    return float(products.mean()) if len(products) else 0.0
 
 
 def _measure_dispersion(values: Values, lag: int) -> tuple[float, int]:
@@ -136,12 +149,16 @@ def find_own_unit(values: Values, kind: ValueKind, typical_sum: float) -> ValueK
     if is_typical(kind.unit) or np.divide(*np.percentile(values, [99, 1])) > MAX_SITING_RATIO:
         return kind
     sample = measure_sample(values)
+    if not sample.dispersion or sample.lag_ratio >= MAX_LAG_RATIO:
+        return kind
+
+    def compute_misfit(unit: CountUnit) -> float:
+        return abs(math.log(sample.dispersion * unit.compute_scale(kind.exposure_s)))
+
+    # Three standard errors of the dispersion's logarithm.
+    max_misfit = compute_misfit(kind.unit) - 3 * math.sqrt(4 / sample.pair_count)
     for unit in filter(is_typical, CountUnit):
-        dispersion = sample.dispersion * unit.compute_scale(kind.exposure_s)
-        if (
-            1 / MAX_SITING_RATIO < dispersion < MAX_SITING_RATIO
-            and sample.lag_ratio < MAX_LAG_RATIO
-        ):
+        if compute_misfit(unit) < min(max_misfit, math.log(MAX_SITING_RATIO)):
             return ValueKind(unit, kind.exposure_s)
     return kind
 
@@ -194,14 +211,17 @@ def choose_unit(samples: Sequence[Sample], group: Group, example_s: float) -> Va
         return sums
     else:
         candidates = [rates]
+    consistent = list(filter(is_consistent, candidates))
     is_smoothed = np.median([sample.lag_ratio for sample in samples]) > MAX_LAG_RATIO
+    # In a short log, a source's arrival or a shower raises the lag ratio too.
+    is_smoothed &= np.mean([sample.sign_product for sample in samples]) > MAX_SMOOTHED_SIGN_PRODUCT
+    is_smoothed &= not (named and consistent)  # Smoothing lowers a stated unit's dispersion.
     if is_smoothed and pair_count >= MIN_LAG_PAIR_COUNT and 1 < interval_s <= 60:
         raise ReadingError(
             example_s,
             "has values that overlap, as moving averages and sums of the last minute do; state "
             "their measuring time in a duration column, or log each interval's own counts",
         )
-    consistent = list(filter(is_consistent, candidates))
     if consistent:
         return min(
             consistent,
