@@ -215,3 +215,13 @@ def test_whole_rates_that_repeat_by_rounding_are_not_frozen(path, small_site):
     log = import_rows(path, small_site, rates, 60 * np.arange(100), "cps")
     assert log.faults == []
     assert measure_rates(log)[1].mean() > 0.98 * 6000
+
+
+def test_zeros_of_the_whole_site_do_not_hide_the_detector_that_died(path):
+    site = SyntheticSite(900, layout=build_layout(5))
+    sums = draw_sums(site, 10)
+    sums[60:80], sums[120:, 7] = 0, 0
+    assert import_rows(path, site, sums, 10 * np.arange(180)).notes[1:] == [
+        "In the logged rows, the whole site reports 0 instead of no reading at one time",
+        "In its logged rows, a detector reports 0 instead of no reading (1): 'd7'",
+    ]

@@ -139,6 +139,7 @@ class Quarantines:
             if is_open_run and slot not in self._misreporting and self._page_sums[1, slot] > 0:
                 resumed_s = end_s - int(self._page_sums[1, slot])
                 quarantine.end_s = max(resumed_s, quarantine.first_s)
+        self._history.cleaner.update_known_faults()
 
     def _check_overloads(self, counts: Counts, end_s: int) -> None:
         """Compare the page `counts` with the standing sources, those of neighbors too."""

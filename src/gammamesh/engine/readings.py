@@ -43,7 +43,7 @@ class ReadingStore:
     """`pages` maps time_s // PAGE_S to counts [PAGE_S, slots].
 
     `changed_pages` and `late_pages` collect the pages that got new readings, and new late ones.
-    Their consumers remove them. `revision` rises with each write.
+    Their consumers remove them. So does that of `oldest_write_s`, the oldest new reading's second.
     """
 
     def __init__(self, slot_count: int) -> None:
@@ -51,7 +51,7 @@ class ReadingStore:
         self.pages: dict[int, Counts] = {}
         self.changed_pages: set[int] = set()
         self.late_pages: set[int] = set()
-        self.revision = 0
+        self.oldest_write_s = NEVER_S
         self._written_s: dict[int, int] = {}
 
     def add_readings(self, slots: Indexes, times_s: Indexes, counts: Indexes, now_s: int) -> None:
@@ -111,7 +111,7 @@ class ReadingStore:
     def _mark_written(self, number: int, oldest_s: int, now_s: int) -> None:
         if oldest_s != NEVER_S:
             self.changed_pages.add(number)
-            self.revision += 1
+            self.oldest_write_s = min(self.oldest_write_s, oldest_s)
         if oldest_s < now_s - LATE_S:
             self.late_pages.add(number)
             self._written_s[number] = now_s

@@ -23,58 +23,60 @@ RUN_FAULTS = DetectorFault.STUCK, DetectorFault.OFFLINE_ZEROS
 
 
 class Window(NamedTuple):
-    """The raw `counts` [seconds, slots] from `first_s` on, their `codes`, and the `kept` counts."""
+    """Raw `counts` [seconds, slots], their `codes` and the `kept` counts, as of `known_end_s`."""
 
-    first_s: int
+    known_end_s: int
     counts: Counts
     codes: Codes
     kept: Counts
 
 
 class Cleaner:
-    """With `is_bypassed`, the stored readings have already been cleaned."""
+    """Judges each page by itself, and keeps the result until a reading in its context arrives.
+
+    With `is_bypassed`, the stored readings have already been cleaned.
+    """
 
     def __init__(self, geometry: Geometry, state: EngineState, store: ReadingStore) -> None:
         self._geometry = geometry
         self._state = state
         self._store = store
-        self._checked: Window | None = None
-        self._checked_key = 0, -1
+        self._pages: dict[int, Window] = {}
+        self._known_codes = np.zeros(geometry.slot_count, np.uint8)
         self.is_bypassed = False
+        self.update_known_faults()
 
-    def check_pages(self, first_s: int, end_s: int) -> Window:
-        """Judge the seconds before `end_s`. Reads within them reuse that until the next write."""
-        window = self._judge_seconds(first_s, end_s, end_s)
-        self._checked, self._checked_key = window, (end_s, self._store.revision)
-        return window
-
-    def _judge_seconds(self, first_s: int, end_s: int, known_end_s: int) -> Window:
-        state, origin_s = self._state, first_s - LOOKBACK_S
-        stop_s = max(min(end_s + LOOKAHEAD_S, known_end_s), end_s)
-        raw = self._store.read(origin_s + 1, stop_s - 1, known_end_s)
-        known_codes = np.zeros(self._geometry.slot_count, np.uint8)
+    def update_known_faults(self) -> None:
+        """Take the faults that a page's judgement depends on from the state."""
+        state, known_codes = self._state, np.zeros_like(self._known_codes)
         for slot, (fault, _) in state.counter_faults.items():
             if fault is DetectorFault.MOVING_AVERAGE:
                 known_codes[slot] = CODES[fault]
         for slot, quarantine in state.quarantines.items():
             if quarantine.end_s == NEVER_S and quarantine.fault in RUN_FAULTS:
                 known_codes[slot] = CODES[quarantine.fault]
-        codes = find_faults(
-            raw, state.prior[REFERENCE], known_codes, self._geometry.positions, 1, 1
-        )
-        rows = slice(LOOKBACK_S, end_s - origin_s)
-        return Window(first_s, raw[rows], codes[rows], mask_faults(raw[rows], codes[rows]))
+        if known_codes.tobytes() != self._known_codes.tobytes():
+            self._known_codes, self._pages = known_codes, {}
+
+    def check_pages(self, first_s: int, end_s: int) -> Window:
+        """Judge the whole pages from `first_s` up to `end_s` together, as known then."""
+        for number in self._pages.keys() - self._store.pages.keys():
+            del self._pages[number]
+        if end_s - first_s == PAGE_S:
+            return self._judge_page(first_s // PAGE_S, end_s)
+        return self._judge_seconds(first_s, end_s, end_s)
 
     def read_counts(self, first_s: int, end_s: int, known_end_s: int) -> Counts:
         """Return the usable counts [seconds, slots], as known before `known_end_s`."""
         if self.is_bypassed:
             return self._store.read(first_s + 1, end_s - 1, known_end_s)
-        window = self._checked
-        is_checked = self._checked_key == (known_end_s, self._store.revision)
-        if window is not None and is_checked and window.first_s <= first_s <= end_s <= known_end_s:
-            counts = window.kept[first_s - window.first_s : end_s - window.first_s].copy()
-        else:
-            counts = self._judge_seconds(first_s, end_s, known_end_s).kept
+        counts = np.full((end_s - first_s, self._geometry.slot_count), NO_READING, np.int32)
+        for number in range(first_s // PAGE_S, (min(end_s, known_end_s) - 1) // PAGE_S + 1):
+            if number in self._store.pages:
+                offset = number * PAGE_S - first_s
+                rows = self._judge_page(number, known_end_s).kept[max(-offset, 0) :]
+                target = counts[max(offset, 0) :][: len(rows)]
+                target[:] = rows[: len(target)]
         checked_s = (self._state.time_s + 1) // PAGE_S * PAGE_S
         for slot, quarantine in self._state.quarantines.items():
             last_s = quarantine.end_s
@@ -83,3 +85,22 @@ class Cleaner:
             if last_s > first_s:
                 counts[max(quarantine.first_s - first_s, 0) : last_s - first_s, slot] = NO_READING
         return counts
+
+    def _judge_page(self, number: int, known_end_s: int) -> Window:
+        if (written_s := self._store.oldest_write_s) != NEVER_S:
+            self._pages = {n: w for n, w in self._pages.items() if w.known_end_s <= written_s}
+            self._store.oldest_write_s = NEVER_S
+        end_s = (number + 1) * PAGE_S
+        known_end_s = min(known_end_s, end_s + LOOKAHEAD_S)
+        window = self._pages.get(number)
+        if window is None or window.known_end_s != known_end_s:
+            window = self._judge_seconds(end_s - PAGE_S, min(end_s, known_end_s), known_end_s)
+            self._pages[number] = window
+        return window
+
+    def _judge_seconds(self, first_s: int, end_s: int, known_end_s: int) -> Window:
+        raw = self._store.read(first_s - LOOKBACK_S + 1, known_end_s - 1, known_end_s)
+        levels_cps, positions = self._state.prior[REFERENCE], self._geometry.positions
+        codes = find_faults(raw, levels_cps, self._known_codes, positions, 1, 1)
+        rows = slice(LOOKBACK_S, LOOKBACK_S + end_s - first_s)
+        return Window(known_end_s, raw[rows], codes[rows], mask_faults(raw[rows], codes[rows]))

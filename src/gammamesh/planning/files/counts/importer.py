@@ -37,6 +37,7 @@ MAX_EMPTY_CELL_COUNT = 1 << 26
 """These bound the seconds without a row, which take as long to score as others."""
 MAX_UNLABELLED_SHARE = 0.25
 """Fewer rows without a unit have empty cells. More may be a file of sums beside one of rates."""
+SITE_WIDE_SHARE = 0.75
 MAX_LISTED_ID_COUNT = 10
 
 
@@ -83,7 +84,7 @@ class Importer:
         )
         formats = self._add_detectors(log, surveys, groups, kinds)
         log.notes += [_describe_format(*key, count) for key, count in formats.most_common()]
-        log.notes += self._describe_faults(log.faults)
+        log.notes += self._describe_faults(log.faults, len(surveys))
         for label, ids in (
             ("Without readings", silent_ids),
             ("Not in the site file, so ignored", list(self._ids.unknown_ids)),
@@ -126,7 +127,7 @@ class Importer:
         if len(named) > 1 and not self._format.unit:
             raise InputError(
                 f"{self._label}: the count columns of detector {self._site.ids[detector]!r} name "
-                "different units; give them one unit and name, or pass --count-unit"
+                "different units; import them separately, or convert them to one unit"
             )
         return named[0]
 
@@ -251,9 +252,21 @@ class Importer:
             log.faults += cleaner.faults.values()
         return formats
 
-    def _describe_faults(self, faults: list[LoggedFault]) -> Iterator[str]:
+    def _describe_faults(self, faults: list[LoggedFault], detector_count: int) -> Iterator[str]:
+        """A fault that most detectors begin and end together is the site's, and listed once."""
         for fault, description in FAULT_DESCRIPTIONS.items():
-            if ids := [self._site.ids[item.detector] for item in faults if item.fault is fault]:
+            items = [item for item in faults if item.fault is fault]
+            first_counts = Counter(item.first_s for item in items)
+            last_counts = Counter(item.last_s for item in items)
+            least = max(SITE_WIDE_SHARE * detector_count, 2)
+            ids = [
+                self._site.ids[item.detector]
+                for item in items
+                if min(first_counts[item.first_s], last_counts[item.last_s]) < least
+            ]
+            if len(ids) < len(items):
+                yield f"In the logged rows, the whole site {description} at one time"
+            if ids:
                 label = f"In its logged rows, a detector {description}"
                 yield f"{label} ({len(ids):,}): {_format_ids(ids)}"
 
