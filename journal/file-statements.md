@@ -32,10 +32,31 @@ So that rows are not lost selectively, `1 200` is read: only counts beside a sou
 | The repeated hour | Runs of rows take the pass that puts them next to their neighbours in the file | A backward step per detector needs the file's direction, and misses a gap over the change. Holding the rows back takes two hours of the site in memory. |
 | `CET` in a header | All zones that use it, and its fixed offset; refused on a date on which they differ | Either meaning alone: loggers without summer time and people both write it |
 | No zone | The same `time_s` as before, shown without a zone | The site's zone from its position: many loggers keep UTC |
-| Times with and without a zone | Refused | UTC for the latter, as before: hours off without a word |
+| Times with and without a zone | UTC for the latter, as the release documents, with a note. Refused if a UTC offset would make the two spans coincide or adjoin. | Refusing every mix, as the first version did: it broke files that followed the documentation |
 
 Wrong guesses: any name that ends in a bracket was a time column with a qualifier, so `UTC offset (h)`
 would have been one. `Duration:` above the header is often that of the whole log.
+
+## What honoring statements broke
+
+Logs of 25 detectors with a source of 8 cps, each with one line or column that the release ignored:
+
+| File | First version | Now |
+|---|---|---|
+| `Alarm threshold (cps): 200` above 10 s sums | Read as cps: 75 cps | A unit in a line with a value is a setting's |
+| An `interval` column of row numbers | Rolling sums: no alarm | Refused |
+| `Interval: 5 min`, of the uploads, above 10 s rows | Rolling sums: 0.23 cps | Refused |
+| `Unit: North`; a `yard` column of names | Refused | Ignored |
+| One detector that logs `ERR` for most of the time | Refused | Missing readings |
+
+Consecutive differences of rolling sums are independent, so the mean product of their signs is 0. For
+independent rows it is -1/3. A ratio of variances at the stated lag was considered, and not built: an
+hour has only a dozen windows of 5 minutes. The sign test needs about 200 rows a detector, so a wrong
+statement above a shorter log is still believed.
+
+A log without a zone that lay within the repeated hour had no duplicate timestamp. Sorting put its source
+into the calibration, and the replay ended `clear`. A step back over an hour that repeats in some zone is
+now refused. Refusing every such step would refuse hourly files that are sorted by detector.
 
 ## Site outages
 

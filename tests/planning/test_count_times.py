@@ -127,12 +127,19 @@ def test_given_zone_settles_an_abbreviation(directory, name, text, zone, expecte
         (["24/03/2026 10:00", "03/25/2026 10:00"], {}, "line 3: .*no date in the order dmy"),
         (["03/25/2026 10:00"], {"date_order": DateOrder.DMY}, "order dmy of --date-order"),
         (["2026-10-25 02:30"], {"time_zone": AMSTERDAM}, "line 2: .*the hour that repeats"),
+        (["2026-10-25 02:59", "2026-10-25 02:00"], {}, "line 3: .*goes back an hour.*--time-zone"),
+        (["01.11.2026 01:55", "01.11.2026 01:05"], {}, "line 3: .*goes back an hour"),
         (["0"], {"time_zone": "localtime"}, "--time-zone localtime: expected a zone"),
     ],
 )
 def test_ambiguous_time_is_refused_with_its_cause(directory, texts, options, expected_message):
     with pytest.raises(InputError, match=expected_message):
         read_times(directory, *texts, **options)
+
+
+def test_rows_may_go_back_an_hour_on_an_ordinary_night(directory):
+    later_s, earlier_s = read_times(directory, "2026-10-20 02:59", "2026-10-20 02:00")
+    assert later_s - earlier_s == 3540
 
 
 @pytest.mark.parametrize("zoned", ["2026-03-24T13:05Z", "2026-03-24 14:05+01:00", int(TIME_S)])

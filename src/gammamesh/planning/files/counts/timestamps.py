@@ -11,13 +11,19 @@ from numpy.typing import NDArray
 
 from gammamesh.model.errors import InputError
 from gammamesh.planning.files.counts import cells
-from gammamesh.planning.files.counts.cells import CellError, Times, check_cells
+from gammamesh.planning.files.counts.cells import CellError, Times, check_cells, quote_cell
 from gammamesh.planning.files.counts.dates import Day, split_date_times
-from gammamesh.planning.files.counts.format import CountFormat, DateOrder
+from gammamesh.planning.files.counts.format import MAX_INTERVAL_S, CountFormat, DateOrder
 from gammamesh.planning.files.counts.zone_usage import ZONE_ADVICE, ZONE_EXAMPLES, ZoneUsage
-from gammamesh.planning.files.counts.zones import Zones, convert_wall_times, find_zones
+from gammamesh.planning.files.counts.zones import (
+    Zones,
+    convert_wall_times,
+    find_zones,
+    is_repeated_in_any_zone,
+)
 from gammamesh.planning.files.numbers import AMBIGUOUS_PATTERN
 
+HOUR_S = 3600
 MAX_TIME_S = 2**33
 """The year 2242. A larger number is in milliseconds, microseconds or nanoseconds."""
 MIN_UNIX_TIME_S = 10**8
@@ -167,6 +173,8 @@ class TimeParser:
             name, zones = self._given_name or "", self._given_zones
         instants = _convert_in_zones(wall_s, texts, name, zones) if zones else _pair_times(wall_s)
         self._record_zone(bool(zones), instants[0], texts)
+        if not zones:
+            _check_clock_change(wall_s, texts)
         return instants
 
     def _record_zone(self, has_zone: bool, times_s: Times, texts: pa.Array) -> None:
@@ -205,6 +213,22 @@ def _convert_in_zones(wall_s: Times, texts: pa.Array, name: str, zones: Zones) -
         "without daylight saving time, pass --time-zone with its offset, such as +01:00",
     )
     return instants
+
+
+def _check_clock_change(wall_s: Times, texts: pa.Array) -> None:
+    """Refuse times that go from the end of a repeated hour back to its start.
+
+    Sorting them would put the second pass before the first.
+    """
+    hours, offsets_s = np.divmod(wall_s, HOUR_S)
+    is_step = (np.diff(hours) == 0) & (np.diff(offsets_s) <= MAX_INTERVAL_S - HOUR_S)
+    for index in (np.flatnonzero(is_step & (np.abs(wall_s[1:]) < MAX_TIME_S)) + 1).tolist():
+        if is_repeated_in_any_zone(int(hours[index]) * HOUR_S):
+            cause = (
+                f"timestamp {quote_cell(texts, index)} goes back an hour, as clocks do on that "
+                f"night when daylight saving time ends; pass --time-zone, {ZONE_EXAMPLES}"
+            )
+            raise CellError(index, cause)
 
 
 def _remove_invalid_times(instants: Instants) -> Instants:

@@ -61,6 +61,14 @@ def convert_wall_times(wall_s: Times, zone: tzinfo) -> tuple[Times, Times]:
     return wall_s - before_s[codes], wall_s - after_s[codes]
 
 
+@functools.lru_cache(1024)
+def is_repeated_in_any_zone(wall_s: int) -> bool:
+    """Return whether the clocks of some zone show `wall_s` twice, as daylight saving time ends."""
+    wall = EPOCH + timedelta(seconds=wall_s)
+    zones = map(zoneinfo.ZoneInfo, _index_zone_keys().values())
+    return any(_get_offset(zone, wall) > _get_offset(zone, wall.replace(fold=1)) for zone in zones)
+
+
 def _get_offset(zone: tzinfo, wall: datetime) -> timedelta:
     return zone.utcoffset(wall) or timedelta()
 
