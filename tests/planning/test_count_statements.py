@@ -91,6 +91,8 @@ def test_interval_may_end_on_the_next_day(tmp_path):
         ("time,id,value,unit\n0,d0,90,nSv/h", "line 2: unit 'nSv/h' is a dose"),
         ("time,id,value,unit\n0,d0,90,mV", "line 2: unit 'mV' is not counts"),
         ("time,id,value,unit\n0,d0,90,nanosievert", "line 2: unit 'nanosievert' is not counts"),
+        ("time,id,count,interval\n0,d0,1800,1\n60,d0,1790,1", "line 2: .* 1 of rows every 60 s"),
+        ("Interval: 5\ntime,d0,d1\n0,9,9\n300,9,9", "5 of rows every 300 s has no unit"),
         ("Unit: nGy/h\ntime,d0,d1\n0,90,91", "line 2: .*is in nGy/h, a dose"),
         ("Title\nLive time: 9 Sek\ntime,d0,d1\n0,9,9", "line 2: Live time '9 Sek' is not a dur"),
         ("time,id,count,duration\n0,d0,30,short", "line 2: measuring time 'short'.*'duration'"),
@@ -101,6 +103,12 @@ def test_interval_may_end_on_the_next_day(tmp_path):
 def test_unusable_statement_is_refused_with_its_cause(tmp_path, text, expected_message):
     with pytest.raises(InputError, match=expected_message):
         read_lines(tmp_path, text)
+
+
+@pytest.mark.parametrize(("name", "cell"), [("duration_s", "1"), ("duration", "1 s")])
+def test_one_second_of_each_minute_is_read_if_it_has_a_unit(tmp_path, name, cell):
+    lines = f"time,id,count,{name}", f"0,d0,30,{cell}", f"60,d0,31,{cell}"
+    assert [reading.duration_s for reading in read_lines(tmp_path, *lines)[1]] == [1, 1]
 
 
 def test_ignored_field_is_not_read_from_columns_or_metadata(tmp_path):

@@ -1,5 +1,6 @@
 """Turns one block's cells into batches of readings, and accounts for each cell that gives none."""
 
+import re
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -25,6 +26,8 @@ from gammamesh.planning.files.counts.timestamps import Instants, TimeParser
 
 MIN_LOG_ROW_COUNT, LOG_SPAN_TOLERANCE = 5, 0.25
 """The starts of so many rows span a log's duration to within this fraction."""
+STEP_TOLERANCE = 0.05
+"""Of the step between rows, for jitter."""
 
 
 class BlockParser:
@@ -50,6 +53,7 @@ class BlockParser:
         self._omissions.row_count += int(np.count_nonzero(self._rows.is_kept))
         values = self._parse_values()
         durations_s = self._parse_durations(self._layout.duration, values)
+        self._check_duration_unit(detectors, durations_s)
         if durations_s is None and "end_time" in self._layout.positions:
             spans_s = time_columns.compute_spans(self._block, self._time_parser, self._instants)
             durations_s = self._remove_unmeasured(
@@ -122,14 +126,35 @@ class BlockParser:
         values[:, rows] = NO_READING
         return np.where(is_invalid, np.nan, durations_s)
 
+    def _list_first_times(self, detectors: NDArray[np.int32]) -> Times:
+        """Return the times of the kept rows of one detector."""
+        is_kept = self._rows.is_kept
+        if not self._layout.is_wide:
+            is_kept = is_kept & (detectors == detectors[is_kept.argmax()])
+        return self._times_s[is_kept]
+
+    def _check_duration_unit(self, detectors: NDArray[np.int32], durations_s: Times | None) -> None:
+        """Refuse a measuring time without a unit that, in minutes, is the step between rows."""
+        column, metadata = self._layout.duration, self._layout.metadata
+        row = int(self._rows.is_kept.argmax())
+        if column is None or durations_s is None:
+            number = metadata.duration_s if metadata.is_duration_unitless else None
+        else:
+            array = self._block.arrays[column.position]
+            is_plain = re.fullmatch(cells.NUMBER_PATTERN, quote_cell(array, row)[1:-1])
+            has_unit = column.has_unit or pa.types.is_duration(array.type)
+            number = durations_s[row] if is_plain and not has_unit else None
+        if number and len(steps_s := np.abs(np.diff(self._list_first_times(detectors)))):
+            step_s = np.median(steps_s)
+            if abs(step_s - 60 * number) < STEP_TOLERANCE * step_s:
+                cause = f"the measuring time {number:g} of rows every {step_s:g} s has no unit"
+                raise CellError(row, f"{cause}; add (s) or (min) to its name")
+
     def _get_metadata_duration(self, batch: Batch) -> float | None:
         """Return None if the duration is about the span of the rows, and so that of the log."""
         if not (duration_s := self._layout.metadata.duration_s):
             return None
-        is_kept = self._rows.is_kept
-        times_s, detectors = batch.times_s[is_kept], batch.detectors
-        if not self._layout.is_wide:
-            times_s = times_s[detectors[is_kept] == detectors[is_kept.argmax()]]
+        times_s = self._list_first_times(batch.detectors)
         is_span = abs(np.ptp(times_s) / duration_s - 1) <= LOG_SPAN_TOLERANCE
         return None if is_span and len(times_s) >= MIN_LOG_ROW_COUNT else duration_s
 

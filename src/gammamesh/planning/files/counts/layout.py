@@ -40,6 +40,7 @@ DATED_NAME_PATTERN = re.compile(r"[ _.-]+\d{4}-?\d\d-?\d\d.*")
 class DurationColumn(NamedTuple):
     position: int
     unit_s: float
+    has_unit: bool = True
 
 
 class ValueColumn(NamedTuple):
@@ -164,7 +165,8 @@ class Layout:
             label = self._choose_label("duration")
         if label is None:
             return None
-        return DurationColumn(label.position, self._qualify_label(label).get_unit_s())
+        has_unit = bool(label.qualifier) or label.position in self._unit_cells
+        return DurationColumn(label.position, self._qualify_label(label).get_unit_s(), has_unit)
 
     def _find_detector_columns(self, detectors: list[int]) -> list[ValueColumn]:
         """Return the columns "ID" or else "ID (UNIT)", each with its "ID live time" if any."""

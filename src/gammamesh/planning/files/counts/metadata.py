@@ -32,6 +32,7 @@ class Metadata(NamedTuple):
     zone_name: str = ""
     detector_id: str = ""
     duration_s: float | None = None
+    is_duration_unitless: bool = False
 
 
 def parse_metadata(lines: Sequence[str], label_index: LabelIndex) -> Metadata:
@@ -40,20 +41,20 @@ def parse_metadata(lines: Sequence[str], label_index: LabelIndex) -> Metadata:
     keys = enumerate(key for _, key, _ in pairs)
     labels = label_index.match_labels(keys)
     texts = {field: pairs[found[0].position][2] for field, found in labels.items() if found}
-    durations_s = []
+    durations = []
     for field in DURATION_FIELDS:
         for label in labels[field]:
             index, key, text = pairs[label.position]
             if duration_s := parse_duration(text, label.get_unit_s()):
-                durations_s.append(duration_s)
+                durations.append((duration_s, text.isdecimal() and not label.qualifier))
             elif _is_measuring_time(key, text):
                 cause = f"is not a duration such as '10 s'; --column {field}= ignores it"
                 raise CellError(index, f"{key} {text[:40]!r} {cause}")
     # A longer one is that of the whole log.
-    duration_s = next((value for value in durations_s if value <= MAX_INTERVAL_S), None)
+    duration = next((item for item in durations if item[0] <= MAX_INTERVAL_S), (None, False))
     phrase = UNIT_PHRASE_PATTERN.search("\n".join(lines)) if label_index.names["unit"] else None
     unit = texts.get("unit", (phrase[1] or phrase[2]) if phrase else "")
-    return Metadata(unit, texts.get("time_zone", ""), texts.get("detector_id", ""), duration_s)
+    return Metadata(unit, texts.get("time_zone", ""), texts.get("detector_id", ""), *duration)
 
 
 def _is_measuring_time(key: str, text: str) -> bool:
