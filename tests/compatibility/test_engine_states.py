@@ -30,10 +30,10 @@ def restore_monitor(version, index):
     assert state[0] == version
     logged = [decode_decision(data, 0) for data in recorded["decisions"]]
     monitor = RegionMonitor(site.layout, CONFIG, state)
-    monitor.adopt(logged[-1])
+    monitor.apply_decision(logged[-1])
     monitor.observe_neighbor(1, (REPORT,))
     monitor.add_counts(monitor.resume_s, site.draw_counts()[monitor.resume_s :])
-    monitor.follow(RECORDED_S)
+    monitor.advance_as_follower(RECORDED_S)
     return monitor, logged, monitor.advance(RECORDED_S + 500)
 
 

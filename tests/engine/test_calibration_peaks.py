@@ -53,7 +53,7 @@ def test_the_item_outlasts_a_restart_and_ends_with_a_survey(is_compact):
     assert_listed(last)
     state = monitor.export_compact_state() if is_compact else monitor.export_state()
     monitor = RegionMonitor(site.layout, CONFIG, state)
-    monitor.adopt(last)
+    monitor.apply_decision(last)
     monitor.add_counts(monitor.resume_s, counts[monitor.resume_s :])
     decisions = [last, *monitor.advance(restart_s + 300)]
     assert Verdict.CLEAR not in {decision.verdict for decision in decisions}

@@ -194,7 +194,7 @@ def test_a_checkpoint_keeps_the_faults_and_the_progress_of_a_recovery():
     follower = RegionMonitor(site.layout, CONFIG, leader.export_state())
     quarantined = []
     for time_s in range(ONSET_S + 190, site.end_s - 16, 16):
-        for monitor, score in ((leader, leader.advance), (follower, follower.follow)):
+        for monitor, score in ((leader, leader.advance), (follower, follower.advance_as_follower)):
             monitor.add_counts(time_s, counts[time_s : time_s + 16])
             score(time_s + 15)
         assert follower.get_health().detector_faults == leader.get_health().detector_faults

@@ -64,7 +64,7 @@ def test_an_excess_that_shows_as_the_rain_decays_ends_clear_for_good(seed):
     monitor.add_counts(START_S, counts[START_S:restart_s])
     decisions = monitor.advance(restart_s - 1)
     monitor = RegionMonitor(site.layout, CONFIG, monitor.export_compact_state())
-    monitor.adopt(decisions[-1])
+    monitor.apply_decision(decisions[-1])
     monitor.add_counts(monitor.resume_s, counts[monitor.resume_s :])
     decisions += monitor.advance(site.end_s - 1)
     assert_never_clear(decisions, ONSET_S + 5400)

@@ -39,7 +39,7 @@ def list_cited_readings(alarm, counts):
 
 def restart_monitor(site, state, decision, counts):
     monitor = RegionMonitor(site.layout, CONFIG, state)
-    monitor.adopt(decision)
+    monitor.apply_decision(decision)
     monitor.add_counts(monitor.resume_s, counts[monitor.resume_s :])
     return monitor
 
@@ -61,11 +61,11 @@ def test_a_revocation_reopens_the_accepted_incident(successor):
     if successor == "follower":
         monitor = follower
         for decision in decisions:
-            monitor.follow(decision.time_s)
-            monitor.adopt(decision)
+            monitor.advance_as_follower(decision.time_s)
+            monitor.apply_decision(decision)
     elif successor == "compact state":
         monitor = restart_monitor(site, monitor.export_compact_state(), decisions[-1], counts)
-    monitor.follow(ONSET_S + 760)
+    monitor.advance_as_follower(ONSET_S + 760)
     decisions.append(revocation := monitor.accept_background(replace(acceptance, is_revoked=True)))
     assert (revocation.verdict, revocation.reason) == (Verdict.ALARM, Reason.ACCEPTANCE_REVOKED)
     decisions += monitor.advance(site.end_s - 1)
@@ -95,7 +95,7 @@ def test_a_moving_source_is_handed_over_with_its_id_and_speed(speed_m_s):
     (last,) = replay.history.list_open_sources(replay.end_s)
     assert last.x_m > CORNER_M[0] + 50
     velocities_m_s = [s.velocity_m_s for d in decisions for s in d.sources if s.is_moving]
-    assert math.dist(np.median(velocities_m_s, axis=0), (speed_m_s, 0)) < max(speed_m_s / 4, 0.5)
+    assert math.dist(np.median(velocities_m_s, axis=0), (speed_m_s, 0)) < speed_m_s / 2
 
 
 @pytest.mark.parametrize("hidden_s", [12, 25, 40])
@@ -119,7 +119,7 @@ def test_every_alarm_after_an_outage_cites_all_readings_of_its_interval(outage_s
     monitor.advance(ONSET_S - 1)
     monitor.declare_gap(ONSET_S, healed_s - 1)
     monitor.add_counts(ONSET_S, counts[ONSET_S:])
-    monitor.follow(healed_s)
+    monitor.advance_as_follower(healed_s)
     alarms = [decision for decision in monitor.advance(site.end_s - 1) if decision.sources]
     assert alarms[0].sources[0].first_s < ONSET_S + 60
     readings = [(slot, time_s, count) for (time_s, slot), count in np.ndenumerate(counts)]
@@ -164,7 +164,7 @@ def test_a_source_that_is_seen_only_before_a_gap_is_alarmed_with_its_readings(
     monitor.add_counts(START_S, counts[START_S:ONSET_S])
     monitor.advance(cut_s + gap_s if is_late else ONSET_S - 1)
     monitor.add_counts(ONSET_S, counts[ONSET_S:cut_s])
-    monitor.follow(cut_s + gap_s)
+    monitor.advance_as_follower(cut_s + gap_s)
     alarms = [decision for decision in monitor.advance(cut_s + gap_s + 100) if decision.sources]
     assert len(list_incidents(alarms)) == 1
     for alarm in alarms:

@@ -70,10 +70,10 @@ def test_a_past_source_raises_one_alarm_that_ends(seed, has_failover):
                     monitor.add_readings(
                         np.arange(100), np.full(100, past_s), region.counts[past_s]
                     )
-            monitor.follow(time_s)
+            monitor.advance_as_follower(time_s)
             for past_s in range(HEALED_S, time_s + 1):
                 region.deliver_second(monitor, past_s)
-            monitor.adopt(decisions[-1])
+            monitor.apply_decision(decisions[-1])
     check_decisions(region, decisions)
 
 

@@ -123,7 +123,7 @@ class ScriptedReplica:
             return self.publisher.publish_alarm(Assessment(), reason)
         return self.publisher.publish_condition(Condition(Assessment()), None, reason)
 
-    def adopt(self, decision):
+    def apply_decision(self, decision):
         self.publisher.last = decision
         self.incidents.queue_decision(decision, self)
 
@@ -148,7 +148,7 @@ class ReplicatedIncidents(RuleBasedStateMachine):
         leader, follower = self.replicas
         while decision := leader.publish(reason):
             self.log.append(decision)
-            follower.adopt(decode_decision(encode_decision(decision), LAYOUT.region))
+            follower.apply_decision(decode_decision(encode_decision(decision), LAYOUT.region))
             if not any(source.merged_into for source in decision.sources):
                 return
             reason = None
@@ -237,7 +237,7 @@ class ReplicatedIncidents(RuleBasedStateMachine):
         assert decision.sources == self.log[-1].sources
         self.log.append(decision)
         for replica in self.replicas:
-            replica.adopt(decision)
+            replica.apply_decision(decision)
 
     @rule()
     def change_leader(self):
@@ -248,7 +248,7 @@ class ReplicatedIncidents(RuleBasedStateMachine):
     def restart(self, index):
         state = decode_state(encode_state(self.replicas[index].state))
         self.replicas[index] = replica = ScriptedReplica(state)
-        replica.adopt(self.log[-1])
+        replica.apply_decision(self.log[-1])
         for region, sources in self.reports.items():
             replica.incidents.observe_neighbor(region, sources, 0)
 

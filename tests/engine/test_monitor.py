@@ -50,9 +50,9 @@ def test_a_restart_neither_loses_nor_duplicates_a_source(site, counts, restart_s
     monitor.add_counts(START_S, counts[START_S:restart_s])
     decisions = monitor.advance(restart_s - 1)
     restarted = RegionMonitor(site.layout, CONFIG, monitor.export_state())
-    restarted.adopt(decisions[-1])
+    restarted.apply_decision(decisions[-1])
     restarted.add_counts(restarted.resume_s, counts[restarted.resume_s :])
-    restarted.follow(restart_s - 1)
+    restarted.advance_as_follower(restart_s - 1)
     decisions += restarted.advance(site.end_s - 1)
     assert [decision.sequence for decision in decisions] == list(range(1, len(decisions) + 1))
     assert len(list_incidents(decisions)) == 1
@@ -63,7 +63,7 @@ def test_a_follower_alarms_at_once_on_what_the_old_leader_did_not_publish(site, 
     follower = site.create_monitor(counts)
     follower.add_counts(START_S, counts[START_S:])
     for time_s in range(START_S, ONSET_S + 101, 10):
-        follower.follow(time_s)
+        follower.advance_as_follower(time_s)
     assert follower.advance(ONSET_S + 101)[-1].verdict is Verdict.ALARM
 
 

@@ -79,7 +79,7 @@ def test_a_restart_keeps_the_course_of_a_moving_source():
     monitor.add_counts(START_S, counts[START_S : ONSET_S + 26])
     decisions = monitor.advance(ONSET_S + 25)
     restarted = RegionMonitor(site.layout, CONFIG, monitor.export_state())
-    restarted.adopt(decisions[-1])
+    restarted.apply_decision(decisions[-1])
     restarted.add_counts(START_S, counts[START_S:])
     decisions += restarted.advance(end_s - 1)
     assert len(list_incidents(decisions)) == 1

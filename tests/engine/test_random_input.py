@@ -66,14 +66,14 @@ def test_every_decision_is_valid(seed):
             rows, slots = np.indices(counts[first_s:end_s].shape).reshape(2, -1)
             monitor.add_readings(slots, rows + first_s, counts[first_s:end_s].ravel())
         if generator.random() < 0.2:
-            monitor.follow(end_s - 1)
+            monitor.advance_as_follower(end_s - 1)
         else:
             decisions += monitor.advance(end_s - 1)
         health = monitor.get_health()
         assert np.isfinite([health.rain_fraction, health.background_cps]).all()
         if generator.random() < 0.05 and decisions:
             monitor = RegionMonitor(layout, CONFIG.detection, monitor.export_state())
-            monitor.adopt(decisions[-1])
+            monitor.apply_decision(decisions[-1])
         time_s = end_s
     for sequence, decision in enumerate(decisions, 1):
         assert decision.sequence == sequence

@@ -50,8 +50,8 @@ def test_a_suspicion_outlasts_a_restart_and_a_leader_change(successor):
         state = leader.export_state() if is_full else leader.export_compact_state()
         monitor = RegionMonitor(site.layout, CONFIG, state)
     monitor.add_counts(monitor.resume_s, counts[monitor.resume_s :])
-    monitor.follow(suspect.time_s)
-    monitor.adopt(suspect)
+    monitor.advance_as_follower(suspect.time_s)
+    monitor.apply_decision(suspect)
     decisions = monitor.advance(site.end_s - 1)
     cleared = next(decision for decision in decisions if decision.verdict is Verdict.CLEAR)
     assert suspect.time_s + 60 <= cleared.time_s < suspect.time_s + 300

@@ -121,7 +121,7 @@ def test_a_hotspot_in_a_region_without_a_leader_becomes_one_located_incident(dep
                     continue
             elif time_s == healed_s and layout.region == owner:
                 monitor.add_counts(START_S + lost_s, counts[lost_s:200, columns])
-                monitor.follow(time_s - 1)
+                monitor.advance_as_follower(time_s - 1)
             monitor.add_counts(time_s, row)
             for decision in monitor.advance(time_s):
                 decisions.append(decision)

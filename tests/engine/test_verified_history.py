@@ -55,7 +55,7 @@ def test_a_source_that_a_shower_hides_stays_unverified_after_a_restart(is_compac
     decisions = monitor.advance(restart_s - 1)
     state = monitor.export_compact_state() if is_compact else monitor.export_state()
     restarted = RegionMonitor(site.layout, CONFIG, state)
-    restarted.adopt(decisions[-1])
+    restarted.apply_decision(decisions[-1])
     restarted.add_counts(restarted.resume_s, counts[restarted.resume_s :])
     decisions += restarted.advance(site.end_s - 1)
     assert_never_clear(decisions, START_S + 280 + 90)
@@ -72,7 +72,7 @@ def test_a_source_in_late_readings_is_reported_before_clear(late_s):
     earlier = monitor.advance(healed_s)
     monitor.add_counts(ONSET_S, counts[ONSET_S : ONSET_S + 600])
     monitor, previous = RegionMonitor(site.layout, CONFIG, monitor.export_state()), earlier[-1]
-    monitor.adopt(previous)
+    monitor.apply_decision(previous)
     decisions = monitor.advance(site.end_s - 1)
     alarm = find_first_alarm(decisions)
     assert alarm.reason is Reason.PAST_SOURCE
@@ -114,7 +114,7 @@ def test_an_accepted_source_is_background_until_another_arrives():
     assert quiet[-1].verdict is Verdict.CLEAR
 
     revoked = RegionMonitor(site.layout, CONFIG, monitor.export_state())
-    revoked.adopt(quiet[-1])
+    revoked.apply_decision(quiet[-1])
     revocation = revoked.accept_background(replace(acceptance, is_revoked=True))
     assert revocation.verdict is Verdict.ALARM
     assert [item.incident for item in revocation.sources] == [source.incident]

@@ -116,13 +116,13 @@ def test_a_restored_engine_adopts_every_decision_that_its_state_lacks(cluster, m
     cluster.run_for(30)
     for node in cluster.nodes[0]:
         node.kill()
-    adopt, adopted = RegionMonitor.adopt, []
+    adopt, adopted = RegionMonitor.apply_decision, []
 
     def record_adoption(monitor, decision):
         adopted.append(decision)
         adopt(monitor, decision)
 
-    monkeypatch.setattr(RegionMonitor, "adopt", record_adoption)
+    monkeypatch.setattr(RegionMonitor, "apply_decision", record_adoption)
     follower.start()
     cluster.run_for(1)
     adopted.clear()

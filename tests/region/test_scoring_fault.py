@@ -63,12 +63,13 @@ def restart_nodes(nodes):
 
 
 @pytest.mark.parametrize(
-    "method_name", ["__init__", "add_readings", "advance", "adopt", "export_state", "get_health"]
+    "method_name",
+    ["__init__", "add_readings", "advance", "apply_decision", "export_state", "get_health"],
 )
 def test_a_fault_is_named_and_logged_while_ingest_continues(cluster, monkeypatch, method_name):
     decisions = cluster.checker.regions[0].decisions
     inject_fault(monkeypatch, method_name)
-    if method_name in ("__init__", "adopt"):
+    if method_name in ("__init__", "apply_decision"):
         restart_nodes(cluster.nodes[0])
     assert cluster.run_until(lambda: decisions[-1].reason is Reason.SCORING_FAULT, 300)
     assert (decisions[-1].verdict, decisions[-1].cause) == (Verdict.UNDECIDED, Cause.OUTAGE)
@@ -151,7 +152,7 @@ def test_open_incidents_stay_listed_through_a_fault(cluster, monkeypatch):
     assert wait_for_verdict(cluster, Verdict.ALARM, 60)
     incident = decisions[-1].sources[0].incident
     decision_count = len(decisions)
-    inject_fault(monkeypatch, "advance", "follow")
+    inject_fault(monkeypatch, "advance", "advance_as_follower")
     cluster.run_for(30)
     status = get_status(cluster)
     assert (status.verdict, status.reason) == (Verdict.UNDECIDED, Reason.SCORING_FAULT)
@@ -174,7 +175,7 @@ def test_a_value_that_the_codecs_refuse_is_a_fault(cluster, monkeypatch, value):
 
 
 def test_a_followers_fault_leaves_the_region_clear(cluster, monkeypatch):
-    inject_fault(monkeypatch, "follow")
+    inject_fault(monkeypatch, "advance_as_follower")
     assert not cluster.run_until(lambda: get_status(cluster).verdict is not Verdict.CLEAR, 60)
     leader = cluster.find_leader(0)
     assert all(bool(node.scoring_faults) != (node is leader) for node in cluster.nodes[0])

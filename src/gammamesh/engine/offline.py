@@ -88,7 +88,7 @@ class OfflineNetwork:
             self._reading_totals[region] = int(running_totals[region][-1])
             monitor.add_counts(first_s, region_counts)
             if monitor.time_s < first_s - 1:
-                monitor.follow(first_s - 1)
+                monitor.advance_as_follower(first_s - 1)
         decisions = self._advance(last_s)
         assert self._start_s is not None
         return [

@@ -230,7 +230,7 @@ class Publisher:
         first_s = citation.first_s
         source = convert_to_source(track.estimate, incident.id, first_s, citation.last_s)
         is_moving = track.state is TrackState.MOVING
-        x_m_s, y_m_s = (round(float(speed), 1) * is_moving for speed in track.velocity_m_s)
+        x_m_s, y_m_s = (round(float(speed), 1) * is_moving or 0.0 for speed in track.velocity_m_s)
         return replace(
             source,
             is_moving=is_moving,

@@ -384,10 +384,10 @@ class Scorer:
     def _follow(self, monitor: RegionMonitor, time_s: int) -> None:
         if time_s > self._engine_time_s:
             self._engine_time_s = time_s
-            monitor.follow(time_s)
+            monitor.advance_as_follower(time_s)
 
     def _adopt_next(self, monitor: RegionMonitor) -> None:
-        monitor.adopt(self._decisions[self._adopted_count])
+        monitor.apply_decision(self._decisions[self._adopted_count])
         self._adopted_count += 1
 
     def _adopt_remaining(self, monitor: RegionMonitor) -> None:

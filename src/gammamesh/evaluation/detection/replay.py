@@ -60,7 +60,7 @@ class Replay:
         for layout in self.layouts:
             state = self.network.monitors[layout.region].export_state()
             monitor = RegionMonitor(layout, self.config, state)
-            monitor.adopt(standing[layout.region])
+            monitor.apply_decision(standing[layout.region])
             for neighbor in standing.keys() & layout.neighbors:
                 monitor.observe_neighbor(neighbor, standing[neighbor].sources)
             self.network.monitors[layout.region] = monitor
