@@ -1,5 +1,7 @@
 # Tracking: one incident for one source
 
+`source-changes.md` and `paths.md` replace this design.
+
 An accepted source becomes a track, which the region subtracts and follows. The first tracker treated
 a source as a series of stationary segments and searched a grid for each change. It failed in four
 ways. Counts here are from tuning seeds; docs/detection-figures.md has the figures on fresh ones.

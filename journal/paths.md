@@ -1,0 +1,42 @@
+# Motion as a hypothesis
+
+## Problem
+
+At any one position a passing source is a short excess, which is what the burst rival fits. With that rival, 71 of 108 sources in vehicles
+were found, against 108 without it. A veto by a straight path brought back 105, at a median of 15 s instead of 7. The tracker started every
+source as standing and without a velocity, and its particle filter was not in the checkpoint. One moving source in five got a second id.
+
+## Options
+
+| Option | Result |
+|---|---|
+| The veto, and the particle filter | `passing_sources.py`: 23 to 33 of 36 within 20 s, median 13 to 16 s. `moving_sources.py`: 16 to 20 of 21 found and whole (seeds 1 to 4) |
+| Paths on a grid, which must beat the standing source by the corroboration threshold | 32 to 36, median 6 to 10 s. 20 or 21 of 21 |
+| The same, beating only the rivals by that margin, with the cable's pattern for bursts (chosen; not measured apart) | 35 or 36, median 4 to 6 s (8 seeds). 19 to 21 of 21 |
+| Continuous sampled paths | Not built: about the cost of the grid, and random |
+
+On 151 paired campaign seeds, 2.3% of moving sources got a second id, against 21.6% at fcaf8eb. That includes the new incident lifecycle.
+
+## Decision
+
+Each second's counts give a log likelihood ratio for every 10 m cell and a few strengths, by one matrix product. A path is a sum of cells.
+The same sums find a new source, test whether a standing one has driven off, and follow a moving one. Following is a sequential test:
+at 7.6 nats since the last course it restarts, and at the lower boundary the source has ended. Its whole state is one `Course`.
+
+The published estimate stays a standing source's fit to the cited seconds, so that an audit can repeat it. Moving its position up to the end
+of those seconds took the median error on the IRSS run Outdoor_B14_run02 from 16.2 to 12.0 m.
+
+## What failed
+
+- **Rain.** The path's likelihood has no rain field. It alarmed on a shower that grazed a corner. A Gaussian process for the field's error
+  stopped that, but paths still reached 20 nats in showers where the classifier gave 2. Only the gain over a standing source in the same
+  likelihood now counts, added to the classifier's statistic.
+- **A drop passed for a source.** Scatter was a two-sided variance, so a source hypothesis explained a detector that fell by 100 cps. That gave
+  8 false alarms in about 20 city-weeks of showers. Scatter now explains only rises.
+- **The lower boundary was never reached.** A path out of the detectors' sight is never excluded, so the evidence levelled off near -4 nats. The
+  boundary now closes in over 48 s.
+- **A long memory lags.** With 40 s of it, a source at 2 m/s fell between two rings of speeds, and its course trailed by 13 m. It is 22 s.
+  Below 1 m/s the velocity comes from the displacement.
+- **Trails.** A region that hears of a moving source late found its earlier seconds as a standing source. A rise on a known course is now
+  discounted once, and only what outlasts that is a source.
+- In double precision the terms of the ratio took 2.3 ms a test. In single precision, with a series for the logarithm, they take under 1 ms.
