@@ -4,12 +4,21 @@ import math
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from gammamesh.engine.fit import Estimate, Measurement, predict_excess
 from gammamesh.engine.fringe import fit_fringe
 from gammamesh.engine.geometry import Geometry
+from gammamesh.model.decision import Verdict
 
-from .synthetic import CONFIG, START_S, SyntheticSite, build_layout, list_incidents
+from .synthetic import (
+    CONFIG,
+    START_S,
+    SyntheticSite,
+    build_layout,
+    get_standing_decision,
+    list_incidents,
+)
 
 ONSET_S = START_S + 303
 INSIDE, DISTANT = (30.0, 30.0), (-260.0, 200.0)
@@ -66,6 +75,23 @@ def test_scatter_and_beam_of_a_hotspot_raise_no_second_incident(seed, beam_gain)
     assert len(list_incidents(decisions)) == 1
 
 
+@pytest.mark.parametrize("seed", [0, 2, 3])
+def test_target_within_the_scatter_is_located_and_never_clear(seed):
+    site = create_site(seed, duration_s=2400)
+    site.layout = replace(site.layout, neighbors=(1,))
+    site.rates[ONSET_S:] += compute_excess(site, (-700.0, 200.0), 680_000, scatter_sd=0.22)
+    point = add_target(site, (190, 220), ONSET_S)
+    _, decisions = site.replay()
+    first = decisions.index(get_standing_decision(decisions, ONSET_S + 30))
+    assert all(decision.verdict is not Verdict.CLEAR for decision in decisions[first:])
+    assert any(item.suspect_m and math.dist(item.suspect_m, point) < 40 for item in decisions)
+    last = decisions[-1]
+    assert any(
+        math.dist((item.x_m, item.y_m), point) < item.radius_m
+        for item in (*last.sources, *last.unverified)
+    )
+
+
 @pytest.mark.parametrize("scatter_sd", [0.1, 0.2, 0.4])
 def test_fringe_recovers_level_and_scatter_under_another_attenuation(scatter_sd):
     site = create_site(1)
@@ -79,5 +105,6 @@ def test_fringe_recovers_level_and_scatter_under_another_attenuation(scatter_sd)
         geometry, Measurement(steps_cps, 0.09 * ones, 300 * ones, 30 * ones), source
     )
     assert np.median(predict_excess(geometry, source) / levels_cps) > 1.8
-    assert np.median(np.abs(np.log(fringe.levels_cps / levels_cps))) < scatter_sd / 3
+    errors_cps = fringe.levels_cps + fringe.offsets_cps - levels_cps
+    assert np.median(np.abs(errors_cps) / np.hypot(0.3, scatter_sd * levels_cps)) < 1 / 3
     assert fringe.scatter_sd == pytest.approx(scatter_sd, rel=0.3)

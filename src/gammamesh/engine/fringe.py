@@ -1,9 +1,10 @@
 """Fits the fringe of a strong source: the smooth level of its steps, and their scatter about it.
 
-A detector's step is d = model * exp(f + e) + noise. The Gaussian process f holds what the
+A detector's step is d = model * exp(f + e) + g + noise. The Gaussian process f holds what the
 inverse-square `model` lacks: attenuation, buildup and beams. The independent normal e is each
-path's shielding. With c = sd(noise) / sd(e), asinh(d / c) is close to normal at any level (Johnson,
-Biometrika 36, 1949), so f is a Gaussian process regression, linearized about its last estimate.
+path's shielding, and the Gaussian process g is rain or another distant source. With
+c = sd(noise) / sd(e), asinh(d / c) is close to normal at any level (Johnson, Biometrika 36, 1949),
+so f and g are a Gaussian process regression, linearized about their last estimates.
 """
 
 from typing import NamedTuple
@@ -18,7 +19,7 @@ from gammamesh.engine.parameters import PARAMETERS
 MIN_SLOT_COUNT = 40
 """[tuned] Fewer detectors do not determine a level and a scatter."""
 
-SCATTER_SDS = np.geomspace(0.08, 0.8, 21)
+SCATTER_SDS = np.geomspace(0.08, 0.8, 41)
 """[physics] The standard deviations of e that are considered: from open ground to buildings."""
 SCATTER_SLACK_NATS = 0.5
 """[spec] The scatter is the highest within this of the likeliest: one standard error above it."""
@@ -36,6 +37,8 @@ PATCH_SPACINGS, RAY_RADIANS, BEAM_RADIANS = 2.5, 0.06, 0.25
 """[physics] The correlation lengths of f in a district, along a street and across a beam."""
 STRUCTURE_SDS = np.array([[0.03, 0.03, 0.08], [0.3, 0.03, 0.08], [0.05, 0.3, 0.5], [0.3, 0.7, 1.0]])
 """[tuned] Each row is a prior of f: its standard deviation at each of those three lengths."""
+OFFSET_SD, OFFSET_SPACINGS = PARAMETERS.dry_field, 4.0
+"""[tuned] Of g, relative to the background, and its correlation length."""
 DISTANT_SPACINGS = 12.0
 """[physics] The assumed distance of an unknown source, which is two regions away."""
 
@@ -45,13 +48,14 @@ MAX_LOG_RATIO = 5.0
 
 
 class Fringe(NamedTuple):
-    """`levels_cps` is for every slot. The other arrays are for the fitted `slots`.
+    """`levels_cps` and `offsets_cps` (g) are [all slots]. The other arrays are [`slots`].
 
     `residuals` are asinh(`steps_cps` / `scales_cps`) less their prior mean, with `covariance`.
     `sigmas` is each step's z given all other steps, and `is_outlier` those left out of the fit.
     """
 
     levels_cps: Floats
+    offsets_cps: Floats
     scatter_sd: float
     slots: Indexes
     steps_cps: Floats
@@ -86,22 +90,28 @@ def fit_fringe(geometry: Geometry, steps: Measurement, source: Estimate) -> Frin
     kernels = _build_kernels(geometry, source.point, slots, squares)
     model_cps = predict_excess(geometry, source)
     is_near = squares[slots] < LIFTED_SPACINGS**2
-    logs, scatter_sd = np.zeros(geometry.slot_count), PARAMETERS.source_scatter_sd
+    offset_kernel = 1 + np.exp(squares / (-2 * OFFSET_SPACINGS**2))
+    offset_kernel *= OFFSET_SD**2 * np.outer(steps.background, steps.background[slots])
+    logs, offsets_cps = np.zeros((2, geometry.slot_count))
+    scatter_sd = PARAMETERS.source_scatter_sd
     is_outlier = np.zeros(len(slots), bool)
     for iteration in range(ITERATION_COUNT):
-        levels_cps, scales_cps = (model_cps * np.exp(logs))[slots], np.sqrt(variances) / scatter_sd
+        own_cps, scales_cps = (model_cps * np.exp(logs))[slots], np.sqrt(variances) / scatter_sd
+        levels_cps = own_cps + offsets_cps[slots]
         norms_cps = np.hypot(scales_cps, levels_cps)
-        slopes = levels_cps / norms_cps
+        slopes = own_cps / norms_cps
         residuals = np.arcsinh(steps_cps / scales_cps) - np.arcsinh(levels_cps / scales_cps)
-        residuals += slopes * logs[slots]
+        residuals += slopes * logs[slots] + offsets_cps[slots] / norms_cps
         noises = (variances + (SCATTER_SDS[:, None] * levels_cps) ** 2) / norms_cps**2
         covariances = kernels[:, slots] * np.outer(slopes, slopes)
+        covariances += offset_kernel[slots] / np.outer(norms_cps, norms_cps)
         covariances += scatter_sd**2 * np.eye(len(slots))
         # The roughest prior comes first, so that a beam is not taken for a set of outliers.
         best = _choose_covariance(covariances, residuals, is_outlier) if iteration else -1
         precision = _invert_covariance(covariances[best], is_outlier)
         weights = precision @ residuals
         logs = (kernels[best] @ (slopes * weights)).clip(-MAX_LOG_RATIO, MAX_LOG_RATIO)
+        offsets_cps = offset_kernel @ (weights / norms_cps)
         # Leave-one-out errors (Rasmussen and Williams, Gaussian Processes, section 5.4.2).
         errors = weights / precision.diagonal()
         error_variances = 1 / precision.diagonal() - OUTLIER_VARIANCE * is_outlier
@@ -115,6 +125,7 @@ def fit_fringe(geometry: Geometry, steps: Measurement, source: Estimate) -> Frin
             )
     return Fringe(
         model_cps * np.exp(logs),
+        offsets_cps,
         scatter_sd,
         slots,
         steps_cps,

@@ -104,7 +104,8 @@ class FringePriors:
         if (fringe := fit_fringe(geometry, window, estimate)) is None:
             return False
         is_fringe &= window.reading_count > 0
-        sds_cps = max(2 * fringe.scatter_sd, MIN_FRINGE_SD) * fringe.levels_cps
-        change.excess = np.where(is_fringe, fringe.levels_cps, change.excess)
+        levels_cps = np.maximum(fringe.levels_cps + fringe.offsets_cps, fringe.levels_cps / 2)
+        sds_cps = max(2 * fringe.scatter_sd, MIN_FRINGE_SD) * levels_cps
+        change.excess = np.where(is_fringe, levels_cps, change.excess)
         change.variance = np.where(is_fringe, sds_cps**2, change.variance)
         return True
