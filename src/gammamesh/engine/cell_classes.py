@@ -146,19 +146,20 @@ class CellClasses:
 
         `is_marginal` adds to the cells that are marginal by their detectors.
         """
-        is_covered = self._is_planned | (self.predicted == CellClass.COVERED)
-        has_margin = is_covered | (self._has_margin & ~(is_marginal & is_unverified))
-        self.is_required = has_margin & (self.predicted != CellClass.BLIND)
-        self._classes = classes = self.predicted * (self.is_required | ~is_unverified)
-        is_blind, is_land = classes == CellClass.BLIND, self._cells.is_land
-        is_lost = self._is_planned & (classes != CellClass.COVERED)
-        self.lost_cell = int((2 * is_lost + (is_blind & is_land)).argmax())
+        is_covered = self.predicted == CellClass.COVERED.value
+        has_margin = self._has_margin & ~(is_marginal & is_unverified)
+        self.is_required = (is_covered | self._is_planned | has_margin) & (self.predicted > 0)
+        self._classes = self.predicted * (self.is_required | ~is_unverified)
+        is_blind, is_land, count = self._classes == 0, self._cells.is_land, np.count_nonzero
+        is_lost, is_blind_land = self._is_planned & ~is_covered, is_blind & is_land
         self.is_lost = bool(
-            (self._is_planned & is_blind).any()
-            or is_lost.sum() > MAX_LOST_FRACTION * self._is_planned.sum()
-            or (classes == CellClass.COVERED).sum() < MIN_USUAL_FRACTION * self._usual_count
-            or 2 * (is_blind & is_land).sum() >= is_land.sum()
+            count(self._is_planned & is_blind)
+            or count(is_lost) > MAX_LOST_FRACTION * count(self._is_planned)
+            or count(is_covered) < MIN_USUAL_FRACTION * self._usual_count
+            or 2 * count(is_blind_land) >= count(is_land)
         )
+        if self.is_lost:
+            self.lost_cell = int((2 * is_lost + is_blind_land).argmax())
 
     def get_fractions(self) -> list[float]:
         """Return the share of the cells in each class, in the order of `CellClass`."""

@@ -21,6 +21,9 @@ COVERED_S, SLOW_S = 80, 860
 HOUR_S = 3600
 MIN_BACKGROUND_CPS = 0.1
 TAP_COUNT = 16
+MIN_VECTOR_COUNT = 12
+"""With fewer field modes, as in dry weather, a loop over them is too short to vectorize."""
+
 EXCLUSION_NATS = PARAMETERS.exclusion_nats
 DETECTION_MARGIN_SIGMAS = 2.33
 """The normal quantile of a detection probability of 0.99."""
@@ -116,18 +119,36 @@ def _project_cells(
     out, hidden = np.empty((2, len(cells))), np.empty(leakage.shape[1])
     for index, cell in enumerate(cells):
         score = information = 0.0
-        for mode in range(len(hidden)):
-            hidden[mode] = 0.0
         for tap in range(slots.shape[1]):
             slot, response = np.uint64(slots[cell, tap]), responses[cell, tap]
             score += response * scores[slot]
             information += response * response * weights[slot]
+        if len(hidden) < MIN_VECTOR_COUNT:
             for mode in range(len(hidden)):
-                hidden[mode] += response * leakage[slot, mode]
-        for mode in range(len(hidden)):
-            information -= hidden[mode] * hidden[mode]
+                total = 0.0
+                for tap in range(slots.shape[1]):
+                    total += responses[cell, tap] * leakage[np.uint64(slots[cell, tap]), mode]
+                information -= total * total
+        else:
+            for mode in range(len(hidden)):
+                hidden[mode] = 0.0
+            for tap in range(slots.shape[1]):
+                slot, response = np.uint64(slots[cell, tap]), responses[cell, tap]
+                for mode in range(len(hidden)):
+                    hidden[mode] += response * leakage[slot, mode]
+            for mode in range(len(hidden)):
+                information -= hidden[mode] * hidden[mode]
         out[0, index], out[1, index] = score * (information > 1e-12), max(information, 1e-30)
     return out
+
+
+@compile_kernel
+def _lower_limits(projections: Floats, cells: Indexes, shares: Floats, limits: Singles) -> None:
+    for index, cell in enumerate(cells):
+        score, information = projections[0, index], projections[1, index]
+        root = score + math.sqrt(score * score + 2 * EXCLUSION_NATS * information)
+        excluded_cps = max(root / shares[cell], score / MAX_EXCLUDED_SHARE) / information
+        limits[cell] = min(limits[cell], excluded_cps, NO_LIMIT_CPS)
 
 
 class CellTable:
@@ -244,10 +265,7 @@ class CellTable:
         `shares` [cells] of a source's excess are taken to reach the scores.
         """
         cells = np.flatnonzero(limits > self.target_cps)
-        scores, informations = self._project(marginal, cells)
-        roots = scores + np.sqrt(scores * scores + 2 * EXCLUSION_NATS * informations)
-        excluded_cps = np.maximum(roots / shares[cells], scores / MAX_EXCLUDED_SHARE) / informations
-        limits[cells] = np.minimum(limits[cells], np.minimum(excluded_cps, NO_LIMIT_CPS))
+        _lower_limits(self._project(marginal, cells), cells, shares, limits)
 
     def measure_excesses(self, marginal: Marginal) -> Floats:
         """Return each cell's highest log likelihood ratio of a source that a container may hold."""
