@@ -8,6 +8,7 @@ import pytest
 from gammamesh.engine.monitor import RegionMonitor
 from gammamesh.engine.motion import fit_separable_excess
 from gammamesh.model.decision import Verdict
+from gammamesh.model.reading import NO_READING
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite, find_first_alarm, list_incidents
 
 ONSET_S = START_S + 70
@@ -96,3 +97,23 @@ def test_the_separable_excess_explains_bursts_but_not_a_passage():
     passage[np.arange(12), np.arange(12)] = 6
     assert fit_separable_excess(noise + bursts) > 0.8 * (bursts**2).sum() / 2
     assert fit_separable_excess(noise + passage) < 0.25 * (passage**2).sum() / 2
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_source_that_appears_as_another_leaves_is_not_its_move(seed):
+    site, change_s = SyntheticSite(500, seed), ONSET_S + 250
+    site.add_source((120, 200), 12, ONSET_S, change_s)
+    site.add_source((240, 200), 8, change_s + 4 * seed)
+    _, decisions = site.replay()
+    assert decisions[-1].sources[0].incident != find_first_alarm(decisions).sources[0].incident
+
+
+def test_a_gap_in_the_readings_does_not_end_a_moving_source():
+    site, points = SyntheticSite(400), build_line(4)[:40]
+    gap_s = add_journey(site, points, 20)
+    site.add_source(points[-1], 20, gap_s)
+    counts = site.draw_counts()
+    counts[gap_s : gap_s + 150] = NO_READING
+    _, decisions = site.replay(counts)
+    assert len(list_incidents(decisions)) == 1
+    assert all(decision.sources for decision in decisions if decision.time_s >= gap_s)

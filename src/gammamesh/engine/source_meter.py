@@ -12,7 +12,8 @@ from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.history import Fit, History
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.readings import sum_rows
-from gammamesh.engine.state import EngineState, Track
+from gammamesh.engine.state import EngineState
+from gammamesh.engine.track import Track
 
 UNKNOWN_VARIANCE = 1e30
 MIN_NOISE_CPS = 0.3
