@@ -161,6 +161,13 @@ def test_backlog_after_a_site_outage_is_no_detector_fault():
     ]
 
 
+def test_stall_that_is_too_short_for_an_outage_is_still_the_whole_sites():
+    faults = [LoggedFault(index, DetectorFault.CATCH_UP_SUMS, 300, 319) for index in range(60)]
+    assert list_lines(create_summary(LAYOUTS, 0, 1000, 10, draw_counts(1000), faults))[1:] == [
+        "The whole site reports the counts of a stall in one reading (seen from 300 s to 319 s)."
+    ]
+
+
 @pytest.mark.parametrize("is_frozen", [False, True])
 def test_zeros_or_frozen_counts_of_the_whole_site_are_one_outage(is_frozen):
     counts = draw_counts(1000)

@@ -64,6 +64,7 @@ class ConditionLog:
         self._last_change_s = first_s - 1
         self._samples_s: dict[int, int] = {}
         self._spans: dict[DetectorCondition, dict[int, list[Span]]] = defaultdict(dict)
+        self.detector_count = len(self._indexes)
         self.tolerance_s = self._min_silence_s
         self.outages: list[Span] = []
         self.findings: dict[DetectorCondition, list[Finding]] = {}

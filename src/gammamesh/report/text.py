@@ -123,6 +123,9 @@ def _list_condition_lines(summary: ReplaySummary) -> Iterator[str]:
             if len(group) == 1:
                 yield f"Detector {group[0].detector.id} {description} (seen {seen})."
                 continue
+            if len(group) == conditions.detector_count:
+                yield f"The whole site {description} (seen {seen})."
+                continue
             specs = sorted((finding.detector for finding in group), key=lambda spec: spec.index)
             ids = ", ".join(spec.id for spec in specs[:MAX_GROUP_ID_COUNT])
             if (omitted_count := len(group) - MAX_GROUP_ID_COUNT) > 0:
