@@ -92,7 +92,10 @@ class Ownership:
         """
         outside = self.measure_outside(track) - track.estimate.radius_m / self._layout.spacing_m
         is_far = outside > HALO_REACH and track.state is TrackState.STANDING
-        return is_far and self._has_live_neighbor(track)
+        is_read = self._state.sums[1, -1:].any(axis=0)
+        regions = np.array([spec.region for spec in self._layout.detectors])
+        are_all_live = set(regions[self._geometry.active]) <= set(regions[is_read])
+        return is_far and are_all_live and self._has_live_neighbor(track)
 
     def should_take_over(self, track: Track, report: Source) -> bool:
         """Return whether this region lists an incident that a neighbor lists as `report`."""
@@ -126,20 +129,20 @@ class Ownership:
     def _is_behind(self, track: Track, report: Source) -> bool:
         """Return whether a neighbor has followed a moving source away from `track`."""
         is_newer = report.is_moving and report.last_s > track.last_s + GRACE_S
-        return is_newer and measure_mismatch(self._geometry, track, report, is_named=True) > 1
+        return is_newer and measure_mismatch(self._geometry, track, report, is_confirmed=True) > 1
 
     def _is_inside(self, source: Source) -> bool:
         return self._geometry.get_distance_outside_m((source.x_m, source.y_m)) < 0
 
 
-def measure_mismatch(geometry: Geometry, track: Track, source: Source, is_named: bool) -> float:
+def measure_mismatch(geometry: Geometry, track: Track, source: Source, is_confirmed: bool) -> float:
     """Return the distance of two simultaneous estimates, over the most that one source gives.
 
-    Unless the track `is_named`, nothing has confirmed an estimate that lies outside the bounds.
+    Unless it `is_confirmed` by its owner, an estimate outside the bounds is one-sided.
     """
     estimate, spacing_m = track.estimate, geometry.spacing_m
     limit_m = min(max(estimate.radius_m + source.radius_m, spacing_m), MAX_MATCH_REACH * spacing_m)
-    if not is_named:
+    if not is_confirmed:
         limit_m += OUTSIDE_ERROR_RATIO * max(geometry.get_distance_outside_m(estimate.point), 0)
     if source.is_moving or track.state is TrackState.MOVING:
         limit_m += spacing_m
@@ -171,7 +174,7 @@ def get_speed_bound(geometry: Geometry, incident: Incident) -> float:
 
 def can_continue(geometry: Geometry, source: Source, speed_m_s: float, track: Track) -> bool:
     """Return whether `source`, at up to `speed_m_s`, can have become `track`."""
-    if measure_mismatch(geometry, track, source, is_named=True) < 1:
+    if measure_mismatch(geometry, track, source, is_confirmed=True) < 1:
         return True
     distance_m = math.dist(track.estimate.point, (source.x_m, source.y_m))
     if track.ended_s and track.first_s <= source.last_s and source.onset_s <= track.last_s:
