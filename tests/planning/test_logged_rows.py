@@ -221,7 +221,17 @@ def test_zeros_of_the_whole_site_do_not_hide_the_detector_that_died(path):
     site = SyntheticSite(900, layout=build_layout(5))
     sums = draw_sums(site, 10)
     sums[60:80], sums[120:, 7] = 0, 0
-    assert import_rows(path, site, sums, 10 * np.arange(180)).notes[1:] == [
+    assert import_rows(path, site, sums, 10 * np.arange(180)).notes[1:3] == [
         "In the logged rows, the whole site reports 0 instead of no reading at one time",
         "In its logged rows, a detector reports 0 instead of no reading (1): 'd7'",
     ]
+
+
+@pytest.mark.parametrize("cycle_count", [2, 7])
+def test_a_replayed_buffer_is_stuck_and_its_rows_are_counted(path, small_site, cycle_count):
+    sums = draw_sums(small_site, 60)
+    sums[60:, 4] = np.resize(sums[60 - cycle_count : 60, 4], 40)
+    log = import_rows(path, small_site, sums, 60 * np.arange(100))
+    assert log.faults == [(4, DetectorFault.STUCK, 3600, 5999)]
+    assert (log.read_seconds(3600, 6000)[:, 4] == -1).all()
+    assert log.notes[-1] == "Readings left out as misreported or implausible: 40"

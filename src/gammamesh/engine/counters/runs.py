@@ -24,6 +24,8 @@ from gammamesh.model.signature import HEALTHY, SMOOTHED, STUCK
 
 RUN_NATS = 9.0
 """[tuned] Odds against a run of equal readings that mask it: 5 of 30, or 3 of 1,800."""
+MAX_CYCLE_ROWS, CYCLE_NATS = 32, 20.0
+"""[tuned] The longest buffer that is looked for, and the odds that its repeats need."""
 MIN_RATE_FRACTION = 0.5
 """[physics] Of its level, that an obstruction leaves to a detector."""
 SMOOTHED_RUN_ROWS = 96
@@ -94,6 +96,23 @@ def mark_runs(values: Counts, codes: Codes, level: float, quantum: int, known_co
             for row in range(first, end):
                 codes[row] = code if values[row] >= 0 else HEALTHY
         first, is_first_run = end, False
+
+
+@compile_kernel
+def mark_cycles(values: Counts, codes: Codes, quantum: int) -> None:
+    """Mark the rows that repeat earlier ones at one lag, as a gateway that replays its buffer."""
+    for lag in range(2, MAX_CYCLE_ROWS + 1):
+        first, nats = lag, 0.0
+        for row in range(lag, len(values) + 1):
+            if row < len(values) and min(values[row], values[row - lag]) < 0:
+                continue
+            if row < len(values) and values[row] == values[row - lag] > 0:
+                nats += compute_repeat_nats(values[row], quantum)
+                continue
+            for index in range(first, row if nats >= CYCLE_NATS else first):
+                if values[index] > 0 and codes[index] == HEALTHY:
+                    codes[index] = STUCK
+            first, nats = row + 1, 0.0
 
 
 @compile_kernel
@@ -267,6 +286,8 @@ def mark_smoothed_rows(values: Counts, codes: Codes, interval_s: int, quantum: i
     """Mark moving averages of a logger's rows, which lag rain and sources by minutes."""
     for first in range(0, len(values) - SMOOTHED_ROWS + 1, SMOOTHED_STRIDE):
         end = first + SMOOTHED_ROWS
+        if (codes[first:end] == STUCK).sum() > SMOOTHED_ROWS // 2:
+            continue
         if find_signature(values[first:end], interval_s, quantum, SMOOTHED_NATS) == SMOOTHED:
             for row in range(first, end):
                 codes[row] = SMOOTHED if is_usable(values[row], codes[row]) else codes[row]

@@ -16,6 +16,7 @@ from gammamesh.engine.counters.rises import (
 from gammamesh.engine.counters.runs import (
     MIN_PASSAGE_S,
     mark_catch_ups,
+    mark_cycles,
     mark_noise,
     mark_partial_rows,
     mark_runs,
@@ -115,6 +116,7 @@ def find_faults(
             mark_spikes(values, marks, levels, scale, positions, interval_s, slot)
             mark_noise(series, marks, level, scale, is_logged)
             if is_logged and dispersion > SMOOTH_MEAN_RATIO:
+                mark_cycles(series, marks, quantum)
                 mark_smoothed_rows(series, marks, interval_s, quantum)
         rest = SMOOTHED + USED if signature == SMOOTHED else HEALTHY
         rest = signature if signature in (PER_MINUTE, RUNNING_TOTAL) else rest

@@ -82,9 +82,11 @@ class Importer:
         log = TableLog(
             int(self._min_s) - margin_s, int(self._max_s) + margin_s, len(self._site.ids)
         )
-        formats = self._add_detectors(log, surveys, groups, kinds)
+        formats, dropped_count = self._add_detectors(log, surveys, groups, kinds)
         log.notes += [_describe_format(*key, count) for key, count in formats.most_common()]
         log.notes += self._describe_faults(log.faults, len(surveys))
+        if dropped_count:
+            log.notes.append(f"Readings left out as misreported or implausible: {dropped_count:,}")
         for label, ids in (
             ("Without readings", silent_ids),
             ("Not in the site file, so ignored", list(self._ids.unknown_ids)),
@@ -212,8 +214,8 @@ class Importer:
         surveys: dict[int, Survey],
         groups: dict[int, units.Group],
         kinds: dict[units.Group, units.ValueKind],
-    ) -> Counter[tuple[int, units.ValueKind]]:
-        """Add all readings to `log`. Return the number of detectors in each format."""
+    ) -> tuple[Counter[tuple[int, units.ValueKind]], int]:
+        """Add all readings to `log`. Return the detectors per format, and the dropped count."""
         site, medians = self._site, defaultdict(list)
         efficiencies = np.ones(len(site.ids)) if site.efficiency is None else site.efficiency
         for detector, survey in surveys.items():
@@ -250,7 +252,7 @@ class Importer:
             for detector, readings in cleaner.clean_readings():
                 log.add_readings(detector, site.ids[detector], readings)
             log.faults += cleaner.faults.values()
-        return formats
+        return formats, sum(cleaner.dropped_count for cleaner in cleaners.values())
 
     def _describe_faults(self, faults: list[LoggedFault], detector_count: int) -> Iterator[str]:
         """A fault that most detectors begin and end together is the site's, and listed once."""

@@ -37,6 +37,7 @@ class RowCleaner:
         self._extents: dict[int, tuple[Extent, int]] = {}
         self._first_rows: list[int] = []
         self._end_rows: list[int] = []
+        self.dropped_count = 0
         self.faults: dict[tuple[int, DetectorFault], LoggedFault] = {}
 
     def add_readings(self, detector: int, readings: Readings) -> None:
@@ -48,7 +49,10 @@ class RowCleaner:
         self._end_rows.append(int(rows.max()) + 1)
 
     def clean_readings(self) -> Iterator[tuple[int, Readings]]:
-        """Yield each detector's readings without the misreported ones, and fill `faults`."""
+        """Yield each detector's readings without the misreported ones, and fill `faults`.
+
+        `dropped_count` counts the readings that are left out.
+        """
         detectors, origin = list(self._extents), min(self._first_rows)
         positions = _list_positions(self._site)[detectors]
 
@@ -95,6 +99,7 @@ class RowCleaner:
             starts_s[index] -= (rows[index] - stall[0]) * self._interval_s
             lengths_s[index] = len(stall) * self._interval_s
             sums[index] = _sum_stall(readings.sums, indexes)
+        self.dropped_count += int(np.count_nonzero((sums < 0) & (readings.sums >= 0)))
         return Readings(starts_s, sums, lengths_s)
 
     def _record_fault(
