@@ -38,8 +38,16 @@ and 0.9 after 26, all from the unknown responses. The two had 7 and 12 nats, aga
 |---|---|---|
 | Refit without the candidate's detectors, once uniform rain has decayed (the research patch) | 96.7% of 240 on `grid` | Caused 1 of the 6 incidents in 14.7 shower weeks; does nothing for small sites |
 | Mask every unrefuted, sudden candidate in all later fits | 95.0% of 240 on both layouts | Seeds 1216 and 5958 alarm. Two grazing showers stayed masked, and the region dry, until the side was tested at full length (`rivals.md`) |
-| Also mask faults, at least at the target's size, and accept no rival from the unmasked fit | 7 of those 12 misses found | A side 106 m outside the region passed both thresholds |
-| The same, except candidates that are distant or more like rain (chosen) | LONG | That side is more than 8 nats short |
+| Also mask faults, at least at the target's size, and accept no rival from the unmasked fit | 7 of those 12 misses found; the other 228 were not run again | A side 106 m outside the region passed both thresholds |
+| The same, only within a spacing of a detector, and only in uniform rain | Not run | An interior source under a shower's gradient tied with a fault for ever |
+| The same, in uniform rain or with detectors on all sides (chosen) | 94.6% of 240 on both layouts | Four old onsets that had passed both thresholds under a mask are more than 8 nats short |
+
+So the masks' gain over the research patch is on small sites, not in this figure, and the aim of 99% is missed. Wrong guess: that
+a mask is harmless once the time course says "step". Under a mask at the edge of the detectors, the field is extrapolated, and its
+error looks like a source for hours. Onsets 45 to 90 minutes old were 6 of the 9 episodes above the thresholds in one run.
+
+On a small site the field also rose faster than rain can: each one-second bin used the whole unobserved rise again, and the pattern
+had no limit (simulation seed 912060). The rise is now used once, and limits each detector.
 
 Masks live in memory for 300 s after their last test. A restart loses them, and the next test sets them again.
 

@@ -70,4 +70,37 @@ the source did not have to explain them. A fault is quarantined after its first 
 A passing source also ends at each detector, and got some quarantined as `bursting`. That now needs 10 quiet seconds and a
 pattern that a fault or cable explains.
 
-RESULTS
+A later rule, that eight doubled detectors always alarm, tested their mean over 5 s. One strong burst on a row of eight passed it,
+in 51 of 200 seeds with up to four such faults each. The patch must now be doubled in every bin of 8 s. The same run had no alarm
+in 100 seeds of detectors that drift with heat.
+
+## What the next 12.9 shower weeks showed
+
+Six incidents, and 49 episodes above -6 nats against 43 in the 14.7 weeks before: no gain yet. Five of the six came from a new path test,
+which took a large drop for a passage. The size-4 detectors were gone. In their place were old onsets under masks (`rain-and-gaps.md`),
+and broad patches of 2 to 4 cps along quays, where `repeat_sd` had fallen to 0.03 or 0.04.
+
+| Change | Measured by itself |
+|---|---|
+| A floor of 0.06 on `repeat_sd`, not 0.03 | Of seven replayed episodes, one fell from +1.3 to below -8 nats, three fell by 1 to 3, and three stayed. 0.5 points of learned detection in a rise |
+| 1.2 nats off a fault's odds in rain, and one deviation of misfit allowed, both until 90 s | Not measured alone. The hour after a learned shower went from 85.0% to 86.7% of 180 |
+
+## Result
+
+Within 90 s, paired with fcaf8eb. The trials are the tuning set, and the last column includes other changes to the engine.
+
+| Case | Trials | fcaf8eb | Research patch | Now |
+|---|---|---|---|---|
+| Dry | 600 | 92.5% | 91.7% | 91.8% |
+| A first shower rises | 600 | 61.3% | 60.0% | 62.2% |
+| A learned shower rises | 600 | 78.8% | 78.5% | 77.5% |
+| The hour after a learned shower | 180 | 83.3% | 84.4% | 86.7% |
+| Median delay at strength 20 | 120 | 5 s | 10 s | 4 s |
+
+The learned rise had reached 79.3% before the last changes. The floor explains 0.5 points of the loss; the rest was not traced.
+Its aim of 88% is far off. In the misses, a step's error was within 10 to 30% of the counting error, and the source was 2 to 12 nats
+below the alarm threshold. The one known way to gain there is a lower threshold in a rise, which the false alarms do not allow yet.
+
+Whole weeks of seeds 813002 and 813004 on `fixed` `harbor`, which had 3 false alarms, had none, and no episode above -4 nats.
+No large run of showers was made after the last changes. One replayed episode still alarms: 905165, a target-sized rise of 59 s at
+the start of a shower, with no rival.
