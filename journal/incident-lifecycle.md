@@ -38,9 +38,11 @@ log and citations are new work, but the matching of reports did not shrink eithe
 | Until an exclusion, a change or a quarantine there | 0 of 199 cleared on three seeds of the outside case; 17 of 2,889 in the campaigns |
 | A quarantine only removes its detector from the test | The 5 of those 17 that were run again pass. They were target sources within 30 m of a detector, which was then quarantined as `high` or `noisy`. |
 | 15 minutes without evidence, if the onset has left the history | For a sixth, which ended 64 s after its last evidence because no bin was left to test. Not run again. |
-| At least 60 s from the last evidence | Evidence every 40 s is one suspicion; without this each recurrence was a pair of decisions. |
+| At least 60 s from the last evidence | Evidence every 40 s is one suspicion; without this each recurrence would be a pair of decisions. |
+| A new disturbance explains nothing | The outside case cleared 1 of 36 on seed 0: the source was taken for a disturbance, whose onset was not yet due. |
 
-The cost is COST. An open cell for an untestable suspicion would be exact, but a suspicion in a blind corner would then wait for
+In 60 source-free region-days (five seeds, both layouts and ground truths), a suspicion alone withheld `clear` at 58 of 160,880
+page ends: 0.04%, and 0.12% in the worst seed. That was before the last row. An open cell for an untestable suspicion would be exact, but a suspicion in a blind corner would then wait for
 an operator, and `clear` had no time to spare. It was not built.
 
 A held suspicion first kept its cause, so a shower read `possible_source` for hours. After 180 s without evidence it now gives
@@ -52,7 +54,8 @@ the assessment's cause, and yields to an item or lost coverage.
 |---|---|
 | Reach by the last speed, for 60 s; a neighbor's source is a standing track that follows the reports | 8 |
 | The report has the velocity, and the neighbor follows from it; the last motion counts for 180 s | 5, with a later tracker too |
-| Only an ended source gets an assumed speed (kept) | MOVING |
+| Only an ended source gets an assumed speed | 5 |
+| An open incident that is left behind as standing can be continued too | 3 of those 5 pass; 10 of 160 fresh seeds fail, all on `harbor` |
 
 In the campaigns, 44 of 201 moving sources had a second id at fcaf8eb, and 5 of 234 after the second row; the new tracker has a
 large part in that. The constants were chosen by reading those failures, not by a search.
@@ -76,7 +79,11 @@ either way.
 - A region two borders away never hears the owner (913054). Relaying reports through the halo would be right, but changes the
   protocol. It ends its incident once its estimate is well inside a live neighbor.
 
-HOTSPOT
+- That rule first dropped the only alarm while a diagonal owner was down (913106), and later ended an incident in the second before
+  its returning owner's report would have merged it (913189). It now needs every neighbor live for 45 s.
+
+Ghosts or duplicates that lasted 60 s: 5 of 400 with the first lifecycle and the old tracker, and 3 of 200 other seeds with the new
+tracker, before the last two fixes. Every hotspot alarmed in both runs. The aim of 0 of 400 was not shown.
 
 ## Citations
 

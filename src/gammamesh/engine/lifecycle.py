@@ -114,7 +114,7 @@ class Suspicion(NamedTuple):
     last_s: int
 
 
-class Incident(Struct, eq=False, kw_only=True, omit_defaults=True):
+class Incident(Struct, eq=False, kw_only=True, omit_defaults=True, weakref=True):
     """An incident has been in `state` since `since_s`. A suspect has a `track` or a `suspicion`.
 
     `record` is its entry in the region's newest decision, `citation` the readings behind that, and

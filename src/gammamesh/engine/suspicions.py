@@ -8,7 +8,7 @@ detector out of the test, and the others must still exclude the source.
 import math
 
 from gammamesh.engine.arrays import Point, Span
-from gammamesh.engine.changes import Change
+from gammamesh.engine.changes import Change, ChangeKind
 from gammamesh.engine.classifier import PEAK_REACH
 from gammamesh.engine.fit import Estimate
 from gammamesh.engine.geometry import Geometry
@@ -76,6 +76,8 @@ class Suspicions:
                 self._end(incident)
 
     def _explains(self, change: Change, suspicion: Suspicion) -> bool:
+        if change.kind is ChangeKind.DISTURBANCE and change.end is None:
+            return False  # it only says that the counts fit no source yet, and one may stand in it
         slot = self._geometry.compute_distances_m(suspicion.point).argmin()
         is_near = math.dist(change.point, suspicion.point) < self._reach_m
         return is_near or bool(change.excess[slot] >= MIN_EXPLAINING_CPS)
