@@ -234,4 +234,23 @@ def test_a_replayed_buffer_is_stuck_and_its_rows_are_counted(path, small_site, c
     log = import_rows(path, small_site, sums, 60 * np.arange(100))
     assert log.faults == [(4, DetectorFault.STUCK, 3600, 5999)]
     assert (log.read_seconds(3600, 6000)[:, 4] == -1).all()
-    assert log.notes[-1] == "Readings left out as misreported or implausible: 40"
+    assert (
+        log.notes[-1]
+        == "Readings left out as misreported or implausible (40): 'd4' 40 from 3,600 s"
+    )
+
+
+@pytest.mark.parametrize(
+    ("interval_s", "sums"),
+    [
+        (60, [2598, 2697, 2535, 2578, 2624, 2640, 2652, 2672, 2741, 2800, 2861]),
+        (15, [450, 431, 466, 440, 459, 447, 7505, 7616, 7514, 417]),
+        (600, [25176, 25106, 25016, 27410, 27359, 26627, 26624, 33696, 33759, 33381, 33159]),
+    ],
+    ids=["rising_rain", "source_leaves_before_the_last_row", "weather_in_long_rows"],
+)
+def test_a_short_clean_log_keeps_all_its_rows(path, interval_s, sums):
+    site, values = SyntheticSite(0, layout=build_layout(2)), np.tile(sums, (4, 1)).T + np.arange(4)
+    log = import_rows(path, site, values, interval_s * np.arange(len(sums)))
+    assert np.array_equal(log.read_seconds(0, log.end_s).sum(axis=0), values.sum(axis=0))
+    assert log.faults == []

@@ -111,6 +111,7 @@ def mark_spikes(
                 is_spike = outcome != CONFIRMED if is_brief else outcome == REFUTED or is_alone
             else:
                 is_spike &= value < nearest / 2 and previous >= 0
+                is_spike &= is_brief or value < levels[slot] / 2  # a source may have left
             if is_spike:
                 codes[row] = WITHHELD if is_last or previous < 0 else CORRUPT
                 row = previous

@@ -15,6 +15,7 @@ from gammamesh.engine.counters.rises import (
 )
 from gammamesh.engine.counters.runs import (
     MIN_PASSAGE_S,
+    compute_peak_limit,
     mark_catch_ups,
     mark_cycles,
     mark_noise,
@@ -102,6 +103,8 @@ def find_faults(
         if signature == SMOOTHED:
             ratio = level / (NOMINAL_CPS * positions[slot, 3] * interval_s)
             signature = PER_MINUTE if MIN_MINUTE_RATIO < ratio < MAX_MINUTE_RATIO else SMOOTHED
+        if signature == RUNNING_TOTAL and is_logged and series.max() <= compute_peak_limit(level):
+            signature = HEALTHY  # rain can rise through all of a few rows
         mark_runs(series, marks, level, quantum, SMOOTHED if signature == SMOOTHED else known_code)
         if signature not in (PER_MINUTE, RUNNING_TOTAL):
             dispersion = dispersion or find_median(mean_ratios) or 1.0
@@ -114,7 +117,8 @@ def find_faults(
                 mark_catch_ups(series, marks, level, scale, interval_s, quantum, -1)
                 mark_partial_rows(series, marks, level)
             mark_spikes(values, marks, levels, scale, positions, interval_s, slot)
-            mark_noise(series, marks, level, scale, is_logged)
+            if not is_logged or mean_ratios[slot] > 0:  # few rows do not measure their weather
+                mark_noise(series, marks, level, scale, is_logged)
             if is_logged and dispersion > SMOOTH_MEAN_RATIO:
                 mark_cycles(series, marks, quantum)
                 mark_smoothed_rows(series, marks, interval_s, quantum)

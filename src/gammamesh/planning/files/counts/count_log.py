@@ -28,6 +28,14 @@ class LoggedFault(NamedTuple):
     last_s: int
 
 
+class DroppedReadings(NamedTuple):
+    """The cleaning stage left out `row_count` rows of `detector`, the first at `first_s`."""
+
+    detector: int
+    row_count: int
+    first_s: int
+
+
 class CountLog(ABC):
     """The counts of site time [`first_s`, `end_s`). `notes` say how the files were read.
 

@@ -6,6 +6,7 @@ Rows of over a second pass the cleaning stage before the split.
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from datetime import UTC, datetime
 from itertools import islice
 from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple
@@ -18,7 +19,7 @@ from gammamesh.model.site import Site
 from gammamesh.model.status import FAULT_DESCRIPTIONS
 from gammamesh.planning.files.counts import exposures, timing, units
 from gammamesh.planning.files.counts.cells import Times
-from gammamesh.planning.files.counts.count_log import LoggedFault
+from gammamesh.planning.files.counts.count_log import DroppedReadings, LoggedFault
 from gammamesh.planning.files.counts.exposures import Readings
 from gammamesh.planning.files.counts.format import MAX_INTERVAL_S, CountFormat, CountUnit
 from gammamesh.planning.files.counts.reader import CountReader
@@ -37,6 +38,7 @@ MAX_EMPTY_CELL_COUNT = 1 << 26
 """These bound the seconds without a row, which take as long to score as others."""
 MAX_UNLABELLED_SHARE = 0.25
 """Fewer rows without a unit have empty cells. More may be a file of sums beside one of rates."""
+MIN_UNIX_TIME_S = 10**8
 SITE_WIDE_SHARE = 0.75
 MAX_LISTED_ID_COUNT = 10
 
@@ -82,11 +84,11 @@ class Importer:
         log = TableLog(
             int(self._min_s) - margin_s, int(self._max_s) + margin_s, len(self._site.ids)
         )
-        formats, dropped_count = self._add_detectors(log, surveys, groups, kinds)
+        formats, dropped = self._add_detectors(log, surveys, groups, kinds)
         log.notes += [_describe_format(*key, count) for key, count in formats.most_common()]
         log.notes += self._describe_faults(log.faults, len(surveys))
-        if dropped_count:
-            log.notes.append(f"Readings left out as misreported or implausible: {dropped_count:,}")
+        if dropped:
+            log.notes.append(self._describe_dropped(dropped))
         for label, ids in (
             ("Without readings", silent_ids),
             ("Not in the site file, so ignored", list(self._ids.unknown_ids)),
@@ -214,8 +216,8 @@ class Importer:
         surveys: dict[int, Survey],
         groups: dict[int, units.Group],
         kinds: dict[units.Group, units.ValueKind],
-    ) -> tuple[Counter[tuple[int, units.ValueKind]], int]:
-        """Add all readings to `log`. Return the detectors per format, and the dropped count."""
+    ) -> tuple[Counter[tuple[int, units.ValueKind]], list[DroppedReadings]]:
+        """Add all readings to `log`. Return the detectors per format, and the dropped rows."""
         site, medians = self._site, defaultdict(list)
         efficiencies = np.ones(len(site.ids)) if site.efficiency is None else site.efficiency
         for detector, survey in surveys.items():
@@ -252,7 +254,20 @@ class Importer:
             for detector, readings in cleaner.clean_readings():
                 log.add_readings(detector, site.ids[detector], readings)
             log.faults += cleaner.faults.values()
-        return formats, sum(cleaner.dropped_count for cleaner in cleaners.values())
+        return formats, [item for cleaner in cleaners.values() for item in cleaner.dropped]
+
+    def _describe_dropped(self, dropped: list[DroppedReadings]) -> str:
+        """Name the detectors that lost the most rows, with the time of each one's first."""
+        zone, parts = self._reader.get_zone(), []
+        for item in sorted(dropped, key=lambda item: -item.row_count)[:MAX_LISTED_ID_COUNT]:
+            first = f"{item.first_s:,} s"
+            if item.first_s >= MIN_UNIX_TIME_S:
+                time = datetime.fromtimestamp(item.first_s, zone or UTC)
+                first = f"{time:%Y-%m-%d %H:%M:%S} {time.tzname() if zone else ''}".rstrip()
+            parts.append(f"{self._site.ids[item.detector]!r} {item.row_count:,} from {first}")
+        parts += ["..."] * (len(dropped) > MAX_LISTED_ID_COUNT)
+        total = sum(item.row_count for item in dropped)
+        return f"Readings left out as misreported or implausible ({total:,}): {'; '.join(parts)}"
 
     def _describe_faults(self, faults: list[LoggedFault], detector_count: int) -> Iterator[str]:
         """A fault that most detectors begin and end together is the site's, and listed once."""

@@ -18,7 +18,7 @@ from gammamesh.model.signature import HEALTHY
 from gammamesh.model.site import Site
 from gammamesh.model.status import DetectorFault
 from gammamesh.planning.files.counts.column_store import ColumnStore
-from gammamesh.planning.files.counts.count_log import LoggedFault
+from gammamesh.planning.files.counts.count_log import DroppedReadings, LoggedFault
 from gammamesh.planning.files.counts.exposures import Readings
 from gammamesh.planning.files.counts.scratch_file import Extent, ScratchFile
 from gammamesh.planning.files.counts.timing import Starts
@@ -37,7 +37,7 @@ class RowCleaner:
         self._extents: dict[int, tuple[Extent, int]] = {}
         self._first_rows: list[int] = []
         self._end_rows: list[int] = []
-        self.dropped_count = 0
+        self.dropped: list[DroppedReadings] = []
         self.faults: dict[tuple[int, DetectorFault], LoggedFault] = {}
 
     def add_readings(self, detector: int, readings: Readings) -> None:
@@ -51,7 +51,7 @@ class RowCleaner:
     def clean_readings(self) -> Iterator[tuple[int, Readings]]:
         """Yield each detector's readings without the misreported ones, and fill `faults`.
 
-        `dropped_count` counts the readings that are left out.
+        `dropped` lists the readings that are left out.
         """
         detectors, origin = list(self._extents), min(self._first_rows)
         positions = _list_positions(self._site)[detectors]
@@ -76,7 +76,11 @@ class RowCleaner:
             readings = Readings(*self._file.read_array(extent, 0, 3 * length).reshape(3, -1))
             if slot in marks:
                 rows, codes = map(np.concatenate, zip(*marks.pop(slot), strict=True))
-                readings = self._apply_codes(readings, rows, codes)
+                cleaned = self._apply_codes(readings, rows, codes)
+                starts_s = readings.starts_s[(cleaned.sums < 0) & (readings.sums >= 0)]
+                if len(starts_s):
+                    self.dropped.append(DroppedReadings(detector, len(starts_s), int(starts_s[0])))
+                readings = cleaned
             yield detector, readings
 
     def _find_rows(self, starts_s: Starts) -> Starts:
@@ -99,7 +103,6 @@ class RowCleaner:
             starts_s[index] -= (rows[index] - stall[0]) * self._interval_s
             lengths_s[index] = len(stall) * self._interval_s
             sums[index] = _sum_stall(readings.sums, indexes)
-        self.dropped_count += int(np.count_nonzero((sums < 0) & (readings.sums >= 0)))
         return Readings(starts_s, sums, lengths_s)
 
     def _record_fault(

@@ -215,7 +215,8 @@ def choose_unit(samples: Sequence[Sample], group: Group, example_s: float) -> Va
     is_smoothed = np.median([sample.lag_ratio for sample in samples]) > MAX_LAG_RATIO
     # In a short log, a source's arrival or a shower raises the lag ratio too.
     is_smoothed &= np.mean([sample.sign_product for sample in samples]) > MAX_SMOOTHED_SIGN_PRODUCT
-    is_smoothed &= not (named and consistent)  # Smoothing lowers a stated unit's dispersion.
+    # Smoothing lowers the dispersion of a unit that is stated, or that a common factor shows.
+    is_smoothed &= not ((named or candidates == [minute_rates]) and consistent)
     if is_smoothed and pair_count >= MIN_LAG_PAIR_COUNT and 1 < interval_s <= 60:
         raise ReadingError(
             example_s,
