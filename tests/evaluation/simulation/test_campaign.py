@@ -79,6 +79,7 @@ REGRESSION_SEEDS = {
     ),
     "an alarm has no batches after a jump of log time": (200704,),
     "an empty disk passes for a new region": (211056, 211602),
+    "a follower starts to move a source from before its change": (1003327,),
 }
 
 
