@@ -12,7 +12,7 @@ demo: $(RUNNABLE)
 
 # Live tests run in real time, so they do not share the cores with the CPU-bound tests.
 test: $(INSTALLED)
-	$(BIN)/pytest -q -n $$(nproc) -m "not live"
+	$(BIN)/pytest -q -n $$(nproc) --dist worksteal -m "not live"
 	$(BIN)/pytest -q -n $$(( ($$(nproc) + 3) / 4 )) -m live
 
 lint: $(INSTALLED)
