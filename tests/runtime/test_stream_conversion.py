@@ -32,7 +32,7 @@ def convert(values, times=None):
 
 @pytest.mark.parametrize("rate_cps", [0.3, 3, 30, 20_000])
 def test_poisson_counts_with_outages_are_all_sent_unchanged(rate_cps, capsys):
-    counts = draw_counts(2, rate_cps, 10_000)
+    counts = draw_counts(2, rate_cps, 86_400)
     times = np.cumsum(np.where(np.random.default_rng(3).random(len(counts)) < 0.002, 100, 1))
     assert convert(counts, times) == dict(zip(times.tolist(), counts.tolist(), strict=True))
     assert capsys.readouterr().err == ""

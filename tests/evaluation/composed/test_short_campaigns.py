@@ -43,3 +43,4 @@ def test_no_departure_alarms_where_an_undeclared_yard_has_shown_itself():
     assert metrics <= {"alarms a departure: unseen, undeclared yard"}
     beside = "alarms a departure: unseen beside a seen stack, undeclared yard"
     assert result.findings.tallies[beside][0] == 0
+    assert result.findings.tallies[beside][1] > 0
