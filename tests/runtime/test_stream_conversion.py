@@ -60,6 +60,14 @@ def test_an_approaching_source_is_sent_even_if_it_saturates_the_counter(distort)
     assert convert(counts) == dict(enumerate(counts.tolist()))
 
 
+def test_a_strong_source_that_approaches_slowly_is_not_taken_for_a_total():
+    generator = np.random.default_rng(4)
+    for _ in range(200):
+        distances_m = np.hypot(generator.uniform(0.7, 2.5) * np.arange(-100, 0), 10)
+        counts = generator.poisson(30 + generator.uniform(4e6, 2e7) / distances_m**2)
+        assert convert(counts) == dict(enumerate(counts.tolist()))
+
+
 @pytest.mark.parametrize(
     ("encode", "max_lost_count"),
     [
@@ -114,8 +122,36 @@ def test_a_counter_that_is_switched_to_cpm_stops_and_resumes_when_it_is_switched
         values = counts.copy()
         values[300:600] = sum_window(counts, 60)[241:541]
         sent = convert(values)
-        assert not sent.keys() & range(335, 600)
+        assert not sent.keys() & range(300, 600)
         assert all(sent[index] == counts[index] for index in [*range(300), *range(690, 900)])
+
+
+@pytest.mark.parametrize("encode", [lambda counts: 60 * counts, lambda counts: counts.cumsum()])
+@pytest.mark.parametrize("rate_cps", [3, 30, 300])
+def test_no_line_is_sent_as_it_stands_after_a_switch_to_an_exact_format(encode, rate_cps):
+    for seed in SEEDS:
+        counts = draw_counts(seed, rate_cps, 600)
+        sent = convert([*counts[:300], *encode(counts)[300:]])
+        assert all(count == counts[index] for index, count in sent.items())
+        assert len(sent) >= len(counts) - 2
+
+
+@pytest.mark.parametrize("window_s", [5, 60, 1000])
+def test_a_counter_that_restarts_in_another_format_sends_no_wrong_count(window_s):
+    """A window that is filling gives exact counts, as does the total, whose window never fills."""
+    for seed in SEEDS:
+        counts = draw_counts(seed, size=600)
+        sums = np.convolve(counts[300:], np.ones(window_s, int))[:300]
+        values = sums if window_s >= 60 else sum_window(counts, window_s)[-300:] // window_s
+        sent = convert([*counts[:300], *values], np.r_[0:300, 310:610])
+        assert all(count == counts[time - 10 * (time > 300)] for time, count in sent.items())
+
+
+@pytest.mark.parametrize("rate_cps", [1000, 1800, 100_000])
+def test_a_sudden_strong_source_is_sent_whole(rate_cps):
+    for seed in SEEDS:
+        counts = [*draw_counts(seed, size=100), *draw_counts(seed, rate_cps, 100)]
+        assert convert(counts) == dict(enumerate(counts))
 
 
 @given(st.lists(st.integers(NO_READING, 3) | st.integers(0, MAX_COUNT), max_size=150))

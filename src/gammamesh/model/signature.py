@@ -27,8 +27,12 @@ TOTAL_RISE_SHARE = 0.9
 """[physics] Of the steps of a running total. The others are its resets."""
 TOTAL_NATS_PER_RISE = math.log(4)
 """[physics] Odds against each rise of Poisson counts that also keeps the slope of the last."""
-MAX_CURVATURE = 3.0
-"""[physics] Half the variance of the second difference of Poisson counts, over their mean."""
+COUNT_CURVATURE_VARIANCE = 6.0
+"""[physics] Variance of the second difference of Poisson counts, over their mean."""
+TOTAL_CURVATURE_VARIANCE = 4.0
+"""[physics] The same of a total, over its step, for a counter of twice the Poisson dispersion."""
+RATE_CHANGE_NATS = 3.0
+"""[physics] Odds against a sudden change of the rate at any one step of a total."""
 
 
 def find_signature(
@@ -38,11 +42,12 @@ def find_signature(
 
     Each is a sum of `interval_s`, rounded to a multiple of `quantum`. Missing readings and zeros
     are skipped, and any constant is STUCK. A rate that changes, as a source's does, adds to the
-    differences, so it cannot pass for one of these faults.
+    differences, so it cannot pass for one of these faults. A total and an approaching source both
+    rise at every step, but only the source's second differences scatter like its whole value.
     """
     count = change_count = rise_count = divisor = 0
     before = step = 0
-    smoothed_nats = curvature = total = 0.0
+    smoothed_nats = total_nats = 0.0
     for index in range(len(values)):
         value = int(values[index])
         if value <= 0:
@@ -55,8 +60,13 @@ def find_signature(
             change_count += 1
             rise_count += value > before
             if step > 0 and value > before:
-                curvature += float(value - before - step) ** 2
-                total += value
+                curvature = float(value - before - step) ** 2
+                count_variance = COUNT_CURVATURE_VARIANCE * before + quantum**2
+                total_variance = TOTAL_CURVATURE_VARIANCE * (value - before + step) / 2 + quantum**2
+                nats = math.log(count_variance / total_variance) + curvature * (
+                    1 / count_variance - 1 / total_variance
+                )
+                total_nats += max(nats / 2, -RATE_CHANGE_NATS)
             step = value - before
         before = value
     if change_count == 0:
@@ -68,7 +78,7 @@ def find_signature(
     if (
         rise_count >= TOTAL_RISE_SHARE * (count - 1)
         and rise_count * TOTAL_NATS_PER_RISE >= min_nats
-        and curvature < MAX_CURVATURE * total
+        and total_nats > 0
     ):
         return RUNNING_TOTAL
     return SMOOTHED if smoothed_nats >= min_nats else HEALTHY

@@ -9,6 +9,7 @@ from collections import deque
 from collections.abc import Sequence
 from enum import StrEnum
 from itertools import pairwise
+from statistics import fmean
 
 from gammamesh.model.reading import NO_READING
 from gammamesh.model.signature import (
@@ -32,9 +33,16 @@ EXCLUDED_NATS, FOUND_NATS, CHANGED_NATS = -6.0, 12.0, 24.0
 MIN_FALL_COUNT, MIN_FALL_SHARE = 2, 0.25
 """Counts fall in half of their changes, and a total only by half or more, at a reset."""
 MIN_STEP_S, MAX_STEP_S = 0.75, 1.5
+RESTART_GAP_S = 5.0
+"""After a longer silence the counter may have been restarted or replaced, so lines are held."""
 IRREGULAR_SHARE = 0.4
 MIN_RATE_RATIO, MAX_RATE_RATIO = 0.5, 2.0
 """Within these, a smooth stream is the earlier counts in another format, and not saturation."""
+MAX_JUMP_RATIO, MIN_JUMP_BASE_COUNT = 15, 2
+"""A line this many times the recent mean may be a minute's counts or a total, so it is held.
+
+A source that does this to one detector raises its neighbors by less, and they are not held.
+"""
 MIN_FILL_S, MAX_FILL_S = 40, 90
 """A total of this many seconds may be a minute that is filling after power-up, so it is held."""
 
@@ -140,6 +148,8 @@ class StreamConverter:
         values = [value for value, _ in lines if value != NO_READING]
         if _check_steps(lines[-MIN_LINE_COUNT - 1 :]) is not None:
             return True
+        if len(lines) > 1 and lines[-1][1] - lines[-2][1] > RESTART_GAP_S:
+            return True
         if lines[-1][0] == NO_READING:
             return False
         if self._format is StreamFormat.TIMES_60:
@@ -147,6 +157,8 @@ class StreamConverter:
         if self._format is StreamFormat.TOTAL:
             return _is_near_minute(lines) or values[-1] < values[-2:][0]
         recent = values[-RECENT_LINE_COUNT:]
+        if recent[-1] > MAX_JUMP_RATIO * max(fmean(recent[:-1] or recent), MIN_JUMP_BASE_COUNT):
+            return True
         signature = find_signature(recent, 1, 1, CHANGED_NATS)
         if signature == RUNNING_TOTAL or _measure_divisor(recent)[1] >= CHANGED_NATS:
             return True
