@@ -105,7 +105,16 @@ leave no gap, so site time passes twice over real counts, and a rounded correcti
 
 Exported decisions keep their published times, since a decision is never rewritten, and carry the shift to
 their readings. An audit asks for seconds under the alarm's own correction, which is exact for the region's
-own detectors. A neighbor's correction at that time is not logged, so the halo stays in site time.
+own detectors. A neighbor's correction at that time is not logged, and the first version left the halo in
+current site time. An alarm at a border that was raised under wrong clocks then failed its audit, as
+"readings are missing" and, once site time had passed those seconds again, as "the cited counts have changed".
+
+| Option for the halo | Verdict |
+|---|---|
+| Log each neighbor's correction in the alarm | Exact, but a new field in every halo frame and in a stored format, for a rare case |
+| Take it from the neighbor's decisions | A quiet neighbor publishes none while a correction lasts |
+| Log when each correction was made, and read "as first published" | Site time passes such seconds twice, so the pass is still unknown |
+| Read under the current dates, and under the replaced ones if the checksum refuses those | Chosen. No stored format changes. A changed count now has two chances in 65,521 to go unnoticed, not one |
 
 ## Not solved
 

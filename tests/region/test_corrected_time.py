@@ -1,22 +1,31 @@
 """What the desk, `export` and `audit` return after wrong clocks have been corrected."""
 
+import asyncio
 import json
 from random import Random
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from gammamesh.desk.audit.evidence import Evidence, list_evidence_ranges
+from gammamesh.desk.audit.collection import collect_readings
+from gammamesh.desk.audit.evidence import Evidence
 from gammamesh.desk.audit.verification import verify_readings
 from gammamesh.evaluation.simulation.cluster import Cluster
 from gammamesh.evaluation.simulation.measurements import plant_source
 from gammamesh.evaluation.simulation.site import START_S
 from gammamesh.model.config.radio import RadioConfig
 from gammamesh.protocol.codec.packed import TIME_MASK
+from gammamesh.region.timeline import CURRENT_DATING
 from gammamesh.runtime.archive_reader import ArchiveReader
 from gammamesh.runtime.export import write_export
-from tests.region.test_region_time import ONE_REGION, allow_wrong_time, set_clock_errors
+from tests.region.test_region_time import (
+    ONE_REGION,
+    TWO_REGIONS,
+    allow_wrong_time,
+    set_clock_errors,
+)
 
 STEPS = {
     "later": (30, 900),
@@ -55,9 +64,9 @@ def list_logged_counts(cluster):
     return sorted((slot, item.value) for (slot, _), item in readings.items() if item.value >= 0)
 
 
-def fetch_readings(cluster, slots, first_s, last_s, correction_s=None):
+def fetch_readings(cluster, slots, first_s, last_s, dating=CURRENT_DATING):
     desk, results = cluster.desks[0], []
-    desk.link.request_readings(0, slots, first_s, last_s, desk.now, results.append, correction_s)
+    desk.link.request_readings(0, slots, first_s, last_s, desk.now, results.append, dating)
     desk.host.wake(desk.link, desk.now)
     desk.wake()
     assert cluster.run_until(lambda: results, 120)
@@ -103,9 +112,35 @@ def test_a_period_has_the_alarm_that_was_published_under_the_wrong_time(cluster,
     assert record["time_s"] + record["time_shift_s"] == pytest.approx(center_s, abs=4)
 
 
+def audit_alarm(cluster, alarm):
+    async def read_range(reading_range, dating):
+        return fetch_readings(cluster, *reading_range, dating)
+
+    evidence = Evidence(alarm, cluster.layouts[0], cluster.environment.config.detection, [])
+    return verify_readings(asyncio.run(collect_readings(evidence, 0, read_range))).mismatches
+
+
 def test_an_alarm_that_was_published_under_the_wrong_time_passes_its_audit(cluster):
     alarm = next(decision for _, decision in cluster.desks[0].decisions[0] if decision.sources)
-    (cited,) = list_evidence_ranges(alarm, 0)
-    readings = fetch_readings(cluster, *cited, alarm.time_correction_s)
-    evidence = Evidence(alarm, cluster.layouts[0], cluster.environment.config.detection, readings)
-    assert not verify_readings(evidence).mismatches
+    assert not audit_alarm(cluster, alarm)
+
+
+@pytest.mark.parametrize("step", STEPS)
+def test_an_alarm_passes_its_audit_after_a_neighbor_has_re_dated_the_halo(step):
+    delay_s, error_s = STEPS[step]
+    cluster = Cluster(TWO_REGIONS, 0, RadioConfig(loss_fraction=0))
+    nodes = [node for replicas in cluster.nodes for node in replicas]
+    for region in cluster.checker.regions:
+        region.may_have_wrong_time = True
+    if delay_s:
+        cluster.run_for(delay_s)
+    set_clock_errors(cluster, nodes, error_s)
+    cluster.run_for(150)
+    plant_source(cluster, Random(0), 0, 100.0)
+    cluster.run_for(20)
+    set_clock_errors(cluster, nodes, 0)
+    cluster.run_for(200)
+    alarm = next(decision for _, decision in cluster.desks[0].decisions[0] if decision.sources)
+    assert any(cluster.layouts[0].detectors[batch.slot].region == 1 for batch in alarm.batches)
+    assert not audit_alarm(cluster, alarm)
+    assert audit_alarm(cluster, replace(alarm, evidence_checksum=alarm.evidence_checksum ^ 1))

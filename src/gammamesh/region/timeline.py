@@ -42,10 +42,16 @@ class Dating(NamedTuple):
 
     Where site time passed twice, `pass_index` 0 selects the latest count, 1 the one before it, and
     so on. A `correction_s` replaces the timeline's corrections, as in a decision that states it.
+    Otherwise `is_original` selects the seconds that readings had before they were re-dated.
     """
 
     pass_index: int = 0
     correction_s: int | None = None
+    is_original: bool = False
+
+    def get_halo_dating(self) -> "Dating":
+        """`correction_s` is one region's, and says nothing of its neighbors' log times."""
+        return self._replace(correction_s=None)
 
 
 CURRENT_DATING = Dating()
@@ -110,7 +116,7 @@ class Timeline(Struct, frozen=True, array_like=True):
         dating: Dating = CURRENT_DATING,
     ) -> PackedReadings:
         """Return the readings of those site seconds. `read_readings` works in log time."""
-        intervals = list(self._split_interval(first_s, last_s))
+        intervals = list(self._split_interval(first_s, last_s, dating.is_original))
         if dating.correction_s is not None:
             intervals = [(first_s, last_s, dating.correction_s)]
         if dating.pass_index >= len(intervals):
@@ -139,10 +145,13 @@ class Timeline(Struct, frozen=True, array_like=True):
         first_log_s, correction_s, _ = self.corrections[-1]
         return _shift_readings(readings, correction_s, first_log_s - correction_s)
 
-    def _split_interval(self, first_s: int, last_s: int) -> Iterator[tuple[int, int, int]]:
+    def _split_interval(
+        self, first_s: int, last_s: int, is_original: bool = False
+    ) -> Iterator[tuple[int, int, int]]:
         """Yield (first_s, last_s, correction_s) for each correction in those site seconds."""
         ends_s = [*(item.first_log_s - 1 for item in self.corrections[1:]), TIME_MASK]
-        for (start_s, shift_s, _), end_s in zip(self.corrections, ends_s, strict=True):
+        for (start_s, current_s, replaced_s), end_s in zip(self.corrections, ends_s, strict=True):
+            shift_s = replaced_s if is_original else current_s
             start_s, end_s = max(start_s - shift_s, first_s, 0), min(end_s - shift_s, last_s)
             if start_s <= end_s:
                 yield start_s, end_s, shift_s

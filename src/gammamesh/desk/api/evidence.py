@@ -7,8 +7,10 @@ from fastapi import APIRouter, HTTPException, Path, Query, Response
 from gammamesh.desk.api.access import ViewerDesk
 from gammamesh.desk.api.regions import RETRY_HEADERS, check_sequence
 from gammamesh.desk.api.support import build_json_response, describe_route
-from gammamesh.desk.audit.evidence import Evidence, list_evidence_ranges
-from gammamesh.model.reading import NO_READING
+from gammamesh.desk.audit.collection import collect_readings
+from gammamesh.desk.audit.evidence import Evidence, ReadingRange
+from gammamesh.model.reading import NO_READING, Reading
+from gammamesh.region.timeline import Dating
 from gammamesh.storage.archive_writer import CONTEXT_S
 
 router = APIRouter(prefix="/api", tags=["regions"])
@@ -27,23 +29,20 @@ async def fetch_evidence(
     evidence = Evidence(receipt.decision, desk.plan.layouts[region], desk.config.detection, [])
     lost = desk.mirror.list_lost_receipts(region, sequence, sequence)
     evidence.lost_decisions = [item.decision for item in lost]
-    for slots, first_s, last_s in list_evidence_ranges(evidence.decision, lead_s):
+
+    async def fetch_range(reading_range: ReadingRange, dating: Dating) -> list[Reading]:
         series = await desk.readings.fetch_readings(
-            region,
-            slots,
-            first_s,
-            last_s,
-            keep_result=False,
-            correction_s=evidence.decision.time_correction_s,
+            region, *reading_range, keep_result=False, dating=dating
         )
         if series is None:
             raise HTTPException(
                 503, f"region {region} or a neighbor did not send the readings", RETRY_HEADERS
             )
-        evidence.readings += [
+        return [
             (slot, time_s, count)
-            for slot, detector in zip(slots, series, strict=True)
-            for time_s, count in enumerate(detector.counts, first_s)
+            for slot, detector in zip(reading_range.slots, series, strict=True)
+            for time_s, count in enumerate(detector.counts, reading_range.first_s)
             if count != NO_READING
         ]
-    return build_json_response(evidence)
+
+    return build_json_response(await collect_readings(evidence, lead_s, fetch_range))

@@ -1,10 +1,12 @@
 """Reads an alarm's evidence from fusion nodes' data directories, without changing them."""
 
+import asyncio
 from collections import defaultdict
 from collections.abc import Iterable
 from pathlib import Path
 
-from gammamesh.desk.audit.evidence import Evidence, ReadingRange, list_evidence_ranges
+from gammamesh.desk.audit.collection import collect_readings
+from gammamesh.desk.audit.evidence import Evidence, ReadingRange
 from gammamesh.model.errors import InputError
 from gammamesh.model.plan import ProcessPlan
 from gammamesh.model.reading import Reading
@@ -45,22 +47,20 @@ class NodeFiles:
             self.mismatches.append(f"the nodes hold different versions of decision {sequence}")
         layout = self._desk.layouts[region]
         evidence = Evidence(max(copies, key=copies.count), layout, self._plan.config.detection, [])
-        for reading_range in list_evidence_ranges(evidence.decision, lead_s):
-            evidence.readings += self.read_range(
-                region, reading_range, evidence.decision.time_correction_s
-            )
-        self.mismatches += self._nodes.list_errors()
+
+        async def read_range(reading_range: ReadingRange, dating: Dating) -> list[Reading]:
+            return self.read_range(region, reading_range, dating)
+
+        evidence = asyncio.run(collect_readings(evidence, lead_s, read_range))
+        self.mismatches = list(dict.fromkeys(self.mismatches + self._nodes.list_errors()))
         return evidence
 
-    def read_range(
-        self, region: int, reading_range: ReadingRange, correction_s: int | None
-    ) -> list[Reading]:
-        """Return the readings, the earlier passes of a second first.
-
-        `correction_s` dates the region's own readings as a decision with that correction does.
-        """
+    def read_range(self, region: int, reading_range: ReadingRange, dating: Dating) -> list[Reading]:
+        """Return the readings, the earlier passes of a second first."""
         passes: list[list[Reading]] = []
-        while readings := self._read_pass(region, reading_range, Dating(len(passes), correction_s)):
+        while readings := self._read_pass(
+            region, reading_range, dating._replace(pass_index=len(passes))
+        ):
             passes.append(readings)
         return [reading for readings in reversed(passes) for reading in readings]
 
@@ -69,7 +69,7 @@ class NodeFiles:
         slots, first_s, last_s = reading_range
         copies: defaultdict[tuple[int, int], list[int]] = defaultdict(list)
         for owner, owner_slots in map_owner_slots(self._desk.layouts, region, slots).items():
-            owner_dating = dating if owner == region else Dating(dating.pass_index)
+            owner_dating = dating if owner == region else dating.get_halo_dating()
             for store in self._nodes.open_stores(owner):
                 readings = read_stored_readings(store, first_s, last_s, owner_dating)
                 for slot, time_s, count in unpack_readings(readings):

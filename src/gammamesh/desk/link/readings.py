@@ -16,6 +16,7 @@ from gammamesh.protocol.codec.desk_messages import (
     ReadingRequest,
 )
 from gammamesh.protocol.codec.reading_codec import decode_readings
+from gammamesh.region.timeline import Dating
 
 MAX_QUEUED_PAGE_COUNT = 256
 """Per region: about half an hour of radio time."""
@@ -83,7 +84,7 @@ class ReadingFetcher:
         slots: dict[int, int],
         span_s: Interval,
         position: LogPosition | None,
-        correction_s: int | None,
+        dating: Dating,
     ) -> None:
         """Replace one pending page of `query` with the pages of this region."""
         first_s, last_s = span_s
@@ -95,7 +96,15 @@ class ReadingFetcher:
         query.page_count += len(starts_s)
         for start_s in starts_s:
             second_count = min(step_s, last_s + 1 - start_s)
-            request = ReadingRequest(position, 0, start_s, second_count, tuple(slots), correction_s)
+            request = ReadingRequest(
+                position,
+                0,
+                start_s,
+                second_count,
+                tuple(slots),
+                dating.correction_s,
+                dating.is_original,
+            )
             self._pages.append(Page(query, slots, request))
         query.complete_page()
 

@@ -7,6 +7,7 @@ from gammamesh.desk.audit.evidence import ReadingRange
 from gammamesh.desk.audit.files import NodeFiles
 from gammamesh.desk.link.readings import ReadingCallback
 from gammamesh.desk.link.station import DeskLink
+from gammamesh.region.timeline import CURRENT_DATING, Dating
 
 
 class StoredLink(DeskLink):
@@ -24,8 +25,8 @@ class StoredLink(DeskLink):
         last_s: int,
         now: float,
         callback: ReadingCallback,
-        correction_s: int | None = None,
+        dating: Dating = CURRENT_DATING,
     ) -> None:
         reading_range = ReadingRange(list(slots), first_s, last_s)
-        readings = self._files.read_range(region, reading_range, correction_s)
+        readings = self._files.read_range(region, reading_range, dating)
         callback(sorted(readings, key=lambda reading: reading[:2]))

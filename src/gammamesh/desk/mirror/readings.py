@@ -8,12 +8,13 @@ from gammamesh.desk.mirror.statuses import resolve_future
 from gammamesh.desk.schema import DetectorReadings
 from gammamesh.model.reading import NO_READING, Reading
 from gammamesh.model.site import RegionLayout
+from gammamesh.region.timeline import CURRENT_DATING, Dating
 from gammamesh.runtime.clock import SiteClock
 
 MAX_SHARED_RESULT_COUNT = 64
 
-Query = tuple[int, tuple[int, ...], int, int, int | None]
-"""(region, slots, first_s, last_s, correction_s)."""
+Query = tuple[int, tuple[int, ...], int, int, Dating]
+"""(region, slots, first_s, last_s, dating)."""
 
 
 class ReadingCache:
@@ -39,10 +40,10 @@ class ReadingCache:
         first_s: int,
         last_s: int,
         keep_result: bool,
-        correction_s: int | None = None,
+        dating: Dating = CURRENT_DATING,
     ) -> list[DetectorReadings] | None:
         """Return None if the region does not answer. A kept result omits later backfill."""
-        query = (region, tuple(sorted(set(slots))), first_s, last_s, correction_s)
+        query = (region, tuple(sorted(set(slots))), first_s, last_s, dating)
         future = self._results.get(query)
         if future is None or (future.done() and not (keep_result and future.result())):
             future = self._start_transfer(query)
