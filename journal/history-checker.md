@@ -95,3 +95,6 @@ some readings by 3 to 6 s. Timing figures therefore come from idle machines only
 * One run reported 227 decisions with uncounted readings. The fault was in my files: a 32-bit difference between
   "never" and a negative delay wrapped around, and I summed it in 64 bits.
 * The moved incident showed only as a second incident, so I added the rule on locations.
+* At 93ee892, `chaos --seed 1180002` on a starved machine gave the id of an ended incident to a second source 365 m
+  away, and no rule fired: each report matched some source. I saw it only while reading the decisions for another
+  violation. An incident may now match only sources within 150 m of each other, twice the matching distance.

@@ -135,6 +135,14 @@ def split_incident(history):
     list_events(history, events.Decision)[-1].sources[0].incident = "0-999"
 
 
+def move_incident_to_a_second_source(history):
+    source = history.manifest.sources[0]
+    history.manifest.sources.append(structs.replace(source, x_m=source.x_m + 200))
+    west, south, east, north = history.manifest.region_bounds_m[0]
+    history.manifest.region_bounds_m[0] = (west, south, east + 200, north)
+    move_incident(history)
+
+
 def omit_archived_reading(history):
     first_s = history.manifest.start_s + 10
     history.events.append(events.ArchiveRead(first_s, {0: [-1] * 5}, **describe_last_read(history)))
@@ -236,6 +244,7 @@ def test_correct_history_passes_after_a_round_trip_through_files(correct_history
         (move_truth, "P4 strong source never raises an alarm"),
         (move_truth, "P5 false alarm"),
         (split_incident, "one source has several incidents"),
+        (move_incident_to_a_second_source, "one incident has several sources"),
     ],
 )
 def test_edit_breaks_a_rule(correct_history, edit_history, expected_rule):

@@ -3,8 +3,16 @@
 import math
 from bisect import bisect
 from collections import defaultdict
+from itertools import combinations
 
-from gammamesh.evaluation.history.events import CellClass, CoverageRead, Decision, Fault, Source
+from gammamesh.evaluation.history.events import (
+    CellClass,
+    CoverageRead,
+    Decision,
+    Fault,
+    Manifest,
+    Source,
+)
 from gammamesh.evaluation.history.files import History
 from gammamesh.evaluation.history.ordering import STATUS_LIFETIME_S
 from gammamesh.evaluation.history.outages import find_interval, has_overlap
@@ -39,6 +47,7 @@ def check_verdicts(history: History, views: list[RegionView], report: Report) ->
         _check_coverage(view, report)
         check_explanations(history.manifest, view, report)
     matches = _match_incidents(history, report)
+    _check_takeovers(history.manifest, matches, report)
     surveys: dict[int, list[CoverageRead]] = defaultdict(list)
     for read in sorted(list_events(history, CoverageRead), key=lambda read: read.start_s):
         surveys[read.source_index].append(read)
@@ -110,6 +119,18 @@ def _match_incidents(history: History, report: Report) -> list[list[Match]]:
             reported.add(source.incident)
             report.add_violation("P5 false alarm" if is_false else "P2 wrong location", evidence)
     return matches
+
+
+def _check_takeovers(manifest: Manifest, matches: list[list[Match]], report: Report) -> None:
+    """No incident describes two sources that are too far apart for one report to match both."""
+    incidents = [{source.incident for _, source in pairs} for pairs in matches]
+    for pair in combinations(range(len(matches)), 2):
+        shared = incidents[pair[0]] & incidents[pair[1]]
+        first, second = (manifest.sources[index] for index in pair)
+        distance_m = math.dist((first.x_m, first.y_m), (second.x_m, second.y_m))
+        if shared and distance_m > 2 * MATCH_DISTANCE_M:
+            names = " and ".join(map(manifest.describe_source, pair))
+            report.add_violation("one incident has several sources", f"{sorted(shared)}: {names}")
 
 
 def _has_detector_fault(history: History, region: int, start_s: float, end_s: float) -> bool:
