@@ -8,6 +8,9 @@ from gammamesh.model.kernel import Function, compile_cached
 Floats = NDArray[np.float64]
 Singles = NDArray[np.float32]
 Indexes = NDArray[np.int64]
+Slots = NDArray[np.uint16]
+"""Slot numbers in large tables, which must fit the processor's cache."""
+
 Counts = NDArray[np.int32]
 Flags = NDArray[np.bool_]
 Point = tuple[float, float]

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from gammamesh.engine.arrays import Flags, Floats, Indexes, Singles, compile_kernel
+from gammamesh.engine.arrays import Flags, Floats, Indexes, Singles, Slots, compile_kernel
 from gammamesh.engine.contrast import Marginal
 from gammamesh.engine.field import build_edges
 from gammamesh.engine.geometry import Geometry, build_grid
@@ -21,8 +21,8 @@ COVERED_S, SLOW_S = 80, 860
 HOUR_S = 3600
 MIN_BACKGROUND_CPS = 0.1
 TAP_COUNT = 16
-MIN_VECTOR_COUNT = 12
-"""With fewer field modes, as in dry weather, a loop over them is too short to vectorize."""
+VECTOR_LENGTH = 8
+"""The field's modes are padded to a multiple of this, so that loops over them vectorize."""
 
 EXCLUSION_NATS = PARAMETERS.exclusion_nats
 DETECTION_MARGIN_SIGMAS = 2.33
@@ -83,8 +83,8 @@ class Coverage(NamedTuple):
 
 @compile_kernel
 def _compute_weakest_squares(
-    slots: Indexes,
-    responses: Floats,
+    slots: Slots,
+    responses: Singles,
     groups: Indexes,
     distinct: Floats,
     weights: Floats,
@@ -109,43 +109,37 @@ def _compute_weakest_squares(
 
 @compile_kernel
 def _project_cells(
-    slots: Indexes,
-    responses: Floats,
+    slots: Slots,
+    responses: Singles,
     scores: Floats,
     weights: Floats,
     leakage: Floats,
     cells: Indexes,
 ) -> Floats:
-    out, hidden = np.empty((2, len(cells))), np.empty(leakage.shape[1])
-    for index, cell in enumerate(cells):
-        score = information = 0.0
-        for tap in range(slots.shape[1]):
-            slot, response = np.uint64(slots[cell, tap]), responses[cell, tap]
+    padded = np.zeros((len(leakage), -(-leakage.shape[1] // VECTOR_LENGTH) * VECTOR_LENGTH))
+    for slot in range(len(leakage)):
+        for mode in range(leakage.shape[1]):
+            padded[slot, mode] = leakage[slot, mode]
+    out = np.empty((2, len(cells)))
+    for index in range(len(cells)):
+        cell, score, information = np.uint64(cells[index]), 0.0, 0.0
+        for tap in range(TAP_COUNT):
+            slot, response = slots[cell, tap], np.float64(responses[cell, tap])
             score += response * scores[slot]
             information += response * response * weights[slot]
-        if len(hidden) < MIN_VECTOR_COUNT:
-            for mode in range(len(hidden)):
-                total = 0.0
-                for tap in range(slots.shape[1]):
-                    total += responses[cell, tap] * leakage[np.uint64(slots[cell, tap]), mode]
-                information -= total * total
-        else:
-            for mode in range(len(hidden)):
-                hidden[mode] = 0.0
-            for tap in range(slots.shape[1]):
-                slot, response = np.uint64(slots[cell, tap]), responses[cell, tap]
-                for mode in range(len(hidden)):
-                    hidden[mode] += response * leakage[slot, mode]
-            for mode in range(len(hidden)):
-                information -= hidden[mode] * hidden[mode]
+        for mode in range(padded.shape[1]):
+            hidden = 0.0
+            for tap in range(TAP_COUNT):
+                hidden += responses[cell, tap] * padded[slots[cell, tap], mode]
+            information -= hidden * hidden
         out[0, index], out[1, index] = score * (information > 1e-12), max(information, 1e-30)
     return out
 
 
 @compile_kernel
 def _lower_limits(projections: Floats, cells: Indexes, shares: Floats, limits: Singles) -> None:
-    for index, cell in enumerate(cells):
-        score, information = projections[0, index], projections[1, index]
+    for index in range(len(cells)):
+        cell, score, information = cells[index], projections[0, index], projections[1, index]
         root = score + math.sqrt(score * score + 2 * EXCLUSION_NATS * information)
         excluded_cps = max(root / shares[cell], score / MAX_EXCLUDED_SHARE) / information
         limits[cell] = min(limits[cell], excluded_cps, NO_LIMIT_CPS)
@@ -264,7 +258,7 @@ class CellTable:
         That is the a at which a s - a^2 I / 2 falls to Wald's lower threshold, log(0.001). Only
         `shares` [cells] of a source's excess are taken to reach the scores.
         """
-        cells = np.flatnonzero(limits > self.target_cps)
+        cells = (limits > self.target_cps).nonzero()[0]
         _lower_limits(self._project(marginal, cells), cells, shares, limits)
 
     def measure_excesses(self, marginal: Marginal) -> Floats:
@@ -281,6 +275,7 @@ class CellTable:
         )
 
 
+@compile_kernel
 def predict_weights(
     rates_cps: Floats, levels_cps: Floats, drift_variance_per_s: float, rain_fraction: float
 ) -> Floats:
@@ -288,11 +283,13 @@ def predict_weights(
 
     Its variance is that of the counts, of the filtered level, and of the drift within the window.
     """
-    durations_s = np.array([[COVERED_S], [SLOW_S]])
-    drift = drift_variance_per_s * levels_cps**2
-    variances = rates_cps / durations_s + np.sqrt(drift * rates_cps) + drift * durations_s / 3
     efficiency = 1 - (1 - RAIN_EFFICIENCY) * min(max(rain_fraction, 0) / FULL_RAIN_FRACTION, 1)
-    weights: Floats = efficiency / (variances + 1e-12)
+    weights = np.empty((2, len(rates_cps)))
+    for row, duration_s in enumerate((COVERED_S, SLOW_S)):
+        for slot in range(len(rates_cps)):
+            rate_cps, drift = rates_cps[slot], drift_variance_per_s * levels_cps[slot] ** 2
+            variance = rate_cps / duration_s + math.sqrt(drift * rate_cps) + drift * duration_s / 3
+            weights[row, slot] = efficiency / (variance + 1e-12)
     return weights
 
 

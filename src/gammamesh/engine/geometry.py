@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from gammamesh.engine.arrays import Floats, Indexes, Point, compile_kernel
+from gammamesh.engine.arrays import Floats, Indexes, Point, Singles, Slots, compile_kernel
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.site import RegionLayout
@@ -98,11 +98,18 @@ class Geometry:
         _fill_responses(points, positions, self.reference_m, attenuation_per_m, responses)
         return responses
 
-    def compute_nearest_responses(self, points: Floats, count: int) -> tuple[Indexes, Floats]:
-        """Return each point's `count` most responsive slots, highest first, and their responses."""
-        responses: Floats = self.compute_responses(points) * self.active
-        slots = np.ascontiguousarray(np.argsort(-responses, axis=1)[:, :count])
-        return slots, np.take_along_axis(responses, slots, axis=1)
+    def compute_nearest_responses(self, points: Floats, count: int) -> tuple[Slots, Singles]:
+        """Return each point's `count` most responsive slots, highest first, and their responses.
+
+        In a region of fewer slots, the last one is repeated with a response of 0.
+        """
+        responses = self.compute_responses(points) * self.active
+        slots = np.argsort(-responses, axis=1)[:, :count]
+        padding = (0, 0), (0, count - slots.shape[1])
+        return (
+            np.pad(slots, padding, "edge").astype(np.uint16),
+            np.pad(np.take_along_axis(responses, slots, axis=1), padding).astype(np.float32),
+        )
 
     def compute_squared_distances_m2(self, points: Floats) -> Floats:
         """Return the horizontal distances [points, slots], squared."""

@@ -1,5 +1,7 @@
 """A region's raw counts in pages of PAGE_S seconds: the recent ones, and any that arrived late."""
 
+from collections.abc import Callable
+
 import numpy as np
 
 from gammamesh.engine.arrays import NEVER_S, Counts, Floats, Indexes, compile_kernel
@@ -39,6 +41,26 @@ def sum_rows(counts: Counts, edges: Indexes) -> Floats:
     return sums
 
 
+def join_pages(
+    get_page: Callable[[int], Counts | None],
+    first_s: int,
+    end_s: int,
+    known_end_s: int,
+    slot_count: int,
+) -> Counts:
+    """Return the rows from `first_s` up to `end_s`, with NO_READING from `known_end_s` on."""
+    counts, stop_s = np.empty((end_s - first_s, slot_count), np.int32), min(end_s, known_end_s)
+    for number in range(first_s // PAGE_S, (stop_s - 1) // PAGE_S + 1):
+        page, page_s = get_page(number), number * PAGE_S
+        low_s, high_s = max(page_s, first_s), min(page_s + PAGE_S, stop_s)
+        if low_s < high_s:
+            rows = NO_READING if page is None else page[low_s - page_s : high_s - page_s]
+            counts[low_s - first_s : high_s - first_s] = rows
+    if stop_s < end_s:
+        counts[max(stop_s - first_s, 0) :] = NO_READING
+    return counts
+
+
 class ReadingStore:
     """`pages` maps time_s // PAGE_S to counts [PAGE_S, slots].
 
@@ -76,16 +98,7 @@ class ReadingStore:
 
         Seconds from `known_end_s` on are empty, so that a replay cannot look ahead.
         """
-        counts = np.full((end_s - first_s + 2, self._slot_count), NO_READING, np.int32)
-        origin_s, stop_s = first_s - 1, min(end_s + 1, known_end_s)
-        for number in range(origin_s // PAGE_S, (stop_s - 1) // PAGE_S + 1):
-            if (page := self.pages.get(number)) is not None:
-                page_s = number * PAGE_S
-                low_s, high_s = max(page_s, origin_s), min(page_s + PAGE_S, stop_s)
-                counts[low_s - origin_s : high_s - origin_s] = page[
-                    low_s - page_s : high_s - page_s
-                ]
-        return counts
+        return join_pages(self.pages.get, first_s - 1, end_s + 1, known_end_s, self._slot_count)
 
     def expire(self, now_s: int) -> list[int]:
         """Remove the pages that are no longer needed, and return their numbers."""

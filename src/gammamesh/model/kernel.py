@@ -4,12 +4,26 @@ import functools
 from collections.abc import Callable
 from typing import Any, TypeVar, cast
 
+import llvmlite.binding
 import numba
 import numpy as np
 
 from gammamesh.model.kernel_cache import enable_caching
 
 Function = TypeVar("Function", bound=Callable[..., Any])
+
+LLVM_OPTIONS = (
+    "--vectorize-memory-check-threshold=2000",
+    "--hoist-runtime-checks=false",
+    "--force-vector-interleave=2",
+)
+"""They let loops over the columns of many rows vectorize (journal/engine-cpu.md).
+
+Such a loop needs an overlap check for each pair of rows. Hoisted out of an outer loop, the checks
+cover that loop's whole range and fail. A region's slots fill few blocks of four vectors.
+"""
+for option in LLVM_OPTIONS:
+    llvmlite.binding.set_option("", option)
 
 
 def compile_cached(function: Function, **options: object) -> Function:
