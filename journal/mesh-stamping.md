@@ -45,6 +45,21 @@ that was delayed by 1.8 s matched a clock that was 1.5 s slow, shortened the gua
 stamped twice. The guard now waits for two beacons and uses the least delayed. That makes the failure
 need two such delays, not none: a beacon carries no bound on its own delay.
 
+**A backlog passed for a step back.** Two fault runs on overloaded machines stored 18 and 17 readings more than 2 s
+from their true second, although every clock was right. Neither kept the beacons, so the cause is inferred. A
+backward step needed only two beacons, 20 s apart, that agreed within 0.5 s. In 4,000 synthetic traces of 300 s with
+delays of 1 to 12 s and up to 85% loss, 22% of running detectors and 36% of starting ones took such a step. A constant
+delay of 2.5 to 20 s did it in all 16 mesh tests.
+
+| Option | Why not, or why |
+|---|---|
+| More beacons, or closer agreement | A standing queue has a constant delay, and a relay repeats a late time exactly. |
+| Never step back, since log time does not | It does, against a detector's clock, when all nodes restart with clocks behind the log. |
+| Take acknowledged readings as proof that the stamps are not in the future | It says nothing during an outage, which is when this happened. |
+| Bound the delay by the link's round trip | Chosen. A frame that acknowledges this end's newest frame was built after it. No byte is added. A relay withholds an unproven late time too, so the bound holds hop by hop. All 16 tests pass. |
+
+The bound starts when the frame is built, so time in the sender's queue is still covered only by the 20 s.
+
 ## Evidence
 
 The test region asserts at every acknowledgement that the log holds that very count, and that no

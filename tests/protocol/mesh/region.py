@@ -3,6 +3,7 @@
 import math
 from collections import Counter, defaultdict
 from functools import cache
+from heapq import heappop, heappush
 from random import Random
 
 import numpy as np
@@ -139,7 +140,8 @@ class Observer:
 class Region:
     """Each second, the log takes every replica's fresh readings and 100 older ones.
 
-    Detectors are keyed by address, which equals their slot here.
+    Detectors are keyed by address, which equals their slot here. `delays_s` holds up the frames
+    to an address, as an overloaded receiver does.
     """
 
     detector_class = DetectorStation
@@ -162,6 +164,8 @@ class Region:
         self.sent_bytes = Counter()
         self.frame_count = self.received_count = self.max_pending_count = 0
         self.is_counting = True
+        self.delays_s = defaultdict(float)
+        self._delayed_frames = []
         self._count_random = np.random.default_rng(seed)
         for rank in range(len(self.replica_plans)):
             self.start_replica(rank)
@@ -217,12 +221,18 @@ class Region:
 
     def run_until(self, end):
         host = self.host
-        while (deadline := host.get_deadline()) <= end:
+        delayed = self._delayed_frames
+        while (deadline := min(host.get_deadline(), delayed[0][0] if delayed else math.inf)) <= end:
             self.now = max(self.now, deadline)
+            while delayed and delayed[0][0] <= self.now:
+                host.receive_frame(heappop(delayed)[1], self.now)
             for _, frame in host.advance(self.now):
                 self.sent_bytes[ADDRESSES.unpack_from(frame)[1]] += len(frame)
                 self.frame_count += 1
-                host.receive_frame(frame, self.now)
+                if delay_s := self.delays_s[ADDRESSES.unpack_from(frame)[0]]:
+                    heappush(delayed, (self.now + delay_s, frame))
+                else:
+                    host.receive_frame(frame, self.now)
         self.now = end
 
     def drain(self, timeout_s=120):

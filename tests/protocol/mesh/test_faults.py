@@ -176,6 +176,30 @@ def test_wrong_and_stepping_clocks_are_corrected_and_reported():
     assert region.acknowledged == {(slot, time_s) for slot in range(36) for time_s in seconds}
 
 
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("only_heads", [False, True])
+@pytest.mark.parametrize("delay_s", [2.5, 4, 8, 20])
+def test_delayed_beacons_move_no_reading_to_another_second(delay_s, only_heads, is_restarted):
+    region = start_region(SPARSE, LOSSLESS)
+    slow = [
+        address
+        for address, plan in region.detector_plans.items()
+        if not (only_heads and is_detector(plan.parents[0]))
+    ]
+    if is_restarted:
+        for address in region.detector_plans:
+            region.start_detector(address)
+        region.run_for(1)
+    region.delays_s.update(dict.fromkeys(slow, delay_s))
+    for _ in range(90):
+        region.run_for(1)
+        assert not any(item.recorder.clock.correction_s for item in region.detectors.values())
+    region.delays_s.clear()
+    region.run_for(30)
+    region.drain(300)
+    assert np.isfinite(region.measure_delays(36, 150)).all()
+
+
 @pytest.mark.parametrize("step_s", [7200, -40])
 def test_detectors_follow_a_step_of_the_regions_time(step_s):
     region = start_region(SMALL)

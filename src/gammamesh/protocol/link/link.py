@@ -53,6 +53,7 @@ class Link:
         "_handshake",
         "_in_flight",
         "_is_hello_requested",
+        "_peer_ack",
         "_peer_frame_s",
         "_reassembler",
         "_received_counter",
@@ -79,7 +80,7 @@ class Link:
         self.session_count = self.sent_bytes = 0
         self.busy_until = self.last_heard = -INFINITY
         self.deadline = INFINITY
-        self._counter = self._received_counter = self._received_mask = 0
+        self._counter = self._received_counter = self._received_mask = self._peer_ack = 0
         self._reset_session(None)
 
     def add_message(self, payload: bytes, priority: int, reliable: bool, now: float) -> None:
@@ -96,6 +97,14 @@ class Link:
         if self.queue.items and not self._handshake.pending_welcome:
             return self.queue.items[0][0]
         return HANDSHAKE_PRIORITY
+
+    def get_max_transit_s(self) -> float:
+        """Return a bound on how long the frame that was heard last has been under way, or inf.
+
+        If it acknowledges the newest frame of this end, it was built after that one had ended.
+        """
+        is_answer = self._counter > 0 and self._peer_ack == self._counter & 0xFFFF
+        return self.last_heard - self.busy_until if is_answer else INFINITY
 
     def build_frame(self, now: float) -> bytes:
         """Return the frame whose transmission starts at `now`, or b"" if none is due."""
@@ -137,7 +146,7 @@ class Link:
             raise ProtocolError(f"frame {counter} from {self.peer} is a replay")
         else:
             self._received_mask |= 1 << -distance
-        self.last_heard = now
+        self.last_heard, self._peer_ack = now, ack
         payload = frame[HEADER_BYTES:-MAC_BYTES]
         if descriptor == UNRELIABLE:
             messages = [payload]

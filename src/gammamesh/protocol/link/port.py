@@ -112,6 +112,11 @@ class Radio:
         link = self._links.get(peer)
         return -INFINITY if link is None else link.last_heard
 
+    def get_max_transit_s(self, peer: int) -> float:
+        """Return a bound on the delay of the frame from `peer` that is being received, or inf."""
+        link = self._links.get(peer)
+        return INFINITY if link is None else link.get_max_transit_s()
+
     def get_busiest_link_bytes_per_s(self, now: float) -> float:
         """Return the highest transmit rate of a link, over the last window of 10 s or more."""
         elapsed_s = now - self._load_measured_at

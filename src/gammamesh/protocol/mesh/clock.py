@@ -59,6 +59,13 @@ class BeaconClock:
                 return
         self.offset_s, self._step_offset_s = offset_s, None
 
+    def is_beacon_behind(self, offset_s: float, time_correction_s: int, now: float) -> bool:
+        """Return whether a beacon is behind this clock, or the wall clock while this has none."""
+        current_s = self.offset_s
+        if current_s is None:
+            current_s = self._read_clock(now) + time_correction_s - now
+        return offset_s < current_s - BEACON_TOLERANCE_S
+
     def read_time(self, now: float) -> float:
         """Return the wall clock plus a whole-second correction. Requires `offset_s`."""
         assert self.offset_s is not None
