@@ -42,6 +42,7 @@ FULL_RAIN_FRACTION = 0.2
 """The rise of the background from which RAIN_EFFICIENCY applies in full."""
 
 NO_LIMIT_CPS = 1e9
+_MAX_SINGLE = np.finfo(np.float32).max / 2
 CONTAINED_SHARE = 0.5
 """[physics] The part of a source's excess that is left if its container hides much background."""
 
@@ -143,6 +144,24 @@ def _lower_limits(projections: Floats, cells: Indexes, shares: Floats, limits: S
         root = score + math.sqrt(score * score + 2 * EXCLUSION_NATS * information)
         excluded_cps = max(root / shares[cell], score / MAX_EXCLUDED_SHARE) / information
         limits[cell] = min(limits[cell], excluded_cps, NO_LIMIT_CPS)
+
+
+@compile_kernel
+def find_open_classes(limits: Singles, classes: Classes, target_cps: float) -> Classes:
+    """Return [2, bins]: the highest of `classes` among the open cells, and among the untested ones.
+
+    A cell is open while its entry in `limits` [bins, cells] exceeds `target_cps`, and untested
+    while that is infinite.
+    """
+    highest = np.empty((2, len(limits)), np.uint8)
+    for index in range(len(limits)):
+        open_class = untested_class = blind = np.uint8(0)
+        for cell in range(len(classes)):
+            limit_cps, cell_class = limits[index, cell], classes[cell]
+            open_class = max(open_class, cell_class if limit_cps > target_cps else blind)
+            untested_class = max(untested_class, cell_class if limit_cps > _MAX_SINGLE else blind)
+        highest[0, index], highest[1, index] = open_class, untested_class
+    return highest
 
 
 class CellTable:

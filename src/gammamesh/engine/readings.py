@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 import numpy as np
 
-from gammamesh.engine.arrays import NEVER_S, Counts, Floats, Indexes, compile_kernel
+from gammamesh.engine.arrays import NEVER_S, Counts, Flags, Floats, Indexes, compile_kernel
 from gammamesh.model.reading import NO_READING
 
 PAGE_S = 32
@@ -39,6 +39,40 @@ def sum_rows(counts: Counts, edges: Indexes) -> Floats:
                 sums[0, index, slot] += max(counts[row, slot], 0)
                 sums[1, index, slot] += counts[row, slot] >= 0
     return sums
+
+
+@compile_kernel
+def find_gaps(edges_s: Indexes, exposures_s: Floats, is_counted: Flags) -> Flags:
+    """Return the bins of `exposures_s` [bins, slots] that lack most readings of `is_counted`."""
+    is_gap = np.empty(len(exposures_s), np.bool_)
+    for index in range(len(exposures_s)):
+        total_s, count = 0.0, 0
+        for slot in range(len(is_counted)):
+            total_s += exposures_s[index, slot] * is_counted[slot]
+            count += is_counted[slot]
+        is_gap[index] = 2 * total_s < max(count, 1) * (edges_s[index + 1] - edges_s[index])
+    return is_gap
+
+
+@compile_kernel
+def measure_read_shares(edges_s: Indexes, exposures_s: Floats, first: int) -> Floats:
+    """Return each slot's share of the seconds that have a reading, from bin `first` on."""
+    shares = np.zeros(exposures_s.shape[1])
+    for index in range(first, len(exposures_s)):
+        for slot in range(len(shares)):
+            shares[slot] += exposures_s[index, slot]
+    for slot in range(len(shares)):
+        shares[slot] /= edges_s[-1] - edges_s[first]
+    return shares
+
+
+@compile_kernel
+def _find_read_slots(counts: Counts) -> Flags:
+    is_read = np.zeros(counts.shape[1], np.bool_)
+    for row in range(len(counts)):
+        for slot in range(len(is_read)):
+            is_read[slot] |= counts[row, slot] >= 0
+    return is_read
 
 
 def join_pages(
@@ -99,6 +133,10 @@ class ReadingStore:
         Seconds from `known_end_s` on are empty, so that a replay cannot look ahead.
         """
         return join_pages(self.pages.get, first_s - 1, end_s + 1, known_end_s, self._slot_count)
+
+    def find_read_slots(self, first_s: int, end_s: int) -> Flags:
+        """Return the slots that have a reading from `first_s` up to `end_s`."""
+        return _find_read_slots(join_pages(self.pages.get, first_s, end_s, end_s, self._slot_count))
 
     def expire(self, now_s: int) -> list[int]:
         """Remove the pages that are no longer needed, and return their numbers."""

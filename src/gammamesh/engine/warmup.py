@@ -14,8 +14,9 @@ def compile_kernels() -> None:
         for slot in range(16)
     )
     layout, config = RegionLayout(0, (0, 0, 60, 60), detectors, (), 20.0, 1.0), DetectionConfig()
-    counts = np.random.default_rng(0).poisson(30, (310, len(detectors))).astype(np.int32)
+    counts = np.random.default_rng(0).poisson(30, (330, len(detectors))).astype(np.int32)
     counts[300:, [5, 6, 9, 10]] += 100
+    counts[200:] += np.arange(130, dtype=np.int32)[:, None] // 15  # rain
     monitor = RegionMonitor(layout, config, calibrate_region(layout, config, counts[:100]))
     monitor.add_counts(100, counts[100:])
     monitor.add_readings(*np.array([[0], [100], [30]]))
