@@ -22,8 +22,12 @@ LLVM_OPTIONS = (
 Such a loop needs an overlap check for each pair of rows. Hoisted out of an outer loop, the checks
 cover that loop's whole range and fail. A region's slots fill few blocks of four vectors.
 """
-for option in LLVM_OPTIONS:
-    llvmlite.binding.set_option("", option)
+LLVM_VERSIONS = range(20, 23)
+"""The major versions known to have LLVM_OPTIONS. An unknown option can end the process."""
+
+if llvmlite.binding.llvm_version_info[0] in LLVM_VERSIONS:
+    for option in LLVM_OPTIONS:
+        llvmlite.binding.set_option("", option)
 
 
 def compile_cached(function: Function, **options: object) -> Function:
