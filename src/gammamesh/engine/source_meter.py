@@ -104,6 +104,10 @@ class SourceMeter:
         variances = DWELL_S * variances + fit.dispersion * (rates_cps + MIN_NOISE_CPS)
         return Seconds(first_s, excess, is_read, rates_cps + MIN_NOISE_CPS, variances)
 
+    def repeat_fit(self, fit: Fit) -> Fit:
+        """Fit the bins of `fit` again, with the changes as they are now."""
+        return self._history.repeat_fit(fit)
+
     def locate_source(
         self,
         window: Measurement,

@@ -21,6 +21,7 @@ class Track(Struct, eq=False, kw_only=True):
 
     The counts support it from `first_s` through `last_s`. It was found at `found_s`, last grew or
     moved at `changed_s`, and was found to have left at `ended_s`.
+    The counts exclude that it left before `present_s`.
     `course` is set while it moves. `earlier_change_ids` are its past positions and passages.
     `is_doubtful`: it may be the fringe of a larger source whose own readings are late.
     `is_companion`: it was tested against the scatter of a strong source that arrived with it.
@@ -35,6 +36,7 @@ class Track(Struct, eq=False, kw_only=True):
     found_s: int
     changed_s: int
     change_id: int = -1
+    present_s: int = 0
     ended_s: int | None = None
     velocity_m_s: tuple[float, float] = (0.0, 0.0)
     course: Course | None = None

@@ -3,13 +3,14 @@
 import math
 
 from gammamesh.engine import baselines
+from gammamesh.engine.absence import CHANGE_ODDS
+from gammamesh.engine.arrays import Point
 from gammamesh.engine.companions import CompanionTest
 from gammamesh.engine.history import Fit
 from gammamesh.engine.incidents import REVISION_S, Incidents
 from gammamesh.engine.readings import PAGE_S
 from gammamesh.engine.rivals import RivalChanges
 from gammamesh.engine.source_changes import (
-    CHANGE_ODDS,
     POSSIBLE_ODDS,
     UNDECIDED,
     ChangeTest,
@@ -30,7 +31,11 @@ WATCHED_CPS = 3.0
 
 
 class TrackReviewer:
-    """`delay_s` is how soon the tracks that were reviewed need another review."""
+    """`delay_s` is how soon the tracks that were reviewed need another review.
+
+    `unsettled_point` is where a source was ended although it may still be there. Its user holds a
+    suspicion at that point, and resets it.
+    """
 
     def __init__(
         self,
@@ -49,6 +54,7 @@ class TrackReviewer:
         self._companions = companions
         self._refined_s: dict[Track, int] = {}
         self.delay_s = math.inf
+        self.unsettled_point: Point | None = None
 
     def accept_change(self, fit: Fit) -> bool:
         """Apply one change of a standing source, if there is one."""
@@ -63,7 +69,9 @@ class TrackReviewer:
             )
         ]
         standing.sort(key=lambda track: -track.signal.max())
-        return any(self._review_track(track, fit) for track in standing)
+        if any(self._review_track(track, fit) for track in standing):
+            return True
+        return fit.end_s % PAGE_S == 0 and any(self._resume(t, fit) for t in self._state.tracks)
 
     def refine(self, track: Track, fit: Fit) -> None:
         if track.state is TrackState.MOVING:
@@ -87,6 +95,17 @@ class TrackReviewer:
 
     def is_foreign(self, track: Track) -> bool:
         return self._incidents.has_incident(track) and self._incidents.is_remote(track)
+
+    def _resume(self, track: Track, fit: Fit) -> bool:
+        """Withdraw the end of an own source that later counts refute. Return whether they do."""
+        if track.state is not TrackState.ENDED or not track.earlier_change_ids:
+            return False
+        change = self._state.changes.get(track.earlier_change_ids[-1])
+        if change is None or not self._incidents.is_withdrawn(track) or self.is_foreign(track):
+            return False
+        if is_present := self._change_test.is_present(track, change, fit):
+            self._tracker.resume(track)
+        return is_present
 
     def _review_track(self, track: Track, fit: Fit) -> bool:
         """Apply what has happened to a standing source. Return whether the model has changed."""
@@ -118,6 +137,8 @@ class TrackReviewer:
             tracker.move(track, result.span, result.course, fit)
         elif outcome is Outcome.ENDED:
             tracker.end(track, result.span, fit)
+            if result.odds < CHANGE_ODDS and not is_unconfirmed and not is_foreign:
+                self.unsettled_point = track.estimate.point
         elif outcome is Outcome.REMEASURED or (is_foreign and result.outcome is Outcome.CHANGED):
             tracker.remeasure(track, result.span)
         else:
