@@ -22,7 +22,16 @@ KEPT_FRACTION, KEPT_MEAN = 0.95, 0.7588
 """The mean of chi-squared with one degree of freedom below its 95th percentile."""
 MIN_DISPERSION, MAX_DISPERSION = 0.7, 3.0
 """Of a sum. Dead time lowers it, and weather during a long interval raises it."""
-
+CLIP_RATIO, CLIPPED_MEAN = 4.0, 0.7737
+"""The mean of chi-squared with one degree of freedom below CLIP_RATIO."""
+MIN_FLOOR_TERM_COUNT, MAX_ZERO_SHARE = 4, 1 / 3
+"""Fewer terms are no measure of the noise. Nor are they if rounding makes more of them 0."""
+DISTURBED_RATIO = 1.5
+"""A dispersion of this many noise floors, beyond its error, shows a shower or a source."""
+MIN_FLOOR_PAIR_COUNT = 30
+"""A shower or a source can disturb every row of a shorter log."""
+LATTICE_VALUE_COUNT, MAX_LATTICE_ERROR = 64, 0.1
+"""The values that are tested for whole counts, and the error that their decimals may leave."""
 
 MAX_LAG_RATIO = 1.5
 """Independent values have a lag ratio of 1, and moving averages or sums of 2."""
@@ -39,15 +48,18 @@ class Sample(NamedTuple):
     """What the first values of one detector show.
 
     `lag_ratio` is the dispersion of values two rows apart, over that of consecutive ones.
+    `floor` is the dispersion of the rows that no shower or source disturbs.
     """
 
     dispersion: float
+    floor: float
     pair_count: int
     divisor: int
     is_cumulative: bool
     median: float
     lag_ratio: float
     sign_product: float
+    first_values: Values
 
 
 class Group(NamedTuple):
@@ -104,6 +116,7 @@ def measure_sample(values: Values) -> Sample:
     steps, (dispersion, pair_count) = np.diff(values), _measure_dispersion(values, 1)
     return Sample(
         dispersion=dispersion,
+        floor=_measure_floor(values) or dispersion,
         pair_count=pair_count,
         divisor=int(np.gcd.reduce(values.astype(np.int64))),
         is_cumulative=pair_count >= MIN_PAIR_COUNT
@@ -113,7 +126,23 @@ def measure_sample(values: Values) -> Sample:
         median=float(np.median(values)),
         lag_ratio=_measure_dispersion(values, 2)[0] / dispersion if dispersion else 1.0,
         sign_product=_measure_sign_product(steps),
+        first_values=values[:LATTICE_VALUE_COUNT].copy(),
     )
+
+
+def _measure_floor(values: Values) -> float:
+    """Return the dispersion by (a - 2b + c)^2 / (a + 4b + c), in which slopes cancel, or 0.
+
+    Changes of the rate only add to these terms, so the largest are clipped until the rest could
+    be chi-squared.
+    """
+    totals = values[:-2] + 4 * values[1:-1] + values[2:]
+    terms = np.sort(np.diff(values, 2)[totals > 0] ** 2 / totals[totals > 0])
+    floors = terms.cumsum() / np.arange(1, len(terms) + 1) / CLIPPED_MEAN
+    min_count = max(MIN_FLOOR_TERM_COUNT, math.ceil(np.count_nonzero(terms == 0) / MAX_ZERO_SHARE))
+    is_clipped = terms <= CLIP_RATIO * floors
+    counts = np.flatnonzero(is_clipped[min_count - 1 :]) + min_count
+    return float(floors[counts[-1] - 1]) if len(counts) else 0.0
 
 
 def _measure_sign_product(steps: Values) -> float:
@@ -163,6 +192,14 @@ def find_own_unit(values: Values, kind: ValueKind, typical_sum: float) -> ValueK
     return kind
 
 
+def _are_whole_counts(samples: Sequence[Sample], kind: ValueKind) -> bool:
+    """Return whether `kind` turns the values into whole numbers without a common factor."""
+    values = np.concatenate([sample.first_values for sample in samples])
+    sums = values * kind.unit.compute_scale(kind.exposure_s)
+    is_whole = np.abs(sums - np.rint(sums)).max() <= MAX_LATTICE_ERROR
+    return bool(is_whole and np.gcd.reduce(np.rint(sums).astype(np.int64)) == 1)
+
+
 def choose_unit(samples: Sequence[Sample], group: Group, example_s: float) -> ValueKind:
     """Raise ReadingError at `example_s` if no unit explains the values of `group`."""
     interval_s, named, has_fractions = group.stated_s or group.interval_s, *group[1:3]
@@ -183,6 +220,11 @@ def choose_unit(samples: Sequence[Sample], group: Group, example_s: float) -> Va
     # Three standard errors, and the bias of a median of short samples.
     slack = math.exp(3 * math.sqrt(4 / pair_count) + 2 * len(samples) / pair_count)
 
+    floor = float(np.median([item.floor for item in samples if item.pair_count]))
+    # Whole numbers without a unit are most likely sums, which a floor of few rows must not refute.
+    if (named or has_fractions) and dispersion > DISTURBED_RATIO * slack * floor:
+        dispersion = floor
+
     def is_consistent(kind: ValueKind) -> bool:
         ratio = dispersion * kind.unit.compute_scale(kind.exposure_s)
         return MIN_DISPERSION / slack <= ratio <= MAX_DISPERSION * slack
@@ -198,13 +240,21 @@ def choose_unit(samples: Sequence[Sample], group: Group, example_s: float) -> Va
                 "if that is wrong; smoothed values cannot be used",
             )
         return ValueKind(named, interval_s)
+    is_changing = np.median([sample.lag_ratio for sample in samples]) > MAX_LAG_RATIO
+    has_floor = not is_changing or pair_count >= MIN_FLOOR_PAIR_COUNT * len(samples)
     if named:
         # A counter's rate can also be a sample of the last second or minute alone.
         sample_s = min(interval_s, 60 if named == CountUnit.CPM else 1)
         candidates = [ValueKind(named, interval_s), ValueKind(named, sample_s)]
+        # A sample has fractions only after a correction, which leaves no whole counts.
+        is_lattice = is_consistent(candidates[0]) and _are_whole_counts(samples, candidates[0])
+        if has_fractions and (is_lattice or not has_floor):
+            del candidates[1]
     elif has_fractions:
         # Over longer intervals, weather can raise the dispersion of cps to that of another unit.
         candidates = [rates, sums, minute_rates] if interval_s <= 60 else [rates]
+        if interval_s > 60 and has_floor and _are_whole_counts(samples, minute_rates):
+            candidates.append(minute_rates)
     elif math.gcd(*(sample.divisor for sample in samples)) * interval_s == 60 != interval_s:
         candidates = [minute_rates]
     elif interval_s == 1 or dispersion >= MIN_DISPERSION / slack:
@@ -212,9 +262,12 @@ def choose_unit(samples: Sequence[Sample], group: Group, example_s: float) -> Va
     else:
         candidates = [rates]
     consistent = list(filter(is_consistent, candidates))
-    is_smoothed = np.median([sample.lag_ratio for sample in samples]) > MAX_LAG_RATIO
     # In a short log, a source's arrival or a shower raises the lag ratio too.
-    is_smoothed &= np.mean([sample.sign_product for sample in samples]) > MAX_SMOOTHED_SIGN_PRODUCT
+    sign_product = np.mean([sample.sign_product for sample in samples])
+    is_smoothed = is_changing and sign_product > MAX_SMOOTHED_SIGN_PRODUCT
+    # Smoothing never raises the dispersion of a stated unit.
+    is_excessive = named and dispersion * named.compute_scale(interval_s) > MAX_DISPERSION * slack
+    is_smoothed &= not (is_excessive and not has_floor)
     # Smoothing lowers the dispersion of a unit that is stated, or that a common factor shows.
     is_smoothed &= not ((named or candidates == [minute_rates]) and consistent)
     if is_smoothed and pair_count >= MIN_LAG_PAIR_COUNT and 1 < interval_s <= 60:
@@ -228,10 +281,24 @@ def choose_unit(samples: Sequence[Sample], group: Group, example_s: float) -> Va
             consistent,
             key=lambda item: abs(math.log(dispersion * item.unit.compute_scale(item.exposure_s))),
         )
+    if is_excessive and has_fractions and not has_floor:
+        raise ReadingError(
+            example_s,
+            f"has too few rows at a steady rate to tell whether its {named} are means over "
+            f"{interval_s} s or shorter samples. Pass --count-unit {named} if they are means, or "
+            "state their measuring time in a duration column",
+        )
     if named and interval_s > 60 and dispersion * named.compute_scale(interval_s) > 1:
         return ValueKind(named, interval_s)
     if interval_s == 1 and not has_fractions and named != CountUnit.CPM:
         return sums
+    if not has_floor and not named:
+        raise ReadingError(
+            example_s,
+            "has values of an unclear unit: no column names it, and too few rows are at a steady "
+            "rate to show it. Pass --count-unit, unless they are smoothed values or dose rates, "
+            "which cannot be used",
+        )
     raise ReadingError(
         example_s,
         f"has {'fractional' if has_fractions else 'whole'} values every {interval_s} s of an "
