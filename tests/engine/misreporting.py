@@ -72,6 +72,14 @@ MISREPORTS = {
 """Name: (the fault to be reported, a function of the rows, their interval and a generator)."""
 
 
+def copy_rows(rows, first_row, slots, originals, lag):
+    """From `first_row` on, make `slots` repeat what `originals` reported `lag` rows earlier."""
+    rows = rows.copy()
+    for row in range(first_row, len(rows)):
+        rows[row, slots] = rows[row - lag, originals]
+    return rows
+
+
 def find_nearest(site, point, count):
     return np.argsort(np.linalg.norm(site.points - point, axis=1))[:count]
 

@@ -51,7 +51,9 @@ def draw_misreported_counts(site, name, slots, span_s):
 def mask_counts(site, counts, interval_s=1):
     positions = Geometry(site.layout, CONFIG).positions
     levels, known_codes = interval_s * site.background_cps, np.zeros(len(positions), np.uint8)
-    return mask_faults(counts, find_faults(counts, levels, known_codes, positions, interval_s, 1))
+    return mask_faults(
+        counts, find_faults(counts, levels, known_codes, positions, interval_s, 1, False)
+    )
 
 
 @pytest.mark.parametrize("period", SPANS_S)

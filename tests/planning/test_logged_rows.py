@@ -12,7 +12,7 @@ from gammamesh.model.errors import InputError
 from gammamesh.model.site import Site
 from gammamesh.model.status import DetectorFault
 from gammamesh.planning.files.count_file import open_counts
-from tests.engine.misreporting import MISREPORTS, find_nearest, stall_once
+from tests.engine.misreporting import MISREPORTS, copy_rows, find_nearest, stall_once
 from tests.engine.synthetic import START_S, SyntheticSite, build_layout, list_incidents
 
 CENTER = (180, 200)
@@ -228,11 +228,11 @@ def test_zeros_of_the_whole_site_do_not_hide_the_detector_that_died(path):
 
 
 @pytest.mark.parametrize("cycle_count", [2, 7])
-def test_a_replayed_buffer_is_stuck_and_its_rows_are_counted(path, small_site, cycle_count):
+def test_a_replayed_buffer_is_named_and_its_rows_are_counted(path, small_site, cycle_count):
     sums = draw_sums(small_site, 60)
     sums[60:, 4] = np.resize(sums[60 - cycle_count : 60, 4], 40)
     log = import_rows(path, small_site, sums, 60 * np.arange(100))
-    assert log.faults == [(4, DetectorFault.STUCK, 3600, 5999)]
+    assert log.faults == [(4, DetectorFault.COPIED_READINGS, 3600, 5999)]
     assert (log.read_seconds(3600, 6000)[:, 4] == -1).all()
     assert (
         log.notes[-1]
@@ -254,3 +254,67 @@ def test_a_short_clean_log_keeps_all_its_rows(path, interval_s, sums):
     log = import_rows(path, site, values, interval_s * np.arange(len(sums)))
     assert np.array_equal(log.read_seconds(0, log.end_s).sum(axis=0), values.sum(axis=0))
     assert log.faults == []
+
+
+@pytest.mark.parametrize("interval_s", [10, 60])
+@pytest.mark.parametrize("lag", [0, 2])
+def test_loggers_that_start_to_copy_another_are_named_and_raise_no_alarm(path, interval_s, lag):
+    site = SyntheticSite(1500, seed=1)
+    *slots, original = find_nearest(site, CENTER, 5)
+    site.rates[:, original] = 45
+    sums = copy_rows(draw_sums(site, interval_s), 1200 // interval_s, slots, [original], lag)
+    log, decisions = replay_sums(path, site, sums, interval_s)
+    assert list_incidents(decisions) == []
+    fault = DetectorFault.COPIED_READINGS
+    assert set(log.faults) == {(slot, fault, 1200, site.end_s - 1) for slot in slots}
+
+
+def test_a_cycle_that_is_longer_than_a_block_is_left_out(path):
+    site = SyntheticSite(14_100, layout=build_layout(2))
+    sums = copy_rows(draw_sums(site, 10), 800, [1], [1], 600)
+    log = import_rows(path, site, sums, 10 * np.arange(len(sums)))
+    assert log.faults == [(1, DetectorFault.COPIED_READINGS, 8000, 14_999)]
+    assert (log.read_seconds(7000, 15_000)[:, 1] >= 0).tolist() == [True] * 1000 + [False] * 7000
+
+
+def test_a_source_of_one_short_row_after_a_gap_is_no_catch_up_sum(path):
+    site = SyntheticSite(0, layout=build_layout(5), background_cps=1.0)
+    site.add_source(site.points[12] + 8, 20, 400, 402)
+    sums = draw_sums(site, 2)
+    sums[199] = -1
+    log = import_rows(path, site, sums, 2 * np.arange(len(sums)))
+    assert log.read_seconds(400, 402)[:, 12].sum() == sums[200, 12] > 100
+
+
+def draw_disturbed_sums(interval_s, row_count, first_row):
+    """Return a site and its sums, with a shower that rises from `first_row` and then decays."""
+    site = SyntheticSite(0, layout=build_layout(3), background_cps=2000.0)
+    ages_s = (np.arange(row_count)[:, None] - first_row).clip(0) * interval_s
+    rises = 0.6 * np.minimum(ages_s / 300, 1) * np.exp(-ages_s / 2800)
+    return site, site.generator.poisson(interval_s * site.background_cps * (1 + rises))
+
+
+@pytest.mark.parametrize(
+    ("name", "interval_s", "unit_s"), [("cps", 120, 1), ("cps", 600, 1), ("cpm", 15, 60)]
+)
+def test_a_shower_in_a_short_log_of_rates_does_not_change_their_exposure(
+    path, name, interval_s, unit_s
+):
+    site, sums = draw_disturbed_sums(interval_s, 25, 14)
+    values = np.round(sums * unit_s / interval_s, 3)
+    log = import_rows(path, site, values, interval_s * np.arange(25), name)
+    assert measure_rates(log)[1].tolist() == [25 * interval_s] * 9
+
+
+def test_rates_without_a_steady_row_are_refused_with_that_cause(path):
+    site, sums = draw_disturbed_sums(120, 8, 0)
+    with pytest.raises(InputError, match="too few rows at a steady rate"):
+        import_rows(path, site, np.round(sums / 120, 1), 120 * np.arange(8), "cps")
+
+
+@pytest.mark.parametrize("name", ["cpm", "value"])
+def test_counts_per_minute_that_are_halves_are_means_over_two_minutes(path, name):
+    site = SyntheticSite(11_100, layout=build_layout(2), background_cps=3.0)
+    sums = draw_sums(site, 120)
+    log = import_rows(path, site, sums / 2, 120 * np.arange(100), name)
+    assert np.array_equal(log.read_seconds(0, log.end_s).sum(axis=0), sums.sum(axis=0))

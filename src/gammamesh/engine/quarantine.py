@@ -11,10 +11,12 @@ from gammamesh.engine.counters.cleaner import LOOKBACK_S, RUN_FAULTS
 from gammamesh.engine.counters.diagnosis import (
     OVERLOAD_CPS,
     Finding,
+    find_low_slots,
     list_findings,
     measure_dispersion,
 )
 from gammamesh.engine.counters.overload import find_overloaded
+from gammamesh.engine.counters.replays import ReplayMemory
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.history import FINE_PAGE_COUNT, Fit, History
 from gammamesh.engine.readings import PAGE_S, sum_rows
@@ -72,6 +74,7 @@ class Quarantines:
         self._geometry = geometry
         self._state = state
         self._history = history
+        self._replays = ReplayMemory(history.store, geometry.slot_count)
         self._misreporting: set[int] = set()
         self._page_sums = np.zeros((2, geometry.slot_count))
 
@@ -119,19 +122,27 @@ class Quarantines:
         first_s = end_s - (CHECKED_S if is_long else PAGE_S)
         _, values, codes, kept = self._history.cleaner.check_pages(first_s, end_s)
         page, page_codes = values[-PAGE_S:], codes[-PAGE_S:]
-        self._page_sums = np.zeros((2, self._geometry.slot_count))
-        if is_watching:
-            self._page_sums = sum_rows(kept[-PAGE_S:], np.array([0, PAGE_S]))[:, 0]
+        self._page_sums = sum_rows(kept[-PAGE_S:], np.array([0, PAGE_S]))[:, 0]
         is_lifted = excess_cps > SOURCE_LEVEL_FRACTION * state.prior[smoother.REFERENCE]
         dispersion, pair_count = measure_dispersion(page, page_codes | is_lifted)
         share = pair_count / (pair_count + DISPERSION_MEMORY)
         state.dispersion = max(state.dispersion + share * (dispersion - state.dispersion), 1.0)
         state.counter_faults = {s: f for s, f in state.counter_faults.items() if f[1] > end_s}
         self._misreporting = set()
-        for finding in list_findings(values, codes):
+        findings = list(list_findings(values, codes))
+        replays, start_s = self._replays.find_replays(end_s, state.prior[smoother.REFERENCE])
+        for slot in replays.tolist():
+            rows = start_s - first_s, len(values)
+            fault = DetectorFault.COPIED_READINGS
+            findings.append(Finding(slot, fault, *rows, is_current=True, is_used=False))
+        for finding in findings:
             if self._geometry.active[finding.slot]:
                 slot = finding.slot
                 self._apply_finding(finding, first_s, bool(is_lifted[slot]), excess_cps[slot])
+        levels_cps, efficiencies = state.prior[smoother.REFERENCE], self._geometry.efficiency
+        for slot in find_low_slots(self._page_sums, levels_cps, efficiencies).tolist():
+            if not (is_lifted[slot] or self.is_quarantined(slot)):
+                self.add(slot, DetectorFault.LOW, end_s - 2 * PAGE_S)
         if excess_cps.max() > OVERLOAD_CPS:
             self._check_overloads(self._history.read_counts(end_s - PAGE_S, end_s), end_s)
         for slot, quarantine in state.quarantines.items():
@@ -167,7 +178,8 @@ class Quarantines:
         state, slot, fault = self._state, finding.slot, finding.fault
         if is_lifted and fault in _SINGLE_FAULTS:
             return
-        if excess_cps > OVERLOAD_CPS:
+        is_copy = fault is DetectorFault.COPIED_READINGS
+        if excess_cps > OVERLOAD_CPS and not is_copy:
             if finding.is_current and fault is not DetectorFault.MOVING_AVERAGE:
                 # Its readings so far stay: they may be all the evidence of the source.
                 self.add(slot, DetectorFault.OVERLOADED, first_s + finding.end_row)
@@ -182,6 +194,8 @@ class Quarantines:
             self._misreporting.add(slot)
             if not self.is_quarantined(slot) or state.quarantines[slot].fault is not fault:
                 self.add(slot, fault, first_s + finding.first_row)
+                if is_copy:  # its first readings were used, and may have excluded a source
+                    self._history.reopen((first_s + finding.first_row, state.time_s + 1))
 
     def release_recovered(self, fit: Fit) -> None:
         """Compare the page of `check_counters` with each quarantined slot's remembered rate."""

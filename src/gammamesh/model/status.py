@@ -29,6 +29,7 @@ class DetectorFault(StrEnum):
     NOISY = "noisy"
     OFFLINE_ZEROS = "offline_zeros"
     CATCH_UP_SUMS = "catch_up_sums"
+    COPIED_READINGS = "copied_readings"
 
 
 FAULT_DESCRIPTIONS = {
@@ -44,6 +45,7 @@ FAULT_DESCRIPTIONS = {
     DetectorFault.NOISY: "varies far more than Poisson counts do",
     DetectorFault.OFFLINE_ZEROS: "reports 0 instead of no reading",
     DetectorFault.CATCH_UP_SUMS: "reports the counts of a stall in one reading",
+    DetectorFault.COPIED_READINGS: "sends the same readings as another detector, or as before",
 }
 
 

@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from gammamesh.engine.arrays import Counts, Floats
-from gammamesh.engine.counters.codes import USED, Codes
+from gammamesh.engine.counters.codes import COPIED, USED, Codes
 from gammamesh.engine.counters.runs import MAX_STALL_ROWS
 from gammamesh.engine.counters.stage import find_faults
 from gammamesh.engine.counters.surroundings import BASELINE_ROWS
@@ -37,10 +37,10 @@ def judge_blocks(
     for first in range(0, row_count, BLOCK_ROWS):
         origin, end = max(first - MARGIN_ROWS, 0), min(first + BLOCK_ROWS, row_count)
         values = read_rows(origin, min(end + MARGIN_ROWS, row_count))
-        codes = find_faults(values, levels, known_codes, positions, interval_s, quantum)
+        codes = find_faults(values, levels, known_codes, positions, interval_s, quantum, False)
         is_smoothed = (known_codes == SMOOTHED) | (codes == SMOOTHED + USED).any(axis=0)
         known_codes = codes[max(end - MARGIN_ROWS - origin, 0)].copy()
-        known_codes[(known_codes != PER_MINUTE) & (known_codes != RUNNING_TOTAL)] = HEALTHY
+        known_codes[~np.isin(known_codes, (PER_MINUTE, RUNNING_TOTAL, COPIED))] = HEALTHY
         known_codes[is_smoothed & (known_codes == HEALTHY)] = SMOOTHED
         rows = slice(first - origin, end - origin)
         yield Block(first, values[rows], codes[rows])

@@ -6,9 +6,10 @@ import numpy as np
 
 from gammamesh.engine.arrays import Counts, Flags, Floats
 from gammamesh.engine.counters.blocks import judge_blocks
-from gammamesh.engine.counters.codes import Codes, mask_faults
+from gammamesh.engine.counters.codes import COPIED, Codes, mask_faults
+from gammamesh.engine.counters.copies import find_cycles
 from gammamesh.engine.counters.diagnosis import Finding, list_findings, measure_dispersion
-from gammamesh.engine.counters.runs import MIN_RATE_FRACTION, SIGMAS
+from gammamesh.engine.counters.runs import DRIFT_FRACTION, LIFETIME_S, MIN_RATE_FRACTION, SIGMAS
 from gammamesh.engine.counters.surroundings import LIFTED_RATIO
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.readings import sum_rows
@@ -21,8 +22,8 @@ NEIGHBOR_COUNT = 24
 """[tuned] Their median shows the weather, as long as fewer than half of them share a fault."""
 MAX_LOCAL_DROP = 0.1
 """[physics] Of a level, by which weather leaves a neighborhood below its region."""
-DRIFT_FRACTION = 0.03
-"""[physics] Of a level, that drift and passing vehicles explain."""
+MAX_DECAY_PER_PERIOD = PERIOD_S / LIFETIME_S
+"""[physics] Of a level, by which a shower that has doubled it decays. A faster drop is no rain."""
 
 
 class CleanCalibration(NamedTuple):
@@ -38,6 +39,8 @@ def clean_calibration(geometry: Geometry, counts: Counts) -> CleanCalibration:
     blocks = judge_blocks(lambda first, end: values[first:end], len(values), geometry.positions)
     for block in blocks:
         codes[block.first_row :][: len(block.codes)] = block.codes
+    for slot in range(values.shape[1]):
+        codes[find_cycles(values[:, slot], 1, 1), slot] = COPIED
     kept, findings = mask_faults(values, codes), []
     if len(kept) >= MIN_PERIOD_COUNT * PERIOD_S:
         edges = np.linspace(0, len(kept), len(kept) // PERIOD_S + 1).astype(np.int64)
@@ -81,6 +84,9 @@ def _find_outlying_periods(
         ratios = rates_cps / levels_cps
         lowest = _find_medians(ratios)[:, None] - MAX_LOCAL_DROP
         rises = np.clip(_find_medians(ratios[:, neighbors]), lowest, LIFTED_RATIO) - 1
+        decays = MAX_DECAY_PER_PERIOD * np.arange(len(rises))[:, None]
+        limits = np.fmin.accumulate((rises + decays)[::-1])[::-1] - decays
+        rises = np.minimum(rises, limits + DRIFT_FRACTION)
         margins = SIGMAS / np.sqrt(levels_cps * np.maximum(exposures, 1)) + DRIFT_FRACTION
         return np.abs(ratios - 1 - rises) > margins + np.abs(rises), rises
 

@@ -20,6 +20,7 @@ LOOKBACK_S, LOOKAHEAD_S = 32, 12
 
 RUN_FAULTS = DetectorFault.STUCK, DetectorFault.OFFLINE_ZEROS
 """These end with the first different reading, without waiting for the page's end."""
+_CONTINUED_FAULTS = *RUN_FAULTS, DetectorFault.COPIED_READINGS
 
 
 class Window(NamedTuple):
@@ -42,6 +43,7 @@ class Cleaner:
         self._state = state
         self._store = store
         self._pages: dict[int, Window] = {}
+        self._known_end_s = 0
         self._known_codes = np.zeros(geometry.slot_count, np.uint8)
         self.is_bypassed = False
         self.update_known_faults()
@@ -53,7 +55,7 @@ class Cleaner:
             if fault is DetectorFault.MOVING_AVERAGE:
                 known_codes[slot] = CODES[fault]
         for slot, quarantine in state.quarantines.items():
-            if quarantine.end_s == NEVER_S and quarantine.fault in RUN_FAULTS:
+            if quarantine.end_s == NEVER_S and quarantine.fault in _CONTINUED_FAULTS:
                 known_codes[slot] = CODES[quarantine.fault]
         if known_codes.tobytes() != self._known_codes.tobytes():
             self._known_codes, self._pages = known_codes, {}
@@ -64,13 +66,14 @@ class Cleaner:
             del self._pages[number]
         if end_s - first_s == PAGE_S:
             return self._judge_page(first_s // PAGE_S, end_s)
-        return self._judge_seconds(first_s, end_s, end_s)
+        return self._judge_seconds(first_s, end_s, end_s, is_growing=False)
 
     def read_counts(self, first_s: int, end_s: int, known_end_s: int) -> Counts:
         """Return the usable counts [seconds, slots], as known before `known_end_s`."""
         if self.is_bypassed:
             return self._store.read(first_s + 1, end_s - 1, known_end_s)
-        counts = np.full((end_s - first_s, self._geometry.slot_count), NO_READING, np.int32)
+        counts = np.empty((end_s - first_s, self._geometry.slot_count), np.int32)
+        counts.fill(NO_READING)  # np.full takes twice as long
         for number in range(first_s // PAGE_S, (min(end_s, known_end_s) - 1) // PAGE_S + 1):
             if number in self._store.pages:
                 offset = number * PAGE_S - first_s
@@ -88,19 +91,24 @@ class Cleaner:
 
     def _judge_page(self, number: int, known_end_s: int) -> Window:
         if (written_s := self._store.oldest_write_s) != NEVER_S:
-            self._pages = {n: w for n, w in self._pages.items() if w.known_end_s <= written_s}
+            if written_s < self._known_end_s:
+                self._pages = {n: w for n, w in self._pages.items() if w.known_end_s <= written_s}
             self._store.oldest_write_s = NEVER_S
         end_s = (number + 1) * PAGE_S
         known_end_s = min(known_end_s, end_s + LOOKAHEAD_S)
         window = self._pages.get(number)
         if window is None or window.known_end_s != known_end_s:
-            window = self._judge_seconds(end_s - PAGE_S, min(end_s, known_end_s), known_end_s)
-            self._pages[number] = window
+            is_growing = known_end_s < end_s + LOOKAHEAD_S
+            span = end_s - PAGE_S, min(end_s, known_end_s)
+            window = self._judge_seconds(*span, known_end_s, is_growing=is_growing)
+            self._pages[number], self._known_end_s = window, max(self._known_end_s, known_end_s)
         return window
 
-    def _judge_seconds(self, first_s: int, end_s: int, known_end_s: int) -> Window:
+    def _judge_seconds(
+        self, first_s: int, end_s: int, known_end_s: int, *, is_growing: bool
+    ) -> Window:
         raw = self._store.read(first_s - LOOKBACK_S + 1, known_end_s - 1, known_end_s)
         levels_cps, positions = self._state.prior[REFERENCE], self._geometry.positions
-        codes = find_faults(raw, levels_cps, self._known_codes, positions, 1, 1)
+        codes = find_faults(raw, levels_cps, self._known_codes, positions, 1, 1, is_growing)
         rows = slice(LOOKBACK_S, LOOKBACK_S + end_s - first_s)
         return Window(known_end_s, raw[rows], codes[rows], mask_faults(raw[rows], codes[rows]))

@@ -14,6 +14,7 @@ CORRUPT = CODES[DetectorFault.CORRUPT_READINGS]
 NOISY = CODES[DetectorFault.NOISY]
 OFFLINE = CODES[DetectorFault.OFFLINE_ZEROS]
 CATCH_UP = CODES[DetectorFault.CATCH_UP_SUMS]
+COPIED = CODES[DetectorFault.COPIED_READINGS]
 WITHHELD = len(FAULTS) + 1
 """The reading is not used, but the evidence names no fault, or not yet."""
 

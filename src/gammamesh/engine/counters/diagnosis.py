@@ -6,9 +6,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from gammamesh.engine.arrays import Counts, Floats, compile_kernel
+from gammamesh.engine.arrays import Counts, Floats, Indexes, compile_kernel
 from gammamesh.engine.counters.codes import CATCH_UP, CORRUPT, NOISY, OFFLINE, USED, WITHHELD, Codes
-from gammamesh.engine.counters.signatures import compute_ratio, compute_repeat_nats
+from gammamesh.engine.counters.runs import MIN_RATE_FRACTION
+from gammamesh.engine.counters.signatures import compute_ratio, compute_repeat_nats, find_median
 from gammamesh.model.signature import FAULTS, HEALTHY, STUCK
 from gammamesh.model.status import DetectorFault
 
@@ -23,6 +24,8 @@ OVERLOAD_CPS, OVERLOAD_RATIO = 200.0, 4.0
 OVERLOAD_NEIGHBOR_COUNT = 24
 MAX_RECOVERED_ROWS = 4
 """A wrong unit or noise has not ended before this many healthy readings."""
+MAX_TYPICAL_RATIO, LOW_SIGMAS = 1.4, 10.0
+"""[physics] Of the site's level, a usual detector's. A vehicle's shadow stays within that z."""
 MIN_PAIR_SUM = 10
 """Below it, a pair's ratio is too coarse for a dispersion."""
 MAX_RATIO, CAPPED_MEAN = 9.0, 0.995
@@ -43,11 +46,20 @@ class Finding(NamedTuple):
     is_used: bool
 
 
+@compile_kernel
+def _list_marked_slots(codes: Codes) -> Indexes:
+    marks = np.zeros(codes.shape[1], np.uint8)
+    for row in range(len(codes)):
+        for slot in range(len(marks)):
+            marks[slot] |= codes[row, slot] * (codes[row, slot] != WITHHELD)
+    return np.flatnonzero(marks)
+
+
 def list_findings(
     values: Counts, codes: Codes, interval_s: int = 1, quantum: int = 1
 ) -> Iterator[Finding]:
     """Yield the faults in `codes` [rows, slots]: a slot's single readings first, then by end."""
-    for slot in np.flatnonzero(codes.max(axis=0, initial=0)).tolist():
+    for slot in _list_marked_slots(codes).tolist():
         column, findings = codes[:, slot], []
         row_counts = np.bincount(column)
         for code in np.flatnonzero(row_counts).tolist():
@@ -71,6 +83,21 @@ def list_findings(
             span = int(rows[0]), int(rows[-1]) + 1
             findings.append(Finding(slot, FAULTS[code % USED], *span, is_current, code >= USED))
         yield from sorted(findings, key=lambda item: (item.is_current, item.end_row))
+
+
+@compile_kernel
+def find_low_slots(sums: Floats, levels_cps: Floats, efficiencies: Floats) -> Indexes:
+    """Return the slots whose `sums` [2, slots], counts and seconds, no obstruction explains.
+
+    They must also be low for the site, because a level may have been learned beside a source.
+    """
+    slots = np.flatnonzero(sums[0] < MIN_RATE_FRACTION * levels_cps * sums[1])
+    if len(slots) == 0:
+        return slots
+    limits_cps = MAX_TYPICAL_RATIO * find_median(levels_cps / efficiencies) * efficiencies
+    expected = np.minimum(levels_cps, limits_cps) * sums[1]
+    is_certain = expected - sums[0] > LOW_SIGMAS * np.sqrt(expected)
+    return np.flatnonzero(is_certain & (sums[0] < MIN_RATE_FRACTION * expected))
 
 
 def is_beside_source(

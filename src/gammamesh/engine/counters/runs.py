@@ -7,9 +7,12 @@ multiple that its sums were rounded to. `dispersion` is the variance over the me
 
 import math
 
+import numpy as np
+
 from gammamesh.engine.arrays import Counts, compile_kernel
 from gammamesh.engine.counters.codes import (
     CATCH_UP,
+    COPIED,
     CORRUPT,
     NOISY,
     OFFLINE,
@@ -24,8 +27,8 @@ from gammamesh.model.signature import HEALTHY, SMOOTHED, STUCK
 
 RUN_NATS = 9.0
 """[tuned] Odds against a run of equal readings that mask it: 5 of 30, or 3 of 1,800."""
-MAX_CYCLE_ROWS, CYCLE_NATS = 32, 20.0
-"""[tuned] The longest buffer that is looked for, and the odds that its repeats need."""
+DRIFT_FRACTION = 0.03
+"""[physics] Of a level, that drift and passing vehicles explain."""
 MIN_RATE_FRACTION = 0.5
 """[physics] Of its level, that an obstruction leaves to a detector."""
 SMOOTHED_RUN_ROWS = 96
@@ -99,23 +102,6 @@ def mark_runs(values: Counts, codes: Codes, level: float, quantum: int, known_co
 
 
 @compile_kernel
-def mark_cycles(values: Counts, codes: Codes, quantum: int) -> None:
-    """Mark the rows that repeat earlier ones at one lag, as a gateway that replays its buffer."""
-    for lag in range(2, MAX_CYCLE_ROWS + 1):
-        first, nats = lag, 0.0
-        for row in range(lag, len(values) + 1):
-            if row < len(values) and min(values[row], values[row - lag]) < 0:
-                continue
-            if row < len(values) and values[row] == values[row - lag] > 0:
-                nats += compute_repeat_nats(values[row], quantum)
-                continue
-            for index in range(first, row if nats >= CYCLE_NATS else first):
-                if values[index] > 0 and codes[index] == HEALTHY:
-                    codes[index] = STUCK
-            first, nats = row + 1, 0.0
-
-
-@compile_kernel
 def _measure_side(values: Counts, codes: Codes, row: int, step: int) -> tuple[float, float]:
     """Return the first usable reading from `row` on, and the mean of several, or -1 twice."""
     first, total, count = -1.0, 0.0, 0
@@ -167,7 +153,7 @@ def mark_catch_ups(
     With a `step` of -1 they follow it. Such a reading stands above the rates on both sides by
     what the stalled rows lack. The stalled rows are marked too where the sum should be spread over
     them: the stall is short, or the sum holds more than background. No source is as short as a
-    row below MIN_PASSAGE_S, so there any excess counts, and the newest one is withheld.
+    row below MIN_PASSAGE_S, so there a smaller excess counts, and the newest one is withheld.
     """
     is_brief, sigmas = interval_s < MIN_PASSAGE_S, SIGMAS * math.sqrt(dispersion)
     for row in range(len(values)):
@@ -202,6 +188,9 @@ def mark_catch_ups(
         row_count = 1 + deficit / max(rate, 1.0)
         noise = sigmas * math.sqrt(row_count * high * (1 + row_count / CONTEXT_COUNT))
         is_short = value < min(before, rate) * (1 + DEFICIT_FRACTION * (row_count - 1)) - noise
+        is_bounded = abs(row - start) <= MAX_STALL_ROWS and 0 <= start - step < len(values)
+        if is_bounded and value > PEAK_RATIO * high * row_count + noise and is_brief:
+            continue  # no stall holds that much, and the ring tells a source from a corrupt value
         if is_brief:
             codes[row] = CATCH_UP if after >= 0 and not is_short else WITHHELD
         if is_brief or is_short:
@@ -213,13 +202,37 @@ def mark_catch_ups(
         if has_excess and (is_shadow or value > PEAK_RATIO * high * row_count + noise):
             continue  # the ring tells a source from a corrupt value
         codes[row] = CATCH_UP
-        is_bounded = abs(row - start) <= MAX_STALL_ROWS and 0 <= start - step < len(values)
         if is_bounded and (has_excess or span_s <= MAX_SPREAD_S):
             codes[min(start, row) : max(start, row) + 1] = CATCH_UP
         elif is_partial:
             for other in range(min(start, row), max(start, row) + 1):
                 is_low = values[other] > 0 and codes[other] == HEALTHY
                 codes[other] = WITHHELD if is_low else codes[other]
+
+
+@compile_kernel
+def share_stalls(values: Counts, codes: Codes) -> None:
+    """Where one counter's sum is spread over a stall, mark the same stall of the others too.
+
+    Otherwise only the sums with an excess are kept, and a source loses its surroundings.
+    Unlike the other functions, this takes the `values` and `codes` of all slots.
+    """
+    shared_firsts = np.zeros(len(values), np.int64)
+    for slot in range(values.shape[1]):
+        first = 0
+        for end in range(len(values)):
+            if codes[end, slot] == CATCH_UP:
+                continue
+            if 0 < first < end - 1 and shared_firsts[end] != first:
+                shared_firsts[end] = first
+                for other in range(values.shape[1]):
+                    is_same = (codes[first:end, other] == CATCH_UP).sum() == 1
+                    for row in range(first - 1, end + 1):
+                        is_used = is_usable(values[row, other], codes[row, other])
+                        is_same &= is_used != (first <= row < end)
+                    if is_same:
+                        codes[first:end, other] = CATCH_UP
+            first = end + 1
 
 
 @compile_kernel
@@ -286,7 +299,7 @@ def mark_smoothed_rows(values: Counts, codes: Codes, interval_s: int, quantum: i
     """Mark moving averages of a logger's rows, which lag rain and sources by minutes."""
     for first in range(0, len(values) - SMOOTHED_ROWS + 1, SMOOTHED_STRIDE):
         end = first + SMOOTHED_ROWS
-        if (codes[first:end] == STUCK).sum() > SMOOTHED_ROWS // 2:
+        if ((codes[first:end] == STUCK) | (codes[first:end] == COPIED)).sum() > SMOOTHED_ROWS // 2:
             continue
         if find_signature(values[first:end], interval_s, quantum, SMOOTHED_NATS) == SMOOTHED:
             for row in range(first, end):

@@ -2,10 +2,19 @@
 
 import math
 
-from gammamesh.engine.arrays import compile_kernel
+import numpy as np
+
+from gammamesh.engine.arrays import Floats, compile_kernel
 from gammamesh.model import signature
 
 find_signature = compile_kernel(signature.find_signature)
+
+
+@compile_kernel
+def find_median(values: Floats) -> float:
+    """Return the lower median of the positive `values`, or 0."""
+    positive = np.sort(values[values > 0])
+    return float(positive[(len(positive) - 1) // 2]) if len(positive) else 0.0
 
 
 @compile_kernel

@@ -8,6 +8,7 @@ import numpy as np
 
 from gammamesh.engine.arrays import Counts, Floats, compile_kernel
 from gammamesh.engine.counters.codes import USED, Codes
+from gammamesh.engine.counters.copies import mark_copies
 from gammamesh.engine.counters.rises import (
     mark_high_segments,
     mark_spikes,
@@ -17,14 +18,14 @@ from gammamesh.engine.counters.runs import (
     MIN_PASSAGE_S,
     compute_peak_limit,
     mark_catch_ups,
-    mark_cycles,
     mark_noise,
     mark_partial_rows,
     mark_runs,
     mark_smoothed_rows,
+    share_stalls,
 )
 from gammamesh.engine.counters.selection import SMOOTH_MEAN_RATIO, select_counters
-from gammamesh.engine.counters.signatures import find_signature
+from gammamesh.engine.counters.signatures import find_median, find_signature
 from gammamesh.engine.readings import sum_rows
 from gammamesh.model.signature import HEALTHY, PER_MINUTE, RUNNING_TOTAL, SMOOTHED
 
@@ -40,13 +41,6 @@ UNKNOWN_LEVEL_FRACTION = 0.25
 """[physics] Of the typical level, that a detector which has never counted would have at least."""
 MAX_LEVEL_RATIO = 4.0
 """[physics] Siting explains a level of up to this many typical ones."""
-
-
-@compile_kernel
-def find_median(values: Floats) -> float:
-    """Return the lower median of the positive `values`, or 0."""
-    positive = np.sort(values[values > 0])
-    return float(positive[(len(positive) - 1) // 2]) if len(positive) else 0.0
 
 
 @compile_kernel
@@ -83,22 +77,25 @@ def find_faults(
     positions: Floats,
     interval_s: int,
     quantum: int,
+    is_growing: bool,
 ) -> Codes:
     """Return the code [rows, slots] of each of `values`, the sums of `interval_s` seconds.
 
     They are multiples of `quantum` where they were logged as rounded rates.
     `levels` are the backgrounds in counts per row, or 0 where they are to be estimated.
     `known_codes` are the faults that earlier rows ended with. `positions` are those of `Geometry`.
+    With `is_growing`, these rows will be judged again, so only a copy that goes on is sought.
     """
     levels = estimate_levels(values, levels, positions, interval_s)
     codes = np.zeros(values.shape, np.uint8)
+    mark_copies(values, codes, levels, known_codes, interval_s, quantum, is_growing)
     is_examined, mean_ratios = select_counters(values, levels)
     is_logged, dispersion = interval_s >= MIN_PASSAGE_S, 0.0
     for slot in range(len(levels)):
         known_code, level = int(known_codes[slot]), levels[slot]
         if not (is_examined[slot] or is_logged or known_code != HEALTHY):
             continue
-        series, marks = values[:, slot].copy(), np.zeros(len(values), np.uint8)
+        series, marks = values[:, slot].copy(), codes[:, slot].copy()
         signature = find_signature(series, interval_s, quantum, WINDOW_NATS)
         if signature == SMOOTHED:
             ratio = level / (NOMINAL_CPS * positions[slot, 3] * interval_s)
@@ -120,12 +117,13 @@ def find_faults(
             if not is_logged or mean_ratios[slot] > 0:  # few rows do not measure their weather
                 mark_noise(series, marks, level, scale, is_logged)
             if is_logged and dispersion > SMOOTH_MEAN_RATIO:
-                mark_cycles(series, marks, quantum)
                 mark_smoothed_rows(series, marks, interval_s, quantum)
         rest = SMOOTHED + USED if signature == SMOOTHED else HEALTHY
         rest = signature if signature in (PER_MINUTE, RUNNING_TOTAL) else rest
         for row in range(len(values)):
             codes[row, slot] = marks[row] if marks[row] or series[row] < 0 else rest
-    if not is_logged:
+    if is_logged:
+        share_stalls(values, codes)
+    else:
         withhold_flat_onset(values, codes)
     return codes

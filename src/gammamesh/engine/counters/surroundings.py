@@ -54,7 +54,7 @@ def _find_neighbors(positions: Floats, levels: Floats, slot: int) -> tuple[Index
 
 
 @compile_kernel
-def _average_rows(values: Counts, slot: int, first: int, end: int) -> tuple[float, int]:
+def average_rows(values: Counts, slot: int, first: int, end: int) -> tuple[float, int]:
     total, count = 0.0, 0
     for row in range(max(first, 0), min(end, len(values))):
         if values[row, slot] >= 0:
@@ -70,9 +70,9 @@ def _measure_excess(
 
     The baseline is the mean of the rows on both sides. The variance is 0 if there is no reading.
     """
-    mean, count = _average_rows(values, slot, first, end)
-    before, before_count = _average_rows(values, slot, first - before_rows, first)
-    after, after_count = _average_rows(values, slot, end, end + after_rows)
+    mean, count = average_rows(values, slot, first, end)
+    before, before_count = average_rows(values, slot, first - before_rows, first)
+    after, after_count = average_rows(values, slot, end, end + after_rows)
     baseline_count = before_count + after_count
     baseline = (before * before_count + after * after_count) / max(baseline_count, 1)
     if baseline_count == 0 or baseline < level / 2:
@@ -120,7 +120,7 @@ def _judge_rows(
 ) -> tuple[int, float]:
     """Return what `judge_rise` does, for exactly these rows."""
     row_count = max(MEASURED_S // interval_s, MIN_MEASURED_ROWS)
-    before_rows = row_count * (_average_rows(values, slot, first - row_count, first)[1] > 0)
+    before_rows = row_count * (average_rows(values, slot, first - row_count, first)[1] > 0)
     is_enclosed = before_rows > 0 and end <= min(first + row_count, len(values) - row_count)
     after_rows, end = row_count * is_enclosed, min(end, first + row_count)
     rain_sd = min(RISE_PER_S * (end - first + row_count) * interval_s / 2, RAIN_FRACTION)

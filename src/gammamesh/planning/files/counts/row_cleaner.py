@@ -11,7 +11,8 @@ from numpy.typing import NDArray
 
 from gammamesh.engine.arrays import Counts, Floats
 from gammamesh.engine.counters.blocks import Block, judge_blocks
-from gammamesh.engine.counters.codes import CATCH_UP, USED, Codes
+from gammamesh.engine.counters.codes import CATCH_UP, COPIED, USED, Codes
+from gammamesh.engine.counters.copies import find_cycles
 from gammamesh.engine.counters.diagnosis import Finding, is_beside_source, list_findings
 from gammamesh.model.reading import MAX_COUNT, NO_READING
 from gammamesh.model.signature import HEALTHY
@@ -35,6 +36,7 @@ class RowCleaner:
         self._quantum = quantum
         self._matrix, self._file = ColumnStore(), ScratchFile()
         self._extents: dict[int, tuple[Extent, int]] = {}
+        self._cycles: dict[int, Starts] = {}
         self._first_rows: list[int] = []
         self._end_rows: list[int] = []
         self.dropped: list[DroppedReadings] = []
@@ -43,7 +45,9 @@ class RowCleaner:
     def add_readings(self, detector: int, readings: Readings) -> None:
         rows, is_present = self._find_rows(readings.starts_s), readings.sums != NO_READING
         sums = np.rint(readings.sums * (self._exposure_s / readings.lengths_s)).clip(0, MAX_COUNT)
-        self._matrix.write_column(detector, rows, np.where(is_present, sums, NO_READING))
+        sums = np.where(is_present, sums, NO_READING).astype(np.int32)
+        self._cycles[detector] = rows[find_cycles(sums, self._exposure_s, self._quantum)]
+        self._matrix.write_column(detector, rows, sums)
         self._extents[detector] = self._file.append_array(np.array(readings, np.int64)), len(rows)
         self._first_rows.append(int(rows.min()))
         self._end_rows.append(int(rows.max()) + 1)
@@ -64,6 +68,7 @@ class RowCleaner:
         marks: dict[int, list[tuple[Starts, Codes]]] = defaultdict(list)
         row_count = max(self._end_rows) - origin
         for block in judge_blocks(read_rows, row_count, positions, self._exposure_s, self._quantum):
+            self._mark_cycles(block, origin, detectors)
             is_masked = (block.codes != HEALTHY) & (block.codes < USED)
             for slot in np.flatnonzero(is_masked.any(axis=0)).tolist():
                 rows = np.flatnonzero(is_masked[:, slot])
@@ -82,6 +87,13 @@ class RowCleaner:
                     self.dropped.append(DroppedReadings(detector, len(starts_s), int(starts_s[0])))
                 readings = cleaned
             yield detector, readings
+
+    def _mark_cycles(self, block: Block, origin: int, detectors: list[int]) -> None:
+        """Add the cycles that are longer than a block to its codes."""
+        for slot, detector in enumerate(detectors):
+            if len(self._cycles[detector]):
+                rows = self._cycles[detector] - origin - block.first_row
+                block.codes[rows[(rows >= 0) & (rows < len(block.codes))], slot] = COPIED
 
     def _find_rows(self, starts_s: Starts) -> Starts:
         """Return the matrix rows of `starts_s`, which keep the phase of the first."""
@@ -109,7 +121,10 @@ class RowCleaner:
         self, detector: int, finding: Finding, block: Block, origin: int, positions: Floats
     ) -> None:
         fault = finding.fault
-        if is_beside_source(finding, block.values, block.codes, positions, self._exposure_s):
+        is_copy = fault is DetectorFault.COPIED_READINGS
+        if not is_copy and is_beside_source(
+            finding, block.values, block.codes, positions, self._exposure_s
+        ):
             if fault in (DetectorFault.CORRUPT_READINGS, DetectorFault.CATCH_UP_SUMS):
                 return
             fault = DetectorFault.OVERLOADED
