@@ -3,11 +3,13 @@
 import math
 
 import pytest
+from msgspec.structs import replace
 
+from gammamesh.engine.changes import Change, ChangeKind
 from gammamesh.engine.monitor import RegionMonitor
 from gammamesh.engine.reviewer import Reviewer
 from gammamesh.model.decision import Cause, Reason, Verdict
-from tests.engine.synthetic import CONFIG, START_S, SyntheticSite, list_incidents
+from tests.engine.synthetic import CONFIG, START_S, SyntheticSite, build_layout, list_incidents
 
 POINT, ONSET_S = (195.0, 234.0), START_S + 350
 
@@ -94,3 +96,43 @@ def test_the_neighbors_of_a_quarantined_detector_end_its_suspicion():
     assert math.dist(suspect.suspect_m, site.points[44]) < 30
     assert (monitor.get_health().quarantined_slots, list_incidents(decisions)) == ((44,), [])
     assert decisions[-1].verdict is Verdict.CLEAR
+
+
+def build_site_with_lone_detector(seed):
+    """Return a site and a blind position that only slot 0 sees."""
+    layout = build_layout(seed=seed)
+    lone = replace(layout.detectors[0], x_m=-90.0, y_m=195.0)
+    layout = replace(
+        layout, detectors=(lone, *layout.detectors[1:]), bounds_m=(-130.0, 0.0, 390.0, 390.0)
+    )
+    return SyntheticSite(5400, seed, layout), (-90.0, 222.0)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_suspected_source_in_a_blind_cell_is_not_cleared_as_a_disturbance(seed):
+    site, point = build_site_with_lone_detector(seed)
+    site.add_source(point, 3.5, ONSET_S)
+    assert Reason.SOURCE_EXCLUDED not in list_reasons(site.replay()[1])
+
+
+def test_a_source_that_is_wrongly_ended_is_an_item():
+    """The end of its change is all that the verifier learns of a lost incident."""
+    site, point = build_site_with_lone_detector(0)
+    site.add_source(point, 3.5, ONSET_S)
+    monitor = site.create_monitor(counts := site.draw_counts())
+    monitor.add_counts(START_S, counts[START_S:])
+    monitor.advance(ONSET_S - 1)
+    excess = site.rates[-1] - site.rates[0]
+    change = Change(
+        kind=ChangeKind.SOURCE,
+        point=point,
+        excess=excess,
+        variance=0.01 * excess**2,
+        start=(ONSET_S, ONSET_S + 1),
+    )
+    monitor._state.add_change(change)
+    monitor.advance(ONSET_S + 1000)
+    change.end = ONSET_S + 700, ONSET_S + 701
+    last = monitor.advance(ONSET_S + 1040)[-1]
+    assert last.verdict is Verdict.UNDECIDED
+    assert [math.dist((item.x_m, item.y_m), point) < 1 for item in last.unverified] == [True]

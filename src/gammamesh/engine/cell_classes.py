@@ -1,10 +1,19 @@
 """Each cell's class now: from the detectors that are live, the weather, and what is verified."""
 
+import math
+
 import numpy as np
 
 from gammamesh.engine import smoother
 from gammamesh.engine.arrays import Flags, Floats
-from gammamesh.engine.coverage import CellClass, CellTable, Coverage, predict_weights
+from gammamesh.engine.coverage import (
+    DETECTION_MARGIN_SIGMAS,
+    MAX_EXCLUDED_SHARE,
+    CellClass,
+    CellTable,
+    Coverage,
+    predict_weights,
+)
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.history import Fit, History
 from gammamesh.engine.parameters import PARAMETERS
@@ -39,6 +48,12 @@ MAX_SILENT_COUNT = 4
 MARGINAL_RATIO = 0.55
 """A slow cell is marginal unless a dry quarter of an hour finds this fraction of the target."""
 
+EXCLUSION_SIGMAS = max(
+    DETECTION_MARGIN_SIGMAS + math.sqrt(DETECTION_MARGIN_SIGMAS**2 + 2 * PARAMETERS.exclusion_nats),
+    DETECTION_MARGIN_SIGMAS / MAX_EXCLUDED_SHARE,
+)
+"""[spec] A target source of this many standard deviations is excluded with probability 0.99."""
+
 _COVERED, _SLOW, _PLANNED, _USUAL, _DRY_SLOW, _ROW_COUNT = range(6)
 _DEADLINES_S = np.array([np.inf, PARAMETERS.slow_deadline_s, PARAMETERS.covered_deadline_s])
 
@@ -49,6 +64,9 @@ class CellClasses:
     Over a shower or a gap, drift can leave a marginal cell too little information ever to verify
     an onset. It is then blind, by the definition of that class. Every other cell that is not blind
     `is_required` for `clear`. `silent` marks the own slots without a recent reading.
+
+    A planned cell that loses the detector that would corroborate an alarm stays slow, and required,
+    while the others can still exclude a source. One that arrives there prevents that exclusion.
 
     The yard margin shows in the fractions and the map. It slows alarms but no exclusion, so it
     neither extends a cell's deadline nor counts as lost coverage.
@@ -102,8 +120,14 @@ class CellClasses:
         if (np.abs(weights - self._weights) > (RECLASSIFY_RATIO - 1) * self._weights).any():
             self._weights = weights
             self.predicted = cells.classify(weights[: _SLOW + 1])
-            self.deadlines_s = _DEADLINES_S[self.predicted]
             self._is_planned = cells.find_detectable(weights[_PLANNED])
+            lost = np.flatnonzero(self._is_planned & (self.predicted == CellClass.BLIND))
+            informations = (cells.responses[lost] ** 2 * weights[_SLOW, cells.slots[lost]]).sum(
+                axis=1
+            )
+            is_excludable = cells.target_cps**2 * informations >= EXCLUSION_SIGMAS**2
+            self.predicted[lost[is_excludable]] = CellClass.SLOW
+            self.deadlines_s = _DEADLINES_S[self.predicted]
             self._yard_strengths_cps = cells.compute_yard_strengths(
                 backgrounds_cps / fit.dispersion
             )

@@ -1,7 +1,7 @@
 """Holds each suspicion until its sequential test crosses a threshold.
 
 The suspicion threshold only starts the test. It ends when the counts exclude a target source at
-that position, or when a change or a track is accepted there. A quarantine takes the suspect
+that position, or when a source is accepted there. A quarantine takes the suspect
 detector out of the test, and the others must still exclude the source.
 """
 
@@ -76,8 +76,9 @@ class Suspicions:
                 self._end(incident)
 
     def _explains(self, change: Change, suspicion: Suspicion) -> bool:
-        if change.kind is ChangeKind.DISTURBANCE and change.end is None:
-            return False  # it only says that the counts fit no source yet, and one may stand in it
+        """Only a standing source does. With any other change, the counts must exclude one."""
+        if change.kind is not ChangeKind.SOURCE or change.end is not None:
+            return False
         slot = self._geometry.compute_distances_m(suspicion.point).argmin()
         is_near = math.dist(change.point, suspicion.point) < self._reach_m
         return is_near or bool(change.excess[slot] >= MIN_EXPLAINING_CPS)

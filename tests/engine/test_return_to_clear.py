@@ -1,0 +1,95 @@
+"""A source-free region is `clear` despite a dead detector, a disturbance or hours of drift."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from gammamesh.engine.baseline_tests import BaselineTests
+from gammamesh.engine.baselines import build_baseline
+from gammamesh.engine.changes import Change, ChangeKind
+from gammamesh.engine.coverage import CellClass
+from gammamesh.model.decision import Verdict
+from gammamesh.model.reading import NO_READING
+from tests.engine.synthetic import START_S, SyntheticSite, build_layout
+from tests.engine.test_verified_history import assert_never_clear
+
+POINT, ONSET_S = (195.0, 234.0), START_S + 600
+
+
+def build_site_with_outer_pair(duration_s):
+    """Return a site whose slots 0 and 1 alone cover the cells between them."""
+    layout = build_layout()
+    pair = [
+        replace(layout.detectors[slot], x_m=-60.0, y_m=y_m)
+        for slot, y_m in enumerate((180.0, 205.0))
+    ]
+    layout = replace(
+        layout, detectors=(*pair, *layout.detectors[2:]), bounds_m=(-80.0, 0.0, 390.0, 390.0)
+    )
+    return SyntheticSite(duration_s, layout=layout)
+
+
+def test_a_planned_cell_that_one_detector_can_still_exclude_is_slow_and_clear():
+    site = build_site_with_outer_pair(2400)
+    counts = site.draw_counts()
+    counts[ONSET_S:, 0] = NO_READING
+    monitor, decisions = site.replay(counts)
+    coverage = monitor.get_coverage()
+    row, column = np.abs(coverage.y_m - 185).argmin(), np.abs(coverage.x_m + 65).argmin()
+    assert coverage.classes[row, column] == CellClass.SLOW
+    assert decisions[-1].verdict is Verdict.CLEAR
+
+
+def test_a_source_that_only_the_remaining_detector_sees_is_never_cleared():
+    site = build_site_with_outer_pair(6000)
+    site.add_source((-65.0, 185.0), 3.5, ONSET_S + 1200)
+    counts = site.draw_counts()
+    counts[ONSET_S:, 0] = NO_READING
+    assert_never_clear(site.replay(counts)[1], ONSET_S + 1290)
+
+
+def run_wide_disturbance(site, counts):
+    """Return the last decision after a disturbance of mean 0 over the whole region."""
+    monitor = site.create_monitor(counts)
+    monitor.add_counts(START_S, counts[START_S:])
+    decisions = monitor.advance(ONSET_S + 100)
+    variance = np.full(len(site.points), 25.0)
+    variance[0] *= 2  # its center, which has no readings, so that nothing ends the disturbance
+    start = ONSET_S, ONSET_S + 32
+    monitor._state.add_change(
+        Change(
+            kind=ChangeKind.DISTURBANCE,
+            point=POINT,
+            excess=0 * variance,
+            variance=variance,
+            start=start,
+        )
+    )
+    monitor._history.reopen(start)
+    return [*decisions, *monitor.advance(site.end_s - 1)][-1]
+
+
+@pytest.mark.parametrize(("strength_cps", "is_expected"), [(0, True), (3.5, False)])
+def test_an_unexplained_rise_keeps_only_a_source_unverified(strength_cps, is_expected):
+    site = SyntheticSite(3000)
+    site.add_source(POINT, strength_cps, ONSET_S + 10)
+    counts = site.draw_counts()
+    counts[ONSET_S:, 0] = NO_READING
+    assert (run_wide_disturbance(site, counts).verdict is Verdict.CLEAR) is is_expected
+
+
+def test_a_comparison_with_an_old_baseline_begins_no_excess():
+    """A baseline that an open cell keeps for hours differs from the counts by drift alone."""
+    site = SyntheticSite(5000)
+    monitor = site.create_monitor(counts := site.draw_counts())
+    monitor.add_counts(START_S, counts[START_S:])
+    monitor.advance(START_S + 4000)
+    state, fit = monitor._state, monitor._history.fit_bins()
+    baseline = build_baseline(state, fit, 0)
+    baseline.time_s = START_S
+    baseline.rows[[0, 2]] -= 2.5 * 625 / (((site.points - POINT) ** 2).sum(axis=1) + 16)
+    state.baselines = [baseline]
+    table = monitor._tables
+    tests = BaselineTests(table.geometry, table.field, table.cells, state, monitor._history)
+    tests.test_excesses(fit, table.cells.is_land, is_excluded=True)
+    assert state.site_memory.excess_items == []
