@@ -98,7 +98,8 @@ def test_the_smoother_equals_generalized_least_squares(seed):
         0.1,
         1.0,
     )
-    outputs, _ = smoother.run_smoother(states, scratches, remaining, edges_s, inputs, drift)
+    variances = np.array([drift, 0.0])
+    outputs, _ = smoother.run_smoother(states, scratches, remaining, edges_s, inputs, variances)
 
     slot = int((exposures.min(axis=0) > 0).argmax())
     fields, loadings, bins = (

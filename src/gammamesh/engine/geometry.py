@@ -23,23 +23,30 @@ SHARED_POSITION_SPACINGS = 1 / 15
 
 
 @compile_kernel
-def get_response(squared_m2: float, reference_m: float, attenuation_per_m: float) -> float:
-    """Return the excess cps per unit of strength at a slant distance of sqrt(`squared_m2`)."""
-    falloff = math.exp(attenuation_per_m * (reference_m - math.sqrt(squared_m2)))
-    return reference_m * reference_m / squared_m2 * falloff
+def _compute_squares(points: Floats, coordinates: Floats) -> Floats:
+    """Return the squared horizontal distances [points, slots] to `coordinates` [x and y, slots]."""
+    squares_m2 = np.empty((len(points), coordinates.shape[1]))
+    for row in range(len(points)):
+        x_m, y_m = points[row, 0], points[row, 1]
+        for slot in range(coordinates.shape[1]):
+            squares_m2[row, slot] = (x_m - coordinates[0, slot]) ** 2
+            squares_m2[row, slot] += (y_m - coordinates[1, slot]) ** 2
+    return squares_m2
 
 
 @compile_kernel
-def _fill_responses(
-    points: Floats, positions: Floats, reference_m: float, attenuation_per_m: float, out: Floats
-) -> None:
+def _compute_response_terms(
+    points: Floats, coordinates: Floats, reference_m: float, attenuation_per_m: float
+) -> tuple[Floats, Floats]:
+    """Return g and a [points, slots] of the response g exp(a): spreading, and attenuation."""
+    factors = _compute_squares(points, coordinates)
+    exponents = np.empty(factors.shape)
     for row in range(len(points)):
-        for column in range(len(positions)):
-            x_m = points[row, 0] - positions[column, 0]
-            y_m = points[row, 1] - positions[column, 1]
-            squared_m2 = x_m * x_m + y_m * y_m + positions[column, 2] ** 2
-            response = get_response(squared_m2, reference_m, attenuation_per_m)
-            out[row, column] = positions[column, 3] * response
+        for slot in range(coordinates.shape[1]):
+            squared_m2 = factors[row, slot] + coordinates[2, slot] ** 2
+            factors[row, slot] = coordinates[3, slot] * reference_m * reference_m / squared_m2
+            exponents[row, slot] = attenuation_per_m * (reference_m - math.sqrt(squared_m2))
+    return factors, exponents
 
 
 def build_grid(x_m: Floats, y_m: Floats) -> Floats:
@@ -74,6 +81,7 @@ class Geometry:
             np.minimum(heights_m, TEST_FIELD_HEIGHT_SPACINGS * self.spacing_m, out=heights_m)
         heights_m -= np.minimum(PARAMETERS.source_height_m, heights_m / 2)
         np.maximum(heights_m, MIN_HEIGHT_SPACINGS * self.spacing_m, out=heights_m)
+        self._coordinates = self.positions.T.copy()
         width_m, depth_m = np.subtract(self.bounds_m[2:], self.bounds_m[:2])
         self.area_m2 = max(float(width_m * depth_m), self.spacing_m**2)
         self.cell_m = max(
@@ -91,11 +99,13 @@ class Geometry:
         self, points: Floats, slots: Indexes | None = None, attenuation_per_m: float | None = None
     ) -> Floats:
         """Return the excess cps [points, slots] that a source of strength 1 adds."""
-        positions = self.positions if slots is None else self.positions[slots]
-        responses = np.empty((len(points), len(positions)))
+        coordinates = self._coordinates if slots is None else self._coordinates.take(slots, axis=1)
         if attenuation_per_m is None:
             attenuation_per_m = self.attenuation_per_m
-        _fill_responses(points, positions, self.reference_m, attenuation_per_m, responses)
+        responses, exponents = _compute_response_terms(
+            np.ascontiguousarray(points, float), coordinates, self.reference_m, attenuation_per_m
+        )
+        responses *= np.exp(exponents, out=exponents)  # NumPy's is vectorized, and Numba's is not
         return responses
 
     def compute_nearest_responses(self, points: Floats, count: int) -> tuple[Slots, Singles]:
@@ -113,16 +123,14 @@ class Geometry:
 
     def compute_squared_distances_m2(self, points: Floats) -> Floats:
         """Return the horizontal distances [points, slots], squared."""
-        x_m, y_m = (points[:, axis, None] - self.positions[:, axis] for axis in (0, 1))
-        squares_m2: Floats = x_m * x_m + y_m * y_m
-        return squares_m2
+        return _compute_squares(np.ascontiguousarray(points, float), self._coordinates)
 
     def compute_distances_m(self, point: Point) -> Floats:
-        distances_m: Floats = np.hypot(*(self.positions[:, :2] - point).T)
+        distances_m: Floats = np.sqrt(self.compute_squared_distances_m2(np.array([point]))[0])
         return distances_m
 
     def get_point(self, slot: int) -> Point:
-        return float(self.positions[slot, 0]), float(self.positions[slot, 1])
+        return self.positions.item(slot, 0), self.positions.item(slot, 1)
 
     def get_distance_outside_m(self, point: Point) -> float:
         """Return how far `point` lies beyond the nearest edge of the bounds; negative inside."""

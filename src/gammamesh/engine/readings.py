@@ -30,15 +30,29 @@ def _store_readings(
 
 
 @compile_kernel
+def append_sums(earlier: Floats, kept_count: int, counts: Counts, edges: Indexes) -> Floats:
+    """Return the first `kept_count` bins of the sums `earlier`, and then those of `sum_rows`.
+
+    Rows before the first of `counts` have no readings.
+    """
+    sums = np.empty((2, kept_count + len(edges) - 1, counts.shape[1]))
+    for index in range(sums.shape[1]):
+        for part in range(2):
+            for slot in range(counts.shape[1]):
+                sums[part, index, slot] = earlier[part, index, slot] if index < kept_count else 0.0
+    for index in range(len(edges) - 1):
+        totals, exposures = sums[0, kept_count + index], sums[1, kept_count + index]
+        for row in range(max(edges[index], 0), edges[index + 1]):
+            for slot in range(counts.shape[1]):
+                totals[slot] += max(counts[row, slot], 0)
+                exposures[slot] += counts[row, slot] >= 0
+    return sums
+
+
+@compile_kernel
 def sum_rows(counts: Counts, edges: Indexes) -> Floats:
     """Return [2, bins, slots]: the sum and the number of the readings between the rows `edges`."""
-    sums = np.zeros((2, len(edges) - 1, counts.shape[1]))
-    for index in range(len(edges) - 1):
-        for row in range(edges[index], edges[index + 1]):
-            for slot in range(counts.shape[1]):
-                sums[0, index, slot] += max(counts[row, slot], 0)
-                sums[1, index, slot] += counts[row, slot] >= 0
-    return sums
+    return append_sums(np.empty((2, 0, 0)), 0, counts, edges)
 
 
 @compile_kernel
