@@ -138,8 +138,22 @@ def _project_cells(
 
 
 @compile_kernel
-def _lower_limits(projections: Floats, cells: Indexes, shares: Floats, limits: Singles) -> None:
-    for index in range(len(cells)):
+def _lower_limits(
+    slots: Slots,
+    responses: Singles,
+    scores: Floats,
+    weights: Floats,
+    leakage: Floats,
+    target_cps: float,
+    shares: Floats,
+    limits: Singles,
+) -> None:
+    cells, count = np.empty(len(limits), np.int64), 0
+    for cell in range(len(limits)):
+        cells[count] = cell
+        count += limits[cell] > target_cps
+    projections = _project_cells(slots, responses, scores, weights, leakage, cells[:count])
+    for index in range(count):
         cell, score, information = cells[index], projections[0, index], projections[1, index]
         root = score + math.sqrt(score * score + 2 * EXCLUSION_NATS * information)
         excluded_cps = max(root / shares[cell], score / MAX_EXCLUDED_SHARE) / information
@@ -190,11 +204,12 @@ class CellTable:
         )
         center_m2, far_m2 = distances_m**2 + squared_heights_m2
         self._nearest_responses = templates[rows, self.nearest_slots] * center_m2 / far_m2
-        edges *= np.count_nonzero(edges, axis=1, keepdims=True) < min(
-            MAX_EDGE_SHARE * geometry.active.sum(), MAX_EDGE_COUNT
-        )
+        max_count = min(MAX_EDGE_SHARE * geometry.active.sum(), MAX_EDGE_COUNT)
+        edges = edges[np.count_nonzero(edges, axis=1) < max_count]
         explained = (templates @ edges.T) ** 2 / ((edges**2).sum(axis=1) + 1e-30)
-        self._distinct = 1 + 1e-6 - explained.max(axis=1) / ((templates**2).sum(axis=1) + 1e-300)
+        self._distinct = (
+            1 + 1e-6 - explained.max(axis=1, initial=0) / ((templates**2).sum(axis=1) + 1e-300)
+        )
         margin = DETECTION_MARGIN_SIGMAS
         alarm_sigmas = math.sqrt(2 * max(thresholds.alarm + MIXTURE_PENALTY_NATS, 0))
         self._total_information = (alarm_sigmas + margin) ** 2
@@ -277,8 +292,10 @@ class CellTable:
         That is the a at which a s - a^2 I / 2 falls to Wald's lower threshold, log(0.001). Only
         `shares` [cells] of a source's excess are taken to reach the scores.
         """
-        cells = (limits > self.target_cps).nonzero()[0]
-        _lower_limits(self._project(marginal, cells), cells, shares, limits)
+        scores, weights, leakage, _ = marginal
+        _lower_limits(
+            self.slots, self.responses, scores, weights, leakage, self.target_cps, shares, limits
+        )
 
     def measure_excesses(self, marginal: Marginal) -> Floats:
         """Return each cell's highest log likelihood ratio of a source that a container may hold."""
