@@ -39,7 +39,7 @@ def compile_cached(function: Function, **options: object) -> Function:
     dispatcher = compile_function(function, no_cfunc_wrapper=True, **options)
     if dispatcher is function:
         return cast(Function, functools.wraps(function)(lambda *a, **k: _box(function(*a, **k))))
-    enable_caching(dispatcher, options)
+    enable_caching(dispatcher, {**options, "llvm": LLVM_OPTIONS})
     return cast(Function, dispatcher)
 
 
