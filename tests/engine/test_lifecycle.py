@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from gammamesh.engine.evidence import CitedReadings, convert_to_source
 from gammamesh.engine.fit import Estimate, predict_excess
 from gammamesh.engine.geometry import Geometry
+from gammamesh.engine.identity import IncidentRegistry
 from gammamesh.engine.incidents import Incidents
 from gammamesh.engine.lifecycle import (
     END_EVENTS,
@@ -28,11 +29,18 @@ from gammamesh.engine.track import Track, TrackState
 from gammamesh.engine.verdict import Condition
 from gammamesh.engine.verification import Assessment
 from gammamesh.model.decision import Acceptance, EndReason, Reason, Verdict
+from gammamesh.model.neighbor_context import NeighborContext
 from gammamesh.protocol.codec.decision_codec import decode_decision, encode_decision
 from tests.engine.synthetic import CONFIG, build_layout
 
 LAYOUT = replace(build_layout(), region=1)
 GEOMETRY = Geometry(LAYOUT, CONFIG)
+BORDER_LAYOUT = replace(
+    LAYOUT,
+    bounds_m=(0.0, 0.0, 351.0, 390.0),
+    detectors=tuple(replace(spec, region=1 + (spec.x_m > 351)) for spec in LAYOUT.detectors),
+    neighbors=(2,),
+)
 POINTS = [(60.0, 60.0), (70.0, 75.0), (120.0, 60.0), (300.0, 300.0), (385.0, 150.0), (420.0, 150.0)]
 
 
@@ -68,10 +76,12 @@ def build_estimate(point):
 class ScriptedReplica:
     """`Incidents` and `Publisher`, with a tracker and a history that the test controls."""
 
-    def __init__(self, state):
+    def __init__(self, state, layout=LAYOUT):
+        geometry = GEOMETRY if layout is LAYOUT else Geometry(layout, CONFIG)
         self.state, self.fading = state, set()
-        self.incidents = Incidents(LAYOUT, GEOMETRY, state, self)
-        self.publisher = Publisher(LAYOUT, state, self, self.incidents)
+        registry = IncidentRegistry(geometry, state, self)
+        self.incidents = Incidents(layout, geometry, state, self, registry)
+        self.publisher = Publisher(layout, geometry, state, self, self.incidents)
 
     @property
     def end_s(self):
@@ -207,7 +217,7 @@ class ReplicatedIncidents(RuleBasedStateMachine):
             for point in sorted(points)
         )
         for replica in self.replicas:
-            replica.incidents.observe_neighbor(region, sources, time_s)
+            replica.incidents.neighbors.queue_report(region, sources, time_s)
         self.review()
 
     @rule(key=st.integers(0, 3), is_revoked=st.booleans())
@@ -250,7 +260,7 @@ class ReplicatedIncidents(RuleBasedStateMachine):
         self.replicas[index] = replica = ScriptedReplica(state)
         replica.apply_decision(self.log[-1])
         for region, sources in self.reports.items():
-            replica.incidents.observe_neighbor(region, sources, 0)
+            replica.incidents.neighbors.queue_report(region, sources, 0)
 
     @invariant()
     def the_log_accounts_for_every_incident(self):
@@ -294,7 +304,7 @@ def test_a_past_source_takes_the_id_of_a_neighbors_report_of_the_same_stay():
     replica = ScriptedReplica(build_empty_state(GEOMETRY.slot_count, 3000))
     estimate = build_estimate((430.0, 150.0))._replace(radius_m=30.0)
     for sources in ((convert_to_source(estimate, "2-9", 1960, 2020),), ()):
-        replica.incidents.observe_neighbor(2, sources, 0)
+        replica.incidents.neighbors.queue_report(2, sources, 0)
         replica.review()
     replica.state.tracks[0].state, replica.state.tracks[0].ended_s = TrackState.ENDED, 3000
     replica.state.time_s += 700
@@ -312,7 +322,7 @@ def test_a_standing_source_does_not_continue_a_distant_new_one(delay_s, is_withd
     replica = ScriptedReplica(build_empty_state(GEOMETRY.slot_count, 1020))
     report = convert_to_source(build_estimate((680.0, 200.0)), "2-9", 1000, 1015)
     for sources in [(report,), ()][: 1 + is_withdrawn]:
-        replica.incidents.observe_neighbor(2, sources, 0)
+        replica.incidents.neighbors.queue_report(2, sources, 0)
         replica.review()
     track = replica.add_track(build_estimate((330.0, 200.0)), None, None, 1000 + delay_s, 1000)
     for _ in range(20):
@@ -321,3 +331,119 @@ def test_a_standing_source_does_not_continue_a_distant_new_one(delay_s, is_withd
         replica.review()
         replica.publish(None)
     assert [source.incident for source in replica.publisher.last.sources] == ["1-1"]
+
+
+def add_cited_track(replica, estimate, first_s):
+    track = replica.add_track(estimate, None, None, first_s, first_s)
+    replica.support(track)
+    return track
+
+
+def run_reviews(replica, duration_s):
+    """Return the decisions of `duration_s` in which the counts support each standing track."""
+    decisions = []
+    for _ in range(duration_s // 2):
+        replica.state.time_s += 2
+        for track in replica.state.tracks:
+            if track.citation and track.state is TrackState.STANDING:
+                replica.support(track)
+        replica.review()
+        decisions += filter(None, [replica.publish(None)])
+    return decisions
+
+
+def list_open_ids(replica):
+    return [source.incident for source in replica.publisher.last.sources if not source.merged_into]
+
+
+def end_track(replica, track):
+    track.state, track.ended_s = TrackState.ENDED, replica.state.time_s
+    run_reviews(replica, 20)
+    assert list_open_ids(replica) == []
+
+
+@pytest.mark.parametrize(("onset_s", "is_continued"), [(1000, True), (9000, False)])
+def test_a_source_that_is_found_again_after_hours_keeps_its_id_if_it_never_left(
+    onset_s, is_continued
+):
+    replica = ScriptedReplica(build_empty_state(GEOMETRY.slot_count, 1020))
+    track = add_cited_track(replica, build_estimate((200.0, 200.0)), 1000)
+    run_reviews(replica, 100)
+    end_track(replica, track)
+    replica.state.time_s += 10_000
+    run_reviews(replica, 4)
+    assert replica.state.tracks == []
+    add_cited_track(replica, build_estimate((210.0, 195.0)), onset_s)
+    run_reviews(replica, 4)
+    (incident_id,) = list_open_ids(replica)
+    assert (incident_id == "1-1") is is_continued
+
+
+def test_a_standing_source_does_not_continue_a_brief_one_that_left_minutes_before():
+    replica = ScriptedReplica(build_empty_state(GEOMETRY.slot_count, 1028))
+    track = add_cited_track(replica, build_estimate((60.0, 60.0)), 1000)
+    replica.publish(None)
+    replica.state.time_s = 1196
+    end_track(replica, track)
+    add_cited_track(replica, build_estimate((300.0, 300.0)), 1195)
+    run_reviews(replica, 4)
+    assert list_open_ids(replica) == ["1-3"]
+
+
+def test_a_region_that_was_down_lists_a_past_source_under_its_neighbors_ended_id():
+    replica = ScriptedReplica(build_empty_state(GEOMETRY.slot_count, 2300))
+    ended = convert_to_source(build_estimate((410.0, 150.0)), "2-9", 1960, 2020)
+    replica.incidents.neighbors.queue_context(2, NeighborContext(ended=(ended,)), 0)
+    track = replica.add_track(build_estimate((350.0, 170.0)), None, None, 1958, 2020)
+    track.citation = CitedReadings(np.arange(3), 1958, np.full((63, 3), 30, np.int32))
+    replica.review()
+    assert replica.publish(None).sources[0].incident == "2-9"
+
+
+@pytest.mark.parametrize(("x_m", "expected"), [(395.0, []), (300.0, ["1-1"])])
+def test_a_source_that_a_neighbor_has_accepted_alarms_only_after_the_revocation(x_m, expected):
+    replica = ScriptedReplica(build_empty_state(GEOMETRY.slot_count, 3000))
+    acceptance = Acceptance(key=1, x_m=400.0, y_m=150.0, radius_m=15.0, time_s=2000)
+    replica.incidents.neighbors.queue_context(2, NeighborContext((acceptance,)), 0)
+    add_cited_track(replica, build_estimate((x_m, 150.0)), 2900)
+    run_reviews(replica, 60)
+    assert list_open_ids(replica) == expected
+    replica.incidents.neighbors.queue_context(2, NeighborContext(), 0)
+    run_reviews(replica, 4)
+    assert len(list_open_ids(replica)) == 1
+
+
+def test_a_one_sided_incident_is_merged_if_the_neighbor_keeps_its_higher_id():
+    replica = ScriptedReplica(build_empty_state(GEOMETRY.slot_count, 1020), BORDER_LAYOUT)
+    add_cited_track(replica, build_estimate((380.0, 150.0)), 1000)
+    run_reviews(replica, 10)
+    (own_id,) = list_open_ids(replica)
+    report = convert_to_source(build_estimate((430.0, 150.0)), "2-9", 1000, 1030)
+    replica.incidents.neighbors.queue_report(2, (report,), 0)
+    sources = [source for decision in run_reviews(replica, 30) for source in decision.sources]
+    assert [(s.incident, s.merged_into) for s in sources if s.merged_into] == [(own_id, "2-9")]
+    assert list_open_ids(replica) == []
+
+
+def test_the_owner_takes_the_id_of_a_neighbors_one_sided_estimate():
+    replica = ScriptedReplica(build_empty_state(GEOMETRY.slot_count, 1020), BORDER_LAYOUT)
+    add_cited_track(replica, build_estimate((200.0, 200.0)), 1000)
+    estimate = build_estimate((280.0, 200.0))._replace(strength_cps=60.0)
+    replica.incidents.neighbors.queue_report(
+        2, (convert_to_source(estimate, "2-9", 1000, 1015),), 0
+    )
+    run_reviews(replica, 10)
+    assert [(s.incident, s.x_m) for s in replica.publisher.last.sources] == [("2-9", 200.0)]
+
+
+def test_a_region_releases_a_fringe_whose_id_the_owner_has_given_to_the_source():
+    replica = ScriptedReplica(build_empty_state(GEOMETRY.slot_count, 1020), BORDER_LAYOUT)
+    add_cited_track(replica, build_estimate((340.0, 150.0)), 1000)
+    replica.state.tracks[0].signal = np.full(GEOMETRY.slot_count, 0.5)
+    run_reviews(replica, 4)
+    estimate = build_estimate((520.0, 150.0))._replace(strength_cps=20_000.0)
+    replica.incidents.neighbors.queue_report(
+        2, (convert_to_source(estimate, "1-1", 1000, 1024),), 0
+    )
+    (ended,) = run_reviews(replica, 4)[0].ended
+    assert (ended.incident, ended.reason) == ("1-1", EndReason.HANDED_OVER)

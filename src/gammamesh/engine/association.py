@@ -8,6 +8,7 @@ import math
 import numpy as np
 
 from gammamesh.engine.classifier import PEAK_REACH
+from gammamesh.engine.fit import Estimate
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.lifecycle import Incident, State
 from gammamesh.engine.parameters import PARAMETERS
@@ -51,6 +52,8 @@ ONSET_ERROR_S = 8
 """[tuned] Of an estimated onset."""
 MAX_STRENGTH_RATIO = 4.0
 """[tuned] Between two short estimates of one source."""
+DECISIVE_RADIUS_RATIO = 2.0
+"""[spec] Radii that differ by less may change their order while the reports are in transit."""
 
 
 class Ownership:
@@ -75,7 +78,7 @@ class Ownership:
             is_unreported = self._state.time_s >= track.found_s + OWNER_TIMEOUT_S
             return outside <= HALO_REACH or (is_unreported and self.is_orphaned(track))
         # Beyond the site's edge, only a sudden onset or a doubled rate rules out a shower.
-        if self._is_certain(track) or outside <= BORDER_REACH:
+        if self.is_certain(track) or outside <= BORDER_REACH:
             return True
         reach = OPEN_REACH if self._layout.neighbors else ISOLATED_REACH
         is_in_reach = outside <= HALO_REACH or distances_m.min() <= reach * geometry.spacing_m
@@ -83,7 +86,7 @@ class Ownership:
 
     def is_orphaned(self, track: Track) -> bool:
         """Return whether `track` is certain, and no live region lies between it and this one."""
-        return self._is_certain(track) and not self._has_live_neighbor(track)
+        return self.is_certain(track) and not self._has_live_neighbor(track)
 
     def should_leave(self, track: Track) -> bool:
         """Return whether `track` is for a live neighbor to list, or for a region beyond that one.
@@ -102,19 +105,26 @@ class Ownership:
         margin = BORDER_MARGIN if self._is_inside(report) else BORDER_REACH
         return self.measure_outside(track) < -margin and not self._is_behind(track, report)
 
-    def should_release(self, track: Track, report: Source, reporter: int) -> bool:
+    def should_release(
+        self, track: Track, record: Source | None, report: Source, reporter: int
+    ) -> bool:
         """Return whether the region `reporter`, which lists the incident too, is its owner.
 
-        If both place the source in neither region, the lower region number keeps it.
+        If both place the source in neither region, the one that has published a clearly smaller
+        radius keeps it, or else the lower region number.
         """
         if self._is_behind(track, report):
             return True
         if self.measure_outside(track) <= 0 or self._is_inside(report):
             return False
         slot = int(self._geometry.compute_distances_m((report.x_m, report.y_m)).argmin())
-        return reporter == self._layout.detectors[slot].region or reporter < self._layout.region
+        if reporter == self._layout.detectors[slot].region:
+            return True
+        ratio = (record.radius_m + 1) / (report.radius_m + 1) if record else 1
+        is_tied = 1 / DECISIVE_RADIUS_RATIO < ratio < DECISIVE_RADIUS_RATIO
+        return reporter < self._layout.region if is_tied else ratio > 1
 
-    def _is_certain(self, track: Track) -> bool:
+    def is_certain(self, track: Track) -> bool:
         levels_cps = self._state.prior[REFERENCE]
         is_doubled = self._geometry.own & (track.signal > levels_cps) & (levels_cps > 0)
         return bool(np.count_nonzero(is_doubled) >= MIN_DOUBLED_COUNT)
@@ -149,6 +159,36 @@ def measure_mismatch(geometry: Geometry, track: Track, source: Source, is_confir
     return math.dist(estimate.point, (source.x_m, source.y_m)) / limit_m
 
 
+def measure_report_mismatch(
+    geometry: Geometry, track: Track, report: Source, is_confirmed: bool
+) -> float:
+    """Return `measure_mismatch` for a neighbor's `report`, which is one-sided inside this region.
+
+    The neighbor allows the same error for its own estimate, so both regions match the same pairs.
+    """
+    point = report.x_m, report.y_m
+    mismatch = measure_mismatch(geometry, track, report, is_confirmed)
+    if geometry.get_distance_outside_m(point) >= 0 or geometry.own.all():
+        return mismatch
+    depth_m = float(geometry.compute_distances_m(point)[~geometry.own].min())
+    distance_m = math.dist(track.estimate.point, point)
+    return mismatch * distance_m / (distance_m + mismatch * OUTSIDE_ERROR_RATIO * depth_m + 1e-9)
+
+
+def widen_estimate(geometry: Geometry, track: Track) -> Estimate:
+    """Return the estimate of `track`, with the extent of the unread area around it in its radius.
+
+    A fit without the nearest detectors extrapolates, and its posterior omits the model's errors.
+    """
+    estimate, spacing_m = track.estimate, geometry.spacing_m
+    is_far = geometry.get_distance_outside_m(estimate.point) > HALO_REACH * spacing_m
+    if not ((track.is_doubtful or is_far) and track.citation and len(track.citation.slots)):
+        return estimate
+    distances_m = np.sort(geometry.compute_distances_m(estimate.point)[track.citation.slots])
+    gap_m = max(float(distances_m[:NEAREST_SLOT_COUNT][-1]) - spacing_m, 0)
+    return estimate._replace(radius_m=math.hypot(estimate.radius_m, OUTSIDE_ERROR_RATIO * gap_m))
+
+
 def is_refinement(before: Source, after: Source) -> bool:
     """Return whether two estimates differ by no more than their errors."""
     distance_m = math.dist((before.x_m, before.y_m), (after.x_m, after.y_m))
@@ -172,12 +212,15 @@ def get_speed_bound(geometry: Geometry, incident: Incident) -> float:
     return 0.0
 
 
-def can_continue(geometry: Geometry, source: Source, speed_m_s: float, track: Track) -> bool:
-    """Return whether `source`, at up to `speed_m_s`, can have become `track`."""
+def can_continue(geometry: Geometry, incident: Incident, track: Track) -> bool:
+    """Return whether the source of `incident` can have become `track`."""
+    source, speed_m_s = incident.source, get_speed_bound(geometry, incident)
+    assert source is not None
     if measure_mismatch(geometry, track, source, is_confirmed=True) < 1:
         return True
     distance_m = math.dist(track.estimate.point, (source.x_m, source.y_m))
-    if track.ended_s and track.first_s <= source.last_s and source.onset_s <= track.last_s:
+    is_late = track.ended_s or track.last_s < track.found_s - LATE_S
+    if is_late and track.first_s <= source.last_s and source.onset_s <= track.last_s:
         # Both are of one stay, and each may have been fitted to a part of a backfill.
         return distance_m < PEAK_REACH * geometry.spacing_m + source.radius_m
     ratio = track.estimate.strength_cps / source.strength_cps
@@ -187,6 +230,8 @@ def can_continue(geometry: Geometry, source: Source, speed_m_s: float, track: Tr
     # Unless the source is known to move, a standing track has been in place since its onset.
     is_stationary = track.state is TrackState.STANDING and not source.is_moving
     arrival_s = track.first_s + ONSET_ERROR_S if is_stationary else track.found_s
+    if is_stationary and not incident.moving_source and arrival_s > source.last_s + SETTLING_S:
+        return False  # neither was seen to move, and no detector in between saw a passage
     elapsed_s = min(max(arrival_s - source.last_s, ONSET_ERROR_S), MAX_UNTRACKED_S)
     reach = min(1 + speed_m_s * elapsed_s / geometry.spacing_m, MAX_UNTRACKED_REACH)
     return is_similar and is_later and distance_m < reach * geometry.spacing_m

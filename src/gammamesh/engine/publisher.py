@@ -6,8 +6,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from gammamesh.engine.arrays import Point
-from gammamesh.engine.association import LATE_S
+from gammamesh.engine.association import LATE_S, widen_estimate
 from gammamesh.engine.evidence import CitedReadings, build_batches, convert_to_source
+from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.history import History
 from gammamesh.engine.incidents import REVISION_S, Incidents
 from gammamesh.engine.lifecycle import (
@@ -110,9 +111,14 @@ class Publisher:
     """`last` is the region's newest decision."""
 
     def __init__(
-        self, layout: RegionLayout, state: EngineState, history: History, incidents: Incidents
+        self,
+        layout: RegionLayout,
+        geometry: Geometry,
+        state: EngineState,
+        history: History,
+        incidents: Incidents,
     ) -> None:
-        self._layout, self._state = layout, state
+        self._layout, self._geometry, self._state = layout, geometry, state
         self._history, self._incidents = history, incidents
         self.last: Decision | None = None
 
@@ -205,7 +211,8 @@ class Publisher:
         citation = _get_citation(incident)
         if not (record and track and citation and incident.state is State.OPEN):
             return False
-        estimate, is_moving = track.estimate, track.state is TrackState.MOVING
+        estimate = widen_estimate(self._geometry, track)
+        is_moving = track.state is TrackState.MOVING
         distance_m = math.dist(estimate.point, (record.x_m, record.y_m))
         travel_m = math.hypot(*track.velocity_m_s) * (citation.last_s - record.last_s)
         strength_change = abs(math.log(estimate.strength_cps / record.strength_cps))
@@ -228,7 +235,8 @@ class Publisher:
             citation = self._extend_citation(citation, track)
         known_onset_s = incident.source.onset_s if incident.source else track.first_s
         first_s = citation.first_s
-        source = convert_to_source(track.estimate, incident.id, first_s, citation.last_s)
+        estimate = widen_estimate(self._geometry, track)
+        source = convert_to_source(estimate, incident.id, first_s, citation.last_s)
         is_moving = track.state is TrackState.MOVING
         x_m_s, y_m_s = (round(float(speed), 1) * is_moving or 0.0 for speed in track.velocity_m_s)
         return replace(

@@ -5,7 +5,7 @@ to learn backgrounds, so it takes blocks of `FOLLOWER_PERIOD_S`, which saves nin
 """
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import msgspec
 import numpy as np
@@ -13,6 +13,7 @@ import numpy as np
 from gammamesh.model.address import get_replica_address, split_replica_address
 from gammamesh.model.errors import ProtocolError
 from gammamesh.model.intervals import Interval
+from gammamesh.model.neighbor_context import NeighborContext
 from gammamesh.model.plan import ReplicaPlan
 from gammamesh.model.reading import MAX_FUTURE_S
 from gammamesh.protocol.codec.decision_codec import decode_sources
@@ -22,6 +23,7 @@ from gammamesh.protocol.codec.packed import Integers, map_slots
 from gammamesh.protocol.codec.reading_codec import decode_block
 from gammamesh.protocol.link.port import Priority, Radio
 from gammamesh.region import messages
+from gammamesh.region.halo_context import decode_context
 from gammamesh.region.scoring import FOLLOWER_PERIOD_S, Scorer
 from gammamesh.region.timeline import Timeline, shift_sources
 
@@ -43,6 +45,7 @@ class _Neighbor:
     subscribed_at: float = -math.inf
     heard_at: float = -math.inf
     has_sources: bool = False
+    context: NeighborContext = field(default_factory=NeighborContext)
 
     def is_dropped(self, now: float) -> bool:
         return now - self.accepted_at > DROP_TIMEOUT_S
@@ -80,12 +83,13 @@ class HaloSubscriber:
         halo = decode_message(HALO_DECODER, payload)
         readings = decode_block(halo.block)
         sources = None if halo.sources is None else decode_sources(halo.sources)
+        shift_s = timeline.correction_s
+        context = None if halo.context is None else decode_context(halo.context, shift_s)
         if rank == neighbor.rank:
             neighbor.heard_at = now
         else:
             self._send(peer, Subscription(0, 0), now)
         # Regions keep their own time. Readings of a region with another time would be misaligned.
-        shift_s = timeline.correction_s
         if not -MAX_FUTURE_S <= log_time - shift_s - halo.sent_s <= MAX_LAG_S:
             neighbor.accepted_at = -math.inf
             return None
@@ -100,6 +104,9 @@ class HaloSubscriber:
         if sources is not None and halo.log_index >= neighbor.after_index:
             self._scorer.observe_neighbor(region, shift_sources(sources, shift_s))
             neighbor.has_sources = bool(sources)
+        if context is not None and halo.log_index >= neighbor.after_index:
+            self._scorer.observe_context(region, context)
+            neighbor.context = context
         neighbor.after_index = max(neighbor.after_index, halo.log_index)
         leader_rank = halo.leader_rank
         if self._period_s == 1 and rank == neighbor.rank and leader_rank not in (None, rank):
@@ -119,6 +126,9 @@ class HaloSubscriber:
             if neighbor.has_sources and neighbor.is_dropped(now):
                 self._scorer.observe_neighbor(region, ())
                 neighbor.has_sources = False
+            if neighbor.context.relayed and neighbor.is_dropped(now):
+                neighbor.context = msgspec.structs.replace(neighbor.context, relayed=())
+                self._scorer.observe_context(region, neighbor.context)
 
     def _subscribe(self, region: int, rank: int, now: float) -> None:
         neighbor = self._neighbors[region]

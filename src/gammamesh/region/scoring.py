@@ -21,6 +21,7 @@ from gammamesh.engine.monitor import RegionMonitor
 from gammamesh.engine.publisher import mark_outage, restate_decision
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.decision import Acceptance, Decision, Reason, Source, Verdict
+from gammamesh.model.neighbor_context import NeighborContext
 from gammamesh.model.reading import MAX_FUTURE_S, Reading
 from gammamesh.model.site import RegionLayout
 from gammamesh.model.status import EngineHealth, RegionHealth
@@ -86,6 +87,7 @@ class Scorer:
         self._halo_blocks: deque[PackedReadings] = deque(maxlen=MAX_BUFFERED_HALO_BLOCK_COUNT)
         self._blocks: list[PackedReadings] = []
         self._neighbor_sources: dict[int, tuple[Source, ...]] = {}
+        self._neighbor_contexts: dict[int, NeighborContext] = {}
         self._decisions: list[Decision] = []
         """The log's decisions from the checkpoint's `sequence` on, uncommitted ones included."""
         self._adopted_count = 0
@@ -171,6 +173,17 @@ class Scorer:
         if monitor := self._get_current_monitor():
             with self._catch_fault("observe_neighbor"):
                 monitor.observe_neighbor(region, sources)
+
+    def observe_context(self, region: int, context: NeighborContext) -> None:
+        self._neighbor_contexts[region] = context
+        if monitor := self._get_current_monitor():
+            with self._catch_fault("observe_neighbor"):
+                monitor.observe_context(region, context)
+
+    def build_context(self) -> NeighborContext | None:
+        """Return the context for the neighbors, or None while the engine is being rebuilt."""
+        monitor = self._get_current_monitor()
+        return None if monitor is None else monitor.build_context()
 
     def follow_readings(self, readings: PackedReadings, time_s: int) -> None:
         """Take the readings of an applied entry that this replica did not score."""
@@ -334,6 +347,8 @@ class Scorer:
             if segment.is_last:
                 for region, sources in self._neighbor_sources.items():
                     monitor.observe_neighbor(region, sources)
+                for region, context in self._neighbor_contexts.items():
+                    monitor.observe_context(region, context)
                 self._replayed_index = self.fault = None
                 return
 

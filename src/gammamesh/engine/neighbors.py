@@ -1,0 +1,92 @@
+"""Holds what other regions have reported, until this engine has reached the time of each report."""
+
+import math
+
+from gammamesh.engine.arrays import NEVER_S, Point
+from gammamesh.engine.lifecycle import State
+from gammamesh.engine.parameters import PARAMETERS
+from gammamesh.engine.state import EngineState
+from gammamesh.model.decision import Source
+from gammamesh.model.neighbor_context import NeighborContext
+from gammamesh.model.site import RegionLayout
+
+MIN_RELAYED_CPS = 100.0
+"""[physics] A weaker source adds under 0.5 cps beyond the narrowest region, of 200 m."""
+MAX_ENDED_COUNT = 4
+"""[spec] Keeps the ended sources of a context within one radio frame."""
+
+
+class Neighbors:
+    """`reports` has the open incidents of each adjacent region, and those that they relay."""
+
+    def __init__(self, layout: RegionLayout, state: EngineState) -> None:
+        self._layout, self._state = layout, state
+        self.reports: dict[int, tuple[Source, ...]] = {}
+        self._newest: dict[int, tuple[Source, ...]] = {}
+        self._queue: list[tuple[int, int, tuple[Source, ...]]] = []
+        self._contexts: dict[int, NeighborContext] = {}
+        self._ended: list[Source] = []
+
+    def queue_report(self, region: int, sources: tuple[Source, ...], time_s: int) -> bool:
+        """Queue `sources` until `time_s` and their own time. Return whether they are new."""
+        sources = tuple(source for source in sources if source.merged_into is None)
+        if sources == self._newest.get(region, ()):
+            return False
+        queued_s = [item[0] for item in self._queue if item[1] == region]
+        due_s = max([time_s, *queued_s, *(source.last_s for source in sources)])
+        self._queue.append((due_s, region, sources))
+        self._newest[region] = sources
+        return True
+
+    def queue_context(self, region: int, context: NeighborContext, time_s: int) -> bool:
+        """Replace the context of the adjacent `region`. Return whether a relayed report is new."""
+        previous = self._contexts.get(region, NeighborContext())
+        if context == previous:
+            return False
+        self._contexts[region] = context
+        self._ended += [source for source in context.ended if source not in previous.ended]
+        relayed = [item for known in self._contexts.values() for item in known.relayed]
+        # Several neighbors may relay one region, so the newest copy comes last.
+        relayed.sort(key=lambda item: max((source.last_s for source in item[1]), default=0))
+        reports = dict.fromkeys(self._newest, ()) | dict(relayed)
+        distant = reports.keys() - {self._layout.region, *self._layout.neighbors}
+        return sum(self.queue_report(key, reports[key], time_s) for key in sorted(distant)) > 0
+
+    def build_context(self) -> NeighborContext:
+        relayed = []
+        for region in self._layout.neighbors:
+            sources = self._newest.get(region, ())
+            if strong := tuple(item for item in sources if item.strength_cps >= MIN_RELAYED_CPS):
+                relayed.append((region, strong))
+        acceptances = tuple(a for a in self._state.acceptances.values() if not a.is_revoked)
+        ended = [
+            incident.source
+            for incident in self._state.incidents
+            if incident.state is State.ENDED and incident.source and not incident.record
+            if incident.since_s > self._state.time_s - PARAMETERS.history_s
+        ]
+        return NeighborContext(acceptances, tuple(relayed), tuple(ended[-MAX_ENDED_COUNT:]))
+
+    def pop_ended_sources(self) -> list[Source]:
+        """Return the neighbors' ended sources that have arrived since the last call."""
+        sources, self._ended = self._ended, []
+        return sources
+
+    def get_due_s(self) -> int:
+        return min((item[0] for item in self._queue), default=NEVER_S)
+
+    def dequeue_due_reports(self) -> bool:
+        """Move the reports that are due into `reports`. Return whether there was one."""
+        time_s = self._state.time_s
+        due = {region: sources for due_s, region, sources in self._queue if due_s <= time_s}
+        self.reports |= due
+        self._queue = [item for item in self._queue if item[0] > time_s]
+        return bool(due)
+
+    def is_accepted(self, point: Point, radius_m: float) -> bool:
+        """Return whether a neighbor has accepted a source within `radius_m` of `point`."""
+        return any(
+            math.dist(point, (item.x_m, item.y_m)) <= item.radius_m + radius_m
+            for context in self._contexts.values()
+            for item in context.acceptances
+        )

@@ -1,0 +1,61 @@
+"""Schedules the attribution tests of young tracks, and merges or withdraws those that fail."""
+
+import numpy as np
+
+from gammamesh.engine.attribution import AttributionTest
+from gammamesh.engine.fit import Locator
+from gammamesh.engine.history import Fit
+from gammamesh.engine.identity import IncidentRegistry, get_measured_signal
+from gammamesh.engine.readings import RETENTION_S
+from gammamesh.engine.track import Track, TrackState
+from gammamesh.engine.tracker import FRINGE_SHARE, Tracker
+
+INTERVAL_S = 12
+"""[spec] Between the tests of one track, so that late readings withdraw it well within a minute."""
+
+
+class Retests:
+    def __init__(
+        self, locator: Locator, tracker: Tracker, registry: IncidentRegistry, test: AttributionTest
+    ) -> None:
+        self._locator, self._tracker, self._registry, self._test = locator, tracker, registry, test
+        self._due_s: dict[Track, int] = {}
+
+    def remove_explained_track(self, fit: Fit) -> bool:
+        """Remove one track that is a part of another source. Return whether there was one."""
+        candidates = self._registry.list_mergeable()
+        self._due_s = {track: self._due_s.get(track, 0) for track, _ in candidates}
+        for track, causes in candidates:
+            if fit.end_s < self._due_s[track] or not self._is_provisional(track, fit):
+                continue
+            self._due_s[track] = fit.end_s + INTERVAL_S
+            signal = get_measured_signal(track)
+            for cause in causes:
+                explained = np.minimum(self._locator.predict_ceiling(cause.estimate), signal)
+                is_within = explained @ signal >= FRINGE_SHARE * signal @ signal
+                if is_within and self._test.has_arrived_with(track, cause, fit):
+                    self._registry.absorb_track(track, cause)
+                    return True
+            if track.is_external and track.citation is None:
+                continue
+            if distant := self._test.find_unknown_cause(track, fit):
+                if known := [cause for cause in causes if cause.estimate is distant.estimate]:
+                    self._registry.absorb_track(track, known[0])
+                    return True
+                self._tracker.discard(track)
+                onset_s = distant.start[1] - 1
+                cause = self._tracker.add_track(
+                    distant.estimate, None, distant.start, onset_s, fit.end_s - 1
+                )
+                self._due_s[cause] = fit.end_s + INTERVAL_S
+                return True
+        return False
+
+    def _is_provisional(self, track: Track, fit: Fit) -> bool:
+        is_young = track.first_s > fit.end_s - RETENTION_S
+        is_accepted = self._registry.find_acceptance(self._registry.get_incident(track))
+        return (
+            is_young
+            and track.state is TrackState.STANDING
+            and not (track.is_companion or is_accepted)
+        )

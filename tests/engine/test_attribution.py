@@ -1,0 +1,84 @@
+"""A track is tested again against the sources, known or not, whose fringe it may be."""
+
+import math
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from gammamesh.engine.evidence import convert_to_source
+from gammamesh.engine.fit import Estimate
+from gammamesh.engine.neighbors import Neighbors
+from gammamesh.engine.state import build_empty_state
+from gammamesh.model.decision import Decision, Reason, Verdict
+from gammamesh.model.neighbor_context import NeighborContext
+from gammamesh.model.reading import NO_READING
+
+from .synthetic import START_S, build_layout
+from .test_companions import DISTANT, ONSET_S, add_target, compute_excess, create_site
+
+
+def build_source(incident, point, strength_cps, first_s, last_s):
+    estimate = Estimate(point, 8.0, strength_cps, 0.1, 50.0, 0.005)
+    return convert_to_source(estimate, incident, first_s, last_s)
+
+
+def list_open_sources(site, counts, logged, hotspot):
+    """Return the sources 50 s after a leader change, whose log lists `logged` at 40 s of age."""
+    monitor = site.create_monitor(counts)
+    monitor.add_counts(START_S, counts[START_S:])
+    monitor.advance_as_follower(ONSET_S - 1)
+    decision = Decision(
+        region=0,
+        sequence=1,
+        time_s=ONSET_S + 40,
+        verdict=Verdict.ALARM,
+        reason=Reason.THRESHOLD_CROSSED,
+        covered_fraction=1.0,
+        slow_fraction=0.0,
+        blind_fraction=0.0,
+        sources=(logged,),
+    )
+    monitor.apply_decision(decision)
+    monitor.observe_neighbor(1, (hotspot,), ONSET_S + 40)
+    monitor.advance_as_follower(ONSET_S + 40)
+    last = [decision, *monitor.advance(ONSET_S + 90)][-1]
+    return [source.incident for source in last.sources]
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("is_real", [False, True])
+def test_an_incident_with_an_earlier_onset_is_kept_only_if_its_counts_rose_earlier(seed, is_real):
+    site = create_site(seed)
+    site.layout = replace(site.layout, neighbors=(1,))
+    site.rates[ONSET_S:] += compute_excess(site, DISTANT, 10_000)
+    point = tuple(add_target(site, (60, 220), ONSET_S - 100 if is_real else site.end_s))
+    logged = build_source("0-1", point, 3.5, ONSET_S - 100, ONSET_S + 40)
+    hotspot = build_source("1-1", DISTANT, 10_000, ONSET_S, ONSET_S + 30)
+    assert list_open_sources(site, site.draw_counts(), logged, hotspot) == ["0-1"] * is_real
+
+
+@pytest.mark.parametrize("gap_m", [80, 130])
+def test_the_circle_of_a_hotspot_among_unread_detectors_holds_it(gap_m):
+    site, point = create_site(1), np.array([330.0, 240.0])
+    site.rates[ONSET_S:] += compute_excess(site, point, 3000, path_m=90)
+    counts = site.draw_counts()
+    counts[ONSET_S - 20 :, site.points[:, 0] > point[0] - gap_m] = NO_READING
+    (source,) = site.replay(counts)[1][-1].sources
+    assert math.dist((source.x_m, source.y_m), point) < source.radius_m < 2 * gap_m
+
+
+def test_strong_sources_are_relayed_one_border_further_and_withdrawn():
+    layout = build_layout()
+    middle, far = (
+        Neighbors(replace(layout, region=region, neighbors=neighbors), build_empty_state(100, 60))
+        for region, neighbors in ((1, (0, 2)), (2, (1,)))
+    )
+    strong, weak = (build_source(f"0-{cps}", (9.0, 9.0), cps, 10, 50) for cps in (5000, 5))
+    for sources, expected in (((strong, weak), (strong,)), ((), ())):
+        middle.queue_report(0, sources, 0)
+        middle.queue_report(2, (build_source("2-1", (900.0, 9.0), 5000, 10, 50),), 0)
+        assert far.queue_context(1, middle.build_context(), 0)
+        far.dequeue_due_reports()
+        assert far.reports == {0: expected}
+        assert far.build_context() == NeighborContext()
