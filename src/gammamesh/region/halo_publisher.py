@@ -12,6 +12,7 @@ import numpy as np
 
 from gammamesh.model.address import split_replica_address
 from gammamesh.model.decision import BatchReference, Decision
+from gammamesh.model.neighbor_context import NeighborContext
 from gammamesh.model.plan import ReplicaPlan
 from gammamesh.protocol.codec.decision_codec import encode_sources
 from gammamesh.protocol.codec.halo_messages import HaloData, Subscription
@@ -25,6 +26,8 @@ from gammamesh.protocol.codec.packed import (
 from gammamesh.protocol.codec.reading_codec import encode_block
 from gammamesh.protocol.link.port import Priority, Radio
 from gammamesh.region import messages
+from gammamesh.region.halo_context import encode_context
+from gammamesh.region.scoring import Scorer
 from gammamesh.region.timeline import Timeline, correct_decision
 
 HISTORY_ENTRY_COUNT = 64
@@ -46,12 +49,14 @@ class _Subscriber:
     expires_at: float
     due_at: float
     sent_sequence: int = -1
+    sent_context: NeighborContext | None = None
 
 
 class HaloPublisher:
     """A subscriber that is more than `HISTORY_ENTRY_COUNT` entries behind misses the older ones."""
 
-    def __init__(self, plan: ReplicaPlan, radio: Radio) -> None:
+    def __init__(self, plan: ReplicaPlan, radio: Radio, scorer: Scorer) -> None:
+        self._scorer = scorer
         self._layout = plan.layout
         self._radio = radio
         self._history: deque[_AppliedEntry] = deque(maxlen=HISTORY_ENTRY_COUNT)
@@ -79,6 +84,7 @@ class HaloPublisher:
         """Repeat the incidents, because the message that carried them may have been lost."""
         if peer in self._subscribers:
             self._subscribers[peer].sent_sequence = -1
+            self._subscribers[peer].sent_context = None
 
     def record_entry(
         self, log_index: int, readings: PackedReadings, batches: tuple[BatchReference, ...] = ()
@@ -134,6 +140,12 @@ class HaloPublisher:
             decision = decision and correct_decision(decision, timeline.correction_s)
             halo.sources = encode_sources(decision.sources if decision else ())
             halo.cited_s = self._get_cited_interval(entries, subscriber.region)
+        if (context := self._scorer.build_context()) is not None:
+            relayed = tuple(item for item in context.relayed if item[0] != subscriber.region)
+            context = msgspec.structs.replace(context, relayed=relayed)
+            if context != subscriber.sent_context:
+                subscriber.sent_context = context
+                halo.context = encode_context(context, timeline.correction_s)
         return halo
 
     def _list_entries(self, after_index: int) -> list[_AppliedEntry]:

@@ -1,0 +1,49 @@
+"""The context that a region sends to its neighbors."""
+
+import msgspec
+
+from gammamesh.engine.evidence import convert_to_source
+from gammamesh.engine.fit import Estimate
+from gammamesh.model.decision import Acceptance
+from gammamesh.model.neighbor_context import NeighborContext
+from gammamesh.protocol.codec.halo_messages import HALO_DECODER, HaloData
+from gammamesh.region.halo_context import decode_context, encode_context
+from gammamesh.region.scoring import Scorer
+
+from .test_acceptance import ACCEPTANCE, REVOCATION, log_acceptance
+from .test_region_time import TWO_REGIONS, start_cluster
+
+
+def build_context(time_s):
+    estimate = Estimate((50.0, 60.0), 8.0, 500.0, 0.0, 50.0, 0.005)
+    source = convert_to_source(estimate, "3-4", time_s - 20, time_s)
+    acceptance = Acceptance(key=7, x_m=50.25, y_m=60.5, radius_m=25.0, time_s=time_s)
+    return NeighborContext((acceptance,), ((3, (source,)),), (source,))
+
+
+def test_a_context_arrives_in_the_receivers_log_time():
+    halo = HaloData(5, 900, 0, b"", context=encode_context(build_context(1000), 100))
+    received = HALO_DECODER.decode(msgspec.msgpack.encode(halo)).context
+    assert decode_context(received, 30) == build_context(930)
+
+
+def test_a_message_of_an_earlier_release_has_no_context():
+    assert (
+        HALO_DECODER.decode(msgspec.msgpack.encode([5, 900, 0, b"", None, [1, 2]])).context is None
+    )
+
+
+def test_every_replica_of_a_neighbor_hears_of_an_acceptance_and_its_revocation(monkeypatch):
+    keys, observe_context = {}, Scorer.observe_context
+
+    def record_context(scorer, region, context):
+        if region == 0:
+            keys[scorer] = [acceptance.key for acceptance in context.acceptances]
+        observe_context(scorer, region, context)
+
+    monkeypatch.setattr(Scorer, "observe_context", record_context)
+    cluster = start_cluster(TWO_REGIONS)
+    for acceptance, expected in ((ACCEPTANCE, [ACCEPTANCE.key]), (REVOCATION, [])):
+        log_acceptance(cluster, acceptance)
+        cluster.run_for(60)
+        assert list(keys.values()) == [expected] * len(cluster.nodes[1])
