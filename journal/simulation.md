@@ -58,3 +58,20 @@ alone 244. Some of those 244 were a real gap: after a term jump, any late commit
 was excused, also one that contradicted another commit of that earlier time. Now any two commits at
 one index need a documented loss between them. In each of the 153 histories that remain, a term jump
 separates every conflicting pair, which is the documented case that the single log got wrong.
+
+## Delayed frames
+
+A starved `chaos` run stored 17 readings over 2 s from their true second, which no simulation had shown: the channel
+delays a frame by 2 s at most, and stamps were checked only after the recovery. A quarter of the seeds now delay all frames
+to some detectors by 2 to 20 s, and stamps are checked every second. The delay has its own random stream, so every other
+draw of a seed is unchanged, and the seeds that once failed run without it.
+
+| Product | Seeds from 1180000 | Wrong stamps |
+|---|---|---|
+| 93ee892 | 400 | 8, of 3 to 13 s |
+| With the round-trip test of late beacons (7363868) | 3,000 | 0 |
+
+One of the 3,000, seed 1182977, failed "an acknowledged reading is in the log". The reading was committed at 3659 s, a `resume`
+lost it at 3694 s, and its acknowledgement, delayed by 17 s a hop, arrived at 3699 s. It was true when sent, and no protocol can
+recall it. The check now accepts that reading's own count only if a `resume` lost it while delayed frames were in flight, which
+cannot happen in a run without this fault.

@@ -11,7 +11,7 @@ from gammamesh.consensus.peers import Outbox
 from gammamesh.desk.link import status as link_status
 from gammamesh.evaluation.simulation.campaign import run_seed
 from gammamesh.evaluation.simulation.cluster import Cluster
-from gammamesh.evaluation.simulation.records import InvariantError
+from gammamesh.evaluation.simulation.records import InvariantError, RegionRecord
 from gammamesh.evaluation.simulation.site import SiteSpec
 from gammamesh.model.config.radio import RadioConfig
 from gammamesh.model.decision import Verdict
@@ -41,7 +41,7 @@ def test_cluster_keeps_its_promises_under_random_faults(seed):
 
 @pytest.mark.parametrize("seed", [1437, 12888])
 def test_a_halo_is_published_across_a_log_gap(seed):
-    result = run_seed(seed)
+    result = run_seed(seed, can_delay=False)
     assert result.failure is None, result.failure
 
 
@@ -85,8 +85,25 @@ REGRESSION_SEEDS = {
 
 @pytest.mark.parametrize("seed", [seed for seeds in REGRESSION_SEEDS.values() for seed in seeds])
 def test_a_seed_that_once_failed_keeps_the_promises(seed):
-    result = run_seed(seed)
+    result = run_seed(seed, can_delay=False)
     assert result.failure is None, result.failure
+
+
+@pytest.mark.parametrize("seed", [1180022, 1180024, 1180214])
+def test_delayed_beacons_do_not_shift_the_stamps(seed):
+    result = run_seed(seed)
+    assert any("delay frames" in event for event in result.events)
+    assert result.failure is None, result.failure
+
+
+def test_a_delayed_acknowledgement_may_arrive_after_a_resume():
+    result = run_seed(1182977)
+    assert result.failure is None, result.failure
+
+
+def test_a_wrong_stamp_is_caught(monkeypatch):
+    monkeypatch.setattr(RegionRecord, "get_correction_s", lambda _: 3)
+    assert "has a right clock, and stamps readings -3 s off" in run_seed(0).failure
 
 
 def test_seed_replays_exactly_in_another_process():

@@ -1,5 +1,6 @@
 """The checker accepts the documented losses, and catches each fault planted in a history."""
 
+from contextlib import nullcontext
 from types import SimpleNamespace
 
 import pytest
@@ -10,7 +11,7 @@ from gammamesh.consensus.types import Entry
 from gammamesh.evaluation.simulation.cluster import Cluster
 from gammamesh.evaluation.simulation.invariants import InvariantChecker
 from gammamesh.evaluation.simulation.liveness import check_archives
-from gammamesh.evaluation.simulation.records import InvariantError
+from gammamesh.evaluation.simulation.records import InvariantError, LoggedReading
 from gammamesh.evaluation.simulation.site import SiteSpec
 from gammamesh.model.config.radio import RadioConfig
 from gammamesh.model.decision import BatchReference
@@ -36,9 +37,10 @@ class AppliedReplica:
         return LogPosition(self.entries[log_index - 1].term, log_index) if log_index else LOG_START
 
 
-def check_history(steps):
-    """Return the terms of the checker's log. A list is the terms of one replica's entries."""
-    checker = InvariantChecker([SimpleNamespace(region=0)], SimpleNamespace(time_s=0.0))
+def check_history(steps, delayed_frame_count=0):
+    """Return the checker's record. A list in `steps` is the terms of one replica's entries."""
+    environment = SimpleNamespace(time_s=0.0, delayed_frame_count=delayed_frame_count)
+    checker = InvariantChecker([SimpleNamespace(region=0)], environment)
     (record,) = checker.regions
     for step in steps:
         if step == RESUME:
@@ -47,10 +49,12 @@ def check_history(steps):
             checker.handle_disk_loss(0, is_detected=False)
         elif step == EXPOSE:
             record.exposed_index = len(record.entries)
+        elif callable(step):
+            step(record)
         else:
             entries = [Entry(index, term, b"") for index, term in enumerate(step, 1)]
             checker.check_replica(0, AppliedReplica(entries, step[-1]))
-    return [entry.term for entry in record.entries]
+    return record
 
 
 @pytest.mark.parametrize(
@@ -65,7 +69,7 @@ def check_history(steps):
     ],
 )
 def test_documented_loss_leaves_the_newest_branch(steps):
-    assert check_history(steps) == steps[-1]
+    assert [entry.term for entry in check_history(steps).entries] == steps[-1]
 
 
 @pytest.mark.parametrize(
@@ -94,6 +98,22 @@ def test_any_other_loss_is_caught(steps):
     check_history(steps[:-1])
     with pytest.raises(InvariantError, match="P1"):
         check_history(steps)
+
+
+@pytest.mark.parametrize(
+    ("step", "delayed_frame_count", "count", "is_caught"),
+    [(RESUME, 1, 32, False), (RESUME, 0, 32, True), (RESUME, 1, 33, True), (ROLLBACK, 1, 32, True)],
+)
+def test_only_a_frame_in_flight_may_acknowledge_an_abandoned_reading(
+    step, delayed_frame_count, count, is_caught
+):
+    def log_reading(record):
+        record.readings[1, 5] = LoggedReading(32, 2)
+
+    steps = [[1, 1], log_reading, step, [1, RESUMED if step == RESUME else RECOVERED]]
+    record = check_history(steps, delayed_frame_count)
+    with pytest.raises(InvariantError, match="was acknowledged") if is_caught else nullcontext():
+        record.check_acknowledgement(1, 5, count)
 
 
 @pytest.fixture(scope="module")

@@ -7,8 +7,8 @@ from typing import NamedTuple
 
 from gammamesh.consensus.limits import DEFAULT_SIZE_LIMITS, SizeLimits
 from gammamesh.evaluation.simulation.cluster import Cluster
-from gammamesh.evaluation.simulation.faults import Fault, FaultInjector
-from gammamesh.evaluation.simulation.liveness import wait_for_recovery
+from gammamesh.evaluation.simulation.faults import Fault, FaultInjector, delay_frames
+from gammamesh.evaluation.simulation.liveness import MAX_STAMP_ERROR_S, wait_for_recovery
 from gammamesh.evaluation.simulation.measurements import plant_source
 from gammamesh.evaluation.simulation.records import InvariantError
 from gammamesh.evaluation.simulation.site import START_S, SiteSpec
@@ -30,6 +30,8 @@ SMALL_SIZE_LIMITS = SizeLimits(message_bytes=120, log_catch_up_bytes=100, tail_b
 
 FAULT_PHASE_S = 80
 CHECKPOINT_RUN_FRACTION = 0.15
+DELAY_RUN_FRACTION = 0.25
+MAX_DELAY_DURATION_S = 60
 SOURCE_STRENGTH_CPS = 30.0
 ALARM_DEADLINE_S = 90
 
@@ -56,9 +58,15 @@ def draw_radio_config(random: Random) -> RadioConfig:
 
 
 class SeededRun:
-    """Each run enables a random subset of the fault kinds, so that rare pairs coincide."""
+    """Each run enables a random subset of the fault kinds, so that rare pairs coincide.
 
-    def __init__(self, seed: int) -> None:
+    The delay of frames has its own random stream, so `can_delay` changes no other draw.
+    """
+
+    def __init__(self, seed: int, can_delay: bool = True) -> None:
+        self._delay_random = Random(f"delay {seed}")
+        self._has_delay = can_delay and self._delay_random.random() < DELAY_RUN_FRACTION
+        self._bad_clock_addresses: set[int] = set()
         self._random = random = Random(f"faults {seed}")
         spec = random.choices(list(SITE_WEIGHTS), list(SITE_WEIGHTS.values()))[0]
         size_limits = random.choice([DEFAULT_SIZE_LIMITS, SMALL_SIZE_LIMITS])
@@ -85,7 +93,11 @@ class SeededRun:
             )
         if random.random() < 0.6:
             cluster.schedule(start_s + random.uniform(0, FAULT_PHASE_S), self._plant_source)
+        if self._has_delay:
+            time_s = start_s + self._delay_random.uniform(0, FAULT_PHASE_S)
+            cluster.schedule(time_s, self._start_delay)
         cluster.schedule(0.5, self._read_desks)
+        cluster.schedule(0.5, self._check_stamps)
         cluster.run_for(start_s + FAULT_PHASE_S + 1)
         cluster.run_for(max((fault.min_duration_s for fault in self._active_faults), default=0))
         for fault in list(self._active_faults):
@@ -104,6 +116,28 @@ class SeededRun:
             self._active_faults.append(fault)
             duration_s = self._random.uniform(0, self._random.choice([1, 10, 60]))
             self.cluster.schedule(fault.min_duration_s + duration_s, lambda: self._end_fault(fault))
+
+    def _start_delay(self) -> None:
+        fault = delay_frames(self.cluster, self._delay_random)
+        self._log_event(fault.description)
+        self._active_faults.append(fault)
+        duration_s = self._delay_random.uniform(0, MAX_DELAY_DURATION_S)
+        self.cluster.schedule(duration_s, lambda: self._end_fault(fault))
+
+    def _check_stamps(self) -> None:
+        """A detector stamps true seconds while its clock and its region's have never been wrong."""
+        cluster = self.cluster
+        cluster.schedule(1, self._check_stamps)
+        errors_s = cluster.environment.clock_errors_s
+        self._bad_clock_addresses.update(key for key, error_s in errors_s.items() if error_s)
+        for address, record in cluster.detectors.records.items():
+            region = cluster.checker.regions[cluster.detectors.plans[address].region]
+            is_excused = region.may_have_wrong_time or address in self._bad_clock_addresses
+            if abs(record.stamp_error_s) > MAX_STAMP_ERROR_S and not is_excused:
+                raise InvariantError(
+                    f"P1: detector {address} has a right clock, "
+                    f"and stamps readings {record.stamp_error_s} s off"
+                )
 
     def _end_fault(self, fault: Fault) -> None:
         if fault in self._active_faults:
@@ -131,9 +165,9 @@ class SeededRun:
             raise InvariantError(f"P4: {desk.name} shows clear {ALARM_DEADLINE_S} s into a source")
 
 
-def run_seed(seed: int) -> SeedResult:
+def run_seed(seed: int, can_delay: bool = True) -> SeedResult:
     """Run `seed`. A violated invariant or a crash of the production code is its `failure`."""
-    run = SeededRun(seed)
+    run = SeededRun(seed, can_delay)
     failure = recovery_s = None
     try:
         recovery_s = run.run()

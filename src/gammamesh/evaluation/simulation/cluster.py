@@ -29,7 +29,8 @@ class Cluster:
     """Starts every process at once. `nodes` is indexed by region and rank.
 
     `link_bytes` counts the bytes of each (source, destination). `recent_frames` holds the last
-    (destination, frame) pairs, and `digest` is a checksum of all frames so far.
+    (destination, frame) pairs, and `digest` is a checksum of all frames so far. A frame to an
+    address in `delays_s` arrives that much later.
     """
 
     def __init__(
@@ -48,6 +49,7 @@ class Cluster:
         self.link_bytes: Counter[tuple[int, int]] = Counter()
         self.recent_frames: deque[tuple[int, bytes]] = deque(maxlen=CAPTURED_FRAME_COUNT)
         self.digest = 0
+        self.delays_s: dict[int, float] = {}
         self.nodes: list[list[NodeProcess]] = [[] for _ in self.layouts]
         self.desks: list[DeskProcess] = []
         for plan in deployment.processes:
@@ -133,7 +135,7 @@ class Cluster:
         return links
 
     def inject_frame(self, destination: int, frame: bytes) -> None:
-        """Deliver a frame that no station transmitted."""
+        """Deliver `frame` now, whether or not a station transmitted it."""
         self._routes[destination].deliver_frame(frame)
 
     def _transmit(self, destination: int, frame: bytes) -> None:
@@ -143,7 +145,18 @@ class Cluster:
         self.link_bytes[link] += len(frame)
         self.recent_frames.append((destination, frame))
         self.digest = zlib.crc32(frame, self.digest)
-        self._routes[destination].deliver_frame(frame)
+        if destination in self.delays_s:
+            self._delay_frame(destination, frame)
+        else:
+            self.inject_frame(destination, frame)
+
+    def _delay_frame(self, destination: int, frame: bytes) -> None:
+        def deliver_frame() -> None:
+            self.environment.delayed_frame_count -= 1
+            self.inject_frame(destination, frame)
+
+        self.environment.delayed_frame_count += 1
+        self.schedule(self.delays_s[destination], deliver_frame)
 
     def _finish_second(self) -> None:
         self.schedule(1, self._finish_second)

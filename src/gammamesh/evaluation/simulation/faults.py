@@ -11,6 +11,7 @@ from gammamesh.evaluation.simulation.process import Process
 from gammamesh.protocol.codec.frame import ADDRESSES, MAX_FRAME_BYTES
 
 FORGED_FRAME_COUNT = 40
+DELAY_RANGE_S = (2.0, 20.0)
 
 
 class Fault(NamedTuple):
@@ -51,6 +52,20 @@ def inject_forged_frames(cluster: Cluster, random: Random, frame_count: int) -> 
     for _ in range(frame_count if cluster.recent_frames else 0):
         destination, frame = random.choice(cluster.recent_frames)
         cluster.inject_frame(destination, forge_frame(random, frame))
+
+
+def delay_frames(cluster: Cluster, random: Random) -> Fault:
+    """Delay all frames to some detectors alike, as a backlog in a radio or socket does."""
+    addresses = _choose_detectors(cluster, random, random.randrange(len(cluster.layouts)))
+    delay_s = round(random.uniform(*DELAY_RANGE_S), 2)
+    cluster.delays_s.update(dict.fromkeys(addresses, delay_s))
+    return Fault(f"delay frames to detectors {addresses} by {delay_s} s", cluster.delays_s.clear)
+
+
+def _choose_detectors(cluster: Cluster, random: Random, region: int) -> list[int]:
+    addresses = cluster.list_detector_addresses(region)
+    count = round(len(addresses) * random.choice([0.1, 0.3, 1]))
+    return sorted(random.sample(addresses, max(count, 1)))
 
 
 class FaultInjector:
@@ -266,9 +281,7 @@ class FaultInjector:
         return leader if leader is not None and self._random.random() < 0.3 else node
 
     def _choose_detectors(self) -> list[int]:
-        addresses = self._cluster.list_detector_addresses(self._choose_node().region)
-        count = round(len(addresses) * self._random.choice([0.1, 0.3, 1]))
-        return sorted(self._random.sample(addresses, max(count, 1)))
+        return _choose_detectors(self._cluster, self._random, self._choose_node().region)
 
     def _cut(self, sides: str, first: list[int], second: list[int]) -> Fault:
         direction = self._random.choice(["both ways", "both ways", "outbound", "inbound"])

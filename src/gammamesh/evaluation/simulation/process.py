@@ -17,12 +17,15 @@ MAX_INBOX_FRAME_COUNT = 300
 
 
 class Environment:
-    """`cut_links` holds (source, destination) addresses. `clock_errors_s` is keyed by address."""
+    """`cut_links` holds (source, destination) addresses. `clock_errors_s` is keyed by address.
+
+    `delayed_frame_count` is the number of frames that a delay fault still holds.
+    """
 
     def __init__(self, config: Config, seed: int) -> None:
         self.config = config
         self.random = Random(seed)
-        self.tick = 0
+        self.tick = self.delayed_frame_count = 0
         self.cut_links: set[tuple[int, int]] = set()
         self.clock_errors_s: dict[int, float] = defaultdict(float)
 
