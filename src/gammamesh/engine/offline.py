@@ -100,6 +100,16 @@ class OfflineNetwork:
             for decision in decisions
         ]
 
+    def _deliver_report(self, decision: Decision, neighbor: int, time_s: int) -> list[int]:
+        """Tell `neighbor` of `decision`, and let it relay. Return the regions that have news."""
+        if not self.monitors[neighbor].observe_neighbor(decision.region, decision.sources, time_s):
+            return []
+        context, informed = self.monitors[neighbor].build_context(), [neighbor]
+        for region in self.monitors.keys() & self._layouts[neighbor].neighbors:
+            if self.monitors[region].observe_context(neighbor, context, time_s):
+                informed.append(region)
+        return informed
+
     def _advance(self, last_s: int) -> list[Decision]:
         decisions: list[Decision] = []
         due_s = {
@@ -115,10 +125,9 @@ class OfflineNetwork:
             for decision in self.monitors[region].advance(time_s):
                 decisions.append(decision)
                 for neighbor in self.monitors.keys() & self._layouts[region].neighbors:
-                    monitor = self.monitors[neighbor]
-                    if monitor.observe_neighbor(region, decision.sources, time_s - 1):
-                        due_s[neighbor] = monitor.find_next_review_s(last_s)
-                        heapq.heappush(queue, (due_s[neighbor], neighbor))
+                    for informed in self._deliver_report(decision, neighbor, time_s - 1):
+                        due_s[informed] = self.monitors[informed].find_next_review_s(last_s)
+                        heapq.heappush(queue, (due_s[informed], informed))
             due_s[region] = self.monitors[region].find_next_review_s(last_s)
             heapq.heappush(queue, (due_s[region], region))
         for monitor in self.monitors.values():
