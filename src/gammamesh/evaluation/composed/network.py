@@ -76,6 +76,7 @@ class ReplicaGroup:
         region = layout.region
         self._outages = [e for e in scenario.list_events(Outage) if e.region == region]
         self._failovers = [e for e in scenario.list_events(Failover) if e.region == region]
+        self._is_serving = True
         self._delivery = Delivery(scenario, layout)
         self._neighbor_sources: dict[int, tuple[Source, ...]] = {}
         self._checkpoint = EngineCheckpoint(
@@ -114,7 +115,8 @@ class ReplicaGroup:
                     self._restart_scorer(first_s) if is_restart else self._followers.pop()
                 )
                 self._leader.take_over([], log.time_s)
-        if any(outage.first_s <= first_s < outage.end_s for outage in self._outages):
+        self._is_serving = not any(e.first_s <= first_s < e.end_s for e in self._outages)
+        if not self._is_serving:
             return []
         for outage in self._outages:
             if outage.end_s == first_s:
@@ -136,6 +138,14 @@ class ReplicaGroup:
         self._neighbor_sources[region] = sources
         for scorer in (self._leader, *self._followers):
             scorer.observe_neighbor(region, sources)
+
+    def share_context(self, neighbors: "list[ReplicaGroup]") -> None:
+        """Send the leader's context to `neighbors`, unless a reference engine has none."""
+        has_context = self._is_serving and hasattr(self._leader, "build_context")
+        if has_context and (context := self._leader.build_context()) is not None:
+            for group in neighbors:
+                for scorer in (group._leader, *group._followers):
+                    scorer.observe_context(self.layout.region, context)
 
     def _commit_decision(self, decision: Decision) -> None:
         decision = self.log.append_decision(decision)
@@ -201,6 +211,8 @@ class ReplicatedNetwork:
                 for neighbor in self._groups[decision.region].layout.neighbors:
                     self._groups[neighbor].observe_neighbor(decision.region, decision.sources)
                 published.append(replace(decision, time_s=max(decision.time_s, start_s)))
+            for group in self._groups:
+                group.share_context([self._groups[region] for region in group.layout.neighbors])
         return published
 
     def _operate_desk(self, time_s: int) -> None:
