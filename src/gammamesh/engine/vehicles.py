@@ -17,6 +17,22 @@ MIN_FLANK_COUNT = 5
 MIN_SHADOW_FRACTION = 0.03
 """[physics] Traffic modulates a strong source's excess by this much all the time."""
 
+TRAFFIC_VARIANCE_S = 0.003
+"""[physics] Times a rate squared: the variance that traffic adds to each second's count.
+
+It is the rate of passes, times their squared duration and depth: 1/120 s, 10 s and 6%.
+"""
+
+
+def compute_traffic_dispersion(levels_cps: Floats) -> Floats:
+    """Return the variance [slots] of a step with traffic, relative to that at the median level.
+
+    Traffic scales a rate, so it outgrows the counting noise at large detectors. The thresholds
+    already allow for it at a typical one.
+    """
+    ratios: Floats = 1 + TRAFFIC_VARIANCE_S * levels_cps
+    return np.maximum(ratios / np.median(ratios), 1)
+
 
 def compute_shadow_sd(rates_cps: Floats, duration_s: int | Floats) -> Floats:
     """Return the most that a passing vehicle lowers a mean rate over `duration_s`."""
