@@ -1,5 +1,7 @@
 """A source's end is tested on the whole time course, and withdrawn if later counts refute it."""
 
+import math
+
 import numpy as np
 import pytest
 
@@ -44,6 +46,9 @@ def test_a_source_whose_end_the_rain_feigns_is_undecided_and_regains_its_inciden
     assert later[0].reason is Reason.SIGNAL_LOST
     for decision in later[1:]:
         assert decision.verdict is Verdict.UNDECIDED
+        points = [(item.x_m, item.y_m) for item in decision.unverified]
+        points += filter(None, [decision.suspect_m])
+        assert min(math.dist(point, POINT) for point in points) < 30
     assert decisions[-1].verdict is Verdict.ALARM
     assert len(list_incidents(decisions)) == 1
 
