@@ -9,7 +9,14 @@ from gammamesh.engine.monitor import RegionMonitor
 from gammamesh.engine.motion import fit_separable_excess
 from gammamesh.model.decision import Verdict
 from gammamesh.model.reading import NO_READING
-from tests.engine.synthetic import CONFIG, START_S, SyntheticSite, find_first_alarm, list_incidents
+from tests.engine.synthetic import (
+    CONFIG,
+    START_S,
+    SyntheticSite,
+    find_first_alarm,
+    get_standing_decision,
+    list_incidents,
+)
 
 ONSET_S = START_S + 70
 
@@ -117,3 +124,16 @@ def test_a_gap_in_the_readings_does_not_end_a_moving_source():
     _, decisions = site.replay(counts)
     assert len(list_incidents(decisions)) == 1
     assert all(decision.sources for decision in decisions if decision.time_s >= gap_s)
+
+
+@pytest.mark.parametrize(
+    ("seed", "speed_m_s", "strength_cps"), [(20, 4, 4), (21, 0.9, 4), (28, 1.5, 4)]
+)
+def test_a_source_that_is_found_as_standing_is_followed_as_it_drifts(seed, speed_m_s, strength_cps):
+    site, points = SyntheticSite(330, seed), build_line(speed_m_s, y_m=150 + 7 * (seed % 13))[:200]
+    end_s = add_journey(site, points, strength_cps)
+    _, decisions = site.replay()
+    assert len(list_incidents(decisions)) == 1
+    for time_s in range(find_first_alarm(decisions).time_s, end_s):
+        for source in get_standing_decision(decisions, time_s).sources:
+            assert math.dist((source.x_m, source.y_m), points[time_s - ONSET_S]) < 70
