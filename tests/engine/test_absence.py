@@ -41,7 +41,7 @@ def test_a_source_removed_in_the_rise_of_a_first_shower_is_not_in_alarm_after_20
 @pytest.mark.parametrize("seed", [6, 7])
 def test_a_source_whose_end_the_rain_feigns_is_undecided_and_regains_its_incident(seed):
     """On these seeds the odds favor an end for some minutes."""
-    _, decisions = build_site(seed, None).replay()
+    _, decisions = build_site(seed, None, duration_s=2400).replay()
     later = [d for d in decisions if d.time_s > REMOVAL_S and not d.sources]
     assert later[0].reason is Reason.SIGNAL_LOST
     for decision in later[1:]:

@@ -279,7 +279,7 @@ def compute_absence(change: Change, changes: list[Change], fit: Fit, span: Span)
         floors + (CHANGE_ODDS - floors) * np.interp(ages_s, CONFOUNDED_AGES_S, (1, 0)),
         np.interp(ages_s, STALLED_AGES_S, STALLED_ODDS),
     )
-    likely = indexes[odds > odds.max() - SPAN_NATS]
+    likely = indexes[odds >= odds.max() - SPAN_NATS]
     span = int(fit.edges_s[likely[0]]), int(fit.edges_s[likely[-1] + 1])
     present_s = int(fit.edges_s[indexes[nats > -EXCLUSION_NATS].min(initial=indexes[-1] + 1)])
     return Absence(sum_logs(odds), sum_logs(odds - thresholds), span, present_s)

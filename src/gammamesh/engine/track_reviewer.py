@@ -113,8 +113,8 @@ class TrackReviewer:
         is_withdrawn, is_foreign = self._incidents.is_withdrawn(track), self.is_foreign(track)
         # Another engine has ended it, or no reading since has shown it.
         is_unconfirmed = is_withdrawn or (report is None and is_past(track))
-        if is_withdrawn and is_foreign:
-            result = self._change_test.confirm_ending(track, fit)
+        if is_withdrawn:
+            result = self._change_test.confirm_ending(track, fit, is_foreign=is_foreign)
         else:
             min_odds = POSSIBLE_ODDS if is_unconfirmed else CHANGE_ODDS
             result = self._change_test.classify_change(track, fit, min_odds)
