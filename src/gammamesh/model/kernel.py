@@ -12,15 +12,11 @@ from gammamesh.model.kernel_cache import enable_caching
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 
-LLVM_OPTIONS = (
-    "--vectorize-memory-check-threshold=2000",
-    "--hoist-runtime-checks=false",
-    "--force-vector-interleave=2",
-)
+LLVM_OPTIONS = "--vectorize-memory-check-threshold=2000", "--hoist-runtime-checks=false"
 """They let loops over the columns of many rows vectorize (journal/engine-cpu.md).
 
 Such a loop needs an overlap check for each pair of rows. Hoisted out of an outer loop, the checks
-cover that loop's whole range and fail. A region's slots fill few blocks of four vectors.
+cover that loop's whole range and fail.
 """
 LLVM_VERSIONS = range(20, 23)
 """The major versions known to have LLVM_OPTIONS. An unknown option can end the process."""
