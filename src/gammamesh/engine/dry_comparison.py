@@ -9,7 +9,7 @@ the field, the difference d between the newest rates and the last dry ones is
 with the template t, responses r and smooth pattern g of `contrast`. Every hypothesis is averaged
 over a ladder of A, so each one has the errors of the rain that it needs. The difference has no time
 course, so it is tested only where the smoother has none to offer: after the rain has decayed, and
-when the field rose in a gap.
+when the field of a small site rose in a gap.
 """
 
 import math
@@ -23,7 +23,7 @@ from gammamesh.engine.alarm_test import MISFIT_MARGIN, AlarmTest
 from gammamesh.engine.arrays import Floats
 from gammamesh.engine.baselines import MAX_WETNESS, MAX_WINDOW_S, find_window
 from gammamesh.engine.changes import Change
-from gammamesh.engine.classifier import PEAK_REACH, Candidate, Classifier, Hypothesis
+from gammamesh.engine.classifier import PATCH_SIZE, PEAK_REACH, Candidate, Classifier, Hypothesis
 from gammamesh.engine.contrast import Contrast, Marginal
 from gammamesh.engine.field import MAX_RISE
 from gammamesh.engine.geometry import Geometry
@@ -43,6 +43,9 @@ SHOWERS_PER_S = 1 / 86_400
 
 DECAYED_NATS = 12.0
 """[tuned] Added to the alarm threshold after rain: drift and runoff have heavy tails over hours."""
+
+GAP_RELIEF_NATS = 2.0
+"""[spec] Gaps fill under 1% of the time, so this spends under a tenth of the budget on them."""
 
 MIN_WINDOW_S = 16
 """[physics] Several times a burst's length."""
@@ -87,13 +90,14 @@ def find_windows(fit: Fit) -> Iterator[tuple[int, int]]:
         return
     dry_first = find_window(fit)
     is_unobserved = fit.weathers[:, smoother.UNOBSERVED_RISE] > PARAMETERS.dry_field
+    is_small = np.count_nonzero(fit.sums[1, -1]) <= PATCH_SIZE
     for start in np.flatnonzero(is_wet[1:] & ~is_wet[:-1]).tolist():
         observed = np.flatnonzero(~is_unobserved[: start + 1])
         index = int(observed.max(initial=0))
         is_recent = fit.edges_s[start + 1] > fit.end_s - MAX_WINDOW_S
         if dry_first is not None and dry_first > start + 1:
             yield index, dry_first
-        elif is_recent and is_unobserved[start : start + 2].any():
+        elif is_small and is_recent and is_unobserved[start : start + 2].any():
             yield index, start + int(is_unobserved[start + 1])
 
 
@@ -136,14 +140,13 @@ class DryComparison:
         nats, age_s = others.nats, candidate.count_seconds(fit)
         nats[Hypothesis.FAULT] = candidate.get_burst_pattern_nats() - WET_RELIEF_NATS
         nats[Hypothesis.SCATTER] += PARAMETERS.rain_edge_nats
+        is_decayed = fit.get_wetness() <= MAX_WETNESS
+        budget_nats = self._thresholds.alarm - GAP_RELIEF_NATS * (not is_decayed)
         # A shower's side is as frequent as a shower, so its margin follows from the alarm's budget.
-        side_nats = (
-            self._thresholds.alarm + math.log(SHOWERS_PER_S) - self._thresholds.corroboration
-        )
+        side_nats = budget_nats + math.log(SHOWERS_PER_S) - self._thresholds.corroboration
         nats[Hypothesis.RAIN_EDGE] += side_nats - PARAMETERS.rain_edge_nats
-        wet_nats = OVERSHOOT_NATS + DECAYED_NATS * (fit.get_wetness() <= MAX_WETNESS)
         inflation = max(candidate.misfit / MISFIT_MARGIN, 1.0)
-        alarm = inflation * (self._thresholds.alarm + wet_nats)
+        alarm = inflation * (budget_nats + OVERSHOOT_NATS + DECAYED_NATS * is_decayed)
         corroboration = inflation * self._thresholds.get_corroboration(age_s)
         excess = min(others.get_margin(Hypothesis.SOURCE) - corroboration, -departure_shortfall)
         return nats[Hypothesis.SOURCE] - alarm, excess
