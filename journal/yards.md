@@ -67,3 +67,72 @@ A yard cell is covered only if a target source raises its nearest detector by mo
 covered cells, 88 of 94 alarmed within 80 s with that step at 47% of the background, and 74 of 79 at 68%. Raising it hardly
 helped, so the rule now also allows for a source at the cell's far side. That leaves about 2% of a yard covered, too few
 trials to measure the rate.
+
+## The prior outside yards
+
+Outside yards a source still had to beat an unseen departure by 0 nats, which is even odds. That margin levels off with time, so
+a source near the limit never alarmed: 82% of strength 2 within 15 minutes, against 98% at fcaf8eb. And the step from 6.9 nats to 0 at a
+yard's edge let 2 of 1,478 seen and 4 of 132 unseen departures alarm in undeclared yards, all at a margin of 0.
+
+When a source has passed every other test, its lead over the departure is below these values in this share of trials:
+
+| Sources | Trials | -4 | -3 | -2 | -1 | 0 | 2 | 4 | 7 |
+|---|---|---|---|---|---|---|---|---|---|
+| Target, `grid` | 600 | 0 | 0 | 0.3% | 0.5% | 2.7% | 28% | 54% | 72% |
+| Target, `harbor` | 300 | 0 | 0 | 0 | 0.3% | 4.0% | 34% | 60% | 77% |
+| Strength 2, `grid` | 150 | 0 | 0.7% | 2.8% | 13% | 34% | 65% | 75% | 85% |
+
+So open ground has -4 nats. With 4 cps at the nearest detector, 46.0% of 150 then alarm within 90 s, against 46.7% at fcaf8eb. The cost is that
+the first unseen departures of an undeclared yard alarm more often: 30% at -4 nats, against 11% at 0.
+
+Only stacks get the -4 nats. With it on ships and wide objects too, `hotspot` 1100001 gained a ghost on a distant source's fringe, which the wide shapes
+had explained by 3 nats. They stand for any broad rise, so they keep a margin of at least 0. That left strength 2 at 55.5% within 90 s and 98.0% within 15 minutes
+(200 trials; fcaf8eb 57.0% and 97.5%), and took the first departures from 30% to 26%. The next table was weighed before this change.
+
+Each site at which an obstruction was seen adds to the log odds. The table weighs the margin at each departure of 24 `stacks` seeds
+(303 unseen, 42 of them beside an arrival, and 551 seen) with the alarm rate of an unseen departure at that margin. The last column ignores that
+a seen one must also beat its remembered level. d is in spacings, and n counts the region's sites.
+
+| Share of the full margin | Unseen | Beside | Seen |
+|---|---|---|---|
+| Before: 0 or 6.9 nats (fewer seeds) | 10.8% | 2.6% | 2.2% |
+| sum (2/d)^2 (fewer seeds) | 21.8% | 3.9% | 3.2% |
+| The same + (n/8)^2 (fewer seeds) | 20.6% | 2.8% | 2.4% |
+| The same + n/6. One site slows 63 detectors. | 17.4% | 1.5% | 1.6% |
+| sum (2/d)^4 + n/6. One site slows 28. | 18.9% | 1.8% | 2.0% |
+| The same with n/4. Two sites slow a region. | 17.3% | 1.3% | 1.6% |
+| n/6, and a `high` detector with a stack's step is a site. A fault slows the sources beside it. | 16.2% | 1.5% | 1.1% |
+| Chosen: n/6, and such a detector counts in n only. (Weighed without the limit of two.) | 16.9% | 1.4% | 1.3% |
+
+Drops of 5 nats as sites took the middle column to 0.3%, but 65 dry region-hours without any obstruction had 6 of them. Not built.
+
+Both seen failures that were traced had the same history: an unseen stack alarmed as it left, the next stack was taken for that source's
+weakening, and its departure was a new source. Their regions had 7 and 9 sites by then, none within 5 spacings. The term in n covers them.
+
+### The oracle
+
+What remains beside an arrival are arrivals that reach no detector. An oracle that knows their position and onset has an error of 0.8% of a
+detector's level after 900 s. In `stacks` 1000017, 1110006 and 1110028 (`composed`, `harbor`) the steps were 0.5%, 0.7% and 1.5%, so its z is
+below 2, and the region had seen no other obstruction. Only a margin everywhere prevents these alarms.
+
+## Wide shadows
+
+Six of the seven unseen alarms in declared yards were with `fixed` physics, whose ships have round, flat shadows. A model of the test alone (1,200 ships, 3,000 stacks and
+1,000 target sources on 40 regions, 8 looks each, no rain field) gives these alarm rates at 7 nats. "Pooled" has one ship in ten.
+
+| Change | Ships, `composed` / `fixed` | Pooled | Sources within 90 s, `grid` |
+|---|---|---|---|
+| Before | 4.2 / 28% | 1.8% | 34% |
+| Depth relative to the open level, not the covered one | 5.0 / 29% | 1.9% | 31% |
+| Four times the shapes | 1.7 / 23% | 1.4% | 33% |
+| Three local samples, not one | 1.8 / 23% | 1.4% | 34% |
+| A second scatter, of 45% of the source's steps | 0 / 1.3% | 0.07% | 1% |
+| A scatter of 30% of a wide shape's own shadow, one local sample | 1.2 / 5.7% | 0.46% | 31% |
+| The same, two samples | 1.0 / 3.3% | 0.34% | 31% |
+| Chosen: 50%, two samples | 1.2 / 2.0% | 0.31% | 32% |
+
+Wrong guess: that the depth prior was too shallow. The scatter was a share of the *source's* template, so it was nearly 0 at a ship's outer
+detectors, where the source could still bend its shielding to fit.
+
+At 5 nats the chosen model gives 0.5% and 44% of sources, and at 4 nats 0.8% and 53%. The margin stays at 6.9, because it is also all that protects
+a stack whose arrival was missed, and those have a limit of 0.1%.

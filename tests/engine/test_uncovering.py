@@ -28,7 +28,7 @@ def compute_nats(steps, dry_cps, open_cps, duration_s=90, is_seen=False):
     nats = uncovering.integrate_departures(
         (scores, information), steps[SLOTS], levels, shadows, SLOT, SLOTS, [-steps[SLOTS]] * is_seen
     )
-    return np.array(nats) - scores @ steps[SLOTS] / 2
+    return np.array([nats[0], np.logaddexp(*nats[1:])]) - scores @ steps[SLOTS] / 2
 
 
 def test_a_return_to_the_remembered_level_needs_few_parameters():

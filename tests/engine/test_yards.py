@@ -1,15 +1,20 @@
 """The yard margin applies per detector, and only until the open-ground level is known."""
 
+import math
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from gammamesh.engine import smoother
+from gammamesh.engine.arrays import NEVER_S
 from gammamesh.engine.changes import Change, ChangeKind
 from gammamesh.engine.coverage import CellClass, compute_coverage
 from gammamesh.engine.geometry import Geometry
-from gammamesh.engine.state import build_empty_state
-from gammamesh.engine.yards import Yards
+from gammamesh.engine.state import Quarantine, build_empty_state
+from gammamesh.engine.yards import MARGIN_NATS, OPEN_GROUND_NATS, Yards
 from gammamesh.model.decision import Verdict
+from gammamesh.model.status import DetectorFault
 from tests.engine.synthetic import (
     CONFIG,
     START_S,
@@ -51,6 +56,14 @@ def test_unseen_stacks_leave_a_declared_yard_without_an_alarm():
     assert count_departure_alarms(lambda seed: SyntheticSite(900, seed)) > 0, "they can alarm"
 
 
+@pytest.mark.parametrize("radius_m", range(45, 105, 10))
+def test_a_deep_and_wide_obstruction_leaves_a_yard_without_an_alarm(radius_m):
+    site = SyntheticSite(900, radius_m, declare_yard(build_layout(seed=radius_m)))
+    squares = ((site.points - (110, 190)) ** 2).sum(axis=1) / radius_m**2
+    site.rates[: START_S + 300] *= 1 - 0.38 * np.maximum(1 - squares, 0)
+    assert list_incidents(site.replay()[1]) == []
+
+
 def test_a_stack_that_is_seen_applies_the_margin_around_it():
     def build_site(seed):
         site = SyntheticSite(2100, seed)
@@ -67,7 +80,7 @@ def test_a_stack_that_grows_too_slowly_to_be_accepted_is_seen_by_its_level():
     monitor, _ = site.replay()
     is_yard = Yards(Geometry(site.layout, CONFIG), monitor._state).find_slots()
     assert is_yard[44]
-    assert is_yard.sum() < 20
+    assert not is_yard[np.hypot(*(site.points - site.points[44]).T) > 120].any()
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -78,6 +91,16 @@ def test_a_source_outside_the_yard_is_found_as_fast_as_without_one(seed):
         site.add_source((300, 200), 3.5, ONSET_S)
         alarm_times_s.append(find_first_alarm(site.replay()[1]).time_s)
     assert alarm_times_s[0] == alarm_times_s[1] < ONSET_S + 90
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_source_that_resembles_a_departure_alarms_on_open_ground(seed):
+    site = SyntheticSite(1500, seed)
+    site.rates[:, 44] = 0.85 * np.median(site.background_cps)  # low, as if under a stack
+    point = site.points[44] + (12, 9)
+    site.add_source(point, 2.0, ONSET_S)
+    (source,) = site.replay()[1][-1].sources
+    assert math.dist((source.x_m, source.y_m), point) < 25
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -143,8 +166,9 @@ def test_the_margin_ends_once_the_counts_have_outlasted_the_stacks(first_s, end_
     clock.observe_stack(44, first_s, end_s)
     distances_m = clock.geometry.compute_distances_m(clock.geometry.get_point(44))
     is_yard = clock.find_slots(known_s - 60)
-    assert is_yard[distances_m < 75].all()
-    assert not is_yard[distances_m > 80].any()
+    assert (clock.yards.compute_margins()[distances_m < 75] == MARGIN_NATS).all()
+    assert is_yard[distances_m < 115].all()
+    assert not is_yard[distances_m > 120].any()
     assert not clock.find_slots(known_s + 60).any()
     assert clock.state.site_memory.obstruction_sites == []
 
@@ -153,9 +177,34 @@ def test_several_stacks_mark_the_ground_between_them():
     clock = YardClock(build_layout())
     for slot in (22, 26, 62):
         clock.observe_stack(slot, 100, HOUR_S)
-    is_yard = clock.find_slots(2 * HOUR_S)
-    assert is_yard[44]
-    assert not is_yard[99]
+    clock.find_slots(2 * HOUR_S)
+    margins = clock.yards.compute_margins()
+    assert margins[44] == MARGIN_NATS
+    assert margins[99] < 2
+
+
+def test_each_site_raises_the_margin_in_the_whole_region_until_six_show_a_yard():
+    clock, margins = YardClock(build_layout()), []
+    for slot in (0, 2, 4, 20, 22, 40):
+        margins.append(clock.yards.compute_margins()[99])
+        clock.observe_stack(slot, 100, HOUR_S)
+    assert margins == pytest.approx(np.linspace(OPEN_GROUND_NATS, MARGIN_NATS, 7)[:6], abs=0.2)
+    assert (clock.yards.compute_margins() == MARGIN_NATS).all()
+
+
+@pytest.mark.parametrize(("step_cps", "expected_count"), [(8.0, 2), (40.0, 0)])
+def test_high_detectors_that_may_be_departures_count_as_up_to_two_sites(step_cps, expected_count):
+    clock = YardClock(build_layout())
+    clock.state.prior[smoother.REFERENCE] = 30.0
+    for slot in range(5):
+        clock.state.quarantines[slot] = Quarantine(
+            fault=DetectorFault.HIGH, first_s=600 * slot, end_s=NEVER_S, step_cps=step_cps
+        )
+    assert not clock.find_slots(HOUR_S).any()
+    expected = OPEN_GROUND_NATS + expected_count / 6 * (MARGIN_NATS - OPEN_GROUND_NATS)
+    assert clock.yards.compute_margins() == pytest.approx(expected)
+    clock.find_slots(DAY_S + 60)
+    assert clock.yards.compute_margins() == pytest.approx(OPEN_GROUND_NATS)
 
 
 def test_a_declared_yard_is_known_after_16_days_except_at_its_new_detectors():

@@ -1,9 +1,15 @@
-"""Where an obstruction that was never seen to arrive may stand, and the margin that this costs.
+"""The prior odds of an obstruction that was never seen to arrive, as a margin per detector.
 
-Such an obstruction leaves like a faint source, so there a source must beat that departure by
-MARGIN_NATS. It has stood since the counts began. Once they have lasted for several times as long
-as obstructions stay there, each detector has shown its open-ground level, and the margin ends.
-A yard that the site file declares is taken to keep its stacks for MAX_DWELL_S.
+Such an obstruction leaves like a faint source, so a source must beat that departure by the log of
+those odds. They are MARGIN_NATS in a yard and OPEN_GROUND_NATS where nothing suggests one.
+Obstructions cluster, so each site at which one was seen is independent evidence of a yard. At a
+distance d, it adds this share of the difference between those margins, up to a total of 1:
+
+    min(REACH_SPACINGS / d, 1)^4 + 1 / YARD_SITE_COUNT
+
+An unseen obstruction has stood since the counts began. Once they have lasted for several times as
+long as obstructions stay at a site, each detector has shown its open-ground level, and the site is
+forgotten. A yard that the site file declares is taken to keep its stacks for MAX_DWELL_S.
 """
 
 import math
@@ -19,9 +25,14 @@ from gammamesh.engine.hot_spots import MAD_TO_SD
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.site_memory import ObstructionSite
 from gammamesh.engine.state import EngineState
+from gammamesh.engine.uncovering import MAX_DEPTH
+from gammamesh.model.status import DetectorFault
 
 MARGIN_NATS = PARAMETERS.exclusion_nats
 """[tuned] That of a remembered obstruction. Under 2% of departures alarm (journal/yards.md)."""
+
+OPEN_GROUND_NATS = -4.0
+"""[tuned] The highest margin that costs faint sources nothing (journal/yards.md)."""
 
 MIN_DWELL_S, MAX_DWELL_S = 6 * 3600, 4 * 86_400
 """[physics] How long a stack stays: a shift in a transit yard, and days in a terminal."""
@@ -32,9 +43,14 @@ DWELL_COUNT = 4
 DEFICIT_SIGMAS = 5.0
 """A level this far below its own past, by the spread of the region's drifts, is obstructed."""
 
-REACH_SPACINGS, SPREAD_SPACINGS = 2.0, 2.5
-"""[physics] How far one obstruction suggests others, and the deviation of the Gaussian kernel by
-which several add up to a yard."""
+REACH_SPACINGS = 2.0
+"""[physics] The distance within which one obstruction alone shows a yard: a block of stacks."""
+
+YARD_SITE_COUNT = 6
+"""[tuned] This many sites show a yard anywhere in a region, whose other stacks may be too faint."""
+
+MAX_DOUBTFUL_FAULT_COUNT = 2
+"""[spec] Faults can share a cause, so by themselves they never take the margin above 0."""
 
 
 class Yards:
@@ -44,21 +60,25 @@ class Yards:
         self._geometry = geometry
         self._state = state
 
-    def find_slots(self) -> Flags:
-        """Return the slots at which the margin applies now."""
+    def compute_margins(self) -> Floats:
+        """Return the margin [slots] in nats, for a source that is highest at each slot."""
         geometry, memory, time_s = self._geometry, self._state.site_memory, self._state.time_s
-        is_yard: Flags = geometry.is_yard & (self._get_observed_s() < DWELL_COUNT * MAX_DWELL_S)
+        shares = 1.0 * (geometry.is_yard & (self._get_observed_s() < DWELL_COUNT * MAX_DWELL_S))
         if sites := [(s.x_m, s.y_m) for s in memory.obstruction_sites if s.until_s >= time_s]:
-            squares = geometry.compute_squared_distances_m2(np.array(sites)) / geometry.spacing_m**2
-            densities = np.exp((REACH_SPACINGS**2 - squares) / (2 * SPREAD_SPACINGS**2))
-            is_yard |= densities.sum(axis=0) >= 1
-        return is_yard
+            squares_m2 = geometry.compute_squared_distances_m2(np.array(sites))
+            reach_m2 = (REACH_SPACINGS * geometry.spacing_m) ** 2
+            shares += ((reach_m2 / np.maximum(squares_m2, reach_m2)) ** 2).sum(axis=0)
+        shares += (len(sites) + self._count_doubtful_faults()) / YARD_SITE_COUNT
+        margins: Floats = np.interp(shares, (0, 1), (OPEN_GROUND_NATS, MARGIN_NATS))
+        return margins
+
+    def find_slots(self) -> Flags:
+        """Return the slots at which the odds favor a departure, so that the margin slows alarms."""
+        return self.compute_margins() > 0
 
     def get_margin(self, excess_cps: Floats) -> float:
         """Return the nats by which a source of `excess_cps` [slots] must beat such a departure."""
-        return MARGIN_NATS * bool(
-            self.find_slots()[(excess_cps / self._geometry.efficiency).argmax()]
-        )
+        return float(self.compute_margins()[(excess_cps / self._geometry.efficiency).argmax()])
 
     def update(self) -> None:
         """Record the standing obstructions, and forget the sites whose margin has ended."""
@@ -99,6 +119,23 @@ class Yards:
             until_s = self._state.time_s + DWELL_COUNT * MAX_DWELL_S
             self._record_site(self._geometry.get_point(slot), until_s)
 
+    def _count_doubtful_faults(self) -> int:
+        """Return the number of steps, quarantined as `high`, that may have been departures.
+
+        A stack that shades one detector leaves like that detector's fault. Such a step is evidence
+        for the region only, so that a faulty detector does not slow the alarms around it.
+        """
+        state = self._state
+        limits_cps, observed_s = MAX_DEPTH * state.prior[smoother.REFERENCE], self._get_observed_s()
+        onsets_s = {
+            item.first_s
+            for slot, item in state.quarantines.items()
+            if item.fault is DetectorFault.HIGH
+            and 0 < item.step_cps < limits_cps[slot]
+            and observed_s < _compute_lifetime_s(observed_s - (state.time_s - item.first_s))
+        }
+        return min(len(onsets_s), MAX_DOUBTFUL_FAULT_COUNT)
+
     def _get_observed_s(self) -> int:
         first_s = self._state.site_memory.observed_since_s
         return 0 if first_s is None else self._state.time_s - first_s
@@ -108,8 +145,7 @@ class Yards:
 
         The open ground is hidden while it stands, and until its departure is explained.
         """
-        remaining_s = DWELL_COUNT * min(max(dwell_s, MIN_DWELL_S), MAX_DWELL_S)
-        remaining_s -= self._get_observed_s()
+        remaining_s = _compute_lifetime_s(dwell_s) - self._get_observed_s()
         return self._state.time_s + max(remaining_s, PARAMETERS.slow_deadline_s)
 
     def _record_site(self, point: Point, until_s: int) -> None:
@@ -119,3 +155,8 @@ class Yards:
                 site.until_s = max(site.until_s, until_s)
                 return
         sites.append(ObstructionSite(round(point[0]), round(point[1]), until_s))
+
+
+def _compute_lifetime_s(dwell_s: int) -> int:
+    """Return for how long after the first counts an unseen obstruction of `dwell_s` may stand."""
+    return DWELL_COUNT * min(max(dwell_s, MIN_DWELL_S), MAX_DWELL_S)
