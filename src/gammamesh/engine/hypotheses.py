@@ -169,17 +169,33 @@ def integrate_cable(scores: Floats, information: Floats, shape: Floats) -> float
     return sum_logs(nats.ravel())
 
 
+@compile_kernel
 def add_scatter(
     scores: Floats, information: Floats, variances: Floats
 ) -> tuple[float, Floats, Floats]:
-    """Marginalize independent steps of `variances`. Return their Bayes factor, then s and Q."""
-    roots = np.sqrt(variances)
-    scaled = information * roots
-    factor = np.linalg.cholesky(np.eye(len(scores)) + scaled * roots[:, None])
-    solved = np.linalg.solve(factor, np.column_stack([scaled.T, roots * scores]))
-    cross, projection = solved[:, :-1], solved[:, -1]
-    ratio = 0.5 * projection @ projection - np.log(factor.diagonal()).sum()
-    return float(ratio), scores - projection @ cross, information - cross.T @ cross
+    """Marginalize independent steps of `variances`. Return their Bayes factor, then s and Q.
+
+    Each is a rank-one update. A variance may be negative, down to that of the slot's step.
+    """
+    scores, information = scores.copy(), information.copy()
+    ratio, column = 0.0, np.empty(len(scores))
+    for slot in range(len(scores)):
+        if variances[slot] == 0:
+            continue
+        score, pivot = scores[slot], 1 + variances[slot] * information[slot, slot]
+        gain = variances[slot] / pivot
+        ratio += (gain * score * score - math.log(abs(pivot))) / 2
+        for row in range(len(scores)):
+            column[row] = information[slot, row]
+            scores[row] -= gain * score * column[row]
+        for row in range(len(scores)):
+            factor = gain * column[row]
+            for other in range(len(scores)):
+                information[row, other] -= factor * column[other]
+        scores[slot] = score / pivot  # the differences above cancel under a large variance
+        for row in range(len(scores)):
+            information[slot, row] = information[row, slot] = column[row] / pivot
+    return ratio, scores, information
 
 
 def integrate_scatter(scores: Floats, information: Floats, sds: Floats) -> float:
