@@ -55,6 +55,17 @@ def build_first_shower(seed):
     return site
 
 
+@pytest.mark.parametrize("seed", [3, 4])
+def test_a_weak_source_from_a_first_shower_alarms_once_the_rain_has_decayed(seed):
+    site = build_first_shower(seed)
+    point = site.points[44] + (12, 9)
+    site.add_source(point, 1.8, START_S + 300)
+    monitor, decisions = site.replay()
+    (source,) = decisions[-1].sources
+    assert math.dist((source.x_m, source.y_m), point) < 15
+    assert monitor.get_health().quarantined_slots == ()
+
+
 def test_a_detector_that_steps_up_in_a_first_shower_is_quarantined_without_an_alarm():
     site = build_first_shower(0)
     site.rates[START_S + 300 :, 44] += 5
