@@ -134,5 +134,8 @@ Six of the seven unseen alarms in declared yards were with `fixed` physics, whos
 Wrong guess: that the depth prior was too shallow. The scatter was a share of the *source's* template, so it was nearly 0 at a ship's outer
 detectors, where the source could still bend its shielding to fit.
 
+The looser shapes also fitted the first 8 s of a distant source's fringe. That was accepted as a departure, and hid a target within the fringe
+(`test_companions.py`). A wide departure is now accepted only after 30 s.
+
 At 5 nats the chosen model gives 0.5% and 44% of sources, and at 4 nats 0.8% and 53%. The margin stays at 6.9, because it is also all that protects
 a stack whose arrival was missed, and those have a limit of 0.1%.
