@@ -58,6 +58,7 @@ def drop_shadows(counts: Counts, dispersion: float) -> Counts:
         for first in range(MIN_FLANK_COUNT, row_count - window_s, window_s // WINDOWS_S[0]):
             end = first + window_s
             low, high = max(first - FLANK_S, 0), min(end + FLANK_S, row_count)
+            dip_count = 0
             for slot in range(slot_count):
                 before_s = seconds[first, slot] - seconds[low, slot] + 1e-9
                 inside_s = seconds[end, slot] - seconds[first, slot] + 1e-9
@@ -74,7 +75,8 @@ def drop_shadows(counts: Counts, dispersion: float) -> Counts:
                     & (depth_cps > MIN_SHADOW_FRACTION * flanks_cps)
                     & (min(before_s, after_s) >= MIN_FLANK_COUNT)
                 )
-            for slot in range(slot_count):
+                dip_count += is_dip[slot]
+            for slot in range(slot_count if dip_count else 0):
                 if is_dip[slot]:
                     kept[first:end, slot] = NO_READING
     return kept
