@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from scipy.stats import multivariate_normal
 
-from gammamesh.engine.source_changes import _add_step
+from gammamesh.engine.step_evidence import _add_step
 from gammamesh.model.decision import Verdict
 from gammamesh.model.reading import NO_READING
 from tests.engine.synthetic import START_S, SyntheticSite, get_standing_decision, list_incidents

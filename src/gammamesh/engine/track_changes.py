@@ -1,0 +1,103 @@
+"""Records in the background model where each source has stood, and where it has passed."""
+
+import numpy as np
+
+from gammamesh.engine.arrays import Floats, Point, Span
+from gammamesh.engine.changes import Change, ChangeKind, build_transient
+from gammamesh.engine.course import Course
+from gammamesh.engine.fit import Estimate, Locator, Measurement
+from gammamesh.engine.geometry import Geometry
+from gammamesh.engine.history import History
+from gammamesh.engine.readings import PAGE_S
+from gammamesh.engine.source_prior import (
+    MAX_LOG_SD,
+    MAX_MISFIT_RATIO,
+    compute_prior,
+)
+from gammamesh.engine.state import EngineState
+from gammamesh.engine.track import Track
+
+PASSAGE_POINT_COUNT = 5
+"""[tuned] The positions on a course whose highest excess bounds that of a passage."""
+
+
+def assume_estimate(geometry: Geometry, point: Point, strength_cps: float) -> Estimate:
+    """Return an estimate that no fit is behind."""
+    return Estimate(
+        point, geometry.spacing_m, strength_cps, MAX_LOG_SD, 0.0, geometry.attenuation_per_m
+    )
+
+
+class TrackChanges:
+    """`fading` holds the tracks whose standing change may have ended."""
+
+    def __init__(
+        self, geometry: Geometry, state: EngineState, history: History, locator: Locator
+    ) -> None:
+        self._geometry = geometry
+        self._state = state
+        self._history = history
+        self._locator = locator
+        self.fading: set[Track] = set()
+
+    def end_change(self, track: Track, span: Span) -> Span:
+        """End the standing excess of `track`, if any. Return the part of `span` in which it did."""
+        state = self._state
+        self.fading.discard(track)
+        if (change := state.changes.get(track.change_id)) is not None:
+            first_s = max(span[0], change.start[0] + 1, int(state.edges_s[0]))
+            span = change.end = first_s, max(span[1], first_s + 1)
+            self._history.reopen(span)
+            self.remember_change(track, track.change_id)
+        track.change_id = -1
+        return span
+
+    def remember_change(self, track: Track, change_id: int) -> None:
+        known_ids = [key for key in track.earlier_change_ids if key in self._state.changes]
+        track.earlier_change_ids = [*known_ids, change_id]
+
+    def add_standing_change(self, track: Track, start: Span, steps: Floats | None) -> None:
+        first_s = max(start[0], int(self._state.edges_s[0]))
+        change = Change(
+            kind=ChangeKind.SOURCE,
+            point=track.estimate.point,
+            excess=track.signal,
+            variance=0 * track.signal,
+            start=(first_s, max(start[1], first_s + 1)),
+        )
+        self.fit_change(track, change, steps, None)
+        track.change_id = self._state.add_change(change)
+        self._history.reopen(change.start)
+
+    def fit_change(
+        self, track: Track, change: Change, steps: Floats | None, window: Measurement | None
+    ) -> None:
+        change.excess, variance, track.signal = compute_prior(
+            self._geometry, self._locator, track.estimate, steps, window
+        )
+        change.point, change.variance = (
+            track.estimate.point,
+            np.maximum(change.variance / 2, variance),
+        )
+
+    def add_passage(self, track: Track, course: Course, span: Span, steps: Floats | None) -> None:
+        """Record that the readings of `span` may hold a source on `course`."""
+        changes = self._state.changes
+        estimate = assume_estimate(self._geometry, course.point, course.strength_cps)
+        excess = np.max(
+            [
+                self._locator.predict_ceiling(estimate._replace(point=course.get_point(time_s)))
+                for time_s in np.linspace(*span, PASSAGE_POINT_COUNT)
+            ],
+            axis=0,
+        )
+        if steps is not None:
+            excess = np.clip(steps, excess, MAX_MISFIT_RATIO * excess)
+        last = changes.get(track.earlier_change_ids[-1]) if track.earlier_change_ids else None
+        # Bins end up as pages, so one transient for each page keeps the state small.
+        if last and last.end == last.start and last.start[0] // PAGE_S == span[0] // PAGE_S:
+            last.excess, last.point = np.maximum(excess, last.excess), course.point
+            last.start = last.end = min(last.start[0], span[0]), max(last.start[1], span[1])
+            return
+        passage = build_transient(course.point, excess, span)
+        self.remember_change(track, self._state.add_change(passage))
