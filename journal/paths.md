@@ -40,3 +40,20 @@ of those seconds took the median error on the IRSS run Outdoor_B14_run02 from 16
 - **Trails.** A region that hears of a moving source late found its earlier seconds as a standing source. A rise on a known course is now
   discounted once, and only what outlasts that is a source.
 - In double precision the terms of the ratio took 2.3 ms a test. In single precision, with a series for the logarithm, they take under 1 ms.
+
+## Slow sources that were found as standing
+
+At 1 to 2 m/s a source makes no step. It rises at the next detector before it has faded at the last, so "moved nearby" and "a second source" stayed
+tied, at up to 400 nats each, until it was out of reach. The path test waited for a drop, and started at that drop.
+
+`follow_drift` tests whether the source has been moving all along, over up to 48 s, whenever a change in place has odds of 3.5 nats. The path must
+beat a standing source, any one pattern with any time course, and the source's own signal plus such a pattern, which is a fault or a second source.
+
+| Measure | Before | With the drift test |
+|---|---|---|
+| `moving_sources.py`, seed 1000001: sources that stay one incident | 18 of 21 | 21 of 21, as on 1000000 and 1000002 to 1000004 |
+| `moving`, 160 paired seeds: second ids | 13 | 6 |
+| 150 synthetic journeys at 0.7 to 6 m/s: second ids; p99 position error | 3; 80 m | 0; 53 m |
+| 240 standing sources with a fault, a vehicle, growth or a second source: reported as moving | 3 | the same 3 |
+
+Five of the 6 that remain are on `harbor`, where the source is out of sight for 12 to 210 s.

@@ -43,6 +43,8 @@ var(background) - var(background + excess), which is negative after a short stay
 
 ## Removal in a first shower
 
+`source-absence.md` replaces this part.
+
 The evidence stops growing when the removal coincides with the end of the rise, because the unknown responses absorb the step. So the
 threshold falls from 7.6 to 2.5 nats of posterior odds as the drop ages from 1 to 10 minutes. In 50 sources that stayed, the odds peaked
 at up to 6.2, but only for young drops.
