@@ -5,13 +5,14 @@ import math
 import numpy as np
 
 from gammamesh.engine import smoother
-from gammamesh.engine.arrays import Flags, Floats
+from gammamesh.engine.arrays import Flags, Floats, Singles, compile_kernel
 from gammamesh.engine.coverage import (
     DETECTION_MARGIN_SIGMAS,
     MAX_EXCLUDED_SHARE,
     CellClass,
     CellTable,
     Coverage,
+    find_open_classes,
     predict_weights,
 )
 from gammamesh.engine.geometry import Geometry
@@ -39,7 +40,7 @@ measured over PAUSE_WINDOW_S. An onset in such a pause must still be excluded by
 
 PAUSE_NEIGHBOR_COUNT = 4
 DELIVERY_WINDOW_S = 64
-FULL_DELIVERY = np.array([[0.8], [0.4]])
+FULL_DELIVERY = 0.8, 0.4
 """[tuned] The fractions of its readings from which a detector counts in full as covered, slow."""
 
 MAX_SILENT_COUNT = 4
@@ -56,6 +57,51 @@ EXCLUSION_SIGMAS = max(
 
 _COVERED, _SLOW, _PLANNED, _USUAL, _DRY_SLOW, _ROW_COUNT = range(6)
 _DEADLINES_S = np.array([np.inf, PARAMETERS.slow_deadline_s, PARAMETERS.covered_deadline_s])
+
+
+@compile_kernel
+def _compute_shares(delivery: Floats, is_live: Flags, is_outage: bool) -> tuple[Floats, Flags]:
+    shares, is_missing = np.empty((_SLOW + 1, len(delivery))), np.empty(len(delivery), np.bool_)
+    for slot in range(len(delivery)):
+        is_live_slot, share = is_live[slot], delivery[slot] / FULL_DELIVERY[_SLOW]
+        is_missing[slot] = not is_live_slot and (is_outage or share < 1)
+        shares[_COVERED, slot] = min(delivery[slot] / FULL_DELIVERY[_COVERED], 1) * is_live_slot
+        # A detector that has returned is expected to stay.
+        shares[_SLOW, slot] = 0 if is_missing[slot] else min(share + is_live_slot / 2, 1)
+    return shares, is_missing
+
+
+@compile_kernel
+def _scale_weights(
+    current: Floats,
+    usual: Floats,
+    dry: Floats,
+    shares: Floats,
+    is_usable: Flags,
+    is_counted: Flags,
+    is_missing: Flags,
+    is_own: Flags,
+    is_active: Flags,
+) -> Floats:
+    """Return the weights [_ROW_COUNT, slots], from three results of `predict_weights`."""
+    weights = np.empty((_ROW_COUNT, len(is_usable)))
+    for slot in range(len(is_usable)):
+        for row in (_COVERED, _SLOW):
+            weights[row, slot] = current[row, slot] * shares[row, slot] * is_usable[slot]
+        weights[_PLANNED, slot] = usual[_COVERED, slot] * is_own[slot]
+        weights[_USUAL, slot] = usual[_COVERED, slot] * is_active[slot]
+        weights[_DRY_SLOW, slot] = dry[_SLOW, slot] * (is_counted[slot] and not is_missing[slot])
+    return weights
+
+
+@compile_kernel
+def _has_changed(weights: Floats, earlier: Floats) -> bool:
+    changed_count = 0
+    for row in range(len(weights)):
+        for slot in range(weights.shape[1]):
+            change = abs(weights[row, slot] - earlier[row, slot])
+            changed_count += change > (RECLASSIFY_RATIO - 1) * earlier[row, slot]
+    return changed_count > 0
 
 
 class CellClasses:
@@ -81,7 +127,7 @@ class CellClasses:
         self._history = history
         self._weights = np.zeros((_ROW_COUNT, geometry.slot_count))
         self._is_planned = self._has_margin = self.is_required = np.zeros(len(cells.points), bool)
-        self._usual_count = 0
+        self._usual_count, self._is_undemoted = 0, False
         self._yards = Yards(geometry, state)
         self._is_yard = geometry.is_yard
         self._yard_strengths_cps = np.zeros(len(cells.points))
@@ -99,26 +145,27 @@ class CellClasses:
         for slot, quarantine in state.quarantines.items():
             is_usable[slot] &= quarantine.end_s < end_s
             is_counted[slot] = is_usable[slot] or quarantine.fault is DetectorFault.HIGH
-        rates_cps, _, backgrounds_cps, _ = fit.dispersion * fit.predict_rates()
-        if not levels_cps.all():  # the plan counts on a detector that has never worked, too
+        predictions = fit.dispersion * fit.predict_rates()
+        rates_cps, backgrounds_cps = predictions[0], predictions[2]
+        if np.count_nonzero(levels_cps) < len(levels_cps):  # the plan counts on those too
             typical_cps = max(np.median(levels_cps / geometry.efficiency), 1) * geometry.efficiency
             backgrounds_cps = np.where(levels_cps > 0, backgrounds_cps, typical_cps)
             levels_cps = np.where(levels_cps > 0, levels_cps, typical_cps)
         drift, wetness = float(fit.variances[0]), fit.get_wetness()
-        usual_weights = predict_weights(backgrounds_cps, levels_cps, drift, wetness)[0]
-        weights = np.vstack(
-            [
-                predict_weights(rates_cps, levels_cps, drift, wetness) * shares * is_usable,
-                usual_weights * geometry.own,
-                usual_weights * geometry.active,
-                predict_weights(fit.dispersion * levels_cps, levels_cps, drift, 0)[1]
-                * is_counted
-                * ~is_missing,
-            ]
+        weights = _scale_weights(
+            predict_weights(rates_cps, levels_cps, drift, wetness),
+            predict_weights(backgrounds_cps, levels_cps, drift, wetness),
+            predict_weights(fit.dispersion * levels_cps, levels_cps, drift, 0.0),
+            shares,
+            is_usable,
+            is_counted,
+            is_missing,
+            geometry.own,
+            geometry.active,
         )
         self._is_yard = self._yards.find_slots()
-        if (np.abs(weights - self._weights) > (RECLASSIFY_RATIO - 1) * self._weights).any():
-            self._weights = weights
+        if _has_changed(weights, self._weights):
+            self._weights, self._is_undemoted = weights, False
             self.predicted = cells.classify(weights[: _SLOW + 1])
             self._is_planned = cells.find_detectable(weights[_PLANNED])
             lost = np.flatnonzero(self._is_planned & (self.predicted == CellClass.BLIND))
@@ -139,38 +186,40 @@ class CellClasses:
         geometry, end_s = self._geometry, fit.end_s
 
         def find_live(window_s: int) -> Flags:
-            raw = self._history.store.read(end_s - window_s + 1, end_s, end_s)
-            is_live: Flags = (raw.max(axis=0) >= 0) | (end_s - window_s < self._state.raw_first_s)
-            return is_live
+            if end_s - window_s < self._state.raw_first_s:
+                return np.ones(geometry.slot_count, bool)
+            return self._history.store.find_read_slots(end_s - window_s, end_s)
 
-        def measure_fractions(window_s: int) -> Floats:
-            first = fit.find_bin(end_s - window_s)
-            fractions: Floats = fit.sums[1, first:].sum(axis=0) / (end_s - fit.edges_s[first])
-            return fractions
-
-        is_live, delivery = find_live(SILENCE_S), measure_fractions(DELIVERY_WINDOW_S)
+        is_live, delivery = find_live(SILENCE_S), fit.measure_read_shares(DELIVERY_WINDOW_S)
         self.silent = geometry.own & ~is_live
-        self.is_half_silent = bool(2 * self.silent.sum() >= geometry.own.sum())
+        silent_count = int(np.count_nonzero(self.silent))
+        self.is_half_silent = 2 * silent_count >= int(np.count_nonzero(geometry.own))
         is_lossy = geometry.active & (~is_live | (delivery < FULL_DELIVERY[_COVERED]))
-        if is_lossy.any():
+        if np.count_nonzero(is_lossy):
             neighbors = geometry.nearest_slots[:, : PAUSE_NEIGHBOR_COUNT + 1]
             is_other = geometry.groups[neighbors] != geometry.groups[:, None]
             is_paused = is_lossy & ~(is_lossy[neighbors] & is_other).any(axis=1)
             is_paused &= find_live(MAX_PAUSE_S)
-            delivery = np.maximum(delivery, is_paused * measure_fractions(PAUSE_WINDOW_S))
+            delivery = np.maximum(delivery, is_paused * fit.measure_read_shares(PAUSE_WINDOW_S))
             is_live |= is_paused
-        is_outage = self.silent.sum() > MAX_SILENT_COUNT
-        is_missing = ~is_live & (is_outage | (delivery < FULL_DELIVERY[_SLOW]))
-        shares = delivery / FULL_DELIVERY
-        shares[_SLOW] += is_live / 2  # a detector that has returned is expected to stay
-        return np.minimum(shares, 1) * (is_live, ~is_missing), is_missing
+        return _compute_shares(delivery, is_live, silent_count > MAX_SILENT_COUNT)
+
+    def find_open_deadlines(self, limits: Singles) -> Floats:
+        """Return [2, bins]: the earliest deadline of an open cell, and of an untested one."""
+        return _DEADLINES_S.take(find_open_classes(limits, self.predicted, self._cells.target_cps))
+
+    def demote_none(self) -> None:
+        """Judge the classes while no cell is unverified."""
+        if not self._is_undemoted:
+            self.demote(*np.zeros((2, len(self.predicted)), bool))
+            self._is_undemoted = True
 
     def demote(self, is_unverified: Flags, is_marginal: Flags) -> None:
         """Class the marginal slow cells among `is_unverified` as blind, and judge what is left.
 
         `is_marginal` adds to the cells that are marginal by their detectors.
         """
-        is_covered = self.predicted == CellClass.COVERED.value
+        is_covered, self._is_undemoted = self.predicted == CellClass.COVERED.value, False
         has_margin = self._has_margin & ~(is_marginal & is_unverified)
         self.is_required = (is_covered | self._is_planned | has_margin) & (self.predicted > 0)
         self._classes = self.predicted * (self.is_required | ~is_unverified)
