@@ -91,5 +91,5 @@ def test_a_comparison_with_an_old_baseline_begins_no_excess():
     state.baselines = [baseline]
     table = monitor._tables
     tests = BaselineTests(table.geometry, table.field, table.cells, state, monitor._history)
-    tests.test_excesses(fit, table.cells.is_land, is_excluded=True)
+    tests.test_excesses(fit, monitor._verifier.classes, is_excluded=True)
     assert state.site_memory.excess_items == []

@@ -6,6 +6,7 @@ import numpy as np
 
 from gammamesh.engine import baselines, smoother
 from gammamesh.engine.arrays import Flags, Indexes, Point, Singles, Span
+from gammamesh.engine.cell_classes import CellClasses
 from gammamesh.engine.changes import ChangeKind
 from gammamesh.engine.contrast import Contrast, Marginal
 from gammamesh.engine.coverage import NO_LIMIT_CPS, CellTable
@@ -44,7 +45,10 @@ def _find_obstructed(comparison: baselines.Comparison) -> Flags:
 
 
 class BaselineTests:
-    """`has_open_excess`: in the newest test, in rain, an unverified cell reached OPEN_NATS."""
+    """`has_open_excess`: in the newest test, in rain, an unverified cell reached OPEN_NATS.
+
+    A cell that is open only by a little needs just LOWER_NATS, because a source may be why.
+    """
 
     def __init__(
         self,
@@ -62,7 +66,7 @@ class BaselineTests:
         self._excess_due_s = 0
         self._was_excluded = self.has_open_excess = False
 
-    def test_excesses(self, fit: Fit, is_tested: Flags, *, is_excluded: bool) -> None:
+    def test_excesses(self, fit: Fit, classes: CellClasses, *, is_excluded: bool) -> None:
         """Begin and end excesses: in dry weather, and in rain before and during each `clear`."""
         memory = self._state.site_memory
         is_new_clear, self._was_excluded = is_excluded and not self._was_excluded, is_excluded
@@ -75,14 +79,14 @@ class BaselineTests:
                 if self.shows_excess(fit, (item.x_m, item.y_m), (item.since_s, item.since_s))
                 or not self._is_measured(fit, item)
             ]
-            self._test_cells(fit, is_tested)
+            self._test_cells(fit, classes)
         self._test_ended_sources(fit)
 
-    def _test_cells(self, fit: Fit, is_tested: Flags) -> None:
+    def _test_cells(self, fit: Fit, classes: CellClasses) -> None:
         """Begin an excess at each peak above the baseline of a shower or of an open onset."""
         state, table, memory = self._state, self._cells, self._state.site_memory
         count = int(state.edges_s[1:].searchsorted(fit.end_s - PARAMETERS.slow_deadline_s))
-        is_open = (state.limits[:count] > table.target_cps) & is_tested
+        is_open = (state.limits[:count] > table.target_cps) & (classes.predicted > 0)
         first = fit.find_bin(fit.end_s - baselines.MIN_WINDOW_S)
         by_time = self._find_fresh_baselines(fit, state.edges_s[:count][is_open.any(axis=1)], first)
         if not by_time:
@@ -98,7 +102,8 @@ class BaselineTests:
         is_unverified = is_open.sum(axis=0) > 0
         is_unverified[self._find_open_cells()] = True
         if fit.get_wetness() > baselines.MAX_WETNESS:
-            self.has_open_excess = bool((nats[:, is_unverified] > OPEN_NATS).any())
+            max_nats = np.where(classes.find_waived(), LOWER_NATS, OPEN_NATS)
+            self.has_open_excess = bool((nats > max_nats)[:, is_unverified].any())
         memory.excess_items = add_excesses(
             self._geometry,
             memory.excess_items,
@@ -175,7 +180,8 @@ class BaselineTests:
             item.time_s: item
             for item in sorted(found, key=lambda item: item.time_s)
             if item.time_s <= fit.edges_s[first]
-            and baselines.count_dry_seconds(fit, item, self._geometry.own) < PARAMETERS.history_s
+            and baselines.count_dry_seconds(fit, item.time_s, self._geometry.own)
+            < PARAMETERS.history_s
         }
 
     def keep_baselines(self, fit: Fit, count: int) -> None:
@@ -191,8 +197,7 @@ class BaselineTests:
     def lower_limits(self, fit: Fit, is_tested: Flags) -> None:
         """Lower the limits of old onsets, if any of the cells `is_tested` has them open."""
         state, target_cps = self._state, self._cells.target_cps
-        if (first := baselines.find_window(fit)) is None:
-            return
+        first = baselines.find_best_window(fit)
         # Only a window that follows an unexplained rise can verify the onsets around it.
         rises = state.changes.keys() - baselines.omit_unexplained_rises(state.changes).keys()
         if any(state.changes[key].start[1] > fit.edges_s[first] for key in rises):
@@ -200,11 +205,15 @@ class BaselineTests:
         count = int(state.edges_s.searchsorted(fit.edges_s[first], "right")) - 1
         is_open = (state.limits[:count] > target_cps) & is_tested
         indexes = np.flatnonzero(is_open.any(axis=1))
-        if len(indexes) and (
-            baseline := baselines.find_baseline(state, fit, int(state.edges_s[indexes[0]]))
-        ):
+        # The oldest baseline applies to all onsets, and the newest has drifted least.
+        found = (
+            baselines.find_baseline(state, fit, int(state.edges_s[index]), baselines.MAX_WETNESS)
+            for index in (*indexes[:1], *indexes[-1:])
+        )
+        for baseline in {item.time_s: item for item in found if item}.values():
+            later = indexes[state.edges_s[indexes] >= baseline.time_s]
             limits = self._compute_limits(fit, baseline, first)
-            state.limits[indexes] = np.minimum(state.limits[indexes], limits)
+            state.limits[later] = np.minimum(state.limits[later], limits)
         if not state.open_cells:
             return
         times_s = [baseline.time_s for baseline in state.baselines]
@@ -221,7 +230,8 @@ class BaselineTests:
 
     def _compute_limits(self, fit: Fit, baseline: Baseline, first: int) -> Singles:
         """Return each cell's limit for a source that arrived between `baseline` and bin `first`."""
-        self._retract_changes(fit, baseline, first)
+        if fit.get_peak_wetness(first) <= baselines.MAX_WETNESS:
+            self._retract_changes(fit, baseline, first)
         limits = np.full(len(self._cells.points), NO_LIMIT_CPS, np.float32)
         shares = compute_shares(
             self._geometry,

@@ -234,6 +234,11 @@ class CellClasses:
         if self.is_lost:
             self.lost_cell = int((2 * is_lost + is_blind_land).argmax())
 
+    def find_waived(self) -> Flags:
+        """Return the cells that their detectors class as slow, but that `demote` has made blind."""
+        is_waived: Flags = self._has_margin & (self.predicted > self._classes)
+        return is_waived
+
     def get_fractions(self) -> list[float]:
         """Return the share of the cells in each class, in the order of `CellClass`."""
         classes = self._classes
