@@ -24,15 +24,47 @@ times as long in place as in a loop, and a trivial NumPy call 3 us. The number o
 
 ## Changes
 
+Each step was replayed beside its parent commit on recorded seeds of `false-alarm`, `dry`, `weather-delay`, `removal`, `moving`, `strong`, `hotspot`
+(with an outage and a backlog), `beside-hotspot` and `failover`. Every decision was the same, its numbers to 0.1%.
+
 | Change | Gain by itself |
 |---|---|
-| LLVM gave up on the smoother's main loop ("too many memory checks"). Raising that limit alone gained nothing: the checks were hoisted over the loop of bins, where rows do overlap, so they always failed. Both options together | `run_smoother` 2.2x |
+| LLVM gave up on the smoother's main loop ("too many memory checks"). `--vectorize-memory-check-threshold` raises that limit, and `--hoist-runtime-checks=false` keeps the checks from covering all bins at once, where rows do overlap | `run_smoother`: 0.98x with the first alone, 1.14x with the second alone, 2.1x with both. `drop_shadows` 1.27x from the second |
 | `FieldModel.modes` was in Fortran order, because `vstack` keeps that of a transposed matrix. Every loop over it was scalar | `run_filter` 1.4x, `_build_steps` and `_rank_priors` 2.2x |
+| The filter's update was vectorized but no faster: some 400 overlap checks a bin cost twice its arithmetic. It is now loops of few rows, and inputs that keep the whole excess scale nothing | `_absorb_bin` 3.0x, `_apply_inputs` with the renewal 2.6x, `run_filter` 1.5x |
 | The screen skips a slot's cells if the squared z of their taps sum to less than the trigger (Cauchy and Schwarz, so exact) | `_find_trigger` 2.6x |
 | Tables of 16-bit slots and 32-bit responses (410 to 150 kB), a constant tap count, and modes padded to 8 | `_project_cells` 2.2x |
-| Bins are merged in one kernel, with the limits in place | 6.0% to 2.1% of the old time |
+| Bins are merged in one kernel, with the limits in place | from 6.0% to 2.1% of the old time |
+| The rows above, without the filter's loops, on whole scenarios | a dry day 1.43x, with sources 1.0x to 1.5x |
+| Verification finds each bin's earliest open deadline in one kernel, and does no array work while none is due. The classes' weights are kernels | a day with a shower 1.14x |
+| `add_scatter` by rank-one updates instead of three LAPACK calls on 32 x 32. It now takes negative variances, so the change test's copy of it is gone | 78 to 9 us |
+| Pairs of sources in a kernel, once for both orders | `_sum_pairs` 3.5x |
+| `drop_shadows` skips its scalar loop for a window without a dip | 1.4x |
+| The responses' exponential is NumPy's, which is vectorized | from 1.8% to 0.6% of a day |
+| A fit is reused while its inputs are equal. A page with a known source fitted coarse, fine and coarse again: 26% of the fits of a busy city were repeats | 1.01x to 1.2x with sources, together with `add_scatter` |
 
 ## What failed
 
-* Folding the loops' tails into masked vectors: 0.67x to 0.98x.
+* Folding the loops' tails into masked vectors: 0.67x to 0.98x. Forcing the interleave count to 2: 0.88x to 1.09x, so it was dropped again.
+* LLVM 15 read `--hoist-runtime-checks` as `-h`, printed its usage and ended the process. The options are set only for versions 20 to 22;
+  15, 20 and 22 were run.
+* Leaving the screen's bound early, and a vector loop for the limits' roots: 1.05x and 0.99x.
+* Looping to `state.shape[1]`, so that LLVM could prove the rows apart: no gain.
+* Loops of few rows in `run_smoother` too: 1.6x against 2.1x for the single loop.
+* A blocked kernel for `project_templates`: 1.15x over BLAS, not worth its 25 lines. A Cholesky kernel for the fringe was slower than NumPy's (116 us against 85).
+* Scoring each region for 500 s before the next, to keep its tables in the cache: 1.04x, and it would need a rollback whenever a neighbor alarms.
 * `glibc.malloc.hugetlb=1`, and higher trim and mmap thresholds: within the noise.
+* A moving source's decisions differed after the first step. I blamed the screen's bound, but the reference was an older commit, with another test for running totals.
+
+## Not tried, because it changes decisions
+
+* Keeping the filter's states of the old bins between pages. The learned variances move a little on every page, so the old states are not the same.
+* Cleaning a page once for the screen and the review. The screen's copy ends a second earlier. It is 3% of a day.
+
+## Compile time
+
+A first start compiles for 83 s, over 30 of them in the counters' kernels. Numba optimizes a callee again in each caller, and compiles it again for each literal argument.
+The cache is stamped with every module that a kernel's own imports, so most edits compile most kernels.
+
+A stamp of only the bytecode, callees and global constants of each kernel cut a typical edit to a few seconds, and was withdrawn. It misses a named tuple that reaches
+a kernel only as an argument: swapping two of its float fields would run old code. A slow start is better than a wrong result.
