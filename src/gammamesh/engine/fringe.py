@@ -10,6 +10,7 @@ so f and g are a Gaussian process regression, linearized about their last estima
 from typing import NamedTuple
 
 import numpy as np
+from scipy import linalg
 
 from gammamesh.engine.arrays import Flags, Floats, Indexes, Point
 from gammamesh.engine.fit import Estimate, Measurement, predict_excess
@@ -70,12 +71,18 @@ class Fringe(NamedTuple):
         is_outlier = self.is_outlier.copy()
         is_outlier[indexes] = False
         rows = _invert_covariance(self.covariance, is_outlier)[indexes]
-        ratios = (self.steps_cps / self.scales_cps)[indexes]
-        reduced = ratios - templates / self.scales_cps[indexes]
-        shifts = np.arcsinh(ratios) - np.arcsinh(reduced)
-        terms = shifts * (rows @ self.residuals - shifts @ rows[:, indexes] / 2)
-        log_jacobians = np.log((1 + ratios**2) / (1 + reduced**2)) / 2
-        log_ratios: Floats = (terms + log_jacobians).sum(axis=-1)
+        # Single precision suffices for differences of nats, and its logarithm is vectorized.
+        scales_cps, linear, quadratic = (
+            values.astype(np.float32)
+            for values in (self.scales_cps[indexes], rows @ self.residuals, rows[:, indexes] / 2)
+        )
+        ratios = self.steps_cps[indexes].astype(np.float32) / scales_cps
+        reduced = ratios - templates.astype(np.float32).reshape(-1, len(indexes)) / scales_cps
+        norms = np.sqrt(1 + reduced**2)
+        shifts = np.arcsinh(ratios) - np.copysign(np.log(np.abs(reduced) + norms), reduced)
+        log_jacobians = np.log(np.sqrt(1 + ratios**2) / norms)
+        terms = shifts * (linear - shifts @ quadratic) + log_jacobians
+        log_ratios: Floats = terms.sum(axis=1).astype(np.float64).reshape(templates.shape[:-1])
         return log_ratios
 
 
@@ -92,6 +99,7 @@ def fit_fringe(geometry: Geometry, steps: Measurement, source: Estimate) -> Frin
     is_near = squares[slots] < LIFTED_SPACINGS**2
     offset_kernel = 1 + np.exp(squares / (-2 * OFFSET_SPACINGS**2))
     offset_kernel *= OFFSET_SD**2 * np.outer(steps.background, steps.background[slots])
+    read_kernels, read_offset_kernel = kernels[:, slots], offset_kernel[slots]
     logs, offsets_cps = np.zeros((2, geometry.slot_count))
     scatter_sd = PARAMETERS.source_scatter_sd
     is_outlier = np.zeros(len(slots), bool)
@@ -103,9 +111,10 @@ def fit_fringe(geometry: Geometry, steps: Measurement, source: Estimate) -> Frin
         residuals = np.arcsinh(steps_cps / scales_cps) - np.arcsinh(levels_cps / scales_cps)
         residuals += slopes * logs[slots] + offsets_cps[slots] / norms_cps
         noises = (variances + (SCATTER_SDS[:, None] * levels_cps) ** 2) / norms_cps**2
-        covariances = kernels[:, slots] * np.outer(slopes, slopes)
-        covariances += offset_kernel[slots] / np.outer(norms_cps, norms_cps)
-        covariances += scatter_sd**2 * np.eye(len(slots))
+        common = read_offset_kernel / np.outer(norms_cps, norms_cps)
+        common[np.diag_indices_from(common)] += scatter_sd**2
+        covariances = read_kernels * np.outer(slopes, slopes)
+        covariances += common
         # The roughest prior comes first, so that a beam is not taken for a set of outliers.
         best = _choose_covariance(covariances, residuals, is_outlier) if iteration else -1
         precision = _invert_covariance(covariances[best], is_outlier)
@@ -169,9 +178,12 @@ def _build_kernels(geometry: Geometry, origin: Point, slots: Indexes, squares: F
 
 def _choose_covariance(covariances: Floats, residuals: Floats, is_outlier: Flags) -> int:
     """Return the index of the covariance with the highest marginal likelihood."""
-    covariances = covariances + np.diag(OUTLIER_VARIANCE * is_outlier)
-    squares = np.linalg.solve(covariances, residuals[None, :, None])[..., 0] @ residuals
-    return int((squares + np.linalg.slogdet(covariances)[1]).argmin())
+    costs = []
+    for covariance in covariances:
+        factor = _factorize_covariance(covariance, is_outlier)
+        whitened = linalg.solve_triangular(factor, residuals, lower=True, check_finite=False)
+        costs.append(whitened @ whitened / 2 + np.log(factor.diagonal()).sum())
+    return int(np.argmin(costs))
 
 
 def _choose_scatter(errors: Floats, variances: Floats) -> float:
@@ -181,5 +193,14 @@ def _choose_scatter(errors: Floats, variances: Floats) -> float:
 
 
 def _invert_covariance(covariance: Floats, is_outlier: Flags) -> Floats:
-    precision: Floats = np.linalg.inv(covariance + np.diag(OUTLIER_VARIANCE * is_outlier))
+    lower = linalg.lapack.dpotri(_factorize_covariance(covariance, is_outlier), lower=True)[0]
+    precision: Floats = lower + lower.T - np.diag(lower.diagonal())
     return precision
+
+
+def _factorize_covariance(covariance: Floats, is_outlier: Flags) -> Floats:
+    """Return the lower Cholesky factor, with OUTLIER_VARIANCE added for each outlier."""
+    matrix = covariance.copy()
+    matrix[np.diag_indices_from(matrix)] += OUTLIER_VARIANCE * is_outlier
+    factor: Floats = linalg.cholesky(matrix.T, lower=True, overwrite_a=True, check_finite=False)
+    return factor
