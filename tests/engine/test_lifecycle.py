@@ -447,3 +447,18 @@ def test_a_region_releases_a_fringe_whose_id_the_owner_has_given_to_the_source()
     )
     (ended,) = run_reviews(replica, 4)[0].ended
     assert (ended.incident, ended.reason) == ("1-1", EndReason.HANDED_OVER)
+
+
+@pytest.mark.parametrize(
+    ("velocity_m_s", "is_continued"), [((8.0, 0.0), True), ((0.0, 8.0), False)]
+)
+def test_a_moving_source_continues_a_brief_stay_on_its_course(velocity_m_s, is_continued):
+    replica = ScriptedReplica(build_empty_state(GEOMETRY.slot_count, 1020))
+    track = add_cited_track(replica, build_estimate((60.0, 200.0)), 1000)
+    replica.publish(None)
+    end_track(replica, track)
+    replica.state.time_s = 1050
+    track = add_cited_track(replica, build_estimate((310.0, 200.0)), 1040)
+    track.state, track.velocity_m_s = TrackState.MOVING, velocity_m_s
+    run_reviews(replica, 2)
+    assert (list_open_ids(replica) == ["1-1"]) is is_continued

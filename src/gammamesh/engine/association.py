@@ -212,6 +212,26 @@ def get_speed_bound(geometry: Geometry, incident: Incident) -> float:
     return 0.0
 
 
+def is_on_course(geometry: Geometry, source: Source, track: Track) -> bool:
+    """Return whether the moving `track`, extrapolated back, was at `source` when that was seen.
+
+    A passage that one detector shows first is estimated as a standing source.
+    """
+    elapsed_s = track.last_s - (source.first_s + source.last_s) / 2
+    if track.state is not TrackState.MOVING or not 0 < elapsed_s < MAX_UNTRACKED_S:
+        return False
+    travel_m = np.multiply(track.velocity_m_s, elapsed_s)
+    error_m = math.dist(track.estimate.point - travel_m, (source.x_m, source.y_m))
+    reach_m = geometry.spacing_m + (MAX_SPEED_RATIO - 1) * math.hypot(*travel_m)
+    is_brief = source.last_s - source.onset_s < SETTLING_S
+    return is_brief and error_m < reach_m and _has_similar_strength(source, track)
+
+
+def _has_similar_strength(source: Source, track: Track) -> bool:
+    ratio = track.estimate.strength_cps / source.strength_cps
+    return 1 / MAX_STRENGTH_RATIO < ratio < MAX_STRENGTH_RATIO
+
+
 def can_continue(geometry: Geometry, incident: Incident, track: Track) -> bool:
     """Return whether the source of `incident` can have become `track`."""
     source, speed_m_s = incident.source, get_speed_bound(geometry, incident)
@@ -223,8 +243,7 @@ def can_continue(geometry: Geometry, incident: Incident, track: Track) -> bool:
     if is_late and track.first_s <= source.last_s and source.onset_s <= track.last_s:
         # Both are of one stay, and each may have been fitted to a part of a backfill.
         return distance_m < PEAK_REACH * geometry.spacing_m + source.radius_m
-    ratio = track.estimate.strength_cps / source.strength_cps
-    is_similar = 1 / MAX_STRENGTH_RATIO < ratio < MAX_STRENGTH_RATIO
+    is_similar = _has_similar_strength(source, track)
     earliest_s = source.onset_s + ONSET_ERROR_S * (not source.is_moving)
     is_later = earliest_s <= track.first_s <= source.last_s + MAX_UNTRACKED_S
     # Unless the source is known to move, a standing track has been in place since its onset.
