@@ -23,7 +23,7 @@ def build_source(incident, point, strength_cps, first_s, last_s):
     return convert_to_source(estimate, incident, first_s, last_s)
 
 
-def list_open_sources(site, counts, logged, hotspot):
+def list_open_sources(site, counts, logged, reports):
     """Return the sources 50 s after a leader change, whose log lists `logged` at 40 s of age."""
     monitor = site.create_monitor(counts)
     monitor.add_counts(START_S, counts[START_S:])
@@ -40,10 +40,10 @@ def list_open_sources(site, counts, logged, hotspot):
         sources=(logged,),
     )
     monitor.apply_decision(decision)
-    monitor.observe_neighbor(1, (hotspot,), ONSET_S + 40)
+    monitor.observe_neighbor(1, reports, ONSET_S + 40)
     monitor.advance_as_follower(ONSET_S + 40)
     last = [decision, *monitor.advance(ONSET_S + 90)][-1]
-    return [source.incident for source in last.sources]
+    return last.sources
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -55,7 +55,20 @@ def test_an_incident_with_an_earlier_onset_is_kept_only_if_its_counts_rose_earli
     point = tuple(add_target(site, (60, 220), ONSET_S - 100 if is_real else site.end_s))
     logged = build_source("0-1", point, 3.5, ONSET_S - 100, ONSET_S + 40)
     hotspot = build_source("1-1", DISTANT, 10_000, ONSET_S, ONSET_S + 30)
-    assert list_open_sources(site, site.draw_counts(), logged, hotspot) == ["0-1"] * is_real
+    sources = list_open_sources(site, site.draw_counts(), logged, (hotspot,))
+    assert [source.incident for source in sources] == ["0-1"] * is_real
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("is_real", [False, True])
+def test_a_peak_of_an_unreported_sources_fringe_is_withdrawn(seed, is_real):
+    site = create_site(seed)
+    site.layout = replace(site.layout, neighbors=(1,))
+    site.rates[ONSET_S:] += compute_excess(site, DISTANT, 4000)
+    point = tuple(add_target(site, (140, 220), ONSET_S - 100 if is_real else site.end_s))
+    logged = build_source("0-1", point, 3.5, ONSET_S - 100, ONSET_S + 40)
+    sources = list_open_sources(site, site.draw_counts(), logged, ())
+    assert sum(math.dist((item.x_m, item.y_m), point) < 100 for item in sources) == is_real
 
 
 @pytest.mark.parametrize("gap_m", [80, 130])

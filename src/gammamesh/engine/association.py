@@ -125,8 +125,10 @@ class Ownership:
         return reporter < self._layout.region if is_tied else ratio > 1
 
     def is_certain(self, track: Track) -> bool:
-        levels_cps = self._state.prior[REFERENCE]
-        is_doubled = self._geometry.own & (track.signal > levels_cps) & (levels_cps > 0)
+        """Return whether `track` doubles several detectors: own ones, or cited ones of the halo."""
+        levels_cps, is_known = self._state.prior[REFERENCE], self._geometry.own.copy()
+        is_known[track.citation.slots if track.citation else []] = True
+        is_doubled = is_known & (track.signal > levels_cps) & (levels_cps > 0)
         return bool(np.count_nonzero(is_doubled) >= MIN_DOUBLED_COUNT)
 
     def _has_live_neighbor(self, track: Track) -> bool:

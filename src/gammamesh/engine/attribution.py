@@ -24,7 +24,7 @@ from gammamesh.engine.companions import (
     is_observed,
     predict_rates,
 )
-from gammamesh.engine.fit import SLOT_COUNT
+from gammamesh.engine.fit import NEAREST_SLOT_COUNT, SLOT_COUNT
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.history import Fit, History
 from gammamesh.engine.parameters import PARAMETERS
@@ -79,10 +79,12 @@ class AttributionTest:
         scores, is_read = _compute_scores(window)
         slots = self._list_nearest_slots(track, self._is_around(track) & is_read.any(axis=0))
         scores, is_read = scores[:, slots], is_read[:, slots]
-        row, nats, amplitude = _find_step(scores.sum(axis=1), is_read.sum(axis=1))
+        row, nats, _ = _find_step(scores.sum(axis=1), is_read.sum(axis=1))
         if nats < PARAMETERS.support_nats:
             return None
-        level_cps = (amplitude * np.sqrt(window.rates_cps + 1) - 2 * track.signal)[slots].mean()
+        near, is_counted = slots[:NEAREST_SLOT_COUNT], is_read[row:, :NEAREST_SLOT_COUNT]
+        surpluses_cps = window.counts[row:, near] - (window.rates_cps + track.signal)[near]
+        level_cps = (surpluses_cps * is_counted).sum() / max(is_counted.sum(), 1)
         if level_cps < MIN_LEVEL_SHARE * track.signal.max() or not is_observed(is_read, row):
             return None
         rows = slice(max(row - RAMP_S, 0), row + RAMP_S)
