@@ -74,7 +74,8 @@ class AttributionTest:
 
     def find_unknown_cause(self, track: Track, fit: Fit) -> DistantSource | None:
         """Return the source that no track describes, if `track` is only a peak of its fringe."""
-        if (window := self._read_window(track.first_s, fit)) is None:
+        is_distant = self._is_around(track)[self._geometry.active].all()
+        if is_distant or (window := self._read_window(track.first_s, fit)) is None:
             return None
         scores, is_read = _compute_scores(window)
         slots = self._list_nearest_slots(track, self._is_around(track) & is_read.any(axis=0))
