@@ -31,6 +31,7 @@ from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.readings import RETENTION_S, sum_rows
 from gammamesh.engine.source_meter import MIN_NOISE_CPS, TRAFFIC_SD
 from gammamesh.engine.track import Track
+from gammamesh.engine.vehicles import drop_shadows
 
 LEAD_S = 40
 """[tuned] The counts are read from this long before the earliest estimated onset."""
@@ -127,7 +128,8 @@ class AttributionTest:
         slots = self._list_nearest_slots(track, window.counts.max(axis=0) >= 0)
         counts, rates_cps = np.ascontiguousarray(window.counts[:, slots]), window.rates_cps[slots]
         earlier = _sum_tails(counts[: max(row - ONSET_ERROR_S, 0)])
-        later = _sum_tails(counts[row + ONSET_ERROR_S :])
+        # The fringe's step hides a vehicle's dip just after it from the cleaning stage.
+        later = _sum_tails(drop_shadows(counts[row + ONSET_ERROR_S :], fit.dispersion))
         means_cps, variances = _compute_means(np.concatenate([earlier, later], 1), fit.dispersion)
         bases_cps, base_variances = _compute_means(later[:, :1] - later, fit.dispersion)
         base_variances += (TRAFFIC_SD * (bases_cps - rates_cps)) ** 2

@@ -5,7 +5,7 @@ import numpy as np
 from gammamesh.engine.attribution import AttributionTest
 from gammamesh.engine.fit import Locator
 from gammamesh.engine.history import Fit
-from gammamesh.engine.identity import IncidentRegistry, get_measured_signal
+from gammamesh.engine.identity import IncidentRegistry
 from gammamesh.engine.readings import RETENTION_S
 from gammamesh.engine.track import Track, TrackState
 from gammamesh.engine.tracker import FRINGE_SHARE, Tracker
@@ -29,7 +29,7 @@ class Retests:
             if fit.end_s < self._due_s[track] or not self._is_provisional(track, fit):
                 continue
             self._due_s[track] = fit.end_s + INTERVAL_S
-            signal = get_measured_signal(track)
+            signal = self._registry.compute_known_signal(track)
             for cause in causes:
                 explained = np.minimum(self._locator.predict_ceiling(cause.estimate), signal)
                 is_within = explained @ signal >= FRINGE_SHARE * signal @ signal
