@@ -462,3 +462,18 @@ def test_a_moving_source_continues_a_brief_stay_on_its_course(velocity_m_s, is_c
     track.state, track.velocity_m_s = TrackState.MOVING, velocity_m_s
     run_reviews(replica, 2)
     assert (list_open_ids(replica) == ["1-1"]) is is_continued
+
+
+@pytest.mark.parametrize(("radius_m", "report_radius_m"), [(4.0, 45.0), (45.0, 4.0)])
+def test_the_region_with_the_far_smaller_circle_lists_a_source_near_a_border(
+    radius_m, report_radius_m
+):
+    replica = ScriptedReplica(build_empty_state(GEOMETRY.slot_count, 1020), BORDER_LAYOUT)
+    is_better = radius_m < report_radius_m
+    estimate = build_estimate((335.0 if is_better else 320.0, 150.0))._replace(radius_m=radius_m)
+    add_cited_track(replica, estimate, 1000)
+    reported = build_estimate((368.0, 150.0))._replace(radius_m=report_radius_m)
+    report = convert_to_source(reported, "0-9", 1000, 1015)
+    replica.incidents.neighbors.queue_report(2, (report,), 0)
+    run_reviews(replica, 10)
+    assert list_open_ids(replica) == ["0-9"] * is_better

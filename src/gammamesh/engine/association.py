@@ -102,7 +102,13 @@ class Ownership:
 
     def should_take_over(self, track: Track, report: Source) -> bool:
         """Return whether this region lists an incident that a neighbor lists as `report`."""
+        if self._is_outclassed(track, report):
+            return False
+        radius_m = widen_estimate(self._geometry, track).radius_m
+        is_decisive = report.radius_m > DECISIVE_RADIUS_RATIO * radius_m
         margin = BORDER_MARGIN if self._is_inside(report) else BORDER_REACH
+        if is_decisive and track.state is TrackState.STANDING:
+            margin = min(margin, max(radius_m / self._layout.spacing_m, BORDER_MARGIN))
         return self.measure_outside(track) < -margin and not self._is_behind(track, report)
 
     def should_release(
@@ -113,7 +119,7 @@ class Ownership:
         If both place the source in neither region, the one that has published a clearly smaller
         radius keeps it, or else the lower region number.
         """
-        if self._is_behind(track, report):
+        if self._is_behind(track, report) or self._is_outclassed(track, report):
             return True
         if self.measure_outside(track) <= 0 or self._is_inside(report):
             return False
@@ -142,6 +148,13 @@ class Ownership:
         """Return whether a neighbor has followed a moving source away from `track`."""
         is_newer = report.is_moving and report.last_s > track.last_s + GRACE_S
         return is_newer and measure_mismatch(self._geometry, track, report, is_confirmed=True) > 1
+
+    def _is_outclassed(self, track: Track, report: Source) -> bool:
+        """Return whether a far smaller circle than that of `track` lies wholly outside."""
+        outside_m = self._geometry.get_distance_outside_m((report.x_m, report.y_m))
+        radius_m = widen_estimate(self._geometry, track).radius_m
+        is_decisive = radius_m > DECISIVE_RADIUS_RATIO * report.radius_m
+        return is_decisive and outside_m > report.radius_m and not report.is_moving
 
     def _is_inside(self, source: Source) -> bool:
         return self._geometry.get_distance_outside_m((source.x_m, source.y_m)) < 0
