@@ -318,3 +318,14 @@ def test_counts_per_minute_that_are_halves_are_means_over_two_minutes(path, name
     sums = draw_sums(site, 120)
     log = import_rows(path, site, sums / 2, 120 * np.arange(100), name)
     assert np.array_equal(log.read_seconds(0, log.end_s).sum(axis=0), sums.sum(axis=0))
+
+
+def test_corrupt_rows_of_a_gateway_do_not_confirm_each_other(path):
+    site = SyntheticSite(2700, seed=2)
+    sums, slots = draw_sums(site, 60), find_nearest(site, CENTER, 20)
+    flips = (site.generator.random((25, 20)) < 0.15) << site.generator.integers(8, 24, (25, 20))
+    sums[25:50, slots] += flips
+    log, decisions = replay_sums(path, site, sums, 60)
+    assert list_incidents(decisions) == []
+    is_used = log.read_seconds(1500, 3000)[::60, slots] >= 0
+    assert is_used[flips > 0].mean() < 0.25 < 0.9 < is_used[flips == 0].mean()

@@ -236,7 +236,7 @@ def share_stalls(values: Counts, codes: Codes) -> None:
 
 
 @compile_kernel
-def _mark_valleys(
+def mark_valleys(
     values: Counts, codes: Codes, level: float, dispersion: float, first: int, end: int, code: int
 ) -> None:
     """Mark the rows from `first` up to `end` if enough readings dip alone below the background."""
@@ -289,7 +289,7 @@ def mark_noise(
             if peak_nats >= (EARLY_NOISY_NATS if is_last or is_logged else NOISY_NATS):
                 last = row if is_last else min(end + CONTEXT_COUNT, row)
                 code = NOISY if peak_nats >= NAMED_NOISY_NATS else WITHHELD
-                _mark_valleys(values, codes, level, dispersion, max(first - 1, 0), last, code)
+                mark_valleys(values, codes, level, dispersion, max(first - 1, 0), last, code)
             nats = peak_nats = 0.0
         previous, before = row, value
 

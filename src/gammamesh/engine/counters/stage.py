@@ -9,6 +9,7 @@ import numpy as np
 from gammamesh.engine.arrays import Counts, Floats, compile_kernel
 from gammamesh.engine.counters.codes import USED, Codes
 from gammamesh.engine.counters.copies import mark_copies
+from gammamesh.engine.counters.recurrence import mark_further_outliers, share_noise
 from gammamesh.engine.counters.rises import (
     mark_high_segments,
     mark_spikes,
@@ -114,6 +115,8 @@ def find_faults(
                 mark_catch_ups(series, marks, level, scale, interval_s, quantum, -1)
                 mark_partial_rows(series, marks, level)
             mark_spikes(values, marks, levels, scale, positions, interval_s, slot)
+            if is_logged:
+                mark_further_outliers(series, marks, scale)
             if not is_logged or mean_ratios[slot] > 0:  # few rows do not measure their weather
                 mark_noise(series, marks, level, scale, is_logged)
             if is_logged and dispersion > SMOOTH_MEAN_RATIO:
@@ -124,6 +127,7 @@ def find_faults(
             codes[row, slot] = marks[row] if marks[row] or series[row] < 0 else rest
     if is_logged:
         share_stalls(values, codes)
+        share_noise(values, codes, levels, max(dispersion, 1.0), positions)
     else:
         withhold_flat_onset(values, codes)
     return codes

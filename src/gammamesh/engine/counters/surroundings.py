@@ -35,7 +35,7 @@ FLAT_SD = 0.35
 
 
 @compile_kernel
-def _find_neighbors(positions: Floats, levels: Floats, slot: int) -> tuple[Indexes, Floats]:
+def find_neighbors(positions: Floats, levels: Floats, slot: int) -> tuple[Indexes, Floats]:
     """Return the nearest other slots that have a level, and their distances."""
     slots, squares_m2 = np.empty(NEIGHBOR_COUNT + 1, np.int64), np.empty(NEIGHBOR_COUNT + 1)
     count = 0
@@ -131,7 +131,7 @@ def _judge_rows(
     bound, offset_m = own * square_m2, positions[slot, 2]
     lifted_count, ring_count, log_squares = 1, 0, 0.0
     ring = np.empty((RING_COUNT, 4))
-    slots, distances_m = _find_neighbors(positions, levels, slot)
+    slots, distances_m = find_neighbors(positions, levels, slot)
     for index in range(len(slots)):
         other, distance_m = slots[index], distances_m[index]
         excess, variance, baseline = _measure_excess(

@@ -1,0 +1,81 @@
+"""Faults of a logger's rows that need less evidence once they have been seen nearby.
+
+A row sums many seconds, so a few faulty rows that the other rules leave can raise an alarm.
+"""
+
+import numpy as np
+
+from gammamesh.engine.arrays import Counts, Floats, compile_kernel
+from gammamesh.engine.counters.codes import CORRUPT, NOISY, WITHHELD, Codes, is_usable
+from gammamesh.engine.counters.runs import CONTEXT_COUNT, SIGMAS, mark_valleys
+from gammamesh.engine.counters.signatures import compute_ratio
+from gammamesh.engine.counters.surroundings import RING_COUNT, find_neighbors
+
+SUSPECT_ROWS = 16
+"""[tuned] For this many rows on both sides of a corrupt one, a counter is not trusted."""
+MIN_NOISY_ROWS = 8
+"""[tuned] A shorter masked segment is not noise."""
+SHARED_NOISY_RATIO = 3.0
+"""[tuned] The dispersion of a noisy counter's neighbor that shares its fault."""
+
+
+@compile_kernel
+def _is_outlier(values: Counts, codes: Codes, row: int, dispersion: float) -> bool:
+    """Return whether `row` is above the rows on both sides, and unlike the adjacent ones."""
+    value, limit = float(values[row]), SIGMAS**2 * dispersion / 2
+    for step in (-1, 1):
+        has_reading = has_lower = False
+        for other in range(row + step, row + step * (CONTEXT_COUNT + 1), step):
+            if 0 <= other < len(values) and is_usable(values[other], codes[other]):
+                is_alike = compute_ratio(values[other], value) < limit
+                if is_alike and not has_reading:
+                    return False
+                has_reading, has_lower = True, has_lower or (values[other] < value and not is_alike)
+        if has_reading and not has_lower:
+            return False
+    return True
+
+
+@compile_kernel
+def mark_further_outliers(values: Counts, codes: Codes, dispersion: float) -> None:
+    """Mark the high rows of one counter near its corrupt ones, whatever the ring shows.
+
+    The ring may be as corrupt. A source that stays for two rows is kept, and a briefer one is
+    left to the healthy counters.
+    """
+    for step in (1, -1):
+        age = SUSPECT_ROWS
+        for row in np.arange(len(values))[::step]:
+            is_suspect = age < SUSPECT_ROWS and is_usable(values[row], codes[row])
+            if is_suspect and _is_outlier(values, codes, row, dispersion):
+                codes[row] = CORRUPT
+            age = 0 if codes[row] == CORRUPT else age + 1
+
+
+@compile_kernel
+def _measure_ratio(values: Counts, first: int, end: int) -> float:
+    total, count = 0.0, 0
+    for row in range(first + 1, end):
+        if min(values[row - 1], values[row]) >= 0:
+            total, count = total + compute_ratio(values[row - 1], values[row]), count + 1
+    return total / max(count, 1)
+
+
+@compile_kernel
+def share_noise(
+    values: Counts, codes: Codes, levels: Floats, dispersion: float, positions: Floats
+) -> None:
+    """Mask the neighbors of a noisy counter that vary too much in the same rows [rows, slots]."""
+    is_noisy = (codes == NOISY) | (codes == WITHHELD)
+    for slot in range(values.shape[1]):
+        first = 0
+        for end in range(len(values) + 1):
+            if end < len(values) and is_noisy[end, slot]:
+                continue
+            if end - first >= MIN_NOISY_ROWS:
+                for other in find_neighbors(positions, levels, slot)[0][:RING_COUNT]:
+                    series, marks = values[:, other].copy(), codes[:, other].copy()
+                    if _measure_ratio(series, first, end) > SHARED_NOISY_RATIO * dispersion:
+                        mark_valleys(series, marks, levels[other], dispersion, first, end, WITHHELD)
+                        codes[:, other] = marks
+            first = end + 1
