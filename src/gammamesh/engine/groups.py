@@ -1,0 +1,135 @@
+"""A fault that steps a group of detectors alike, as a rival of a source.
+
+Detectors that share a power feed, a cable or a gateway can step together, each by about the same
+fraction of its level. The others do not rise at all, whereas a source lifts its surroundings.
+"""
+
+import math
+
+import numpy as np
+
+from gammamesh.engine.arrays import Floats, Indexes, compile_kernel
+from gammamesh.engine.contrast import Contrast
+from gammamesh.engine.counters.rises import MANY_COUNT
+from gammamesh.engine.hypotheses import (
+    FAULT_LOG_DENSITY,
+    IMPOSSIBLE,
+    LOG_ROOT_TWO_PI,
+    add_scatter,
+    sum_logs,
+)
+from gammamesh.engine.parameters import PARAMETERS
+
+GROUP_NATS = 6.5
+"""[tuned] Odds against any one compact group's step, relative to one detector's.
+
+Lower odds delay the sources that lie between three detectors (journal/counter-groups.md).
+"""
+UNCERTAIN_NATS = PARAMETERS.exclusion_nats / 2
+"""[tuned] The most that an uncertain group leads a source by: enough to delay, not to refute."""
+MIN_GROUP_SIZE, MAX_GROUP_SIZE = 3, 40
+"""[physics] Two detectors are independent faults. More than a gateway serves are weather."""
+DOUBLED_SHARE = 0.75
+"""[spec] No fault doubles MANY_COUNT detectors. This is that rise, less its early noise."""
+GAP_NATS = 1.5
+"""[tuned] Odds against each healthy detector inside a group.
+
+A line of detectors thus has long odds: in a logger's row, a passing source lifts one too.
+"""
+REACH_SPACINGS = 8.0
+"""[physics] The widest group."""
+SCATTER_SDS = 0.05, 0.15
+"""[tuned] Spreads of the members' steps. Each is equally likely."""
+MIN_MEMBER_SHARE = 0.4
+"""[tuned] Of a group's rise. A lower member only pads out a source's two nearest detectors."""
+COMMON_ERROR = 0.05
+"""[physics] Of the median relative rise in a few seconds, with a group among the detectors."""
+MAX_RING_SHARE, RING_COUNT = 0.4, 8
+"""[physics] Of a group's rise. If the detectors around it rise more, a distant source lifts all."""
+
+
+@compile_kernel
+def _measure_squares(positions: Floats, point: Floats) -> Floats:
+    squares_m2: Floats = (positions[:, 0] - point[0]) ** 2 + (positions[:, 1] - point[1]) ** 2
+    return squares_m2
+
+
+@compile_kernel
+def weigh_shape(positions: Floats, members: Indexes) -> float:
+    """Return the odds in nats against the group `members` of the detectors at `positions`."""
+    squares_m2 = _measure_squares(positions, positions[members].sum(axis=0) / len(members))
+    return float(GAP_NATS * ((squares_m2 <= squares_m2[members].max()).sum() - len(members)))
+
+
+@compile_kernel
+def select_group(rises: Floats, weights: Floats, positions: Floats) -> tuple[Indexes, float]:
+    """Return the likeliest group among the highest relative `rises`, and `weigh_shape` of it.
+
+    `weights` are their inverse variances. Equal rises have the log likelihood ratio
+    (sum of w r)^2 / (2 sum of w).
+    """
+    order = np.argsort(-rises * np.sqrt(weights))[: min(MAX_GROUP_SIZE, len(rises) // 2)]
+    best_count, best_nats, best_cost = 0, IMPOSSIBLE, 0.0
+    score = information = 0.0
+    for count in range(1, len(order) + 1):
+        score += weights[order[count - 1]] * rises[order[count - 1]]
+        information += weights[order[count - 1]]
+        is_alike = rises[order[:count]].min() > MIN_MEMBER_SHARE * score / information > 0
+        if count >= MIN_GROUP_SIZE and is_alike:
+            cost = weigh_shape(positions, order[:count])
+            nats = score * score / (2 * information) - cost
+            if nats > best_nats:
+                best_count, best_nats, best_cost = count, nats, cost
+    return order[:best_count], best_cost
+
+
+@compile_kernel
+def _measure_ring(rises: Floats, positions: Floats, members: Indexes) -> float:
+    """Return the mean rise of the detectors nearest to `members`, above the farthest ones'."""
+    squares_m2 = _measure_squares(positions, positions[members[0]])
+    for member in members:
+        squares_m2 = np.minimum(squares_m2, _measure_squares(positions, positions[member]))
+    squares_m2[members] = -1
+    others = np.argsort(squares_m2)[len(members) :]
+    count = min(max(len(members), RING_COUNT), len(others) // 2)
+    return float(rises[others[:count]].mean() - rises[others[-count:]].mean()) if count else 0.0
+
+
+def integrate_group(
+    contrast: Contrast, levels_cps: Floats, positions: Floats, distances: Floats
+) -> tuple[float, Indexes]:
+    """Return the Bayes factor of a group's step in `contrast`, per detector, and its slots by z.
+
+    `distances` [slots] are from the peak, in spacings. The step's logarithm is uniform, as one
+    faulty detector's is. The rain field is integrated out for this pattern, because the rough
+    field that a source needs to fit a group would hide that the ring is quiet.
+    """
+    is_read = (contrast.weights > 0) & (levels_cps > 0)
+    slots = np.flatnonzero(is_read & (distances < REACH_SPACINGS))
+    if len(slots) < MIN_GROUP_SIZE + RING_COUNT:
+        return IMPOSSIBLE, slots[:0]
+    rises = contrast.steps[slots] / levels_cps[slots]
+    common_rise = np.median(rises)
+    if common_rise > contrast.field_limit + COMMON_ERROR:  # no rain lifts the others so fast
+        return IMPOSSIBLE, slots[:0]
+    rises -= common_rise
+    weights = contrast.weights[slots] * levels_cps[slots] ** 2
+    members, shape_nats = select_group(rises, weights, positions[slots])
+    rise = float(weights[members] @ rises[members] / (weights[members].sum() + 1e-30))
+    if rise <= 0 or (len(members) >= MANY_COUNT and rise > DOUBLED_SHARE):
+        return IMPOSSIBLE, members[:0]
+    if _measure_ring(rises, positions[slots], members) > MAX_RING_SHARE * rise:
+        return IMPOSSIBLE, members[:0]
+    slots, template = slots[members], np.zeros(len(levels_cps))
+    template[slots] = steps = rise * levels_cps[slots]
+    terms = []
+    for marginal in contrast.marginalize_each(template):
+        selected = marginal.select(slots)
+        for sd in SCATTER_SDS:
+            ratio, scores, information = add_scatter(*selected, (sd * steps) ** 2)
+            sigmas = float(steps @ scores) / math.sqrt(steps @ information @ steps + 1e-30)
+            sigmas = max(sigmas, 1.0)
+            ratio += sigmas**2 / 2 - math.log(sigmas)
+            terms.append(marginal.log_weight + ratio - math.log(len(SCATTER_SDS)))
+    prior_nats = LOG_ROOT_TWO_PI + FAULT_LOG_DENSITY - GROUP_NATS - shape_nats
+    return sum_logs(np.array(terms)) + prior_nats, slots
