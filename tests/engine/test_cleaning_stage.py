@@ -16,7 +16,7 @@ from gammamesh.engine.monitor import RegionMonitor
 from gammamesh.model.decision import Verdict
 from gammamesh.model.reading import MAX_COUNT
 from gammamesh.model.status import DetectorFault
-from tests.engine.misreporting import MISREPORTS, OVERLOADS, find_nearest
+from tests.engine.misreporting import MISREPORTS, OVERLOADS, add_noise, find_nearest
 from tests.engine.synthetic import (
     CONFIG,
     START_S,
@@ -231,3 +231,12 @@ def test_a_withdrawn_quarantine_restores_its_readings():
 def test_arbitrary_readings_are_kept_or_masked_but_never_changed(values, interval_s):
     kept = mask_counts(SyntheticSite(0, layout=build_layout(2)), values, interval_s)
     assert ((kept == values) | (kept == -1)).all()
+
+
+def test_counters_with_three_times_the_dispersion_are_named():
+    site = SyntheticSite(700, seed=1)
+    counts, slots = site.draw_counts(), find_nearest(site, CENTER, 5)
+    counts[ONSET_S:, slots] = add_noise(counts[ONSET_S:, slots], site.generator, 3)
+    decisions, faults = score_in_steps(site, counts, 32)
+    assert list_incidents(decisions) == []
+    assert {slot for slot, fault in faults if fault is DetectorFault.NOISY} == set(slots)

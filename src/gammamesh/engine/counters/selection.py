@@ -21,6 +21,7 @@ from gammamesh.engine.counters.runs import (
     SIGMAS,
     compute_peak_limit,
 )
+from gammamesh.engine.counters.signatures import find_median
 from gammamesh.model.signature import TOTAL_RISE_SHARE
 
 MIN_PAIR_COUNT = 12
@@ -28,6 +29,10 @@ MAX_DISPERSION = 400.0
 """[physics] Of the longest rows in a shower. It caps a pair's part in the mean ratio."""
 SMOOTH_MEAN_RATIO = 0.25
 """[physics] The mean ratio of a moving average is below this."""
+MILD_CAP, MILD_MEAN, MILD_SD = 4.0, 0.92, 1.35
+"""[physics] A cap on Poisson ratios, their mean under it, and their sum's deviation per pair."""
+MILD_SIGMAS, MIN_MILD_PAIR_COUNT = 6.5, 80
+"""[tuned] Three times the dispersion reaches this z in about 130 pairs."""
 
 _MAX_ODDS = math.exp(2 * RUN_NATS - 1)
 _ONE, _ZERO = np.float32(1), np.float32(0)
@@ -100,8 +105,23 @@ def _score_peaks(values: Counts, levels: Floats) -> Flags:
 
 
 @compile_kernel
-def select_counters(values: Counts, levels: Floats) -> tuple[Flags, Floats]:
-    """Return the slots of `values` [rows, slots] to examine, and each one's mean ratio, or 0."""
+def _score_mild_noise(ratios: Singles, pairs: Singles, dispersion: float) -> Flags:
+    """Return the slots whose ratios, capped so that a source adds little, are too high overall."""
+    totals, cap = np.zeros(len(pairs), np.float32), np.float32(MILD_CAP * dispersion)
+    for row in range(len(ratios)):
+        for slot in range(len(pairs)):
+            totals[slot] += min(max(ratios[row, slot], _ZERO), cap)
+    limits = MILD_MEAN * pairs + MILD_SIGMAS * MILD_SD * np.sqrt(pairs)
+    is_noisy: Flags = (totals > dispersion * limits) & (pairs >= MIN_MILD_PAIR_COUNT)
+    return is_noisy
+
+
+@compile_kernel
+def select_counters(values: Counts, levels: Floats) -> tuple[Flags, Flags, Floats]:
+    """Return the slots of `values` [rows, slots] to examine, and those that are noisy throughout.
+
+    Also return each one's mean ratio, or 0.
+    """
     befores, ratios = _compare_rows(values)
     is_examined = _score_runs(values, befores, levels)
     is_examined |= _score_noise(ratios) | _score_peaks(values, levels)
@@ -120,4 +140,7 @@ def select_counters(values: Counts, levels: Floats) -> tuple[Flags, Floats]:
             means[slot] = totals[slot] / pairs[slot]
             is_examined[slot] |= means[slot] < SMOOTH_MEAN_RATIO
             is_examined[slot] |= rises[slot] >= TOTAL_RISE_SHARE * pairs[slot]
-    return is_examined, means
+    is_noisy = np.zeros(len(levels), np.bool_)
+    if len(values) > MIN_MILD_PAIR_COUNT:
+        is_noisy = _score_mild_noise(ratios, pairs, max(find_median(means), 1.0))
+    return is_examined | is_noisy, is_noisy, means

@@ -7,7 +7,7 @@ that may be at fault, and only those are examined reading by reading.
 import numpy as np
 
 from gammamesh.engine.arrays import Counts, Floats, compile_kernel
-from gammamesh.engine.counters.codes import USED, Codes
+from gammamesh.engine.counters.codes import NOISY, USED, Codes
 from gammamesh.engine.counters.copies import mark_copies
 from gammamesh.engine.counters.recurrence import mark_further_outliers, share_noise
 from gammamesh.engine.counters.rises import (
@@ -23,6 +23,7 @@ from gammamesh.engine.counters.runs import (
     mark_partial_rows,
     mark_runs,
     mark_smoothed_rows,
+    mark_valleys,
     share_stalls,
 )
 from gammamesh.engine.counters.selection import SMOOTH_MEAN_RATIO, select_counters
@@ -90,7 +91,7 @@ def find_faults(
     levels = estimate_levels(values, levels, positions, interval_s)
     codes = np.zeros(values.shape, np.uint8)
     mark_copies(values, codes, levels, known_codes, interval_s, quantum, is_growing)
-    is_examined, mean_ratios = select_counters(values, levels)
+    is_examined, is_noisy, mean_ratios = select_counters(values, levels)
     is_logged, dispersion = interval_s >= MIN_PASSAGE_S, 0.0
     for slot in range(len(levels)):
         known_code, level = int(known_codes[slot]), levels[slot]
@@ -119,6 +120,8 @@ def find_faults(
                 mark_further_outliers(series, marks, scale)
             if not is_logged or mean_ratios[slot] > 0:  # few rows do not measure their weather
                 mark_noise(series, marks, level, scale, is_logged)
+            if is_noisy[slot] and not is_logged and not (marks == NOISY).any():
+                mark_valleys(series, marks, level, scale, 0, len(series), NOISY)
             if is_logged and dispersion > SMOOTH_MEAN_RATIO:
                 mark_smoothed_rows(series, marks, interval_s, quantum)
         rest = SMOOTHED + USED if signature == SMOOTHED else HEALTHY
