@@ -61,3 +61,16 @@ or more mean anything. Each run checks the total of all counts. Version 0.1.0 re
 - What remains: loading Arrow, most of the small case; about 0.1 ms of Python per detector, which
   shows in short, wide files; and NumPy's multinomial, 200 ns a dealt second. Scoring takes about
   400 ns a count.
+
+## Weather in a short log
+
+Of 400 random clean logs, 367 were read right. Seven logs of rates were taken for samples of one second or minute, because a shower or a
+source had raised the dispersion of their 12 to 25 rows by the interval's factor. Three were refused as overlapping, and three with a named
+unit as of an unclear one.
+
+| Change | Effect |
+|---|---|
+| A noise floor: second differences, clipped until they could be chi-squared | Right in all but the logs with few undisturbed rows |
+| The same for whole numbers without a unit | Wrong: 11 smooth sums became cps. They keep the plain dispersion. |
+| Values that a unit turns into whole counts without a common factor have that unit | Reads halves as cpm over 120 s, named or not |
+| Without a steady row, fractional rates are refused with that cause | Instead of a guess between a mean and a sample |

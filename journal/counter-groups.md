@@ -1,0 +1,71 @@
+# Groups of faulty counters
+
+## Problem
+
+The fault matrix showed 6 alarms in 24 Poisson steps. A finer sweep (100 detectors, the k nearest to a point step by a share of their
+level, 16 seeds from 1160000, a shower in a quarter) showed that a group nearly always alarmed:
+
+| Alarms of 16 at 93ee892 | +15% | +30% | +60% | +150% | +300% |
+|---|---|---|---|---|---|
+| 3 detectors | 8 | 9 | 4 | 1 | 1 |
+| 5 | 14 | 16 | 16 | 7 | 3 |
+| 7 | 9 | 12 | 15 | 11 | 11 |
+| 20 | 0 | 4 | 14 | 16, by design | 16, by design |
+
+Each further fault cost 4.4 nats. A source fitted the group by taking a rough rain field, which hid that the ring was quiet, and the
+rivals were scored in that field.
+
+## The oracle
+
+It knows the levels, the onset, the group and its step, and the one source that fits them best, and holds back 1% of such sources
+(200 sites a row). A source alarms at about 25 nats, and the share of those that lies in the ring does not depend on the step.
+
+| Detectors | Nats against the source at that moment | Groups that it passes then | After 80 s at +15% |
+|---|---|---|---|
+| 3 | 4.8 | 26% | 2.9% |
+| 5 | 6.8 | 9% | under 0.1% |
+| 7 | 11.0 | 1% | under 0.1% |
+
+So a small group cannot be told from a source by the time that source alarms today. It can be by waiting, which every source between
+three detectors would pay for. Strong steps have time for free, because the burst rival holds any step for some seconds.
+
+## Options
+
+| Option | Result |
+|---|---|
+| The cable's statistic as a standing rival | 5 at +60%: 14 of 16, and 13 with 3 nats more. It uses the diagonal, in the source's field. |
+| A group with its own field, odds of 2 + 3 log k nats, that refutes like any fault | 5 at +60%: 0. But dry sources within 90 s fell from 340 to 334 of 400, and beside a hotspot from 76 to 70 of 120. |
+| Odds of 6.5 nats, less scatter | 333 and 72. Wrong guess: the odds were not the cause. |
+| The same, refuting only at its own peak and by 14 nats, without padding members (chosen) | 340 and 76. Three of 400 dry delays grew by 11 to 38 s. |
+| Also lines of detectors, as on a cable | A source of 20 cps that passes at 10 m/s in 60 s rows: 14 of 24 found, against 17. Without lines 18. Dropped. |
+
+The losses came from a source's second peak. There the local source was weak, while the group took in the first peak and refuted it.
+Two nearest detectors plus any third also passed for a group.
+
+Recorded margins of 400 target sources and 240 groups (3 to 15 detectors, +15% to +60%) give the trade, with refutation at 6.9 nats:
+
+| Odds in nats | Sources within 80 s | Their mean delay | Groups that alarm |
+|---|---|---|---|
+| No group | 360 | 40.0 s | 176 |
+| 8.3 | 360 | 40.0 s | 37 |
+| 6.3 | 359 | 40.2 s | 17 |
+| 3.3 | 356 | 41.6 s | 6 |
+| 1.3 | 348 | 43.6 s | 0 |
+
+Three guards were each found by a failing test. Eight doubled detectors are no group, or they were quarantined before the rule that makes
+them alarm. A ring that rises by 40% of the group is a distant source. So is a common rise that is faster than rain.
+
+## Steps down
+
+A drop of 20 detectors to 20% or 45% was accepted as an obstruction, and their return then passed for eight doubled detectors: 10 alarms
+in 32. Across the end of a calibration, the time before the drop was taken for rain that had ended: 15 alarms in 48. A counter below half
+of its level is now quarantined at the end of a page, and a calibration's rain may not decay faster than its progeny.
+
+## Rows of a log
+
+| Fault | Cause | Change |
+|---|---|---|
+| Bit flips before summing | Corrupt neighbors confirmed each other, and spoiled each other's baselines | Within 16 rows of a corrupt one, a counter's outliers need no ring |
+| Noise | Some members of a group reached the threshold later than others | A noisy logger's neighbors need three times the dispersion |
+| A stall with a source | Only sums with an excess were spread, so the source lost its ring and looked like a group | A stall that is spread for one logger is spread for all |
+| Three times the dispersion, in seconds | Below the CUSUM's five: 4 alarms in 8 groups of 20 | A capped mean over the long check: 2 in 16, both in the first 110 s. No Poisson counter in 1.8 million windows. |
