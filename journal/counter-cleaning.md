@@ -59,3 +59,10 @@ saturated patch. With 8 trials of each counter at 70,000 cps, on one region and 
 - A site in which all counters clip had a track but no estimate, and so no alarm. It now gets the site's center.
 - Quarantining all of those counters from the onset left no step for the ending to undo, and the alarm stood for ever.
 - A plateau with a quiet ring lost to the fault hypothesis in 14 of 18 trials, which is why eight doubled detectors bypass it.
+
+## A ceiling that did not exist
+
+The fit without a ceiling widened the scatter of distant detectors, and the fit with one did not. Where those detectors fit well, the narrower
+variance alone gained 12 to 14 nats, against odds of 9. So 60 of 60 healthy sources of 1,500 cps were `saturated`. In `hotspot` 1142237 (`fixed`,
+`harbor`) five healthy tubes were then quarantined, and the estimate moved 130 m. Trying a second attenuation did not help. Compared at
+the same scatter, the ceiling gained 5 nats at most in the fits that began that failure, and only the 2 of those 60 sources that exceed `saturation_cps` are flagged.

@@ -51,3 +51,12 @@ def test_saturated_detectors_are_flagged_and_left_out() -> None:
     assert estimate.saturated
     assert math.dist(estimate.point, (200, 180)) < 5
     assert estimate.strength_cps == pytest.approx(100_000, rel=0.15)
+
+
+def test_linear_counters_get_no_ceiling() -> None:
+    generator = np.random.default_rng(0)
+    for point in generator.uniform(60, 330, (60, 2)):
+        window = draw_window(generator, tuple(point), 1500, 40)
+        excess = window.excess * generator.lognormal(0, 0.15, GEOMETRY.slot_count)
+        estimate = locate_source(window._replace(excess=excess))
+        assert estimate.saturated == (excess.max() + 30 >= CONFIG.detection.saturation_cps)
