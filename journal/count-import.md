@@ -74,3 +74,7 @@ unit as of an unclear one.
 | The same for whole numbers without a unit | Wrong: 11 smooth sums became cps. They keep the plain dispersion. |
 | Values that a unit turns into whole counts without a common factor have that unit | Reads halves as cpm over 120 s, named or not |
 | Without a steady row, fractional rates are refused with that cause | Instead of a guess between a mean and a sample |
+
+Now 388 are right and 11 are refused with the true cause. In the last, a source passes 3 m from one detector within a row of 2 s: 69 counts
+on a level of 1, with no other detector lifted. That is also what a flipped bit gives, so the row is left out and reported as corrupt. Testing
+the ring as in longer rows changed nothing.

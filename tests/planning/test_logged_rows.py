@@ -295,7 +295,8 @@ def draw_disturbed_sums(interval_s, row_count, first_row):
 
 
 @pytest.mark.parametrize(
-    ("name", "interval_s", "unit_s"), [("cps", 120, 1), ("cps", 600, 1), ("cpm", 15, 60)]
+    ("name", "interval_s", "unit_s"),
+    [("cps", 120, 1), ("cps", 600, 1), ("cpm", 15, 60), ("value", 15, 60)],
 )
 def test_a_shower_in_a_short_log_of_rates_does_not_change_their_exposure(
     path, name, interval_s, unit_s

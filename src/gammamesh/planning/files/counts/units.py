@@ -222,7 +222,8 @@ def choose_unit(samples: Sequence[Sample], group: Group, example_s: float) -> Va
 
     floor = float(np.median([item.floor for item in samples if item.pair_count]))
     # Whole numbers without a unit are most likely sums, which a floor of few rows must not refute.
-    if (named or has_fractions) and dispersion > DISTURBED_RATIO * slack * floor:
+    divisor = math.gcd(*(sample.divisor for sample in samples))
+    if (named or has_fractions or divisor > 1) and dispersion > DISTURBED_RATIO * slack * floor:
         dispersion = floor
 
     def is_consistent(kind: ValueKind) -> bool:
@@ -255,7 +256,7 @@ def choose_unit(samples: Sequence[Sample], group: Group, example_s: float) -> Va
         candidates = [rates, sums, minute_rates] if interval_s <= 60 else [rates]
         if interval_s > 60 and has_floor and _are_whole_counts(samples, minute_rates):
             candidates.append(minute_rates)
-    elif math.gcd(*(sample.divisor for sample in samples)) * interval_s == 60 != interval_s:
+    elif divisor * interval_s == 60 != interval_s:
         candidates = [minute_rates]
     elif interval_s == 1 or dispersion >= MIN_DISPERSION / slack:
         return sums
