@@ -259,7 +259,7 @@ def can_continue(geometry: Geometry, incident: Incident, track: Track) -> bool:
         # Both are of one stay, and each may have been fitted to a part of a backfill.
         return distance_m < PEAK_REACH * geometry.spacing_m + source.radius_m
     is_similar = _has_similar_strength(source, track)
-    earliest_s = source.onset_s + ONSET_ERROR_S * (not source.is_moving)
+    earliest_s = source.onset_s + (-ONSET_ERROR_S if source.is_moving else ONSET_ERROR_S)
     is_later = earliest_s <= track.first_s <= source.last_s + MAX_UNTRACKED_S
     # Unless the source is known to move, a standing track has been in place since its onset.
     is_stationary = track.state is TrackState.STANDING and not source.is_moving

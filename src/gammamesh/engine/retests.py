@@ -29,11 +29,8 @@ class Retests:
             if fit.end_s < self._due_s[track] or not self._is_provisional(track, fit):
                 continue
             self._due_s[track] = fit.end_s + INTERVAL_S
-            signal = self._registry.compute_known_signal(track)
             for cause in causes:
-                explained = np.minimum(self._locator.predict_ceiling(cause.estimate), signal)
-                is_within = explained @ signal >= FRINGE_SHARE * signal @ signal
-                if is_within and self._test.has_arrived_with(track, cause, fit):
+                if self._is_within(track, cause) and self._test.has_arrived_with(track, cause, fit):
                     self._registry.absorb_track(track, cause)
                     return True
             if track.is_external and track.citation is None:
@@ -50,6 +47,17 @@ class Retests:
                 self._due_s[cause] = fit.end_s + INTERVAL_S
                 return True
         return False
+
+    def _is_within(self, track: Track, cause: Track) -> bool:
+        """Return whether `cause` adds enough to be the source of `track`.
+
+        A listed, vague estimate may have a wrong bearing, so only the totals are compared.
+        """
+        signal = self._registry.compute_known_signal(track)
+        ceiling = self._locator.predict_ceiling(cause.estimate)
+        if self._registry.is_vague(track) and self._registry.get_incident(track).record:
+            return bool(ceiling.sum() >= FRINGE_SHARE * signal.sum())
+        return bool(np.minimum(ceiling, signal) @ signal >= FRINGE_SHARE * signal @ signal)
 
     def _is_provisional(self, track: Track, fit: Fit) -> bool:
         is_young = track.first_s > fit.end_s - RETENTION_S
