@@ -34,8 +34,9 @@ The steps, on the 13 of these seeds that were found at 93ee892, with their scena
 | Weights by each detector's step in the test against a ramp; relaying; the unread area in the radius | 1 (1000284) |
 
 **Wrong guess:** that the radius should grow by the whole distance to the fourth cited detector. One
-overloaded tube then gave a circle of 61 m for an error of 1 m. It grows by 0.6 times the part of that
-distance which exceeds a spacing.
+overloaded tube then gave a circle of 61 m for an error of 1 m. It grows by the part of that distance
+which exceeds a spacing. A factor of 0.6 on that part still missed a source 80 m into an unread area (32 m off,
+radius 25 m).
 
 When a source lay in neither of two regions that listed it, the lower region number kept it. In 1141077
 that replaced a circle of 18 m by one of 82 m. A radius that is half the other's now decides.

@@ -201,7 +201,7 @@ def widen_estimate(geometry: Geometry, track: Track) -> Estimate:
         return estimate
     distances_m = np.sort(geometry.compute_distances_m(estimate.point)[track.citation.slots])
     gap_m = max(float(distances_m[:NEAREST_SLOT_COUNT][-1]) - spacing_m, 0)
-    return estimate._replace(radius_m=math.hypot(estimate.radius_m, OUTSIDE_ERROR_RATIO * gap_m))
+    return estimate._replace(radius_m=math.hypot(estimate.radius_m, gap_m))
 
 
 def is_refinement(before: Source, after: Source) -> bool:
