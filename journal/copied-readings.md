@@ -20,6 +20,8 @@ With levels that spread by 18%, the original was masked too in 17 of 18 live run
 
 - Members were first those with an equal hash. One missing reading split a group, and a copy was kept as the original of its part. They are
   now found by extension.
+- In the hash table a collision overwrites. A cycle of two rows has one seed among the anchors, lost it in about a third of the loggers, and
+  gave `clear` over a source. A seed that has repeated now stays.
 - Marking copies last let the other rules name a cycle of two rows a moving average, with the rows before it.
 - The full search doubled the stage's time for a live window, from 20 to 44 us for 169 detectors. A growing window now tests only its newest
   seeds, and the hash is a shift and a sum, which vectorizes: 2 us. Each page gets the full search once, 17 us.

@@ -330,3 +330,12 @@ def test_corrupt_rows_of_a_gateway_do_not_confirm_each_other(path):
     assert list_incidents(decisions) == []
     is_used = log.read_seconds(1500, 3000)[::60, slots] >= 0
     assert is_used[flips > 0].mean() < 0.25 < 0.9 < is_used[flips == 0].mean()
+
+
+def test_every_logger_that_alternates_between_two_rows_is_named(path):
+    site = SyntheticSite(6300)
+    sums, slots = draw_sums(site, 60), np.arange(0, 100, 3)
+    sums[69, slots] = sums[68, slots] + 50
+    log = import_rows(path, site, copy_rows(sums, 70, slots, slots, 2), 60 * np.arange(120))
+    fault = DetectorFault.COPIED_READINGS
+    assert {item.detector for item in log.faults if item.fault is fault} == set(slots)

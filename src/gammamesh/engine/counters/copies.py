@@ -227,11 +227,16 @@ def mark_copies(
     hash_rows(values, shift, hashes)
     bit_count = math.ceil(math.log2(2 * anchor_count))
     keys, anchors = np.zeros(1 << bit_count, np.uint32), np.full(1 << bit_count, -1)
+    is_repeated = np.zeros(len(keys), np.bool_)
     for row in range(row_count - 1, length - 2, -step):
         for slot in range(slot_count):
             if values[row - 1, slot] != values[row, slot] >= 0:
-                bucket = find_bucket(hashes[row, slot], bit_count)
-                keys[bucket], anchors[bucket] = hashes[row, slot], row * slot_count + slot
+                key = hashes[row, slot]
+                bucket = find_bucket(key, bit_count)
+                # A short cycle has few different seeds, so a collision must not evict one.
+                is_repeated[bucket] |= keys[bucket] == key
+                if keys[bucket] == key or not is_repeated[bucket]:
+                    keys[bucket], anchors[bucket] = key, row * slot_count + slot
     is_done = np.zeros(values.shape, np.bool_)
     min_nats = COPY_NATS + math.log(values.size)
     for probe_row in range(length - 1, row_count):
