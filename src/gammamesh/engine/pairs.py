@@ -13,7 +13,7 @@ import math
 
 import numpy as np
 
-from gammamesh.engine.arrays import Floats
+from gammamesh.engine.arrays import Floats, compile_kernel
 from gammamesh.engine.classifier import PATCH_SIZE, Candidate, Hypothesis
 from gammamesh.engine.geometry import Geometry, build_grid
 from gammamesh.engine.hypotheses import IMPOSSIBLE, integrate_faults, sum_logs
@@ -64,9 +64,30 @@ def _sum_pairs(templates: Floats, scores: Floats, information: Floats) -> float:
     if not is_tested.any():
         return IMPOSSIBLE
     gram, sums = weighted[is_tested] @ templates[is_tested].T, templates[is_tested] @ scores
-    alone, diagonal = sums - gram.diagonal() / 2, gram.diagonal() + STRENGTH_SD**-2
-    residuals = (sums - gram.diagonal())[:, None] - gram
-    determinants = np.outer(diagonal, diagonal) - gram**2
-    halves = alone[:, None] + residuals**2 * diagonal / (2 * determinants)
-    nats = halves + halves.T - gram * (1 + residuals * residuals.T / determinants)
-    return sum_logs((nats - np.log(determinants * STRENGTH_SD**4) / 2).ravel())
+    nats, ratios = _integrate_pairs(gram, sums)
+    return sum_logs(nats - np.log(ratios) / 2)
+
+
+@compile_kernel
+def _integrate_pairs(gram: Floats, sums: Floats) -> tuple[Floats, Floats]:
+    """Return n and r of the Bayes factor exp(n) / sqrt(r) of each pair, both orders together."""
+    count, end = len(sums), 0
+    nats, ratios = np.empty(count * (count + 1) // 2), np.empty(count * (count + 1) // 2)
+    squares = np.empty(count)
+    for one in range(count):
+        squares[one] = gram[one, one]
+    for one in range(count):
+        first, end = end, end + one + 1
+        row_nats, row_ratios = nats[first:end], ratios[first:end]
+        for other in range(one + 1):
+            cross = gram[one, other]
+            diagonal = squares[one] + STRENGTH_SD**-2, squares[other] + STRENGTH_SD**-2
+            residuals = sums[one] - squares[one] - cross, sums[other] - squares[other] - cross
+            determinant = diagonal[0] * diagonal[1] - cross * cross
+            gain = residuals[0] ** 2 * diagonal[1] + residuals[1] ** 2 * diagonal[0]
+            gain = (gain / 2 - cross * residuals[0] * residuals[1]) / determinant
+            typical = sums[one] + sums[other] - (squares[one] + squares[other]) / 2 - cross
+            row_nats[other] = typical + gain + math.log(2)
+            row_ratios[other] = determinant * STRENGTH_SD**4
+        row_nats[one] -= math.log(2)
+    return nats, ratios
