@@ -66,3 +66,6 @@ The fit without a ceiling widened the scatter of distant detectors, and the fit 
 variance alone gained 12 to 14 nats, against odds of 9. So 60 of 60 healthy sources of 1,500 cps were `saturated`. In `hotspot` 1142237 (`fixed`,
 `harbor`) five healthy tubes were then quarantined, and the estimate moved 130 m. Trying a second attenuation did not help. Compared at
 the same scatter, the ceiling gained 5 nats at most in the fits that began that failure, and only the 2 of those 60 sources that exceed `saturation_cps` are flagged.
+
+Going back to the widened scatter whenever there is no ceiling cost precision: a source 80 m inside unread detectors was 32 m off, with a radius of 25 m. The even
+scatter without a ceiling is now a third model, and the likeliest of the three is kept.

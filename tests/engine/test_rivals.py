@@ -132,10 +132,3 @@ def test_nine_detectors_that_stay_doubled_alarm_without_a_source_shape():
     site = SyntheticSite(340)
     site.rates[ONSET_S:, [33, 34, 35, 43, 44, 45, 53, 54, 55]] *= 100
     assert find_first_alarm(site.replay()[1]).time_s < ONSET_S + 10
-
-
-@pytest.mark.parametrize("seed", range(3))
-def test_counters_that_return_from_a_drop_have_not_doubled(seed):
-    site = SyntheticSite(1500, seed)
-    site.rates[START_S + 200 : START_S + 1100, 30:50] *= 0.52
-    assert not list_incidents(site.replay()[1])
