@@ -6,7 +6,13 @@ from msgspec.structs import replace
 
 from gammamesh.model.decision import Cause, Reason, Verdict
 from gammamesh.model.reading import NO_READING
-from tests.engine.synthetic import START_S, SyntheticSite, build_layout, get_standing_decision
+from tests.engine.synthetic import (
+    START_S,
+    SyntheticSite,
+    build_layout,
+    find_first_alarm,
+    get_standing_decision,
+)
 
 POINT, ONSET_S = (195.0, 234.0), START_S + 600
 
@@ -92,3 +98,38 @@ def test_every_clear_has_its_excluded_strength_and_most_of_its_area_around_outag
     assert len(clears) >= 4
     assert {d.excluded_strength_cps for d in clears} == {3.5}
     assert min(d.covered_fraction for d in clears) >= 0.8 * clears[0].covered_fraction
+
+
+def build_western_region(seed=0):
+    """Return a site whose region is the western 6 columns, and whose halo is the others."""
+    layout = build_layout(seed=seed)
+    specs = tuple(replace(spec, region=int(spec.index >= 60)) for spec in layout.detectors)
+    layout = replace(layout, detectors=specs, bounds_m=(0.0, 0.0, 234.0, 390.0), neighbors=(1,))
+    return SyntheticSite(1500, seed, layout)
+
+
+@pytest.mark.parametrize(
+    ("strength_cps", "expected"), [(5, Cause.POSSIBLE_SOURCE), (300, Cause.STRONG_NEIGHBOR)]
+)
+def test_only_a_strong_source_across_the_border_is_a_strong_neighbor(strength_cps, expected):
+    site = build_western_region()
+    site.add_source((242.0, 200.0), strength_cps, ONSET_S)
+    counts, whole = site.draw_counts(), SyntheticSite(1500)
+    alarm = find_first_alarm(whole.replay(counts)[1])
+    monitor = site.create_monitor(counts)
+    monitor.add_counts(START_S, counts[START_S:])
+    monitor.advance_as_follower(alarm.time_s - 1)
+    monitor.observe_neighbor(1, (replace(alarm.sources[0], incident="1-1"),), alarm.time_s - 1)
+    last = monitor.advance(alarm.time_s + 20)[-1]
+    assert last.reason is Reason.NEIGHBOR_SOURCE
+    assert last.cause is expected
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_the_scatter_of_a_hotspot_is_neither_rain_nor_an_obstruction(seed):
+    site = build_western_region(seed)
+    site.add_source((370.0, 200.0), 400, ONSET_S)
+    distances_m = np.hypot(*(site.points - (370.0, 200.0)).T)
+    site.rates[ONSET_S:] += 30 * np.exp(-distances_m / 300) * site.generator.lognormal(0, 0.3, 100)
+    _, decisions = site.replay()
+    assert {d.cause for d in decisions if d.time_s >= ONSET_S} == {Cause.STRONG_NEIGHBOR}

@@ -136,3 +136,24 @@ def test_a_source_that_is_wrongly_ended_is_an_item():
     last = monitor.advance(ONSET_S + 1040)[-1]
     assert last.verdict is Verdict.UNDECIDED
     assert [math.dist((item.x_m, item.y_m), point) < 1 for item in last.unverified] == [True]
+
+
+def test_a_new_leader_keeps_the_suspicion_of_the_log_that_it_had_excluded_as_a_follower():
+    site = SyntheticSite(1200)
+    _, (*_, clear) = site.replay(counts := site.draw_counts())
+    suspect = replace(
+        clear,
+        sequence=clear.sequence + 1,
+        time_s=ONSET_S,
+        verdict=Verdict.UNDECIDED,
+        reason=Reason.SUSPECT,
+        cause=Cause.POSSIBLE_SOURCE,
+        suspect_m=POINT,
+    )
+    monitor, takeover_s = site.create_monitor(counts), ONSET_S + 520
+    monitor.add_counts(START_S, counts[START_S:])
+    monitor.advance_as_follower(ONSET_S)
+    monitor.apply_decision(suspect)
+    monitor.advance_as_follower(takeover_s)
+    assert monitor.advance(takeover_s + 10) == []
+    assert monitor.advance(site.end_s - 1)[-1].verdict is Verdict.CLEAR

@@ -13,6 +13,7 @@ from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.history import Fit
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.state import EngineState, OpenCell
+from gammamesh.engine.track import TrackState
 from gammamesh.model.decision import Acceptance, Cause, UnverifiedItem
 from gammamesh.model.status import DetectorFault
 
@@ -31,6 +32,9 @@ HIDING_VARIANCE_RATIO = 0.1
 RAIN_LOSS, CHANCE_LOSS, WET_OUTAGE_LOSS = 0.3, 0.03, 0.25
 """[tuned] The shares of the information that a cause must take to be named: in rain, in dry
 weather, and the weight of missing readings in rain once all detectors are back."""
+
+STRONG_RATIO = 5.0
+"""[spec] A source of this many times the target strength is a strong one to an operator."""
 
 STANDING_VARIANCE_RATIO = 1e-3
 """[tuned] Of a change's prior variance: what it still adds long after its start."""
@@ -93,7 +97,10 @@ def describe_cells(
     is_masked[[slot for slot, q in state.quarantines.items() if q.end_s > first_s]] = True
     missing = np.maximum(_measure_missing(fit, index), silent) * ~is_masked
     causes = [
-        (Cause.RAIN if is_wet else Cause.POSSIBLE_SOURCE, NO_CHANGE),
+        (
+            _name_wetness(state, fit, table.target_cps) if is_wet else Cause.POSSIBLE_SOURCE,
+            NO_CHANGE,
+        ),
         (Cause.DETECTOR, NO_CHANGE),
         (Cause.OUTAGE, NO_CHANGE),
     ]
@@ -111,7 +118,7 @@ def describe_cells(
         )
         if is_near or change.end is None:
             variances = change.variance * (1 if is_near else STANDING_VARIANCE_RATIO)
-            cause = name_change(state, change, is_wet=is_wet)
+            cause = name_change(state, change, table.target_cps, is_wet=is_wet)
             causes.append((cause, key if change.end is None else NO_CHANGE))
             losses.append(variances / (variances + HIDING_VARIANCE_RATIO * table.target_cps**2))
     shares = table.responses[cells] ** 2
@@ -175,8 +182,40 @@ def _measure_missing(fit: Fit, index: int) -> Floats:
     return 1 - delivery
 
 
-def name_change(state: EngineState, change: Change, *, is_wet: bool) -> Cause:
-    """While a known source stands, an excess that fits nothing may be its scatter."""
+def list_strong_starts(state: EngineState, target_cps: float) -> list[Span]:
+    """Return when each standing or moving source of STRONG_RATIO times `target_cps` arrived."""
+    return [
+        (track.first_s, track.found_s)
+        for track in state.tracks
+        if track.state is not TrackState.ENDED
+        and track.estimate.strength_cps >= STRONG_RATIO * target_cps
+    ]
+
+
+def _follows_strong_source(state: EngineState, target_cps: float, span: Span) -> bool:
+    """Return whether `span` is within the covered deadline of a strong source's arrival."""
+    reach_s = PARAMETERS.covered_deadline_s
+    return any(
+        first_s - reach_s <= span[1] and span[0] <= found_s + reach_s
+        for first_s, found_s in list_strong_starts(state, target_cps)
+    )
+
+
+def _name_wetness(state: EngineState, fit: Fit, target_cps: float) -> Cause:
+    """A field that rose as a strong source arrived is that source's scatter."""
+    dry = np.flatnonzero(fit.weathers[:-1, smoother.PEAK] <= PARAMETERS.dry_field)
+    if len(dry) and _follows_strong_source(state, target_cps, tuple(fit.edges_s[dry[-1] :][:2])):
+        return Cause.STRONG_NEIGHBOR
+    return Cause.RAIN
+
+
+def name_change(state: EngineState, change: Change, target_cps: float, *, is_wet: bool) -> Cause:
+    """While a known source stands, an excess that fits nothing may be its scatter.
+
+    So may a drop that comes with a strong one, where the fit overstates that source's fringe.
+    """
+    if _follows_strong_source(state, target_cps, change.start):
+        return Cause.STRONG_NEIGHBOR
     kinds = {other.kind for other in state.changes.values()}
     if change.kind is ChangeKind.DISTURBANCE and not change.excess.any():
         # It passed for a departure, which is a likely cause only among other obstructions.

@@ -15,6 +15,7 @@ class Condition(NamedTuple):
     has_lost_signal: bool = False
     suspect_cause: Cause | None = None
     has_border_source: bool = False
+    has_strong_source: bool = False
     has_unscored_readings: bool = False
     has_unresolved_drop: bool = False
 
@@ -35,7 +36,8 @@ _RULES: tuple[tuple[Callable[[Condition], bool], Reason, Cause | None], ...] = (
 )
 """The first rule that holds applies. An open incident, which is `alarm`, precedes them all.
 
-A rule without a cause takes the suspect's, or else the assessment's.
+A rule without a cause takes the suspect's, or else the assessment's. A neighbor's source that is
+not strong is a possible source.
 """
 
 
@@ -43,4 +45,7 @@ def choose_verdict(condition: Condition) -> tuple[Verdict, Reason, Cause | None]
     _, reason, cause = next(rule for rule in _RULES if rule[0](condition))
     if reason is Reason.SOURCE_EXCLUDED:
         return Verdict.CLEAR, reason, None
-    return Verdict.UNDECIDED, reason, cause or condition.suspect_cause or condition.assessment.cause
+    cause = cause or condition.suspect_cause or condition.assessment.cause
+    if cause is Cause.STRONG_NEIGHBOR and not condition.has_strong_source:
+        cause = Cause.POSSIBLE_SOURCE
+    return Verdict.UNDECIDED, reason, cause
