@@ -3,7 +3,9 @@
 import numpy as np
 import pytest
 
+from gammamesh.engine.baselines import MAX_WETNESS, find_baseline
 from gammamesh.engine.changes import Change, ChangeKind
+from gammamesh.engine.reviewer import Reviewer
 from gammamesh.engine.state import OpenCell
 from gammamesh.model.decision import Cause, Verdict
 from tests.engine.synthetic import START_S, SyntheticSite
@@ -58,3 +60,24 @@ def test_an_obstruction_that_only_the_rain_showed_ends():
     monitor, last = run_shower(0, add_obstruction)
     assert all(change.end is not None for change in monitor._state.changes.values())
     assert last.verdict is Verdict.CLEAR
+
+
+@pytest.mark.parametrize(("strength_cps", "is_open"), [(0, False), (3.5, True)])
+def test_a_cell_closes_while_it_is_still_wet_unless_it_holds_a_source(
+    strength_cps, is_open, monkeypatch
+):
+    monkeypatch.setattr(Reviewer, "_accept_rise", lambda *_: False)
+    site = SyntheticSite(4800)
+    site.add_shower(SHOWER_S)
+    site.add_source(POINT, strength_cps, SHOWER_S + 100)
+    monitor = site.create_monitor(counts := site.draw_counts())
+    monitor.add_counts(START_S, counts[START_S:])
+    monitor.advance(SHOWER_S)
+    state = monitor._state
+    baseline = find_baseline(state, monitor._history.fit_bins(), SHOWER_S)
+    monitor.advance(site.end_s - 700)
+    state.baselines = [baseline]
+    add_open_cell(site, monitor)
+    monitor.advance(site.end_s - 1)
+    assert monitor._fit.get_wetness() > MAX_WETNESS
+    assert bool(state.open_cells) is is_open

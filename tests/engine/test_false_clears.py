@@ -54,8 +54,8 @@ def test_a_contained_source_that_arrives_in_a_first_shower_is_never_cleared(seed
 
 
 @pytest.mark.parametrize("seed", [1, 2])
-def test_an_excess_that_shows_as_the_rain_decays_ends_clear_for_good(seed):
-    """So little is left of this source, midway between detectors, that it is excluded in rain."""
+def test_a_source_of_which_rain_and_its_container_hide_most_is_never_cleared(seed):
+    """It stands midway between detectors, and the region restarts as the rain ends."""
     site, point = SyntheticSite(16_000, seed), (195.0, 234.0)
     site.add_shower(ONSET_S - 100)
     add_contained_source(site, point, 0.55)
@@ -67,7 +67,7 @@ def test_an_excess_that_shows_as_the_rain_decays_ends_clear_for_good(seed):
     monitor.apply_decision(decisions[-1])
     monitor.add_counts(monitor.resume_s, counts[monitor.resume_s :])
     decisions += monitor.advance(site.end_s - 1)
-    assert_never_clear(decisions, ONSET_S + 5400)
+    assert_never_clear(decisions, ONSET_S + 180)
     assert_located(decisions[-1], point)
 
 

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from gammamesh.engine.baseline_tests import BaselineTests
 from gammamesh.engine.baselines import build_baseline
 from gammamesh.engine.changes import Change, ChangeKind
-from gammamesh.engine.coverage import CellClass
+from gammamesh.engine.coverage import CellClass, CellTable
 from gammamesh.model.decision import Verdict
 from gammamesh.model.reading import NO_READING
 from tests.engine.synthetic import START_S, SyntheticSite, build_layout
@@ -93,3 +93,23 @@ def test_a_comparison_with_an_old_baseline_begins_no_excess():
     tests = BaselineTests(table.geometry, table.field, table.cells, state, monitor._history)
     tests.test_excesses(fit, monitor._verifier.classes, is_excluded=True)
     assert state.site_memory.excess_items == []
+
+
+def test_a_cell_that_clear_does_not_need_holds_the_verified_time_for_an_hour_at_most(monkeypatch):
+    """Over a longer history, a detector's drift would pass for a step."""
+    site = build_site_with_outer_pair(7200)
+    monitor = site.create_monitor(counts := site.draw_counts())
+    monitor.add_counts(START_S, counts[START_S:])
+    monitor.advance(ONSET_S)
+    state, classes = monitor._state, monitor._verifier.classes
+    cell = np.flatnonzero((classes.predicted > 0) & ~classes.is_required)[0]
+    lower_limits = CellTable.lower_limits
+
+    def lower_other_limits(table, marginal, limits, shares):
+        lower_limits(table, marginal, limits, shares)
+        limits[cell] = 20
+
+    monkeypatch.setattr(CellTable, "lower_limits", lower_other_limits)
+    monitor.advance(site.end_s - 1)
+    assert site.end_s - 1.5 * 3600 < state.edges_s[0] <= site.end_s - 3600
+    assert len(state.open_cells) == 1

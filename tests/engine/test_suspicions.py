@@ -9,6 +9,7 @@ from gammamesh.engine.changes import Change, ChangeKind
 from gammamesh.engine.monitor import RegionMonitor
 from gammamesh.engine.reviewer import Reviewer
 from gammamesh.model.decision import Cause, Reason, Verdict
+from gammamesh.model.status import DetectorFault
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite, build_layout, list_incidents
 
 POINT, ONSET_S = (195.0, 234.0), START_S + 350
@@ -157,3 +158,14 @@ def test_a_new_leader_keeps_the_suspicion_of_the_log_that_it_had_excluded_as_a_f
     monitor.advance_as_follower(takeover_s)
     assert monitor.advance(takeover_s + 10) == []
     assert monitor.advance(site.end_s - 1)[-1].verdict is Verdict.CLEAR
+
+
+def test_a_quarantine_does_not_move_the_suspicion_of_a_source():
+    site = SyntheticSite(600)
+    monitor, _ = site.replay()
+    suspicions, fit = monitor._suspicions, monitor._history.fit(site.end_s, is_fine=True)
+    point = tuple(site.points[44] + (30, 15))
+    suspicions.update((point, Cause.POSSIBLE_SOURCE), fit)
+    monitor._quarantines.add(44, DetectorFault.HIGH, site.end_s - 100, 2.0)
+    suspicions.update(None, fit)
+    assert suspicions.get_newest()[:2] == (point, Cause.POSSIBLE_SOURCE)

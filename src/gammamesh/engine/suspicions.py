@@ -103,7 +103,8 @@ class Suspicions:
         if nearby:
             incident, held = nearby[0]
             onset, time_s = held.onset, max(time_s, held.last_s)
-            cause = held.cause if held.cause is Cause.POSSIBLE_SOURCE else cause
+            if held.cause is Cause.POSSIBLE_SOURCE:  # a quarantine does not locate that source
+                point, cause = held.point if cause is Cause.DETECTOR else point, held.cause
         else:
             state.incidents.append(incident := Incident(state=State.SUSPECT, since_s=time_s))
         if fit is not None:
