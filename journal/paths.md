@@ -57,3 +57,11 @@ beat a standing source, any one pattern with any time course, and the source's o
 | 240 standing sources with a fault, a vehicle, growth or a second source: reported as moving | 3 | the same 3 |
 
 Five of the 6 that remain are on `harbor`, where the source is out of sight for 12 to 210 s.
+
+## When the fit and the course disagree
+
+A moving source's estimate was renewed only by a fit that agreed with its course. In `hotspot` 1144112 only 5 detectors were read for 7 minutes. The course
+found the source within 13 s, but no fit could, so the first estimate stood, 70 m off. A course with 100 nats now replaces an estimate that it has left behind.
+
+Wrong guess: that the course was wrong there. Letting any fit of 100 nats replace the course moved it to a source of 8 cps, and delayed the alarm of
+1142130 by 55 s. Only a precise fit of a stronger source does so, because a hotspot's fringe sustains any weaker course near it.

@@ -7,6 +7,7 @@ import pytest
 
 from gammamesh.engine.monitor import RegionMonitor
 from gammamesh.engine.motion import fit_separable_excess
+from gammamesh.engine.source_meter import SourceMeter
 from gammamesh.model.decision import Verdict
 from gammamesh.model.reading import NO_READING
 from tests.engine.synthetic import (
@@ -137,3 +138,31 @@ def test_a_source_that_is_found_as_standing_is_followed_as_it_drifts(seed, speed
     for time_s in range(find_first_alarm(decisions).time_s, end_s):
         for source in get_standing_decision(decisions, time_s).sources:
             assert math.dist((source.x_m, source.y_m), points[time_s - ONSET_S]) < 70
+
+
+def test_a_strong_fit_corrects_a_course_that_only_its_fringe_sustains():
+    site, point = SyntheticSite(200), (200.0, 190.0)
+    site.add_source(point, 1100, ONSET_S)
+    counts = site.draw_counts()
+    monitor = site.create_monitor(counts)
+    monitor.add_counts(START_S, counts[START_S:])
+    monitor.advance(ONSET_S + 1)
+    (track,) = monitor._state.tracks
+    track.estimate = track.estimate._replace(point=(135.0, 215.0), strength_cps=8, radius_m=5)
+    monitor._reviewer._tracker.start_motion(track, (0.0, 0.0))
+    (source,) = monitor.advance(ONSET_S + 12)[-1].sources
+    assert math.dist((source.x_m, source.y_m), point) < 15
+    assert source.strength_cps == pytest.approx(1100, rel=0.4)
+
+
+def test_a_course_replaces_an_estimate_that_no_fit_can_renew(monkeypatch):
+    site, points = SyntheticSite(200), build_line(4)
+    add_journey(site, points, 300)
+    counts = site.draw_counts()
+    monitor = site.create_monitor(counts)
+    monitor.add_counts(START_S, counts[START_S:])
+    monitor.advance(ONSET_S + 20)
+    monkeypatch.setattr(SourceMeter, "locate_source", lambda *_: None)
+    monitor.advance(ONSET_S + 60)
+    (track,) = monitor._state.tracks
+    assert math.dist(track.estimate.point, points[60]) < 50
