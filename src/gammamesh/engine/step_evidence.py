@@ -170,7 +170,7 @@ class StepTest:
                 sum_logs(vehicles) + math.log(PARAMETERS.shadows_per_s),
                 sum_logs(faults) + math.log(FAULTS_PER_S),
             ]
-            unchanged_nats = max(_add_step(*unchanged, 0 * excess, surplus)[0], 0)
+            unchanged_nats = max(hypotheses.add_scatter(*unchanged, surplus)[0], 0)
             row[:2] = [nats - unchanged_nats for nats in row[:2]]
             cell = len(_OFFSETS) // 2 if weakened > ended + moved else cell
             results.append((marginal.log_weight + np.array(row), points[cell]))
@@ -190,15 +190,10 @@ def _screen_onsets(fit: Fit, signal: Floats, row: int) -> Floats:
 def _add_step(
     scores: Floats, information: Floats, mean: Floats, variances: Floats
 ) -> tuple[float, Floats, Floats]:
-    """Return the Bayes factor of a step of `mean` that adds `variances`, then the new s and Q.
-
-    Unlike `hypotheses.add_scatter`, it takes negative variances, down to those of the steps.
-    """
+    """Return the Bayes factor of a step of `mean` that adds `variances`, then the new s and Q."""
     residuals = scores - information @ mean
-    factor = np.eye(len(scores)) + information * variances
-    solved = np.linalg.solve(factor, np.column_stack([residuals, information]))
-    ratio = mean @ (scores + residuals) + (variances * residuals) @ solved[:, 0]
-    return float(ratio - np.linalg.slogdet(factor)[1]) / 2, solved[:, 0], solved[:, 1:]
+    ratio, remaining, information = hypotheses.add_scatter(residuals, information, variances)
+    return ratio + float(mean @ (scores + residuals)) / 2, remaining, information
 
 
 def _compute_scatter(rises: Floats) -> Floats:
@@ -210,6 +205,6 @@ def _integrate_sources(
     scores: Floats, information: Floats, templates: Floats, variances: Floats, strength_cps: float
 ) -> tuple[float, int]:
     """Return the Bayes factor of a source at any of `templates`, and the likeliest of them."""
-    ratio, *scattered = _add_step(scores, information, 0 * variances, variances)
+    ratio, *scattered = hypotheses.add_scatter(scores, information, variances)
     nats = hypotheses.integrate_strength(project_templates(templates, *scattered), strength_cps)
     return ratio + sum_logs(nats) - math.log(len(nats)), int(nats.argmax())
