@@ -48,27 +48,24 @@ def list_open_sources(site, counts, logged, reports):
 
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("is_real", [False, True])
-def test_an_incident_with_an_earlier_onset_is_kept_only_if_its_counts_rose_earlier(seed, is_real):
+@pytest.mark.parametrize(
+    ("x_m", "strength_cps", "is_reported"), [(60, 10_000, True), (140, 4000, False)]
+)
+def test_an_incident_in_a_fringe_is_kept_only_if_its_counts_rose_earlier(
+    seed, is_real, x_m, strength_cps, is_reported
+):
     site = create_site(seed)
     site.layout = replace(site.layout, neighbors=(1,))
-    site.rates[ONSET_S:] += compute_excess(site, DISTANT, 10_000)
-    point = tuple(add_target(site, (60, 220), ONSET_S - 100 if is_real else site.end_s))
+    site.rates[ONSET_S:] += compute_excess(site, DISTANT, strength_cps)
+    point = tuple(add_target(site, (x_m, 220), ONSET_S - 100 if is_real else site.end_s))
     logged = build_source("0-1", point, 3.5, ONSET_S - 100, ONSET_S + 40)
-    hotspot = build_source("1-1", DISTANT, 10_000, ONSET_S, ONSET_S + 30)
-    sources = list_open_sources(site, site.draw_counts(), logged, (hotspot,))
-    assert [source.incident for source in sources] == ["0-1"] * is_real
-
-
-@pytest.mark.parametrize("seed", range(3))
-@pytest.mark.parametrize("is_real", [False, True])
-def test_a_peak_of_an_unreported_sources_fringe_is_withdrawn(seed, is_real):
-    site = create_site(seed)
-    site.layout = replace(site.layout, neighbors=(1,))
-    site.rates[ONSET_S:] += compute_excess(site, DISTANT, 4000)
-    point = tuple(add_target(site, (140, 220), ONSET_S - 100 if is_real else site.end_s))
-    logged = build_source("0-1", point, 3.5, ONSET_S - 100, ONSET_S + 40)
-    sources = list_open_sources(site, site.draw_counts(), logged, ())
-    assert sum(math.dist((item.x_m, item.y_m), point) < 100 for item in sources) == is_real
+    reports = (build_source("1-1", DISTANT, strength_cps, ONSET_S, ONSET_S + 30),) * is_reported
+    sources = list_open_sources(site, site.draw_counts(), logged, reports)
+    assert [
+        source.incident
+        for source in sources
+        if is_reported or math.dist((source.x_m, source.y_m), point) < 100
+    ] == ["0-1"] * is_real
 
 
 @pytest.mark.parametrize("gap_m", [80, 130])

@@ -477,3 +477,15 @@ def test_the_region_with_the_far_smaller_circle_lists_a_source_near_a_border(
     replica.incidents.neighbors.queue_report(2, (report,), 0)
     run_reviews(replica, 10)
     assert list_open_ids(replica) == ["0-9"] * is_better
+
+
+def test_a_far_sharper_estimate_of_the_same_seconds_is_published():
+    replica = ScriptedReplica(build_empty_state(GEOMETRY.slot_count, 1020))
+    track = add_cited_track(replica, build_estimate((200.0, 200.0))._replace(radius_m=45.0), 1000)
+    replica.publish(None)
+    replica.state.time_s += 10
+    track.estimate = build_estimate((260.0, 230.0))
+    (source,) = replica.publish(None).sources
+    assert (source.incident, source.x_m, source.last_s) == ("1-1", 260.0, track.citation.last_s)
+    replica.state.time_s += 10
+    assert replica.publish(None) is None

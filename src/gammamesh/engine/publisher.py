@@ -6,7 +6,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gammamesh.engine.arrays import Point
-from gammamesh.engine.association import LATE_S, widen_estimate
+from gammamesh.engine.association import GRACE_S, LATE_S, widen_estimate
 from gammamesh.engine.evidence import CitedReadings, build_batches, convert_to_source
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.history import History
@@ -216,11 +216,14 @@ class Publisher:
         distance_m = math.dist(estimate.point, (record.x_m, record.y_m))
         travel_m = math.hypot(*track.velocity_m_s) * (citation.last_s - record.last_s)
         strength_change = abs(math.log(estimate.strength_cps / record.strength_cps))
-        return citation.last_s > record.last_s and (
+        is_sharper = estimate.radius_m < record.radius_m / 2 - RADIUS_STEP * spacing_m
+        # A new leader may have located the source far better, from about the same seconds.
+        is_current = citation.last_s > record.last_s - GRACE_S * is_sharper
+        return is_current and (
             record.last_s < track.found_s + REVISION_S <= citation.last_s
             or is_moving != record.is_moving
             or distance_m > max(estimate.radius_m - travel_m, POSITION_STEP * spacing_m)
-            or estimate.radius_m < record.radius_m / 2 - RADIUS_STEP * spacing_m
+            or is_sharper
             or strength_change > max(STRENGTH_CHANGE_SIGMAS * estimate.log_sd, MIN_STRENGTH_CHANGE)
         )
 
