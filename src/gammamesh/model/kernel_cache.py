@@ -3,14 +3,12 @@
 import contextlib
 import pickle
 import zlib
-from collections.abc import Mapping
-from types import FunctionType
+from collections.abc import Callable, Mapping
 from typing import Any
 
-import numpy as np
 from numba.core import caching, config, serialize
 
-from gammamesh.model.kernel_digest import compute_kernel_digest
+from gammamesh.model.source_digest import compute_source_digest
 
 
 class _CheckedFiles(caching.IndexDataCacheFile):
@@ -42,21 +40,11 @@ class _CheckedFiles(caching.IndexDataCacheFile):
 class _KernelCache(caching.FunctionCache):
     """Numba stamps only the kernel's own file, but it compiles in callees and constants too."""
 
-    def __init__(self, function: FunctionType, options: Mapping[str, object]) -> None:
+    def __init__(self, function: Callable[..., Any], options: Mapping[str, object]) -> None:
         super().__init__(function)
-        self._function, self._options = function, sorted(options.items())
-
-    def load_overload(self, signature: object, context: object) -> Any:
-        """Numba calls this before each `save_overload`."""
-        settings = [vars(config)[name] for name in ("BOUNDSCHECK", "OPT")]
-        stamp = (
-            compute_kernel_digest(self._function),
-            repr([self._options, settings, np.__version__]),
-        )
-        # Without its line number, the name stays when other code in the file changes.
-        name = self._impl.filename_base.replace(f"-{self._impl.locator.get_disambiguator()}.", ".")
-        self._cache_file = _CheckedFiles(self.cache_path, name, stamp)
-        return super().load_overload(signature, context)
+        settings = sorted(options.items()), [vars(config)[name] for name in ("BOUNDSCHECK", "OPT")]
+        stamp = compute_source_digest(function.__module__), repr(settings)
+        self._cache_file = _CheckedFiles(self.cache_path, self._impl.filename_base, stamp)
 
     def save_overload(self, signature: object, data: object) -> None:
         with contextlib.suppress(OSError):
