@@ -76,6 +76,7 @@ REGRESSION_SEEDS = {
         910278,
         910308,
         912060,
+        1004922,
     ),
     "an alarm has no batches after a jump of log time": (200704,),
     "an empty disk passes for a new region": (211056, 211602),
