@@ -3,6 +3,7 @@
 import numpy as np
 
 from gammamesh.engine.monitor import RegionMonitor, calibrate_region
+from gammamesh.engine.pairs import _integrate_pairs
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.site import DetectorSpec, RegionLayout
 
@@ -21,3 +22,4 @@ def compile_kernels() -> None:
     monitor.add_counts(100, counts[100:])
     monitor.add_readings(*np.array([[0], [100], [30]]))
     monitor.advance(len(counts) - 1)
+    _integrate_pairs(np.eye(1), np.ones(1))  # only a faint rise in dry weather reaches it
