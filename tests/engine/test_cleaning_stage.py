@@ -240,3 +240,13 @@ def test_counters_with_three_times_the_dispersion_are_named():
     decisions, faults = score_in_steps(site, counts, 32)
     assert list_incidents(decisions) == []
     assert {slot for slot, fault in faults if fault is DetectorFault.NOISY} == set(slots)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_source_that_wraps_every_counter_lies_within_its_reported_radius(seed):
+    site = SyntheticSite(330, seed=seed)
+    site.add_source(CENTER, 70_000, ONSET_S)
+    decisions = site.replay(site.draw_counts() % 256)[1]
+    assert find_first_alarm(decisions).time_s <= ONSET_S + 30
+    for source in (*find_first_alarm(decisions).sources, decisions[-1].sources[0]):
+        assert math.dist((source.x_m, source.y_m), CENTER) < source.radius_m

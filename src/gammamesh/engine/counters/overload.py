@@ -11,6 +11,10 @@ MISREAD_RATIO, LOST_RATIO = 1.3, 4.0
 """[tuned] The model over an overloaded counter's reading: with a fitted ceiling, and without."""
 FIT_ERROR_RATIO = 2.0
 """[physics] A source's scatter leaves a detector within this factor of the model."""
+MIN_WRAPPED_COUNT, WRAPPED_PEAK_RATIO = 24, 3.0
+"""[physics] The highest of wrapped counts is within this factor of their median."""
+MIN_FITTING_COUNT, MIN_FITTING_SHARE = 2, 0.5
+"""[physics] Of the counters in range, a source's scatter leaves this many near its model."""
 
 
 def find_overloaded(
@@ -33,3 +37,20 @@ def find_overloaded(
         is_lost |= rates_cps > LINEAR_FRACTION * max(ceiling_cps, OVERLOAD_CPS)
     is_everywhere = is_lost[model_cps > 0].all()
     return np.flatnonzero(is_lost & ~is_everywhere)
+
+
+def is_wrapped_everywhere(model_cps: Floats, excess_cps: Floats, background_cps: Floats) -> bool:
+    """Return whether all counters are lifted without a peak, and `model_cps` explains none.
+
+    A count modulo a counter's range is unrelated to the distance, so it locates nothing. A source
+    is located only by the counters for which its model is within their range.
+    """
+    ceiling_cps = excess_cps.max(initial=0)
+    if len(excess_cps) < MIN_WRAPPED_COUNT or ceiling_cps < LINEAR_FRACTION * OVERLOAD_CPS:
+        return False
+    if np.median(excess_cps) < max(np.median(background_cps), ceiling_cps / WRAPPED_PEAK_RATIO):
+        return False
+    is_linear = (model_cps > 0) & (model_cps < LINEAR_FRACTION * ceiling_cps)
+    ratios = excess_cps[is_linear] / model_cps[is_linear]
+    fitting_count = np.count_nonzero((ratios < MISREAD_RATIO) & (ratios > 1 / MISREAD_RATIO))
+    return bool(fitting_count < max(MIN_FITTING_COUNT, MIN_FITTING_SHARE * len(ratios)))
