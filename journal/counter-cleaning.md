@@ -58,7 +58,8 @@ saturated patch. With 8 trials of each counter at 70,000 cps, on one region and 
 - Spreading 48 slots over all distances lost the plateau that had caused the spreading. A plateau now gets up to 128.
 - Where every counter wraps, the fit placed the source at random, 250 m off with a radius of 35 to 67 m, after up to 139 s. Enclosing any window
   without a spatial pattern cured that, but lost 4 of 12 sources that the outermost counters locate. It is now enclosed only if the fitted
-  model explains none of the counters in range: 6 of 6 within the radius, in 25 s at most.
+  model explains none of the counters in range: 6 of 6 within the radius, in 25 s at most. On 8 sites of one region without attenuation,
+  a moving track still starts from the wrapped counts in 3, and one of those never alarms; 2 had no standing alarm before.
 - A site in which all counters clip had a track but no estimate, and so no alarm. It now gets the site's center.
 - Quarantining all of those counters from the onset left no step for the ending to undo, and the alarm stood for ever.
 - A plateau with a quiet ring lost to the fault hypothesis in 14 of 18 trials, which is why eight doubled detectors bypass it.

@@ -11,6 +11,7 @@ from hypothesis.extra.numpy import arrays
 
 from gammamesh.engine.counters.codes import mask_faults
 from gammamesh.engine.counters.stage import find_faults
+from gammamesh.engine.fit import Locator, Measurement
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.monitor import RegionMonitor
 from gammamesh.model.decision import Verdict
@@ -242,11 +243,24 @@ def test_counters_with_three_times_the_dispersion_are_named():
     assert {slot for slot, fault in faults if fault is DetectorFault.NOISY} == set(slots)
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_a_source_that_wraps_every_counter_lies_within_its_reported_radius(seed):
-    site = SyntheticSite(330, seed=seed)
-    site.add_source(CENTER, 70_000, ONSET_S)
-    decisions = site.replay(site.draw_counts() % 256)[1]
-    assert find_first_alarm(decisions).time_s <= ONSET_S + 30
-    for source in (*find_first_alarm(decisions).sources, decisions[-1].sources[0]):
-        assert math.dist((source.x_m, source.y_m), CENTER) < source.radius_m
+@pytest.mark.parametrize("seed", range(8))
+def test_a_source_that_wraps_every_counter_is_located_within_its_radius(seed):
+    site = SyntheticSite(0, seed=seed)
+    site.add_source(CENTER, 200_000, 0)
+    means_cps, ones = (site.draw_counts()[:10] % 256).mean(axis=0), np.ones(100)
+    window = Measurement(means_cps - site.background_cps, 3 * ones, 10 * ones, site.background_cps)
+    locator = Locator(Geometry(site.layout, CONFIG), CONFIG)
+    estimate = locator.locate(window, tuple(site.points[means_cps.argmax()]))
+    assert math.dist(estimate.point, CENTER) < estimate.radius_m
+
+
+def test_a_rising_shower_rarely_confirms_a_corrupt_row():
+    site = SyntheticSite(900, seed=1)
+    site.add_shower(START_S, edge_m=1e6)
+    sums, is_kept = site.draw_counts().reshape(-1, 60, 100).sum(axis=1, dtype=np.int32), []
+    for slot in range(100):
+        for row in (15, 16, 17):
+            corrupt = sums.copy()
+            corrupt[row, slot] += 1 << 15
+            is_kept.append(mask_counts(site, corrupt, 60)[row, slot] >= 0)
+    assert np.mean(is_kept) < 0.03

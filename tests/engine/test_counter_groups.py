@@ -20,7 +20,8 @@ def test_a_group_that_steps_up_raises_no_alarm_and_is_not_cleared(count, factor)
 
 @pytest.mark.parametrize("seed", range(4))
 @pytest.mark.parametrize("first_s", [300, ONSET_S], ids=["calibration", "after"])
-def test_a_large_group_that_returns_from_a_drop_raises_no_alarm(first_s, seed):
+@pytest.mark.parametrize("factor", [0.45, 0.52], ids=["low", "obstructed"])
+def test_a_large_group_that_returns_from_a_drop_raises_no_alarm(factor, first_s, seed):
     site = SyntheticSite(500, seed=seed)
-    site.rates[first_s : ONSET_S + 250, find_nearest(site, CENTER, 20)] *= 0.45
+    site.rates[first_s : ONSET_S + 250, find_nearest(site, CENTER, 20)] *= factor
     assert list_incidents(site.replay()[1]) == []

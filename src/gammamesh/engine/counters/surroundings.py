@@ -12,6 +12,7 @@ import numpy as np
 
 from gammamesh.engine.arrays import Counts, Floats, Indexes, compile_kernel
 from gammamesh.engine.counters.runs import MIN_PASSAGE_S, RAIN_FRACTION, compute_peak_limit
+from gammamesh.engine.counters.signatures import find_median
 from gammamesh.engine.parameters import PARAMETERS
 
 REFUTED, QUIET, UNDECIDED, CONFIRMED = range(4)
@@ -82,6 +83,17 @@ def _measure_excess(
 
 
 @compile_kernel
+def _measure_change(values: Counts, slots: Indexes, first: int, end: int, row_count: int) -> float:
+    """Return the median relative change of `slots` from before `first` to after `end`."""
+    ratios = np.zeros(len(slots))
+    for index, slot in enumerate(slots):
+        before = average_rows(values, slot, first - row_count, first)[0]
+        after = average_rows(values, slot, end, end + row_count)[0]
+        ratios[index] = after / before if before > 0 else 0.0
+    return min(abs((find_median(ratios) or 1.0) - 1), RAIN_FRACTION)
+
+
+@compile_kernel
 def _fit_ring(ring: Floats, offset_m: float, rain_sd: float) -> tuple[float, float, float]:
     """Return a source's excess at 1 m, its error, and the highest z nearby, after the rain.
 
@@ -132,6 +144,8 @@ def _judge_rows(
     lifted_count, ring_count, log_squares = 1, 0, 0.0
     ring = np.empty((RING_COUNT, 4))
     slots, distances_m = find_neighbors(positions, levels, slot)
+    if is_enclosed:  # a shower that rises across these rows may be anywhere between its ends
+        rain_sd = max(rain_sd, _measure_change(values, slots, first, end, row_count) / 2)
     for index in range(len(slots)):
         other, distance_m = slots[index], distances_m[index]
         excess, variance, baseline = _measure_excess(
