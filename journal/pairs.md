@@ -19,3 +19,14 @@ The burst alarmed because the classifier had freed the row's distant detectors, 
 
 The pair counts against rivals only. The alarm threshold is still met by one source. It does not count in rain or in a yard, where a second rise is
 more likely to be the field's error or a second departure.
+
+## Later: the second source as a fringe
+
+The test of young tracks against an unknown source's fringe took the other source's excess for that fringe, and withdrew a real incident in 2 of the 4
+seeds of `test_pairs.py`. Located tracks that arrived in its window are now subtracted first. On fresh seeds, 38 of 40 pairs were then two incidents.
+
+## What is not solved
+
+- With seed 4 of that test's scenario, the first estimate lay 36 m from its source, toward the other one, which was then taken for its fringe. The test runs seeds 0 to 3.
+- Two sources of 2,000 cps, 100 m apart, are two incidents in 6 of 40 trials. The first track's prior allows a misfit of 3 times its own excess, which absorbs the second.
+  That needs a fit of two sources, and a guard against the ring that overloaded counters leave. Not built.

@@ -30,7 +30,7 @@ from gammamesh.engine.history import Fit, History
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.readings import RETENTION_S, sum_rows
 from gammamesh.engine.source_meter import MIN_NOISE_CPS, TRAFFIC_SD
-from gammamesh.engine.track import Track
+from gammamesh.engine.track import Track, TrackState
 from gammamesh.engine.vehicles import drop_shadows
 
 LEAD_S = 40
@@ -85,7 +85,12 @@ class AttributionTest:
         if nats < PARAMETERS.support_nats:
             return None
         near, is_counted = slots[:NEAREST_SLOT_COUNT], is_read[row:, :NEAREST_SLOT_COUNT]
-        surpluses_cps = window.counts[row:, near] - (window.rates_cps + track.signal)[near]
+        known_cps = track.signal + sum(
+            other.signal
+            for other in self._history.state.tracks
+            if other is not track and self._is_located_arrival(other, window.first_s)
+        )
+        surpluses_cps = window.counts[row:, near] - (window.rates_cps + known_cps)[near]
         level_cps = (surpluses_cps * is_counted).sum() / max(is_counted.sum(), 1)
         if level_cps < MIN_LEVEL_SHARE * track.signal.max() or not is_observed(is_read, row):
             return None
@@ -98,6 +103,11 @@ class AttributionTest:
         if self._test_own_step(track, window, row, fit) >= OWN_STEP_NATS:
             return None
         return self._companions.explain_as_fringe(track, window.first_s + row, window.first_s, fit)
+
+    def _is_located_arrival(self, track: Track, first_s: int) -> bool:
+        """Return whether `track` stands, has arrived since `first_s`, and is precisely located."""
+        is_precise = track.estimate.radius_m < self._geometry.spacing_m and not track.is_doubtful
+        return is_precise and track.state is TrackState.STANDING and track.first_s >= first_s
 
     def _read_window(self, onset_s: int, fit: Fit) -> _Window | None:
         """Return the counts from before `onset_s` on, unless they have expired."""
