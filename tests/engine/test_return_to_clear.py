@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.engine.baseline_tests import BaselineTests
 from gammamesh.engine.baselines import build_baseline
 from gammamesh.engine.changes import Change, ChangeKind
 from gammamesh.engine.coverage import CellClass, CellTable
+from gammamesh.engine.excesses import ExcessTest
 from gammamesh.model.decision import Verdict
 from gammamesh.model.reading import NO_READING
 from tests.engine.synthetic import START_S, SyntheticSite, build_layout
@@ -90,8 +90,8 @@ def test_a_comparison_with_an_old_baseline_begins_no_excess():
     baseline.rows[[0, 2]] -= 2.5 * 625 / (((site.points - POINT) ** 2).sum(axis=1) + 16)
     state.baselines = [baseline]
     table = monitor._tables
-    tests = BaselineTests(table.geometry, table.field, table.cells, state, monitor._history)
-    tests.test_excesses(fit, monitor._verifier.classes, is_excluded=True)
+    test = ExcessTest(table.geometry, table.field, table.cells, state)
+    test.update(fit, monitor._verifier.classes, is_excluded=True)
     assert state.site_memory.excess_items == []
 
 
