@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from gammamesh.engine.baselines import MAX_WETNESS, find_baseline
+from gammamesh.engine.baselines import MAX_WETNESS, compare_baseline, find_baseline
 from gammamesh.engine.changes import Change, ChangeKind
 from gammamesh.engine.reviewer import Reviewer
 from gammamesh.engine.state import OpenCell
@@ -81,3 +81,17 @@ def test_a_cell_closes_while_it_is_still_wet_unless_it_holds_a_source(
     monitor.advance(site.end_s - 1)
     assert monitor._fit.get_wetness() > MAX_WETNESS
     assert bool(state.open_cells) is is_open
+
+
+def test_common_drift_at_a_sheltered_detector_is_within_the_error_of_the_comparison():
+    site = SyntheticSite(1200)
+    site.rates[START_S:] *= 1.05
+    monitor, _ = site.replay()
+    fit = monitor._history.fit_bins()
+    baseline = find_baseline(monitor._state, fit, START_S)
+    baseline.time_s -= 12 * 3600
+    baseline.rows[4, 44] *= 0.1  # its response to rain
+    comparison = compare_baseline({}, fit, baseline, fit.find_bin(START_S + 300))
+    expected_cps = 0.9 * 0.05 * site.background_cps[44]
+    assert comparison.steps[44] == pytest.approx(expected_cps, abs=0.6)
+    assert comparison.variances[44] > expected_cps**2

@@ -2,6 +2,8 @@
 
 import pytest
 
+from gammamesh.engine.state import OpenCell
+from gammamesh.model.decision import Cause
 from tests.engine.synthetic import START_S, SyntheticSite
 
 POINT, ONSET_S = (195.0, 234.0), START_S + 300
@@ -27,3 +29,11 @@ def test_a_source_that_rain_hides_is_not_excluded_from_the_nearest_detector(seed
     site.add_source(POINT, 3.5, ONSET_S)
     nearest = tuple(site.points[((site.points - POINT) ** 2).sum(axis=1).argmin()])
     assert not check_exclusion(site, nearest, (ONSET_S - 20, ONSET_S + 20))
+
+
+def test_an_open_cell_behind_the_verified_time_holds_no_suspicion_that_the_counts_refute():
+    """A marginal cell may stay open for days, because drift grows faster than its information."""
+    monitor, _ = SyntheticSite(600).replay()
+    monitor._state.open_cells.append(OpenCell(*POINT, START_S - 300, 20.0, Cause.RAIN, -1))
+    fit = monitor._history.fit_bins()
+    assert monitor._verifier.is_excluded(fit, POINT, (START_S - 300, START_S - 200))
