@@ -14,7 +14,7 @@ REPLAY_NATS = 38.0
 """[spec] Odds that a repeated sequence needs: chance gives a city fewer than one in a year."""
 LENGTH_MARGIN = 1.3
 """[tuned] A sequence has this multiple of the odds at the mean level."""
-PROBED_S = 4
+PROBED_S = 8
 """[tuned] The highest hash of each such time is looked up. One is the highest of its own page."""
 ENTRIES_PER_SLOT = 256
 """[spec] A hash survives for this many pages on average: the two hours that detectors buffer."""
