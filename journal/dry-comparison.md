@@ -41,11 +41,12 @@ It needs the last dry edge in the history, which an open cell keeps for 6 hours.
 
 ## Other first-shower misses
 
-Of 104 first-shower sources at 93ee892, two thirds on `harbor`, 11 had no alarm in 4 hours.
+Of 104 first-shower sources at 93ee892, two thirds on `harbor`, 11 had no alarm in 4 hours. Now 8 have none, all on
+`harbor`; `grid` went from 34 to 36 of 36. These are the tuning seeds.
 
 | Count | Cause | Now |
 |---|---|---|
 | 2 | 130 and 290 cps at one detector. The filter took them for a response, then saw a drop, and the detector was quarantined as `low`. | A drop in rain is skipped beside a rise of twice its squared z. Both alarm. |
-| 1 | Accepted as a departure at an age of 29 s, from a peak that was located 35 m off | Belongs to the margin over unknown obstructions |
-| 1 | 5.3 cps at one detector, and no measured rise at the next five | Undecidable from a fault |
-| 7 | At most 2.8 cps at any detector, all on `harbor` | Two were replayed, and stay near 18 nats. Drift over 3 hours is 0.3 cps a detector, so the counts do not allow an alarm. |
+| 1 | Accepted as a departure at an age of 29 s, from a peak that was located 35 m off | Alarms at 30 s, with the lower margin over unknown obstructions |
+| 1 | 5.3 cps at one detector, and no measured rise at the next five | Still ties with a fault |
+| 7 | At most 2.8 cps at any detector, all on `harbor` | Two were replayed, and stay near 18 nats. Drift over 3 hours is 0.3 cps a detector, which is the likely limit. No oracle was built. |

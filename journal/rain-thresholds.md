@@ -56,3 +56,20 @@ answer. On paper it takes 11 nats from seed 1000123, and as many from a target s
 With the lower margin, seed 905003 alarmed at an age of 4,544 s, on 1.7 cps that grew along a quay while the rain decayed. The
 odds of a drift's time course were 3.2 nats, but only a faulty detector got them. A shower's side now gets the higher of both
 gradual courses, and the threshold reaches 18 nats at 10,000 s, not 15. Sources of that age have `dry-comparison.md`.
+
+## Result
+
+These include the margins of -4 nats over an unseen stack and 0 over a wide obstruction.
+
+| Measure | 93ee892 | Now |
+|---|---|---|
+| Margins of seeds 1000117, 1000123, 1000128 and 905165, replayed from before the shower | 0.6, 0.2, 0.9, 1.9 | -2.2, -2.6, below -8, -0.2 |
+| The 1,728 sources within 90 s; within 300 s | 88.2%; 92.5% | 87.8%; 92.1% |
+| 15 new whole weeks (0.31 city-weeks): incidents | | 0 |
+| Their episodes above -8 / -6 / -4 nats, of dry noise | | 19 / 5 / 2 |
+| The same, in rain; at faulty detectors | | 1 / 1 / 0; 2 / 1 / 1 |
+
+The tail is now mostly dry noise. If it falls by e for each nat, that is 0.02 to 0.12 alarms a week. This is an extrapolation.
+
+The paths of a weak burst along a row showed margins of -0.0 and -0.1 in one of those weeks. They are no near misses: a path's
+rivals are tested only once it reaches the threshold, so its recorded margins pile up just below 0.
