@@ -72,7 +72,7 @@ about 5e-5 a region, is extrapolated from these. Scatter with heavier tails was 
 
 ## Open
 
-- A region two away can publish the edge of a fringe seconds before it finds the step. That
-  incident then stands as a duplicate of the hotspot (`distant_hotspot.py`, seed 26).
+- A region two away could publish the edge of a fringe as a lasting duplicate (`distant_hotspot.py`,
+  seed 26). [fringe-attribution.md](fringe-attribution.md) has the fix.
 - A companion that stays a suspect can lose its position before the cells around it are listed as
   unverified, at 900 s. The verdict stayed `undecided` for 9,000 s in both such runs.

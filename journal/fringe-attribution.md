@@ -41,6 +41,40 @@ radius 25 m).
 When a source lay in neither of two regions that listed it, the lower region number kept it. In 1141077
 that replaced a circle of 18 m by one of 82 m. A radius that is half the other's now decides.
 
+## Fresh seeds
+
+Each row is a new batch, on the code with the fixes of the rows above it. The scenarios were cut as above, which also
+changes their counts. Other parts of the engine changed between the batches.
+
+| Seeds from | Lasting, of | Cause and fix |
+|---|---|---|
+| 1141000 | 1 of 126 | The neighbor did not recognize a one-sided estimate. The lower id now yields after 18 s. |
+| 1141200 | 0 of 233 | |
+| 1142000 | 1 of 350 | The fit chose a counter ceiling that did not exist, and healthy tubes were quarantined. Fixed in `fit.py`. |
+| 1144000 | 3 of 244 | A vehicle's dip just after the fringe's step looked like a step of a source. A logged position on top of a detector predicted 720 cps there, which nothing explained. The owner did not take over a source 18 m inside, from a frozen estimate. |
+| 1145000 | 1 of 444 | A new leader did not publish a better estimate, because it cited no newer second. |
+
+That is 6 of 1,397, each of another cause. The rate is about a sixth of the old one, not a tenth.
+
+Seed 1000284 is not fixed. A fringe of 0.4 cps and noise gave a peak of 2.3 cps, while the hotspot's whole region
+was unread for 250 s. The step around it had 25 nats, but only 1 nat against a ramp.
+
+The test for an unknown source could withdraw a real source in rising rain. It withdrew none in 65 `weather-delay`
+seeds, before its level was measured at the nearest detectors. `beside-hotspot`, seeds 1100000 to 1100047, finds
+94 of 144 targets within 90 s with and without the tests.
+
+**Wrong guess:** that the test for an unknown source suits any track. It replaced an estimate that was already distant
+by another, which then alarmed and hid a suspect. It now needs a detector within two spacings.
+
+**Wrong guess:** that a stronger estimate explains a weaker one. A distant estimate of 36,000 cps kept its incident
+beside the real source of 950 cps. An estimate with a radius over two spacings may now merge into any other.
+
+## Time
+
+The companion test was 27% of the engine's time beside a hotspot. With 169 detectors, Cholesky factors took a fringe's
+fit from 12.2 to 8.2 ms, and single precision a peak's test from 7.4 to 4.3 ms; the log ratios changed by under 1e-5.
+These were measured on a busy machine. Testing less often was not tried, because it would delay companions.
+
 ## Second ids
 
 Five of the eight standing sources with a second id had been ended in rain while they stood, and were
@@ -51,3 +85,6 @@ departing stack within 60 m of a source.
 A live run showed the opposite error. A source of 20 cps that had stayed 28 s was assumed to move, and
 its id passed to a standing one 365 m away, 170 s later. Without any observed motion, the gap may now
 be 45 s.
+
+A passage that one detector shows first is listed as standing, and its duration understates its speed. A moving track
+whose course leads back to it now continues it. That fixed 3 of the 6 `moving` seeds from 1100000 to 1100079 with a second id.
