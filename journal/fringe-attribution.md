@@ -88,3 +88,6 @@ be 45 s.
 
 A passage that one detector shows first is listed as standing, and its duration understates its speed. A moving track
 whose course leads back to it now continues it. That fixed 3 of the 6 `moving` seeds from 1100000 to 1100079 with a second id.
+
+Two regions that nearly meet at a corner are not adjacent, yet both saw a target there and listed it (`beside-hotspot`, 1182116).
+A source within two spacings of the relaying region is now relayed at any strength.

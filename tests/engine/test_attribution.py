@@ -8,13 +8,14 @@ from msgspec.structs import replace
 
 from gammamesh.engine.evidence import convert_to_source
 from gammamesh.engine.fit import Estimate
+from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.neighbors import Neighbors
 from gammamesh.engine.state import build_empty_state
 from gammamesh.model.decision import Decision, Reason, Verdict
 from gammamesh.model.neighbor_context import NeighborContext
 from gammamesh.model.reading import NO_READING
 
-from .synthetic import START_S, build_layout
+from .synthetic import CONFIG, START_S, build_layout
 from .test_companions import DISTANT, ONSET_S, add_target, compute_excess, create_site
 
 
@@ -78,14 +79,19 @@ def test_the_circle_of_a_hotspot_among_unread_detectors_holds_it(gap_m):
     assert math.dist((source.x_m, source.y_m), point) < source.radius_m < 2 * gap_m
 
 
-def test_strong_sources_are_relayed_one_border_further_and_withdrawn():
+def test_strong_and_nearby_sources_are_relayed_one_border_further_and_withdrawn():
     layout = build_layout()
     middle, far = (
-        Neighbors(replace(layout, region=region, neighbors=neighbors), build_empty_state(100, 60))
+        Neighbors(
+            replace(layout, region=region, neighbors=neighbors),
+            Geometry(layout, CONFIG),
+            build_empty_state(100, 60),
+        )
         for region, neighbors in ((1, (0, 2)), (2, (1,)))
     )
-    strong, weak = (build_source(f"0-{cps}", (9.0, 9.0), cps, 10, 50) for cps in (5000, 5))
-    for sources, expected in (((strong, weak), (strong,)), ((), ())):
+    strong, weak = (build_source(f"0-{cps}", (-200.0, 9.0), cps, 10, 50) for cps in (5000, 5))
+    near = build_source("0-1", (-20.0, 9.0), 5, 10, 50)
+    for sources, expected in (((strong, weak, near), (strong, near)), ((), ())):
         middle.queue_report(0, sources, 0)
         middle.queue_report(2, (build_source("2-1", (900.0, 9.0), 5000, 10, 50),), 0)
         assert far.queue_context(1, middle.build_context(), 0)

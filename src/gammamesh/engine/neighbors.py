@@ -3,6 +3,7 @@
 import math
 
 from gammamesh.engine.arrays import NEVER_S, Point
+from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.lifecycle import State
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.state import EngineState
@@ -12,6 +13,8 @@ from gammamesh.model.site import RegionLayout
 
 MIN_RELAYED_CPS = 100.0
 """[physics] A weaker source adds under 0.5 cps beyond the narrowest region, of 200 m."""
+CORNER_REACH = 2.0
+"""[physics] In spacings: a region across a corner from the owner sees a source this close."""
 MAX_ENDED_COUNT = 4
 """[spec] Keeps the ended sources of a context within one radio frame."""
 
@@ -19,8 +22,8 @@ MAX_ENDED_COUNT = 4
 class Neighbors:
     """`reports` has the open incidents of each adjacent region, and those that they relay."""
 
-    def __init__(self, layout: RegionLayout, state: EngineState) -> None:
-        self._layout, self._state = layout, state
+    def __init__(self, layout: RegionLayout, geometry: Geometry, state: EngineState) -> None:
+        self._layout, self._geometry, self._state = layout, geometry, state
         self.reports: dict[int, tuple[Source, ...]] = {}
         self._newest: dict[int, tuple[Source, ...]] = {}
         self._queue: list[tuple[int, int, tuple[Source, ...]]] = []
@@ -56,8 +59,8 @@ class Neighbors:
         relayed = []
         for region in self._layout.neighbors:
             sources = self._newest.get(region, ())
-            if strong := tuple(item for item in sources if item.strength_cps >= MIN_RELAYED_CPS):
-                relayed.append((region, strong))
+            if visible := tuple(filter(self._may_reach_others, sources)):
+                relayed.append((region, visible))
         acceptances = tuple(a for a in self._state.acceptances.values() if not a.is_revoked)
         ended = [
             incident.source
@@ -66,6 +69,12 @@ class Neighbors:
             if incident.since_s > self._state.time_s - PARAMETERS.history_s
         ]
         return NeighborContext(acceptances, tuple(relayed), tuple(ended[-MAX_ENDED_COUNT:]))
+
+    def _may_reach_others(self, source: Source) -> bool:
+        """Return whether a region that is not adjacent to its owner may see `source`."""
+        outside_m = self._geometry.get_distance_outside_m((source.x_m, source.y_m))
+        is_near = outside_m < CORNER_REACH * self._layout.spacing_m
+        return is_near or source.strength_cps >= MIN_RELAYED_CPS
 
     def pop_ended_sources(self) -> list[Source]:
         """Return the neighbors' ended sources that have arrived since the last call."""
