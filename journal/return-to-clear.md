@@ -36,6 +36,28 @@ the new class is the stricter one: a source in it withholds `clear`. Unplanned c
 
 The comparison uses its shortest window while a disturbance is young. With the longest, an onset waited 40 minutes.
 
+## Other bad weeks
+
+Six more of the worst weeks, which had not been examined, were run whole after those changes.
+
+| Seed | 1000238 | 1000324 | 813002 | 1000309 | 1000268 | 1000070 |
+|---|---|---|---|---|---|---|
+| Before | 11.8% | 8.9% | 5% | 13.8% | 11.4% | 10.6% |
+| After | 0.16% | 0.15% | 1.4% | 4.7% | 11.3% | 17.8% |
+
+1000268 had two adjacent detectors in quarantine, which is lost coverage by design. The others showed two more faults:
+
+- The comparison removed the common rise in proportion to the rain responses. A daily cycle follows the levels, so it read as
+  an excess at each sheltered detector. With that error in the variance, two excesses fell from 29,200 and 24,500 s to 11,000 and 8,700 s.
+- An open cell behind the verified time held any suspicion beside it, and the shorter hold had made such cells common. One lasted
+  152,700 s. The baseline comparison now decides alone, and it lasts 7,100 s.
+
+Wrong guess: that dry excesses began by chance at 7 nats. At 10 nats, three of three began as before. One that remains
+(1000268, region 3) is two detectors that each drifted up by three deviations.
+
+The three false calibration peaks seen (1000025, 1000254, 1182003) had 2.6 to 3.0 nats, all on `harbor`. A threshold of 4 would
+remove them, but finds only 88% of sources of 35 cps on a grid, against 99%.
+
 ## Suspicions
 
 Of 4,110 suspected sources, 14 got `clear` again, nearly all in blind or marginal cells.
@@ -80,6 +102,6 @@ inputs would remove that.
 
 ## Not solved
 
-In `container` 1000045, 910078 and 910119, and in `false-clear` 1000379, a stack or container left 25 to 35% of the source's
+In `container` 1182010, dry, a third was left, and `clear` stood 72 s past the deadline. In `container` 1000045, 910078 and 910119, and in `false-clear` 1000379, a stack or container left 25 to 35% of the source's
 excess, in rain. The step was 0.8 to 1.4 cps with an error of 0.3 to 0.4. A lower share than 0.33 costs 9 points of `clear` in
 rain ([containers.md](containers.md)).
