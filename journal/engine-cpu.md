@@ -24,8 +24,9 @@ times as long in place as in a loop, and a trivial NumPy call 3 us. The number o
 
 ## Changes
 
-Each step was replayed beside its parent commit on recorded seeds of `false-alarm`, `dry`, `weather-delay`, `removal`, `moving`, `strong`, `hotspot`
+The steps were replayed in groups beside their parent commits on recorded seeds of `false-alarm`, `dry`, `weather-delay`, `removal`, `moving`, `strong`, `hotspot`
 (with an outage and a backlog), `beside-hotspot` and `failover`. Every decision was the same, its numbers to 0.1%.
+The sums in one kernel, the responses' exponential and the limits in one call had only the tests and the source-free recordings.
 
 | Change | Gain by itself |
 |---|---|
@@ -42,6 +43,30 @@ Each step was replayed beside its parent commit on recorded seeds of `false-alar
 | `drop_shadows` skips its scalar loop for a window without a dip | 1.4x |
 | The responses' exponential is NumPy's, which is vectorized | from 1.8% to 0.6% of a day |
 | A fit is reused while its inputs are equal. A page with a known source fitted coarse, fine and coarse again: 26% of the fits of a busy city were repeats | 1.01x to 1.2x with sources, together with `add_scatter` |
+
+## Result
+
+The aim was missed. These compare whole commits, so they include the tests that the engine gained meanwhile (copied readings, absence, pairs,
+attribution). One alternating run of one seed each, as the older commit's time over that of daae533:
+
+| Scenario | 93ee892 | fcaf8eb |
+|---|---|---|
+| `false-alarm`, 18 hours with a shower | 1.32 (1.41 to 1.54 on four recordings at 65128d5) | 1.11 |
+| `dry` | 1.33 | 0.77 |
+| `moving` | 1.45 | 1.04 |
+| `strong` | 1.20 | 0.89 |
+| `beside-hotspot` | 1.21 | 0.51 |
+| `removal` | 1.07 | 0.55 |
+
+Two whole seeds of `false-alarm` took 228 and 295 CPU-s. `replay` of 4,000 detectors with 60 sources an hour took 74 and 88 CPU-s against 92 and 94 at
+93ee892, side by side: 0.16 to 0.19 million readings a CPU-second under this load, far from the aim of 1 million. Without sources it took 19 to 21 against 20 to 21.
+Its calibration threads contend for the interpreter lock: 4.2 CPU-s, against 1.5 on one core.
+
+The kernels of a quiet page now take 450 us in a loop. In place they are a third of the time, and the interpreter and NumPy's calls the rest, in some
+hundred functions of about 1% each. The next factor needs fewer calls from Python, such as one kernel for the whole of a page in which nothing happens.
+With sources, the classifier's rivals and the fits of every retest dominate, so only fewer retests would help much, and that changes decisions.
+
+OpenBLAS must have one thread. The command line sets that. A script without it used 54 CPU-minutes on 20 s of work, and had not finished.
 
 ## What failed
 
