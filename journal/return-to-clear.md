@@ -52,6 +52,8 @@ Six more of the worst weeks, which had not been examined, were run whole after t
 - An open cell behind the verified time held any suspicion beside it, and the shorter hold had made such cells common. One lasted
   152,700 s. The baseline comparison now decides alone, and it lasts 7,100 s.
 
+With both, the whole weeks 1000070 and 813002 have 3.3% and 0.8%. Suspicions beside sheltered detectors after rain still last up to 3 hours.
+
 Wrong guess: that dry excesses began by chance at 7 nats. At 10 nats, three of three began as before. One that remains
 (1000268, region 3) is two detectors that each drifted up by three deviations.
 
