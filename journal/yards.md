@@ -139,3 +139,30 @@ The looser shapes also fitted the first 8 s of a distant source's fringe. That w
 
 At 5 nats the chosen model gives 0.5% and 44% of sources, and at 4 nats 0.8% and 53%. The margin stays at 6.9, because it is also all that protects
 a stack whose arrival was missed, and those have a limit of 0.1%.
+
+## Result
+
+Seeds from 1110040 for `stacks` (36) and from 1110200 for `yard` (16), which chose no parameter.
+
+| Kind | Seen | Unseen beside an arrival | All unseen |
+|---|---|---|---|
+| `stacks` | 0 of 838 | 0 of 69 | 61 of 519 (9.0% before, on other seeds) |
+| `yard` | 1 of 382 | | 1 of 257 |
+
+Those counts do not certify either limit. The weighed estimate for the middle column is 1.4%. Of the earlier failures, these still alarm: `stacks` 1000017 (the oracle's
+case), `yard` 1000006 (seen: the detector with the largest step had no remembered deficit) and `yard` 1000029, 1000031 and 1000041 (unseen). The new seen alarm is
+`yard` 1110213 (`fixed`, `grid`): a ship whose step at one detector was 6.7 cps against a remembered deficit of 2.7, after three unseen stacks had left nearby.
+
+`evaluate`, seed 1110001, paired:
+
+| Case | Trials | fcaf8eb | 93ee892 | Now |
+|---|---|---|---|---|
+| Dry `grid`, p50 / p95 / p99 | 600 | 28 / 84 / 150 s | 29 / 93 / 199 s | 30 / 89 / 144 s |
+| Within 90 s; in covered cells | | 95.5%; 99.7% | 94.3% | 95.3%; 99.7% |
+| Dry `harbor`, p50 / p95 / p99 | 300 | 32 / 178 / 639 s | 35 / 196 / 609 s | 35 / 159 / 450 s |
+| Within 90 s; in covered cells | | 84.7%; 98.8% | 83.0%; 97.6% | 83.7%; 98.2% |
+| Strength 2, within 90 s; within 15 minutes | 200 | 57.0%; 97.5% | | 55.0%; 96.5% |
+| 4 cps, within 90 s; within 15 minutes | 150 | 46.7%; 68.7% | | 44.7%; 66.0% |
+
+In the slowest dry trials the departure no longer binds. The alarm threshold or a faulty detector does. A faint source's statistic was also 0.5 to 1 nat
+below fcaf8eb's on the same counts, in two trials that were compared; the cause was not found.
