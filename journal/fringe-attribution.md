@@ -54,7 +54,9 @@ changes their counts. Other parts of the engine changed between the batches.
 | 1144000 | 3 of 244 | A vehicle's dip just after the fringe's step looked like a step of a source. A logged position on top of a detector predicted 720 cps there, which nothing explained. The owner did not take over a source 18 m inside, from a frozen estimate. |
 | 1145000 | 1 of 444 | A new leader did not publish a better estimate, because it cited no newer second. |
 
-That is 6 of 1,397, each of another cause. The rate is about a sixth of the old one, not a tenth.
+That is 6 of 1,397, each of another cause. With all of these fixes (e14268b), the uncut scorecard has 1 of 400 from seed
+1147000, and every hotspot alarms. That is a tenth of the old rate, but the gate of none is missed. In 1147211 (`harbor`,
+`composed`) a source of 2.7 cps is listed for 116 s in rain, 260 m from the hotspot and with its onset. Its cause was not traced.
 
 Seed 1000284 is not fixed. A fringe of 0.4 cps and noise gave a peak of 2.3 cps, while the hotspot's whole region
 was unread for 250 s. The step around it had 25 nats, but only 1 nat against a ramp.
