@@ -30,12 +30,17 @@ After 5 minutes the oracle, which knows the field, gives odds under 2.5 nats for
 decays. So in rising rain the threshold falls to even odds within 3 minutes. The incident then ends as `signal_lost`, and a suspicion holds the position
 until the counts exclude a source there. The test goes on, and at odds of -7.6 the end is withdrawn and the same incident is listed again.
 
-The price: at the worst position and moment, 3 of 60 standing sources lapsed into a located `undecided`. Each regained its id, after 7 to 25 minutes.
+The price is paid by sources that arrive within about 8 minutes before a first shower rises, and stay. In the campaigns' first showers, 3 of about 175 sources
+of 3.5 cps lapsed in this way (`removal` scenarios 1130227, 1130242 and 1130263 with the sources kept), against none on those seeds at 93ee892. One regained its id
+after 28 minutes, and the runs of the others ended first. An ended incident is remembered for 30 minutes, so a later return gets a new id.
+
+`removed_source.py` now leaves 0 to 3 in alarm after 5 minutes and none after 26, on seed 0 and on 18 others (on 13 of them only its rain half was run).
 
 ## What failed
 
 - **Even odds for every source.** 5 of about 140 sources that had stood for up to an hour lapsed in a first shower (the campaigns' rain). That would
-  be about 0.6% over 24 hours, too close to the limit of 1%. The threshold now rises to 2.5 nats for a source that has stood for 40 minutes.
+  be about 0.6% over 24 hours, too close to the limit of 1%. At 2.5 nats, 3 older sources still lapsed, after 20 to 30 minutes of steady
+  rain: their odds crept up, probably as the bins of the rise were merged. A source that has stood for 1,000 s now needs the full 7.6 nats, and those 3 stay.
 - **Even odds in a gap.** A young source has probably left during 7 minutes without readings, by the prior alone: 1 of 98 standing sources lapsed, and
   `rain_during_outage.py` allows none of 16. An end in a gap needs the full 7.6 nats, and a rise across a gap lowers no threshold.
 - **Forgetting.** At the side of a shower, the odds rose from -60 to +2 as the bins of the rise were merged. A heavier tail for the shared field error
