@@ -70,3 +70,10 @@ of its level is now quarantined at the end of a page, and a calibration's rain m
 | Noise | Some members of a group reached the threshold later than others | A noisy logger's neighbors need three times the dispersion |
 | A stall with a source | Only sums with an excess were spread, so the source lost its ring and looked like a group | A stall that is spread for one logger is spread for all |
 | Three times the dispersion, in seconds | Below the CUSUM's five: 4 alarms in 8 groups of 20 | A capped mean over the long check: 2 in 16, both in the first 110 s. No Poisson counter in 1.8 million windows. |
+
+## With pairs of sources
+
+The statistic of two sources is scaled by that of the faults, which now holds the group. So the better a group fitted, the higher the pair
+rose. Of the 192 runs at +15% to +60%, 121 alarmed at 93ee892, 62 with both hypotheses, and 22 with the group taken out of that scale.
+My first guess was that noise scatters the detectors with the highest z. Also trying the nearest detectors to 36 centers changed nothing
+before that correction. After it, it gave 14 of 192, but lengthened at least seven dry delays against three, so it was not kept.
