@@ -12,7 +12,7 @@ from tests.engine.synthetic import START_S, SyntheticSite
 ONSET_S = START_S + 300
 
 
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", range(8))
 def test_two_target_sources_100_m_apart_are_two_incidents(seed):
     site = SyntheticSite(600, seed)
     bearing = 0.8 * seed
