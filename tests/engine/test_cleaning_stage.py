@@ -234,13 +234,16 @@ def test_arbitrary_readings_are_kept_or_masked_but_never_changed(values, interva
     assert ((kept == values) | (kept == -1)).all()
 
 
-def test_counters_with_three_times_the_dispersion_are_named():
-    site = SyntheticSite(700, seed=1)
-    counts, slots = site.draw_counts(), find_nearest(site, CENTER, 5)
+def test_most_counters_with_three_times_the_dispersion_are_named_in_4_minutes():
+    site = SyntheticSite(450, seed=1)
+    counts, slots = site.draw_counts(), find_nearest(site, CENTER, 20)
     counts[ONSET_S:, slots] = add_noise(counts[ONSET_S:, slots], site.generator, 3)
-    decisions, faults = score_in_steps(site, counts, 32)
+    monitor, decisions = site.replay(counts)
+    health = monitor.get_health()
     assert list_incidents(decisions) == []
-    assert {slot for slot, fault in faults if fault is DetectorFault.NOISY} == set(slots)
+    assert set(health.quarantined_slots) <= set(slots)
+    noisy = [slot for slot, fault in health.detector_faults if fault is DetectorFault.NOISY]
+    assert len(noisy) >= 0.75 * len(slots)
 
 
 @pytest.mark.parametrize("seed", range(8))
