@@ -69,7 +69,7 @@ of its level is now quarantined at the end of a page, and a calibration's rain m
 | One corrupt row in the rise of a shower | The rain's prior was narrow wherever both sides had a baseline, so the ring confirmed it | The prior is at least half of the change between the sides. Of 300 such rows of 60 s, 10 are kept, not 23; of 300 sources, 299, not 300. |
 | Noise | Some members of a group reached the threshold later than others | A noisy logger's neighbors need three times the dispersion |
 | A stall with a source | Only sums with an excess were spread, so the source lost its ring and looked like a group | A stall that is spread for one logger is spread for all |
-| Three times the dispersion, in seconds | Below the CUSUM's five: 4 alarms in 8 groups of 20 | A capped mean over the long check: 2 in 16, both in the first 110 s. No Poisson counter in 1.8 million windows. |
+| Three times the dispersion, in seconds | Below the CUSUM's five. I took it for never named, but 59 of 80 counters were in 4 minutes. | A capped mean over the long check: a small gain, to 66 of 80, and from 4 to 2 alarms in 16 groups of 20. No Poisson counter in 1.8 million windows. |
 
 ## With pairs of sources
 

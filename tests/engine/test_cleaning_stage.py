@@ -235,7 +235,7 @@ def test_arbitrary_readings_are_kept_or_masked_but_never_changed(values, interva
 
 
 def test_most_counters_with_three_times_the_dispersion_are_named_in_4_minutes():
-    site = SyntheticSite(450, seed=1)
+    site = SyntheticSite(450, seed=2)
     counts, slots = site.draw_counts(), find_nearest(site, CENTER, 20)
     counts[ONSET_S:, slots] = add_noise(counts[ONSET_S:, slots], site.generator, 3)
     monitor, decisions = site.replay(counts)
