@@ -9,7 +9,9 @@ from tests.engine.synthetic import START_S, SyntheticSite, get_standing_decision
 CENTER, ONSET_S = (180, 200), START_S + 110
 
 
-@pytest.mark.parametrize(("count", "factor"), [(3, 1.6), (5, 1.3), (5, 1.6), (7, 4.0), (20, 1.6)])
+@pytest.mark.parametrize(
+    ("count", "factor"), [(3, 1.6), (5, 1.3), (5, 1.6), (7, 4.0), (20, 1.3), (20, 1.6)]
+)
 def test_a_group_that_steps_up_raises_no_alarm_and_is_not_cleared(count, factor):
     site = SyntheticSite(400, seed=count)
     site.rates[ONSET_S:, find_nearest(site, CENTER, count)] *= factor

@@ -53,6 +53,7 @@ def compute_pair_nats(geometry: Geometry, candidate: Candidate, typical_cps: flo
     cell_share = (STEP_SPACINGS * geometry.spacing_m) ** 2 / geometry.area_m2
     log_weight = math.log(cell_share / len(points) * max(int(geometry.own.sum()), 1)) - PAIR_NATS
     step_nats = candidate.nats[Hypothesis.FAULT] - np.logaddexp(0, candidate.courses.drift_nats)
+    step_nats -= candidate.group_gain_nats  # `faults` are independent ones
     return float(step_nats + log_weight + sum_logs(np.array(pairs)) - sum_logs(np.array(faults)))
 
 
