@@ -93,3 +93,11 @@ whose course leads back to it now continues it. That fixed 3 of the 6 `moving` s
 
 Two regions that nearly meet at a corner are not adjacent, yet both saw a target there and listed it (`beside-hotspot`, 1182116).
 A source within two spacings of the relaying region is now relayed at any strength.
+
+## A source that no region listed
+
+Two late changes each lost a strong source on a site of one region. A source that passes within one 60 s row leaves a ridge, which this test took for
+the fringe of a source 270 m outside (2 of 24). Where every counter wraps, a course replaced the fit and ran away from the site (2 of 8). Both estimates
+had no fit's statistic, and such a track outside the bounds was left to a neighbor, even where there is none. A track that doubles several detectors now
+alarms without one, unless a live neighbor is nearer or may still report. A course replaces a fit only among the detectors. The ridge is still
+published as one vague position, not as a road.

@@ -15,7 +15,7 @@ from gammamesh.model.decision import Decision, Reason, Verdict
 from gammamesh.model.neighbor_context import NeighborContext
 from gammamesh.model.reading import NO_READING
 
-from .synthetic import CONFIG, START_S, build_layout
+from .synthetic import CONFIG, START_S, SyntheticSite, build_layout, list_incidents
 from .test_companions import DISTANT, ONSET_S, add_target, compute_excess, create_site
 
 
@@ -98,3 +98,13 @@ def test_strong_and_nearby_sources_are_relayed_one_border_further_and_withdrawn(
         far.dequeue_due_reports()
         assert far.reports == {0: expected}
         assert far.build_context() == NeighborContext()
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_a_strong_source_that_passes_within_one_minute_row_alarms(seed):
+    """Its excess is a ridge along the road, which fits the fringe of a distant source too."""
+    site, first_s = SyntheticSite(480, seed=seed), START_S + 300
+    y_m = site.generator.uniform(80, 310)
+    for age_s in range(40):
+        site.add_source((10 * age_s, y_m), 200 / 60, first_s, first_s + 60)
+    assert list_incidents(site.replay()[1])

@@ -257,6 +257,16 @@ def test_a_source_that_wraps_every_counter_is_located_within_its_radius(seed):
     assert math.dist(estimate.point, CENTER) < estimate.radius_m
 
 
+@pytest.mark.parametrize("seed", range(8))
+def test_a_source_that_wraps_every_counter_alarms(seed):
+    site = SyntheticSite(330, seed=seed)
+    site.add_source(CENTER, 70_000, ONSET_S)
+    _, decisions = site.replay(site.draw_counts() % 256)
+    assert find_first_alarm(decisions).time_s < ONSET_S + 45
+    for source in (source for decision in decisions for source in decision.sources):
+        assert math.dist((source.x_m, source.y_m), CENTER) < source.radius_m
+
+
 def test_a_rising_shower_rarely_confirms_a_corrupt_row():
     site = SyntheticSite(900, seed=1)
     site.add_shower(START_S, edge_m=1e6)

@@ -70,12 +70,15 @@ class Ownership:
         is_past_grace = self._state.time_s >= track.found_s + GRACE_S
         if outside <= BORDER_MARGIN:
             return is_past_grace or track.estimate.radius_m < LOCATED_RADIUS * geometry.spacing_m
-        if not (is_past_grace and track.estimate.statistic):
+        if not is_past_grace:
             return False
+        is_unreported = self._state.time_s >= track.found_s + OWNER_TIMEOUT_S
+        if not track.estimate.statistic:
+            # No fit supports this position, but doubled detectors need an alarm from some region.
+            return (is_unreported or not self._layout.neighbors) and self.is_orphaned(track)
         distances_m = geometry.compute_distances_m(track.estimate.point)
         distances_m[~geometry.active] = np.inf
         if not geometry.own[distances_m.argmin()]:
-            is_unreported = self._state.time_s >= track.found_s + OWNER_TIMEOUT_S
             return outside <= HALO_REACH or (is_unreported and self.is_orphaned(track))
         # Beyond the site's edge, only a sudden onset or a doubled rate rules out a shower.
         if self.is_certain(track) or outside <= BORDER_REACH:
