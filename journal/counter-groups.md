@@ -77,3 +77,9 @@ The statistic of two sources is scaled by that of the faults, which now holds th
 rose. Of the 192 runs at +15% to +60%, 121 alarmed at 93ee892, 62 with both hypotheses, and 22 with the group taken out of that scale.
 My first guess was that noise scatters the detectors with the highest z. Also trying the nearest detectors to 36 centers changed nothing
 before that correction. After it, it gave 14 of 192, but lengthened at least seven dry delays against three, so it was not kept.
+
+## A shower's corner
+
+The group was first tuned in dry weather only. In `false-alarm` 2000002 (`grid`, `fixed`), a shower that grazed a region was accepted as a group's
+step, and the region did not return to `clear` in the six days after it: 23% of the site's dry time, against 0.5% without groups. A group now refutes a
+source, and is quarantined as one, only if it has been dry since its onset. In rain it still delays an alarm.
