@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+import time
 
 import numpy as np
 import pytest
@@ -15,7 +16,7 @@ SOURCE_M, STRENGTH_CPS = (75, 80), 7.0
 INPUT_OPTIONS = ["--column", "id=Tag", "--calibration-s", CALIBRATION_S]
 
 
-def write_inputs(directory, interval_s):
+def write_inputs(directory, interval_s, first_s=FIRST_S):
     rows = [f"t{index},POINT ({x} {y})" for index, (x, y) in enumerate(POINTS.tolist())]
     (directory / "site.csv").write_text("\n".join(["Tag,WKT", *rows]))
     rates_cps = np.full((END_S, len(POINTS)), 30.0)
@@ -23,17 +24,17 @@ def write_inputs(directory, interval_s):
     counts = np.random.default_rng(0).poisson(rates_cps)
     sums = counts.reshape(-1, interval_s, len(POINTS)).sum(axis=1)
     rows = [
-        f"{(FIRST_S + row * interval_s) * 1000},t{column},{value}"
+        f"{(first_s + row * interval_s) * 1000},t{column},{value}"
         for (row, column), value in np.ndenumerate(sums)
     ]
     for name, part in (("a.csv", rows[500:]), ("b.csv", rows[:500])):
         (directory / name).write_text("\n".join(["timestamp,detector_id,count", *part]))
 
 
-def run_gammamesh(directory, *arguments):
+def run_gammamesh(directory, *arguments, expected_status=0):
     command = [sys.executable, "-m", "gammamesh", *map(str, arguments)]
     result = subprocess.run(command, cwd=directory, capture_output=True, text=True)
-    assert result.returncode == 0, result.stderr
+    assert result.returncode == expected_status, result.stderr
     return result
 
 
@@ -60,6 +61,14 @@ def test_plan_calibrates_on_tables(tmp_path):
     options = ["--local", "--counts", "a.csv", "--counts", "b.csv", *INPUT_OPTIONS]
     run_gammamesh(tmp_path, "plan", "site.csv", "plan", *options)
     assert (tmp_path / "plan/region-0.calibration").exists()
+
+
+def test_plan_refuses_a_calibration_that_ends_in_the_future(tmp_path):
+    write_inputs(tmp_path, 60, int(time.time()) - CALIBRATION_S + 7200)
+    options = ["--local", "--counts", "a.csv", "--counts", "b.csv", *INPUT_OPTIONS]
+    result = run_gammamesh(tmp_path, "plan", "site.csv", "plan", *options, expected_status=2)
+    assert "--time-zone" in result.stderr
+    assert not (tmp_path / "plan").exists()
 
 
 @pytest.mark.live

@@ -34,6 +34,7 @@ from gammamesh.planning.deployment.summary import (
 from gammamesh.planning.deployment.survey import write_hosts_template
 from gammamesh.planning.files.config_file import read_config
 from gammamesh.planning.files.counts.count_log import CountLog
+from gammamesh.planning.files.counts.format import MAX_INTERVAL_S
 from gammamesh.planning.files.hosts_file import read_hosts
 from gammamesh.planning.topology.network import SECRET_BYTES, Network, list_active_specs
 from gammamesh.planning.topology.revision import Changes, revise_network
@@ -197,6 +198,11 @@ def _build_calibration_inputs(
     if first_s < MIN_UNIX_TIME_S:
         # The engine distrusts a calibration by its age, so undated counts are taken to end now.
         first_s = int(time.time()) - length_s
+    if (lead_s := first_s + length_s - int(time.time())) > MAX_INTERVAL_S:
+        raise InputError(
+            f"--counts: the calibration ends {lead_s:,} s after this machine's present time; pass "
+            "--time-zone if its timestamps are local times, or correct the clock that is wrong"
+        )
     rows = {detector_id: row for row, detector_id in enumerate(site.ids)}
     columns = np.full(network.index_count, -1)
     for spec in (spec for layout in network.layouts for spec in list_active_specs(layout)):

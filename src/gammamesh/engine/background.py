@@ -1,9 +1,10 @@
 """Learns a region's background from counts that are known to be free of sources."""
 
 import numpy as np
+from msgspec.structs import replace
 
 from gammamesh.engine import smoother
-from gammamesh.engine.arrays import Counts
+from gammamesh.engine.arrays import NEVER_S, Counts
 from gammamesh.engine.counters.calibration import clean_calibration
 from gammamesh.engine.field import FieldModel
 from gammamesh.engine.geometry import Geometry
@@ -11,6 +12,7 @@ from gammamesh.engine.history import History
 from gammamesh.engine.quarantine import adopt_findings
 from gammamesh.engine.readings import PAGE_S
 from gammamesh.engine.state import EngineState, build_empty_state
+from gammamesh.engine.state_codec import decode_state, encode_state
 
 CALIBRATION_S = 180
 """Of readings that a region without a calibration learns from before it tests any."""
@@ -43,13 +45,8 @@ def calibrate_background(geometry: Geometry, counts: Counts, first_s: int) -> En
         history.update_bins()
         learn_bins(state, history)
         history.store.expire(state.time_s)
-    end_s = first_s + len(counts)
-    learned = build_empty_state(geometry.slot_count, end_s)
-    learned.prior, learned.weather, learned.moments = state.prior, state.weather, state.moments
-    learned.dispersion, learned.learned_s = (
-        state.dispersion,
-        state.learned_s and max(state.learned_s, CALIBRATION_S),
-    )
+    learned = _keep_background(state, first_s + len(counts))
+    learned.learned_s = state.learned_s and max(state.learned_s, CALIBRATION_S)
     adopt_findings(learned, findings)
     # The first counts may have been wet, so the dry level is the lowest that the field has shown.
     dry_cps = (
@@ -59,3 +56,32 @@ def calibrate_background(geometry: Geometry, counts: Counts, first_s: int) -> En
     references = state.prior[smoother.REFERENCE]
     references[:] = np.clip(dry_cps, references / 2, 2 * references)
     return learned
+
+
+def redate_state(data: bytes, end_s: int) -> bytes:
+    """Return the background of the state `data`, as if it had been learned up to `end_s`.
+
+    Accepted changes are dropped with their excess, so the engine tests them again.
+    """
+    state = decode_state(data)
+    redated = _keep_background(state, end_s)
+    redated.prior[[smoother.EXCESS, smoother.P_LE, smoother.P_RE, smoother.P_DE, smoother.P_EE]] = 0
+    redated.acceptances = state.acceptances
+    redated.quarantines = {
+        slot: replace(quarantine, first_s=end_s)
+        for slot, quarantine in state.quarantines.items()
+        if quarantine.end_s == NEVER_S
+    }
+    return encode_state(redated)
+
+
+def _keep_background(state: EngineState, end_s: int) -> EngineState:
+    """Return a state that has the background of `state`, and has scored nothing from `end_s` on."""
+    return replace(
+        build_empty_state(state.prior.shape[1], end_s),
+        prior=state.prior,
+        weather=state.weather,
+        moments=state.moments,
+        dispersion=state.dispersion,
+        learned_s=state.learned_s,
+    )

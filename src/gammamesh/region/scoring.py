@@ -17,6 +17,7 @@ from typing import NamedTuple, Protocol
 import numpy as np
 from msgspec.structs import replace
 
+from gammamesh.engine.background import redate_state
 from gammamesh.engine.monitor import RegionMonitor
 from gammamesh.engine.publisher import mark_outage, restate_decision
 from gammamesh.model.config.detection import DetectionConfig
@@ -44,6 +45,10 @@ FOLLOWER_LAG_S = FOLLOWER_PERIOD_S + 4
 MAX_BUFFERED_HALO_BLOCK_COUNT = 500
 MAX_REPLAY_SEGMENT_COUNT = 4
 """The most archive segments that one step of a rebuild decodes and feeds."""
+
+MAX_STATE_LEAD_S = 30
+"""The engine scores no second up to its state's time. A state that is further ahead of the log,
+such as a calibration dated by a wrong clock or zone, is redated."""
 
 MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 2, 128
 RETRY_RESET_S = 600
@@ -187,7 +192,7 @@ class Scorer:
 
     def follow_readings(self, readings: PackedReadings, time_s: int) -> None:
         """Take the readings of an applied entry that this replica did not score."""
-        self._log_time_s = time_s
+        self._set_log_time(time_s)
         monitor = self._get_current_monitor()
         if monitor is None or self._is_log_unscored():
             self._rebuild_as_follower()
@@ -215,7 +220,8 @@ class Scorer:
 
     def score(self, unapplied: Sequence[PackedReadings], time_s: int) -> list[Decision]:
         """Score the last of the `unapplied` reading entries, which is new."""
-        self._log_time_s, decision_count = time_s, len(self._decisions)
+        self._set_log_time(time_s)
+        decision_count = len(self._decisions)
         if monitor := self._get_current_monitor():
             self._blocks.append(unapplied[-1])
             with self._catch_fault("advance"):
@@ -286,6 +292,14 @@ class Scorer:
         """Return the engine, if it has been given the whole log."""
         return self._monitor if self._replayed_index is None else None
 
+    def _set_log_time(self, time_s: int) -> None:
+        self._log_time_s = time_s
+        if self._monitor is not None and self._is_ahead_of_log(self._monitor):
+            self._monitor = None
+
+    def _is_ahead_of_log(self, monitor: RegionMonitor) -> bool:
+        return 0 <= self._log_time_s < monitor.time_s - MAX_STATE_LEAD_S
+
     def _get_sequence(self) -> int:
         return self._decisions[-1].sequence if self._decisions else 0
 
@@ -354,10 +368,11 @@ class Scorer:
 
     def _load_monitor(self) -> RegionMonitor:
         checkpoint = self._checkpoint
-        self._monitor = monitor = RegionMonitor(
-            self._layout, self._config, checkpoint.state or None
-        )
-        self._replayed_index, self._engine_time_s = checkpoint.log_index, -1
+        monitor = RegionMonitor(self._layout, self._config, checkpoint.state or None)
+        if self._is_ahead_of_log(monitor):
+            state = redate_state(checkpoint.state, self._log_time_s)
+            monitor = RegionMonitor(self._layout, self._config, state)
+        self._monitor, self._replayed_index, self._engine_time_s = monitor, checkpoint.log_index, -1
         readings = self._log.read_readings(monitor.resume_s, checkpoint.time_s + MAX_FUTURE_S)
         self._blocks, self._has_readings = [pack_readings(readings)], bool(readings)
         self._adopted_count = 0
