@@ -4,7 +4,8 @@ from enum import StrEnum
 
 from msgspec import Struct, field
 
-from gammamesh.engine.arrays import Floats
+from gammamesh.engine.arrays import Floats, Span
+from gammamesh.engine.changes import Change
 from gammamesh.engine.course import Course
 from gammamesh.engine.evidence import CitedReadings
 from gammamesh.engine.fit import Estimate
@@ -45,3 +46,12 @@ class Track(Struct, eq=False, kw_only=True):
     is_companion: bool = False
     is_doubtful: bool = False
     citation: CitedReadings | None = None
+
+    def get_possible_stay(self, changes: dict[int, Change]) -> Span:
+        """Return the earliest second in which it may have arrived, and the latest it may have left.
+
+        `first_s` and `last_s` bound only the cited readings, which may be a part of a backlog.
+        """
+        own = [changes[key] for key in changes.keys() & {self.change_id, *self.earlier_change_ids}]
+        first_s = min([self.first_s, *(change.start[0] for change in own)])
+        return first_s, max([self.last_s, *(change.end[1] for change in own if change.end)])
