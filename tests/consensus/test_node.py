@@ -7,8 +7,8 @@ import pytest
 from gammamesh.consensus import limits
 from gammamesh.consensus.limits import SizeLimits
 from gammamesh.consensus.messages import SnapshotChunk, decode_message
-from gammamesh.consensus.types import create_empty_state
-from gammamesh.model.reading import LOG_START
+from gammamesh.consensus.types import Entry, StoredState, create_empty_state
+from gammamesh.model.reading import LOG_START, LogPosition
 from gammamesh.model.status import ReplicaState
 from tests.consensus.group import Group
 
@@ -216,6 +216,37 @@ def test_replica_whose_unwitnessed_entries_were_lost_is_replaced_by_a_snapshot()
     group.run_for(120)
     assert group.snapshot_count == 1
     assert group.applied[leader] >= group.witness._replace(log_index=group.witness.log_index - 2)
+
+
+def start_with_conflicting_logs(later_commit_index: int) -> Group:
+    """Rank 1 holds the witnessed (1, 3). Ranks 0 and 2 hold a later term at that index."""
+    group = Group()
+    shared = [Entry(1, 1, b"")]
+    witnessed = [*shared, Entry(2, 1, b"a"), Entry(3, 1, b"b")]
+    later = [*shared, Entry(2, 4098, b""), Entry(3, 4098, b"c")]
+    group.witness = LogPosition(1, 3)
+    group.start(0, StoredState(4098, LOG_START, later, later_commit_index))
+    group.start(1, StoredState(1, LOG_START, witnessed, 1))
+    group.start(2, StoredState(4098, LOG_START, later, 1))
+    return group
+
+
+def test_uncommitted_entries_of_a_later_term_do_not_block_the_log_with_the_witnessed_commit():
+    group = start_with_conflicting_logs(later_commit_index=1)
+    assert group.run_until_commit(30)
+    assert group.committed[3] == (1, b"b")
+
+
+def test_entries_of_a_later_term_stand_while_a_peer_that_may_know_their_commit_is_silent():
+    group = start_with_conflicting_logs(later_commit_index=3)
+    group.kill(0)
+    group.witness, group.committed = LogPosition(1, 3), {}
+    group.start(1)
+    group.start(2)
+    assert not group.run_until(group.get_leader, 120)
+    group.start(0)
+    assert group.run_until_commit(30)
+    assert group.committed[3] == (4098, b"c")
 
 
 def inject_fault(group: Group, old_disks: dict, rolled_back: set[int]) -> None:

@@ -295,3 +295,15 @@ def test_a_node_that_starts_during_a_read_of_its_file_is_reported(tmp_path):
         with closing(NodeDatabase.open(tmp_path, "site/node", StorageConfig())) as database:
             History(database, region=1).append_seconds(3)
         assert "started during the read" in nodes.list_errors()[0]
+
+
+def test_a_damaged_key_is_not_taken_for_the_last_decision(tmp_path):
+    with closing(open_database(tmp_path)) as database:
+        history = History(database)
+        decisions = [history.append_decision() for _ in range(4)]
+    execute_statement(tmp_path, "DELETE FROM decisions WHERE sequence = 4")
+    execute_statement(tmp_path, "UPDATE decisions SET sequence = 55 WHERE sequence = 3")
+    with closing(open_database(tmp_path)) as database:
+        assert database.get_store(0).get_gaps().sequences == ()
+        database.commit([RegionWrite(0, decisions=decisions[3:])])
+        assert database.get_store(0).get_gaps().sequences == ((3, 3),)

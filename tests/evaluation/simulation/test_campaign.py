@@ -102,6 +102,12 @@ def test_a_delayed_acknowledgement_may_arrive_after_a_resume():
     assert result.failure is None, result.failure
 
 
+@pytest.mark.parametrize("seed", [2006390, 2006859], ids=["damaged key", "void entries"])
+def test_a_region_recovers_from_disk_faults_that_once_blocked_it(seed):
+    result = run_seed(seed)
+    assert result.failure is None, result.failure
+
+
 def test_a_wrong_stamp_is_caught(monkeypatch):
     monkeypatch.setattr(RegionRecord, "get_correction_s", lambda _: 3)
     assert "has a right clock, and stamps readings -3 s off" in run_seed(0).failure
