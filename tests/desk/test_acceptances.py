@@ -1,9 +1,12 @@
 """Accepting incidents and unverified items as background."""
 
+import time
+
 import pytest
 from msgspec import structs
 
 from gammamesh.model.decision import Acceptance, Cause, Reason, UnverifiedItem, Verdict
+from gammamesh.runtime.clock import SiteClock
 from tests.desk.scripted_desk import build_decision, build_source, wait_until
 
 ALARM = build_decision(0, 1, build_source("0-1"))
@@ -88,9 +91,9 @@ def test_acceptance_does_not_close_what_its_author_did_not_see(desk, event):
     if event == "threat":
         desk.post_action(f"{INCIDENT}/disposition", disposition="threat")
     desk.publish(build_logged(3, acceptance))
-    if event == "threat":  # the desk has revoked the acceptance
-        assert get_cell(desk) == ("active", "threat")
-        desk.publish(build_logged(4, structs.replace(acceptance, is_revoked=True)))
+    wait_until(lambda: list_states(desk) == ["revoking"])
+    assert get_cell(desk) == ("active", "threat" if event == "threat" else "alarm")
+    desk.publish(build_logged(4, structs.replace(acceptance, is_revoked=True)))
     assert get_cell(desk) == ("signal_lost", "alarm")
 
 
@@ -119,3 +122,80 @@ def test_unverified_item_is_accepted_only_as_it_was_shown(desk):
     desk.publish(build_logged(2, acceptance))
     assert desk.get_json("/api/acceptances", q="stack")[0]["state"] == "accepted"
     assert desk.http.post(path, json={"operator": "A", "text": "Again"}).status_code == 404
+
+
+@pytest.mark.parametrize("clock_error_s", [-600, 600])
+def test_it_names_the_evidence_that_was_seen_whatever_the_desks_clock_reads(
+    create_desk, clock_error_s
+):
+    desk = create_desk(clock=SiteClock(3800.0 + clock_error_s, time.time())).start()
+    desk.publish(ALARM)
+    desk.link.status_changes[0] = {"evidence_offset_s": 20}
+    acceptance = accept_incident(desk)
+    assert (acceptance.time_s, acceptance.incidents) == (ALARM.time_s + 20, ("0-1",))
+    assert acceptance.max_strength_cps == ALARM.sources[0].strength_high_cps
+
+
+def test_an_unverified_item_waits_for_a_response_to_the_alarm_in_it(desk):
+    desk.publish(build_decision(0, 1, build_source("0-1", x_m=60.0, y_m=70.0), unverified=(ITEM,)))
+    path = f"/api/unverified/{desk.get_json('/api/unverified')[0]['id']}/accept"
+    response = desk.http.post(path, json={"operator": "A", "text": "Granite"})
+    assert (response.status_code, "0-1" in response.json()["detail"]) == (409, True)
+    desk.post_action(f"{INCIDENT}/acknowledge")
+    desk.post_action(path, text="Granite")
+    ((_, acceptance),) = wait_until(lambda: desk.link.acceptance_requests)
+    assert (acceptance.incidents, acceptance.max_strength_cps) == ((), 0)
+
+
+def test_it_and_its_revocation_go_to_each_region_that_can_see_the_circle(desk):
+    x_m = desk.plan.layouts[0].bounds_m[2] - 8
+    regions = [i.region for i in desk.plan.layouts if i.bounds_m[1] < 120 < i.bounds_m[3]]
+    desk.publish(build_decision(0, 1, build_source("0-1", x_m=x_m)))
+    desk.post_action(f"{INCIDENT}/accept", text="Granite paving")
+    requests = desk.link.acceptance_requests
+    wait_until(lambda: len(requests) == 2)
+    assert [region for region, _ in requests] == regions
+    desk.publish(build_logged(2, requests[0][1]))
+    assert (list_states(desk), get_cell(desk)) == (["pending"], ("closed", "closed"))
+    desk.post_action(f"/api/acceptances/{desk.get_json(INCIDENT)['acceptance']}/revoke")
+    wait_until(lambda: [region for region, item in requests if item.is_revoked] == regions)
+
+
+def test_a_neighbors_log_does_not_close_the_incident(desk):
+    desk.publish(ALARM)
+    desk.publish(build_logged(1, accept_incident(desk), region=1))
+    assert get_cell(desk) == ("active", "acknowledged")
+    assert "AllClear" not in desk.http.get(f"{INCIDENT}/cap").text
+
+
+@pytest.mark.parametrize("has_later_incident", [False, True])
+def test_it_holds_after_a_resume_unless_the_lost_log_had_a_later_incident_there(
+    desk, has_later_incident
+):
+    desk.publish(ALARM)
+    acceptance = accept_incident(desk)
+    later = [build_source("0-3", first_s=3900, last_s=3910)] * has_later_incident
+    desk.publish(build_logged(2, acceptance), build_decision(0, 3, *later))
+    gap = {"epoch": 1, "reason": Reason.LOG_GAP, "time_s": 4000}
+    desk.replace_decisions(*(build_decision(0, n, *ALARM.sources, **gap) for n in (2, 3)))
+    if has_later_incident:
+        wait_until(lambda: desk.link.acceptance_requests[-1][1].is_revoked)
+        assert get_cell(desk) == ("active", "alarm")
+    else:
+        assert get_cell(desk) == ("active", "acknowledged")
+        desk.publish(build_logged(4, acceptance, epoch=1, time_s=4001))
+        assert (list_states(desk), get_cell(desk)) == (["accepted"], ("closed", "closed"))
+
+
+def test_one_request_at_two_desks_makes_one_acceptance_and_one_record(isolated_pair):
+    body = {"operator": "Operator 1", "text": "Granite paving"}
+    for desk in isolated_pair.desks:
+        desk.publish(ALARM)
+        headers = {"Idempotency-Key": "survey-0001"}
+        desk.http.post(f"{INCIDENT}/accept", json=body, headers=headers).raise_for_status()
+    requests = [wait_until(lambda d=d: d.link.acceptance_requests) for d in isolated_pair.desks]
+    assert requests[0] == requests[1]
+    isolated_pair.exchange_records()
+    first, second = isolated_pair.desks
+    second.restart()
+    assert first.get_json("/api/records")["records"] == second.get_json("/api/records")["records"]

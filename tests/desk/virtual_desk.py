@@ -40,6 +40,9 @@ class MemoryStore:
     async def append_records(self, records) -> None:
         pass
 
+    async def overwrite_records(self, records) -> None:
+        pass
+
     async def mark_delivered(self, key) -> None:
         pass
 

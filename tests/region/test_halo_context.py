@@ -1,16 +1,20 @@
 """The context that a region sends to its neighbors."""
 
+from random import Random
+
 import msgspec
 
 from gammamesh.engine.evidence import convert_to_source
 from gammamesh.engine.fit import Estimate
+from gammamesh.evaluation.simulation.measurements import plant_source
 from gammamesh.model.decision import Acceptance
 from gammamesh.model.neighbor_context import NeighborContext
 from gammamesh.protocol.codec.halo_messages import HALO_DECODER, HaloData
 from gammamesh.region.halo_context import decode_context, encode_context
 from gammamesh.region.scoring import Scorer
+from tests.engine.test_acceptances import accept_source
 
-from .test_acceptance import ACCEPTANCE, REVOCATION, log_acceptance
+from .test_acceptance import log_acceptance
 from .test_region_time import TWO_REGIONS, start_cluster
 
 
@@ -43,7 +47,12 @@ def test_every_replica_of_a_neighbor_hears_of_an_acceptance_and_its_revocation(m
 
     monkeypatch.setattr(Scorer, "observe_context", record_context)
     cluster = start_cluster(TWO_REGIONS)
-    for acceptance, expected in ((ACCEPTANCE, [ACCEPTANCE.key]), (REVOCATION, [])):
+    plant_source(cluster, Random(1), strength_cps=20)
+    cluster.run_for(60)
+    decision = cluster.checker.regions[0].decisions[-1]
+    accepted = accept_source(decision.sources[0], decision.time_s)
+    revoked = msgspec.structs.replace(accepted, is_revoked=True)
+    for acceptance, expected in ((accepted, [accepted.key]), (revoked, [])):
         log_acceptance(cluster, acceptance)
         cluster.run_for(60)
         assert list(keys.values()) == [expected] * len(cluster.nodes[1])

@@ -5,14 +5,19 @@ import math
 from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
+import numpy as np
+
 from gammamesh.model.site import DetectorSpec, RegionLayout
 from gammamesh.planning.files.projection import WGS84, DatumError, build_transformer
+from gammamesh.planning.topology.geometry import measure_rectangle_distances
 from gammamesh.runtime.logs import log_event
 
 if TYPE_CHECKING:
     from pyproj import Transformer
 
 DEGREE_DIGITS = 7
+VISIBLE_REACH = 2.0
+"""In spacings: a region's verdict depends on the sources up to this far beyond its bounds."""
 
 
 class Geography:
@@ -26,6 +31,7 @@ class Geography:
                 # A stored plan, or a host without a grid: alarms matter more than their degrees.
                 log_event("degrees_unavailable", message=str(error))
         self.find_nearest_detectors = functools.lru_cache(4096)(self._find_nearest_detectors)
+        self.find_observing_regions = functools.cache(self._find_observing_regions)
 
     def convert_to_degrees(self, x_m: float, y_m: float) -> tuple[float, float] | tuple[None, None]:
         """Return WGS 84 (latitude, longitude), or (None, None) without a usable CRS."""
@@ -33,6 +39,17 @@ class Geography:
             return None, None
         longitude, latitude = self.transformer.transform(x_m, y_m)
         return round(latitude, DEGREE_DIGITS), round(longitude, DEGREE_DIGITS)
+
+    def _find_observing_regions(self, x_m: float, y_m: float, radius_m: float) -> list[int]:
+        """Return the regions that can see the circle. Off the site, those about as near as any."""
+        points = np.array([(x_m, y_m)])
+        distances_m = [measure_rectangle_distances(points, i.bounds_m)[0] for i in self.layouts]
+        reach_m = min(distances_m) + radius_m
+        return [
+            layout.region
+            for layout, distance_m in zip(self.layouts, distances_m, strict=True)
+            if distance_m <= reach_m + VISIBLE_REACH * layout.spacing_m
+        ]
 
     def _find_nearest_detectors(
         self, region: int, x_m: float, y_m: float, count: int

@@ -61,7 +61,8 @@ class Neighbors:
             sources = self._newest.get(region, ())
             if visible := tuple(filter(self._may_reach_others, sources)):
                 relayed.append((region, visible))
-        acceptances = tuple(a for a in self._state.acceptances.values() if not a.is_revoked)
+        keys = {i.acceptance_key for i in self._state.incidents if i.state is State.ACCEPTED}
+        acceptances = tuple(item for key, item in self._state.acceptances.items() if key in keys)
         ended = [
             incident.source
             for incident in self._state.incidents
@@ -93,9 +94,13 @@ class Neighbors:
         return bool(due)
 
     def is_accepted(self, point: Point, radius_m: float) -> bool:
-        """Return whether a neighbor has accepted a source within `radius_m` of `point`."""
+        """Return whether a neighbor watches an accepted source within `radius_m` of `point`.
+
+        An acceptance that this region has logged does not count: each would wait for the other.
+        """
         return any(
             math.dist(point, (item.x_m, item.y_m)) <= item.radius_m + radius_m
             for context in self._contexts.values()
             for item in context.acceptances
+            if item.key not in self._state.acceptances
         )

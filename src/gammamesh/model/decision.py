@@ -120,8 +120,12 @@ class UnverifiedItem(Struct, frozen=True, kw_only=True):
 
 
 class Acceptance(Struct, frozen=True, kw_only=True):
-    """An operator's statement that what stood in a circle at `time_s` is background.
+    """An operator's statement that what she saw in a circle is background.
 
+    `time_s` is the newest second of the evidence that her desk had. `incidents` are the ids of the
+    source that she saw, and `max_strength_cps` is the most that it can have had. The acceptance of
+    an unverified item has no ids and a limit of 0. One without a limit is of an earlier release,
+    and covers every source that stood in its circle at `time_s`.
     `key` is a 32-bit number that the desk chooses. The same key with `is_revoked` withdraws it.
     """
 
@@ -131,6 +135,8 @@ class Acceptance(Struct, frozen=True, kw_only=True):
     radius_m: float
     time_s: int
     is_revoked: bool = False
+    incidents: tuple[str, ...] = ()
+    max_strength_cps: float | None = None
 
 
 class Decision(Struct, frozen=True, kw_only=True):

@@ -20,8 +20,10 @@ from gammamesh.model.decision import (
 )
 from gammamesh.model.errors import ProtocolError
 from gammamesh.protocol.codec.decision_codec import (
+    decode_acceptance,
     decode_decision,
     decode_sources,
+    encode_acceptance,
     encode_decision,
     encode_sources,
 )
@@ -56,8 +58,13 @@ ENDED_INCIDENTS = st.builds(
 BATCHES = st.lists(st.tuples(st.integers(0, 8) | st.integers(0, 400), TIMES, TIMES), max_size=12)
 CIRCLES = {"x_m": COORDINATES, "y_m": COORDINATES, "radius_m": st.floats(0.05, 500)}
 UNVERIFIED_ITEMS = st.builds(UnverifiedItem, since_s=TIMES, **CIRCLES)
-ACCEPTANCES = st.builds(
-    Acceptance, key=st.integers(0, 2**32 - 1), time_s=TIMES, is_revoked=st.booleans(), **CIRCLES
+ACCEPTANCE_FIELDS = {"key": st.integers(0, 2**32 - 1), "time_s": TIMES, "is_revoked": st.booleans()}
+ACCEPTANCES = st.builds(Acceptance, **ACCEPTANCE_FIELDS, **CIRCLES) | st.builds(
+    Acceptance,
+    incidents=st.lists(INCIDENTS, max_size=3).map(tuple),
+    max_strength_cps=st.sampled_from([0.0, 4.55, 2730.0]),
+    **ACCEPTANCE_FIELDS,
+    **CIRCLES,
 )
 DECISIONS = st.builds(
     Decision,
@@ -111,6 +118,7 @@ def test_unverified_items_and_acceptances_keep_their_circles(decision):
     pairs = list(zip(decoded.unverified, decision.unverified, strict=True))
     if decision.acceptance or decoded.acceptance:
         pairs.append((decoded.acceptance, decision.acceptance))
+        assert decode_acceptance(encode_acceptance(decision.acceptance)) == decoded.acceptance
     for actual, expected in pairs:
         assert replace(actual, **{name: getattr(expected, name) for name in CIRCLES}) == expected
         assert actual.radius_m == pytest.approx(expected.radius_m, rel=0.005)

@@ -1,10 +1,12 @@
 """Accepting an incident or an unverified item as background, and revoking that."""
 
+import math
 import secrets
-from collections.abc import Iterable
+import zlib
 from typing import Any
 
 from fastapi import APIRouter, HTTPException, Request, Response
+from msgspec import structs
 
 from gammamesh.desk.api.access import ViewerDesk
 from gammamesh.desk.api.actions import (
@@ -24,13 +26,13 @@ from gammamesh.desk.api.support import (
     filter_by_words,
     read_body,
 )
-from gammamesh.desk.incidents.estimates import MIN_DISPLACEMENT_M, Estimate
+from gammamesh.desk.incidents.board import Entry
+from gammamesh.desk.incidents.estimates import MIN_DISPLACEMENT_M, MIN_STRENGTH_FACTOR, Estimate
 from gammamesh.desk.incidents.records import Record
+from gammamesh.desk.incidents.revisions import Revision
 from gammamesh.desk.schema import AcceptedBackground, UnverifiedRecord
 from gammamesh.desk.service import Desk
 from gammamesh.model.decision import Acceptance
-
-KEY_BIT_COUNT = 32
 
 router = APIRouter(prefix="/api", tags=["operations"])
 
@@ -40,17 +42,53 @@ def require_finding(action: Action) -> None:
         raise HTTPException(422, "To accept a background, give the survey's finding as the text.")
 
 
-def build_fields(
-    desk: Desk, circle: Estimate | UnverifiedRecord, regions: Iterable[int]
-) -> dict[str, Any]:
-    acceptance = Acceptance(
-        key=secrets.randbits(KEY_BIT_COUNT),
+def get_evidence_time_s(desk: Desk, region: int) -> int:
+    """Return the newest second that the published decisions of `region` are known to include."""
+    decision, status = desk.mirror.get_latest_decision(region), desk.get_link_status(region)
+    assert decision is not None
+    return decision.time_s + status.evidence_offset_s * (status.sequence == decision.sequence)
+
+
+def build_acceptance(
+    author: Author, subject: str, circle: Estimate | UnverifiedRecord, region: int
+) -> Acceptance:
+    """Return an acceptance that covers no source. A repeat at another desk has the same key."""
+    request_id = f"{subject} {author.idempotency_key or secrets.token_hex()}"
+    return Acceptance(
+        key=zlib.crc32(request_id.encode()),
         x_m=circle.x_m,
         y_m=circle.y_m,
         radius_m=max(circle.radius_m, MIN_DISPLACEMENT_M),
-        time_s=int(desk.clock.read_site_time()),
+        time_s=get_evidence_time_s(author.desk, region),
+        max_strength_cps=0.0,
     )
-    return {"acceptance": acceptance, "regions": tuple(sorted(set(regions)))}
+
+
+def build_incident_fields(
+    author: Author, subject: str, entry: Entry, seen: Revision
+) -> dict[str, Any]:
+    estimate = seen.estimate
+    sightings = [item for item in entry.evidence.sightings if item.is_active]
+    acceptance = build_acceptance(author, subject, estimate, entry.incident.region)
+    acceptance = structs.replace(
+        acceptance,
+        time_s=max(acceptance.time_s, estimate.time_s),
+        incidents=tuple(sorted({item.source.incident for item in sightings})),
+        max_strength_cps=max(
+            estimate.strength_high_cps, MIN_STRENGTH_FACTOR * estimate.strength_cps
+        ),
+    )
+    regions = tuple(sorted({item.region for item in sightings}))
+    return {"seen": seen, "acceptance": acceptance, "regions": regions}
+
+
+def require_no_alarm(desk: Desk, item: UnverifiedRecord) -> None:
+    """The finding was made for `item`, so its author must first see an alarm that touches it."""
+    for incident in desk.incidents.list_by_danger():
+        distance_m = math.dist((incident.x_m, incident.y_m), (item.x_m, item.y_m))
+        if incident.needs_attention and distance_m <= item.radius_m + incident.radius_m:
+            message = f"Incident {incident.incident} is in this circle. Respond to it first."
+            raise HTTPException(409, message)
 
 
 def find_repeat(author: Author, acceptance_id: str | None, action: Action) -> Record | None:
@@ -81,8 +119,7 @@ async def accept_incident(author: Operator, incident_id: str, request: Request) 
                 raise HTTPException(409, "An earlier acceptance is pending. Revoke it first.")
             message = "Only a source that is present, stationary and no threat can be background."
             raise HTTPException(409, message)
-        regions = (item.region for item in entry.evidence.sightings if item.is_active)
-        return {"seen": seen, **build_fields(desk, seen.estimate, regions)}
+        return build_incident_fields(author, incident_id, entry, seen)
 
     return await author.submit_record("acceptance", incident_id, action, check_incident)
 
@@ -95,7 +132,7 @@ async def list_unverified(desk: ViewerDesk) -> Response:
 
 @router.post("/unverified/{item_id}/accept", **describe_action(Action))
 async def accept_unverified(author: Operator, item_id: str, request: Request) -> Response:
-    """After a survey, accept what stands in an unverified circle as background."""
+    """After a survey, accept an unverified circle as background. That ends no incident."""
     action, desk = await read_body(request, Action), author.desk
     require_finding(action)
 
@@ -103,9 +140,13 @@ async def accept_unverified(author: Operator, item_id: str, request: Request) ->
         item = next((item for item in desk.list_unverified() if item.id == item_id), None)
         if item is None:
             raise HTTPException(404, f"The unverified item {item_id} has changed or ended.")
-        return find_repeat(author, item.acceptance, action) or build_fields(
-            desk, item, [item.region]
-        )
+        if record := find_repeat(author, item.acceptance, action):
+            return record
+        require_no_alarm(desk, item)
+        return {
+            "acceptance": build_acceptance(author, item_id, item, item.region),
+            "regions": (item.region,),
+        }
 
     return await author.submit_record("acceptance", item_id, action, check_item)
 

@@ -124,7 +124,7 @@ export const actions = {
     return postRecord(path, { ...fields, disposition: response }, `Recorded: ${label}`);
   },
   async acceptUnverified({ id, location_text, text }) {
-    const consequence = `Whatever is now at ${location_text} ${ACCEPTANCE_EFFECT}`;
+    const consequence = `The unverified area at ${location_text} ${ACCEPTANCE_EFFECT}`;
     await requireConfirmation("Accept as background", consequence);
     await postRecord(buildPath("unverified", id, "accept"), { text }, "Acceptance recorded");
   },

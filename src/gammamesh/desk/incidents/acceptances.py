@@ -1,11 +1,12 @@
 """Accepted backgrounds: what operators have asked for, beside what the regions have logged."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from msgspec import structs
 
 from gammamesh.desk.incidents.records import Record, sort_records
+from gammamesh.desk.incidents.sightings import Sighting
 from gammamesh.desk.places import Places
 from gammamesh.desk.schema import AcceptanceState, AcceptedBackground, UnverifiedRecord
 from gammamesh.model.decision import Acceptance, Decision
@@ -19,7 +20,8 @@ def format_acceptance_id(key: int) -> str:
 class AcceptanceRegistry:
     """`logged` maps (region, key) to its last logged state.
 
-    `requests` lists each (region, acceptance) that its region has yet to log.
+    `requests` lists each (region, acceptance) that its region has yet to log. The regions are those
+    that can see the circle in the present plan, so one that a split has created is among them.
     """
 
     def __init__(
@@ -32,6 +34,7 @@ class AcceptanceRegistry:
     ) -> None:
         self.backgrounds: dict[str, AcceptedBackground] = {}
         self.requests: list[tuple[int, Acceptance]] = []
+        self._logged = logged
         revokers = {item.subject: item.operator for item in reversed(sort_records(revocations))}
         acceptances = {key: acceptance for (_, key), acceptance in logged.items()}
         regions: defaultdict[int, set[int]] = defaultdict(set)
@@ -44,8 +47,8 @@ class AcceptanceRegistry:
             # A peer with a newer plan revision may name regions that this desk lacks.
             regions[key].update(one for one in item.regions if one < len(places.geography.layouts))
         for key, acceptance in acceptances.items():
-            if not regions[key]:
-                continue
+            circle = acceptance.x_m, acceptance.y_m, acceptance.radius_m
+            regions[key].update(places.geography.find_observing_regions(*circle))
             background_id, record = format_acceptance_id(key), records_by_key.get(key)
             states = {region: logged.get((region, key)) for region in sorted(regions[key])}
             is_revoked = background_id in revokers or any(
@@ -68,12 +71,19 @@ class AcceptanceRegistry:
                 subject=record.subject if record else "",
                 operator=record.operator if record else "",
                 text=record.text if record else "",
-                created_at=clock.convert_site_time(acceptance.time_s),
+                created_at=record.created_at
+                if record
+                else clock.convert_site_time(acceptance.time_s),
                 revoked_by=revokers.get(background_id),
             )
 
     def list_current(self) -> list[AcceptedBackground]:
         return [item for item in self.backgrounds.values() if item.state != "revoked"]
+
+    def is_logged(self, key: int | None, sightings: Sequence[Sighting]) -> bool:
+        """Return whether `key` is in force in the regions of `sightings`, if there are any."""
+        is_logged = all((item.region, key) in self._logged for item in sightings)
+        return bool(sightings and is_logged and self.find_in_force([key]))
 
     def find_in_force(self, keys: Iterable[int | None]) -> AcceptedBackground | None:
         """Return the first of `keys` that is pending or accepted."""

@@ -154,7 +154,7 @@ class IncidentBoard:
         keys: list[int | None] = [item.acceptance.key for item in records[::-1] if item.acceptance]
         keys += _list_ending_keys(sightings)
         background = acceptances.find_in_force(keys)
-        is_accepted = background is not None and background.state == "accepted"
+        is_accepted = any(acceptances.is_logged(key, _list_endings(sightings)) for key in keys)
         assessment = assess_incident(evidence, records, is_accepted)
         if assessment.attention != "alarm":
             self._escalated_ids.difference_update(members)
@@ -257,12 +257,16 @@ class IncidentBoard:
         )
 
 
-def _list_ending_keys(sightings: Sequence[Sighting]) -> list[int | None]:
-    """Return the keys of the acceptances that ended the last sightings, if none is active."""
+def _list_endings(sightings: Sequence[Sighting]) -> list[Sighting]:
+    """Return the sightings that ended last, if none is active."""
     if any(item.is_active for item in sightings):
         return []
     last_end_s = max(item.end_s for item in sightings)
-    return [item.acceptance_key for item in sightings if item.end_s == last_end_s]
+    return [item for item in sightings if item.end_s == last_end_s]
+
+
+def _list_ending_keys(sightings: Sequence[Sighting]) -> list[int | None]:
+    return [item.acceptance_key for item in _list_endings(sightings)]
 
 
 def _find_attention_time(incident: Incident, assessment: Assessment) -> float:

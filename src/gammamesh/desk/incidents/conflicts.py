@@ -43,9 +43,10 @@ def find_void_causes(
         else:
             causes[record.id] = "lapsed" if standing is None else "overruled"
     is_threat = standing is not None and standing.disposition == "threat"
+    automatic_cause: VoidCause = "overruled" if is_threat else "lapsed"
     for record in records:
         if record.acceptance and not acceptances.find_in_force([record.acceptance.key]):
             background = acceptances.backgrounds.get(format_acceptance_id(record.acceptance.key))
             is_automatic = background is not None and background.revoked_by == SYSTEM_OPERATOR
-            causes[record.id] = "overruled" if is_threat and is_automatic else "revoked"
+            causes[record.id] = automatic_cause if is_automatic else "revoked"
     return causes

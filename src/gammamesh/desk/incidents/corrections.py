@@ -4,19 +4,36 @@ from collections.abc import Iterable, Iterator
 
 from msgspec import structs
 
+from gammamesh.desk.incidents.board import Entry
+from gammamesh.desk.incidents.known_sources import Match
 from gammamesh.desk.incidents.operator_log import OperatorLog
 from gammamesh.desk.incidents.records import SYSTEM_OPERATOR, Record
+from gammamesh.desk.incidents.revisions import describe_changes
 from gammamesh.desk.incidents.schedule import PORTABLE_ZONES, find_portable_zone
-from gammamesh.desk.schema import Incident, KnownSource
+from gammamesh.desk.schema import KnownSource
 
 
-def revoke_threat_acceptances(incidents: Iterable[Incident], log: OperatorLog) -> Iterator[Record]:
-    """A region must not treat a threat as background, whichever was recorded first."""
-    for incident in incidents:
-        if incident.disposition == "threat" and (subject := incident.acceptance) is not None:
+def revoke_void_acceptances(entries: Iterable[Entry], log: OperatorLog) -> Iterator[Record]:
+    """Revoke the acceptance of a threat, or of a source that has gone beyond what was seen."""
+    for incident, revision, evidence, _ in entries:
+        if (subject := incident.acceptance) is None:
+            continue
+        records = [
+            record
+            for record in incident.records
+            if record.acceptance and record.id not in incident.void_records
+        ]
+        # The limits of a known source do not bind a background.
+        changes = evidence._replace(match=Match(None, {})).list_uncovered(records)
+        if incident.disposition == "threat":
             text = f"Incident {incident.incident} is a threat."
-            record_id = f"revocation.{subject}"
-            yield log.build_record("revocation", subject, SYSTEM_OPERATOR, record_id, text=text)
+        elif changes:
+            causes = ". ".join(describe_changes(changes, revision.estimate))
+            text = f"Incident {incident.incident} is not as it was accepted. {causes}."
+        else:
+            continue
+        record_id = f"revocation.{subject}"
+        yield log.build_record("revocation", subject, SYSTEM_OPERATOR, record_id, text=text)
 
 
 def replace_machine_zones(

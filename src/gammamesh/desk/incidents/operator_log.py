@@ -8,12 +8,15 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable
 from typing import Any
 
+from msgspec import structs
+
 from gammamesh.desk.change_signal import ChangeSignal
 from gammamesh.desk.incidents.records import SYSTEM_OPERATOR, Record, RecordKind, sort_records
 from gammamesh.desk.mirror.store import DeskStore
 from gammamesh.runtime.logs import log_event
 
 READER_TIMEOUT_S = 10.0
+DESK_FIELDS = "created_at", "desk", "seen", "acceptance", "regions"
 
 
 class OperatorLog:
@@ -100,19 +103,34 @@ class OperatorLog:
         await self.changed.wait_until(lambda: len(self.records) > offset, timeout_s)
 
     async def merge(self, records: Iterable[Record]) -> None:
-        """Store those of `records` that are new. They become visible after the write."""
+        """Store those of `records` that are new. They become visible after the write.
+
+        If two desks have each stored one request, both keep the earlier copy.
+        """
+        records = list(records)
+        copies = [item for item in records if _is_earlier_copy(item, self.by_id.get(item.id))]
         new_records = [record for record in records if record.id not in self.by_id]
-        if not new_records:
+        if not (new_records or copies):
             return
-        await self._store.append_records(new_records)
+        if copies:
+            await self._store.overwrite_records(copies)
+            self._replace_copies(copies)
+        if new_records:
+            await self._store.append_records(new_records)
         for record in new_records:
             log_event(
                 "record_stored", kind=record.kind, subject=record.subject, operator=record.operator
             )
         self._index_records(new_records)
         for listener in self.listeners:
-            listener(new_records)
+            listener(new_records + copies)
         self.changed.notify()
+
+    def _replace_copies(self, copies: Iterable[Record]) -> None:
+        for record in copies:
+            stored, self.by_id[record.id] = self.by_id[record.id], record
+            for records in self.records, self.by_subject[record.subject], self.by_kind[record.kind]:
+                records[records.index(stored)] = record
 
     def _index_records(self, records: Iterable[Record]) -> None:
         for record in records:
@@ -122,3 +140,12 @@ class OperatorLog:
                 self.records.append(record)
                 self.by_subject[record.subject].append(record)
                 self.by_kind[record.kind].append(record)
+
+
+def _is_earlier_copy(record: Record, stored: Record | None) -> bool:
+    """Return whether `record` precedes `stored`, and differs only in what its desk filled in."""
+    if stored is None or (record.created_at, record.desk) >= (stored.created_at, stored.desk):
+        return False
+    return stored == structs.replace(
+        record, **{name: getattr(stored, name) for name in DESK_FIELDS}
+    )

@@ -100,19 +100,34 @@ class Sighting(Struct, frozen=True, kw_only=True):
 def update_sightings(sightings: Mapping[str, Sighting], receipt: Receipt) -> Iterator[Sighting]:
     """Yield the sightings that `receipt` changes. `sightings` are its region's, by incident."""
     listed_incidents = {source.incident for source in receipt.decision.sources}
-    for incident, sighting in sightings.items():
-        if sighting.is_active and incident not in listed_incidents:
-            yield from _end_sighting(sighting, receipt)
+    ended = [
+        item
+        for incident, sighting in sightings.items()
+        if sighting.is_active and incident not in listed_incidents
+        for item in _end_sighting(sighting, receipt)
+    ]
+    yield from ended
     for source in receipt.decision.sources:
         previous, decision = sightings.get(source.incident), receipt.decision
         epoch_sequence = decision.sequence
         if previous is not None and previous.epoch == decision.epoch:
             epoch_sequence = previous.epoch_sequence
+        elif previous and all(item.source.merged_into != source.incident for item in ended):
+            previous = _undo_lost_acceptance(previous, decision)
         yield structs.replace(
             _extend_sighting(previous, source, receipt),
             epoch=decision.epoch,
             epoch_sequence=epoch_sequence,
         )
+
+
+def _undo_lost_acceptance(sighting: Sighting, decision: Decision) -> Sighting:
+    """Reopen `sighting` if `decision` replaces the acceptance that ended it: that is no return."""
+    *earlier, last = sighting.presences
+    if sighting.acceptance_key is None or decision.sequence > (last.end_sequence or 0):
+        return sighting
+    presences = (*earlier, Presence(first=last.first, start_s=last.start_s))
+    return structs.replace(sighting, presences=presences, acceptance_key=None)
 
 
 def _end_sighting(sighting: Sighting, receipt: Receipt) -> Iterator[Sighting]:

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable, Mapping
 from gammamesh.desk.change_signal import ChangeSignal
 from gammamesh.desk.incidents.acceptances import AcceptanceRegistry
 from gammamesh.desk.incidents.board import Entry, IncidentBoard
-from gammamesh.desk.incidents.corrections import replace_machine_zones, revoke_threat_acceptances
+from gammamesh.desk.incidents.corrections import replace_machine_zones, revoke_void_acceptances
 from gammamesh.desk.incidents.known_sources import KnownSourceRegistry
 from gammamesh.desk.incidents.operator_log import OperatorLog
 from gammamesh.desk.incidents.records import Record
@@ -115,7 +115,8 @@ class IncidentSupervisor:
     async def update_incidents(self) -> None:
         """Apply what no request causes: corrections, escalations, expiries and renewed notices."""
         log, known_sources = self._log, self.known_sources.list_valid(time.time())
-        await log.merge(list(revoke_threat_acceptances(self._board.open_incidents.values(), log)))
+        entries = (self._board.entries[key] for key in self._board.open_incidents)
+        await log.merge(list(revoke_void_acceptances(entries, log)))
         await log.merge(list(replace_machine_zones(known_sources, log)))
         self._escalate_overdue()
         if self._refresh_board():

@@ -110,7 +110,7 @@ class Evidence(NamedTuple):
 
 
 def assess_incident(evidence: Evidence, records: Sequence[Record], is_accepted: bool) -> Assessment:
-    """`records` are oldest first. `is_accepted`: a region has logged it as background."""
+    """`records` are oldest first. `is_accepted`: its last regions have logged an acceptance."""
     dispositions = list_current_records(item for item in records if item.disposition is not None)
     response = _select_response(evidence, records, dispositions, is_accepted)
     row = TRANSITIONS[response]

@@ -195,6 +195,9 @@ class DeskStore:
     async def append_records(self, records: Iterable[Record]) -> None:
         await self._write(_build_record_rows(PUT_RECORD, records))
 
+    async def overwrite_records(self, records: Iterable[Record]) -> None:
+        await self._write(_build_record_rows(REPLACE_RECORD, records))
+
     def replace_records(self, records: Iterable[Record]) -> None:
         """Blocks, for use before the event loop starts."""
         self._commit_or_keep(_build_record_rows(REPLACE_RECORD, records))

@@ -4,6 +4,7 @@ import math
 from collections.abc import Sequence
 from itertools import pairwise, product
 
+import numpy as np
 from msgspec.structs import replace
 
 from gammamesh.engine.monitor import RegionMonitor
@@ -11,6 +12,7 @@ from gammamesh.evaluation.composed.delivery import HALO_RETENTION_S, Delivery
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.decision import Acceptance, Decision, Source
 from gammamesh.model.site import RegionLayout
+from gammamesh.planning.topology.geometry import measure_rectangle_distances
 from gammamesh.protocol.codec.packed import (
     NO_READINGS,
     TIME_MASK,
@@ -35,7 +37,7 @@ CHECKPOINT_INTERVAL_S = 256
 EXCHANGE_INTERVAL_S = 2
 SHORT_BLOCK_S = 10
 """In blocks up to this long, neighbors exchange incidents every `EXCHANGE_INTERVAL_S`."""
-MIN_ACCEPTED_RADIUS_M = 15.0
+MIN_ACCEPTED_RADIUS_M, MIN_ACCEPTED_FACTOR, VISIBLE_REACH = 15.0, 1.3, 2.0
 """As at the desk."""
 
 
@@ -233,5 +235,26 @@ class ReplicatedNetwork:
                         radius_m=max(source.radius_m, MIN_ACCEPTED_RADIUS_M),
                         time_s=time_s - 1,
                     )
-                    self._acceptances.append((survey, group, acceptance))
-                    group.pending_acceptances.append(acceptance)
+                    self._send_acceptance(survey, group, acceptance, source)
+
+    def _send_acceptance(
+        self, survey: Survey, owner: ReplicaGroup, acceptance: Acceptance, source: Source
+    ) -> None:
+        """A reference engine whose acceptances name no incident gets them only in `owner`."""
+        groups = [owner]
+        if hasattr(acceptance, "incidents"):
+            limit_cps = max(source.strength_high_cps, MIN_ACCEPTED_FACTOR * source.strength_cps)
+            acceptance = replace(
+                acceptance, incidents=(source.incident,), max_strength_cps=limit_cps
+            )
+            points = np.array([(source.x_m, source.y_m)])
+            groups += [
+                group
+                for group in self._groups
+                if group is not owner
+                and measure_rectangle_distances(points, group.layout.bounds_m)[0]
+                <= acceptance.radius_m + VISIBLE_REACH * group.layout.spacing_m
+            ]
+        for group in groups:
+            self._acceptances.append((survey, group, acceptance))
+            group.pending_acceptances.append(acceptance)

@@ -6,8 +6,8 @@ The excluded strength is rounded up. Encoding a decoded decision gives the same 
 
 The excluded strength, cause, unverified items, acceptance, split count and time correction are in a
 trailing extension. A decision without them ends before it, so it keeps the bytes of release 0.1.0.
-The epoch, the ended incidents, and the sources' motion and prior duration each follow a flag after
-that extension, and a message that ends earlier reads as having none.
+The epoch, the ended incidents, the sources' motion and prior duration, and the acceptance's scope
+each follow a flag after that extension, and a message that ends earlier reads as having none.
 """
 
 import re
@@ -125,11 +125,13 @@ def decode_decision(data: bytes, region: int) -> Decision:
 def encode_acceptance(acceptance: Acceptance) -> bytes:
     writer = BitWriter()
     _write_acceptance(writer, acceptance, 0)
+    _write_scope(writer, acceptance)
     return writer.to_bytes()
 
 
 def decode_acceptance(data: bytes) -> Acceptance:
-    return _read_acceptance(BitReader(data), 0)
+    reader = BitReader(data)
+    return _read_scope(reader, _read_acceptance(reader, 0))
 
 
 def encode_sources(sources: Sequence[Source]) -> bytes:
@@ -188,13 +190,18 @@ def _write_extension(writer: BitWriter, decision: Decision) -> None:
     writer.write_bits(decision.epoch > 0, 1)
     if decision.epoch:
         writer.write_unsigned(decision.epoch)
-    if has_incident_details:
+    has_scope = acceptance is not None and acceptance.max_strength_cps is not None
+    if has_incident_details or has_scope:
         _write_ended_incidents(writer, decision.ended)
         _write_source_details(writer, decision.sources)
+    if acceptance is not None and has_scope:
+        if not _has_source_details(decision.sources):
+            writer.write_bits(0, 1)
+        _write_scope(writer, acceptance)
 
 
 def _read_extension(reader: BitReader, decision: Decision) -> Decision:
-    return replace(
+    decision = replace(
         decision,
         excluded_strength_cps=read_limit(reader),
         cause=get_member(CAUSES, reader.read_unsigned()),
@@ -209,6 +216,8 @@ def _read_extension(reader: BitReader, decision: Decision) -> Decision:
         ended=_read_ended_incidents(reader),
         sources=_read_source_details(reader, decision.sources),
     )
+    acceptance = decision.acceptance
+    return replace(decision, acceptance=acceptance and _read_scope(reader, acceptance))
 
 
 def _write_ended_incidents(writer: BitWriter, ended: Sequence[EndedIncident]) -> None:
@@ -297,6 +306,29 @@ def _read_acceptance(reader: BitReader, time_s: int) -> Acceptance:
         radius_m=read_decimal(reader),
         time_s=time_s - read_integer(reader),
         is_revoked=bool(reader.read_bits(1)),
+    )
+
+
+def _write_scope(writer: BitWriter, acceptance: Acceptance) -> None:
+    """Write the `incidents` and `max_strength_cps` of `acceptance`, if it has that limit."""
+    if acceptance.max_strength_cps is None:
+        return
+    writer.write_bits(1, 1)
+    write_decimal(writer, acceptance.max_strength_cps)
+    writer.write_unsigned(len(acceptance.incidents))
+    for incident in acceptance.incidents:
+        _write_incident(writer, incident)
+
+
+def _read_scope(reader: BitReader, acceptance: Acceptance) -> Acceptance:
+    if not reader.read_extension_flag():
+        return acceptance
+    return replace(
+        acceptance,
+        max_strength_cps=read_decimal(reader),
+        incidents=tuple(
+            _read_incident(reader) for _ in range(read_count(reader, MAX_SOURCE_COUNT))
+        ),
     )
 
 
