@@ -9,7 +9,7 @@ from collections import deque
 from collections.abc import Sequence
 from enum import StrEnum
 from itertools import pairwise
-from statistics import fmean
+from statistics import fmean, pvariance
 
 from gammamesh.model.reading import NO_READING
 from gammamesh.model.signature import (
@@ -32,10 +32,16 @@ EXCLUDED_NATS, FOUND_NATS, CHANGED_NATS = -6.0, 12.0, 24.0
 """Odds that exclude another format, that find one, and that end a stream of counts."""
 MIN_FALL_COUNT, MIN_FALL_SHARE = 2, 0.25
 """Counts fall in half of their changes, and a total only by half or more, at a reset."""
-MIN_STEP_S, MAX_STEP_S = 0.75, 1.5
+MAX_STEP_S, MIN_GAP_S = 1.5, 1.75
+"""Steps between lines: the longest of consecutive seconds, and the shortest of a lost line."""
+MAX_PERIOD_ERROR_S, MAX_JITTER_S = 0.12, 0.8
+"""By how much lines may leave the grid of seconds: with each line, and once."""
 RESTART_GAP_S = 5.0
 """After a longer silence the counter may have been restarted or replaced, so lines are held."""
-IRREGULAR_SHARE = 0.4
+MIN_SATURATED_COUNT = 200
+"""Dead time does not make a lower rate smooth."""
+MIN_WRAP_RATIO, MIN_WRAP_LINE_COUNT = 4.0, 8
+"""A total that wraps is this many times as dispersed as its steps, and as counts are."""
 MIN_RATE_RATIO, MAX_RATE_RATIO = 0.5, 2.0
 """Within these, a smooth stream is the earlier counts in another format, and not saturation."""
 MAX_JUMP_RATIO, MIN_JUMP_BASE_COUNT = 15, 2
@@ -55,6 +61,7 @@ class StreamFormat(StrEnum):
     TIMES_60 = "each second's count times 60"
     SMOOTHED = "the values vary too little, like counts per minute or another moving average"
     SCALED = "all values are multiples of one number, like a rate that is scaled from a short sum"
+    WRAPPING = "the values are a running total that wraps every few lines"
     FAST = "more than one line arrives each second"
     SLOW = "lines arrive less often than once a second"
 
@@ -101,7 +108,10 @@ class StreamConverter:
         was_refused = self._format not in EXACT_FORMATS
         if len(lines) < (RECENT_LINE_COUNT if was_refused else MIN_LINE_COUNT):
             return None
-        found = _check_steps(lines) or _identify_values(values)
+        found = _check_steps(lines)
+        if found is None and _check_steps(lines, jitter_s=0) and len(lines) < RECENT_LINE_COUNT:
+            return None
+        found = found or _identify_values(values)
         if found is StreamFormat.TOTAL and _is_near_minute(lines):
             return None
         if not was_refused or found not in EXACT_FORMATS:
@@ -146,7 +156,7 @@ class StreamConverter:
 
     def _has_format_changed(self, lines: list[DatedCount]) -> bool:
         values = [value for value, _ in lines if value != NO_READING]
-        if _check_steps(lines[-MIN_LINE_COUNT - 1 :]) is not None:
+        if any(_check_steps(lines[-count:]) for count in (MIN_LINE_COUNT + 1, RECENT_LINE_COUNT)):
             return True
         if len(lines) > 1 and lines[-1][1] - lines[-2][1] > RESTART_GAP_S:
             return True
@@ -159,26 +169,61 @@ class StreamConverter:
         recent = values[-RECENT_LINE_COUNT:]
         if recent[-1] > MAX_JUMP_RATIO * max(fmean(recent[:-1] or recent), MIN_JUMP_BASE_COUNT):
             return True
+        if len(recent) >= MIN_WRAP_LINE_COUNT and _is_wrapping(recent[-MIN_WRAP_LINE_COUNT:]):
+            return True
         signature = find_signature(recent, 1, 1, CHANGED_NATS)
         if signature == RUNNING_TOTAL or _measure_divisor(recent)[1] >= CHANGED_NATS:
             return True
         if len(lines) == MAX_LINE_COUNT and signature != SMOOTHED:
             signature = find_signature(values, 1, 1, FOUND_NATS)
-        return signature == SMOOTHED and any(
+        if signature != SMOOTHED or _measure_saturation(recent) > 0:
+            return False
+        return any(
             MIN_RATE_RATIO * level < recent[-1] < MAX_RATE_RATIO * level
             for level in (self._level, MINUTE_S * self._level)
         )
 
 
-def _check_steps(lines: Sequence[DatedCount]) -> StreamFormat | None:
-    """Return FAST or SLOW unless `lines` arrive once a second, but for gaps."""
+def _check_steps(
+    lines: Sequence[DatedCount], jitter_s: float = MAX_JITTER_S
+) -> StreamFormat | None:
+    """Return FAST or SLOW unless `lines` arrive once a second, but for gaps and `jitter_s`."""
     steps_s = [second[1] - first[1] for first, second in pairwise(lines)]
     if len(steps_s) < MIN_LINE_COUNT - 1:
         return None
-    if sum(step_s < MIN_STEP_S for step_s in steps_s) >= IRREGULAR_SHARE * len(steps_s):
-        return StreamFormat.FAST
-    is_slow = all(step_s > MAX_STEP_S for step_s in steps_s[1 - MIN_LINE_COUNT :])
-    return StreamFormat.SLOW if is_slow else None
+    if all(step_s > MAX_STEP_S for step_s in steps_s[1 - MIN_LINE_COUNT :]):
+        return StreamFormat.SLOW
+    drift_s = sum(step_s - (1 if step_s < MIN_GAP_S else round(step_s)) for step_s in steps_s)
+    if abs(drift_s) <= MAX_PERIOD_ERROR_S * len(steps_s) + jitter_s:
+        return None
+    return StreamFormat.SLOW if drift_s > 0 else StreamFormat.FAST
+
+
+def _measure_saturation(values: Sequence[int]) -> float:
+    """Return the odds that smooth `values` are independent counts, and not a moving average.
+
+    Independent values scatter about their mean, and an average about the value before it.
+    """
+    if min(values) < MIN_SATURATED_COUNT or not (variance := pvariance(values)):
+        return -math.inf
+    step_variance = fmean((value - before) ** 2 for before, value in pairwise(values))
+    return (len(values) - 1) / 2 * math.log(step_variance / variance) - math.log(len(values)) / 2
+
+
+def _is_wrapping(values: Sequence[int]) -> bool:
+    """Return whether `values` are a total that a binary or decimal register wraps repeatedly."""
+    if sum(value < before for before, value in pairwise(values)) < MIN_FALL_COUNT:
+        return False
+    step_dispersion = min(
+        _measure_dispersion([(value - before) % size for before, value in pairwise(values)])
+        for size in (2 ** max(values).bit_length(), 10 ** len(str(max(values))))
+    )
+    return _measure_dispersion(values) > MIN_WRAP_RATIO * max(step_dispersion, 1)
+
+
+def _measure_dispersion(values: Sequence[int]) -> float:
+    """Return about 1 for Poisson counts of any steady rate."""
+    return fmean((b - a) ** 2 / max(a + b, 1) for a, b in pairwise(values))
 
 
 def _is_near_minute(lines: Sequence[DatedCount]) -> bool:
@@ -217,6 +262,8 @@ def _identify_values(values: list[int]) -> StreamFormat | None:
         sum(step < 0 for step in steps),
         find_signature(values, 1, 1, FOUND_NATS),
     )
+    if _is_wrapping(values) and signature != RUNNING_TOTAL:
+        return StreamFormat.WRAPPING if len(values) >= MIN_WRAP_LINE_COUNT else None
     if fall_count < max(MIN_FALL_COUNT, MIN_FALL_SHARE * len(steps)):
         is_rising = len(steps) - fall_count >= FOUND_NATS
         is_rising &= not any(before / 2 < value < before for before, value in pairwise(values))
@@ -229,7 +276,10 @@ def _identify_values(values: list[int]) -> StreamFormat | None:
                 else found and StreamFormat.SMOOTHED
             )
     elif signature == SMOOTHED:
-        return StreamFormat.SMOOTHED
+        nats = _measure_saturation(values)
+        if nats >= FOUND_NATS:
+            return StreamFormat.COUNTS
+        return StreamFormat.SMOOTHED if nats <= EXCLUDED_NATS or is_last else None
     elif 0 in values or find_signature(values, 1, 1, EXCLUDED_NATS) != SMOOTHED:
         return StreamFormat.COUNTS
     return StreamFormat.COUNTS if is_last else None

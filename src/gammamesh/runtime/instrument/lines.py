@@ -14,6 +14,7 @@ LINE_END = re.compile(rb"[\r\n]")
 NUMBER = re.compile(rb"[-+]?\d+(?:\.\d*)?(?:e[-+]?\d+)?")
 UNIT = re.compile(rb"cp[sm]|\S{0,2}(?:sv|r|gy)/hr?")
 ASSIGNMENT = re.compile(rb'(?<![a-z_])cps"?\s*[:=]\s*"?(\S*?)(?:["};\s]|,(?!\d)|$)')
+LABELLED_COUNT = re.compile(rb'(?<![a-z_])cps"?\s*[:=]|\d\s*cps')
 FIELD_SEPARATOR = re.compile(rb'[\s,;:="{}]+|(?<=\d)(?=cp[sm])')
 TIME_OF_DAY = re.compile(rb"\d\d:\d\d:\d\d\S*?(?=[\s,;])")
 
@@ -28,6 +29,8 @@ def parse_line(line: bytes) -> int:
         raise ValueError(f"the line exceeds {MAX_LINE_BYTES} bytes; check --baud")
     line = line.lower()
     assignment = ASSIGNMENT.search(line)
+    if assignment and LABELLED_COUNT.search(ASSIGNMENT.sub(b" ", line, count=1)):
+        raise ValueError("more than one number is labelled CPS")
     text = assignment[1] if assignment else line if NUMBER.fullmatch(line) else _find_field(line)
     if not NUMBER.fullmatch(text) or not NO_READING <= (value := float(text)) <= MAX_COUNT:
         raise ValueError(f"expected a count from 0 to {MAX_COUNT}, or {NO_READING}")
@@ -49,7 +52,7 @@ def _find_field(line: bytes) -> bytes:
     steps = [step for step in (1, -1) if all(is_number[index + step] for index in unit_indexes)]
     index = fields.index(b"cps")
     # A second adjacent number may be a group of thousands or a decimal part.
-    if len(steps) != 1 or is_number[index + 2 * steps[0]]:
+    if len(steps) != 1 or fields.count(b"cps") > 1 or is_number[index + 2 * steps[0]]:
         raise ValueError("it is ambiguous which number is labelled CPS")
     return fields[index + steps[0]]
 

@@ -2,6 +2,8 @@
 
 import math
 
+from gammamesh.model.reading import NO_READING
+
 MAX_LATENESS_S = 0.5
 BURST_GAP_S = 0.6
 """A burst ends after this silence. It is below 1 s, so that regular lines never extend a burst."""
@@ -25,6 +27,14 @@ class BurstAssembler:
 
     def add_counts(self, counts: list[int], now: float) -> list[DatedCount]:
         self._counts += counts
+        # Text that leaves no second for itself, such as a status line, is no missing reading.
+        while (
+            NO_READING in self._counts
+            and self._last_ended_at + len(self._counts) - now > MAX_LATENESS_S
+        ):
+            self._counts.remove(NO_READING)
+        if not self._counts:
+            return []
         self._arrived_at, self.deadline = now, now + BURST_GAP_S
         expected_at = self._last_ended_at + len(self._counts)
         if now - expected_at > MAX_LATENESS_S:
