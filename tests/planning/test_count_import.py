@@ -242,7 +242,7 @@ def test_jitter_and_drift_lose_only_what_overlaps(path, interval_s, draw_offsets
 def test_changed_interval_is_refused(path, row_counts):
     rows = list_rows(draw_sums(5, row_counts[0]), 5)
     rows += list_rows(draw_sums(60, row_counts[1]), 60, 5 * row_counts[0])
-    with pytest.raises(InputError, match=r"every 60 s from here|closer together"):
+    with pytest.raises(InputError, match=r"every (60|5) s from here"):
         read_all(write_rows(path, rows))
 
 

@@ -19,6 +19,7 @@ from gammamesh.model.errors import InputError
 from gammamesh.planning.deployment.summary import describe_calibration_peaks
 from gammamesh.planning.files.config_file import read_config
 from gammamesh.planning.files.counts.count_log import CountLog
+from gammamesh.planning.files.counts.head import MAX_HEAD_S, MIN_READING_COUNT
 from gammamesh.planning.topology.coverage_picture import draw_coverage
 from gammamesh.planning.topology.coverage_survey import CoverageSurvey
 from gammamesh.planning.topology.geometry import get_points
@@ -127,10 +128,19 @@ def run_command(
 
 
 def _measure_backgrounds(log: CountLog) -> NDArray[np.float64]:
-    """Return each detector's mean count, or NaN if it counted nothing."""
-    counts = log.read_seconds(log.first_s, log.first_s + MAX_BACKGROUND_S)
-    totals = counts.sum(axis=0, where=counts >= 0, dtype=np.float64)
-    return np.where(totals > 0, totals / np.maximum((counts >= 0).sum(axis=0), 1), np.nan)
+    """Return each detector's mean count, or NaN if it counted nothing.
+
+    A detector whose readings start later than the log's is measured in the periods that follow.
+    """
+    totals, reading_counts = np.zeros((2, log.detector_count))
+    for first_s in range(log.first_s, min(log.end_s, log.first_s + MAX_HEAD_S), MAX_BACKGROUND_S):
+        columns = np.flatnonzero(reading_counts < MIN_READING_COUNT)
+        if not len(columns):
+            break
+        counts = log.read_seconds(first_s, first_s + MAX_BACKGROUND_S, columns)
+        totals[columns] += counts.sum(axis=0, where=counts >= 0, dtype=np.float64)
+        reading_counts[columns] += (counts >= 0).sum(axis=0)
+    return np.where(totals > 0, totals / np.maximum(reading_counts, 1), np.nan)
 
 
 def _list_areas(outlines: Sequence[Outline]) -> list[Area]:

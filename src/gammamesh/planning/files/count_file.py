@@ -1,7 +1,7 @@
 """Count files: .npy arrays, or CSV and Parquet tables in wide or long format."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from gammamesh.model.errors import InputError
@@ -55,16 +55,29 @@ def _list_files(path: Path) -> tuple[list[Path], list[Path]]:
         return [path], []
     count_files: list[Path] = []
     others: list[Path] = []
-    for file in sorted(path.rglob("[!.]*"), key=_pad_numbers):
-        if not file.is_dir():
-            # Log rotation leaves empty tables. An empty array would shift those after it.
-            is_empty = file.suffix != ".npy" and file.exists() and not file.stat().st_size
-            (count_files if file.suffix.lower() in SUFFIXES and not is_empty else others).append(
-                file
-            )
+    for file in sorted(_walk_files(path, set()), key=_pad_numbers):
+        # Log rotation leaves empty tables. An empty array would shift those after it.
+        is_empty = file.suffix != ".npy" and file.exists() and not file.stat().st_size
+        (count_files if file.suffix.lower() in SUFFIXES and not is_empty else others).append(file)
     if not count_files:
         raise InputError(f"{path}: holds no file that ends in {', '.join(SUFFIXES)}")
     return count_files, others
+
+
+def _walk_files(directory: Path, visited: set[Path]) -> Iterator[Path]:
+    """Yield the files that are not hidden. Follow links, but enter each directory only once."""
+    if directory.resolve() in visited:
+        return
+    visited.add(directory.resolve())
+    try:
+        paths = sorted(directory.iterdir(), key=lambda path: (path.is_symlink(), path))
+    except OSError as error:
+        raise InputError(f"{directory}: {error.strerror}") from None
+    for path in paths:
+        if path.is_dir():
+            yield from _walk_files(path, visited)
+        elif not path.name.startswith("."):
+            yield path
 
 
 def _pad_numbers(path: Path) -> str:

@@ -82,11 +82,13 @@ def _read_csv(path: Path, vocabulary: Vocabulary) -> Iterator[Block]:
         for lines in table.read_blocks(min(block_length, MAX_BLOCK_LENGTH)):
             if layout is None:
                 first_line = lines.text[: lines.text.find("\n") + 1]
-                if not is_unit_row(unit_cells := split_line(first_line, table.delimiter)):
-                    unit_cells = []
-                layout = Layout(table, vocabulary, metadata, unit_cells)
-                if unit_cells:
+                if is_unit_row(unit_cells := split_line(first_line, table.delimiter)):
                     lines = lines._replace(text=lines.text[len(first_line) - 1 :])
+                else:
+                    unit_cells = []
+                first_row = lines.text.lstrip("\n").partition("\n")[0]
+                first_cells = split_line(first_row, table.delimiter)
+                layout = Layout(table, vocabulary, metadata, first_cells, unit_cells)
             block = _split_block(table, layout, lines)
             table.check_blank_lines(lines, block.row_count if block else 0)
             if block:
@@ -183,7 +185,10 @@ def _read_parquet(path: Path, vocabulary: Vocabulary) -> Iterator[Block]:
             source = ParquetFile(file, buffer_size=1 << 14, pre_buffer=False)
             cells = source.schema_arrow.names
             header = Header(path, [cell.strip() for cell in cells], 0)
-            layout, row_offset = Layout(header, vocabulary, Metadata()), 1
+            first_rows = next(source.iter_batches(1, use_threads=False), None)
+            columns = first_rows.columns if first_rows else []
+            first_cells = [str(column[0]) for column in columns]
+            layout, row_offset = Layout(header, vocabulary, Metadata(), first_cells), 1
             row_count = min(MAX_PARQUET_ROW_COUNT, PARQUET_CELL_COUNT // len(layout.columns) + 1)
             selected = [cells[column] for column in layout.columns]
             for rows in source.iter_batches(row_count, columns=selected, use_threads=False):

@@ -3,17 +3,21 @@
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from gammamesh.model.reading import MAX_COUNT, NO_READING
+from gammamesh.planning.files.counts import timing
 from gammamesh.planning.files.counts.cells import Times, Values
 from gammamesh.planning.files.counts.format import MAX_INTERVAL_S
 from gammamesh.planning.files.counts.spool import Series
-from gammamesh.planning.files.counts.timing import ReadingError, Starts, remove_duplicates
+from gammamesh.planning.files.counts.timing import ReadingError, Starts
 
 ROLLING_RATIO = 1.5
 """Rows that are measured for this many steps between them overlap: they are rolling sums."""
 OVERLAP_FRACTION = 0.1
 """Of a duration, by which jitter may make it overlap the next row."""
+MAX_IDLE_RATIO = 1.2
+"""A step within this factor of the measuring time differs by dead time and jitter alone."""
 INDEPENDENT_SIGN_PRODUCT = -1 / 3
 """The mean product of the signs of consecutive differences. For rolling sums it is 0."""
 SIGN_TEST_SIGMAS = 4.5
@@ -30,9 +34,9 @@ class Readings(NamedTuple):
 def select_readings(series: Series) -> Series:
     """Return `series` without repeated rows and, of rolling sums, those that do not overlap.
 
-    Where only some rows state a duration, the others get the median.
+    Where only some rows state a duration, the others get the median if their values agree.
     """
-    times_s, values = remove_duplicates(series.times_s, series.values)
+    times_s, values = timing.remove_duplicates(series.times_s, series.values)
     if series.durations_s is None or not (is_stated := series.durations_s > 0).any():
         return Series(series.detector, times_s, values)
     stated_s, durations_s = series.times_s[is_stated], series.durations_s[is_stated]
@@ -43,7 +47,9 @@ def select_readings(series: Series) -> Series:
             f"is measured for {typical_s:,g} s a row; the longest interval is {MAX_INTERVAL_S} s",
         )
     indexes = np.minimum(stated_s.searchsorted(times_s), len(stated_s) - 1)
-    durations_s = np.where(stated_s[indexes] == times_s, durations_s[indexes], typical_s)
+    is_stated = stated_s[indexes] == times_s
+    _check_unstated_rows(times_s, values, is_stated, durations_s[indexes], typical_s)
+    durations_s = np.where(is_stated, durations_s[indexes], typical_s)
     selected = Series(series.detector, times_s, values, durations_s)
     if len(times_s) < 2 or typical_s < ROLLING_RATIO * (step_s := np.median(np.diff(times_s))):
         return selected
@@ -59,6 +65,30 @@ def select_readings(series: Series) -> Series:
             rows.append(row)
             free_s = time_s + duration_s - min(OVERLAP_FRACTION * duration_s, step_s / 2)
     return selected.select_rows(np.array(rows))
+
+
+def _check_unstated_rows(
+    times_s: Times,
+    values: Values,
+    is_stated: NDArray[np.bool_],
+    durations_s: Times,
+    typical_s: float,
+) -> None:
+    """Refuse rows without a duration whose values fit their own step better than `typical_s`."""
+    rows = np.flatnonzero(~is_stated & (values != NO_READING))
+    references = values[is_stated & (values > 0) & (durations_s <= typical_s)]
+    if not len(rows) or not len(references):
+        return
+    own_s = float(np.median(np.diff(times_s, append=2 * times_s[-1] - times_s[-2])[rows]))
+    scale, ratio = own_s / typical_s, float(np.median(values[rows]) / np.median(references))
+    if not 1 / MAX_IDLE_RATIO < scale < MAX_IDLE_RATIO and timing.is_scaled(ratio, scale):
+        raise ReadingError(
+            times_s[rows[0]],
+            f"has rows every {own_s:.3g} s from here that state no measuring time, and whose "
+            f"counts do not fit the {typical_s:g} s that its other rows state; add a duration "
+            "column, or import each period separately",
+        )
+    timing.check_constant_interval(times_s[rows], values[rows], max(own_s, 1))
 
 
 def _are_independent(values: Values) -> bool:

@@ -18,14 +18,14 @@ class HeadFilter:
     MAX_HEAD_S.
     """
 
-    def __init__(self, head_s: int, detector_count: int) -> None:
-        self._head_s, self._first_s = head_s, np.inf
+    def __init__(self, head_s: int, detector_count: int, first_s: float = np.inf) -> None:
+        self._head_s, self.first_s = head_s, first_s
         self._reading_counts = np.zeros(detector_count, np.int64)
 
     def select_rows(self, batch: Batch) -> Batch:
-        self._first_s, head_s = min(self._first_s, batch.times_s.min()), self._head_s
+        self.first_s, head_s = min(self.first_s, batch.times_s.min()), self._head_s
         while True:
-            head = batch.select_rows(batch.times_s <= self._first_s + head_s)
+            head = batch.select_rows(batch.times_s <= self.first_s + head_s)
             counts, is_present = self._reading_counts.copy(), head.values != NO_READING
             if head.values.ndim == 2:
                 counts[head.detectors] += np.count_nonzero(is_present, axis=1)

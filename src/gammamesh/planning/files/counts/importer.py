@@ -24,6 +24,7 @@ from gammamesh.planning.files.counts.exposures import Readings
 from gammamesh.planning.files.counts.format import MAX_INTERVAL_S, CountFormat, CountUnit
 from gammamesh.planning.files.counts.reader import CountReader
 from gammamesh.planning.files.counts.spool import Series, Spool
+from gammamesh.planning.files.counts.stated_units import StatedUnits
 from gammamesh.planning.files.counts.table_log import TableLog
 from gammamesh.planning.files.counts.timing import ReadingError
 
@@ -36,8 +37,6 @@ MAX_EMPTY_RATIO = 10
 MAX_EMPTY_S = 3 * 86_400
 MAX_EMPTY_CELL_COUNT = 1 << 26
 """These bound the seconds without a row, which take as long to score as others."""
-MAX_UNLABELLED_SHARE = 0.25
-"""Fewer rows without a unit have empty cells. More may be a file of sums beside one of rates."""
 MIN_UNIX_TIME_S = 10**8
 SITE_WIDE_SHARE = 0.75
 MAX_LISTED_ID_COUNT = 10
@@ -61,15 +60,15 @@ class Importer:
         self._reader = CountReader(paths, site, count_format)
         self._ids = self._reader.ids
         self._spool = Spool(len(site.ids))
-        self._unit_counts = {unit: np.zeros(len(site.ids), np.int64) for unit in (None, *CountUnit)}
+        self._stated_units = StatedUnits(len(site.ids))
         self._min_s, self._max_s = np.inf, -np.inf
         self._has_long_table = False
+        self._overlap_ids: list[str] = []
 
     def import_tables(self) -> TableLog:
         for batch in self._reader.read_batches():
             self._spool.add_batch(batch)
-            row_count = batch.values.size // max(len(batch.detectors), 1)
-            np.add.at(self._unit_counts[batch.unit], batch.detectors, row_count)
+            self._stated_units.add_batch(batch)
             self._has_long_table |= batch.values.ndim == 1
             if (times_s := batch.times_s).size:
                 self._min_s = min(self._min_s, times_s.min())
@@ -92,6 +91,8 @@ class Importer:
         for label, ids in (
             ("Without readings", silent_ids),
             ("Not in the site file, so ignored", list(self._ids.unknown_ids)),
+            ("Columns that are not read", list(self._reader.unread_columns)),
+            ("Some of their readings overlap, and the later ones are used", self._overlap_ids),
         ):
             if ids:
                 log.notes.append(f"{label} ({len(ids):,}): {_format_ids(ids)}")
@@ -124,16 +125,36 @@ class Importer:
         return surveys
 
     def _get_named_unit(self, detector: int) -> CountUnit | None:
-        counts = {unit: counts[detector] for unit, counts in self._unit_counts.items()}
-        if counts[None] < MAX_UNLABELLED_SHARE * sum(counts.values()) or counts[CountUnit.SUM]:
-            del counts[None]
-        named = [unit for unit, count in counts.items() if count]
+        named = self._stated_units.list_units(detector)
         if len(named) > 1 and not self._format.unit:
-            raise InputError(
-                f"{self._label}: the count columns of detector {self._site.ids[detector]!r} name "
-                "different units; import them separately, or convert them to one unit"
-            )
-        return named[0]
+            raise self._build_unit_error(detector, named[1], f"in {named[1]} here", named[0])
+        return named[0] if named else None
+
+    def _check_unstated_unit(self, detector: int, group: units.Group) -> None:
+        unit, interval_s = group.named_unit, group.stated_s or group.interval_s
+        if (
+            unit
+            and not self._format.unit
+            and self._stated_units.has_other_unit(detector, unit, interval_s)
+        ):
+            cause = "of another size here, which state no unit,"
+            raise self._build_unit_error(detector, None, cause, unit)
+
+    def _build_unit_error(
+        self, detector: int, unit: CountUnit | None, cause: str, other_unit: CountUnit
+    ) -> InputError:
+        """Locate the error at the first row of `detector` that states `unit`."""
+        batch = next(
+            batch
+            for batch in self._reader.read_batches()
+            if batch.unit is unit and detector in batch.detectors
+        )
+        row = int((batch.detectors == detector).argmax()) if batch.values.ndim == 1 else 0
+        return InputError(
+            f"{batch.locate_row(row)}: detector {self._site.ids[detector]!r} has counts {cause} "
+            f"and in {other_unit} elsewhere; import the different units separately, or convert "
+            "them to one unit"
+        )
 
     def _list_silent_ids(self, surveys: dict[int, Survey]) -> list[str]:
         """Return the ids without a row. Wide tables must have a column for each."""
@@ -169,6 +190,7 @@ class Importer:
                 stated_s = interval_s
             named_unit = self._get_named_unit(detector)
             groups[detector] = units.Group(interval_s, named_unit, survey.has_fractions, stated_s)
+            self._check_unstated_unit(detector, groups[detector])
         return groups
 
     def _choose_interval(self, detector: int, survey: Survey, common_s: int | None) -> int:
@@ -240,6 +262,8 @@ class Importer:
             formats[group.interval_s, kind] += 1
             with self._locate_errors(detector):
                 readings = _convert_series(series, group.interval_s, kind)
+            if (np.diff(readings.starts_s) <= 0).any():
+                self._overlap_ids.append(site.ids[detector])
             if group.interval_s == 1:  # the engine cleans seconds
                 log.add_readings(detector, site.ids[detector], readings)
                 continue
@@ -317,7 +341,7 @@ def _convert_series(series: Series, interval_s: int, kind: units.ValueKind) -> R
     _, times_s, values, durations_s = series
     sums = units.convert_to_sums(times_s, values, kind, durations_s)
     if durations_s is None:
-        timing.check_constant_interval(times_s, sums, interval_s)
+        timing.check_constant_interval(times_s, sums, interval_s, kind.unit is not CountUnit.SUM)
         starts_s = timing.align_times(times_s, interval_s)
         return Readings(starts_s, sums, np.full(len(sums), kind.exposure_s))
     try:

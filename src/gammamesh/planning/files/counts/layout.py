@@ -33,6 +33,8 @@ MAX_SYMBOL_LENGTH = 4
 UNIT_WORD_PATTERN = re.compile(
     r"/|\bper\b|count|cp[sm]|sievert|gray|ntgen|becquerel|volt|micro|milli|nano", re.IGNORECASE
 )
+COMPLETE_TIME_PATTERN = re.compile(r"^\d{9}|^\d+[-/. ]\w+[-/. ]\d+[ T,]+(?![0:.]+$)\d\d?[:.]\d\d")
+"""A Unix time, or a date with a time. At midnight, it may be a spreadsheet's date alone."""
 DATED_NAME_PATTERN = re.compile(r"[ _.-]+\d{4}-?\d\d-?\d\d.*")
 """The end of a file name such as "gate-7_2026-03-01"."""
 
@@ -84,6 +86,7 @@ class Layout:
     """`positions` has the column of each field that is read, and `columns` all that are needed.
 
     Where statements differ, a cell overrides its column's name, which overrides the metadata.
+    `first_cells` are those of the first row.
     """
 
     def __init__(
@@ -91,9 +94,11 @@ class Layout:
         header: Header,
         vocabulary: Vocabulary,
         metadata: Metadata,
+        first_cells: Sequence[str],
         unit_cells: Sequence[str] = (),
     ) -> None:
         self.header, self.vocabulary, self.metadata = header, vocabulary, metadata
+        self._first_cells = dict(enumerate(first_cells))
         self._unit_cells = {i: cell.strip("()[]") for i, cell in enumerate(unit_cells) if cell}
         detectors = list(map(vocabulary.ids.find_row, header.header))
         self._others = [
@@ -103,7 +108,7 @@ class Layout:
         ]
         self._labels = vocabulary.labels.match_labels(self._others)
         self.positions: dict[str, int] = {}
-        self.time_format = self._find_time_columns()
+        self.time_format = self._find_time_columns(len(self._others) < len(detectors))
         self.values = self._find_detector_columns(detectors)
         self.is_wide = bool(self.values)
         self.values = self.values or [self._find_count_column()]
@@ -112,6 +117,10 @@ class Layout:
         self.columns = sorted(
             {*self.positions.values(), *(c.position for c in [*self.values, *durations] if c)}
         )
+
+    def list_unread_names(self) -> list[str]:
+        columns = set(self.columns)
+        return [name for position, name in self._others if name and position not in columns]
 
     def _build_error(self, cause: str) -> InputError:
         return self.header.build_error(self.header.header_line, cause)
@@ -133,14 +142,23 @@ class Layout:
         unit = self._unit_cells.get(label.position)
         return label._replace(text=f"{label.text} ({unit})") if unit else label
 
-    def _find_time_columns(self) -> TimeFormat:
+    def _find_time_columns(self, is_wide: bool) -> TimeFormat:
         date_positions = {label.position for label in self._labels["date"]}
 
-        def rank_label(label: Label) -> tuple[bool, bool, int, bool]:
-            """Of a local and a UTC column, only the second is unambiguous."""
+        def rank_label(label: Label) -> tuple[bool, bool, bool, int, bool]:
+            """Seconds from a logger's start do not align it with others, unlike dates with times.
+
+            The rows of a wide table's `time_s` are aligned already. Of a local and a UTC column,
+            only the second is unambiguous.
+            """
+            cell = self._first_cells.get(label.position, "")
+            is_date = label.position in date_positions
+            is_complete = bool(COMPLETE_TIME_PATTERN.search(cell))
+            is_complete |= is_wide and label.text == "time_s"
+            is_complete |= ":" in cell and bool(date_positions) and not is_date
             has_zone = bool(label.get_zone_name())
             is_qualified = bool(label.qualifier) and not has_zone
-            return label.position in date_positions, is_qualified, label.rank, not has_zone
+            return not is_complete, is_date, is_qualified, label.rank, not has_zone
 
         self._labels["timestamp"].sort(key=rank_label)
         indexes = [Label(0, "", i, "") for i, cell in self._others if cell in INDEX_NAMES]
@@ -155,9 +173,22 @@ class Layout:
             self._add_position("end_time")
         time = self._qualify_label(time)
         zone_names = [label.get_zone_name() for label in (time, *self._labels["date"][:1])]
+        self._check_meridiem_column()
+        has_unit = any(text.casefold() in SECONDS_BY_UNIT for _, text in split_label(time.text))
+        is_known = has_unit or zone_names[0] or time.qualifier.casefold() in ("local", "iso")
         return TimeFormat(
-            time.get_unit_s(), next(filter(None, zone_names), self.metadata.zone_name)
+            time.get_unit_s(),
+            next(filter(None, zone_names), self.metadata.zone_name),
+            has_unit or normalize_name(time.text).startswith("elapsed"),
+            "" if is_known else time.qualifier,
         )
+
+    def _check_meridiem_column(self) -> None:
+        position = self.positions["timestamp"] + 1
+        if self._first_cells.get(position, "").replace(".", "").upper() in ("AM", "PM"):
+            raise self._build_error(
+                f"column {position + 1} holds AM or PM; join it to the time, as in 2:05:00 PM"
+            )
 
     def _find_duration_column(self) -> DurationColumn | None:
         if not (label := self._choose_label("live_time")):
@@ -241,9 +272,17 @@ class Layout:
     def _find_file_detector(self) -> int:
         path = self.header.path
         stem = path.name.removesuffix(".gz").rpartition(".")[0]
-        names = stem, self.metadata.detector_id, DATED_NAME_PATTERN.sub("", stem), path.parent.name
-        rows = map(self.vocabulary.ids.find_row, names)
-        return next((row for row in rows if row != UNKNOWN_DETECTOR), UNKNOWN_DETECTOR)
+        find_row = self.vocabulary.ids.find_row
+        if (stated := find_row(self.metadata.detector_id)) != UNKNOWN_DETECTOR:
+            return stated
+        name = stem if find_row(stem) != UNKNOWN_DETECTOR else DATED_NAME_PATTERN.sub("", stem)
+        rows = {find_row(name), find_row(path.parent.name)} - {UNKNOWN_DETECTOR}
+        if len(rows) > 1 and not self._labels["detector_id"]:
+            raise self._build_error(
+                f"the file's name {name!r} and its directory's {path.parent.name!r} are different "
+                "detectors; add a detector_id column, or a line 'Detector: ID' above the header"
+            )
+        return min(rows, default=UNKNOWN_DETECTOR)
 
     def _find_unit(self, position: int, label: str, has_alternative: bool = False) -> StatedUnit:
         """Return the unit that a column's `label`, the row of units or the metadata states."""

@@ -1,5 +1,6 @@
 """Reads count tables as batches of readings, and says what it could not read."""
 
+from collections import deque
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from datetime import tzinfo
@@ -37,6 +38,7 @@ class CountReader:
     def __init__(self, paths: Sequence[Path], site: Site, count_format: CountFormat) -> None:
         self.ids = DetectorIds(site)
         self.notes: list[str] = []
+        self.unread_columns: dict[str, None] = {}
         self._paths, self._detector_count, self._head_s = paths, len(site.ids), count_format.head_s
         self._vocabulary = Vocabulary(count_format.columns, self.ids)
         self._time_parser = TimeParser(count_format)
@@ -46,11 +48,19 @@ class CountReader:
         return self._time_parser.get_zone()
 
     def read_batches(self) -> Iterator[Batch]:
+        if not self._head_s:
+            return self._read_files(None)
+        # The earliest row may be in any file, so a first pass finds its time.
+        head = HeadFilter(self._head_s, self._detector_count)
+        deque(self._read_files(head) if len(self._paths) > 1 else (), 0)
+        return self._read_files(HeadFilter(self._head_s, self._detector_count, head.first_s))
+
+    def _read_files(self, head: HeadFilter | None) -> Iterator[Batch]:
         omissions, is_empty = Omissions(), True
-        head = HeadFilter(self._head_s, self._detector_count) if self._head_s else None
         for index in range(len(self._paths)):
             omissions.start_file()
             for first_number, block in self._number_blocks(index):
+                self.unread_columns |= dict.fromkeys(block.layout.list_unread_names())
                 batches = self._parse_block(first_number, block, omissions)
                 for batch in batches:
                     omissions.add_batch(batch)

@@ -54,8 +54,10 @@ class RowSelector:
         block, layout = self._block, self._layout
         self._skip_blank_rows(np.flatnonzero(np.isnan(instants[0])))
         if (cell_counts := block.cell_counts) is not None:
-            first_value = min(column.position for column in layout.values)
-            is_ragged = (cell_counts > len(layout.header.header)) | (cell_counts <= first_value)
+            # Nothing shows which cell a short row lacks.
+            is_ragged = (cell_counts > len(layout.header.header)) | (
+                cell_counts <= layout.columns[-1]
+            )
             self._skip_rows(
                 Omission.ROW, is_ragged, lambda row: describe_width(layout.header, cell_counts[row])
             )

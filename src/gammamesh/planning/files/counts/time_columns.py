@@ -11,22 +11,33 @@ from gammamesh.planning.files.counts.blocks import Block
 from gammamesh.planning.files.counts.cells import UNREADABLE, CellError, Times
 from gammamesh.planning.files.counts.layout import DurationColumn
 from gammamesh.planning.files.counts.quantities import TIMESTAMP_PATTERN
-from gammamesh.planning.files.counts.timestamps import Instants, TimeParser
+from gammamesh.planning.files.counts.timestamps import NUMERIC_ZONE_PATTERN, Instants, TimeParser
 from gammamesh.planning.files.counts.zones import find_zones
 
 DAY_S = 86_400
 CLOCK_PATTERN = re.compile(r"\s*\d\d?(?::\d\d|\.\d\d\.)")
 COMPACT_CLOCK_PATTERN = r"^([01]\d|2[0-3])([0-5]\d)([0-5]\d)$"
+MIN_COMPACT_CLOCK_LENGTH = 5
+"""A spreadsheet drops the zero of 083000. Fewer digits may also be hours and minutes."""
+SHORT_DATE_PATTERN = re.compile(
+    r"(?=\d{10}$|\d{12}$)(?:20)?[23]\d(?:0[1-9]|1[0-2])[0-3]\d[0-2]\d(?:[0-5]\d){1,2}"
+)
+"""YYMMDDhhmm, YYMMDDhhmmss and YYYYMMDDhhmm, which pass for Unix seconds or milliseconds."""
+MIDNIGHT_PATTERN = r"[ T]0?0:00(?::00(?:\.0+)?)?$"
 
 
 def parse_instants(block: Block, parser: TimeParser, field: str = "timestamp") -> Instants:
     column, time_format = join_date(block, field), block.layout.time_format
     if block.layout.is_index_time and not _has_timestamps(column):
         raise CellError(0, "no column is named timestamp; --column timestamp=NAME names another")
+    if all(SHORT_DATE_PATTERN.fullmatch(str(cell)) for cell in _sample_cells(column)):
+        cause = "may be a date without separators, or a Unix time; write it as 2026-03-01T14:05:00"
+        raise CellError(0, f"timestamp {cells.quote_cell(column, 0)} {cause}")
     if (zone_column := block.get_field("time_zone")) is None:
         return parser.parse_times(column, time_format)
     zones = pc.utf8_trim_whitespace(zone_column.cast(pa.string()).fill_null(""))
-    names = [name for name in zones.unique().to_pylist() if find_zones(name)]
+    names = zones.unique().to_pylist()
+    names = [name for name in names if find_zones(name) or NUMERIC_ZONE_PATTERN.fullmatch(name)]
     codes = np.asarray(pc.index_in(zones, pa.array(names, pa.string())).fill_null(len(names)))
     instants = np.empty((2, len(column)))
     for code, name in enumerate([*names, time_format.zone_name]):
@@ -46,15 +57,29 @@ def join_date(block: Block, field: str) -> pa.Array:
         return times
     texts = pc.utf8_trim_whitespace(times.cast(pa.string()))
     if not any(CLOCK_PATTERN.match(str(text)) for text in _sample_cells(texts)):
-        is_compact = np.asarray(
-            pc.match_substring_regex(texts, COMPACT_CLOCK_PATTERN).fill_null(False)
-        )
-        if is_compact.mean() < 0.9:
+        if _has_timestamps(texts) or block.layout.time_format.is_elapsed:
             return times
-        texts = pc.replace_substring_regex(texts, COMPACT_CLOCK_PATTERN, r"\1:\2:\3")
+        texts = _expand_compact_clocks(texts)
     if pa.types.is_timestamp(dates.type):
         dates = dates.cast(pa.date32())
-    return pc.binary_join_element_wise(pc.utf8_trim_whitespace(dates.cast(pa.string())), texts, "T")
+    dates = pc.utf8_trim_whitespace(dates.cast(pa.string()))
+    dates = pc.replace_substring_regex(dates, MIDNIGHT_PATTERN, "")
+    return pc.binary_join_element_wise(dates, texts, "T")
+
+
+def _expand_compact_clocks(texts: pa.Array) -> pa.Array:
+    """Return times of day such as 83000 as 08:30:00. Refuse other numbers beside a date."""
+    is_number = np.asarray(pc.match_substring_regex(texts, cells.NUMBER_PATTERN).fill_null(False))
+    padded = pc.if_else(is_number, pc.utf8_lpad(texts, 6, "0"), texts)
+    is_clock = np.asarray(pc.match_substring_regex(padded, COMPACT_CLOCK_PATTERN).fill_null(False))
+    is_long = np.asarray(pc.utf8_length(texts).fill_null(0)) >= MIN_COMPACT_CLOCK_LENGTH
+    if is_number.any() and (is_clock[is_number].mean() < 0.9 or not (is_clock & is_long).any()):
+        cause = (
+            "timestamp {} beside a date may be a time of day or a number of seconds; write it as "
+            "14:05:00, or pass --column date= if it is seconds"
+        )
+        cells.check_cells(~is_number, texts, cause)
+    return pc.replace_substring_regex(padded, COMPACT_CLOCK_PATTERN, r"\1:\2:\3")
 
 
 def parse_duration_column(block: Block, column: DurationColumn) -> Times | None:

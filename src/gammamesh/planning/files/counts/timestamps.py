@@ -1,5 +1,6 @@
 """Arrow columns of timestamps as site time."""
 
+import re
 from contextlib import suppress
 from datetime import UTC, datetime, tzinfo
 from typing import NamedTuple
@@ -31,6 +32,8 @@ SERIAL_DAY_RANGE = (36_526, 73_051)
 """The years 2000 to 2099 as spreadsheets number their days."""
 COMPACT_DATE_RANGE = (2000 * 10**10, 2100 * 10**10)
 """The same years as YYYYMMDDhhmmss. As Unix milliseconds, they are past MAX_TIME_S."""
+NUMERIC_ZONE_PATTERN = re.compile(r"[+-]?(?=.*[1-9])[\d.]{1,8}")
+"""An offset from UTC other than 0, in an unknown unit."""
 
 Instants = NDArray[np.float64]
 """[2, rows]: each row's earlier and later site time. They differ only in the hour that repeats
@@ -42,10 +45,16 @@ class AmbiguousDateError(CellError):
 
 
 class TimeFormat(NamedTuple):
-    """What a file states about a time column: the unit of its numbers, and its zone."""
+    """What a file states about a time column: the unit of its numbers, and its zone.
+
+    `is_elapsed` if its name says that its numbers are a length of time, and not a time of day.
+    `unknown_unit` is what its name has in brackets, if that is neither a unit nor a zone.
+    """
 
     unit_s: float = 1.0
     zone_name: str = ""
+    is_elapsed: bool = False
+    unknown_unit: str = ""
 
 
 class TimeParser:
@@ -111,6 +120,12 @@ class TimeParser:
         for factor in (1e3, 1e6, 1e9) if time_format.unit_s in (1, 1e-3) else ():
             units_s[numbers >= max(MIN_UNIX_TIME_S * factor, MAX_TIME_S)] = 1 / factor
         times_s = cells.round_times(numbers * units_s)
+        if time_format.unknown_unit:
+            cause = (
+                f"timestamp {{}} has the unknown unit {time_format.unknown_unit!r}; write (s), "
+                "(min) or (h) in its column's name"
+            )
+            check_cells(~(times_s < MIN_UNIX_TIME_S), texts, cause)
         self._record_zone(True, np.where(times_s >= MIN_UNIX_TIME_S, times_s, np.nan), texts)
         return _pair_times(times_s)
 
@@ -169,6 +184,12 @@ class TimeParser:
         zones = find_zones(name, self._given_zones)
         self._stated_zones.update(zones[:1])
         self._has_zone_name |= bool(name) and zones != (UTC,)
+        if not (zones or self._given_zones) and NUMERIC_ZONE_PATTERN.fullmatch(name):
+            cause = (
+                f"timestamp {{}} has the time zone {name!r}, which may be hours, minutes or "
+                f"seconds; write it as +01:00, or pass --time-zone, {ZONE_EXAMPLES}"
+            )
+            check_cells(np.isnan(wall_s), texts, cause)
         if not zones:
             name, zones = self._given_name or "", self._given_zones
         instants = _convert_in_zones(wall_s, texts, name, zones) if zones else _pair_times(wall_s)

@@ -16,9 +16,13 @@ MIN_REGULAR_FRACTION = 0.8
 JITTER_FRACTION = 0.25
 MAX_SHIFT_FRACTION = 0.1
 """Of the interval, by which a timestamp may move to a regular grid."""
-MIN_SPARSE_RATIO = 5
-"""A column that regularly has one value in this many rows, or more, has its own interval."""
+MIN_SPARSE_RATIO = 1.5
+"""A column whose values are regularly over this many rows apart has its own interval."""
 MIN_RUN_LENGTH = 8
+MIN_RATE_RUN_LENGTH = 32
+"""So many equal longer steps in a row are not random losses, even if half of the rows are lost."""
+MAX_STEP_CHANGE = 0.08
+"""Of the interval. Over MIN_RUN_LENGTH steps, that is more than jitter can shift a timestamp."""
 MIN_OVERLAP_SPACING = 30
 """Readings between two that a fast clock makes overlap: it gains at most 1 s in 30 readings."""
 
@@ -36,26 +40,39 @@ class ReadingError(Exception):
 def remove_duplicates(times_s: Times, values: Values) -> tuple[Times, Values]:
     """Drop the readings that overlapping exports repeat, and refuse those that conflict.
 
-    Jitter in timestamps that are cut to whole seconds repeats some seconds and skips as many.
-    Such readings are all kept, for `align_times` to separate.
+    Among readings of 1 s whose timestamps are cut to whole seconds, jitter repeats some seconds and
+    skips as many, and a fast clock repeats a few more. Those readings are kept in their order, for
+    `align_times` to separate.
     """
     is_repeat = times_s[1:] == times_s[:-1]
     if not is_repeat.any():
         return times_s, values
-    # Within one timestamp, order by value, which puts empty cells first.
-    ordered = values[np.lexsort((values, times_s))]
-    is_redundant = is_repeat & ((ordered[1:] == ordered[:-1]) | (ordered[:-1] == NO_READING))
-    conflicts = np.flatnonzero(is_repeat & ~is_redundant)
-    if not len(conflicts):
-        is_kept = np.append(~is_redundant, True)
-        return times_s[is_kept], ordered[is_kept]
-    if 2 <= len(conflicts) <= np.count_nonzero(np.diff(times_s) == 2) + 1:
-        return times_s, values
-    raise ReadingError(
-        times_s[conflicts[0]],
-        "has different counts with one timestamp; timestamps need whole seconds and, "
-        "across a change of daylight saving time, a UTC offset or --time-zone",
-    )
+    # Within one timestamp, this order has the empty cells last, and equal values in file order.
+    order = np.lexsort((-values, times_s))
+    ordered = values[order]
+    is_redundant = is_repeat & ((ordered[1:] == ordered[:-1]) | (ordered[1:] == NO_READING))
+    rows = np.sort(order[np.append(True, ~is_redundant)])
+    steps_s = np.diff(times_s[rows])
+    if len(conflicts := np.flatnonzero(steps_s == 0)):
+        if not _can_be_jitter(steps_s, conflicts):
+            raise ReadingError(
+                times_s[rows[conflicts[0]]],
+                "has different counts with one timestamp; each logger needs its own id, and "
+                "timestamps need whole seconds and, across a change of daylight saving time, a UTC "
+                "offset or --time-zone",
+            )
+        # An export repeats a run of seconds. A lone repeat is a reading with an equal count.
+        repeats = order[1:][is_redundant & (ordered[1:] != NO_READING)]
+        is_apart = np.diff(times_s[repeats], prepend=-np.inf, append=np.inf) > 2
+        rows = np.union1d(rows, repeats[is_apart[1:] & is_apart[:-1]])
+    return times_s[rows], values[rows]
+
+
+def _can_be_jitter(steps_s: Times, conflicts: NDArray[np.intp]) -> bool:
+    """Return whether one logger of 1 s readings can have the steps of 0 s at `conflicts`."""
+    single_count, skipped_count = (int(np.count_nonzero(steps_s == step_s)) for step_s in (1, 2))
+    is_each_second = 4 * single_count >= len(steps_s)
+    return is_each_second and len(conflicts) <= skipped_count + len(steps_s) // MIN_OVERLAP_SPACING
 
 
 def estimate_interval(times_s: Times, values: Values) -> float | None:
@@ -64,14 +81,11 @@ def estimate_interval(times_s: Times, values: Values) -> float | None:
         return None
     interval_s = _measure_common_step(np.diff(times_s))
     present_s = times_s[values != NO_READING]
-    if MIN_STEP_COUNT < len(present_s) <= len(times_s) / (MIN_SPARSE_RATIO - 1):
+    if MIN_STEP_COUNT < len(present_s) <= len(times_s) / MIN_SPARSE_RATIO:
         steps_s = np.diff(present_s)
         sparse_s = _measure_common_step(steps_s)
         is_regular = np.abs(steps_s - sparse_s) <= JITTER_FRACTION * sparse_s
-        if (
-            is_regular.mean() >= MIN_REGULAR_FRACTION
-            and sparse_s / interval_s > MIN_SPARSE_RATIO - 0.5
-        ):
+        if is_regular.mean() >= MIN_REGULAR_FRACTION and sparse_s > MIN_SPARSE_RATIO * interval_s:
             return sparse_s
     return interval_s
 
@@ -129,26 +143,66 @@ def _is_on_grid(steps_s: Times, interval_s: int) -> bool:
     return bool(np.mean(errors_s <= tolerance_s) >= MIN_REGULAR_FRACTION)
 
 
-def check_constant_interval(times_s: Times, sums: Values, interval_s: int) -> None:
-    """Refuse a run of longer steps whose sums are larger too: it is not a run of gaps."""
-    steps_s = times_s[1:] - times_s[:-1]
-    if np.count_nonzero(steps_s > 1.5 * interval_s) <= MIN_RUN_LENGTH:
+def is_scaled(ratio: float, scale: float) -> bool:
+    """Return whether the `ratio` of two mean values is nearer to `scale` than to 1."""
+    return ratio > scale**0.5 if scale > 1 else scale < 1 and ratio < scale**0.5
+
+
+def check_constant_interval(
+    times_s: Times, values: Values, interval_s: float, are_rates: bool = False
+) -> None:
+    """Refuse a run of regular steps of another length, unless it can be a run of gaps."""
+    is_present = values != NO_READING
+    times_s, values = times_s[is_present], values[is_present]
+    steps_s = np.diff(times_s)
+    if len(steps_s) <= MIN_RUN_LENGTH or steps_s.min() == steps_s.max():
         return
+    change = _find_uneven_run(steps_s, interval_s) or _find_longer_run(
+        steps_s, values, interval_s, are_rates
+    )
+    if change:
+        row, step_s, usual_s = change
+        raise ReadingError(
+            times_s[row],
+            f"logs every {step_s:.3g} s from here and every {usual_s:.3g} s elsewhere; state each "
+            "row's measuring time in a duration column, or import each period separately",
+        )
+
+
+def _find_uneven_run(steps_s: Times, interval_s: float) -> tuple[int, float, float] | None:
+    """Return (row, its step, the usual step) of a run of steps that no gaps can explain."""
+    row_count = len(steps_s) - MIN_RUN_LENGTH + 1
+    runs_s = np.array([steps_s[index : index + row_count] for index in range(MIN_RUN_LENGTH)])
+    means_s, spreads_s = runs_s.mean(axis=0), np.ptp(runs_s, axis=0)
+    is_regular = (spreads_s < interval_s / 2) & (means_s <= MAX_INTERVAL_S)
+    if not (is_usual := is_regular & (means_s < 1.5 * interval_s)).any():
+        return None
+    usual_s = float(np.percentile(means_s[is_usual], 50, method="lower"))
+    multiples = np.maximum(np.rint(means_s / usual_s), 1)
+    tolerances_s = MAX_STEP_CHANGE * usual_s * multiples + spreads_s / MIN_RUN_LENGTH
+    rows = np.flatnonzero(is_regular & (np.abs(means_s - multiples * usual_s) > tolerances_s))
+    if not len(rows):
+        return None
+    row = int(rows[spreads_s[rows[:MIN_RUN_LENGTH]].argmin()])
+    return row, float(means_s[row]), usual_s
+
+
+def _find_longer_run(
+    steps_s: Times, values: Values, interval_s: float, are_rates: bool
+) -> tuple[int, float, float] | None:
+    """Like `_find_uneven_run`, for multiples of `interval_s`. Sums show whether those are gaps."""
+    run_length = MIN_RATE_RUN_LENGTH if are_rates else MIN_RUN_LENGTH
     ratios = np.rint(steps_s / interval_s)
     is_equal = (ratios[1:] > 1) & (np.abs(np.diff(ratios)) <= JITTER_FRACTION * ratios[1:])
     indexes = np.flatnonzero(is_equal)
-    firsts = indexes[:-MIN_RUN_LENGTH][
-        indexes[MIN_RUN_LENGTH:] - indexes[:-MIN_RUN_LENGTH] == MIN_RUN_LENGTH
-    ]
+    firsts = indexes[:-run_length][indexes[run_length:] - indexes[:-run_length] == run_length]
     if not len(firsts) or not (ratios == 1).any():
-        return
-    ratio = np.median(ratios[firsts])
-    if sums[firsts + 1].mean() > np.sqrt(ratio) * (sums[:-1][ratios == 1].mean() + 0.1):
-        raise ReadingError(
-            times_s[firsts[0]],
-            f"logs every {ratio * interval_s:g} s from here and every {interval_s} s elsewhere; "
-            "import each period separately",
-        )
+        return None
+    ratio = float(np.median(ratios[firsts]))
+    value_ratio = values[firsts + 1].mean() / (values[:-1][ratios == 1].mean() + 0.1)
+    if are_rates or is_scaled(value_ratio, ratio):
+        return int(firsts[0]), ratio * interval_s, interval_s
+    return None
 
 
 def align_times(times_s: Times, interval_s: int) -> Starts:

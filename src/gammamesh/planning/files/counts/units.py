@@ -200,6 +200,12 @@ def _are_whole_counts(samples: Sequence[Sample], kind: ValueKind) -> bool:
     return bool(is_whole and np.gcd.reduce(np.rint(sums).astype(np.int64)) == 1)
 
 
+def _is_minute_rate_floor(floor: float, interval_s: int, slack: float) -> bool:
+    """Return whether `floor` is that of counts per minute, and too high for sums."""
+    ratio, min_ratio = floor * interval_s / 60, MIN_DISPERSION / slack
+    return floor > DISTURBED_RATIO * slack and min_ratio <= ratio <= 1 / min_ratio
+
+
 def choose_unit(samples: Sequence[Sample], group: Group, example_s: float) -> ValueKind:
     """Raise ReadingError at `example_s` if no unit explains the values of `group`."""
     interval_s, named, has_fractions = group.stated_s or group.interval_s, *group[1:3]
@@ -258,6 +264,8 @@ def choose_unit(samples: Sequence[Sample], group: Group, example_s: float) -> Va
             candidates.append(minute_rates)
     elif divisor * interval_s == 60 != interval_s:
         candidates = [minute_rates]
+    elif interval_s > 1 and has_floor and _is_minute_rate_floor(floor, interval_s, slack):
+        return minute_rates
     elif interval_s == 1 or dispersion >= MIN_DISPERSION / slack:
         return sums
     else:

@@ -14,7 +14,10 @@ Zones = tuple[tzinfo, ...]
 """The zones that one name can mean."""
 
 UTC_NAMES = ("UTC", "GMT", "Z", "UT")
-OFFSET_PATTERN = re.compile(r"(?:UTC|GMT)? ?([+-])(0?\d|1[0-4])(?::?([0-5]\d))?(?::00)?")
+OFFSET_PATTERN = re.compile(
+    r"(?![+-]\d{3}$)(?:UTC|GMT)? ?([+-])(0?\d|1[0-4])(?::?([0-5]\d))?(?::00)?"
+)
+"""Three bare digits, as in -300, may be minutes."""
 ABBREVIATION_PATTERN = re.compile(r"([A-Z]{2,4}T)(/[A-Z]{2,4}T)?")
 TRANSLATED_ABBREVIATIONS = {"MEZ": "CET", "MESZ": "CEST"}
 SEASON_DATES = (datetime(2025, 1, 15), datetime(2025, 7, 15))
