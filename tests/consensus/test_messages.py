@@ -48,6 +48,12 @@ def test_messages_survive_a_round_trip(message):
     assert messages.decode_message(messages.encode_message(message)) == message
 
 
+@given(st.lists(integers, max_size=7).map(tuple), any_message.map(messages.encode_message))
+def test_generations_survive_a_round_trip(generations, payload):
+    prefixed = messages.prefix_generations(generations, payload)
+    assert messages.split_generations(prefixed) == (generations, payload)
+
+
 @given(integers, st.integers(-2000, 2000))
 def test_index_tag_expands_near_its_reference(log_index, distance):
     tag = messages.get_index_tag(log_index)

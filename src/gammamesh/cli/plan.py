@@ -21,6 +21,7 @@ from gammamesh.planning.deployment.master import (
     check_unplanned,
     create_master,
     read_master,
+    sort_restarts,
     write_plan_directory,
 )
 from gammamesh.planning.deployment.placement import extend_local_hosts, list_local_hosts
@@ -161,6 +162,7 @@ def run_command(
     typer.echo(f"Wrote revision {network.revision} to {directory}")
     if previous:
         old_names = set(previous.placement.list_process_names().values())
+        changed_names = sort_restarts(previous, master, changed_names)
         _print_lines(format_names("Copy the plan and restart", changed_names))
         _print_lines(
             format_names("Of these, new", [n for n in changed_names if n not in old_names])

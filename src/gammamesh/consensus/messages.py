@@ -11,6 +11,7 @@ from typing import Any
 from msgspec import Struct
 from msgspec.structs import astuple, fields
 
+from gammamesh.consensus.types import Generations
 from gammamesh.model.errors import ProtocolError
 from gammamesh.model.reading import LogPosition
 from gammamesh.protocol.codec.bits import BitReader, BitWriter
@@ -19,7 +20,7 @@ TERM_TAG_BITS = 4
 INDEX_TAG_BITS = 12
 MAX_INTEGER = 2**48
 
-_SHORT_APPEND, _SHORT_ACK, _LONG_FORM = range(3)
+_SHORT_APPEND, _SHORT_ACK, _LONG_FORM, _GENERATIONS_PREFIX = range(4)
 _FORM_BITS = 2
 _KIND_BITS = 4
 
@@ -282,3 +283,25 @@ def decode_message(payload: bytes) -> Message:
     if reader.remaining_bit_count >= 8:
         raise ProtocolError(f"{reader.remaining_bit_count} bits follow a {type(message).__name__}")
     return message
+
+
+def prefix_generations(generations: Generations, payload: bytes) -> bytes:
+    """Return the encoded message `payload` behind its sender's `generations`, if there are any."""
+    if not generations:
+        return payload
+    writer = BitWriter()
+    writer.write_bits(_GENERATIONS_PREFIX, _FORM_BITS)
+    for value in (len(generations), *generations):
+        writer.write_unsigned(value)
+    return writer.to_bytes() + payload
+
+
+def split_generations(payload: bytes) -> tuple[Generations, bytes]:
+    """Invert `prefix_generations`. Raise `ProtocolError` if the prefix is malformed."""
+    reader = BitReader(payload)
+    if reader.read_bits(_FORM_BITS) != _GENERATIONS_PREFIX:
+        return (), payload
+    generations = tuple(reader.read_unsigned() for _ in range(reader.read_unsigned()))
+    if max(generations, default=0) > MAX_INTEGER:
+        raise ProtocolError(f"a generation exceeds {MAX_INTEGER}")
+    return generations, reader.read_remaining_bytes()

@@ -55,7 +55,10 @@ class Outbox:
         self._items.append((0, peer_rank, message))
 
     def send_when_durable(self, peer_rank: int, message: Message) -> None:
-        item = (self._log.get_write_barrier(), peer_rank, message)
+        self.send_after_write(peer_rank, message, self._log.get_write_barrier())
+
+    def send_after_write(self, peer_rank: int, message: Message, write_barrier: int) -> None:
+        item = (write_barrier, peer_rank, message)
         if item not in self._items:
             self._items.append(item)
 

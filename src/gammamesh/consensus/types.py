@@ -4,6 +4,9 @@ from typing import NamedTuple
 
 from gammamesh.model.reading import LOG_START, LogPosition
 
+Generations = tuple[int, ...]
+"""How often the node of each rank has been replaced. Empty if none has."""
+
 
 class Entry(NamedTuple):
     """A log entry. Empty `data` is a leader's no-op."""
@@ -33,6 +36,7 @@ class StoredState(NamedTuple):
     entries: list[Entry]
     commit_index: int = 0
     is_incomplete: bool = False
+    generations: Generations = ()
 
 
 class Write(NamedTuple):
@@ -41,7 +45,7 @@ class Write(NamedTuple):
     `snapshot` replaces the whole log. `entries` then replace everything from
     `entries[0].log_index` on. `term` is None if unchanged. `commit_index` is stored so that a
     restarted replica applies, and so archives, its entries before a snapshot can replace them.
-    `is_incomplete` is as in `StoredState`.
+    `is_incomplete` and `generations` are as in `StoredState`.
     """
 
     term: int | None
@@ -49,6 +53,7 @@ class Write(NamedTuple):
     entries: list[Entry]
     commit_index: int = 0
     is_incomplete: bool = False
+    generations: Generations = ()
 
 
 class LogGap(NamedTuple):

@@ -38,7 +38,8 @@ class ReplicaPlan(Struct, frozen=True, kw_only=True):
 
     `halo_exports[neighbor]` lists the own slots in that neighbor's halo, in the order of the
     neighbor's `layout.list_owned_slots(this region)`. `inherited_state` is the engine state
-    from which a region that a split created starts, in place of a calibration.
+    from which a region that a split created starts, in place of a calibration. `generations`
+    counts the replacements of each rank's node, and is empty if there has been none.
     """
 
     layout: RegionLayout
@@ -49,6 +50,7 @@ class ReplicaPlan(Struct, frozen=True, kw_only=True):
     link_keys: LinkKeys
     halo_exports: dict[int, tuple[int, ...]]
     inherited_state: bytes | None = None
+    generations: tuple[int, ...] = ()
 
 
 class DeskPlan(Struct, frozen=True, kw_only=True):

@@ -98,7 +98,7 @@ class NodeDatabase:
             raise self.file.failure
         archiving = [w for w in writes if w.checkpoint or w.decisions or w.segments or w.pins]
         with self.file.convert_errors():
-            if not archiving and not any(map(self._changes_completeness, writes)):
+            if not archiving and not any(map(self._changes_row, writes)):
                 self._append_journal(writes)
                 return
             with self.file.writer as connection:
@@ -106,18 +106,22 @@ class NodeDatabase:
                 for write in writes:
                     if not write.checkpoint:
                         self._append_journal([write])
-                    if write.raft and not write.checkpoint and self._changes_completeness(write):
-                        self._stores[write.region].log.is_incomplete = write.raft.is_incomplete
+                    if write.raft and not write.checkpoint and self._changes_row(write):
+                        log = self._stores[write.region].log
+                        log.is_incomplete = write.raft.is_incomplete
+                        log.generations = write.raft.generations
                         self._save_log(write.region)
                     self._write_archive(write)
                 self._truncate_journal()
         for write in archiving:
             self.get_store(write.region).observe_commit(write)
 
-    def _changes_completeness(self, write: RegionWrite) -> bool:
-        """Journal records do not carry `is_incomplete`, so a change rewrites the region's row."""
-        log = self.get_store(write.region).log
-        return write.raft is not None and write.raft.is_incomplete != log.is_incomplete
+    def _changes_row(self, write: RegionWrite) -> bool:
+        """Return whether `write` changes a field of the region's row that journal records lack."""
+        log, raft = self.get_store(write.region).log, write.raft
+        return raft is not None and (
+            raft.is_incomplete != log.is_incomplete or raft.generations != log.generations
+        )
 
     def _mark_logs_incomplete(self) -> None:
         with self.file.writer as connection:
@@ -134,7 +138,7 @@ class NodeDatabase:
                     f"region {write.region}: a keyframe or snapshot lacks a checkpoint"
                 )
             if write.raft:
-                term, _, entries, commit_index, _ = write.raft
+                term, _, entries, commit_index, *_ = write.raft
                 records.append((write.region, term, entries, commit_index))
         if records:
             self._apply_records(self._next_journal_id, records)

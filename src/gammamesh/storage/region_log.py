@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from gammamesh.consensus.types import Entry, Write
+from gammamesh.consensus.types import Entry, Generations, Write
 from gammamesh.model.reading import LOG_START, LogPosition
 from gammamesh.region.store import Checkpoint, Keyframe, RegionWrite, Segment, encode_segment
 
@@ -16,6 +16,7 @@ class RegionLog(Struct, array_like=True):
     entries: list[Entry] = []
     commit_index: int = 0
     is_incomplete: bool = False
+    generations: Generations = ()
 
     def get_position(self) -> LogPosition:
         return self.checkpoint.position if self.checkpoint else LOG_START
@@ -41,8 +42,10 @@ class RegionLog(Struct, array_like=True):
 
     def apply_checkpoint(self, write: RegionWrite, checkpoint: Checkpoint) -> list[Segment]:
         """Apply all of `write.raft` and `checkpoint`. Return the segments that leave the log."""
-        unchanged = Write(None, None, [], self.commit_index, self.is_incomplete)
-        term, snapshot, entries, commit_index, self.is_incomplete = write.raft or unchanged
+        unchanged = Write(None, None, [], self.commit_index, self.is_incomplete, self.generations)
+        term, snapshot, entries, commit_index, self.is_incomplete, self.generations = (
+            write.raft or unchanged
+        )
         index = checkpoint.position.log_index
         if snapshot:
             if snapshot.position != checkpoint.position:

@@ -35,13 +35,13 @@ def run_simulate(*arguments: str, hash_seed: int = 0) -> subprocess.CompletedPro
 
 @pytest.mark.parametrize("seed", range(8))
 def test_cluster_keeps_its_promises_under_random_faults(seed):
-    result = run_seed(seed)
+    result = run_seed(seed, can_replace=False)
     assert result.failure is None, "\n".join(result.events)
 
 
 @pytest.mark.parametrize("seed", [1437, 12888])
 def test_a_halo_is_published_across_a_log_gap(seed):
-    result = run_seed(seed, can_delay=False)
+    result = run_seed(seed, can_delay=False, can_replace=False)
     assert result.failure is None, result.failure
 
 
@@ -86,7 +86,7 @@ REGRESSION_SEEDS = {
 
 @pytest.mark.parametrize("seed", [seed for seeds in REGRESSION_SEEDS.values() for seed in seeds])
 def test_a_seed_that_once_failed_keeps_the_promises(seed):
-    result = run_seed(seed, can_delay=False)
+    result = run_seed(seed, can_delay=False, can_replace=False)
     assert result.failure is None, result.failure
 
 
@@ -105,6 +105,13 @@ def test_a_delayed_acknowledgement_may_arrive_after_a_resume():
 @pytest.mark.parametrize("seed", [2006390, 2006859], ids=["damaged key", "void entries"])
 def test_a_region_recovers_from_disk_faults_that_once_blocked_it(seed):
     result = run_seed(seed)
+    assert result.failure is None, result.failure
+
+
+@pytest.mark.parametrize("seed", [3100015, 3100069, 3100122, 3100204])
+def test_a_node_replacement_never_forks_the_log(seed):
+    result = run_seed(seed)
+    assert any("replace node" in event for event in result.events)
     assert result.failure is None, result.failure
 
 

@@ -2,6 +2,7 @@
 
 import traceback
 from collections.abc import Callable
+from functools import partial
 from random import Random
 from typing import NamedTuple
 
@@ -31,6 +32,7 @@ SMALL_SIZE_LIMITS = SizeLimits(message_bytes=120, log_catch_up_bytes=100, tail_b
 FAULT_PHASE_S = 80
 CHECKPOINT_RUN_FRACTION = 0.15
 DELAY_RUN_FRACTION = 0.25
+REPLACEMENT_RUN_FRACTION = 0.15
 MAX_DELAY_DURATION_S = 60
 SOURCE_STRENGTH_CPS = 30.0
 ALARM_DEADLINE_S = 90
@@ -60,10 +62,15 @@ def draw_radio_config(random: Random) -> RadioConfig:
 class SeededRun:
     """Each run enables a random subset of the fault kinds, so that rare pairs coincide.
 
-    The delay of frames has its own random stream, so `can_delay` changes no other draw.
+    The delay of frames and the replacement of a node have their own random streams, so `can_delay`
+    and `can_replace` change no draw of the faults before them.
     """
 
-    def __init__(self, seed: int, can_delay: bool = True) -> None:
+    def __init__(self, seed: int, can_delay: bool = True, can_replace: bool = True) -> None:
+        self._replacement_random = Random(f"replacement {seed}")
+        self._has_replacement = (
+            can_replace and self._replacement_random.random() < REPLACEMENT_RUN_FRACTION
+        )
         self._delay_random = Random(f"delay {seed}")
         self._has_delay = can_delay and self._delay_random.random() < DELAY_RUN_FRACTION
         self._bad_clock_addresses: set[int] = set()
@@ -96,6 +103,10 @@ class SeededRun:
         if self._has_delay:
             time_s = start_s + self._delay_random.uniform(0, FAULT_PHASE_S)
             cluster.schedule(time_s, self._start_delay)
+        if self._has_replacement:
+            time_s = start_s + self._replacement_random.uniform(0, FAULT_PHASE_S)
+            replace_node = partial(self._injector.replace_node, self._replacement_random)
+            cluster.schedule(time_s, lambda: self._start_fault(replace_node))
         cluster.schedule(0.5, self._read_desks)
         cluster.schedule(0.5, self._check_stamps)
         cluster.run_for(start_s + FAULT_PHASE_S + 1)
@@ -165,9 +176,9 @@ class SeededRun:
             raise InvariantError(f"P4: {desk.name} shows clear {ALARM_DEADLINE_S} s into a source")
 
 
-def run_seed(seed: int, can_delay: bool = True) -> SeedResult:
+def run_seed(seed: int, can_delay: bool = True, can_replace: bool = True) -> SeedResult:
     """Run `seed`. A violated invariant or a crash of the production code is its `failure`."""
-    run = SeededRun(seed, can_delay)
+    run = SeededRun(seed, can_delay, can_replace)
     failure = recovery_s = None
     try:
         recovery_s = run.run()

@@ -17,6 +17,7 @@ from gammamesh.evaluation.simulation.process import Environment, Process
 from gammamesh.evaluation.simulation.site import SiteSpec, prepare_site
 from gammamesh.model.address import is_detector
 from gammamesh.model.config.radio import RadioConfig
+from gammamesh.model.plan import ReplicaPlan
 from gammamesh.protocol.codec.frame import ADDRESSES
 from gammamesh.protocol.link.host import TICKS_PER_S
 from gammamesh.simulator.ground_truth.scenario import Scenario
@@ -68,6 +69,7 @@ class Cluster:
         self.processes: list[Process] = [self.detectors, *machines]
         self._routes: dict[int, Process] = dict.fromkeys(self.detectors.plans, self.detectors)
         self._routes |= {machine.address: machine for machine in machines}
+        self._replaced_nodes: list[NodeProcess] = []
         self._actions: list[tuple[int, int, Callable[[], object]]] = []
         self._action_numbers = itertools.count()
         for process in self.processes:
@@ -96,7 +98,7 @@ class Cluster:
             for process in processes:
                 if process.due_tick <= tick:
                     for destination, frame in process.run():
-                        self._transmit(destination, frame)
+                        self._transmit(process, destination, frame)
 
     def run_until(
         self, condition: Callable[[], object], timeout_s: float, interval_s: float = 0.1
@@ -137,11 +139,26 @@ class Cluster:
     def inject_frame(self, destination: int, frame: bytes) -> None:
         """Deliver `frame` now, whether or not a station transmitted it."""
         self._routes[destination].deliver_frame(frame)
+        for node in self._replaced_nodes:
+            if node.address == destination:
+                node.deliver_frame(frame)
 
-    def _transmit(self, destination: int, frame: bytes) -> None:
+    def add_successor(self, replaced: NodeProcess, plan: ReplicaPlan) -> NodeProcess:
+        """Give the rank of `replaced` to a new node. Both receive the frames to its address."""
+        name = f"{replaced.name}-new"
+        node = NodeProcess(name, self.environment, plan, replaced.calibration, self.checker)
+        node.size_limits = replaced.size_limits
+        self.nodes[node.region][plan.rank] = self._routes[node.address] = node
+        self.processes.append(node)
+        self._replaced_nodes.append(replaced)
+        return node
+
+    def _transmit(self, process: Process, destination: int, frame: bytes) -> None:
         source = ADDRESSES.unpack_from(frame)[1]
         link = (source, destination)
-        self.checker.check_frame(source if is_detector(source) else link, len(frame))
+        self.checker.check_frame(
+            source if is_detector(source) else (process.name, destination), len(frame)
+        )
         self.link_bytes[link] += len(frame)
         self.recent_frames.append((destination, frame))
         self.digest = zlib.crc32(frame, self.digest)

@@ -1,6 +1,7 @@
 """Random faults. Each injector applies one, and returns its description and how to end it."""
 
 from collections.abc import Callable
+from functools import partial
 from random import Random
 from typing import NamedTuple
 
@@ -8,6 +9,7 @@ from gammamesh.evaluation.simulation.clock_faults import disturb_clocks
 from gammamesh.evaluation.simulation.cluster import Cluster
 from gammamesh.evaluation.simulation.node_process import NodeProcess
 from gammamesh.evaluation.simulation.process import Process
+from gammamesh.evaluation.simulation.replacement import NodeReplacement
 from gammamesh.protocol.codec.frame import ADDRESSES, MAX_FRAME_BYTES
 
 FORGED_FRAME_COUNT = 40
@@ -126,16 +128,7 @@ class FaultInjector:
 
     def lose_disk(self, node: NodeProcess | None = None) -> Fault | None:
         node = node or self._choose_node()
-        self._lost_disks = [
-            other
-            for other in self._lost_disks
-            if not (other.replica and other.replica.is_caught_up)
-        ]
-        lost_count = sum(
-            other is node or other in self._lost_disks or other.is_log_incomplete()
-            for other in self._cluster.nodes[node.region]
-        )
-        if lost_count > node.plan.replica_count // 2 or not self._has_other_archive(node):
+        if not self._can_lose_disk(node):
             return None
         self._lost_disks.append(node)
         images = {
@@ -258,6 +251,48 @@ class FaultInjector:
     def forge_frames(self) -> Fault:
         inject_forged_frames(self._cluster, self._random, FORGED_FRAME_COUNT)
         return Fault(f"inject {FORGED_FRAME_COUNT} forged frames")
+
+    def replace_node(self, random: Random) -> Fault | None:
+        """Revise some peers, separate them from the others, and let the old node run again."""
+        cluster = self._cluster
+        replaced = random.choice(random.choice(cluster.nodes))
+        if not self._can_lose_disk(replaced):
+            return None
+        replacement = NodeReplacement(cluster, replaced)
+        self._lost_disks.append(replacement.successor)
+        cut_links: set[tuple[int, int]] = set()
+        random.choice([replaced.pause, replaced.kill, replaced.wake])()
+        revised = random.sample(replacement.peers, random.randint(1, len(replacement.peers)))
+        for peer in revised:
+            cluster.schedule(random.uniform(0, 10), partial(replacement.revise_process, peer))
+        cluster.schedule(random.uniform(0, 30), replacement.successor.start)
+
+        def separate_plans() -> None:
+            if len(revised) > len(replacement.peers) // 2:
+                replacement.revert_node(revised[0])
+            replaced.resume()
+            start_if_dead(replaced)
+            cut_links.update(replacement.partition_peers())
+
+        def end() -> None:
+            cluster.environment.cut_links -= cut_links
+            replacement.complete_rollout()
+
+        cluster.schedule(random.uniform(30, 70), separate_plans)
+        names = ", ".join(peer.name for peer in revised)
+        return Fault(f"replace {replaced.name}, revise {names}, partition the plans", end, 100)
+
+    def _can_lose_disk(self, node: NodeProcess) -> bool:
+        self._lost_disks = [
+            other
+            for other in self._lost_disks
+            if not (other.replica and other.replica.is_caught_up)
+        ]
+        lost_count = sum(
+            other is node or other in self._lost_disks or other.is_log_incomplete()
+            for other in self._cluster.nodes[node.region]
+        )
+        return lost_count <= node.plan.replica_count // 2 and self._has_other_archive(node)
 
     def _has_other_archive(self, node: NodeProcess) -> bool:
         """Return whether another disk holds all entries that any replica skipped by a snapshot."""

@@ -4,6 +4,7 @@ from pathlib import Path
 
 from msgspec import Struct
 
+from gammamesh.model.address import is_desk, is_detector
 from gammamesh.model.errors import InputError
 from gammamesh.planning.deployment.exercise import has_simulated_detectors
 from gammamesh.planning.deployment.placement import place_stations, replace_keys
@@ -43,6 +44,22 @@ def create_master(
     if previous is not None:
         network = replace_keys(network, previous.placement, placement, replaced_names)
     return MasterPlan(network, placement, hosts)
+
+
+def sort_restarts(previous: MasterPlan, master: MasterPlan, names: list[str]) -> list[str]:
+    """Order `names` as desks, nodes, detectors, with the nodes that replace others first.
+
+    A peer that restarts can then recover through the new node, without waiting for the witnesses.
+    """
+    old_generations = previous.network.key_generations
+    priorities: dict[str, int] = {}
+    for address, name in master.placement.list_process_names().items():
+        is_successor = master.network.key_generations.get(address) != old_generations.get(address)
+        priority = (
+            0 if is_desk(address) else 3 if is_detector(address) else 1 if is_successor else 2
+        )
+        priorities[name] = min(priority, priorities.get(name, priority))
+    return sorted(names, key=priorities.__getitem__)
 
 
 def read_master(directory: Path) -> MasterPlan:

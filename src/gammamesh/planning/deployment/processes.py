@@ -150,6 +150,10 @@ def _build_replica_plans(
         )
         for neighbor in layout.neighbors
     }
+    generations = tuple(
+        network.key_generations.get(get_replica_address(layout.region, rank), 0)
+        for rank in range(network.config.planner.replica_count)
+    )
     return [
         ReplicaPlan(
             layout=layout,
@@ -160,6 +164,7 @@ def _build_replica_plans(
             link_keys=links[get_replica_address(layout.region, rank)],
             halo_exports=halo_exports,
             inherited_state=network.inherited_states.get(layout.region),
+            generations=generations if any(generations) else (),
         )
         for rank, position_m in enumerate(network.topologies[layout.region].node_positions)
     ]

@@ -1,0 +1,33 @@
+# Two leaders during a node replacement
+
+**Found by** the independent tester of the operator's tools.
+
+**Symptom.** A hung node is replaced and recovers before the last peer has the new plan. A partition then lets both sides
+commit: a published alarm left the log, and up to 800 of 4,900 acknowledged readings were missing.
+
+**Cause.** A replacement changed only link keys. The old and the new node voted as one rank, so {revised peer, new node} and
+{unrevised peer, old node} were disjoint majorities. The new node became a voter by recovery rule 2, through a commit
+of the unrevised peer, which knew nothing of it.
+
+| Option | Verdict |
+|---|---|
+| The new node waits until every peer has answered it | Unsafe if a peer returns to its old plan, and with 5 replicas one dead node blocks the replacement. |
+| Give every link of the region a new key | The same hole, and revised and unrevised peers form no majority. |
+| A membership entry in the log | Safe, but needs an entry type, a place in snapshots, and a second path for rules 1 and 3, which commit nothing. |
+| Every message carries the highest known generations, which are stored with the log | Chosen (`consensus/membership.py`). |
+
+**Why it holds.** Every recovery rule of an incomplete log needs a majority without the new node, either as answers over the
+new keys or as acknowledgements of a revised leader's entries. Both leave only after the generation is durable. My first draft
+put the generations only in appends. With 5 replicas and two replacements, an old leader could then count the other old node;
+because answers carry them too, it learns of that replacement from any honest member of its quorum.
+
+A disk whose stored generation is below the plan's is marked incomplete, since a file copy would pass rule 3 beside its original.
+
+**Not fixed.** A region of 3 can lack a majority while a peer restarts for the new keys, because the new node counts only
+after both peers know of it. Avoiding that needs keys that a running process can change. `resume` overrides the rule, as it does for any lost disk.
+
+**Cost.** 2 B a consensus message (1% of a link), only in regions that have had a replacement. A peer's restart beside an old
+node that still runs now waits for the new node or for the witnesses.
+
+**Tests.** `tests/region/test_node_replacement.py`, and replacements in 15% of the simulation's seeds. Without the fence,
+4 of 49 such seeds commit twice; `test_a_node_replacement_never_forks_the_log` runs them.
