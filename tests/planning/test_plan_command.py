@@ -267,3 +267,15 @@ def test_split_without_a_node_disk_is_refused(tmp_path):
     with pytest.raises(InputError, match="pass --nodes with the data directory of node-"):
         run_plan("plan --revise --split 1")
     assert read_processes(tmp_path) == before
+
+
+def test_a_replacing_node_starts_before_its_peers_and_they_get_its_generation(tmp_path):
+    write_hosts(tmp_path, "abc")
+    run_plan("plan --hosts hosts.csv")
+    output = run_plan("plan --revise --replace n2")
+    assert re.search(r"Copy the plan.*: desk n2 n[01] n[01] simulator\n", output)
+    processes = read_processes(tmp_path)
+    for successor in processes["n2"].replicas:
+        expected = tuple(int(rank == successor.rank) for rank in range(3))
+        for name in ("n0", "n1", "n2"):
+            assert processes[name].replicas[successor.layout.region].generations == expected

@@ -3,7 +3,7 @@ import os
 import re
 import signal
 import sqlite3
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from random import Random
 
@@ -307,3 +307,34 @@ def test_a_damaged_key_is_not_taken_for_the_last_decision(tmp_path):
         assert database.get_store(0).get_gaps().sequences == ()
         database.commit([RegionWrite(0, decisions=decisions[3:])])
         assert database.get_store(0).get_gaps().sequences == ((3, 3),)
+
+
+def test_a_restored_backup_stays_incomplete_if_its_first_start_fails(tmp_path, monkeypatch):
+    write_history(tmp_path / "original")
+    execute_statement(tmp_path / "original", "VACUUM INTO ?", str(tmp_path / FILE_NAME))
+
+    def fail_to_save(*_):
+        raise DiskFullError("no space left")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(NodeDatabase, "_save_log", fail_to_save)
+        with pytest.raises(DiskFullError):
+            open_database(tmp_path)
+    with closing(open_database(tmp_path)) as database:
+        assert database.get_store(0).load()[0].is_incomplete
+        database.commit([RegionWrite(0, Write(2, None, []))])
+    with closing(open_database(tmp_path)) as database:
+        assert not database.get_store(0).load()[0].is_incomplete
+
+
+def test_a_file_with_a_damaged_write_version_is_set_aside(tmp_path):
+    write_history(tmp_path)
+    with (tmp_path / FILE_NAME).open("r+b") as file:
+        file.seek(18)
+        file.write(b"\x55")
+    for _ in range(2):
+        with suppress(StorageError), closing(open_database(tmp_path)) as database:
+            database.commit([RegionWrite(0, Write(2, None, []))])
+    assert (tmp_path / f"{FILE_NAME}.corrupt-1").exists()
+    with closing(open_database(tmp_path)) as database:
+        assert database.get_store(0).load()[0].term == 2

@@ -1,6 +1,7 @@
 """The state of a leader for one term: its streams, the commit rule and check-quorum."""
 
 import math
+from collections import deque
 from collections.abc import Callable
 
 from gammamesh.consensus import limits
@@ -41,6 +42,8 @@ class Leadership:
         self._quorum_size = (len(contacts.times) + 1) // 2 + 1
         self._voter_times = dict.fromkeys(contacts.times, now)
         self._disk_time = now
+        self._undurable_commits: deque[tuple[int, float]] = deque()
+        """(commit index, time) for the commits that this replica's disk still lacks."""
         self._confirmation_deadline = math.inf
         for peer in contacts.times:
             self.reset_stream(peer, now)
@@ -85,8 +88,7 @@ class Leadership:
 
     def tick(self, now: float) -> float | None:
         """Return the next deadline, or None if the leader has lost its quorum or its disk."""
-        if self._log.durable_index == self._log.last.log_index:
-            self._disk_time = now
+        self._track_disk(now)
         if now >= self._confirmation_deadline:
             self.propose(b"")
         deadline = min(self._confirmation_deadline, now + limits.HEARTBEAT_INTERVAL_S)
@@ -96,7 +98,7 @@ class Leadership:
             is_due = stream.has_unsent_data or now >= stream.heartbeat_deadline
             poll_time = now + limits.BACKLOG_POLL_INTERVAL_S
             deadline = min(deadline, poll_time if is_due else stream.heartbeat_deadline)
-        if not self._has_quorum(now) or now - self._disk_time > limits.WRITE_TIMEOUT_S:
+        if not self._has_quorum(now) or self._is_disk_stalled(now):
             return None
         return deadline
 
@@ -117,6 +119,21 @@ class Leadership:
                 if get_backlog_bytes(peer) <= self._size_limits.backlog_bytes:
                     messages.append((peer, stream.build_message()))
         return messages
+
+    def _track_disk(self, now: float) -> None:
+        log = self._log
+        if log.durable_index == log.last.log_index:
+            self._disk_time = now
+        commits = self._undurable_commits
+        if not commits or commits[-1][0] < log.commit_index:
+            commits.append((log.commit_index, now))
+        while commits and commits[0][0] <= log.durable_index:
+            commits.popleft()
+
+    def _is_disk_stalled(self, now: float) -> bool:
+        """A leader applies only what its own disk holds, so a slow one delays the whole region."""
+        lag_s = now - self._undurable_commits[0][1] if self._undurable_commits else 0.0
+        return now - self._disk_time > limits.WRITE_TIMEOUT_S or lag_s > limits.DISK_LAG_TIMEOUT_S
 
     def _has_quorum(self, now: float) -> bool:
         live_count, recent_count = 1, 1

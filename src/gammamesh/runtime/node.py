@@ -1,10 +1,12 @@
 """The fusion node process: replicas, one database, and group commit off the event loop."""
 
 import asyncio
+import gc
 import traceback
 from collections import Counter, defaultdict
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from functools import partial
 from pathlib import Path
 
@@ -22,6 +24,10 @@ from gammamesh.storage.database import NodeDatabase
 from gammamesh.storage.errors import StorageError
 
 STORAGE_RETRY_INTERVAL_S = 5.0
+COMMIT_TIMEOUT_S = 30.0
+COMMIT_WAIT_COUNT = 30
+"""The timeout passes in this many waits, so that a pause of the process uses up only one."""
+
 PAUSE_PER_REPLICA_S = 0.002
 MAX_PAUSE_S = 0.05
 """A node with many replicas pauses between commits, so that more of them share each fsync."""
@@ -37,6 +43,7 @@ class GroupCommitter:
         self._pending: list[tuple[DurableReplica, RegionWrite]] = []
         self._has_work = asyncio.Event()
         self._failure: StorageError | None = None
+        self._executor = ThreadPoolExecutor(max_workers=1)
 
     def add_write(self, station: "DurableReplica", write: RegionWrite) -> None:
         self._pending.append((station, write))
@@ -47,23 +54,32 @@ class GroupCommitter:
         self._has_work.set()
 
     async def run(self) -> None:
-        """Commit until a read or write fails, and raise that `StorageError`."""
-        loop = asyncio.get_running_loop()
-        with ThreadPoolExecutor(max_workers=1) as executor:
-            while True:
-                await self._has_work.wait()
-                self._has_work.clear()
-                if self._failure is not None:
-                    raise self._failure
-                batch, self._pending = self._pending, []
-                writes = [write for _, write in batch]
-                await loop.run_in_executor(executor, self._database.commit, writes)
-                now = self._runner.clock.get_now()
-                for station, _ in batch:
-                    station.replica.confirm_write(now)
-                self._runner.wake(*(station for station, _ in batch))
-                if self._pause_s:
-                    await asyncio.sleep(self._pause_s / self._runner.clock.speed)
+        """Commit until a read or write fails or times out, and raise that `StorageError`."""
+        while True:
+            await self._has_work.wait()
+            self._has_work.clear()
+            if self._failure is not None:
+                raise self._failure
+            batch, self._pending = self._pending, []
+            await self._commit_writes([write for _, write in batch])
+            now = self._runner.clock.get_now()
+            for station, _ in batch:
+                station.replica.confirm_write(now)
+            self._runner.wake(*(station for station, _ in batch))
+            if self._pause_s:
+                await asyncio.sleep(self._pause_s / self._runner.clock.speed)
+
+    async def close(self) -> None:
+        """Wait for a commit that is still under way, which a hung disk may never end."""
+        await asyncio.to_thread(self._executor.shutdown)
+
+    async def _commit_writes(self, writes: list[RegionWrite]) -> None:
+        commit = asyncio.wrap_future(self._executor.submit(self._database.commit, writes))
+        for _ in range(COMMIT_WAIT_COUNT):
+            await asyncio.wait([commit], timeout=COMMIT_TIMEOUT_S / COMMIT_WAIT_COUNT)
+            if commit.done():
+                return commit.result()
+        raise StorageError(f"{self._database.file.path}: a commit exceeds {COMMIT_TIMEOUT_S:g} s")
 
 
 class DurableReplica:
@@ -153,21 +169,33 @@ async def _serve(
     identity = f"{plan.deployment_id}/{plan.name}"
     while True:
         try:
-            database = NodeDatabase.open(data_directory, identity, plan.config.storage)
-            stations = []
-            try:
-                committer = GroupCommitter(database, runner, len(plan.replicas))
-                stations = [
-                    DurableReplica(create_replica(replica_plan, database), committer)
-                    for replica_plan in plan.replicas
-                ]
-                for station in stations:
-                    runner.add_station(station)
-                await committer.run()
-            finally:
-                for station in stations:
-                    runner.host.remove_station(station.radio.address)
-                database.close()
+            with closing(
+                NodeDatabase.open(data_directory, identity, plan.config.storage)
+            ) as database:
+                await _run_replicas(plan, database, runner, create_replica)
         except StorageError as error:
             log_event("storage_failed", process=plan.name, error=str(error))
+        # The failed replicas are cyclic garbage, which an idle process would never collect.
+        gc.collect()
         await asyncio.sleep(STORAGE_RETRY_INTERVAL_S / runner.clock.speed)
+
+
+async def _run_replicas(
+    plan: ProcessPlan,
+    database: NodeDatabase,
+    runner: UdpRunner,
+    create_replica: Callable[[ReplicaPlan, NodeDatabase], Replica],
+) -> None:
+    """Run until the disk fails. Return only once no commit uses `database`."""
+    committer = GroupCommitter(database, runner, len(plan.replicas))
+    replicas = [create_replica(replica_plan, database) for replica_plan in plan.replicas]
+    try:
+        for replica in replicas:
+            runner.add_station(DurableReplica(replica, committer))
+        await committer.run()
+    except StorageError as error:
+        log_event("storage_failed", process=plan.name, error=str(error))
+    finally:
+        for replica in replicas:
+            runner.host.remove_station(replica.radio.address)
+        await committer.close()

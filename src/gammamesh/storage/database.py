@@ -129,6 +129,7 @@ class NodeDatabase:
             for region, store in self._stores.items():
                 store.log.is_incomplete = True
                 self._save_log(region)
+            self.file.clear_restore_mark()
 
     def _append_journal(self, writes: Sequence[RegionWrite]) -> None:
         records: list[JournalRecord] = []

@@ -9,7 +9,7 @@ import shutil
 import sqlite3
 import zlib
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import NamedTuple
@@ -22,6 +22,8 @@ from gammamesh.storage.errors import CorruptStorageError, DiskFullError, Storage
 CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
 STATEMENT_CODES = (sqlite3.SQLITE_ERROR, sqlite3.SQLITE_CONSTRAINT, sqlite3.SQLITE_TOOBIG)
 """A damaged schema, index or row gives these, but so does a statement that this SQLite rejects."""
+
+WRITE_VERSION_OFFSET = 18
 
 FORMAT_SCHEMA = "CREATE TABLE format (version, identity, checksum);"
 PRAGMAS = """
@@ -69,7 +71,8 @@ class SqliteFile:
     """`writer` and `reader` are autocommit connections, each for one thread at a time.
 
     In memory and in read-only mode they are the same connection. `failure` is the first error
-    that `convert_errors` saw. `is_restored` says that the file was a `VACUUM INTO` backup.
+    that `convert_errors` saw. `is_restored` says that the file was a `VACUUM INTO` backup, at
+    every open until `clear_restore_mark`.
     """
 
     writer: sqlite3.Connection
@@ -107,7 +110,9 @@ class SqliteFile:
             is_empty = not file.writer.execute("SELECT 1 FROM sqlite_master").fetchall()
             version = file_format.version if is_empty else file._check_format(file_format, identity)
             (journal_mode,) = file.writer.execute("PRAGMA journal_mode").fetchone()
-            file.is_restored = not is_empty and journal_mode != "wal"
+            if not is_empty and journal_mode != "wal":  # PRAGMAS erases this sign of a backup.
+                file.writer.execute("PRAGMA user_version = 1")
+            file.is_restored = file.writer.execute("PRAGMA user_version").fetchone() != (0,)
             file.writer.executescript(PRAGMAS)
             if version < file_format.version:
                 file._migrate(file_format, version)
@@ -143,6 +148,10 @@ class SqliteFile:
                 file.writer.deserialize(image)
                 file._check_format(file_format, None)
         return file
+
+    def clear_restore_mark(self) -> None:
+        """Call in the transaction that stores the consequences of `is_restored`."""
+        self.writer.execute("PRAGMA user_version = 0")
 
     def has_changed_without_lock(self) -> bool:
         """Return whether a process has written the file since it was opened as immutable."""
@@ -193,9 +202,20 @@ class SqliteFile:
         code = get_error_code(error)
         if code == sqlite3.SQLITE_FULL:
             return DiskFullError(message)
+        if code == sqlite3.SQLITE_READONLY and self._has_invalid_write_version():
+            return CorruptStorageError(f"{message}: its write version is invalid")
         if code in CORRUPTION_CODES or (code in STATEMENT_CODES and self._is_damaged()):
             return CorruptStorageError(message)
         return StorageError(f"{message} (SQLite {sqlite3.sqlite_version})")
+
+    def _has_invalid_write_version(self) -> bool:
+        """SQLite reports that header byte just as it does a read-only file system."""
+        with suppress(OSError), open(self.path or os.devnull, "rb") as file:
+            return any(
+                version > 2
+                for version in file.read(WRITE_VERSION_OFFSET + 1)[WRITE_VERSION_OFFSET:]
+            )
+        return False
 
     def _is_damaged(self) -> bool:
         """Return whether the file lacks a column of its format or fails the integrity check."""

@@ -32,6 +32,7 @@ IGNORED_ATTRIBUTES = frozenset(
         "_size_limits",
     }  # Aliases and constants.
     | {"confirmed_write_count", "_retry_count", "_leader_commit_index"}  # Counters for timers.
+    | {"_undurable_commits"}  # Empty, because writes are durable at once.
     | {"confirmed_round", "is_caught_up", "log_gap"}  # Outputs.
     | {"_next_index", "_attempt", "_is_synchronized", "_has_matched"}  # Flow control.
 )
