@@ -25,7 +25,9 @@ AllClear only once the incident has ended.
 **What failed.** The testers tried redating alone, which fixed 3 of 5 runs: the seen estimate can end
 exactly where the gap starts. Dating the waiver by the seen estimate was rejected without a run. That
 estimate is usually last published 45 s after the onset, and the onsets just after a strong source's
-arrival cannot be excluded, so the region would stay `undecided`.
+arrival cannot be excluded, so the region would stay `undecided`. Revoking for every step up undid an
+acceptance whose estimate was refitted from 4.2 to 6.6 cps, within its errors, as it was sent. Such an
+incident now sounds, and the acceptance stays.
 
 **Cost.** About 5 bytes in an acceptance, and 1 to 5 in each report. A second incident in the circle needs
 its own acceptance. Stored acceptances have no limit, and keep their meaning.

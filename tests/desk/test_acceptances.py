@@ -199,3 +199,12 @@ def test_one_request_at_two_desks_makes_one_acceptance_and_one_record(isolated_p
     first, second = isolated_pair.desks
     second.restart()
     assert first.get_json("/api/records")["records"] == second.get_json("/api/records")["records"]
+
+
+def test_a_refit_within_the_errors_sounds_and_leaves_the_acceptance_in_force(desk):
+    desk.publish(ALARM)
+    acceptance = accept_incident(desk)
+    refit = build_source("0-1", strength_cps=5.8, strength_low_cps=4.4, strength_high_cps=7.6)
+    desk.publish(build_decision(0, 2, refit), build_logged(3, acceptance))
+    wait_until(lambda: "Changed before its acceptance" in desk.http.get(f"{INCIDENT}/cap").text)
+    assert (list_states(desk), get_cell(desk)[1]) == (["accepted"], "alarm")

@@ -2,6 +2,7 @@
 
 import math
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -12,6 +13,7 @@ from gammamesh.model.neighbor_context import NeighborContext
 from gammamesh.model.reading import NO_READING
 from tests.engine.synthetic import START_S, SyntheticSite
 from tests.engine.test_lifecycle import (
+    BORDER_LAYOUT,
     GEOMETRY,
     ScriptedReplica,
     add_cited_track,
@@ -21,7 +23,7 @@ from tests.engine.test_lifecycle import (
 )
 
 POINT, ONSET_S = (195.0, 234.0), START_S + 100
-BORDER_POINT = (385.0, 150.0)
+BORDER_POINT = (350.0, 150.0)
 
 
 def accept_source(source, time_s, key=7):
@@ -103,12 +105,14 @@ def test_an_equal_incident_in_the_circle_stays_listed():
     assert listed.incident == second.incident
 
 
-def create_neighbor():
+def create_neighbor(is_watched=False, is_heard=True):
     """Return a region that has logged the acceptance of region 2's incident on its border."""
-    replica = ScriptedReplica(build_empty_state(GEOMETRY.slot_count, 3000))
+    replica = ScriptedReplica(build_empty_state(GEOMETRY.slot_count, 3000), BORDER_LAYOUT)
     source = convert_to_source(build_estimate(BORDER_POINT), "2-9", 1000, 1100)
     acceptance = replica.state.acceptances[7] = accept_source(source, 2000)
-    replica.incidents.neighbors.queue_context(2, NeighborContext((acceptance,)), 0)
+    context = NeighborContext((acceptance,) * is_watched)
+    if is_heard:
+        replica.incidents.neighbors.queue_context(2, context, 0)
     return replica
 
 
@@ -117,9 +121,9 @@ def test_a_neighbor_covers_one_track_whose_id_it_never_learned():
     add_cited_track(replica, build_estimate(BORDER_POINT), 1000)
     run_reviews(replica, 60)
     assert (list_open_ids(replica), replica.incidents.find_border_source()) == ([], None)
-    add_cited_track(replica, build_estimate((375.0, 150.0)), 1990)
+    add_cited_track(replica, build_estimate((340.0, 150.0)), 1990)
     run_reviews(replica, 60)
-    assert [source.x_m for source in replica.publisher.last.sources] == [375.0]
+    assert [source.x_m for source in replica.publisher.last.sources] == [340.0]
 
 
 @pytest.mark.parametrize(("onset_s", "strength_cps"), [(2001, 10.0), (1000, 30.0)])
@@ -130,3 +134,52 @@ def test_a_neighbor_alarms_on_a_later_or_stronger_source_in_the_circle(onset_s, 
     run_reviews(replica, 60)
     assert len(list_open_ids(replica)) == 1
     assert replica.incidents.neighbors.build_context().acceptances == ()
+
+
+@pytest.mark.parametrize("is_heard", [False, True])
+def test_a_neighbor_leaves_the_circle_to_a_silent_owner_only_until_the_timeout(is_heard):
+    replica = create_neighbor(is_watched=True, is_heard=is_heard)
+    add_cited_track(replica, build_estimate(BORDER_POINT), 2990)
+    run_reviews(replica, 40)
+    assert list_open_ids(replica) == []
+    run_reviews(replica, 10)
+    assert len(list_open_ids(replica)) == 1
+
+
+def test_a_neighbor_leaves_the_circle_to_a_live_owner_until_the_revocation():
+    replica = create_neighbor(is_watched=True)
+    state = replica.state
+    state.edges_s, state.sums = np.array([3000, 3200]), np.ones((2, 1, GEOMETRY.slot_count))
+    add_cited_track(replica, build_estimate(BORDER_POINT), 2990)
+    run_reviews(replica, 120)
+    assert list_open_ids(replica) == []
+    state.acceptances[7] = replace(state.acceptances[7], is_revoked=True)
+    run_reviews(replica, 2)
+    assert len(list_open_ids(replica)) == 1
+
+
+def test_a_neighbors_incident_is_not_withdrawn_by_its_acceptance():
+    """A withdrawn track ends on weak evidence, and would be found again under another id."""
+    replica = create_neighbor()
+    source = convert_to_source(build_estimate((360.0, 150.0)), "2-9", 1000, 1100)
+    for sources in ((source,), ()):
+        replica.incidents.neighbors.queue_report(2, sources, 0)
+        run_reviews(replica, 2)
+    (track,) = replica.state.tracks
+    assert not replica.incidents.is_withdrawn(track)
+    replica.state.acceptances.clear()
+    assert replica.incidents.is_withdrawn(track)
+
+
+def test_two_regions_with_accepted_sources_at_one_border_leave_nothing_to_each_other():
+    replica = create_neighbor(is_watched=True)
+    add_cited_track(replica, build_estimate((335.0, 150.0)), 2990)
+    run_reviews(replica, 50)
+    state = replica.state
+    state.edges_s, state.sums = np.array([3000, 3200]), np.ones((2, 1, GEOMETRY.slot_count))
+    state.acceptances[8] = accept_source(*replica.publisher.last.sources, state.time_s, key=8)
+    run_reviews(replica, 4)
+    assert list_open_ids(replica) == []
+    add_cited_track(replica, build_estimate((345.0, 150.0)), state.time_s)
+    run_reviews(replica, 10)
+    assert len(list_open_ids(replica)) == 1

@@ -1,13 +1,15 @@
 """Holds what other regions have reported, until this engine has reached the time of each report."""
 
 import math
+from collections.abc import Iterable
 
 from gammamesh.engine.arrays import NEVER_S, Point
+from gammamesh.engine.association import OWNER_TIMEOUT_S
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.lifecycle import State
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.state import EngineState
-from gammamesh.model.decision import Source
+from gammamesh.model.decision import Acceptance, Source
 from gammamesh.model.neighbor_context import NeighborContext
 from gammamesh.model.site import RegionLayout
 
@@ -29,6 +31,7 @@ class Neighbors:
         self._queue: list[tuple[int, int, tuple[Source, ...]]] = []
         self._contexts: dict[int, NeighborContext] = {}
         self._ended: list[Source] = []
+        self._leading_s = NEVER_S
 
     def queue_report(self, region: int, sources: tuple[Source, ...], time_s: int) -> bool:
         """Queue `sources` until `time_s` and their own time. Return whether they are new."""
@@ -44,9 +47,9 @@ class Neighbors:
     def queue_context(self, region: int, context: NeighborContext, time_s: int) -> bool:
         """Replace the context of the adjacent `region`. Return whether a relayed report is new."""
         previous = self._contexts.get(region, NeighborContext())
+        self._contexts[region] = context
         if context == previous:
             return False
-        self._contexts[region] = context
         self._ended += [source for source in context.ended if source not in previous.ended]
         relayed = [item for known in self._contexts.values() for item in known.relayed]
         # Several neighbors may relay one region, so the newest copy comes last.
@@ -61,15 +64,15 @@ class Neighbors:
             sources = self._newest.get(region, ())
             if visible := tuple(filter(self._may_reach_others, sources)):
                 relayed.append((region, visible))
-        keys = {i.acceptance_key for i in self._state.incidents if i.state is State.ACCEPTED}
-        acceptances = tuple(item for key, item in self._state.acceptances.items() if key in keys)
         ended = [
             incident.source
             for incident in self._state.incidents
             if incident.state is State.ENDED and incident.source and not incident.record
             if incident.since_s > self._state.time_s - PARAMETERS.history_s
         ]
-        return NeighborContext(acceptances, tuple(relayed), tuple(ended[-MAX_ENDED_COUNT:]))
+        return NeighborContext(
+            self._list_watched(), tuple(relayed), tuple(ended[-MAX_ENDED_COUNT:])
+        )
 
     def _may_reach_others(self, source: Source) -> bool:
         """Return whether a region that is not adjacent to its owner may see `source`."""
@@ -93,14 +96,43 @@ class Neighbors:
         self._queue = [item for item in self._queue if item[0] > time_s]
         return bool(due)
 
-    def is_accepted(self, point: Point, radius_m: float) -> bool:
-        """Return whether a neighbor watches an accepted source within `radius_m` of `point`.
+    def start_leading(self) -> None:
+        """Start the timeout of the neighbors that have not been heard. Later calls do nothing."""
+        self._leading_s = min(self._leading_s, self._state.time_s)
 
-        An acceptance that this region has logged does not count: each would wait for the other.
+    def is_accepted(self, point: Point, radius_m: float) -> bool:
+        """Return whether a live neighbor watches an accepted source within `radius_m` of `point`.
+
+        After a start, one that has not been heard yet may watch any that this region has logged.
+        If this region watches one there too, none counts: each would wait for the other.
         """
-        return any(
-            math.dist(point, (item.x_m, item.y_m)) <= item.radius_m + radius_m
-            for context in self._contexts.values()
-            for item in context.acceptances
-            if item.key not in self._state.acceptances
-        )
+        logged = self._state.acceptances
+
+        def is_any_near(items: Iterable[Acceptance]) -> bool:
+            return any(
+                math.dist(point, (item.x_m, item.y_m)) <= item.radius_m + radius_m
+                for item in items
+                if not logged.get(item.key, item).is_revoked
+            )
+
+        if is_any_near(self._list_watched()):
+            return False
+        for region in {*self._layout.neighbors, *self._contexts}:
+            context = self._contexts.get(region)
+            items = logged.values() if context is None else context.acceptances
+            if is_any_near(items) and self._is_live(region, has_context=context is not None):
+                return True
+        return False
+
+    def _is_live(self, region: int, *, has_context: bool) -> bool:
+        state, heard_s = self._state, self._leading_s
+        if has_context:
+            slots = self._layout.list_owned_slots(region)
+            ends_s = state.edges_s[1:][state.sums[1][:, slots].any(axis=1)]
+            heard_s = ends_s.max(initial=heard_s) if slots else state.time_s
+        return bool(state.time_s < heard_s + OWNER_TIMEOUT_S)
+
+    def _list_watched(self) -> tuple[Acceptance, ...]:
+        """Return the acceptances that cover a source whose incident they ended in this region."""
+        keys = {i.acceptance_key for i in self._state.incidents if i.state is State.ACCEPTED}
+        return tuple(item for key, item in self._state.acceptances.items() if key in keys)

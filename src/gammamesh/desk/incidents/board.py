@@ -210,7 +210,7 @@ class IncidentBoard:
             state=assessment.state,
             attention=assessment.attention,
             needs_attention=needs_attention,
-            headline=f"{_describe_state(assessment, evidence)}: {location_text}",
+            headline=f"{_describe_state(assessment, evidence, background)}: {location_text}",
             changes=describe_changes(assessment.changes, revision.estimate),
             region=best.region,
             sequence=best.last_sequence,
@@ -291,7 +291,9 @@ def _list_conflicts(entry: Entry) -> list[Conflict]:
     ]
 
 
-def _describe_state(assessment: Assessment, evidence: Evidence) -> str:
+def _describe_state(
+    assessment: Assessment, evidence: Evidence, background: AcceptedBackground | None
+) -> str:
     if assessment.disposition is not None:
         if headline := DISPOSITION_HEADLINES.get(str(assessment.disposition.disposition)):
             return headline
@@ -300,7 +302,10 @@ def _describe_state(assessment: Assessment, evidence: Evidence) -> str:
         return "Accepted as background"
     if (limits := evidence.match.limits) is not None:
         return f"Known source {limits.name}" + " has left" * (not evidence.is_active)
-    return "Alarm" if evidence.is_active else "Signal lost"
+    if evidence.is_active:
+        return "Alarm"
+    is_ended_as_accepted = background is not None and any(_list_ending_keys(evidence.sightings))
+    return "Changed before its acceptance" if is_ended_as_accepted else "Signal lost"
 
 
 def _find_violation(

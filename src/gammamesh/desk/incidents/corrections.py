@@ -5,11 +5,13 @@ from collections.abc import Iterable, Iterator
 from msgspec import structs
 
 from gammamesh.desk.incidents.board import Entry
+from gammamesh.desk.incidents.estimates import is_compatible
 from gammamesh.desk.incidents.known_sources import Match
 from gammamesh.desk.incidents.operator_log import OperatorLog
 from gammamesh.desk.incidents.records import SYSTEM_OPERATOR, Record
-from gammamesh.desk.incidents.revisions import describe_changes
+from gammamesh.desk.incidents.revisions import describe_changes, list_unseen_estimates
 from gammamesh.desk.incidents.schedule import PORTABLE_ZONES, find_portable_zone
+from gammamesh.desk.incidents.transitions import Evidence
 from gammamesh.desk.schema import KnownSource
 
 
@@ -25,6 +27,10 @@ def revoke_void_acceptances(entries: Iterable[Entry], log: OperatorLog) -> Itera
         ]
         # The limits of a known source do not bind a background.
         changes = evidence._replace(match=Match(None, {})).list_uncovered(records)
+        if all(change.kind == "rise" for change in changes) and _is_within_errors(
+            evidence, records
+        ):
+            changes = []  # The incident sounds for them, and its region tests them on the counts.
         if incident.disposition == "threat":
             text = f"Incident {incident.incident} is a threat."
         elif changes:
@@ -34,6 +40,19 @@ def revoke_void_acceptances(entries: Iterable[Entry], log: OperatorLog) -> Itera
             continue
         record_id = f"revocation.{subject}"
         yield log.build_record("revocation", subject, SYSTEM_OPERATOR, record_id, text=text)
+
+
+def _is_within_errors(evidence: Evidence, records: Iterable[Record]) -> bool:
+    """Return whether each estimate since one of `records` can be a better fit of what it saw."""
+    return any(
+        all(
+            is_compatible(record.seen.estimate, estimate)
+            for sighting in evidence.sightings
+            for estimate in list_unseen_estimates(record.seen, sighting)
+        )
+        for record in records
+        if record.seen is not None
+    )
 
 
 def replace_machine_zones(

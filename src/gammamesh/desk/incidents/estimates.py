@@ -81,6 +81,15 @@ def is_stronger(before: Estimate, after: Estimate, is_moving: bool) -> bool:
     )
 
 
+def is_compatible(before: Estimate, after: Estimate) -> bool:
+    """Return whether the strength has not doubled or saturated, and the 95% intervals overlap."""
+    return (
+        after.strength_low_cps <= before.strength_high_cps
+        and after.strength_cps <= CERTAIN_STRENGTH_FACTOR * before.strength_cps
+        and after.saturated <= before.saturated
+    )
+
+
 def is_reachable(first: Estimate, second: Estimate) -> bool:
     """Return whether one moving source can account for both estimates."""
     duration_s = abs(second.time_s - first.time_s)
