@@ -59,7 +59,7 @@ def test_an_incident_that_a_resume_lost_stays_active_and_joins_its_successor(des
     desk.publish(0, msgspec.structs.replace(desk.sightings[0]["a"].source, incident="b"), epoch=1)
     incident = desk["a"]
     assert (incident.incident, incident.merged_incidents) == ("b", ["a"])
-    assert get_cell(incident) == ("active", "acknowledged")
+    assert get_cell(incident) == ("active", "alarm")
 
 
 def test_an_incident_that_a_resume_lost_ends_once_the_region_is_clear(desk):

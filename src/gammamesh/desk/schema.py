@@ -10,6 +10,7 @@ from gammamesh.model.decision import (
     Acceptance,
     Cause,
     EndedIncident,
+    EndReason,
     Reason,
     Source,
     UnverifiedItem,
@@ -196,7 +197,11 @@ class StaleRevisionBody(ErrorBody):
 
 
 class HistoryEntry(Struct, kw_only=True):
-    """One decision about an incident. `source` is null in the decision that dropped it."""
+    """One decision about an incident. `source` is null in the decision that dropped it.
+
+    `end_reason` is why it did, if the log says. `reason` is about the region, so it may concern
+    another incident.
+    """
 
     region: int
     sequence: int
@@ -205,6 +210,7 @@ class HistoryEntry(Struct, kw_only=True):
     verdict: Verdict
     reason: Reason
     source: Source | None
+    end_reason: EndReason | None = None
     is_lost: bool = False
 
 

@@ -13,6 +13,7 @@ from gammamesh.desk.conditions import build_site_attention
 from gammamesh.desk.credentials import Credentials
 from gammamesh.desk.geography import Geography
 from gammamesh.desk.incidents.board import IncidentBoard
+from gammamesh.desk.incidents.corrections import record_lost_sightings
 from gammamesh.desk.incidents.inspections import InspectionBoard
 from gammamesh.desk.incidents.migration import migrate_records
 from gammamesh.desk.incidents.operator_log import OperatorLog
@@ -143,6 +144,7 @@ class Desk:
             tasks.create_task(self.supervisor.run())
             tasks.create_task(self._run_inspections())
             tasks.create_task(self._send_acceptances())
+            tasks.create_task(self._share_lost_sightings())
             tasks.create_task(self._watch_store())
             for peer in self.peers:
                 tasks.create_task(peer.run())
@@ -180,6 +182,12 @@ class Desk:
                     self.link.request_acceptance(*request, self.clock.get_now(), lambda: None)
                     self._wake_link()
             await self.supervisor.changed.wait_for_change(revision, IDLE_TIMEOUT_S)
+
+    async def _share_lost_sightings(self) -> None:
+        while True:
+            revision = self.mirror.changed.revision
+            await self.log.merge(record_lost_sightings(self.mirror.list_lost_sightings(), self.log))
+            await self.mirror.changed.wait_for_change(revision, IDLE_TIMEOUT_S)
 
     def resume_region(self, region: int) -> None:
         self.link.request_resume(region, self.clock.get_now())

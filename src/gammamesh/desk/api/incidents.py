@@ -88,12 +88,14 @@ async def list_incident_history(
         last = sighting.newest_sequence
         ranges = [(region, first, first), (region, max(first + 1, last - limit + 1), last)]
         lost = [item for bounds in ranges for item in desk.mirror.list_lost_receipts(*bounds)]
+        end_sequences = {item.end_sequence for item in sighting.presences}
         for receipt in await desk.mirror.read_receipts(ranges) + lost:
             decision = receipt.decision
             sources = (s for s in decision.sources if s.incident == sighting.source.incident)
             source = next(sources, None)
             key = region, decision.epoch, decision.sequence
-            if source is not None or key not in entries:
+            if source is not None or (decision.sequence in end_sequences and key not in entries):
+                end_reasons = {item.incident: item.reason for item in decision.ended}
                 entries[key] = HistoryEntry(
                     region=region,
                     sequence=decision.sequence,
@@ -102,6 +104,7 @@ async def list_incident_history(
                     verdict=decision.verdict,
                     reason=decision.reason,
                     source=source,
+                    end_reason=end_reasons.get(sighting.source.incident),
                     is_lost=receipt in lost,
                 )
     ordered = sorted(entries.values(), key=lambda item: (item.time_s, item.region, item.sequence))

@@ -124,6 +124,7 @@ class IncidentBoard:
             sightings = self.index.list_sightings(incident_id)
             match = known_sources.match_incident(sightings, self.index, unix_time)
             is_reopening = acceptances.is_any_revoking(_list_ending_keys(sightings))
+            is_reopening |= not self.index.has_sighting(incident_id)
             evidence = Evidence(sightings, match, is_reopening)
             entry = self._build_entry(members, evidence, known_sources, acceptances, unix_time)
             if entry != self.entries.get(incident_id):
@@ -154,7 +155,8 @@ class IncidentBoard:
         keys: list[int | None] = [item.acceptance.key for item in records[::-1] if item.acceptance]
         keys += _list_ending_keys(sightings)
         background = acceptances.find_in_force(keys)
-        is_accepted = any(acceptances.is_logged(key, _list_endings(sightings)) for key in keys)
+        endings = [] if evidence.is_reopening else _list_endings(sightings)
+        is_accepted = any(acceptances.is_logged(key, endings) for key in keys)
         assessment = assess_incident(evidence, records, is_accepted)
         if assessment.attention != "alarm":
             self._escalated_ids.difference_update(members)
@@ -162,6 +164,7 @@ class IncidentBoard:
             assessment = assessment._replace(attention="escalated")
         dispositions = (record.id for record in records if record.disposition is not None)
         revision = build_revision(sightings, dispositions, evidence.match.violations)
+        revision = structs.replace(revision, is_active=evidence.is_active)
         incident = self._build_incident(
             members, evidence, records, assessment, revision, background
         )

@@ -11,6 +11,7 @@ from gammamesh.desk.incidents.operator_log import OperatorLog
 from gammamesh.desk.incidents.records import SYSTEM_OPERATOR, Record
 from gammamesh.desk.incidents.revisions import describe_changes, list_unseen_estimates
 from gammamesh.desk.incidents.schedule import PORTABLE_ZONES, find_portable_zone
+from gammamesh.desk.incidents.sightings import Sighting
 from gammamesh.desk.incidents.transitions import Evidence
 from gammamesh.desk.schema import KnownSource
 
@@ -53,6 +54,13 @@ def _is_within_errors(evidence: Evidence, records: Iterable[Record]) -> bool:
         for record in records
         if record.seen is not None
     )
+
+
+def record_lost_sightings(sightings: Iterable[Sighting], log: OperatorLog) -> Iterator[Record]:
+    """No region can send these to another desk, which needs them for their ids' records."""
+    for item in sightings:
+        if (record_id := f"lost_sighting.{item.key}.{item.epoch}") not in log.by_id:
+            yield log.build_record("lost_sighting", "", SYSTEM_OPERATOR, record_id, sighting=item)
 
 
 def replace_machine_zones(

@@ -7,6 +7,7 @@ from msgspec import Struct
 
 from gammamesh.desk.incidents.limits import KnownSourceLimits
 from gammamesh.desk.incidents.revisions import Revision
+from gammamesh.desk.incidents.sightings import Sighting
 from gammamesh.desk.incidents.text import Name, Text
 from gammamesh.model.decision import Acceptance
 
@@ -24,6 +25,7 @@ RecordKind = Literal[
     "outage_acknowledgement",
     "login",
     "resume",
+    "lost_sighting",
 ]
 Disposition = Literal["false", "innocent", "resolved", "threat"]
 """In order of severity. `resolved` is a threat that has been dealt with."""
@@ -47,6 +49,7 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
     the author saw; a response covers nothing else. `supersedes` lists the dispositions, or the
     versions of a known source, that this record replaces. `covers` lists the already open
     incidents to which a known source applies; in stored records without it, it applies to all.
+    `sighting` is one whose decisions a resume has lost, for the desks that never received them.
     Only records of release 0.1.0 have `while_quiet` and `peak_strength_cps`, from which
     `migration.py` derives their `seen`.
     """
@@ -67,6 +70,7 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
     acceptance: Acceptance | None = None
     regions: tuple[int, ...] = ()
     grant: LoginGrant | None = None
+    sighting: Sighting | None = None
     while_quiet: bool = False
     peak_strength_cps: float | None = None
 

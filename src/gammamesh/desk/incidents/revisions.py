@@ -159,21 +159,22 @@ def _list_returns(
     revision: Revision, presences: Sequence[Presence], sightings: Sequence[Sighting]
 ) -> Iterator[Change]:
     """Yield the `presences` that no chain of handovers links to one that `revision` saw open."""
-    linked: list[tuple[str, Presence]] = []
-    unlinked: list[tuple[str, Presence]] = []
+    linked: list[tuple[Sighting, Presence]] = []
+    unlinked: list[tuple[Sighting, Presence]] = []
     for sighting in sightings if presences else ():
         seen_sequence = revision.get_seen_sequence(sighting)
         for item in sighting.presences:
             is_ended = item.end_sequence is not None and item.end_sequence <= seen_sequence
             if not is_ended:
                 is_seen = item.first.sequence <= seen_sequence
-                (linked if is_seen else unlinked).append((sighting.key, item))
-    for key, presence in linked:  # The list grows during the iteration.
-        for other_key, other in list(unlinked):
+                (linked if is_seen else unlinked).append((sighting, item))
+    for sighting, presence in linked:  # The list grows during the iteration.
+        for successor, other in list(unlinked):
             gap_s = max(other.start_s - presence.end_s, presence.start_s - other.end_s)
-            if other_key != key and gap_s <= REGION_HANDOVER_S:
-                unlinked.remove((other_key, other))
-                linked.append((other_key, other))
+            is_resumed = successor.region == sighting.region and successor.epoch != sighting.epoch
+            if successor is not sighting and gap_s <= REGION_HANDOVER_S and not is_resumed:
+                unlinked.remove((successor, other))
+                linked.append((successor, other))
     for presence in presences:
         if any(presence is other for _, other in unlinked):
             yield _build_change(presence.first, "The signal has returned")

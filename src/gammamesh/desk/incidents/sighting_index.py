@@ -26,7 +26,12 @@ class SightingIndex:
             self.add_sighting(sighting)
 
     def __contains__(self, incident_id: str) -> bool:
-        return incident_id in self._sightings
+        """A merge may name a survivor whose own region this desk has not heard."""
+        return incident_id in self._sightings or incident_id in self._merge_links
+
+    def has_sighting(self, incident_id: str, region: int | None = None) -> bool:
+        regions = self._sightings.get(incident_id, {})
+        return bool(regions) if region is None else region in regions
 
     def add_sighting(self, sighting: Sighting) -> None:
         incident_id, survivor_id = sighting.source.incident, sighting.source.merged_into

@@ -7,7 +7,7 @@ different orders still reach the same sightings.
 import math
 from collections.abc import Iterator, Mapping
 
-from msgspec import Struct, structs
+from msgspec import Struct, field, structs
 
 from gammamesh.desk.incidents.estimates import (
     Estimate,
@@ -38,7 +38,7 @@ class Presence(Struct, frozen=True, kw_only=True):
 
     first: Estimate
     start_s: int
-    end_s: float = math.inf
+    end_s: float = field(default_factory=lambda: math.inf)  # A JSON schema has no infinity.
     end_sequence: int | None = None
 
 

@@ -54,6 +54,7 @@ class IncidentSupervisor:
         self.changed = ChangeSignal()
         self._index_known_sources()
         self._index_acceptances()
+        self._add_lost_sightings(log.by_kind["lost_sighting"])
         self._deadlines: dict[tuple[str, float], float] = {}
         self._refresh_board()
         log.listeners.append(self._handle_records)
@@ -67,6 +68,7 @@ class IncidentSupervisor:
 
     def _handle_records(self, records: list[Record]) -> None:
         self._board.invalidate(record.subject for record in records)
+        self._add_lost_sightings(records)
         kinds = {record.kind for record in records}
         if not kinds.isdisjoint(("known_source", "revocation")):
             self._index_known_sources()
@@ -80,6 +82,16 @@ class IncidentSupervisor:
             self._index_acceptances()
         self._refresh_board()
         self.changed.notify()
+
+    def _add_lost_sightings(self, records: Iterable[Record]) -> None:
+        index, region_count = self._board.index, len(self._places.geography.layouts)
+        self._board.add_sightings(
+            item
+            for item in (record.sighting for record in records)
+            if item is not None
+            and item.region < region_count
+            and not index.has_sighting(item.source.incident, item.region)
+        )
 
     def _index_known_sources(self) -> None:
         by_kind = self._log.by_kind

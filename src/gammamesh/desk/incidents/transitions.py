@@ -73,7 +73,8 @@ class Assessment(NamedTuple):
 class Evidence(NamedTuple):
     """All that an incident's responses have to cover.
 
-    `is_reopening`: an acceptance ended the sightings, and its region has yet to log the revocation.
+    `is_reopening`: the sightings have ended, and a region's decision that lists the source is due.
+    It has yet to log the revocation of an acceptance, or it owns the id into which they merged.
     """
 
     sightings: Sequence[Sighting]

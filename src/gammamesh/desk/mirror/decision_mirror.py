@@ -61,6 +61,7 @@ class Mirror:
         self._sightings: list[dict[str, Sighting]] = [{} for _ in regions]
         self._pending_receipts: list[Receipt] = []
         self._lost: list[defaultdict[int, list[Receipt]]] = [defaultdict(list) for _ in regions]
+        self._lost_ids: set[tuple[int, str]] = set()
         self._pending_lost: list[Receipt] = []
         self._pending_witnesses: dict[int, LogPosition] = {}
         self._has_receipts = asyncio.Event()
@@ -143,6 +144,8 @@ class Mirror:
             recent_json.pop(sequence - RECENT_DECISION_COUNT, None)
         for receipt in lost:
             self._lost[receipt.decision.region][receipt.decision.sequence].append(receipt)
+            decision = receipt.decision
+            self._lost_ids.update((decision.region, item.incident) for item in decision.sources)
         for sighting in sightings:
             self._sightings[sighting.region][sighting.source.incident] = sighting
 
@@ -176,6 +179,15 @@ class Mirror:
         """Return the decisions with those sequences that this desk published and a resume lost."""
         lost = self._lost[region]
         return [item for key in sorted(lost) if first <= key <= last for item in lost[key]]
+
+    def list_lost_sightings(self) -> list[Sighting]:
+        """Return the ended sightings that a lost decision listed, and no later epoch has."""
+        sightings = (self._sightings[region][key] for region, key in sorted(self._lost_ids))
+        return [
+            item
+            for item in sightings
+            if not item.is_active and item.epoch < self.position.epochs[item.region]
+        ]
 
     async def find_first_replacement(self, region: int, epoch: int) -> int:
         """Return the first sequence at which a log of the earlier `epoch` may differ from this.

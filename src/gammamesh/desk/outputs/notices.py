@@ -11,9 +11,11 @@ that a receiver keeps has the final state. See journal/notice-keys.md.
 """
 
 import hashlib
+import itertools
 import math
 import time
 from collections import defaultdict, deque
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import msgspec
@@ -32,6 +34,7 @@ from gammamesh.runtime.logs import log_event
 
 CLOCK_TOLERANCE_S = 1.0
 DIGEST_LENGTH = 16
+EXERCISE_PREFIX = "exercise."
 
 
 class NoticePayload(msgspec.Struct, kw_only=True):
@@ -72,7 +75,7 @@ class Outbox:
         self._store = store
         self._config = config
         # A receiver must never drop a real notice as the duplicate of an exercise.
-        self._key_prefix = "exercise." * is_exercise + deployment_id
+        self._key_prefix = EXERCISE_PREFIX * is_exercise + deployment_id
         self._desk_index = desk_index
         self._is_exercise = is_exercise
         self._clock = clock
@@ -104,7 +107,7 @@ class Outbox:
 
     async def announce_changes(self, entry: Entry) -> None:
         announcement = _build_announcement(entry, self._clock)
-        history = list(self._by_incident.get(entry.incident.incident, ()))
+        history = self._list_history(entry.incident.incident)
         built: list[tuple[Notice, NoticePayload]] = []
         for event in self._list_due_events(announcement):
             built.append(self._build_notice(announcement, event, history, is_first=not built))
@@ -120,9 +123,19 @@ class Outbox:
         self._delivery_times[entry.incident.incident] = time.time()
         self.changed.notify()
 
+    def _list_history(self, incident_id: str) -> list[Notice]:
+        """Return its notices. Receivers discard those of a drill, so after it they do not count."""
+        return [
+            notice
+            for notice in self._by_incident.get(incident_id, ())
+            if self._is_exercise or not notice.key.startswith(EXERCISE_PREFIX)
+        ]
+
     def _list_due_events(self, announcement: Announcement) -> list[NoticeEvent]:
         incident, summary, alarm_id, *_ = announcement
-        history = self._by_incident.get(incident.incident, [])
+        history = self._list_history(incident.incident)
+        if not history and incident.state == "closed" and self._by_incident.get(incident.incident):
+            return []  # It opened and closed within a drill.
         previous = history[-1].summary if history else None
         events: list[NoticeEvent] = [] if history else ["opened"]
         if summary.is_lost and not (previous and previous.is_lost):
@@ -157,7 +170,7 @@ class Outbox:
             sent_at=sent_at,
             is_sent=self._is_subscribed(announcement, event, history),
         )
-        merged = (self._by_incident.get(member, []) for member in incident.merged_incidents)
+        merged = map(self._list_history, incident.merged_incidents)
         references = [item for notices in (history, *merged) for item in _list_references(notices)]
         prefix = "EXERCISE: " * self._is_exercise + "UNACKNOWLEDGED: " * (event == "escalated")
         text = f"{prefix}{incident.headline} (incident {incident.incident})"
@@ -200,10 +213,9 @@ class Outbox:
         events = {event}
         if history and announcement.alarm_id not in (None, history[-1].alarm_id):
             events.add("opened")
-        last_sent = next((item.summary for item in reversed(history) if item.is_sent), None)
-        is_withdrawal = bool(
-            last_sent and last_sent.is_all_clear and not announcement.summary.is_all_clear
-        )
+        merged = map(self._list_history, announcement.incident.merged_incidents)
+        notices = sorted(itertools.chain(*merged), key=lambda item: item.created_at) + history
+        is_withdrawal = not announcement.summary.is_all_clear and _has_standing_all_clear(notices)
         config = self._config
         return config.webhook_url is not None and (
             is_withdrawal or not events.isdisjoint(config.webhook_events)
@@ -216,6 +228,16 @@ class Outbox:
 
 def _compute_digest(*values: object) -> str:
     return hashlib.sha256(msgspec.json.encode(values)).hexdigest()[:DIGEST_LENGTH]
+
+
+def _has_standing_all_clear(notices: Iterable[Notice]) -> bool:
+    """Return whether the last of `notices` that was sent about some id is an all-clear."""
+    is_all_clear: dict[str, bool] = {}
+    for notice in notices:
+        if notice.is_sent and (summary := notice.summary) is not None:
+            ids = notice.incident, *summary.merged_incidents
+            is_all_clear |= dict.fromkeys(ids, summary.is_all_clear)
+    return any(is_all_clear.values())
 
 
 def _list_references(notices: list[Notice]) -> list[str]:

@@ -242,23 +242,36 @@ export function renderCharts(incident) {
   ];
 }
 
-/** A decision's reason is about its region, so `threshold_crossed` may mean another incident. */
+const END_TEXTS = {
+  accepted: "Accepted as background",
+  handed_over: "Handed over to a neighboring region",
+  merged: "Merged into another incident",
+};
+const OPENING_REASONS = ["threshold_crossed", "past_source"];
+const ACCEPTANCE_REASONS = ["background_accepted", "acceptance_revoked"];
+
+/** A decision's reason is about its region, so it may concern another incident. */
 function describeEntry(history, entry) {
   const previous = history.findLast(
     ({ region, sequence }) => region === entry.region && sequence < entry.sequence,
   );
-  const isContinued = previous?.source && entry.reason === "threshold_crossed";
-  return isContinued ? "Still present" : describeReason(entry.reason);
+  const { reason, source } = entry;
+  const isForeign = OPENING_REASONS.includes(reason)
+    ? previous?.source
+    : (ACCEPTANCE_REASONS.includes(reason) && previous?.end_reason !== "accepted") ||
+      (reason === "incident_merged" && !source.merged_into);
+  if (!isForeign) return describeReason(reason);
+  return previous?.source ? "Still present" : describeReason("threshold_crossed");
 }
 
 export function renderDecisionTable(history, shownEntries = history) {
-  const renderEntry = ({ region, sequence, received_at, reason, source, is_lost }) => [
+  const renderEntry = ({ region, sequence, received_at, reason, source, end_reason, is_lost }) => [
     formatTime(received_at),
     [`${region}/${sequence}`, is_lost && div({ class: "warning" }, "Lost by a resume")],
     source === null
-      ? "No longer seen by this region"
+      ? (END_TEXTS[end_reason] ?? "No longer seen by this region")
       : [
-          describeEntry(history, { region, sequence, reason }),
+          describeEntry(history, { region, sequence, reason, source }),
           span(
             { class: "estimate muted" },
             ` ${formatStrength(source)}, within ${formatMeters(source.radius_m)}`,

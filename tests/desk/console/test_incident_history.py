@@ -1,0 +1,29 @@
+"""The table of an incident's decisions."""
+
+import pytest
+from msgspec.structs import replace
+from playwright.sync_api import expect
+
+from gammamesh.model.decision import Acceptance, EndedIncident, EndReason
+from tests.desk.scripted_desk import build_decision, build_source
+from tests.desk.test_acceptances import build_logged
+
+pytestmark = pytest.mark.browser
+
+
+def test_an_acceptance_and_its_revocation_appear_only_under_their_own_incident(screen):
+    first, second = build_source("0-2"), build_source("0-2.1", x_m=300.0)
+    acceptance = Acceptance(key=7, x_m=300.0, y_m=120.0, radius_m=15.0, time_s=3731)
+    ended = EndedIncident(incident="0-2.1", reason=EndReason.ACCEPTED, acceptance_key=7)
+    screen.desk.publish(
+        build_decision(0, 2, first, second),
+        build_logged(3, acceptance, first, ended=(ended,)),
+        build_decision(0, 4, first),
+        build_logged(5, replace(acceptance, is_revoked=True), first, second),
+    )
+    rows = screen.panel.locator("section[data-key=Decisions] tbody tr")
+    screen.open_view("incident/0-2")
+    expect(rows).to_contain_text([*["Still present"] * 3, "Source detected"])
+    screen.open_view("incident/0-2.1")
+    expect(rows).to_have_count(3)
+    expect(rows).to_contain_text(["revoked", "Accepted as background", "Source detected"])
