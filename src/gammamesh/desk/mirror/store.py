@@ -20,6 +20,7 @@ from gammamesh.model.decision import Acceptance
 from gammamesh.model.reading import LogPosition
 from gammamesh.runtime.logs import log_event
 from gammamesh.storage.errors import CorruptStorageError, StorageError
+from gammamesh.storage.salvage import salvage_blobs
 from gammamesh.storage.sqlite_file import FileFormat, SqliteFile
 
 FILE_NAME = "desk.sqlite"
@@ -49,6 +50,8 @@ PUT_NOTICE = "INSERT OR IGNORE INTO notices (key, body, payload, is_pending) VAL
 MARK_DELIVERED = "UPDATE notices SET is_pending = 0 WHERE key = ?"
 PUT_REPLICATED_COUNT = "INSERT OR REPLACE INTO counters VALUES ('replicated', ?)"
 CHECKSUM_SIZE = 4
+RECORD_MARKER = msgspec.msgpack.encode("id")
+"""The first key of an encoded record, which is on its leaf page however long the record is."""
 
 Value = TypeVar("Value")
 Rows = dict[tuple[Any, ...], tuple[Any, ...]]
@@ -293,13 +296,13 @@ def _salvage_records(path: Path) -> list[Record]:
     records = []
     for corrupt_path in sorted(path.parent.glob(f"{path.name}.corrupt-*[0-9]")):
         try:
-            file = SqliteFile.open_read_only(corrupt_path, FILE_FORMAT)
-            with contextlib.closing(file), file.convert_errors():
-                for (body,) in file.reader.execute("SELECT body FROM records ORDER BY rowid"):
-                    with contextlib.suppress(CorruptStorageError):
-                        records.append(_decode_row(body, Record))
-        except StorageError as error:
+            rows = salvage_blobs(corrupt_path, RECORD_MARKER)
+        except OSError as error:
             log_event("salvage_incomplete", error=str(error))
+            continue
+        for _, body in rows:
+            with contextlib.suppress(CorruptStorageError, msgspec.DecodeError):
+                records.append(_decode_row(body, Record))
     return records
 
 
