@@ -29,7 +29,7 @@ def test_login_works_on_both_desks_and_is_the_author(desk_pair):
     for body in ({}, {"operator": "Operator 8"}):
         record = second.http.post(ACKNOWLEDGE, json=body, headers=headers).json()
         assert (record["operator"], record["login"]) == ("Operator 7", login_id)
-    assert "login" not in second.post_action(ACKNOWLEDGE, "Operator 7")
+    assert "login" not in second.post_action(ACKNOWLEDGE, "Operator 8", text="Seen")
     assert second.http.post(ACKNOWLEDGE, json={}).status_code == 422
     assert headers["Authorization"].split()[1] not in second.http.get("/api/records").text
 
@@ -84,3 +84,22 @@ def test_command_adds_lists_and_revokes(desk):
         (run_login("revoke", "Nobody"), "no login has the name Nobody"),
     ):
         assert (result.returncode, cause in result.stderr) == (2, True)
+
+
+def test_the_shared_token_cannot_use_the_name_of_a_login(desk):
+    login_id, _ = create_login(desk, "Operator 7", "operator")
+    for name in ("Operator 7", " operator\u00a0 7"):
+        assert desk.http.post("/api/handover", json={"operator": name}).status_code == 403
+    desk.http.post(f"/api/logins/{login_id}/revoke", json={}).raise_for_status()
+    assert desk.post_action("/api/handover", "Operator 7")["operator"] == "Operator 7"
+
+
+def test_only_an_admin_reads_the_records_of_logins(desk):
+    revoked_id, _ = create_login(desk, "Operator 6", "admin")
+    desk.http.post(f"/api/logins/{revoked_id}/revoke", json={}).raise_for_status()
+    _, headers = create_login(desk, "Operator 7", "operator")
+    desk.post_action("/api/handover")
+    for item in (headers, {"Authorization": f"Bearer {CREDENTIALS.viewer_token}"}):
+        page = desk.http.get("/api/records", headers=item).json()
+        assert ([record["kind"] for record in page["records"]], page["offset"]) == (["handover"], 4)
+    assert len(desk.get_json("/api/records")["records"]) == 4

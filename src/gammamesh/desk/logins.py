@@ -1,6 +1,7 @@
 """Who a bearer token belongs to. Personal logins are operator records, so all desks share them."""
 
 import hashlib
+import unicodedata
 from typing import NamedTuple, get_args
 
 from gammamesh.desk.credentials import Credentials
@@ -24,6 +25,10 @@ def hash_token(token: str) -> str:
     return hashlib.sha256(token.encode()).hexdigest()
 
 
+def _normalize_name(name: str) -> str:
+    return " ".join(unicodedata.normalize("NFKC", name).casefold().split())
+
+
 class LoginDirectory:
     def __init__(self, credentials: Credentials, log: OperatorLog) -> None:
         self._log = log
@@ -40,6 +45,14 @@ class LoginDirectory:
         if identity and identity.login and identity.login.revoked_at is not None:
             return None
         return identity
+
+    def has_name(self, name: str) -> bool:
+        """Return whether a login that is not revoked has `name`, in any case and spacing."""
+        names = (login.name for login in self.logins.values() if login.revoked_at is None)
+        return _normalize_name(name) in map(_normalize_name, names)
+
+    def is_login_record(self, record: Record) -> bool:
+        return record.kind == "login" or record.subject in self.logins
 
     def _handle_records(self, records: list[Record]) -> None:
         if any(record.kind in ("login", "revocation") for record in records):

@@ -54,6 +54,8 @@ class Author:
             raise HTTPException(422, "With the shared token, give your name in the field operator.")
         if action.operator.strip().casefold() == SYSTEM_OPERATOR:
             raise HTTPException(422, f"The name {SYSTEM_OPERATOR} is for the desk's own records.")
+        if self.desk.logins.has_name(action.operator):
+            raise HTTPException(403, f"{action.operator} has a login. Sign in with its token.")
         return action.operator
 
     async def append_record(

@@ -57,8 +57,7 @@ async def create_login(author: Admin, request: Request) -> Response:
     name, token = action.name.strip(), secrets.token_hex(TOKEN_SIZE)
 
     def check_name() -> dict[str, Any]:
-        names = [login.name for login in logins.values() if login.revoked_at is None]
-        if name.casefold() in map(str.casefold, (*names, SYSTEM_OPERATOR)):
+        if author.desk.logins.has_name(name) or name.casefold() == SYSTEM_OPERATOR:
             raise HTTPException(409, f"The name {name} is in use.")
         return {}
 

@@ -1,6 +1,7 @@
 """Responses to incidents, outages and inspection items; handovers; the audit trail."""
 
 import time
+from itertools import islice
 from typing import Annotated, Any
 
 from fastapi import APIRouter, HTTPException, Query, Request, Response
@@ -183,7 +184,9 @@ async def sign_handover(author: Operator, request: Request) -> Response:
         )
         return next(repeats, None) or {}
 
-    return await author.submit_record("handover", "", action, find_repeat)
+    # A key tells a retry from a second signature.
+    check = dict if author.idempotency_key else find_repeat
+    return await author.submit_record("handover", "", action, check)
 
 
 @router.get("/records", **describe_route(RecordPage))
@@ -197,7 +200,10 @@ async def list_records(
         str | None, Query(description="Desks only: the epoch of one that stored all before offset.")
     ] = None,
 ) -> Response:
-    """The audit trail, in this desk's order of arrival. Desks copy each other's with this."""
+    """The audit trail, in this desk's order of arrival. Desks copy each other's with this.
+
+    Only an admin gets the records of logins.
+    """
     log = desk.log
     is_continued = epoch == log.epoch and offset <= len(log.records)
     offset *= is_continued
@@ -206,6 +212,12 @@ async def list_records(
         await log.confirm_replication(offset)
     if is_continued:
         await log.wait_for_records(offset, wait_s)
-        require_role(desk, authorization, "viewer")
-    records = log.records[offset : offset + RECORD_PAGE_SIZE]
-    return build_json_response(RecordPage(log.epoch, offset + len(records), records))
+    is_admin = require_role(desk, authorization, "viewer").has_role("admin")
+    records: list[Record] = []
+    for record in islice(log.records, offset, None):
+        if len(records) == RECORD_PAGE_SIZE:
+            break
+        offset += 1
+        if is_admin or not desk.logins.is_login_record(record):
+            records.append(record)
+    return build_json_response(RecordPage(log.epoch, offset, records))

@@ -80,7 +80,7 @@ const buildPath = (collection, id, action) =>
 
 export const actions = {
   signIn({ token }) {
-    storeToken(token.trim());
+    storeToken(token.trim() || token);
     location.reload();
   },
   async signOut() {
@@ -89,7 +89,6 @@ export const actions = {
       const lines = drafts.map(([, draft]) => draft.text ?? draft.name);
       await requireConfirmation("Discard and sign out", ["Not sent:", ...lines].join("\n"));
     }
-    for (const [key] of drafts) deleteDraft(key);
     await signOut();
   },
   changeOperator: askOperatorName,

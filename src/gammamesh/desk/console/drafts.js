@@ -1,10 +1,35 @@
 // Unsent input of each `form[data-draft]`. It survives navigation and a reload of the tab.
+// Drafts are kept by their author's name. Those typed without a name go to the next one entered.
 
-const STORAGE_KEY = "drafts";
-const edited = new Map(JSON.parse(sessionStorage.getItem(STORAGE_KEY)));
+const STORAGE_KEY = "drafts-by-author";
+const NO_AUTHOR = "";
+const stored = JSON.parse(sessionStorage.getItem(STORAGE_KEY)) ?? { author: NO_AUTHOR, drafts: [] };
+const draftsByAuthor = new Map(stored.drafts.map(([name, drafts]) => [name, new Map(drafts)]));
 const defaults = new Map();
+let { author } = stored;
+let edited = draftsByAuthor.get(author) ?? new Map();
 
-const storeDrafts = () => sessionStorage.setItem(STORAGE_KEY, JSON.stringify([...edited]));
+function storeDrafts() {
+  draftsByAuthor.set(author, edited);
+  const drafts = [...draftsByAuthor].map(([name, items]) => [name, [...items]]);
+  sessionStorage.setItem(STORAGE_KEY, JSON.stringify({ author, drafts }));
+}
+
+/** Show only the drafts of `name`, which is null until one is entered. */
+export function selectDraftAuthor(name) {
+  if ((name ?? NO_AUTHOR) === author) return;
+  const adopted = author === NO_AUTHOR ? edited : [];
+  draftsByAuthor.delete(NO_AUTHOR);
+  author = name ?? NO_AUTHOR;
+  edited = new Map([...(draftsByAuthor.get(author) ?? []), ...adopted]);
+  storeDrafts();
+}
+
+export function deleteAllDrafts() {
+  for (const items of [draftsByAuthor, edited, defaults]) items.clear();
+  author = NO_AUTHOR;
+  storeDrafts();
+}
 
 /** Return the form's values. `createDefaults` runs once a visit, so updates do not alter them. */
 export function getDraft(key, createDefaults) {
@@ -33,9 +58,16 @@ export const listUnsentDrafts = () =>
 
 /** Remove what was `submitted` from a draft, and keep what has been typed since. */
 export function finishDraft(key, submitted) {
-  if (edited.get(key)?.text === undefined) return;
+  // Signing a handover can end its author's turn before the answer arrives.
+  for (const drafts of draftsByAuthor.values())
+    if (drafts !== edited && drafts.get(key) === submitted) drafts.delete(key);
+  if (edited.get(key)?.text === undefined) return storeDrafts();
   const [text, sentText] = [edited.get(key).text, submitted.text ?? ""];
-  const unsentText = text.startsWith(sentText) ? text.slice(sentText.length).trimStart() : text;
+  const addedText = text.slice(sentText.length);
+  // "Team 12" does not continue "Team 1".
+  const isSplitWord = /\S$/.test(sentText) && /^\S/.test(addedText);
+  const isContinued = text.startsWith(sentText) && !isSplitWord;
+  const unsentText = isContinued ? addedText.trimStart() : text;
   if (unsentText) updateDraft(key, { text: unsentText });
   else deleteDraft(key);
 }

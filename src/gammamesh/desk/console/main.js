@@ -8,7 +8,7 @@ import { updateChildren } from "./dom.js";
 import { clearDraftDefaults, finishDraft, getDraft, restoreDrafts, saveInput } from "./drafts.js";
 import { guardUpdate, lockControl, rejectUnintendedClick } from "./guard.js";
 import { MapView } from "./map/view.js";
-import { followSignOuts, storeToken, updateOperator } from "./session.js";
+import { expireSession, followSignOuts, storeToken, updateOperator } from "./session.js";
 import { enableSound, setSound } from "./sound.js";
 import { changes, expireVerdicts, followOverview, notifyChange, sleep, state } from "./state.js";
 import { renderBanner, summarizeSite } from "./views/banner.js";
@@ -144,7 +144,7 @@ function attachListeners() {
   setInterval(expire, 1000);
 }
 
-/** Return false if there is no valid token. */
+/** Return false if there is no token. */
 async function loadSite() {
   while (sessionStorage.getItem("token")) {
     try {
@@ -155,25 +155,38 @@ async function loadSite() {
       if (session.name) Object.assign(state, { operator: session.name, hasPersonalLogin: true });
       return true;
     } catch (error) {
-      if (error.status === 401) {
-        showRefusal(error);
-        break;
-      }
+      if (error.status === 401) showRefusal(error);
       await sleep(1000);
     }
   }
   return false;
 }
 
+/** Ask for a token until `showRefusal(null)`. A second Escape closes any dialog, so it reopens. */
+function showSignIn() {
+  const dialog = getElement("sign-in");
+  dialog.onclose = showSignIn;
+  if (!dialog.open && !state.isSigningOut) dialog.showModal();
+}
+
 function showRefusal(error) {
+  const dialog = getElement("sign-in");
+  if (error === null) {
+    dialog.onclose = null;
+    dialog.close();
+    return;
+  }
   const text = error.body ? "The desk refused the token." : error.message;
-  getElement("sign-in").querySelector(".error").textContent = text;
+  dialog.querySelector(".error").textContent = text;
+  showSignIn();
 }
 
 async function runConsole() {
   attachListeners();
   adoptRoute();
+  await expireSession();
   const signIn = getElement("sign-in");
+  signIn.addEventListener("cancel", (event) => event.preventDefault());
   signIn.querySelector(".error").textContent = sessionStorage.getItem("sign-in-message");
   sessionStorage.removeItem("sign-in-message");
   if (await loadSite()) {
@@ -192,11 +205,9 @@ async function runConsole() {
     });
     // Browsers count a click on the link that opened this page as permission to play sound.
     enableSound(notifyChange);
-    showRefusal(await followOverview());
+    await followOverview(showRefusal);
   }
-  if (state.isSigningOut) return;
-  signIn.addEventListener("cancel", (event) => event.preventDefault());
-  signIn.showModal();
+  showSignIn();
 }
 
 if (!followSignOuts()) await runConsole();

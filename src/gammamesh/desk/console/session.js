@@ -1,26 +1,36 @@
 // Who is signed in at this tab, and signing out of every tab in this browser that has the token.
 
-import { sleep, state } from "./state.js";
+import { deleteAllDrafts, selectDraftAuthor } from "./drafts.js";
+import { notifyChange, sleep, state } from "./state.js";
 
 const POPUP_TIMEOUT_MS = 3000;
 const POPUP_POLL_INTERVAL_MS = 50;
 
-const channel = new BroadcastChannel("sign-out");
+const channel = new BroadcastChannel("session");
 /** They receive a sign-out even while their desk is down. */
 const linkedWindows = [window.opener].filter(Boolean);
 
-/** Another token is another person, so the name that was entered does not carry over. */
+function clearSession() {
+  for (const key of ["token", "operator-entry", "sign-out-count"]) sessionStorage.removeItem(key);
+  deleteAllDrafts();
+}
+
+/** Another token is another person, so neither the name nor the drafts carry over. */
 export function storeToken(token) {
-  if (token !== sessionStorage.getItem("token")) sessionStorage.removeItem("operator-entry");
+  if (token !== sessionStorage.getItem("token")) clearSession();
+  sessionStorage.removeItem("sign-out-count");
   sessionStorage.setItem("token", token);
 }
 
 const countHandovers = (name) =>
   new Map(Object.entries(state.overview.handover_counts)).get(name) ?? 0;
 
-export function storeOperator(name) {
-  state.operator = name;
-  sessionStorage.setItem("operator-entry", JSON.stringify([name, countHandovers(name)]));
+/** The name holds in this browser's other tabs with the same token too. */
+export async function storeOperator(name) {
+  const entry = JSON.stringify([name, countHandovers(name)]);
+  sessionStorage.setItem("operator-entry", entry);
+  updateOperator();
+  notifyTabs({ digest: await computeTokenDigest(), entry });
 }
 
 /** With the shared token, a name holds until its owner signs a handover, at any desk. */
@@ -29,6 +39,7 @@ export function updateOperator() {
   const stored = sessionStorage.getItem("operator-entry");
   const [name, handoverCount] = JSON.parse(stored) ?? [];
   state.operator = name && countHandovers(name) <= handoverCount ? name : null;
+  selectDraftAuthor(state.operator);
 }
 
 /** The desks of a site accept the same tokens. A fragment is never sent to a server. */
@@ -43,10 +54,37 @@ async function computeTokenDigest() {
   return new Uint8Array(await crypto.subtle.digest("SHA-256", token)).join(".");
 }
 
+/** A `message` with an `entry` changes the operator's name, and one without signs out. */
+function notifyTabs(message) {
+  channel.postMessage(message);
+  // Any page may have opened this one. Only a desk may learn the digest of a token that is in use.
+  const origins = message.entry ? (state.overview?.peers ?? []).map((peer) => peer.url) : ["*"];
+  for (const target of linkedWindows)
+    for (const origin of origins) target?.postMessage(message, origin);
+}
+
+// A tab keeps a desk's sessionStorage while it shows another page, and passes a copy to the tabs
+// that it opens. No message reaches those, so each compares this count when it comes back.
+const getSignOutCount = (digest) => localStorage.getItem(`sign-out-count:${digest}`) ?? "0";
+
+function countSignOut(digest) {
+  localStorage.setItem(`sign-out-count:${digest}`, Number(getSignOutCount(digest)) + 1);
+}
+
+/** Forget the token if it has been signed out since this tab got it. Return whether it was. */
+export async function expireSession() {
+  if (!sessionStorage.getItem("token")) return false;
+  const count = getSignOutCount(await computeTokenDigest());
+  const isExpired = count !== (sessionStorage.getItem("sign-out-count") ?? count);
+  if (isExpired) clearSession();
+  else sessionStorage.setItem("sign-out-count", count);
+  return isExpired;
+}
+
 function forgetToken(digest) {
-  for (const key of ["token", "operator-entry"]) sessionStorage.removeItem(key);
-  channel.postMessage(digest);
-  for (const target of linkedWindows) target?.postMessage(digest, "*");
+  clearSession();
+  countSignOut(digest);
+  notifyTabs({ digest });
 }
 
 /** Only a page of a desk's origin reaches that desk's tabs. Return whether such a page loaded. */
@@ -78,15 +116,26 @@ export async function signOut() {
 export function followSignOuts() {
   const relayedDigest = new URLSearchParams(location.hash.slice(1)).get("sign-out");
   if (relayedDigest) {
-    channel.postMessage(relayedDigest);
+    countSignOut(relayedDigest);
+    channel.postMessage({ digest: relayedDigest });
     window.close();
     return true;
   }
-  const handleMessage = async ({ data }) => {
-    if (!sessionStorage.getItem("token") || data !== (await computeTokenDigest())) return;
-    forgetToken(data);
-    location.reload();
-  };
   for (const target of [channel, window]) target.addEventListener("message", handleMessage);
+  addEventListener("pageshow", async ({ persisted }) => {
+    if (persisted && (await expireSession())) location.reload();
+  });
   return false;
+}
+
+async function handleMessage({ data }) {
+  if (!sessionStorage.getItem("token") || data?.digest !== (await computeTokenDigest())) return;
+  if (!data.entry) {
+    forgetToken(data.digest);
+    location.reload();
+  } else if (data.entry !== sessionStorage.getItem("operator-entry")) {
+    sessionStorage.setItem("operator-entry", data.entry);
+    notifyTabs(data);
+    notifyChange();
+  }
 }

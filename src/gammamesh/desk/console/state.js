@@ -59,8 +59,11 @@ export function convertSiteTime(timeS) {
 
 export const sleep = (delayMs) => new Promise((resolve) => setTimeout(resolve, delayMs));
 
-/** Poll until the token is refused; return that error. The desk answers on a change or after 1 s. */
-export async function followOverview() {
+/**
+ * Poll for ever. The desk answers on a change or after 1 s. A desk with an empty disk refuses a
+ * login until it has copied it, so `handleRefusal` gets that error, and null once it has ended.
+ */
+export async function followOverview(handleRefusal) {
   for (;;) {
     const pause = document.hidden && state.isConnected ? null : sleep(MIN_POLL_INTERVAL_MS);
     const revision = state.isConnected ? state.overview.revision : -1;
@@ -68,9 +71,10 @@ export async function followOverview() {
       if (!state.isConnected && state.overview) await reloadIfSiteChanged();
       const path = `api/overview?revision=${revision}`;
       adoptOverview(await requestJson(path, { timeoutMs: CONNECTION_TIMEOUT_MS }));
+      handleRefusal(null);
     } catch (error) {
       state.isConnected = false;
-      if (error.status === 401) return error;
+      if (error.status === 401) handleRefusal(error);
     } finally {
       expireVerdicts();
       notifyChange();

@@ -1,0 +1,140 @@
+"""Signing out ends the login in every tab, and no draft passes to another person."""
+
+import pytest
+from playwright.sync_api import expect
+
+from tests.desk.chromium import enter_operator_name, open_console
+from tests.desk.console.screen import Screen
+from tests.desk.scripted_desk import CREDENTIALS
+from tests.desk.test_logins import create_login
+
+pytestmark = pytest.mark.browser
+
+
+def get_message(page):
+    return page.get_by_label("Message for the next shift")
+
+
+def open_handover(page):
+    page.get_by_role("link", name="Handover", exact=True).click()
+    return get_message(page)
+
+
+def open_other_desk(page):
+    with page.context.expect_page() as opened:
+        page.get_by_role("link", name="Other desk").click()
+    opened.value.wait_for_selector("canvas[data-drawn]")
+    return opened.value
+
+
+def sign_out(page):
+    page.get_by_role("button", name="Sign out").click()
+    expect(page.locator("#sign-in")).to_be_visible()
+
+
+def sign_in(page, token):
+    page.get_by_label("Token").fill(token)
+    page.get_by_role("button", name="Sign in").click()
+    page.wait_for_selector("canvas[data-drawn]")
+
+
+def get_token(headers):
+    return headers["Authorization"].split()[1]
+
+
+def test_a_tab_that_left_a_desk_is_signed_out_there_too(paired_screen):
+    screen, peer = paired_screen
+    dormant = screen.page.context.new_page()
+    open_console(dormant, screen.desk.url, CREDENTIALS.operator_token)
+    dormant.goto("about:blank")
+    other = open_other_desk(screen.page)
+    sign_out(screen.page)
+    for page in (other, dormant):
+        page.goto(screen.desk.url)
+        expect(page.locator("#sign-in")).to_be_visible()
+    sign_in(screen.page, CREDENTIALS.operator_token)
+    assert peer.url in open_other_desk(screen.page).url
+
+
+@pytest.mark.parametrize("host", ["127.0.0.1", "localhost"])
+def test_back_does_not_return_to_a_signed_out_console(paired_screen, host):
+    screen, peer = paired_screen
+    page = screen.page
+    open_console(page, peer.url.replace("127.0.0.1", host), CREDENTIALS.operator_token)
+    sign_out(page)
+    page.go_back()
+    assert page.url.startswith(screen.desk.url)
+    expect(page.locator("#sign-in")).to_be_visible()
+
+
+def test_a_draft_in_the_other_desks_tab_ends_with_the_sign_out(paired_screen):
+    screen, _ = paired_screen
+    other = open_other_desk(screen.page)
+    open_handover(other).fill("Crane is blocked")
+    sign_out(screen.page)
+    sign_in(other, CREDENTIALS.operator_token)
+    expect(open_handover(other)).to_have_value("")
+
+
+def test_a_draft_ends_with_a_revoked_login(page, start_clear_desk):
+    desk = start_clear_desk()
+    (login_id, first), (_, second) = (create_login(desk, name, "operator") for name in "AB")
+    open_console(page, desk.url, get_token(first))
+    open_handover(page).fill("Crane is blocked")
+    desk.http.post(f"/api/logins/{login_id}/revoke", json={}).raise_for_status()
+    sign_in(page, get_token(second))
+    expect(page.locator("#top-bar .operator")).to_have_text("B")
+    expect(open_handover(page)).to_have_value("")
+
+
+def test_a_draft_stays_with_its_authors_name(screen):
+    page = screen.page
+    open_handover(page).fill("Crane is blocked")
+    for name, expected in (("Operator 2", ""), ("Operator 1", "Crane is blocked")):
+        page.locator("#top-bar .operator").click()
+        enter_operator_name(page, name)
+        expect(page.locator("#top-bar .operator")).to_have_text(name)
+        expect(get_message(page)).to_have_value(expected)
+
+
+def test_each_signature_is_stored_and_clears_the_name(screen):
+    name = screen.page.locator("#top-bar .operator")
+    open_handover(screen.page).fill("All quiet")
+    for count in (1, 2):
+        screen.get_button("Sign the handover").click()
+        expect(name).to_have_text("Enter your name")
+        assert len(screen.list_records("handover")) == count
+        name.click()
+        enter_operator_name(screen.page, "Operator 1")
+        expect(name).to_have_text("Operator 1")
+        expect(get_message(screen.page)).to_have_value("")
+
+
+def test_a_changed_name_reaches_the_other_desks_tab(paired_screen):
+    screen, _ = paired_screen
+    other = open_other_desk(screen.page)
+    for page, follower, name in ((screen.page, other, "B"), (other, screen.page, "C")):
+        page.locator("#top-bar .operator").click()
+        enter_operator_name(page, name)
+        expect(follower.locator("#top-bar .operator")).to_have_text(name)
+
+
+def test_a_console_reconnects_once_its_desk_knows_the_login_again(page, start_clear_desk):
+    desk = start_clear_desk()
+    screen, logins = Screen(page, desk), desk.desk.logins
+    logins.find_identity = lambda _: None
+    expect(page.locator("#sign-in")).to_contain_text("refused")
+    expect(page.locator("#sign-in")).to_be_visible()
+    del logins.find_identity
+    expect(page.locator("#sign-in")).to_be_hidden()
+    expect(screen.headline).not_to_contain_text("No connection")
+
+
+def test_the_sign_in_outlasts_escape_and_refuses_spaces(page, start_clear_desk):
+    page.goto(start_clear_desk().url)
+    expect(page.locator("#sign-in")).to_be_visible()
+    for _ in range(3):
+        page.keyboard.press("Escape")
+    page.get_by_label("Token").fill("   ")
+    page.get_by_role("button", name="Sign in").click()
+    expect(page.locator("#sign-in .error")).to_contain_text("A token has only")
