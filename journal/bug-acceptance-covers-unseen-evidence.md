@@ -34,4 +34,5 @@ its own acceptance. Stored acceptances have no limit, and keep their meaning.
 
 **Tests.** `tests/engine/test_acceptances.py`; in `tests/desk/test_acceptances.py`,
 `test_it_names_the_evidence_that_was_seen_whatever_the_desks_clock_reads` and
-`test_acceptance_does_not_close_what_its_author_did_not_see`.
+`test_acceptance_does_not_close_what_its_author_did_not_see`. `tests/desk/test_unseen_evidence.py` composes
+seeded histories: 700 of 700 seeds pass, and 26 of its 60 fail with a circle dated by the click.

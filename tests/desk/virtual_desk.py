@@ -72,11 +72,21 @@ def build_estimate(incident, time_s, strength_cps=4.0, **fields):
 
 
 class VirtualDesk:
-    def __init__(self, clock: VirtualClock, index=0, config=CONFIG, sightings=(), records=()):
+    def __init__(
+        self, clock: VirtualClock, index=0, config=CONFIG, sightings=(), records=(), previous=None
+    ):
+        """It has the notices and the received decisions of `previous`."""
         self.clock, self.index, self.store = clock, index, MemoryStore()
         self.sightings = collections.defaultdict(dict)
         self.sequences = collections.Counter()
         self.acceptances = {}
+        if previous is not None:
+            self.store.payloads.update(previous.store.payloads)
+            self.store.initial.notices = list(previous.outbox.notices.values())
+            self.store.initial.pending_notice_keys = list(previous.outbox.pending_keys)
+            self.sightings.update((key, dict(item)) for key, item in previous.sightings.items())
+            self.sequences.update(previous.sequences)
+            self.acceptances.update(previous.acceptances)
         self.log = OperatorLog(self.store, index, records)
         self.outbox = Outbox(self.store, config, "test", index, False, SiteClock())
         self.board = IncidentBoard(PLACES, 3.5, self.log.by_subject)
@@ -93,7 +103,7 @@ class VirtualDesk:
 
     def build_restarted(self) -> "VirtualDesk":
         sightings = [item for region in self.sightings.values() for item in region.values()]
-        return VirtualDesk(self.clock, self.index, CONFIG, sightings, self.log.records)
+        return VirtualDesk(self.clock, self.index, CONFIG, sightings, self.log.records, self)
 
     def receive(self, decision) -> None:
         region, now = decision.region, self.clock.time_s
