@@ -126,7 +126,8 @@ class Ownership:
             return True
         if self.measure_outside(track) <= 0 or self._is_inside(report):
             return False
-        slot = int(self._geometry.compute_distances_m((report.x_m, report.y_m)).argmin())
+        distances_m = self._geometry.compute_distances_m((report.x_m, report.y_m))
+        slot = int(np.where(self._geometry.active, distances_m, np.inf).argmin())
         if reporter == self._layout.detectors[slot].region:
             return True
         ratio = (record.radius_m + 1) / (report.radius_m + 1) if record else 1

@@ -44,8 +44,3 @@ def decode_engine_checkpoint(
         sequence=sequence,
         decisions=() if checkpoint.decision is None else (checkpoint.decision,),
     )
-
-
-def get_engine_state(checkpoint: Checkpoint) -> bytes:
-    """Return the state that `RegionMonitor` loads."""
-    return decode_engine_checkpoint(checkpoint, 0, 0).state

@@ -16,9 +16,9 @@ from gammamesh.planning.deployment.master import MasterPlan
 from gammamesh.planning.deployment.plan_files import read_calibration
 from gammamesh.planning.topology.network import Network
 from gammamesh.protocol.codec.decision_codec import decode_decision
-from gammamesh.region.engine_checkpoint import get_engine_state
+from gammamesh.region.engine_checkpoint import decode_engine_checkpoint
 from gammamesh.region.entries import decode_decision_entry, is_decision_entry
-from gammamesh.region.store import RegionStore
+from gammamesh.region.store import Checkpoint, RegionStore
 from gammamesh.storage.node_directories import NodeDirectories
 
 
@@ -31,7 +31,7 @@ def inherit_states(
 ) -> Network:
     """Return `network` with a state for each key of `parent_regions`.
 
-    Raise InputError if a parent's disk is missing, has no state yet or shows an open incident.
+    Raise InputError if a parent's disk is missing, or has no state that follows its last incident.
     """
     deployment_id, node_names = network.derive_deployment_id(), previous.placement.node_names
     states = dict(network.inherited_states)
@@ -60,7 +60,7 @@ def inherit_states(
 
 
 def _read_state(stores: Sequence[RegionStore], region: int) -> bytes | None:
-    """Return the engine state of the newest checkpoint, if the newest decision is no alarm."""
+    """Return what `select_state` does for the newest checkpoint in `stores`."""
     decisions: list[Decision] = []
     checkpoints = []
     for store in stores:
@@ -71,12 +71,38 @@ def _read_state(stores: Sequence[RegionStore], region: int) -> bytes | None:
             checkpoints.append(checkpoint)
             if checkpoint.decision is not None:
                 decisions.append(decode_decision(checkpoint.decision, region))
+    checkpoint = max(checkpoints, key=lambda item: item.position, default=None)
+    return select_state(checkpoint, decisions, region)
+
+
+def select_state(
+    checkpoint: Checkpoint | None, decisions: Sequence[Decision], region: int
+) -> bytes | None:
+    """Return the state in `checkpoint`, unless it lacks an incident's end or an acceptance.
+
+    `decisions` are the log's, from the checkpoint's own on. The state is the compact one: an alarm
+    must not cite raw counts that only the parent's archive holds.
+    """
     newest = max(decisions, key=lambda decision: decision.sequence, default=None)
     if newest is not None and newest.sources:
         raise InputError(
             f"region {region} has the open incident {newest.sources[0].incident}; split it once "
             "that has ended, or has been accepted as background"
         )
-    if not checkpoints:
-        return None
-    return get_engine_state(max(checkpoints, key=lambda checkpoint: checkpoint.position))
+    state, sequence = None, 0
+    if checkpoint is not None:
+        last = checkpoint.decision and decode_decision(checkpoint.decision, region)
+        engine = decode_engine_checkpoint(checkpoint, 0, last.sequence if last else 0)
+        state, sequence = engine.compact_state or engine.state, engine.sequence
+        decisions = [*decisions, *(decode_decision(data, region) for data in engine.decisions)]
+    if any(
+        (item.sources and item.sequence >= sequence)
+        or (item.acceptance and item.sequence > sequence)
+        for item in decisions
+    ):
+        raise InputError(
+            f"region {region} has not saved its learned backgrounds since its last incident or "
+            "acceptance, so it cannot be split; it does so every 5 minutes, and a backup in "
+            "--nodes must be newer than that"
+        )
+    return state
