@@ -1,16 +1,14 @@
 """What an alarm says about a source, and the readings that it cites."""
 
 import math
-from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
-from msgspec.structs import astuple
 
 from gammamesh.engine.arrays import Counts, Indexes
 from gammamesh.engine.fit import Estimate
-from gammamesh.model.checksum import MODULUS, compute_evidence_checksum
-from gammamesh.model.decision import BatchReference, Decision, Source
+from gammamesh.model.checksum import compute_evidence_checksum
+from gammamesh.model.decision import BatchReference, Citation, Source
 from gammamesh.model.reading import NO_READING
 
 NORMAL_95 = 1.96
@@ -32,6 +30,21 @@ class CitedReadings(NamedTuple):
     @property
     def last_s(self) -> int:
         return self.first_s + len(self.counts) - 1
+
+    def count_gaps(self) -> int:
+        """Return how many batches end before `last_s`. Each takes about 5 bits on the radio."""
+        return int(self._count_gaps_by_row().sum())
+
+    def limit_gaps(self, max_gap_count: int, kept_s: int) -> "CitedReadings":
+        """Drop the oldest seconds before `kept_s` until at most `max_gap_count` gaps are left."""
+        later_counts = np.cumsum(self._count_gaps_by_row()[::-1])
+        row = min(int((later_counts > max_gap_count).sum()), kept_s - self.first_s)
+        return CitedReadings(self.slots, self.first_s + row, self.counts[row:])
+
+    def _count_gaps_by_row(self) -> Indexes:
+        is_read = self.counts != NO_READING
+        gap_counts: Indexes = (is_read[:-1] & ~is_read[1:]).sum(axis=1)
+        return gap_counts
 
     def trim(self) -> "CitedReadings | None":
         """Return these from the first reading through the last, or None if there is none."""
@@ -76,30 +89,14 @@ def convert_to_estimate(source: Source, attenuation_per_m: float) -> Estimate:
     )
 
 
-def build_batches(
-    citations: Sequence[CitedReadings], carried: Decision | None = None
-) -> tuple[tuple[BatchReference, ...], int]:
-    """Return the union of `citations` as runs of consecutive seconds, and its checksum.
-
-    The union includes the batches of `carried`. The checksum is a sum, so it needs no count of
-    theirs.
-    """
-    parts = [np.empty((2, 0), np.int64)]
-    for slot, first_s, last_s in map(astuple, carried.batches if carried else ()):
-        keys = slot << TIME_BITS | np.arange(first_s, last_s + 1)
-        parts.append(np.stack([keys, np.full(len(keys), NO_READING)]))
-    for slots, first_s, counts in citations:
-        columns, rows = np.nonzero(counts.T != NO_READING)
-        parts.append(
-            np.stack([slots[columns] << TIME_BITS | rows + first_s, counts[rows, columns]])
-        )
-    all_keys, all_counts = np.concatenate(parts, axis=1)
-    keys, indexes = np.unique(all_keys, return_index=True)
+def build_citation(readings: CitedReadings, sequence: int) -> Citation:
+    """Return `readings` as runs of consecutive seconds, for the decision `sequence`."""
+    columns, rows = np.nonzero(readings.counts.T != NO_READING)
+    keys = readings.slots[columns] << TIME_BITS | rows + readings.first_s
+    keys, indexes = np.unique(keys, return_index=True)
     slots, times_s = np.divmod(keys, 1 << TIME_BITS)
-    # NO_READING adds nothing to the checksum.
-    checksum = compute_evidence_checksum(slots, times_s, all_counts[indexes])
-    checksum += carried.evidence_checksum if carried else 0
+    checksum = compute_evidence_checksum(slots, times_s, readings.counts[rows, columns][indexes])
     starts = np.flatnonzero(np.diff(keys, prepend=-2) != 1)
     ends = np.flatnonzero(np.diff(keys, append=-2) != 1)
     fields = slots[starts].tolist(), times_s[starts].tolist(), times_s[ends].tolist()
-    return tuple(map(BatchReference, *fields)), checksum % MODULUS
+    return Citation(sequence, checksum, tuple(map(BatchReference, *fields)))

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from gammamesh.engine.arrays import Point
 from gammamesh.engine.association import GRACE_S, LATE_S, widen_estimate
-from gammamesh.engine.evidence import CitedReadings, build_batches, convert_to_source
+from gammamesh.engine.evidence import CitedReadings, build_citation, convert_to_source
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.history import History
 from gammamesh.engine.incidents import REVISION_S, Incidents
@@ -23,8 +23,10 @@ from gammamesh.engine.state import EngineState
 from gammamesh.engine.track import Track, TrackState
 from gammamesh.engine.verdict import Condition, choose_verdict
 from gammamesh.engine.verification import Assessment
+from gammamesh.model.citations import attach_citations, find_citation, list_citations
 from gammamesh.model.decision import (
     Cause,
+    Citation,
     Decision,
     EndedIncident,
     EndReason,
@@ -43,6 +45,12 @@ SUSPECT_STEP, POSITION_STEP, RADIUS_STEP = 2.0, 0.25, 0.05
 """[spec] In spacings: the least changes of a suspect's position, a source's, and its radius."""
 MIN_STRENGTH_CHANGE, STRENGTH_CHANGE_SIGMAS = 0.3, 2.5
 """[spec] A change of the log strength is published once it exceeds both."""
+SOURCES_PER_UPDATE_INTERVAL = 8
+"""[spec] For the radio: each further group of this many sources adds UPDATE_INTERVAL_S."""
+MAX_GAP_COUNT = 2400
+"""[spec] Of the citations that one decision encodes, unless it has only one: about 1.5 kB."""
+FREE_GAP_COUNT, GAPS_PER_S = 100, 60
+"""[spec] A citation with more gaps is renewed only for a material change, and at this rate."""
 
 _STANDING_REASONS = {
     Reason.SUSPECT,
@@ -59,6 +67,8 @@ def restate_decision(last: Decision | None, region: int, reason: Reason, time_s:
     if last is None:
         return _build_decision(None, region, Verdict.UNDECIDED, reason, None, Assessment(), time_s)
     sources = tuple(source for source in last.sources if source.merged_into is None)
+    pairs = zip(last.sources, list_citations(last), strict=True)
+    citations = [citation for source, citation in pairs if source.merged_into is None]
     merged = [source.incident for source in last.sources if source.merged_into]
     decision = replace(
         last,
@@ -70,9 +80,8 @@ def restate_decision(last: Decision | None, region: int, reason: Reason, time_s:
         gap_s=None,
         acceptance=None,
     )
-    if merged and not sources:
-        return replace(mark_outage(decision), batches=(), evidence_checksum=0)
-    return decision
+    decision = attach_citations(decision, citations)
+    return mark_outage(decision) if merged and not sources else decision
 
 
 def mark_outage(decision: Decision) -> Decision:
@@ -121,6 +130,8 @@ class Publisher:
         self._layout, self._geometry, self._state = layout, geometry, state
         self._history, self._incidents = history, incidents
         self.last: Decision | None = None
+        self._renewal_due_s = 0
+        """When a citation with over FREE_GAP_COUNT gaps may next be renewed."""
 
     @property
     def is_alarm(self) -> bool:
@@ -134,6 +145,10 @@ class Publisher:
             if (item.state in LISTED_STATES and (item.record or _get_citation(item)))
             or (item.state is State.MERGED and item.record and not item.record.merged_into)
         ]
+
+    def has_unpublished_incidents(self) -> bool:
+        """Return whether the last decision had no room for the citation of a new incident."""
+        return any(item.record is None for item in self.list_incidents())
 
     def list_ended(self) -> tuple[EndedIncident, ...]:
         listed = self.list_incidents()
@@ -153,17 +168,15 @@ class Publisher:
         if (reason := reason or self._find_alarm_reason(listed)) is None:
             return None
         decision = self._build(Verdict.ALARM, reason, None, assessment)
+        renewed = self._select_citations(listed)
+        listed = [item for item in listed if item.record or item in renewed]
         for index, incident in enumerate(item for item in listed if item.id is None):
             incident.id = build_incident_id(decision.region, decision.sequence, index)
-        sources, citations = zip(*map(self._describe_incident, listed), strict=True)
-        carried = None if all(citations) else self.last
-        batches, checksum = build_batches([item for item in citations if item], carried)
-        self._commit(
-            replace(decision, sources=sources, batches=batches, evidence_checksum=checksum)
+        sources, citations = zip(
+            *(self._describe_incident(item, renewed.get(item), decision) for item in listed),
+            strict=True,
         )
-        for incident, citation in zip(listed, citations, strict=True):
-            incident.citation = citation
-        return self.last
+        return self._commit(attach_citations(replace(decision, sources=sources), citations))
 
     def publish_condition(
         self, condition: Condition, suspect: Point | None, reason: Reason | None
@@ -203,8 +216,45 @@ class Publisher:
             return Reason.PAST_SOURCE if is_past else Reason.THRESHOLD_CROSSED
         if last is None or new or self.list_ended():
             return Reason.INCIDENT_UPDATED
-        is_due = time_s >= last.time_s + UPDATE_INTERVAL_S and any(map(self._has_changed, listed))
+        interval_s = UPDATE_INTERVAL_S * math.ceil(len(listed) / SOURCES_PER_UPDATE_INTERVAL)
+        is_due = time_s >= last.time_s + interval_s and any(
+            self._has_changed(item) and self._can_renew(item) for item in listed
+        )
         return Reason.INCIDENT_UPDATED if is_due else None
+
+    def _can_renew(self, incident: Incident) -> bool:
+        """Return whether the radio has room for the track's citation in place of the record's."""
+        readings = _get_citation(incident)
+        if readings is None or incident.state is not State.OPEN:
+            return False
+        return readings.count_gaps() <= FREE_GAP_COUNT or (
+            self._state.time_s >= self._renewal_due_s and self._has_changed(incident)
+        )
+
+    def _select_citations(self, listed: list[Incident]) -> dict[Incident, CitedReadings]:
+        """Return the incidents that get a new estimate, each with the readings behind it.
+
+        Any other keeps its record. If it has none, the next decision lists it.
+        """
+        selected: dict[Incident, CitedReadings] = {}
+        gap_total, time_s = 0, self._state.time_s
+        for incident in sorted(listed, key=self._rank_incident):
+            readings, track = _get_citation(incident), incident.track
+            if not (readings and track) or (incident.record and not self._can_renew(incident)):
+                continue
+            if incident.record is None and track.changed_s == track.first_s:
+                readings = self._extend_citation(readings, track)
+            gap_count = readings.count_gaps()
+            if not selected or gap_total + gap_count <= MAX_GAP_COUNT:
+                selected[incident], gap_total = readings, gap_total + gap_count
+                if gap_count > FREE_GAP_COUNT:
+                    self._renewal_due_s = max(self._renewal_due_s, time_s + gap_total // GAPS_PER_S)
+        return selected
+
+    def _rank_incident(self, incident: Incident) -> tuple[bool, bool, int]:
+        """New incidents come first, and then the changed ones, from the oldest record on."""
+        record = incident.record
+        return record is not None, not self._has_changed(incident), record.last_s if record else 0
 
     def _has_changed(self, incident: Incident) -> bool:
         record, track, spacing_m = incident.record, incident.track, self._layout.spacing_m
@@ -227,19 +277,26 @@ class Publisher:
             or strength_change > max(STRENGTH_CHANGE_SIGMAS * estimate.log_sd, MIN_STRENGTH_CHANGE)
         )
 
-    def _describe_incident(self, incident: Incident) -> tuple[Source, CitedReadings | None]:
-        """Return its record and citation. Without a citation, the last decision's batches stand."""
-        record, track, citation = incident.record, incident.track, _get_citation(incident)
-        if record and (incident.state is not State.OPEN or citation is None):
+    def _describe_incident(
+        self, incident: Incident, readings: CitedReadings | None, decision: Decision
+    ) -> tuple[Source, Citation]:
+        """Return its entries in `decision`. Without `readings`, those of the last one stand."""
+        record, track = incident.record, incident.track
+        previous = find_citation(self.last, record.incident) if self.last and record else None
+        if record and readings is None:
             merged_into = incident.merged_into if incident.state is State.MERGED else None
-            return replace(record, merged_into=merged_into), incident.citation
-        assert track and citation and incident.id, "`list_incidents` requires a record or citation"
-        if record is None and track.changed_s == track.first_s:
-            citation = self._extend_citation(citation, track)
+            previous = previous or Citation(decision.sequence, 0)
+            return replace(record, merged_into=merged_into), previous
+        assert track and readings and incident.id, "`list_incidents` requires a record or citation"
+        citation = build_citation(readings, decision.sequence)
+        is_same_incident = record is not None and record.incident == incident.id
+        if is_same_incident and previous:
+            repeated = replace(citation, sequence=previous.sequence)
+            citation = previous if repeated == previous else citation
         known_onset_s = incident.source.onset_s if incident.source else track.first_s
-        first_s = citation.first_s
+        first_s = readings.first_s
         estimate = widen_estimate(self._geometry, track)
-        source = convert_to_source(estimate, incident.id, first_s, citation.last_s)
+        source = convert_to_source(estimate, incident.id, first_s, readings.last_s)
         is_moving = track.state is TrackState.MOVING
         x_m_s, y_m_s = (round(float(speed), 1) * is_moving or 0.0 for speed in track.velocity_m_s)
         return replace(
@@ -250,11 +307,12 @@ class Publisher:
         ), citation
 
     def _extend_citation(self, citation: CitedReadings, track: Track) -> CitedReadings:
-        """Add the readings since the onset, which the alarm's test used, if they are held."""
+        """Add the readings since the onset, which the alarm's test used, up to MAX_GAP_COUNT."""
         slots, end_s, counts = citation
         first_s = min(max(track.first_s, end_s - PARAMETERS.history_s), end_s)
         earlier = self._history.read_counts(first_s, end_s)[:, slots]
-        return CitedReadings(slots, first_s, np.concatenate([earlier, counts])).trim() or citation
+        extended = CitedReadings(slots, first_s, np.concatenate([earlier, counts]))
+        return extended.limit_gaps(MAX_GAP_COUNT, end_s).trim() or citation
 
     def _is_material(self, last: Decision, decision: Decision, time_s: int) -> bool:
         if decision.reason is not last.reason:

@@ -109,6 +109,18 @@ class BatchReference(Struct, frozen=True, array_like=True, gc=False):
     last_s: int
 
 
+class Citation(Struct, frozen=True, array_like=True, gc=False):
+    """The readings behind one source, and the `checksum` of their counts.
+
+    Only the decision `sequence` encodes the `batches`. In a later one that has been decoded, they
+    are empty until `resolve_citations` has added them.
+    """
+
+    sequence: int
+    checksum: int
+    batches: tuple[BatchReference, ...] = ()
+
+
 class UnverifiedItem(Struct, frozen=True, kw_only=True):
     """A circle in which the counts cannot exclude a source that arrived at `since_s` or later."""
 
@@ -143,7 +155,8 @@ class Decision(Struct, frozen=True, kw_only=True):
     """A change of a region's verdict or incidents. `sequence` starts at 1.
 
     `suspect_m` locates uncorroborated evidence. `gap_s` is the interval in which the region could
-    not append, for the reason `evidence_gap`. `evidence_checksum` covers the counts in `batches`.
+    not append, for the reason `evidence_gap`. `citations` has an item for each source, or none in
+    a decision of an earlier release. `batches` is their union, and `evidence_checksum` their sum.
     `excluded_strength_cps` is the weakest strength excluded in all covered and slow cells.
     `acceptance` is the operator action that this decision logs. `split_count` is the number of
     splits of the region in its leader's plan, which selects the rectangle that it speaks for.
@@ -174,3 +187,4 @@ class Decision(Struct, frozen=True, kw_only=True):
     time_correction_s: int = 0
     epoch: int = 0
     ended: tuple[EndedIncident, ...] = ()
+    citations: tuple[Citation, ...] = ()

@@ -25,3 +25,14 @@ def subtract_intervals(
         if first <= last:
             parts.append((first, last))
     return parts
+
+
+def merge_intervals(intervals: Iterable[Interval], max_gap: int = 0) -> list[Interval]:
+    """Return the union of `intervals`, ascending, with gaps of up to `max_gap` members filled."""
+    merged: list[Interval] = []
+    for first, last in sorted(intervals):
+        if merged and first <= merged[-1][1] + max_gap + 1:
+            merged[-1] = merged[-1][0], max(merged[-1][1], last)
+        else:
+            merged.append((first, last))
+    return merged

@@ -11,7 +11,10 @@ from gammamesh.model.site import RegionLayout
 
 def build_decision_record(decision: Decision, layout: RegionLayout) -> dict[str, Any]:
     """Return `decision` as JSON-compatible values, with detector ids in place of slots."""
-    record: dict[str, Any] = msgspec.to_builtins(msgspec.structs.replace(decision, batches=()))
+    record: dict[str, Any] = msgspec.to_builtins(
+        msgspec.structs.replace(decision, batches=(), citations=())
+    )
+    del record["citations"]
     rectangles = (*layout.earlier_bounds_m, layout.bounds_m)
     record["bounds_m"] = list(rectangles[record.pop("split_count")])
     record["excluded_strength_cps"] = round_limit(decision.excluded_strength_cps)

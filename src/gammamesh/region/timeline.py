@@ -12,7 +12,8 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gammamesh.model.decision import BatchReference, Decision, Source
+from gammamesh.model.citations import shift_batches
+from gammamesh.model.decision import Decision, Source
 from gammamesh.model.intervals import Interval
 from gammamesh.model.reading import NO_READING
 from gammamesh.protocol.codec.packed import NO_READINGS, TIME_MASK, PackedReadings, join_readings
@@ -194,9 +195,10 @@ def correct_decision(decision: Decision, correction_s: int) -> Decision:
         time_correction_s=correction_s,
         time_s=decision.time_s + shift_s,
         sources=shift_sources(decision.sources, shift_s),
-        batches=tuple(
-            BatchReference(batch.slot, batch.first_s + shift_s, batch.last_s + shift_s)
-            for batch in decision.batches
+        batches=shift_batches(decision.batches, shift_s),
+        citations=tuple(
+            replace(item, batches=shift_batches(item.batches, shift_s))
+            for item in decision.citations
         ),
         gap_s=gap_s and (gap_s[0] + shift_s, gap_s[1] + shift_s),
         unverified=tuple(

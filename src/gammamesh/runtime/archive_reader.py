@@ -6,6 +6,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from gammamesh.model.citations import resolve_citations
 from gammamesh.model.decision import Decision
 from gammamesh.model.intervals import Interval
 from gammamesh.model.reading import NO_READING
@@ -88,7 +89,8 @@ class ArchiveReader:
         """Return all the decisions that the copies of `region` hold in sequence."""
         decisions: list[Decision] = []
         for store in self.stores[region] * 2:
-            decisions += store.read_decisions(len(decisions), MAX_SEQUENCE)
+            for decision in store.read_decisions(len(decisions), MAX_SEQUENCE):
+                decisions.append(resolve_citations(decision, lambda _: decisions[-1]))
         timeline = read_timeline(self.stores[region][0])
         corrections_s = (
             timeline.get_correction_s(item.time_s + item.time_correction_s) for item in decisions

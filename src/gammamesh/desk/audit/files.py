@@ -3,10 +3,13 @@
 import asyncio
 from collections import defaultdict
 from collections.abc import Iterable
+from functools import partial
 from pathlib import Path
 
 from gammamesh.desk.audit.collection import collect_readings
 from gammamesh.desk.audit.evidence import Evidence, ReadingRange
+from gammamesh.model.citations import resolve_citations
+from gammamesh.model.decision import Decision
 from gammamesh.model.errors import InputError
 from gammamesh.model.plan import ProcessPlan
 from gammamesh.model.reading import Reading
@@ -35,6 +38,20 @@ class NodeFiles:
     def read_evidence(self, region: int, sequence: int, lead_s: int) -> Evidence:
         if region >= len(self._desk.layouts):
             raise InputError(f"no region {region}: regions are 0 to {len(self._desk.layouts) - 1}")
+        decision = resolve_citations(
+            self._read_decision(region, sequence), partial(self._read_decision, region)
+        )
+        evidence = Evidence(decision, self._desk.layouts[region], self._plan.config.detection, [])
+
+        async def read_range(reading_range: ReadingRange, dating: Dating) -> list[Reading]:
+            return self.read_range(region, reading_range, dating)
+
+        evidence = asyncio.run(collect_readings(evidence, lead_s, read_range))
+        self.mismatches = list(dict.fromkeys(self.mismatches + self._nodes.list_errors()))
+        return evidence
+
+    def _read_decision(self, region: int, sequence: int) -> Decision:
+        """Return the decision as most nodes hold it."""
         stores = self._nodes.open_stores(region)
         copies = [item for store in stores for item in store.read_decisions(sequence - 1, 1)]
         if not copies:
@@ -45,15 +62,7 @@ class NodeFiles:
             )
         if len(set(copies)) > 1:
             self.mismatches.append(f"the nodes hold different versions of decision {sequence}")
-        layout = self._desk.layouts[region]
-        evidence = Evidence(max(copies, key=copies.count), layout, self._plan.config.detection, [])
-
-        async def read_range(reading_range: ReadingRange, dating: Dating) -> list[Reading]:
-            return self.read_range(region, reading_range, dating)
-
-        evidence = asyncio.run(collect_readings(evidence, lead_s, read_range))
-        self.mismatches = list(dict.fromkeys(self.mismatches + self._nodes.list_errors()))
-        return evidence
+        return max(copies, key=copies.count)
 
     def read_range(self, region: int, reading_range: ReadingRange, dating: Dating) -> list[Reading]:
         """Return the readings, the earlier passes of a second first."""

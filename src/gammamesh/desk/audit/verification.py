@@ -5,13 +5,15 @@ the minutes before the alarm, where the live engine had learned them over hours.
 """
 
 import math
+from collections.abc import Iterable
 
 from msgspec import Struct
 
 from gammamesh.desk.audit.evidence import Evidence
 from gammamesh.engine.audit import Recomputation, recompute_sources
 from gammamesh.model.checksum import compute_evidence_checksum
-from gammamesh.model.decision import Decision, Source
+from gammamesh.model.citations import list_citations
+from gammamesh.model.decision import BatchReference, Citation, Decision, Source
 from gammamesh.model.reading import NO_READING, Reading
 
 STATISTIC_FACTOR = 3
@@ -39,11 +41,7 @@ def verify_readings(evidence: Evidence) -> AuditReport:
     """Report cited readings that are missing or that differ from those the engine used."""
     decision = evidence.decision
     counts = {(slot, time_s): count for slot, time_s, count in evidence.readings}
-    cited = [
-        (batch.slot, time_s, counts.get((batch.slot, time_s), NO_READING))
-        for batch in decision.batches
-        for time_s in range(batch.first_s, batch.last_s + 1)
-    ]
+    cited = _list_cited_readings(decision.batches, counts)
     missing = [reading for reading in cited if reading[2] == NO_READING]
     mismatches = []
     if missing:
@@ -52,13 +50,16 @@ def verify_readings(evidence: Evidence) -> AuditReport:
             f"{len(missing)} cited readings are missing, the first of detector "
             f"{evidence.layout.detectors[slot].id} at {time_s} s"
         )
-    elif not cited:
-        mismatches.append("the alarm cites no readings")
-    elif (checksum := _compute_checksum(cited, decision)) != decision.evidence_checksum:
-        mismatches.append(
-            f"the cited counts have changed: their checksum is {checksum}, "
-            f"and the alarm's is {decision.evidence_checksum}"
-        )
+    else:
+        for citation in dict.fromkeys(list_citations(decision) or [Citation(0, 0)]):
+            readings = _list_cited_readings(citation.batches, counts)
+            if not readings:
+                mismatches.append("the alarm cites no readings")
+            elif (checksum := _compute_checksum(readings, decision)) != citation.checksum:
+                mismatches.append(
+                    f"the cited counts have changed: their checksum is {checksum}, "
+                    f"and the alarm's is {citation.checksum}"
+                )
     return AuditReport(
         region=decision.region,
         sequence=decision.sequence,
@@ -94,6 +95,16 @@ def list_source_mismatches(logged: Source, fit: Recomputation) -> list[str]:
     if high > STATISTIC_FACTOR * low and not (fit.has_weather and high == logged.statistic):
         mismatches.append(f"the statistic differs by more than a factor of {STATISTIC_FACTOR}")
     return [f"incident {logged.incident}: {mismatch}" for mismatch in mismatches]
+
+
+def _list_cited_readings(
+    batches: Iterable[BatchReference], counts: dict[tuple[int, int], int]
+) -> list[Reading]:
+    return [
+        (batch.slot, time_s, counts.get((batch.slot, time_s), NO_READING))
+        for batch in batches
+        for time_s in range(batch.first_s, batch.last_s + 1)
+    ]
 
 
 def _compute_checksum(cited: list[Reading], decision: Decision) -> int:

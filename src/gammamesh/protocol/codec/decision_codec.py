@@ -7,20 +7,23 @@ The excluded strength is rounded up. Encoding a decoded decision gives the same 
 The excluded strength, cause, unverified items, acceptance, split count and time correction are in a
 trailing extension. A decision without them ends before it, so it keeps the bytes of release 0.1.0.
 The epoch, the ended incidents, the sources' motion and prior duration, and the acceptance's scope
-each follow a flag after that extension, and a message that ends earlier reads as having none.
+each follow a flag after that extension, and a message that ends earlier reads as having none. So do
+the citations, which replace the batches. One that an earlier decision encodes is only a reference.
 """
 
 import re
 from collections.abc import Sequence
-from itertools import groupby, pairwise
+from itertools import groupby, islice, pairwise
 from typing import TypeVar
 
 from msgspec.structs import replace
 
+from gammamesh.model.citations import attach_citations
 from gammamesh.model.decision import (
     Acceptance,
     BatchReference,
     Cause,
+    Citation,
     Decision,
     EndedIncident,
     EndReason,
@@ -73,8 +76,9 @@ def encode_decision(decision: Decision) -> bytes:
     for fraction in (decision.covered_fraction, decision.slow_fraction, decision.blind_fraction):
         write_fraction(writer, fraction)
     _write_sources(writer, decision.sources, decision.time_s)
-    _write_batches(writer, decision.batches, decision.time_s)
-    if decision.batches:
+    batches = () if decision.citations else decision.batches
+    _write_batches(writer, batches, decision.time_s)
+    if batches:
         writer.write_bits(decision.evidence_checksum, 16)
     writer.write_bits(decision.suspect_m is not None, 1)
     for coordinate_m in decision.suspect_m or ():
@@ -166,7 +170,9 @@ def _write_coordinate(writer: BitWriter, coordinate_m: float, steps_per_m: int) 
 def _write_extension(writer: BitWriter, decision: Decision) -> None:
     limit, acceptance = decision.excluded_strength_cps, decision.acceptance
     fields = decision.cause, decision.unverified, acceptance, decision.split_count, decision.epoch
-    has_incident_details = decision.ended or _has_source_details(decision.sources)
+    has_incident_details = (
+        decision.ended or decision.citations or _has_source_details(decision.sources)
+    )
     if not (
         encode_limit(limit) or any(fields) or decision.time_correction_s or has_incident_details
     ):
@@ -194,10 +200,16 @@ def _write_extension(writer: BitWriter, decision: Decision) -> None:
     if has_incident_details or has_scope:
         _write_ended_incidents(writer, decision.ended)
         _write_source_details(writer, decision.sources)
+    if (has_scope or decision.citations) and not _has_source_details(decision.sources):
+        writer.write_bits(0, 1)
     if acceptance is not None and has_scope:
-        if not _has_source_details(decision.sources):
-            writer.write_bits(0, 1)
         _write_scope(writer, acceptance)
+    elif acceptance is not None and decision.citations:
+        writer.write_bits(0, 1)
+    if decision.citations:
+        writer.write_bits(1, 1)
+        for source, citation in zip(decision.sources, decision.citations, strict=True):
+            _write_citation(writer, citation, decision.sequence, source.last_s)
 
 
 def _read_extension(reader: BitReader, decision: Decision) -> Decision:
@@ -217,7 +229,46 @@ def _read_extension(reader: BitReader, decision: Decision) -> Decision:
         sources=_read_source_details(reader, decision.sources),
     )
     acceptance = decision.acceptance
-    return replace(decision, acceptance=acceptance and _read_scope(reader, acceptance))
+    decision = replace(decision, acceptance=acceptance and _read_scope(reader, acceptance))
+    if not reader.read_extension_flag():
+        return decision
+    return attach_citations(
+        decision,
+        [_read_citation(reader, decision.sequence, source.last_s) for source in decision.sources],
+    )
+
+
+def _write_citation(writer: BitWriter, citation: Citation, sequence: int, last_s: int) -> None:
+    """Write the lengths of the batches and of the gaps between them: about a bit a second at most.
+
+    The batches are sorted, and a gap of at least one second separates those of a slot.
+    """
+    writer.write_unsigned(sequence - citation.sequence)
+    writer.write_bits(citation.checksum, 16)
+    if citation.sequence == sequence:
+        groups = [list(group) for _, group in groupby(citation.batches, lambda batch: batch.slot)]
+        pairs = [pair for group in groups for pair in pairwise(group)]
+        _write_slot_spans(writer, groups, last_s)
+        write_column(writer, [batch.last_s - batch.first_s for batch, _ in pairs])
+        write_column(writer, [following.first_s - batch.last_s - 2 for batch, following in pairs])
+
+
+def _read_citation(reader: BitReader, sequence: int, last_s: int) -> Citation:
+    age, checksum = read_count(reader, max(sequence - 1, 0)), reader.read_bits(16)
+    if age:
+        return Citation(sequence - age, checksum)
+    spans = _read_slot_spans(reader, last_s)
+    gap_total = sum(gap_count for *_, gap_count in spans)
+    lengths = zip(read_column(reader, gap_total), read_column(reader, gap_total), strict=True)
+    batches = []
+    for slot, first_s, slot_last_s, gap_count in spans:
+        for batch_length, gap_length in islice(lengths, gap_count):
+            if min(batch_length, gap_length) < 0:
+                raise ProtocolError(f"a batch or gap of slot {slot} has a negative length")
+            batches.append(BatchReference(slot, first_s, first_s + batch_length))
+            first_s += batch_length + gap_length + 2
+        batches.append(BatchReference(slot, first_s, slot_last_s))
+    return Citation(sequence, checksum, tuple(batches))
 
 
 def _write_ended_incidents(writer: BitWriter, ended: Sequence[EndedIncident]) -> None:
@@ -407,34 +458,45 @@ def read_slots(reader: BitReader) -> tuple[int, ...]:
     return tuple(slots)
 
 
-def _write_batches(writer: BitWriter, batches: Sequence[BatchReference], time_s: int) -> None:
-    """Write each slot's first and last second, then the gaps between its batches."""
-    ordered = sorted(batches, key=lambda batch: (batch.slot, batch.first_s, batch.last_s))
-    groups = [list(group) for _, group in groupby(ordered, lambda batch: batch.slot)]
-    pairs = [pair for group in groups for pair in pairwise(group)]
+def _write_slot_spans(
+    writer: BitWriter, groups: Sequence[Sequence[BatchReference]], time_s: int
+) -> None:
+    """Write the slot, gap count, and first and last second of each group of one slot's batches."""
     write_slots(writer, [group[0].slot for group in groups])
     write_column(writer, [len(group) - 1 for group in groups])
     write_column(writer, [time_s - group[0].first_s for group in groups])
     write_column(writer, [time_s - group[-1].last_s for group in groups])
+
+
+def _read_slot_spans(reader: BitReader, time_s: int) -> list[tuple[int, int, int, int]]:
+    """Return (slot, first_s, last_s, gap_count) for each slot."""
+    slots = read_slots(reader)
+    gap_counts = read_column(reader, len(slots))
+    if min(gap_counts, default=0) < 0 or sum(gap_counts) > MAX_BATCH_COUNT:
+        raise ProtocolError(f"gap counts are negative or exceed {MAX_BATCH_COUNT}")
+    firsts_s = [time_s - age_s for age_s in read_column(reader, len(slots))]
+    lasts_s = [time_s - age_s for age_s in read_column(reader, len(slots))]
+    return list(zip(slots, firsts_s, lasts_s, gap_counts, strict=True))
+
+
+def _write_batches(writer: BitWriter, batches: Sequence[BatchReference], time_s: int) -> None:
+    """Write the batches of a decision without citations, as stored by an earlier release."""
+    ordered = sorted(batches, key=lambda batch: (batch.slot, batch.first_s, batch.last_s))
+    groups = [list(group) for _, group in groupby(ordered, lambda batch: batch.slot)]
+    pairs = [pair for group in groups for pair in pairwise(group)]
+    _write_slot_spans(writer, groups, time_s)
     write_column(writer, [time_s - following.first_s for _, following in pairs])
     write_column(writer, [following.first_s - batch.last_s - 2 for batch, following in pairs])
 
 
 def _read_batches(reader: BitReader, time_s: int) -> tuple[BatchReference, ...]:
-    slots = read_slots(reader)
-    gap_counts = read_column(reader, len(slots))
-    gap_total = sum(gap_counts)
-    if min(gap_counts, default=0) < 0 or gap_total > MAX_BATCH_COUNT:
-        raise ProtocolError(f"gap counts are negative or exceed {MAX_BATCH_COUNT}")
-    first_ages_s = read_column(reader, len(slots))
-    last_ages_s = read_column(reader, len(slots))
+    spans = _read_slot_spans(reader, time_s)
+    gap_total = sum(gap_count for *_, gap_count in spans)
     gaps = zip(read_column(reader, gap_total), read_column(reader, gap_total), strict=True)
     batches = []
-    for index, slot in enumerate(slots):
-        first_s = time_s - first_ages_s[index]
-        for _ in range(gap_counts[index]):
-            resume_age_s, gap_length = next(gaps)
+    for slot, first_s, last_s, gap_count in spans:
+        for resume_age_s, gap_length in islice(gaps, gap_count):
             batches.append(BatchReference(slot, first_s, time_s - resume_age_s - gap_length - 2))
             first_s = time_s - resume_age_s
-        batches.append(BatchReference(slot, first_s, time_s - last_ages_s[index]))
+        batches.append(BatchReference(slot, first_s, last_s))
     return tuple(batches)
