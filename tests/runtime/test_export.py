@@ -22,6 +22,7 @@ from gammamesh.planning.files.site_file import read_site, write_site
 from gammamesh.region.store import RegionWrite
 from gammamesh.simulator.ground_truth.scenario import Scenario, SourceTruth
 from gammamesh.simulator.ground_truth.world import World
+from gammamesh.storage.archive_writer import ArchiveWriter
 from gammamesh.storage.database import FILE_NAME, NodeDatabase
 from tests.planning.sites import build_lattice, build_site, edit_site
 from tests.storage.history import History
@@ -277,3 +278,15 @@ def test_a_longer_log_that_a_resume_lost_is_left_out(nodes, tmp_path):
     assert np.array_equal(read_export(tmp_path / "all")[2], counts[:10])
     run_gammamesh("export lost --plan plan --nodes node-0")
     assert np.array_equal(read_export(tmp_path / "lost")[2], counts)
+
+
+def test_an_older_copy_supplies_what_the_newest_has_expired(nodes, tmp_path):
+    counts = draw_counts(200)
+    nodes.append_counts(FIRST_S, counts[:150])
+    for history in nodes.histories.values():
+        history.databases = [nodes.databases["node-0"]]
+    nodes.append_counts(FIRST_S + 150, counts[150:])
+    for region in nodes.histories:
+        ArchiveWriter(nodes.databases["node-0"].file.writer, region).expire_segments(130, math.inf)
+    run_gammamesh("export all --nodes .")
+    assert np.array_equal(read_export(tmp_path / "all")[2], counts)

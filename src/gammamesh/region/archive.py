@@ -87,12 +87,24 @@ def sort_distinct(readings: list[Reading]) -> list[Reading]:
 
 
 def is_archived_since(store: RegionStore, first_s: int) -> bool:
-    """Return whether every gap in the archive is known to end before second `first_s`."""
+    """Return whether every gap in the archive is known to end before second `first_s`.
+
+    Only a read finds a damaged segment, so call this after reading those seconds.
+    """
     gaps = store.get_gaps().log_indexes
-    if not gaps:
-        return True
-    following = store.find_segment((gaps[-1][1] + 1,) * 2)
-    return following is not None and following.last_s < first_s
+    return (not gaps or _ends_before(store, gaps[-1][1], first_s)) and not store.has_failed
+
+
+def has_expired_since(store: RegionStore, first_s: int) -> bool:
+    """Return whether readings from second `first_s` on may have expired in this copy."""
+    log_index = store.find_last_expired_index()
+    return log_index is not None and not _ends_before(store, log_index, first_s)
+
+
+def _ends_before(store: RegionStore, log_index: int, first_s: int) -> bool:
+    """Return whether the entries through `log_index` are known to end before second `first_s`."""
+    following = store.find_segment((log_index + 1,) * 2)
+    return following is not None and 0 <= following.last_s < first_s
 
 
 def read_encoded_decisions(

@@ -93,6 +93,10 @@ class RegionWrite:
 class RegionStore(Protocol):
     """Synchronous reads of confirmed writes. A row that fails its checksum is never returned."""
 
+    @property
+    def has_failed(self) -> bool:
+        """Whether a read has failed, and so returned less than is stored."""
+
     def load(self) -> tuple[StoredState, Checkpoint | None]: ...
 
     def read_decisions(self, after_sequence: int, limit: int) -> list[Decision]:
@@ -106,6 +110,9 @@ class RegionStore(Protocol):
 
     def find_segment(self, log_indexes: Interval, cited_only: bool = False) -> Segment | None:
         """Return the newest segment, expired or not, that overlaps `log_indexes`."""
+
+    def find_last_expired_index(self) -> int | None:
+        """Return the highest log index whose segment has expired."""
 
     def list_pins(self, first_s: int, last_s: int) -> list[Interval]:
         """Return the cited intervals that keep readings of those seconds from expiring."""

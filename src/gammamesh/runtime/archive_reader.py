@@ -12,7 +12,12 @@ from gammamesh.model.intervals import Interval
 from gammamesh.model.reading import NO_READING
 from gammamesh.model.site import DetectorSpec, RegionLayout
 from gammamesh.protocol.codec.packed import MAX_SLOT, TIME_BITS, TIME_MASK, map_slots
-from gammamesh.region.archive import list_stored_spans, read_stored_readings, read_timeline
+from gammamesh.region.archive import (
+    has_expired_since,
+    list_stored_spans,
+    read_stored_readings,
+    read_timeline,
+)
 from gammamesh.region.timeline import Dating, correct_decision
 from gammamesh.storage.node_directories import NodeDirectories
 from gammamesh.storage.region_store import SqliteRegionStore
@@ -117,8 +122,9 @@ class ArchiveReader:
                 has_count = values >= 0
                 keys = keys[has_count]
                 counts[(keys & TIME_MASK) - first_s, keys >> TIME_BITS] = values[has_count]
-                # Further copies have no more, unless this one is damaged or is being repaired.
-                if not (store.get_gaps().log_indexes or store.has_failed):
+                # Further copies have no more, unless this one has a gap or has expired some.
+                is_expired = has_expired_since(store, first_s)
+                if not (is_expired or store.get_gaps().log_indexes or store.has_failed):
                     break
         return counts
 

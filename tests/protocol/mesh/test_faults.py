@@ -132,6 +132,17 @@ def test_buffer_holds_an_hour():
     assert len(region.acknowledged) == 2 * 3630
 
 
+def test_a_buffer_is_delivered_long_after_its_counter_has_stopped():
+    region = start_region((3, 1, 100.0), LOSSLESS)
+    region.isolate(region.detectors)
+    region.run_for(60)
+    region.is_counting = False
+    region.run_for(700)
+    region.isolate([])
+    region.drain()
+    assert not region.list_lost_readings()
+
+
 def test_buffer_overflow_declares_a_floor(monkeypatch):
     monkeypatch.setattr(recorder, "BUFFER_CAPACITY", 40)
     region = start_region((3, 3, 100.0), LOSSLESS)

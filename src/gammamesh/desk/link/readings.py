@@ -51,7 +51,10 @@ class ReadingQuery:
 
 @dataclass(eq=False, slots=True)
 class Page:
-    """`slots` maps the owning region's slots to the caller's. `request` lacks its id."""
+    """`slots` maps the owning region's slots to the caller's. `request` lacks its id.
+
+    `is_complete` once some replica has said that it lacks none but expired readings.
+    """
 
     query: ReadingQuery
     slots: dict[int, int]
@@ -59,6 +62,11 @@ class Page:
     tried_ranks: set[int] = field(default_factory=set)
     readings: set[Reading] = field(default_factory=set)
     earlier_readings: list[Reading] = field(default_factory=list)
+    is_complete: bool = False
+
+    def complete(self) -> None:
+        self.query.readings += [*self.earlier_readings, *self.readings]
+        self.query.complete_page()
 
 
 class ReadingFetcher:
@@ -66,6 +74,7 @@ class ReadingFetcher:
 
     A reading counts as absent only on the word of a replica whose archive has no gap there, and
     that has applied a position confirmed after the query began. Otherwise the query fails.
+    Replicas expire readings independently, so each is asked for those that one has expired.
     """
 
     def __init__(self, replica_count: int) -> None:
@@ -120,9 +129,10 @@ class ReadingFetcher:
         page.readings.update(latest)
         earlier_readings = list(itertools.chain(*earlier_blocks))
         page.earlier_readings = max(earlier_readings, page.earlier_readings, key=len)
-        if reply.is_complete or len(page.readings) == len(page.slots) * page.request.second_count:
-            page.query.readings += [*page.earlier_readings, *page.readings]
-            page.query.complete_page()
+        page.is_complete |= reply.is_complete
+        is_full = len(page.readings) == len(page.slots) * page.request.second_count
+        if is_full or (reply.is_complete and not reply.has_expired):
+            page.complete()
         else:
             self._retry_page(page, rank)
 
@@ -161,5 +171,7 @@ class ReadingFetcher:
         page.tried_ranks.add(rank)
         if len(page.tried_ranks) < len(self._failure_times):
             self._pages.insert(0, page)
+        elif page.is_complete:
+            page.complete()
         else:
             page.query.fail()
