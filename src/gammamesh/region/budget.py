@@ -4,6 +4,8 @@ from gammamesh.protocol.codec.packed import PackedReadings
 from gammamesh.region.pending import PendingReadings
 
 INITIAL_BYTES_PER_READING = 0.7
+MAX_READING_COUNT = 1500
+"""On any link, so that an entry or a forward of the largest counts fits in one message."""
 MIN_SAMPLE_READING_COUNT = 10
 MIN_BACKFILL_COUNT = 10
 """Beside a strong source, fresh counts exceed the backfill's share for as long as it stays."""
@@ -37,4 +39,5 @@ class ReadingBudget:
             self._bytes_per_reading += (len(data) / reading_count - self._bytes_per_reading) / 2
 
     def _get_limit(self, link_fraction: float) -> int:
-        return int(link_fraction * self.link_bytes_per_s / self._bytes_per_reading)
+        count = int(link_fraction * self.link_bytes_per_s / self._bytes_per_reading)
+        return min(count, MAX_READING_COUNT)

@@ -11,11 +11,11 @@ import msgspec
 import numpy as np
 
 from gammamesh.model.address import split_replica_address
-from gammamesh.model.decision import BatchReference, Decision
+from gammamesh.model.decision import Decision
 from gammamesh.model.neighbor_context import NeighborContext
 from gammamesh.model.plan import ReplicaPlan
 from gammamesh.protocol.codec.decision_codec import encode_sources
-from gammamesh.protocol.codec.halo_messages import HaloData, Subscription
+from gammamesh.protocol.codec.halo_messages import HaloData, PinCursor, PinUpdate, Subscription
 from gammamesh.protocol.codec.packed import (
     TIME_MASK,
     Integers,
@@ -27,18 +27,21 @@ from gammamesh.protocol.codec.reading_codec import encode_block
 from gammamesh.protocol.link.port import Priority, Radio
 from gammamesh.region import messages
 from gammamesh.region.halo_context import encode_context
+from gammamesh.region.pins import build_pin_update
 from gammamesh.region.scoring import Scorer
+from gammamesh.region.store import RegionStore
 from gammamesh.region.timeline import Timeline, correct_decision
 
 HISTORY_ENTRY_COUNT = 64
 MAX_BACKLOG_BYTES = 300
 LEASE_S = 150.0
+MAX_MESSAGE_READING_COUNT = 600
+"""A message ends with the entry that reaches this count, so that it arrives within seconds."""
 
 
 class _AppliedEntry(NamedTuple):
     log_index: int
     readings: PackedReadings
-    batches: tuple[BatchReference, ...]
 
 
 @dataclass(slots=True)
@@ -48,6 +51,8 @@ class _Subscriber:
     after_index: int
     expires_at: float
     due_at: float
+    pinned: PinCursor
+    is_pin_update_due: bool = True
     sent_sequence: int = -1
     sent_context: NeighborContext | None = None
 
@@ -55,9 +60,12 @@ class _Subscriber:
 class HaloPublisher:
     """A subscriber that is more than `HISTORY_ENTRY_COUNT` entries behind misses the older ones."""
 
-    def __init__(self, plan: ReplicaPlan, radio: Radio, scorer: Scorer) -> None:
+    def __init__(self, plan: ReplicaPlan, radio: Radio, scorer: Scorer, store: RegionStore) -> None:
+        self._store = store
         self._scorer = scorer
-        self._layout = plan.layout
+        self._halo_slots = {
+            region: frozenset(plan.layout.list_owned_slots(region)) for region in plan.halo_exports
+        }
         self._radio = radio
         self._history: deque[_AppliedEntry] = deque(maxlen=HISTORY_ENTRY_COUNT)
         self._subscribers: dict[int, _Subscriber] = {}
@@ -73,7 +81,12 @@ class HaloPublisher:
         previous = self._subscribers.pop(peer, None)
         if subscription.period_s and region in self._positions:
             subscriber = _Subscriber(
-                region, subscription.period_s, subscription.after_index, now + LEASE_S, now
+                region,
+                subscription.period_s,
+                subscription.after_index,
+                now + LEASE_S,
+                now,
+                subscription.pinned,
             )
             # A renewal crosses data in flight, which need not be sent twice.
             if previous is not None and subscription.after_index:
@@ -86,11 +99,10 @@ class HaloPublisher:
             self._subscribers[peer].sent_sequence = -1
             self._subscribers[peer].sent_context = None
 
-    def record_entry(
-        self, log_index: int, readings: PackedReadings, batches: tuple[BatchReference, ...] = ()
-    ) -> None:
-        """Note an applied entry: its readings, or its decision's batches."""
-        self._history.append(_AppliedEntry(log_index, readings, batches))
+    def record_entry(self, log_index: int, readings: PackedReadings) -> None:
+        while self._history and self._history[-1].log_index >= log_index:  # of a lost log
+            self._history.pop()
+        self._history.append(_AppliedEntry(log_index, readings))
 
     def publish(
         self,
@@ -115,7 +127,8 @@ class HaloPublisher:
                 halo = self._build_message(subscriber, decision, leader_rank, log_time, timeline)
                 payload = messages.HALO_DATA + msgspec.msgpack.encode(halo)
                 self._radio.send(peer, payload, Priority.FRESH, now, reliable=True)
-                subscriber.due_at = now + subscriber.period_s - 1
+                if subscriber.after_index == log_index:
+                    subscriber.due_at = now + subscriber.period_s - 1
 
     def _build_message(
         self,
@@ -125,13 +138,11 @@ class HaloPublisher:
         log_time: float,
         timeline: Timeline,
     ) -> HaloData:
-        entries = self._list_entries(subscriber.after_index)
-        readings = join_readings([entry.readings for entry in entries])
+        readings = self._take_readings(subscriber)
         readings = timeline.convert_to_site_readings(readings)
         # After a log gap, the lost log and its successor may both hold a reading. The newer counts.
         readings = readings[:, np.unique(readings[0], return_index=True)[1]].copy(order="C")
-        block = encode_block(map_slots(readings, self._positions[subscriber.region], TIME_MASK))
-        subscriber.after_index = entries[0].log_index
+        block = encode_block(readings)
         sent_s = max(int(log_time) - timeline.correction_s, 0)
         halo = HaloData(subscriber.after_index, sent_s, leader_rank, block)
         sequence = decision.sequence if decision else 0
@@ -139,7 +150,7 @@ class HaloPublisher:
             subscriber.sent_sequence = sequence
             decision = decision and correct_decision(decision, timeline.correction_s)
             halo.sources = encode_sources(decision.sources if decision else ())
-            halo.cited_s = self._get_cited_interval(entries, subscriber.region)
+        halo.pins = self._build_pin_update(subscriber, decision)
         if (context := self._scorer.build_context()) is not None:
             relayed = tuple(item for item in context.relayed if item[0] != subscriber.region)
             context = msgspec.structs.replace(context, relayed=relayed)
@@ -148,26 +159,22 @@ class HaloPublisher:
                 halo.context = encode_context(context, timeline.correction_s)
         return halo
 
-    def _list_entries(self, after_index: int) -> list[_AppliedEntry]:
-        """Return the entries after `after_index`, newest first."""
-        entries = []
-        for entry in reversed(self._history):
-            if entry.log_index <= after_index:
-                break
-            entries.append(entry)
-        return entries
+    def _take_readings(self, subscriber: _Subscriber) -> PackedReadings:
+        """Return the exported readings of the next entries, newest entry first."""
+        blocks: list[PackedReadings] = []
+        reading_count = 0
+        for log_index, readings in self._history:
+            if log_index > subscriber.after_index and reading_count < MAX_MESSAGE_READING_COUNT:
+                blocks.append(map_slots(readings, self._positions[subscriber.region], TIME_MASK))
+                subscriber.after_index = log_index
+                reading_count += blocks[-1].shape[1]
+        return join_readings(blocks[::-1])
 
-    def _get_cited_interval(
-        self, entries: list[_AppliedEntry], region: int
-    ) -> tuple[int, int] | None:
-        detectors = self._layout.detectors
-        batches = [
-            batch
-            for entry in entries
-            for batch in entry.batches
-            if batch.slot < len(detectors) and detectors[batch.slot].region == region
-        ]
-        if not batches:
-            return None
-        first_s = min(batch.first_s for batch in batches)
-        return max(first_s, 0), max(0, *(batch.last_s for batch in batches))
+    def _build_pin_update(self, subscriber: _Subscriber, last: Decision | None) -> PinUpdate | None:
+        """Return the next update, if it has further decisions or answers a subscription."""
+        slots = self._halo_slots[subscriber.region]
+        update = build_pin_update(self._store, last, subscriber.pinned, slots)
+        pinned = PinCursor(update.after.epoch, update.sequence)
+        is_due = subscriber.is_pin_update_due or pinned != subscriber.pinned
+        subscriber.pinned, subscriber.is_pin_update_due = pinned, False
+        return update if is_due else None

@@ -12,7 +12,6 @@ import numpy as np
 
 from gammamesh.model.address import get_replica_address, split_replica_address
 from gammamesh.model.errors import ProtocolError
-from gammamesh.model.intervals import Interval
 from gammamesh.model.neighbor_context import NeighborContext
 from gammamesh.model.plan import ReplicaPlan
 from gammamesh.model.reading import MAX_FUTURE_S
@@ -24,6 +23,7 @@ from gammamesh.protocol.codec.reading_codec import decode_block
 from gammamesh.protocol.link.port import Priority, Radio
 from gammamesh.region import messages
 from gammamesh.region.halo_context import decode_context
+from gammamesh.region.pins import PinTracker
 from gammamesh.region.scoring import FOLLOWER_PERIOD_S, Scorer
 from gammamesh.region.timeline import Timeline, shift_sources
 
@@ -52,7 +52,10 @@ class _Neighbor:
 
 
 class HaloSubscriber:
-    def __init__(self, plan: ReplicaPlan, radio: Radio, scorer: Scorer, now: float) -> None:
+    def __init__(
+        self, plan: ReplicaPlan, radio: Radio, scorer: Scorer, pins: PinTracker, now: float
+    ) -> None:
+        self._pins = pins
         self._replica_count = plan.replica_count
         self._radio = radio
         self._scorer = scorer
@@ -74,8 +77,8 @@ class HaloSubscriber:
 
     def receive(
         self, peer: int, payload: bytes, log_time: float, timeline: Timeline, now: float
-    ) -> Interval | None:
-        """Pass halo data to the scorer. Return the log seconds that the neighbor cites, if any."""
+    ) -> None:
+        """Pass halo data to the scorer, and the neighbor's citations to the pin tracker."""
         region, rank = split_replica_address(peer)
         neighbor = self._neighbors.get(region)
         if neighbor is None:
@@ -89,10 +92,12 @@ class HaloSubscriber:
             neighbor.heard_at = now
         else:
             self._send(peer, Subscription(0, 0), now)
+        if halo.pins is not None:
+            self._pins.apply_update(region, halo.pins, log_time, timeline)
         # Regions keep their own time. Readings of a region with another time would be misaligned.
         if not -MAX_FUTURE_S <= log_time - shift_s - halo.sent_s <= MAX_LAG_S:
             neighbor.accepted_at = -math.inf
-            return None
+            return
         if neighbor.is_dropped(now):
             neighbor.subscribed_at = -math.inf  # A new subscription repeats the incidents.
         neighbor.accepted_at = now
@@ -111,7 +116,6 @@ class HaloSubscriber:
         leader_rank = halo.leader_rank
         if self._period_s == 1 and rank == neighbor.rank and leader_rank not in (None, rank):
             self._subscribe(region, (leader_rank or 0) % self._replica_count, now)
-        return halo.cited_s and (halo.cited_s[0] + shift_s, halo.cited_s[1] + shift_s)
 
     def poll(self, is_leader: bool, now: float) -> None:
         period_s = 1 if is_leader else FOLLOWER_PERIOD_S
@@ -135,7 +139,9 @@ class HaloSubscriber:
         neighbor.rank, neighbor.subscribed_at = rank, now
         if neighbor.is_dropped(now):
             neighbor.after_index = 0  # After a log gap, the neighbor's indexes start lower.
-        subscription = Subscription(self._period_s, neighbor.after_index)
+        subscription = Subscription(
+            self._period_s, neighbor.after_index, self._pins.get_cursor(region)
+        )
         self._send(get_replica_address(region, rank), subscription, now)
 
     def _send(self, peer: int, subscription: Subscription, now: float) -> None:

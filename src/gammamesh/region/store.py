@@ -1,5 +1,7 @@
 """What a replica writes to its disk and reads back. `gammamesh.storage` implements it."""
 
+import math
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
@@ -11,6 +13,8 @@ from gammamesh.model.intervals import Interval
 from gammamesh.model.reading import LogPosition
 
 SEGMENT_ENTRY_COUNT = 256
+CONTEXT_S = 900
+"""Readings this long before a cited interval are kept too: audits learn backgrounds from them."""
 
 
 class Checkpoint(NamedTuple):
@@ -68,6 +72,13 @@ class ArchiveGaps(NamedTuple):
     log_indexes: tuple[Interval, ...] = ()
 
 
+class Retention(NamedTuple):
+    """`pins` hold all that was cited through log time `known_s`, from which readings age."""
+
+    known_s: float = math.inf
+    pins: Sequence[Interval] = ()
+
+
 @dataclass(slots=True)
 class RegionWrite:
     """One atomic durable write.
@@ -88,6 +99,7 @@ class RegionWrite:
     segments: list[Segment] = field(default_factory=list)
     pins: list[Interval] = field(default_factory=list)
     shared_prefix: tuple[int, int] | None = None
+    retention: Retention = field(default_factory=Retention)
 
 
 class RegionStore(Protocol):

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from gammamesh.model.citations import shift_batches
 from gammamesh.model.decision import Decision, Source
-from gammamesh.model.intervals import Interval
+from gammamesh.model.intervals import Interval, merge_intervals
 from gammamesh.model.reading import NO_READING
 from gammamesh.protocol.codec.packed import NO_READINGS, TIME_MASK, PackedReadings, join_readings
 
@@ -135,6 +135,14 @@ class Timeline(Struct, frozen=True, array_like=True):
             for first_s, last_s, shift_s in self._split_interval(0, TIME_MASK)
         ]
         return [(first_s, last_s) for first_s, last_s in intervals if first_s <= last_s]
+
+    def list_log_intervals(self, first_s: int, last_s: int) -> list[Interval]:
+        """Return the log seconds that have, or have had, those site seconds."""
+        return merge_intervals(
+            (start_s + shift_s, end_s + shift_s)
+            for is_original in (False, True)
+            for start_s, end_s, shift_s in self._split_interval(first_s, last_s, is_original)
+        )
 
     def convert_to_site_readings(self, readings: PackedReadings) -> PackedReadings:
         """Convert the readings that follow the last correction, and drop the others."""

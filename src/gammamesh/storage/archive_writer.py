@@ -1,16 +1,21 @@
 """Writes to a region's decisions, pins and segments, and their expiry."""
 
 import sqlite3
+from collections.abc import Sequence
 from typing import Any
 
+from gammamesh.model.citations import list_cited_intervals
 from gammamesh.model.decision import Decision
 from gammamesh.model.intervals import Interval
 from gammamesh.protocol.codec.decision_codec import encode_decision
-from gammamesh.region.store import Segment, create_expired_segment, decode_segment, encode_segment
+from gammamesh.region.store import (
+    CONTEXT_S,
+    Segment,
+    create_expired_segment,
+    decode_segment,
+    encode_segment,
+)
 from gammamesh.storage.sqlite_file import compute_checksum
-
-CONTEXT_S = 900
-"""Readings this long before a cited interval are kept too: audits learn backgrounds from them."""
 
 MAX_EXPIRY_COUNT = 64
 
@@ -21,6 +26,7 @@ CREATE TABLE pins (region, first_s, last_s, PRIMARY KEY (region, last_s)) WITHOU
 CREATE TABLE segments (region, first_index, last_index, first_s, last_s, checksum, data);
 CREATE INDEX segment_ranges ON segments (region, last_index, first_index, first_s, last_s);
 """
+IS_VALID_PIN = "typeof(first_s) = 'integer' AND typeof(last_s) = 'integer'"
 IS_CITED = f"""EXISTS (SELECT 1 FROM pins WHERE pins.region = segments.region
     AND pins.last_s >= segments.first_s AND pins.first_s - {CONTEXT_S} <= segments.last_s)"""
 
@@ -38,10 +44,8 @@ class ArchiveWriter:
         self._connection.execute(
             "REPLACE INTO decisions VALUES (?, ?, ?, ?)", (*key, compute_checksum(*key, data), data)
         )
-        if decision.batches:
-            first_s = min(batch.first_s for batch in decision.batches)
-            last_s = max(batch.last_s for batch in decision.batches)
-            correction_s = decision.time_correction_s
+        correction_s = decision.time_correction_s
+        for first_s, last_s in list_cited_intervals(decision.batches, CONTEXT_S):
             self.insert_pin((first_s + correction_s, last_s + correction_s))
 
     def insert_pin(self, interval_s: Interval) -> None:
@@ -49,13 +53,13 @@ class ArchiveWriter:
         first_s, last_s = interval_s
         merged = self._delete_rows(
             "first_s, last_s",
-            "pins WHERE region = ? AND last_s >= ? AND first_s <= ?",
+            f"pins WHERE region = ? AND last_s >= ? AND first_s <= ? AND {IS_VALID_PIN}",
             first_s - 1,
             last_s + 1,
         )
         firsts_s, lasts_s = zip(interval_s, *merged, strict=True)
         self._connection.execute(
-            "INSERT INTO pins VALUES (?, ?, ?)", (self._region, min(firsts_s), max(lasts_s))
+            "REPLACE INTO pins VALUES (?, ?, ?)", (self._region, min(firsts_s), max(lasts_s))
         )
 
     def insert_segment(self, segment: Segment) -> None:
@@ -87,18 +91,24 @@ class ArchiveWriter:
                 f"DELETE FROM {table} WHERE region = ? AND {key} > ?", (self._region, limit)
             )
 
-    def expire_segments(self, before_index: float, before_s: float) -> None:
+    def expire_segments(
+        self, before_index: float, before_s: float, pins: Sequence[Interval] = ()
+    ) -> None:
         """Drop the data of uncited segments that end before both limits.
 
         Each run of expired segments leaves one row, which tells repair that nothing is missing.
+        The table of pins has no checksum, so any of `pins` that it turns out to lack is put back.
         """
         expired = self._connection.execute(
-            "SELECT rowid, first_index, last_index FROM segments WHERE region = ? "
+            "SELECT rowid, first_index, last_index, first_s, last_s FROM segments WHERE region = ? "
             f"AND last_index < ? AND last_s >= 0 AND last_s < ? AND NOT {IS_CITED} "
             "ORDER BY last_index LIMIT ?",
             (self._region, before_index, before_s, MAX_EXPIRY_COUNT),
         ).fetchall()
-        for row_id, first_index, last_index in expired:
+        for row_id, first_index, last_index, first_s, last_s in expired:
+            if lost := [pin for pin in pins if pin[1] >= first_s and pin[0] - CONTEXT_S <= last_s]:
+                self.insert_pin(lost[0])
+                continue
             self._connection.execute("DELETE FROM segments WHERE rowid = ?", (row_id,))
             preceding = self._delete_rows(
                 "first_index",

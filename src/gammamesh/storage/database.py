@@ -179,7 +179,8 @@ class NodeDatabase:
             # The log gains an entry a second, so the index limit keeps a clock that jumps ahead
             # from expiring the archive.
             log_index, time_s = write.keyframes[-1][:2]
-            archive.expire_segments(log_index - self._retention_s, time_s - self._retention_s)
+            before_s = min(time_s, write.retention.known_s) - self._retention_s
+            archive.expire_segments(log_index - self._retention_s, before_s, write.retention.pins)
 
     def _save_log(self, region: int) -> None:
         log = self._stores[region].log

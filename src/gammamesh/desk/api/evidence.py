@@ -11,7 +11,7 @@ from gammamesh.desk.audit.collection import collect_readings
 from gammamesh.desk.audit.evidence import Evidence, ReadingRange
 from gammamesh.model.reading import NO_READING, Reading
 from gammamesh.region.timeline import Dating
-from gammamesh.storage.archive_writer import CONTEXT_S
+from gammamesh.region.store import CONTEXT_S
 
 router = APIRouter(prefix="/api", tags=["regions"])
 

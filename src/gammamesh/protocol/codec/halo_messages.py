@@ -1,6 +1,6 @@
 """Messages between adjacent regions, in MessagePack."""
 
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 from msgspec import Meta, Struct, msgpack
 
@@ -9,11 +9,34 @@ from gammamesh.protocol.codec.packed import TIME_MASK
 Unsigned = Annotated[int, Meta(ge=0, le=TIME_MASK)]
 
 
+class PinCursor(NamedTuple):
+    """A decision of the log of `epoch`."""
+
+    epoch: Unsigned = 0
+    sequence: Unsigned = 0
+
+
+class PinUpdate(NamedTuple):
+    """The site seconds that the decisions from `after` through `sequence` cite.
+
+    With `is_complete`, the log has no later decision.
+    """
+
+    after: PinCursor
+    sequence: Unsigned
+    is_complete: bool
+    intervals: list[tuple[Unsigned, Unsigned]]
+
+
 class Subscription(Struct, array_like=True, gc=False):
-    """Requests the halo after log index `after_index`, every `period_s`. Period 0 cancels."""
+    """Requests the halo after log index `after_index`, every `period_s`. Period 0 cancels.
+
+    The subscriber has pinned what the decisions through `pinned` cite.
+    """
 
     period_s: Annotated[int, Meta(ge=0, le=600)]
     after_index: Unsigned
+    pinned: PinCursor = PinCursor()
 
 
 class EncodedContext(Struct, array_like=True, gc=False):
@@ -28,7 +51,7 @@ class HaloData(Struct, array_like=True, omit_defaults=True, gc=False):
     """Committed readings through `log_index`, as a block whose slots are export positions.
 
     `sent_s` is the sender's site time. `sources` are its encoded open incidents, or None if
-    unchanged. `cited_s` is the interval in which its decisions cite the receiver's readings.
+    unchanged. `pins` cover its citations of the receiver's readings. `cited_s` is unused.
     `context` is None if unchanged, and from a sender of an earlier release.
     """
 
@@ -39,6 +62,7 @@ class HaloData(Struct, array_like=True, omit_defaults=True, gc=False):
     sources: bytes | None = None
     cited_s: tuple[Unsigned, Unsigned] | None = None
     context: EncodedContext | None = None
+    pins: PinUpdate | None = None
 
 
 SUBSCRIPTION_DECODER = msgpack.Decoder(Subscription)
