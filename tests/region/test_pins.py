@@ -51,7 +51,7 @@ def test_a_neighbor_keeps_the_readings_of_an_alarm_that_it_missed(fault):
     decisions = cluster.checker.regions[0].decisions
     if fault == "one node down":
         owners[0].kill()
-    assert cluster.run_until(lambda: decisions and decisions[-1].sources, 60, interval_s=0.01)
+    assert cluster.run_until(lambda: decisions and decisions[-1].sources, 60)
     if fault == "regions cut apart":
         cluster.cut_links(*addresses)
     cluster.run_for(100 if fault == "one node down" else 600)

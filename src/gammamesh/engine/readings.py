@@ -5,6 +5,7 @@ from collections.abc import Callable
 import numpy as np
 
 from gammamesh.engine.arrays import NEVER_S, Counts, Flags, Floats, Indexes, compile_kernel
+from gammamesh.model.intervals import Interval, merge_intervals
 from gammamesh.model.reading import NO_READING
 
 PAGE_S = 32
@@ -13,6 +14,9 @@ RETENTION_S = 640
 
 LATE_S = 16
 """A reading that is older than this when it arrives is tested as of its own time."""
+
+RESTORED_PAGE_COUNT = 8
+"""Pages are restored in aligned groups of this many, because each read of the archive is slow."""
 
 
 @compile_kernel
@@ -123,12 +127,49 @@ class ReadingStore:
         self.late_pages: set[int] = set()
         self.oldest_write_s = NEVER_S
         self._written_s: dict[int, int] = {}
+        """When each page last got a late reading or was restored, even if it stayed empty."""
+        self._partial_pages: set[int] = set()
+        """Those that a late reading has opened. Their other readings may have been dropped."""
 
     def add_readings(self, slots: Indexes, times_s: Indexes, counts: Indexes, now_s: int) -> None:
         for number in np.unique(times_s // PAGE_S).tolist():
+            is_known = number in self.pages or number in self._written_s
+            if not is_known and number * PAGE_S < now_s - LATE_S:
+                self._partial_pages.add(number)
             page = self._open_page(number)
             oldest_s = _store_readings(page, number * PAGE_S, slots, times_s, counts)
             self._mark_written(number, oldest_s, now_s)
+
+    def take_dropped_spans(self, margin_page_count: int, now_s: int) -> list[Interval]:
+        """Return the seconds within `margin_page_count` of a late page that may have been dropped.
+
+        The caller passes their readings to `restore_readings`.
+        """
+        groups = {
+            (number + offset) // RESTORED_PAGE_COUNT
+            for number in self.late_pages
+            for offset in range(-margin_page_count, margin_page_count + 1)
+        }
+        numbers = [
+            number
+            for group in groups
+            for number in range(group * RESTORED_PAGE_COUNT, (group + 1) * RESTORED_PAGE_COUNT)
+            if 0 <= number * PAGE_S < now_s - LATE_S
+            and (
+                number in self._partial_pages
+                or not (number in self.pages or number in self._written_s)
+            )
+        ]
+        self._partial_pages.difference_update(numbers)
+        self._written_s |= dict.fromkeys(numbers, now_s)
+        return merge_intervals((number * PAGE_S, (number + 1) * PAGE_S - 1) for number in numbers)
+
+    def restore_readings(self, slots: Indexes, times_s: Indexes, counts: Indexes) -> None:
+        """Store readings that were added and tested before, so they count as no change."""
+        for number in np.unique(times_s // PAGE_S).tolist():
+            page = self._open_page(number)
+            oldest_s = _store_readings(page, number * PAGE_S, slots, times_s, counts)
+            self.oldest_write_s = min(self.oldest_write_s, oldest_s)
 
     def add_counts(self, first_s: int, counts: Counts, now_s: int) -> None:
         for number in range(first_s // PAGE_S, (first_s + len(counts) - 1) // PAGE_S + 1):
@@ -165,7 +206,8 @@ class ReadingStore:
         ]
         for number in expired:
             del self.pages[number]
-            self._written_s.pop(number, None)
+        self._partial_pages.difference_update(expired)
+        self._written_s = {key: s for key, s in self._written_s.items() if s > oldest_s}
         return expired
 
     def _open_page(self, number: int) -> Counts:

@@ -31,6 +31,7 @@ from gammamesh.protocol.codec.health_codec import encode_health
 from gammamesh.protocol.codec.packed import (
     TIME_BITS,
     TIME_MASK,
+    Integers,
     PackedReadings,
     join_readings,
     map_slots,
@@ -68,7 +69,9 @@ class LogSegment(NamedTuple):
 
 
 class CommittedLog(Protocol):
-    def read_readings(self, first_s: int, last_s: int) -> list[Reading]: ...
+    def read_readings(
+        self, first_s: int, last_s: int, last_index: int | None = None
+    ) -> list[Reading]: ...
 
     def read_segment(self, after_index: int) -> LogSegment:
         """Raise `LookupError` if the archive lacks the entry after `after_index`."""
@@ -434,6 +437,15 @@ class Scorer:
         readings = join_readings([*self._blocks, *self._halo_blocks])
         self._blocks.clear()
         self._halo_blocks.clear()
+        monitor.add_readings(*self._split_readings(readings))
+        monitor.restore_context(self._read_fed_readings)
+
+    def _read_fed_readings(self, first_s: int, last_s: int) -> tuple[Integers, Integers, Integers]:
+        """A rebuild must meet the log's later readings as new ones, so that it tests them."""
+        readings = self._log.read_readings(first_s, last_s, self._replayed_index)
+        return self._split_readings(pack_readings(readings))
+
+    def _split_readings(self, readings: PackedReadings) -> tuple[Integers, Integers, Integers]:
         # During a plan revision, the log may hold slots that this replica's plan lacks.
         keys, counts = map_slots(readings, self._known_slots, TIME_MASK)
-        monitor.add_readings(keys >> TIME_BITS, keys & TIME_MASK, counts)
+        return keys >> TIME_BITS, keys & TIME_MASK, counts

@@ -10,8 +10,8 @@ from gammamesh.desk.api.support import build_json_response, describe_route
 from gammamesh.desk.audit.collection import collect_readings
 from gammamesh.desk.audit.evidence import Evidence, ReadingRange
 from gammamesh.model.reading import NO_READING, Reading
-from gammamesh.region.timeline import Dating
 from gammamesh.region.store import CONTEXT_S
+from gammamesh.region.timeline import Dating
 
 router = APIRouter(prefix="/api", tags=["regions"])
 

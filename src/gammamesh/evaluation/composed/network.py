@@ -54,8 +54,10 @@ class RegionLog:
         self.decisions.append(replace(decision, log_index=len(self.entries)))
         return self.decisions[-1]
 
-    def read_readings(self, first_s: int, last_s: int) -> list[tuple[int, int, int]]:
-        readings = join_readings(self.entries)
+    def read_readings(
+        self, first_s: int, last_s: int, last_index: int | None = None
+    ) -> list[tuple[int, int, int]]:
+        readings = join_readings(self.entries[:last_index])
         times_s = readings[0] & TIME_MASK
         return unpack_readings(
             sort_readings(readings[:, (first_s <= times_s) & (times_s <= last_s)])
