@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from gammamesh.desk.audit.evidence import Evidence
 from gammamesh.desk.audit.verification import verify_readings
 from gammamesh.engine.evidence import CitedReadings, build_citation
+from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.publisher import restate_decision
 from gammamesh.model.citations import attach_citations, resolve_citations
 from gammamesh.model.decision import Reason
@@ -19,6 +20,7 @@ from tests.engine.synthetic import CONFIG, START_S, SyntheticSite
 from tests.engine.test_incidents import restart_monitor
 from tests.protocol.codec.test_decision_codec import DECISIONS, VERSION_1_DECISIONS
 
+GEOMETRY = Geometry(SyntheticSite(1).layout, CONFIG)
 POINTS = (20, 20), (330, 20), (20, 330), (330, 330), (175, 100), (175, 255)
 
 
@@ -44,8 +46,8 @@ def test_citations_survive_the_radio_and_a_restatement(decision, seed, missing_f
     for source in decision.sources:
         counts = generator.poisson(30, (40, 6))
         counts[generator.random(counts.shape) < missing_fraction] = NO_READING
-        readings = CitedReadings(generator.permutation(20)[:6], source.last_s - 39, counts)
-        citations.append(build_citation(readings, decision.sequence))
+        readings = CitedReadings(generator.permutation(20)[:6], max(source.last_s - 39, 0), counts)
+        citations.append(build_citation(readings, decision.sequence, GEOMETRY))
     sources = tuple(
         replace(source, incident=f"0-{index}") for index, source in enumerate(decision.sources)
     )
@@ -108,3 +110,13 @@ def test_the_batches_of_an_ended_incident_leave_the_alarm_after_a_restart():
     assert min(batch.first_s for batch in alarm.batches) == source.first_s
     assert len({batch.slot for batch in alarm.batches}) <= 48
     assert audit_counts(site, alarm, counts) == []
+
+
+@pytest.mark.parametrize("change", [1, 65_521, 2**31 - 100])
+def test_a_count_that_has_changed_by_any_amount_fails_the_audit(change):
+    site = SyntheticSite(100)
+    site.add_source((60, 60), 20, START_S + 20)
+    counts = site.draw_counts()
+    alarm = site.replay(counts)[1][-1]
+    counts[alarm.batches[0].first_s, alarm.batches[0].slot] += change
+    assert "have changed" in audit_counts(site, alarm, counts)[0]

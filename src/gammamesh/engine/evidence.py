@@ -7,6 +7,7 @@ import numpy as np
 
 from gammamesh.engine.arrays import Counts, Indexes
 from gammamesh.engine.fit import Estimate
+from gammamesh.engine.geometry import Geometry
 from gammamesh.model.checksum import compute_evidence_checksum
 from gammamesh.model.decision import BatchReference, Citation, Source
 from gammamesh.model.reading import NO_READING
@@ -89,7 +90,7 @@ def convert_to_estimate(source: Source, attenuation_per_m: float) -> Estimate:
     )
 
 
-def build_citation(readings: CitedReadings, sequence: int) -> Citation:
+def build_citation(readings: CitedReadings, sequence: int, geometry: Geometry) -> Citation:
     """Return `readings` as runs of consecutive seconds, for the decision `sequence`."""
     columns, rows = np.nonzero(readings.counts.T != NO_READING)
     keys = readings.slots[columns] << TIME_BITS | rows + readings.first_s
@@ -99,4 +100,5 @@ def build_citation(readings: CitedReadings, sequence: int) -> Citation:
     starts = np.flatnonzero(np.diff(keys, prepend=-2) != 1)
     ends = np.flatnonzero(np.diff(keys, append=-2) != 1)
     fields = slots[starts].tolist(), times_s[starts].tolist(), times_s[ends].tolist()
-    return Citation(sequence, checksum, tuple(map(BatchReference, *fields)))
+    model_m = geometry.reference_m, 1 / geometry.attenuation_per_m
+    return Citation(sequence, checksum, tuple(map(BatchReference, *fields)), model_m)

@@ -285,10 +285,10 @@ class Publisher:
         previous = find_citation(self.last, record.incident) if self.last and record else None
         if record and readings is None:
             merged_into = incident.merged_into if incident.state is State.MERGED else None
-            previous = previous or Citation(decision.sequence, 0)
+            previous = previous or Citation(decision.sequence)
             return replace(record, merged_into=merged_into), previous
         assert track and readings and incident.id, "`list_incidents` requires a record or citation"
-        citation = build_citation(readings, decision.sequence)
+        citation = build_citation(readings, decision.sequence, self._geometry)
         is_same_incident = record is not None and record.incident == incident.id
         if is_same_incident and previous:
             repeated = replace(citation, sequence=previous.sequence)

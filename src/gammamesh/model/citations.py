@@ -18,7 +18,7 @@ def attach_citations(decision: Decision, citations: Sequence[Citation]) -> Decis
         for slot, group in groupby(runs, lambda run: run[0])
         for interval in merge_intervals(run[1:] for run in group)
     )
-    checksum = sum(item.checksum for item in citations) % MODULUS
+    checksum = sum(item.checksum for item in set(citations)) % MODULUS
     return replace(
         decision, citations=tuple(citations), batches=batches, evidence_checksum=checksum
     )
@@ -50,7 +50,7 @@ def resolve_citations(decision: Decision, read_decision: Callable[[int], Decisio
             earlier = read_decision(citation.sequence)
         original = find_citation(earlier, source.incident) or citation
         shift_s = earlier.time_correction_s - decision.time_correction_s
-        citations.append(replace(citation, batches=shift_batches(original.batches, shift_s)))
+        citations.append(replace(original, batches=shift_batches(original.batches, shift_s)))
     return attach_citations(decision, citations)
 
 

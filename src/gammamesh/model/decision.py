@@ -112,13 +112,16 @@ class BatchReference(Struct, frozen=True, array_like=True, gc=False):
 class Citation(Struct, frozen=True, array_like=True, gc=False):
     """The readings behind one source, and the `checksum` of their counts.
 
-    Only the decision `sequence` encodes the `batches`. In a later one that has been decoded, they
-    are empty until `resolve_citations` has added them.
+    Only the decision `sequence` encodes the other fields. In a later one that has been decoded,
+    they are unset until `resolve_citations` has copied them. `strength_model_m` has the reference
+    distance and the attenuation length of the source's strength. If it is None, the citation is
+    that of a decision of an earlier release, and its checksum has 16 bits.
     """
 
     sequence: int
-    checksum: int
+    checksum: int = 0
     batches: tuple[BatchReference, ...] = ()
+    strength_model_m: tuple[float, float] | None = None
 
 
 class UnverifiedItem(Struct, frozen=True, kw_only=True):

@@ -3,7 +3,7 @@
 import asyncio
 from collections import defaultdict
 from collections.abc import Iterable
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 
 from gammamesh.desk.audit.collection import collect_readings
@@ -27,6 +27,7 @@ class NodeFiles:
             raise InputError(f"plan {desk_plan.name}: expected a desk's plan")
         self.mismatches: list[str] = []
         self._plan, self._desk = desk_plan, desk_plan.desk
+        self._read_decision = cache(self._load_decision)
         self._nodes = NodeDirectories(desk_plan.deployment_id, self._desk.node_names, directories)
 
     def close(self) -> None:
@@ -38,9 +39,7 @@ class NodeFiles:
     def read_evidence(self, region: int, sequence: int, lead_s: int) -> Evidence:
         if region >= len(self._desk.layouts):
             raise InputError(f"no region {region}: regions are 0 to {len(self._desk.layouts) - 1}")
-        decision = resolve_citations(
-            self._read_decision(region, sequence), partial(self._read_decision, region)
-        )
+        decision = self._read_decision(region, sequence)
         evidence = Evidence(decision, self._desk.layouts[region], self._plan.config.detection, [])
 
         async def read_range(reading_range: ReadingRange, dating: Dating) -> list[Reading]:
@@ -50,7 +49,7 @@ class NodeFiles:
         self.mismatches = list(dict.fromkeys(self.mismatches + self._nodes.list_errors()))
         return evidence
 
-    def _read_decision(self, region: int, sequence: int) -> Decision:
+    def _load_decision(self, region: int, sequence: int) -> Decision:
         """Return the decision as most nodes hold it."""
         stores = self._nodes.open_stores(region)
         copies = [item for store in stores for item in store.read_decisions(sequence - 1, 1)]
@@ -62,7 +61,9 @@ class NodeFiles:
             )
         if len(set(copies)) > 1:
             self.mismatches.append(f"the nodes hold different versions of decision {sequence}")
-        return max(copies, key=copies.count)
+        return resolve_citations(
+            max(copies, key=copies.count), partial(self._read_decision, region)
+        )
 
     def read_range(self, region: int, reading_range: ReadingRange, dating: Dating) -> list[Reading]:
         """Return the readings, the earlier passes of a second first."""

@@ -11,8 +11,8 @@ from msgspec import Struct
 
 from gammamesh.desk.audit.evidence import Evidence
 from gammamesh.engine.audit import Recomputation, recompute_sources
-from gammamesh.model.checksum import compute_evidence_checksum
-from gammamesh.model.citations import list_citations
+from gammamesh.model.checksum import MODULUS, SHORT_MODULUS, compute_evidence_checksum
+from gammamesh.model.citations import attach_citations, list_citations
 from gammamesh.model.decision import BatchReference, Citation, Decision, Source
 from gammamesh.model.reading import NO_READING, Reading
 
@@ -50,12 +50,14 @@ def verify_readings(evidence: Evidence) -> AuditReport:
             f"{len(missing)} cited readings are missing, the first of detector "
             f"{evidence.layout.detectors[slot].id} at {time_s} s"
         )
+    elif decision.citations and attach_citations(decision, decision.citations) != decision:
+        mismatches.append("the alarm's batches or checksum differ from those of its sources")
     else:
-        for citation in dict.fromkeys(list_citations(decision) or [Citation(0, 0)]):
+        for citation in dict.fromkeys(list_citations(decision) or [Citation(0)]):
             readings = _list_cited_readings(citation.batches, counts)
             if not readings:
                 mismatches.append("the alarm cites no readings")
-            elif (checksum := _compute_checksum(readings, decision)) != citation.checksum:
+            elif (checksum := _compute_checksum(readings, citation, decision)) != citation.checksum:
                 mismatches.append(
                     f"the cited counts have changed: their checksum is {checksum}, "
                     f"and the alarm's is {citation.checksum}"
@@ -107,7 +109,8 @@ def _list_cited_readings(
     ]
 
 
-def _compute_checksum(cited: list[Reading], decision: Decision) -> int:
+def _compute_checksum(cited: list[Reading], citation: Citation, decision: Decision) -> int:
     slots, times_s, counts = zip(*cited, strict=True)
     log_times_s = [time_s + decision.time_correction_s for time_s in times_s]
-    return compute_evidence_checksum(slots, log_times_s, counts)
+    modulus = SHORT_MODULUS if citation.strength_model_m is None else MODULUS
+    return compute_evidence_checksum(slots, log_times_s, counts, modulus)

@@ -244,8 +244,11 @@ def _write_citation(writer: BitWriter, citation: Citation, sequence: int, last_s
     The batches are sorted, and a gap of at least one second separates those of a slot.
     """
     writer.write_unsigned(sequence - citation.sequence)
-    writer.write_bits(citation.checksum, 16)
     if citation.sequence == sequence:
+        writer.write_bits(citation.checksum, 32)
+        writer.write_bits(citation.strength_model_m is not None, 1)
+        for length_m in citation.strength_model_m or ():
+            write_decimal(writer, length_m)
         groups = [list(group) for _, group in groupby(citation.batches, lambda batch: batch.slot)]
         pairs = [pair for group in groups for pair in pairwise(group)]
         _write_slot_spans(writer, groups, last_s)
@@ -254,9 +257,10 @@ def _write_citation(writer: BitWriter, citation: Citation, sequence: int, last_s
 
 
 def _read_citation(reader: BitReader, sequence: int, last_s: int) -> Citation:
-    age, checksum = read_count(reader, max(sequence - 1, 0)), reader.read_bits(16)
-    if age:
-        return Citation(sequence - age, checksum)
+    if age := read_count(reader, max(sequence - 1, 0)):
+        return Citation(sequence - age)
+    checksum = reader.read_bits(32)
+    model_m = (read_decimal(reader), read_decimal(reader)) if reader.read_bits(1) else None
     spans = _read_slot_spans(reader, last_s)
     gap_total = sum(gap_count for *_, gap_count in spans)
     lengths = zip(read_column(reader, gap_total), read_column(reader, gap_total), strict=True)
@@ -268,7 +272,7 @@ def _read_citation(reader: BitReader, sequence: int, last_s: int) -> Citation:
             batches.append(BatchReference(slot, first_s, first_s + batch_length))
             first_s += batch_length + gap_length + 2
         batches.append(BatchReference(slot, first_s, slot_last_s))
-    return Citation(sequence, checksum, tuple(batches))
+    return Citation(sequence, checksum, tuple(batches), model_m)
 
 
 def _write_ended_incidents(writer: BitWriter, ended: Sequence[EndedIncident]) -> None:
