@@ -115,7 +115,7 @@ class Desk:
             self.mirror.acceptances,
             self.places,
             clock,
-            lambda region: self.get_link_status(region).reason is Reason.CATCHING_UP,
+            self._is_catching_up,
         )
         self.link, wake_link = create_link(self.mirror)
         self._wake_link = wake_link
@@ -219,6 +219,17 @@ class Desk:
             if decision is not None and decision.unverified
             for item in self.supervisor.acceptances.list_unverified(decision, self.places)
         ]
+
+    def _is_catching_up(self, region: int) -> bool:
+        return self.get_link_status(region).reason is Reason.CATCHING_UP
+
+    def get_held_sequences(self) -> dict[int, int]:
+        """Return the newest decision of each region whose log this desk is not still fetching."""
+        return {
+            region: sequence
+            for region, sequence in enumerate(self.mirror.sequences.tolist())
+            if sequence and not self._is_catching_up(region)
+        }
 
     def list_conflicts(self) -> list[Conflict]:
         """Return the overruled records whose authors have not acknowledged that, oldest first."""

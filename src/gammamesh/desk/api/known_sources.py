@@ -1,6 +1,7 @@
 """Registering, editing and revoking known sources."""
 
 import time
+from datetime import UTC, datetime
 from typing import Any
 
 from fastapi import APIRouter, HTTPException, Request, Response
@@ -67,14 +68,18 @@ def require_known_source(desk: Desk, known_source_id: str) -> KnownSource:
 
 
 def supersede_versions(desk: Desk, known_source_id: str) -> dict[str, Any]:
-    """Return the field that lists the versions that this desk holds."""
+    """Return the fields that list the versions and the decisions that this desk holds."""
     records = require_known_source(desk, known_source_id).records
-    return {"supersedes": tuple(item.id for item in records if item.kind == "known_source")}
+    return {
+        "supersedes": tuple(item.id for item in records if item.kind == "known_source"),
+        "sequences": desk.get_held_sequences(),
+    }
 
 
 def check_limits(desk: Desk, limits: KnownSourceLimits) -> None:
     if limits.expires_at <= time.time():
-        raise HTTPException(422, f"The field expires_at, {limits.expires_at:.0f}, is in the past.")
+        expiry = f"{datetime.fromtimestamp(limits.expires_at, UTC):%Y-%m-%d %H:%M} UTC"
+        raise HTTPException(422, f"The field expires_at, {expiry}, is in the past.")
     if limits.schedule is not None and limits.schedule.time_zone not in PORTABLE_ZONES:
         name = limits.schedule.time_zone
         raise HTTPException(422, f"time_zone {name!r} is not a name such as Europe/Amsterdam.")
@@ -98,16 +103,15 @@ def build_fields(
 ) -> dict[str, Any]:
     """Return the record's further fields. `previous` are the limits that an edit replaces.
 
-    An incident that a known source already explains needs no confirmation.
+    An incident that those already explain needs no confirmation.
     """
     check_limits(desk, action.limits)
     fields: dict[str, Any] = {}
     entries = [require_seen(desk, *item)[0] for item in action.covers.items()]
-    for entry in list_open_entries(desk):
-        if (limits := entry.evidence.match.limits) is not None:
-            estimate = entry.revision.estimate
-            if limits == previous or find_mismatch(action.limits, estimate) is None:
-                entries.append(entry)
+    if previous is not None:
+        entries += (
+            item for item in list_open_entries(desk) if item.evidence.match.limits == previous
+        )
     if action.incident is not None:
         entry, fields["seen"] = require_seen(desk, action.incident, revision_text)
         entries.append(entry)
@@ -115,7 +119,7 @@ def build_fields(
             if mismatch := find_mismatch(action.limits, estimate):
                 raise HTTPException(422, f"{mismatch}.")
     ids = {item.source.incident for entry in entries for item in entry.evidence.sightings}
-    return {"covers": tuple(sorted(ids)), **fields}
+    return {"covers": tuple(sorted(ids)), "sequences": desk.get_held_sequences(), **fields}
 
 
 def list_open_entries(desk: Desk) -> list[Entry]:
@@ -162,7 +166,7 @@ async def register_known_source(author: Operator, request: Request) -> Response:
 
 @router.post("/preview", **describe_route(list[Incident], Proposal))
 async def preview_known_source(desk: OperatorDesk, request: Request) -> Response:
-    """The open incidents that these limits would quiet if `covers` named them. Stores nothing."""
+    """The open incidents that these limits would explain if `covers` named them. Stores nothing."""
     limits = (await read_body(request, Proposal)).limits
     check_limits(desk, limits)
     record = desk.log.build_record("known_source", "", SYSTEM_OPERATOR, None, limits=limits)
@@ -171,7 +175,6 @@ async def preview_known_source(desk: OperatorDesk, request: Request) -> Response
         incident
         for incident, _, evidence, _ in list_open_entries(desk)
         if incident.disposition != "threat"
-        and evidence.match.limits is None
         and registry.match_incident(evidence.sightings, desk.incidents.index, time.time()).limits
     ]
     return build_json_response(incidents)

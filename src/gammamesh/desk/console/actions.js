@@ -52,10 +52,16 @@ async function postRecord(path, fields, confirmation) {
 const describeIncident = (incident) =>
   `Incident ${incident.incident} (${incident.location_text}; ${formatStrength(incident)})`;
 
-/** Ask before `limits` quiet any open alarm but `incidentId`. Return the field `covers`. */
-async function confirmCoverage(limits, incidentId) {
+/**
+ * Ask before `limits` quiet any open alarm but `incidentId`, and those that the `edited` known
+ * source explains. Return the field `covers`.
+ */
+async function confirmCoverage(limits, incidentId, edited) {
   const covered = await requestJson("api/known-sources/preview", { body: { limits } });
-  const others = covered.filter((item) => !findIncident(incidentId, [item]));
+  const others = covered.filter(
+    (item) =>
+      !findIncident(incidentId, [item]) && !(edited && item.known_source === edited.limits.name),
+  );
   if (others.length === 0) return {};
   const question = `Quiet ${formatCount(others.length, "open alarm")}`;
   const lines = [`${limits.name} would explain:`, ...others.map(describeIncident)];
@@ -143,7 +149,7 @@ export const actions = {
     if (id) fields.revision = await confirmReplacement(findKnownSource(id), draft);
     else if (findIncident(draft.incident))
       Object.assign(fields, { incident: draft.incident, revision: draft.revision });
-    fields.covers = await confirmCoverage(limits, fields.incident);
+    fields.covers = await confirmCoverage(limits, fields.incident, findKnownSource(id));
     const path = `api/known-sources${id ? `/${encodeURIComponent(id)}` : ""}`;
     const confirmation = `${limits.name} ${id ? "updated" : "registered"}`;
     const record = await postRecord(path, fields, confirmation).catch((error) => {
@@ -169,7 +175,8 @@ export const actions = {
     location.hash = "#/known";
   },
   async revokeKnownSource({ id, name }) {
-    await requireConfirmation("Revoke the registration", `Alarms of ${name} will sound again.`);
+    const consequence = `Alarms of ${name} will sound again, unless another known source was set to explain them.`;
+    await requireConfirmation("Revoke the registration", consequence);
     await postRecord(buildPath("known-sources", id, "revoke"), {}, `${name} revoked`);
   },
   closeInspection: ({ id, text }) =>

@@ -83,6 +83,9 @@ class IncidentBoard:
     def invalidate(self, subjects: Iterable[str]) -> None:
         self._stale_ids.update(subject for subject in subjects if subject in self.index)
 
+    def invalidate_explained(self) -> None:
+        self.invalidate(key for key, entry in self.entries.items() if entry.evidence.match.limits)
+
     def mark_escalated(self, incident_id: str) -> None:
         """The mark lasts until the incident no longer needs attention."""
         self._escalated_ids.add(incident_id)
@@ -164,7 +167,8 @@ class IncidentBoard:
             assessment = assessment._replace(attention="escalated")
         dispositions = (record.id for record in records if record.disposition is not None)
         revision = build_revision(sightings, dispositions, evidence.match.violations)
-        revision = structs.replace(revision, is_active=evidence.is_active)
+        known_ids = known_sources.list_ids(members)
+        revision = structs.replace(revision, is_active=evidence.is_active, known_sources=known_ids)
         incident = self._build_incident(
             members, evidence, records, assessment, revision, background
         )

@@ -24,7 +24,10 @@ def build_conflict(subject_text: str, overruled: Record, standing: Record) -> Co
 
 
 def _name_record(record: Record) -> str:
-    nouns = {"inspection_closed": "finding", "known_source": "edit"}
+    nouns = {
+        "inspection_closed": "finding",
+        "known_source": "edit" if record.subject else "registration",
+    }
     noun = nouns.get(record.kind, record.kind)
     if record.disposition is not None:
         noun = f'"{DISPOSITION_LABELS[record.disposition]}"'

@@ -1,19 +1,21 @@
 """Records that a desk writes itself. Their ids are deterministic, so each is stored once."""
 
 from collections.abc import Iterable, Iterator
+from itertools import permutations
 
 from msgspec import structs
 
 from gammamesh.desk.incidents.board import Entry
 from gammamesh.desk.incidents.estimates import is_compatible
 from gammamesh.desk.incidents.known_sources import Match
+from gammamesh.desk.incidents.limits import KnownSourceLimits
 from gammamesh.desk.incidents.operator_log import OperatorLog
 from gammamesh.desk.incidents.records import SYSTEM_OPERATOR, Record
 from gammamesh.desk.incidents.revisions import describe_changes, list_unseen_estimates
 from gammamesh.desk.incidents.schedule import PORTABLE_ZONES, find_portable_zone
 from gammamesh.desk.incidents.sightings import Sighting
 from gammamesh.desk.incidents.transitions import Evidence
-from gammamesh.desk.schema import KnownSource
+from gammamesh.desk.schema import Incident, KnownSource
 
 
 def revoke_void_acceptances(entries: Iterable[Entry], log: OperatorLog) -> Iterator[Record]:
@@ -54,6 +56,64 @@ def _is_within_errors(evidence: Evidence, records: Iterable[Record]) -> bool:
         for record in records
         if record.seen is not None
     )
+
+
+def revoke_overruled_registrations(
+    entries: Iterable[Entry], valid_sources: Iterable[KnownSource], log: OperatorLog
+) -> Iterator[Record]:
+    """Revoke a known source of an incident that is a threat, or that has a stricter one."""
+    by_id = {known.id: known for known in valid_sources}
+    for incident, revision, evidence, assessment in entries:
+        keys = {sighting.key for sighting in evidence.sightings}
+        sources = [by_id[key] for key in revision.known_sources if key in by_id]
+        sources = [known for known in sources if _was_registered_for(known, incident, keys)]
+        for known in sources:
+            stricter = (other for other in sources if _is_overruled(known, other))
+            if incident.disposition == "threat":
+                assert assessment.disposition is not None, "a threat has a record"
+                standing_id, cause = assessment.disposition.id, "is a threat"
+            elif other := next(stricter, None):
+                standing_id, cause = (
+                    other.revision,
+                    f"has the stricter limits of {other.limits.name}",
+                )
+            else:
+                continue
+            yield log.build_record(
+                "revocation",
+                known.id,
+                SYSTEM_OPERATOR,
+                f"revocation.{known.id}",
+                text=f"Incident {incident.incident} {cause}.",
+                overruled_by=standing_id,
+                sequences={item.region: item.newest_sequence for item in evidence.sightings},
+            )
+
+
+def _was_registered_for(known: KnownSource, incident: Incident, sighting_keys: set[str]) -> bool:
+    """An edit also covers what its known source explained, which may be any visitor."""
+    ids = {incident.incident, *incident.merged_incidents}
+    return any(
+        (record.seen and not sighting_keys.isdisjoint(record.seen.sequences))
+        or (not record.subject and not ids.isdisjoint(record.covers or ()))
+        for record in known.records
+    )
+
+
+def _is_overruled(known: KnownSource, other: KnownSource) -> bool:
+    """Return whether `other` is stricter, and neither's author saw the other's registration.
+
+    Records without `sequences` do not list the known sources that were seen.
+    """
+    for first, second in permutations((known, other)):
+        seen = [item.seen for item in first.records if item.seen and item.sequences is not None]
+        if not seen or any(second.id in revision.known_sources for revision in seen):
+            return False
+    return _rank_limits(other.limits) < _rank_limits(known.limits)
+
+
+def _rank_limits(limits: KnownSourceLimits) -> tuple[float, ...]:
+    return limits.max_strength_cps, limits.source_count, limits.radius_m, limits.is_recurring
 
 
 def record_lost_sightings(sightings: Iterable[Sighting], log: OperatorLog) -> Iterator[Record]:

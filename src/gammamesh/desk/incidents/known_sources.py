@@ -2,8 +2,10 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import NamedTuple
+
+from msgspec import structs
 
 from gammamesh.desk.incidents.conflicts import build_conflict
 from gammamesh.desk.incidents.estimates import Estimate
@@ -15,17 +17,27 @@ from gammamesh.desk.incidents.sightings import Sighting
 from gammamesh.desk.schema import Conflict, KnownSource, VoidCause
 from gammamesh.runtime.clock import SiteClock
 
+MAX_ALARM_DELAY_S = 90
+"""A visit starts with its alarm, or this long after its onset if the readings came late."""
+
 
 class Registration(NamedTuple):
-    """One version of a known source. It holds from `created_at` until `valid_until`."""
+    """One version of a known source. It holds from `record` until it expires, or an ending.
+
+    `endings` are the later versions and the revocation. `limits_id` is the first of the versions
+    that differ from this one only in their name and expiry.
+    """
 
     known_source_id: str
-    version_id: str
+    record: Record
+    limits_id: str
     limits: KnownSourceLimits
     seen: Revision | None
-    covers: tuple[str, ...] | None
-    created_at: float
-    valid_until: float
+    endings: tuple[Record, ...]
+
+    @property
+    def valid_until(self) -> float:
+        return min([self.limits.expires_at, *(item.created_at for item in self.endings)])
 
 
 class Match(NamedTuple):
@@ -39,9 +51,14 @@ class KnownSourceRegistry:
     """A first version has no subject; an edit has the first version's id as its subject."""
 
     def __init__(
-        self, records: Iterable[Record], revocations: Iterable[Record], clock: SiteClock
+        self,
+        records: Iterable[Record],
+        revocations: Iterable[Record],
+        clock: SiteClock,
+        find_record: Callable[[str], Record | None] = lambda _: None,
     ) -> None:
         self._clock = clock
+        self._find_record = find_record
         self.known_sources: dict[str, KnownSource] = {}
         self.conflicts: list[Conflict] = []
         self._registrations: list[Registration] = []
@@ -61,31 +78,30 @@ class KnownSourceRegistry:
         revocation = next((item for item in records if item.kind == "revocation"), None)
         current = list_current_records(versions)[-1]
         versions = [*(item for item in versions if item is not current), current]
-        revoked_at = revocation.created_at if revocation else math.inf
         seen = None
+        limits_ids: dict[KnownSourceLimits, str] = {}
         for index, record in enumerate(versions):
             assert record.limits is not None, "a known_source record has limits"
-            replaced_at = min((item.created_at for item in versions[index + 1 :]), default=math.inf)
             seen = record.seen or seen
+            tested_limits = structs.replace(record.limits, name="", expires_at=0)
             self._registrations.append(
                 Registration(
                     known_source_id=known_source_id,
-                    version_id=record.id,
+                    record=record,
+                    limits_id=limits_ids.setdefault(tested_limits, record.id),
                     limits=record.limits,
                     seen=seen,
-                    covers=record.covers,
-                    created_at=record.created_at,
-                    valid_until=min(record.limits.expires_at, revoked_at, replaced_at),
+                    endings=(*versions[index + 1 :], *filter(None, [revocation])),
                 )
             )
             seen_ids = (key.rpartition("@")[0] for key in (seen.sequences if seen else ()))
             for incident_id in (*seen_ids, *(record.covers or ())):
                 self._ids_by_incident[incident_id].add(known_source_id)
         limits = self._registrations[-1].limits
-        conflicts = [
-            build_conflict(f"Known source {limits.name}", *pair)
-            for pair in _list_overruled_edits(versions, revocation)
-        ]
+        pairs = list(_list_overruled_edits(versions, revocation))
+        if revocation and (standing := self._find_record(revocation.overruled_by or "")):
+            pairs = [(current, standing)]
+        conflicts = [build_conflict(f"Known source {limits.name}", *pair) for pair in pairs]
         self.conflicts += conflicts
         void_records: dict[str, VoidCause] = {item.id: "replaced" for item in versions[:-1]}
         self.known_sources[known_source_id] = KnownSource(
@@ -106,9 +122,13 @@ class KnownSourceRegistry:
         """Return the incidents to which operators applied any of `known_source_ids`."""
         return [key for key, ids in self._ids_by_incident.items() if ids & known_source_ids]
 
-    def list_records(self, incident_ids: Iterable[str]) -> list[Record]:
-        """Return the records of the known sources that operators applied to `incident_ids`."""
+    def list_ids(self, incident_ids: Iterable[str]) -> tuple[str, ...]:
+        """Return the known sources that operators applied to `incident_ids`."""
         ids = {key for item in incident_ids for key in self._ids_by_incident.get(item, ())}
+        return tuple(sorted(ids))
+
+    def list_records(self, incident_ids: Iterable[str]) -> list[Record]:
+        ids = self.list_ids(incident_ids)
         return [record for key in ids for record in self.known_sources[key].records]
 
     def list_valid(self, unix_time: float) -> list[KnownSource]:
@@ -126,27 +146,29 @@ class KnownSourceRegistry:
 
         So once it has exceeded a limit, it never becomes quiet again under that version.
         """
-        start_s, end_s = _get_interval_s(sightings)
-        opened_at, ended_at = map(self._clock.convert_site_time, (start_s, end_s))
+        start_s, end_s = min(map(_get_arrival_s, sightings)), _get_interval_s(sightings)[1]
+        opened_at, left_at = map(self._clock.convert_site_time, (start_s, end_s))
         violations: dict[str, dict[str, Change]] = {}
         for registration in self._registrations:
-            is_seen = _was_seen(registration, sightings)
-            is_in_period = (
-                opened_at < registration.valid_until and registration.created_at < ended_at
-            )
-            if not (is_seen or is_in_period):
+            ended_at = _find_end_time(registration, sightings)
+            is_in_period = opened_at < ended_at and registration.record.created_at < left_at
+            if not (is_in_period or _was_seen(registration, sightings)):
                 continue
             estimates = _list_tested_estimates(registration, sightings)
             if not any(_test_area(registration.limits, estimates)):
                 continue
+            present_at = min(unix_time, left_at)
             found = {
-                f"{registration.version_id}.{name}": change
+                f"{registration.limits_id}.{name}": change
                 for name, change in (
-                    *self._test_period(registration, opened_at, min(unix_time, ended_at)),
+                    *self._test_hours(registration, opened_at, present_at),
                     *_test_estimates(registration.limits, estimates),
                     *_test_count(registration, sightings, index),
                 )
             }
+            if ended_at <= present_at or _has_outlasted(registration, sightings):
+                change = self._build_ending(registration, min(ended_at, present_at))
+                found = {f"{registration.record.id}.period": change} | found
             if not found and self._is_included(registration, sightings):
                 return Match(registration.limits, {})
             if found:
@@ -154,30 +176,64 @@ class KnownSourceRegistry:
         return Match(None, {key: item for one in violations.values() for key, item in one.items()})
 
     def _is_included(self, registration: Registration, sightings: Sequence[Sighting]) -> bool:
-        """Return whether each sighting opened after the registration, or its author named it."""
-        created_s = self._clock.convert_unix_time(registration.created_at)
-        return registration.covers is None or all(
-            item.source.incident in registration.covers
-            or item.presences[0].start_s >= math.floor(created_s)
+        """Return whether each source arrived after the registration, or its author named it."""
+        record = registration.record
+        created_s = math.floor(self._clock.convert_unix_time(record.created_at))
+        return record.covers is None or all(
+            item.source.incident in record.covers
+            or (
+                _get_arrival_s(item) >= created_s
+                and item.opening.sequence > (record.sequences or {}).get(item.region, 0)
+            )
             for item in sightings
         )
 
-    def _test_period(
+    def _build_ending(self, registration: Registration, ended_at: float) -> Change:
+        name, known = registration.limits.name, self.known_sources[registration.known_source_id]
+        text = f"The registration of {name} has ended"
+        if known.revoked_by is None and known.valid_until > max(ended_at, registration.valid_until):
+            text = f"An edit of {name} does not cover this incident"
+        return Change(self._clock.convert_unix_time(ended_at), ended_at, text)
+
+    def _test_hours(
         self, registration: Registration, opened_at: float, present_at: float
     ) -> Iterator[tuple[str, Change]]:
-        limits = registration.limits
-        text = f"The registration of {limits.name} has ended"
-        if self.known_sources[registration.known_source_id].valid_until > present_at:
-            text = f"An edit of {limits.name} does not cover this incident"
-        ends = [("period", registration.valid_until, text)]
-        if limits.schedule is not None:
-            closed_at = limits.schedule.find_end_time(max(opened_at, registration.created_at))
-            ends.append(
-                ("hours", closed_at, f"Seen outside the hours registered for {limits.name}")
-            )
-        for name, ended_at, text in ends:
-            if ended_at <= present_at:
-                yield name, Change(self._clock.convert_unix_time(ended_at), ended_at, text)
+        if (schedule := registration.limits.schedule) is None:
+            return
+        closed_at = schedule.find_end_time(max(opened_at, registration.record.created_at))
+        if closed_at <= present_at:
+            text = f"Seen outside the hours registered for {registration.limits.name}"
+            yield "hours", Change(self._clock.convert_unix_time(closed_at), closed_at, text)
+
+
+def _get_arrival_s(sighting: Sighting) -> float:
+    """Return when the alarm opened, or would have opened with timely readings."""
+    opening = sighting.presences[0]
+    return min(opening.start_s, opening.first.time_s, sighting.first_s + MAX_ALARM_DELAY_S)
+
+
+def _precedes(sighting: Sighting, record: Record) -> bool | None:
+    """Return whether `sighting` had ended at the desk of `record`, or None if it does not say."""
+    if (sequence := (record.sequences or {}).get(sighting.region)) is None:
+        return None
+    return not sighting.is_active and sighting.newest_sequence <= sequence
+
+
+def _find_end_time(registration: Registration, sightings: Sequence[Sighting]) -> float:
+    """Return `valid_until`, without the endings that came after all `sightings` had ended."""
+    endings = (
+        record.created_at
+        for record in registration.endings
+        if not all(_precedes(item, record) for item in sightings)
+    )
+    return min([registration.limits.expires_at, *endings])
+
+
+def _has_outlasted(registration: Registration, sightings: Sequence[Sighting]) -> bool:
+    """Return whether the log goes on about a sighting after an ending, whatever its date."""
+    return any(
+        _precedes(item, record) is False for record in registration.endings for item in sightings
+    )
 
 
 def _list_overruled_edits(

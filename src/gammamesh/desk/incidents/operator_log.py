@@ -16,7 +16,7 @@ from gammamesh.desk.mirror.store import DeskStore
 from gammamesh.runtime.logs import log_event
 
 READER_TIMEOUT_S = 10.0
-DESK_FIELDS = "created_at", "desk", "seen", "acceptance", "regions"
+DESK_FIELDS = "created_at", "desk", "seen", "acceptance", "regions", "sequences"
 
 
 class OperatorLog:

@@ -49,6 +49,9 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
     the author saw; a response covers nothing else. `supersedes` lists the dispositions, or the
     versions of a known source, that this record replaces. `covers` lists the already open
     incidents to which a known source applies; in stored records without it, it applies to all.
+    `sequences` has, by region, the newest decision that the desk held when it stored a version or
+    a revocation of a known source. Unlike `created_at`, it depends on no clock. `overruled_by` is
+    the record for which a desk revoked a known source.
     `sighting` is one whose decisions a resume has lost, for the desks that never received them.
     Only records of release 0.1.0 have `while_quiet` and `peak_strength_cps`, from which
     `migration.py` derives their `seen`.
@@ -67,6 +70,8 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
     supersedes: tuple[str, ...] = ()
     limits: KnownSourceLimits | None = None
     covers: tuple[str, ...] | None = None
+    sequences: dict[int, int] | None = None
+    overruled_by: str | None = None
     acceptance: Acceptance | None = None
     regions: tuple[int, ...] = ()
     grant: LoginGrant | None = None

@@ -29,7 +29,8 @@ class Revision(Struct, frozen=True, kw_only=True):
     """`sequences` maps each sighting's key to its newest decision. `estimate` is the one shown.
 
     `dispositions` are record ids, and `violations` the keys of exceeded known-source limits.
-    `epochs` maps a sighting's key to its epoch, unless that is 0.
+    `epochs` maps a sighting's key to its epoch, unless that is 0. `known_sources` are the ids of
+    those that operators had applied to the incident.
     """
 
     sequences: dict[str, int]
@@ -39,6 +40,7 @@ class Revision(Struct, frozen=True, kw_only=True):
     dispositions: tuple[str, ...] = ()
     violations: tuple[str, ...] = ()
     epochs: dict[str, int] = {}
+    known_sources: tuple[str, ...] = ()
 
     def get_seen_sequence(self, sighting: Sighting) -> int:
         """A later epoch may reuse the sequences that were seen, for other evidence."""

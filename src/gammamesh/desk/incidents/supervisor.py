@@ -7,7 +7,11 @@ from collections.abc import Callable, Iterable, Mapping
 from gammamesh.desk.change_signal import ChangeSignal
 from gammamesh.desk.incidents.acceptances import AcceptanceRegistry
 from gammamesh.desk.incidents.board import Entry, IncidentBoard
-from gammamesh.desk.incidents.corrections import replace_machine_zones, revoke_void_acceptances
+from gammamesh.desk.incidents.corrections import (
+    replace_machine_zones,
+    revoke_overruled_registrations,
+    revoke_void_acceptances,
+)
 from gammamesh.desk.incidents.known_sources import KnownSourceRegistry
 from gammamesh.desk.incidents.operator_log import OperatorLog
 from gammamesh.desk.incidents.records import Record
@@ -76,6 +80,7 @@ class IncidentSupervisor:
             first_s = self._clock.convert_unix_time(min(item.created_at for item in records))
             self._board.invalidate(self._board.index.list_nearby_in_time(first_s, float("inf")))
             self._board.invalidate(self._board.open_incidents)
+            self._board.invalidate_explained()
             ids = {item.subject or item.id for item in records}
             self._board.invalidate(self.known_sources.list_incident_ids(ids))
         if not kinds.isdisjoint(("acceptance", "revocation")):
@@ -96,7 +101,7 @@ class IncidentSupervisor:
     def _index_known_sources(self) -> None:
         by_kind = self._log.by_kind
         self.known_sources = KnownSourceRegistry(
-            by_kind["known_source"], by_kind["revocation"], self._clock
+            by_kind["known_source"], by_kind["revocation"], self._clock, self._log.by_id.get
         )
 
     def _index_acceptances(self) -> None:
@@ -127,8 +132,9 @@ class IncidentSupervisor:
     async def update_incidents(self) -> None:
         """Apply what no request causes: corrections, escalations, expiries and renewed notices."""
         log, known_sources = self._log, self.known_sources.list_valid(time.time())
-        entries = (self._board.entries[key] for key in self._board.open_incidents)
+        entries = [self._board.entries[key] for key in self._board.open_incidents]
         await log.merge(list(revoke_void_acceptances(entries, log)))
+        await log.merge(list(revoke_overruled_registrations(entries, known_sources, log)))
         await log.merge(list(replace_machine_zones(known_sources, log)))
         self._escalate_overdue()
         if self._refresh_board():

@@ -1,0 +1,100 @@
+"""A known source quiets only what lies between its records, and yields to a stricter record."""
+
+import pytest
+from msgspec.structs import replace
+
+from gammamesh.desk.incidents.schedule import Schedule
+from tests.desk.scripted_desk import build_decision, build_source, wait_until
+from tests.desk.test_conflicts import list_conflicts
+from tests.desk.test_known_sources import CLINIC, INCIDENT, PATH, build_limits, post_limits
+from tests.desk.virtual_desk import run_coroutine
+
+RECURRING = replace(CLINIC, is_recurring=True)
+
+
+def append_dated_record(desk, offset_s, kind, subject="", **fields):
+    """Store a record as a desk does whose clock is `offset_s` ahead."""
+    record = desk.log.build_record(
+        kind, subject, "Operator 1", None, sequences=dict(desk.sequences), **fields
+    )
+    record = replace(record, created_at=record.created_at + offset_s)
+    run_coroutine(desk.log.merge([record]))
+    return record
+
+
+@pytest.mark.parametrize("offset_s", [-600, 0, 600])
+def test_a_revocation_separates_visits_whatever_its_clock(virtual_desk, offset_s):
+    desk = virtual_desk
+    known = desk.append_record("known_source", limits=RECURRING)
+    desk.report("before", after_s=100)
+    desk.drop_all()
+    append_dated_record(desk, offset_s, "revocation", known.id)
+    desk.report("after", after_s=100)
+    assert desk["after"].needs_attention
+    desk.drop_all()
+    for item in (desk, desk.build_restarted()):
+        assert (item["before"].state, item["after"].needs_attention) == ("closed", True)
+
+
+def test_a_registration_from_a_slow_clock_quiets_no_open_alarm(virtual_desk):
+    virtual_desk.report()
+    append_dated_record(virtual_desk, -600, "known_source", limits=CLINIC, covers=())
+    assert virtual_desk["a"].needs_attention
+
+
+@pytest.mark.parametrize("last_s", [10_030, 10_900])
+@pytest.mark.parametrize("has_schedule", [False, True])
+def test_a_late_alarm_of_an_earlier_visit_sounds(virtual_desk, clock, has_schedule, last_s):
+    """The hours start at Unix time 10,800."""
+    schedule = Schedule(weekdays=tuple(range(7)), start="03:00", end="04:00", time_zone="UTC")
+    limits = replace(RECURRING, schedule=schedule if has_schedule else None)
+    clock.time_s = 9000 if has_schedule else 10_800
+    virtual_desk.append_record("known_source", limits=limits, covers=())
+    clock.time_s = 10_900
+    virtual_desk.report(first_s=10_000, last_s=last_s)
+    assert virtual_desk["a"].needs_attention
+
+
+def test_renaming_keeps_the_acknowledgement_of_an_exceeded_limit(virtual_desk):
+    known = virtual_desk.append_record("known_source", limits=CLINIC)
+    virtual_desk.report(strength_cps=40.0)
+    virtual_desk.respond()
+    limits = replace(CLINIC, name="Renamed")
+    virtual_desk.append_record("known_source", known.id, limits=limits, supersedes=(known.id,))
+    assert virtual_desk["a"].attention == "acknowledged"
+
+
+@pytest.mark.parametrize("rival", ["threat", "registration"])
+def test_a_registration_yields_to_the_record_that_sounds(isolated_pair, rival):
+    first, second = desks = isolated_pair.desks
+    for desk in desks:
+        desk.publish(build_decision(0, 1, build_source("0-1")))
+    first.post_action(PATH, "A", limits=build_limits(max_strength_cps=500), incident="0-1")
+    if rival == "threat":
+        second.post_action(f"{INCIDENT}/disposition", "B", disposition="threat")
+    else:
+        second.post_action(PATH, "B", limits=build_limits(max_strength_cps=35), incident="0-1")
+    isolated_pair.exchange_records()
+    for desk in desks:
+        wait_until(lambda desk=desk: list_conflicts(desk) == [("A", "B")])
+        assert "A" not in [known["operator"] for known in desk.get_json(PATH)]
+        desk.publish(build_decision(0, 2, build_source("0-1", strength_cps=72.0)))
+        assert desk.get_json(INCIDENT)["needs_attention"]
+
+
+def test_a_registration_that_saw_the_other_is_no_conflict(desk):
+    desk.publish(build_decision(0, 1, build_source("0-1")))
+    for limit_cps in (35, 500):
+        desk.post_action(PATH, limits=build_limits(max_strength_cps=limit_cps), incident="0-1")
+    desk.restart()
+    assert (len(desk.get_json(PATH)), list_conflicts(desk)) == (2, [])
+
+
+def test_a_wider_registration_does_not_take_over_without_being_asked(desk):
+    desk.publish(build_decision(0, 1, build_source("0-1")))
+    known_id = post_limits(desk, build_limits(), incident="0-1").json()["id"]
+    wider = build_limits(name="Wider", radius_m=200)
+    assert len(desk.http.post(f"{PATH}/preview", json={"limits": wider}).json()) == 1
+    post_limits(desk, wider).raise_for_status()
+    desk.post_action(f"{PATH}/{known_id}/revoke")
+    assert desk.get_json(INCIDENT)["needs_attention"]
