@@ -1,5 +1,7 @@
 """Clock faults in whole simulated clusters."""
 
+import math
+import time
 from random import Random
 
 import pytest
@@ -110,7 +112,6 @@ def test_a_wrong_time_ends_after_the_clocks_are_corrected(cause, error_s, monkey
     set_clock_errors(cluster, nodes, 0)
     cluster.run_for(85)
     assert all(abs(node.get_time_error_s()) < 1.5 for node in nodes)
-    recovered_s = cluster.time_s
     cluster.run_for(BAD_CLOCK_TIMEOUT_S)
     assert_time_is_right(cluster)
     restart_nodes(cluster)
@@ -135,10 +136,7 @@ def test_a_wrong_time_ends_after_the_clocks_are_corrected(cause, error_s, monkey
     earlier = [reading for reading in readings if reading[1] < source.start_s]
     assert len(earlier) > 0.9 * 9 * (source.start_s - START_S)
     misdated_times_s = [time_s for _, time_s in list_misdated_readings(cluster, earlier)]
-    if cause == "restart" and error_s < 0:  # No clock has measured the downtime.
-        assert max(misdated_times_s) < recovered_s
-    else:
-        assert not misdated_times_s
+    assert not misdated_times_s
 
 
 def test_stamps_are_right_throughout_a_restart_of_all_nodes_behind_full_queues():
@@ -182,3 +180,87 @@ def test_a_dropped_halo_is_reported_and_lowers_coverage_until_it_returns(fault):
     cluster.run_for(200)
     assert [get_health(cluster, region).dropped_halo_regions for region in (0, 1)] == [(), ()]
     assert get_health(cluster, 1).engine.covered_fraction > health.engine.covered_fraction
+
+
+def lose_power_with_clocks_behind(cluster, wrong_count, error_s, are_detectors_restarted=False):
+    allow_wrong_time(cluster)
+    for node in cluster.nodes[0]:
+        node.kill()
+    cluster.run_for(112)
+    set_clock_errors(cluster, cluster.nodes[0][:wrong_count], error_s)
+    for node in cluster.nodes[0]:
+        node.start()
+    for address in cluster.detectors.plans if are_detectors_restarted else ():
+        cluster.detectors.start_detector(address)
+
+
+@pytest.mark.parametrize(
+    ("wrong_count", "error_s", "are_detectors_restarted"),
+    [(2, -834, False), (3, -112, False), (3, -834, True), (2, -110, True)],
+)
+def test_a_restart_with_clocks_behind_does_not_hide_the_downtime(
+    wrong_count, error_s, are_detectors_restarted
+):
+    cluster = start_cluster()
+    desk = cluster.desks[0]
+    assert cluster.run_until(lambda: desk.read_status(0).verdict is Verdict.CLEAR, 300)
+    plant_source(cluster, Random(0), 0, 30.0)
+    lose_power_with_clocks_behind(cluster, wrong_count, error_s, are_detectors_restarted)
+    assert not cluster.run_until(lambda: desk.read_status(0).verdict is Verdict.CLEAR, 40)
+    first_s, last_s = [decision.gap_s for _, decision in desk.decisions[0] if decision.gap_s][-1]
+    assert last_s - first_s > 110
+    assert all(abs(node.get_time_error_s()) < 2 for node in cluster.nodes[0])
+    stations = cluster.detectors.stations.values()
+    assert are_detectors_restarted or not any(item.recorder.discarded_count for item in stations)
+
+
+def test_a_desk_clock_alone_does_not_set_the_time_at_a_start():
+    cluster = start_cluster()
+    set_clock_errors(cluster, cluster.desks, 3600)
+    lose_power_with_clocks_behind(cluster, 0, 0, are_detectors_restarted=True)
+    cluster.run_for(40)
+    assert_time_is_right(cluster)
+
+
+def test_a_resume_keeps_a_time_correction_that_only_the_lost_log_held():
+    cluster = start_cluster()
+    allow_wrong_time(cluster)
+    set_clock_errors(cluster, cluster.nodes[0], 3600)
+    cluster.run_for(90)
+    set_clock_errors(cluster, cluster.nodes[0], 0)
+    cluster.run_for(100)
+    assert cluster.checker.regions[0].get_correction_s() == pytest.approx(3600, abs=2)
+    for node in cluster.nodes[0]:
+        node.replace_disk(None)
+    restart_nodes(cluster)
+    cluster.run_for(40)
+    assert cluster.desks[0].resume_region(0)
+    cluster.run_for(40)
+    for record in cluster.detectors.records.values():
+        assert record.stamped_at_s > cluster.time_s - 2
+    assert all(abs(node.get_time_error_s()) < 2 for node in cluster.nodes[0])
+    assert cluster.desks[0].read_status(0).evidence_age_s < 10
+    assert all(item.time_s <= cluster.time_s for item in cluster.checker.regions[0].decisions)
+
+
+@pytest.mark.parametrize("rate", [0.02, -0.02, 0.05])
+@pytest.mark.parametrize("is_leader", [True, False])
+def test_one_fast_drifting_oscillator_moves_no_stamp_and_is_the_one_reported(is_leader, rate):
+    cluster = start_cluster()
+    bad = next(node for node in cluster.nodes[0] if (node is cluster.find_leader(0)) == is_leader)
+    if not is_leader and abs(rate) > 0.02:
+        allow_wrong_time(cluster)  # The follower's own time is off until its next sample.
+    ramp_clocks(cluster, {bad.address: math.copysign(0.01, rate)}, 0.01 / abs(rate), is_drift=True)
+    cluster.run_for(400)
+    assert get_health(cluster).bad_clock_ranks == (bad.plan.rank,)
+    assert all(abs(node.get_time_error_s()) < 2 for node in cluster.nodes[0])
+    assert not list_misdated_readings(cluster, bad.replica.read_readings(0, 2**31))
+
+
+def test_monotonic_time_includes_a_suspend_of_the_machine(monkeypatch):
+    site_clock, read_clock = SiteClock(), time.clock_gettime
+    before = site_clock.get_now()
+    monkeypatch.setattr(
+        time, "clock_gettime", lambda key: read_clock(key) + 3600 * (key == time.CLOCK_BOOTTIME)
+    )
+    assert site_clock.get_now() - before >= 3600

@@ -12,6 +12,7 @@ from gammamesh.region import messages
 from gammamesh.region.clock import ClockSample, ReplicaClock
 
 SAMPLE_INTERVAL_S = 60.0
+LEADER_INTERVAL_S = 20.0
 DISPUTE_INTERVAL_S = 10.0
 RETRY_INTERVAL_S = 5.0
 START_INTERVAL_S = 1.5
@@ -33,6 +34,7 @@ class ClockReply(msgspec.Struct, array_like=True, frozen=True, tag=1):
     sent_ms: Milliseconds
     wall_time_ms: Milliseconds
     log_lead_ms: Milliseconds | None
+    monotonic_ms: Milliseconds | None = None
 
 
 CLOCK_DECODER: "msgspec.msgpack.Decoder[ClockRequest | ClockReply]" = msgspec.msgpack.Decoder(
@@ -65,19 +67,24 @@ class ClockExchange:
         if isinstance(message, ClockRequest):
             wall_time, log_time = self._read_clock(now), self._clock.get_committed_time(now)
             lead_ms = None if log_time is None else round((log_time - wall_time) * 1000)
-            self._send(rank, ClockReply(message.sent_ms, round(wall_time * 1000), lead_ms), now)
+            reply = ClockReply(message.sent_ms, round(wall_time * 1000), lead_ms, round(now * 1000))
+            self._send(rank, reply, now)
         elif 0 <= (round_trip_s := now - message.sent_ms / 1000) <= MAX_ROUND_TRIP_S:
-            wall_offset_s = message.wall_time_ms / 1000 - (now - round_trip_s / 2)
-            lead_ms = message.log_lead_ms
+            answered_at = now - round_trip_s / 2
+            wall_offset_s = message.wall_time_ms / 1000 - answered_at
+            lead_ms, monotonic_ms = message.log_lead_ms, message.monotonic_ms
+            monotonic_s = None if monotonic_ms is None else monotonic_ms / 1000 - answered_at
             log_offset_s = None if lead_ms is None else wall_offset_s + lead_ms / 1000
-            sample = ClockSample(wall_offset_s, log_offset_s, round_trip_s / 2, now)
+            sample = ClockSample(wall_offset_s, log_offset_s, round_trip_s / 2, now, monotonic_s)
             if self._clock.observe_sample(rank, sample, leader_rank):
                 self._sampled_at[rank] = now
             else:
                 self.request_sample(rank)
 
-    def poll(self, now: float) -> None:
-        interval_s = DISPUTE_INTERVAL_S if self._clock.is_disputed else SAMPLE_INTERVAL_S
+    def poll(self, is_leader: bool, now: float) -> None:
+        interval_s = LEADER_INTERVAL_S if is_leader else SAMPLE_INTERVAL_S
+        if self._clock.is_disputed or self._clock.is_drifting(now):
+            interval_s = DISPUTE_INTERVAL_S
         retry_s = RETRY_INTERVAL_S
         if self._clock.offset_s is None:
             interval_s = retry_s = START_INTERVAL_S

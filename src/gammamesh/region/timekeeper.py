@@ -4,10 +4,16 @@ from collections.abc import Callable
 
 from gammamesh.consensus.node import RaftNode
 from gammamesh.protocol.link.port import Radio
+from gammamesh.protocol.mesh.gateway import MeshGateway
 from gammamesh.region.appender import Appender
-from gammamesh.region.clock import ReplicaClock
+from gammamesh.region.clock import MIN_WITNESS_LEAD_S, ReplicaClock
 from gammamesh.region.clock_exchange import ClockExchange
+from gammamesh.region.entries import encode_correction_entry
 from gammamesh.region.state import AppliedState
+from gammamesh.region.timeline import Correction
+
+WITNESS_TIMEOUT_S = 8.0
+"""After its start, a leader without a time waits this long to hear from a detector and a desk."""
 
 
 class Timekeeper:
@@ -18,6 +24,7 @@ class Timekeeper:
         raft: RaftNode,
         state: AppliedState,
         appender: Appender,
+        gateway: MeshGateway,
         read_clock: Callable[[float], float],
         now: float,
     ) -> None:
@@ -26,8 +33,14 @@ class Timekeeper:
         self._raft = raft
         self._state = state
         self._appender = appender
+        self._gateway = gateway
+        self._started_at = now
         self._ranks = list(peer_addresses)
         self._bad_clock_ranks: list[int] = []
+
+    def handle_session(self, rank: int) -> None:
+        self.clock.drift.forget_peer(rank)
+        self.exchange.request_sample(rank)
 
     def observe_log(self, now: float) -> None:
         """Call after entries are applied. A follower without a time asks the leader at once."""
@@ -46,6 +59,26 @@ class Timekeeper:
         self.clock.observe_log(ledger.time_s, ledger.timeline.correction_s, now)
         # Only a leader that has applied its whole log knows the correction.
         is_leader = raft.is_leader and self._state.position.term == raft.term
+        if is_leader and self.clock.offset_s is None:
+            is_leader = self._prepare_start(now)
         if (step_s := self.clock.update(is_leader, now)) and tail is not None:
             self.clock.finish_step(self._appender.step_time(tail, step_s, now), now)
-        self.exchange.poll(now)
+        self.exchange.poll(raft.is_leader, now)
+
+    def _prepare_start(self, now: float) -> bool:
+        """Pass the detectors' time to the clock. Return whether the leader may start a time."""
+        raft, ledger, mesh_time = self._raft, self._state.ledger, self._gateway.get_mesh_time(now)
+        has_witnesses = self._gateway.has_solicitation and self.clock.desk_offset_s is not None
+        if not has_witnesses and now - self._started_at < WITNESS_TIMEOUT_S:
+            return False
+        if mesh_time is None:
+            return True
+        self.clock.mesh_offset_s, correction_s = mesh_time
+        lost_s = correction_s - ledger.timeline.correction_s
+        if lost_s < MIN_WITNESS_LEAD_S:
+            return True
+        # A log gap has lost a correction. It is logged again before any time that depends on it.
+        if self._state.position == raft.last_position:
+            correction = Correction(ledger.time_s + 1, correction_s, correction_s)
+            raft.propose(encode_correction_entry(correction), now)
+        return False

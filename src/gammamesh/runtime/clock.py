@@ -16,8 +16,8 @@ class SiteClock(Struct, frozen=True):
     unix_origin_s: float = 0.0
 
     def get_now(self) -> float:
-        """Return monotonic seconds, scaled by `speed`."""
-        return time.monotonic() * self.speed
+        """Return monotonic seconds, scaled by `speed`. They include suspends of the machine."""
+        return time.clock_gettime(time.CLOCK_BOOTTIME) * self.speed
 
     def read_site_time(self) -> float:
         return self.convert_unix_time(time.time())

@@ -86,7 +86,8 @@ def test_ack_round_trip(epoch, age, route, slot_acks, correction_s):
 
 @given(st.builds(control.Solicit, st.integers(-1, control.EPOCH_MASK), positions))
 def test_solicit_round_trip(solicit):
-    assert control.decode_solicit(control.encode_solicit(solicit)) == solicit
+    for message in (solicit, solicit._replace(time_s=1_800_000_000, time_correction_s=3600)):
+        assert control.decode_solicit(control.encode_solicit(message)) == message
 
 
 def test_nack_lists_sequences_across_the_wrap():

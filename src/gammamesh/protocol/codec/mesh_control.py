@@ -70,10 +70,15 @@ class Ack(NamedTuple):
 
 
 class Solicit(NamedTuple):
-    """A request for a route newer than `epoch`."""
+    """A request for a route newer than `epoch`.
+
+    A detector that has a log time tells it to replicas, in seconds, with its `time_correction_s`.
+    """
 
     epoch: int
     witness: LogPosition
+    time_s: int | None = None
+    time_correction_s: int = 0
 
 
 def _encode_ack_part(ack: Ack, slot_acks: Sequence[SlotAck]) -> bytes:
@@ -145,12 +150,19 @@ def encode_solicit(solicit: Solicit) -> bytes:
     writer.write_bits(SOLICIT, 8)
     write_integer(writer, solicit.epoch)
     write_position(writer, solicit.witness)
+    if solicit.time_s is not None:
+        writer.write_bits(1, 1)
+        write_integer(writer, solicit.time_s)
+        write_integer(writer, solicit.time_correction_s)
     return writer.to_bytes()
 
 
 def decode_solicit(payload: bytes) -> Solicit:
     reader = BitReader(payload[1:])
-    return Solicit(read_integer(reader), read_position(reader))
+    epoch, witness = read_integer(reader), read_position(reader)
+    if not reader.read_extension_flag():
+        return Solicit(epoch, witness)
+    return Solicit(epoch, witness, read_integer(reader), read_integer(reader))
 
 
 def encode_nack(newest_sequence: int, missing_mask: int) -> bytes:
