@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 
 from gammamesh.model.address import get_replica_address
 from gammamesh.model.config.radio import RadioConfig
-from gammamesh.protocol.codec.frame import ADDRESSES
+from gammamesh.protocol.codec.frame import ADDRESSES, HEADER, HELLO
 from gammamesh.protocol.link.port import MAX_FRAME_PAYLOAD_BYTES, Priority
 from tests.protocol.link.network import Network
 
@@ -244,3 +244,24 @@ def test_invalid_use_is_refused():
         network.send(station, B, bytes(234), Priority.FRESH)
     with pytest.raises(ValueError, match="9 detector links"):
         network.start_station(C, *range(9))
+
+
+@pytest.mark.parametrize("replayed_count", [1, 5])
+def test_replayed_hellos_do_not_keep_a_restarted_station_from_a_session(replayed_count):
+    network = Network()
+    for _ in range(replayed_count):
+        first, second = network.start_station(A, B), network.start_station(B, A)
+        network.send(first, B, b"old", Priority.CONTROL)
+        network.send(second, A, b"old", Priority.CONTROL)
+        network.run_for(5)
+    hellos = {frame for _, frame in network.frames if HEADER.unpack_from(frame)[-1] == HELLO}
+    assert len(hellos) == 2 * replayed_count
+    first = network.start_station(A, B)
+    for index in range(1000):
+        for frame in sorted(hellos):
+            network.host.receive_frame(frame, network.now)
+        if index % 100 == 10:
+            network.send(first, B, b"new", Priority.CONTROL, reliable=True)
+        network.run_for(0.02)
+    assert b"new" in second.messages
+    assert second.radio.rejected_frame_count > 900

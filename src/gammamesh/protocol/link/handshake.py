@@ -7,6 +7,9 @@
 Each end uses its nonce in at most one session, and accepts a session only on proof that the peer
 has seen that nonce: the echo in WELCOME, or a data frame under the candidate key. Replayed frames
 therefore never establish a session. Simultaneous handshakes derive the same key.
+
+A replayed HELLO cannot be told from a new one. So that it cannot displace one either, the distinct
+nonces that exceed the rate limit are answered in turn, and several candidates stay valid.
 """
 
 import math
@@ -31,6 +34,7 @@ MIN_RETRY_INTERVAL_S = 0.6
 MAX_RETRY_INTERVAL_S = 2.0
 RETRY_GROWTH = 1.25
 WELCOME_INTERVAL_S = 0.5
+MAX_NONCE_COUNT = 16
 
 
 class Handshake:
@@ -44,8 +48,9 @@ class Handshake:
         "_peer",
         "_retry_interval_s",
         "_session_nonces",
+        "_waiting_nonces",
         "_welcome_allowed_at",
-        "candidate_nonce",
+        "candidate_nonces",
         "hello_allowed_at",
         "pending_welcome",
     )
@@ -62,7 +67,8 @@ class Handshake:
         self._retry_interval_s = MIN_RETRY_INTERVAL_S
         self._welcome_allowed_at = -math.inf
         self.hello_allowed_at = -math.inf
-        self.candidate_nonce = b""
+        self._waiting_nonces: tuple[bytes, ...] = ()
+        self.candidate_nonces: tuple[bytes, ...] = ()
         self.pending_welcome = b""
 
     def build_hello(self, now: float) -> bytes:
@@ -74,12 +80,10 @@ class Handshake:
         frame = self._seal(WELCOME, self.pending_welcome)
         self.pending_welcome = b""
         self._welcome_allowed_at = now + WELCOME_INTERVAL_S
-        # The peer's first data frame normally makes an own HELLO unnecessary.
-        self.hello_allowed_at = max(self.hello_allowed_at, now + MIN_RETRY_INTERVAL_S)
         return frame
 
-    def receive(self, descriptor: int, frame: bytes, now: float) -> bool:
-        """Handle HELLO or WELCOME. Return True if `candidate_nonce` is now proven fresh."""
+    def receive(self, descriptor: int, frame: bytes, now: float) -> bytes | None:
+        """Handle HELLO or WELCOME. Return the peer's nonce if that is now proven fresh."""
         payload = frame[HEADER_BYTES:-MAC_BYTES]
         expected_size = NONCE_BYTES if descriptor == HELLO else 2 * NONCE_BYTES
         if len(payload) != expected_size or not is_authentic(
@@ -88,36 +92,48 @@ class Handshake:
             raise ProtocolError(f"handshake frame from {self._peer} is not authentic")
         peer_nonce = payload[:NONCE_BYTES]
         own_session_nonce, peer_session_nonce = self._session_nonces
-        if descriptor == WELCOME:
-            if payload == peer_session_nonce + own_session_nonce:
-                return False
+        if descriptor == HELLO:
+            self._receive_hello(peer_nonce, now)
+        elif payload != peer_session_nonce + own_session_nonce:
             if payload[NONCE_BYTES:] != self._nonce:
                 raise ProtocolError(f"WELCOME from {self._peer} echoes a stale nonce")
-            self.candidate_nonce = peer_nonce
-            return True
-        if now < self._welcome_allowed_at:
-            raise ProtocolError(f"HELLO from {self._peer} exceeds the rate limit")
-        if peer_nonce == peer_session_nonce:
-            self.pending_welcome = own_session_nonce + peer_nonce
-        else:
-            self.candidate_nonce = peer_nonce
-            self.pending_welcome = self._nonce + peer_nonce
-        return False
+            return peer_nonce
+        return None
 
-    def derive_candidate(self) -> blake2s:
-        """Return the authenticator of the session that `candidate_nonce` would start."""
-        nonces = (self._nonce, self.candidate_nonce)
+    def derive_candidate(self, peer_nonce: bytes) -> blake2s:
+        """Return the authenticator of the session that `peer_nonce` would start."""
+        nonces = (self._nonce, peer_nonce)
         ordered_nonces = nonces if self._address < self._peer else nonces[::-1]
         return create_authenticator(derive_session_key(self._link_key, *ordered_nonces))
 
-    def accept_candidate(self) -> None:
-        self._session_nonces = (self._nonce, self.candidate_nonce)
+    def accept_candidate(self, peer_nonce: bytes) -> None:
+        self._session_nonces = (self._nonce, peer_nonce)
         self._nonce = self._nonce_source(NONCE_BYTES)
-        self.candidate_nonce = self.pending_welcome = b""
+        self.candidate_nonces = self._waiting_nonces = ()
+        self.pending_welcome = b""
         self._retry_interval_s = MIN_RETRY_INTERVAL_S
 
     def forget_session(self) -> None:
         self._session_nonces = (b"", b"")
+
+    def _receive_hello(self, peer_nonce: bytes, now: float) -> None:
+        is_idle = now >= self._welcome_allowed_at + WELCOME_INTERVAL_S and not self.pending_welcome
+        waiting = () if is_idle else self._waiting_nonces
+        if peer_nonce not in waiting:
+            waiting = (*waiting, peer_nonce)[:MAX_NONCE_COUNT]
+        self._waiting_nonces = waiting
+        if now < self._welcome_allowed_at or self.pending_welcome:
+            raise ProtocolError(f"HELLO from {self._peer} exceeds the rate limit")
+        peer_nonce, self._waiting_nonces = waiting[0], waiting[1:]
+        own_session_nonce, peer_session_nonce = self._session_nonces
+        if peer_nonce == peer_session_nonce:
+            self.pending_welcome = own_session_nonce + peer_nonce
+            return
+        self.pending_welcome = self._nonce + peer_nonce
+        if peer_nonce not in self.candidate_nonces:
+            self.candidate_nonces = (peer_nonce, *self.candidate_nonces)[:MAX_NONCE_COUNT]
+            # The peer's first data frame normally makes an own HELLO unnecessary.
+            self.hello_allowed_at = max(self.hello_allowed_at, now + MIN_RETRY_INTERVAL_S)
 
     def _seal(self, descriptor: int, payload: bytes) -> bytes:
         header = HEADER.pack(self._peer, self._address, 0, 0, 0, descriptor)

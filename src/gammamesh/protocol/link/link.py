@@ -167,20 +167,20 @@ class Link:
         self._in_flight: list[tuple[int, float, list[Chunk]]] = []
         self._reassembler: Reassembler | None = None
 
-    def _start_session(self, authenticator: blake2s, now: float) -> None:
+    def _start_session(self, peer_nonce: bytes, now: float) -> None:
         # What was queued may answer an earlier incarnation of the peer, unless none was ever heard.
         if self.session_count:
             self.queue = SendQueue()
-        self._handshake.accept_candidate()
-        self._reset_session(authenticator)
+        self._reset_session(self._handshake.derive_candidate(peer_nonce))
+        self._handshake.accept_candidate(peer_nonce)
         self._is_hello_requested = False
         self.session_count += 1
         self.last_heard = now
         self.deadline = -INFINITY
 
     def _receive_handshake(self, descriptor: int, frame: bytes, now: float) -> None:
-        if self._handshake.receive(descriptor, frame, now):
-            self._start_session(self._handshake.derive_candidate(), now)
+        if peer_nonce := self._handshake.receive(descriptor, frame, now):
+            self._start_session(peer_nonce, now)
             self._add_probe()
         self._update_deadline(may_send=True)
 
@@ -189,11 +189,10 @@ class Link:
         self.queue.add_message(b"", 0, True)
 
     def _promote_candidate(self, counter: int, frame: bytes, now: float) -> None:
-        """Start the candidate session if it authenticates `frame`; otherwise reject `frame`."""
-        if self._handshake.candidate_nonce and counter:
-            authenticator = self._handshake.derive_candidate()
-            if is_authentic(authenticator, counter, frame):
-                self._start_session(authenticator, now)
+        """Start the candidate session that authenticates `frame`; otherwise reject `frame`."""
+        for peer_nonce in self._handshake.candidate_nonces if counter else ():
+            if is_authentic(self._handshake.derive_candidate(peer_nonce), counter, frame):
+                self._start_session(peer_nonce, now)
                 return
         if self._authenticator is None:
             # The peer may still use a session that this end has lost.
