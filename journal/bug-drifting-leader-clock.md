@@ -12,6 +12,8 @@ has gained or lost against its own, beyond the samples' errors (`region/drift.py
 same, and must have no effect. Resigning instead would hand the accumulated error to the next leader. A replica that finds itself
 drifting samples every 10 s.
 
-**Cost.** The leader samples every 20 s, not 60 s: about 2 B/s on each replica link.
+At first only the leader sampled more often, and a follower that gained 5% still misdated its detectors' readings.
+
+**Cost.** Samples every 20 s, not 60 s: by their sizes, under 3 B/s more on each replica link.
 
 **Test.** `test_one_fast_drifting_oscillator_*` in `tests/region/test_region_time.py`.

@@ -15,6 +15,7 @@ from gammamesh.evaluation.simulation.site import START_S, SiteSpec
 from gammamesh.model.config.radio import RadioConfig
 from gammamesh.model.decision import Verdict
 from gammamesh.protocol.codec.packed import unpack_readings
+from gammamesh.protocol.link.host import TICKS_PER_S
 from gammamesh.protocol.mesh.gateway import BAD_CLOCK_TIMEOUT_S
 from gammamesh.region import clock
 from gammamesh.region.archive import list_stored_spans, read_stored_readings
@@ -248,9 +249,8 @@ def test_a_resume_keeps_a_time_correction_that_only_the_lost_log_held():
 def test_one_fast_drifting_oscillator_moves_no_stamp_and_is_the_one_reported(is_leader, rate):
     cluster = start_cluster()
     bad = next(node for node in cluster.nodes[0] if (node is cluster.find_leader(0)) == is_leader)
-    if not is_leader and abs(rate) > 0.02:
-        allow_wrong_time(cluster)  # The follower's own time is off until its next sample.
-    ramp_clocks(cluster, {bad.address: math.copysign(0.01, rate)}, 0.01 / abs(rate), is_drift=True)
+    step_s = math.copysign(1 / TICKS_PER_S, rate)
+    ramp_clocks(cluster, {bad.address: step_s}, step_s / rate, is_drift=True)
     cluster.run_for(400)
     assert get_health(cluster).bad_clock_ranks == (bad.plan.rank,)
     assert all(abs(node.get_time_error_s()) < 2 for node in cluster.nodes[0])

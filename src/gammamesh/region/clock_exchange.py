@@ -11,8 +11,9 @@ from gammamesh.protocol.link.port import Priority, Radio
 from gammamesh.region import messages
 from gammamesh.region.clock import ClockSample, ReplicaClock
 
-SAMPLE_INTERVAL_S = 60.0
-LEADER_INTERVAL_S = 20.0
+SAMPLE_INTERVAL_S = 20.0
+"""An oscillator that is 5% off drifts by 1 s between two samples."""
+
 DISPUTE_INTERVAL_S = 10.0
 RETRY_INTERVAL_S = 5.0
 START_INTERVAL_S = 1.5
@@ -81,8 +82,8 @@ class ClockExchange:
             else:
                 self.request_sample(rank)
 
-    def poll(self, is_leader: bool, now: float) -> None:
-        interval_s = LEADER_INTERVAL_S if is_leader else SAMPLE_INTERVAL_S
+    def poll(self, now: float) -> None:
+        interval_s = SAMPLE_INTERVAL_S
         if self._clock.is_disputed or self._clock.is_drifting(now):
             interval_s = DISPUTE_INTERVAL_S
         retry_s = RETRY_INTERVAL_S

@@ -63,7 +63,7 @@ class Timekeeper:
             is_leader = self._prepare_start(now)
         if (step_s := self.clock.update(is_leader, now)) and tail is not None:
             self.clock.finish_step(self._appender.step_time(tail, step_s, now), now)
-        self.exchange.poll(raft.is_leader, now)
+        self.exchange.poll(now)
 
     def _prepare_start(self, now: float) -> bool:
         """Pass the detectors' time to the clock. Return whether the leader may start a time."""
