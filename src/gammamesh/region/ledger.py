@@ -55,6 +55,7 @@ class _State(msgspec.Struct, array_like=True):
     count_models: list[list[int]]
     timeline: Timeline = Timeline()
     forks: tuple[Fork, ...] = ()
+    term_ends: tuple[Fork, ...] = ()
 
 
 class Ledger:
@@ -70,6 +71,7 @@ class Ledger:
         self.reading_total = 0
         self.timeline = Timeline()
         self.forks: tuple[Fork, ...] = ()
+        self.term_ends: tuple[Fork, ...] = ()
         self._heads: Integers = np.empty(0, np.int64)
         self._holes: Integers = np.empty((0, 2), np.int64)
         self._count_models: Integers = np.empty((0, MODEL_SIZE), np.int64)
@@ -84,6 +86,7 @@ class Ledger:
             ledger.time_s, ledger.evidence_time_s = fields.time_s, fields.evidence_time_s
             ledger.reading_total = fields.reading_total
             ledger.timeline, ledger.forks = fields.timeline, fields.forks
+            ledger.term_ends = fields.term_ends
             ledger._heads = np.array(fields.heads, np.int64)
             ledger._holes = np.array(fields.holes, np.int64).reshape(-1, 2)
             ledger._count_models = np.array(fields.count_models, np.int64).T.copy()
@@ -99,6 +102,7 @@ class Ledger:
             self._count_models.T.tolist(),
             self.timeline,
             self.forks,
+            self.term_ends,
         )
         return zlib.compress(msgspec.msgpack.encode(fields))
 

@@ -84,7 +84,11 @@ def test_ack_round_trip(epoch, age, route, slot_acks, correction_s):
     assert [slot_ack for part in parts for slot_ack in part.slot_acks] == slot_acks
 
 
-@given(st.builds(control.Solicit, st.integers(-1, control.EPOCH_MASK), positions))
+@given(
+    st.builds(
+        control.Solicit, st.integers(-1, control.EPOCH_MASK), positions, st.none(), st.just(0)
+    )
+)
 def test_solicit_round_trip(solicit):
     for message in (solicit, solicit._replace(time_s=1_800_000_000, time_correction_s=3600)):
         assert control.decode_solicit(control.encode_solicit(message)) == message
