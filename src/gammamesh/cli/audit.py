@@ -19,10 +19,10 @@ from gammamesh.cli.desk_access import (
 from gammamesh.desk.audit.evidence import Evidence
 from gammamesh.desk.audit.files import NodeFiles
 from gammamesh.desk.audit.verification import AuditReport, compare_sources, verify_readings
+from gammamesh.engine.audit import LEAD_S
 from gammamesh.model.errors import InputError
 from gammamesh.planning.deployment.plan_files import read_calibration, read_desk_plan
 
-AUDIT_LEAD_S = 600
 FETCH_TIMEOUT_S = 3600.0
 
 NodesOption = Annotated[
@@ -54,7 +54,7 @@ def run_command(
     as_json: JsonOption = False,
 ) -> None:
     """Recompute an alarm from its archived readings. The exit status is 1 on a mismatch."""
-    lead_s = AUDIT_LEAD_S if recompute else 0
+    lead_s = LEAD_S if recompute else 0
     if node_directories:
         plan_directory = plan_directory or node_directories[0] / "plan"
         plan, _ = read_desk_plan(plan_directory)

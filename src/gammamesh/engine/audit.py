@@ -1,6 +1,6 @@
 """Recomputes an alarm's sources from archived readings, without the engine's learned state.
 
-Each detector's background is its mean count before the first source appeared, combined with the
+Each detector's background is its mean count before the source appeared, combined with the
 plan's calibration if there is one. A plane fitted to the cited readings takes up the weather.
 """
 
@@ -8,9 +8,15 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
-from gammamesh.engine.arrays import Floats, Indexes
-from gammamesh.engine.evidence import ESTIMATE_WINDOW_S, convert_to_estimate, convert_to_source
+from gammamesh.engine.arrays import Flags, Floats, Indexes
+from gammamesh.engine.evidence import (
+    ESTIMATE_WINDOW_S,
+    TIME_BITS,
+    convert_to_estimate,
+    convert_to_source,
+)
 from gammamesh.engine.fit import SLOT_COUNT, Measurement, SourceFit, predict_excess
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.monitor import load_state
@@ -18,12 +24,18 @@ from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.sizes import infer_sizes
 from gammamesh.engine.smoother import FIELD, MAX_DRIFT_S, REFERENCE, predict_rates
 from gammamesh.engine.state import EngineState
-from gammamesh.model.config.detection import DetectionConfig
-from gammamesh.model.decision import Decision, Source
+from gammamesh.model.citations import list_citations
+from gammamesh.model.config.detection import MAX_ATTENUATION_LENGTH_COUNT, DetectionConfig
+from gammamesh.model.decision import BatchReference, Citation, Decision, Source
 from gammamesh.model.reading import NO_READING, Reading
 from gammamesh.model.site import RegionLayout
 
 HOUR_S = 3600
+LEAD_S = 600
+"""Backgrounds are learned from this long before an onset."""
+ROUNDING_RATIO = 1.001
+TRANSIENT_BLOCK_S, TRANSIENT_RATIO, TRANSIENT_CHI_SQUARE = 16, 2.0, 25.0
+"""A rate has changed if the chi-square of its blocks exceeds this many a block, plus this."""
 ONSET_MARGIN_S = 10
 MIN_DETECTOR_COUNT = 3
 MODEL_SCATTER = 0.3
@@ -41,10 +53,10 @@ class Background(NamedTuple):
 
 
 class Recomputation(NamedTuple):
-    """With `has_weather`, the statistic is a lower bound: rain responses are not known here."""
+    """The statistic `is_lower_bound` after rain or a transient, which the engine had modelled."""
 
     source: Source
-    has_weather: bool
+    is_lower_bound: bool
 
 
 def recompute_sources(
@@ -56,33 +68,76 @@ def recompute_sources(
 ) -> list[Recomputation | None]:
     """Return a fit for each of `decision.sources`, or None where backgrounds or readings lack.
 
-    `readings` hold the batches, and the cited slots' counts from before the first source appeared.
+    `readings` hold the batches, and the cited slots' counts from before each `find_group_onset_s`.
     """
     state = None if calibration is None else load_state(layout, calibration)
-    if state is not None:
-        layout = infer_sizes(layout, config, state.prior[REFERENCE])
-    geometry = Geometry(layout, config)
     table = np.array([item for item in readings if item[2] != NO_READING], np.int64).reshape(-1, 3)
-    slots, times_s, _ = table.T
-    is_cited = np.zeros(len(table), bool)
-    for batch in decision.batches:
-        is_cited |= (slots == batch.slot) & (times_s >= batch.first_s) & (times_s <= batch.last_s)
-    onset_s = min(source.onset_s for source in decision.sources)
-    background = estimate_background(
-        geometry, table[~is_cited & (times_s < onset_s - ONSET_MARGIN_S)], state, onset_s
-    )
+    times_s, is_any_cited = table[:, 1], select_cited(table, decision.batches)
     fits = []
-    for source in decision.sources:
-        first_s = max(source.first_s, source.last_s + 1 - ESTIMATE_WINDOW_S)
-        rows = table[is_cited & (times_s >= first_s) & (times_s <= source.last_s)]
+    for source, citation in zip(decision.sources, list_citations(decision), strict=True):
+        source_config = apply_strength_model(config, citation)
+        sized = layout if state is None else infer_sizes(layout, config, state.prior[REFERENCE])
+        geometry = Geometry(sized, source_config)
+        onset_s = find_group_onset_s(source, decision.sources)
+        is_before = (onset_s - LEAD_S <= times_s) & (times_s < onset_s - ONSET_MARGIN_S)
         others = [
             other
             for other in decision.sources
             if other.merged_into is None
             and other.incident not in (source.incident, source.merged_into)
         ]
-        fits.append(fit_source(geometry, config, source, others, rows, background))
+        # What stood there already is in the background, which the calibration then lacks.
+        standing = [item for item in others if item.onset_s < onset_s and not item.is_moving]
+        is_before &= bool(standing) | ~is_any_cited
+        background = estimate_background(
+            geometry, table[is_before], None if standing else state, onset_s
+        )
+        first_s = max(source.first_s, source.last_s + 1 - ESTIMATE_WINDOW_S)
+        is_fitted = (times_s >= first_s) & (times_s <= source.last_s)
+        rows = table[select_cited(table, citation.batches) & is_fitted]
+        others = [item for item in others if item not in standing]
+        fits.append(fit_source(geometry, source_config, source, others, rows, background))
     return fits
+
+
+def find_group_onset_s(source: Source, sources: Sequence[Source]) -> int:
+    """Return the latest onset, up to that of `source`, with none in the LEAD_S before it."""
+    onset_s = source.onset_s
+    for other_s in sorted((item.onset_s for item in sources), reverse=True):
+        if onset_s - LEAD_S <= other_s < onset_s:
+            onset_s = other_s
+    return onset_s
+
+
+def apply_strength_model(config: DetectionConfig, citation: Citation) -> DetectionConfig:
+    """Return `config` as it was at `citation`, as far as a strength depends on it."""
+    if citation.strength_model_m is None:
+        return config
+    reference_m, attenuation_m = citation.strength_model_m
+    attenuation_m = max(attenuation_m, reference_m / MAX_ATTENUATION_LENGTH_COUNT * ROUNDING_RATIO)
+    return replace(config, reference_distance_m=reference_m, attenuation_length_m=attenuation_m)
+
+
+def select_cited(rows: Indexes, batches: Sequence[BatchReference]) -> Flags:
+    """Return which of `rows` [readings, 3] are in `batches`."""
+    keys = [b.slot << TIME_BITS | np.arange(b.first_s, b.last_s + 1) for b in batches]
+    return np.isin(rows[:, 0] << TIME_BITS | rows[:, 1], np.concatenate([[-1], *keys]))
+
+
+def measure_transients(rows: Indexes, slot_count: int) -> Floats:
+    """Return the variance of each slot's rate between blocks of `rows`, where noise cannot give it.
+
+    A source that came and went in the cited interval is in no entry of the alarm, but shows here.
+    """
+    means_cps, reading_counts = compute_means(rows, slot_count)
+    squares, noise = np.zeros((2, slot_count))
+    for block in np.unique(rows[:, 1] // TRANSIENT_BLOCK_S):
+        block_rows = rows[rows[:, 1] // TRANSIENT_BLOCK_S == block]
+        block_cps, block_counts = compute_means(block_rows, slot_count)
+        squares += block_counts * (block_cps - means_cps) ** 2
+        noise += (block_counts > 0) * np.maximum(means_cps, 1)
+    variances: Floats = squares / np.maximum(reading_counts, 1)
+    return variances * (squares > TRANSIENT_RATIO * noise + TRANSIENT_CHI_SQUARE * means_cps)
 
 
 def compute_means(rows: Indexes, slot_count: int) -> tuple[Floats, Floats]:
@@ -140,7 +195,9 @@ def fit_source(
     other_cps = np.sum([np.zeros(len(slots)), *others_cps], axis=0)
     expected_cps = background.level_cps[slots] + other_cps
     variance = np.maximum(expected_cps, 1) / reading_counts[slots] + background.variance[slots]
-    variance += (MODEL_SCATTER * other_cps) ** 2
+    transients = measure_transients(rows, geometry.slot_count)[slots] * (not source.is_moving)
+    transients *= transients > signal_cps**2  # The source's own arrival explains less.
+    variance += (MODEL_SCATTER * other_cps) ** 2 + transients
     weather_cps = fit_weather(
         (geometry.positions[slots, :2] - point) / geometry.spacing_m,
         background.level_cps[slots],
@@ -157,7 +214,7 @@ def fit_source(
         geometry, config, slots, window, point, geometry.attenuation_per_m
     ).locate()
     fitted = convert_to_source(estimate, source.incident, source.first_s, source.last_s)
-    return Recomputation(fitted, bool(weather_cps.any()))
+    return Recomputation(fitted, bool(weather_cps.any() or transients.any()))
 
 
 def fit_weather(

@@ -1,13 +1,20 @@
 """An alarm together with everything that is needed to recompute it."""
 
+from collections import defaultdict
 from typing import NamedTuple
 
 from msgspec import Struct
 
+from gammamesh.engine.audit import find_group_onset_s
+from gammamesh.model.citations import list_citations, list_cited_intervals
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.decision import Decision
+from gammamesh.model.intervals import Interval, merge_intervals
 from gammamesh.model.reading import Reading
 from gammamesh.model.site import RegionLayout
+
+MAX_GAP_S = 60
+"""Cited seconds that are closer together are fetched in one range."""
 
 
 class Evidence(Struct):
@@ -30,13 +37,17 @@ class ReadingRange(NamedTuple):
 
 
 def list_evidence_ranges(decision: Decision, lead_s: int) -> list[ReadingRange]:
-    """Return the cited slots' ranges: the batches, and `lead_s` before the first source."""
-    if not decision.batches:
-        return []
-    slots = sorted({batch.slot for batch in decision.batches})
-    first_s = min(batch.first_s for batch in decision.batches)
-    ranges = [ReadingRange(slots, first_s, max(batch.last_s for batch in decision.batches))]
-    onset_s = min([first_s, *(source.onset_s for source in decision.sources)])
-    if lead_s and onset_s > 0:
-        ranges.append(ReadingRange(slots, max(onset_s - lead_s, 0), onset_s - 1))
-    return ranges
+    """Return disjoint ranges that hold each source's batches, and `lead_s` before its onset."""
+    spans: defaultdict[int, list[Interval]] = defaultdict(list)
+    for source, citation in zip(decision.sources, list_citations(decision), strict=True):
+        # An alarm of an earlier release has the batches of all its sources in each citation.
+        cited = list_cited_intervals(citation.batches, MAX_GAP_S)
+        onset_s = find_group_onset_s(source, decision.sources)
+        lead = [(max(onset_s - lead_s, 0), onset_s - 1)] if lead_s and onset_s > 0 else []
+        for slot in {batch.slot for batch in citation.batches}:
+            spans[slot] += cited + lead
+    slots_by_span: defaultdict[Interval, list[int]] = defaultdict(list)
+    for slot in sorted(spans):
+        for span_s in merge_intervals(spans[slot]):
+            slots_by_span[span_s].append(slot)
+    return [ReadingRange(slots, *span_s) for span_s, slots in slots_by_span.items()]

@@ -93,9 +93,9 @@ def list_source_mismatches(logged: Source, fit: Recomputation) -> list[str]:
         recomputed.strength_low_cps > logged.strength_high_cps and not logged.saturated
     ):
         mismatches.append("the strength intervals do not overlap")
-    low, high = sorted((logged.statistic, recomputed.statistic))
-    if high > STATISTIC_FACTOR * low and not (fit.has_weather and high == logged.statistic):
-        mismatches.append(f"the statistic differs by more than a factor of {STATISTIC_FACTOR}")
+    # The engine widens variances for all that it has seen nearby, so its statistic may be lower.
+    if logged.statistic > STATISTIC_FACTOR * recomputed.statistic and not fit.is_lower_bound:
+        mismatches.append(f"the statistic is over {STATISTIC_FACTOR} times the recomputed one")
     return [f"incident {logged.incident}: {mismatch}" for mismatch in mismatches]
 
 
