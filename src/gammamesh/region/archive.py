@@ -1,13 +1,18 @@
 """Readings out of archived log entries. Seconds are log time, unless stated."""
 
+from bisect import bisect_left
 from collections.abc import Iterable, Sequence
 from itertools import groupby
 from operator import itemgetter
 
+from msgspec.structs import replace
+
+from gammamesh.model.decision import Decision, Reason
 from gammamesh.model.intervals import Interval
 from gammamesh.model.reading import Reading
 from gammamesh.model.site import RegionLayout
 from gammamesh.protocol.codec.decision_codec import encode_decision
+from gammamesh.protocol.codec.desk_messages import MAX_REPEAT_COUNT
 from gammamesh.protocol.codec.packed import (
     TIME_MASK,
     PackedReadings,
@@ -112,15 +117,29 @@ def _ends_before(store: RegionStore, log_index: int, first_s: int) -> bool:
 
 def read_encoded_decisions(
     store: RegionStore, after_sequence: int, count: int, max_bytes: int
-) -> tuple[bytes, ...]:
-    """Return up to `count` consecutive decisions, ending with the one that reaches `max_bytes`."""
+) -> tuple[tuple[bytes, ...], int]:
+    """Return up to `count` consecutive decisions, and how many after the last one repeat it.
+
+    They end with the one that reaches `max_bytes`, or with the first of a log gap's that repeats.
+    """
     encoded: list[bytes] = []
     for decision in store.read_decisions(after_sequence, count):
         encoded.append(encode_decision(decision))
         max_bytes -= len(encoded[-1])
-        if max_bytes <= 0:
-            break
-    return tuple(encoded)
+        repeat_count = _count_repeats(store, decision) if decision.reason is Reason.LOG_GAP else 0
+        if max_bytes <= 0 or repeat_count:
+            return tuple(encoded), repeat_count
+    return tuple(encoded), 0
+
+
+def _count_repeats(store: RegionStore, decision: Decision) -> int:
+    """The repeats are those of one log entry, so a bisection finds the last."""
+
+    def is_other(count: int) -> bool:
+        sequence = decision.sequence + count + 1
+        return store.read_decisions(sequence - 1, 1) != [replace(decision, sequence=sequence)]
+
+    return bisect_left(range(MAX_REPEAT_COUNT), True, key=is_other)
 
 
 def map_owner_slots(

@@ -1,8 +1,9 @@
 """The kinds of log entry. The first byte tells them apart; a leader's no-op is empty."""
 
 import msgspec
+from msgspec.structs import replace
 
-from gammamesh.model.decision import Decision
+from gammamesh.model.decision import Decision, Reason
 from gammamesh.protocol.codec.decision_codec import decode_decision, encode_decision
 from gammamesh.region.timeline import Correction
 
@@ -24,6 +25,16 @@ def encode_decision_entry(decision: Decision) -> bytes:
 
 def decode_decision_entry(data: bytes, region: int) -> Decision:
     return decode_decision(data[len(DECISION_PREFIX) :], region)
+
+
+def expand_decision(decision: Decision, previous_sequence: int) -> list[Decision]:
+    """Return the decisions after `previous_sequence` that the entry of `decision` stands for.
+
+    After a log gap, one entry has the same content for many sequences, and names the last.
+    """
+    is_range = decision.reason is Reason.LOG_GAP
+    sequences = range(previous_sequence + 1, decision.sequence) if is_range else ()
+    return [*(replace(decision, sequence=sequence) for sequence in sequences), decision]
 
 
 def is_correction_entry(data: bytes) -> bool:

@@ -251,9 +251,14 @@ class Scorer:
         self._decisions.append(decision)
         return decision
 
-    def declare_log_gap(self, first_s: int, last_s: int) -> Decision:
-        """Return the decision that records an interval whose commits may have been lost."""
+    def declare_log_gap(self, first_s: int, last_s: int, sequence: int = 0) -> Decision:
+        """Return the decision that records an interval whose commits may have been lost.
+
+        It stands for each sequence through `sequence`, unless it ends an incident.
+        """
         decision = self._restate(Reason.LOG_GAP, 0 if self._is_log_unscored() else last_s)
+        if not decision.ended:
+            decision = replace(decision, sequence=max(decision.sequence, sequence))
         self._decisions.append(replace(mark_outage(decision), gap_s=(first_s, last_s)))
         return self._decisions[-1]
 
