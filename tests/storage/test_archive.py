@@ -106,3 +106,18 @@ def test_rows_that_fail_their_checksum_become_gaps():
     assert read_archived_readings(store, 10, 30) == history.list_readings(10, 16)
     assert store.read_decisions(0, 10) == history.decisions[:1]
     assert store.get_gaps() == ArchiveGaps(sequences=((2, 2),), log_indexes=((17, 32),))
+
+
+def damage_index(database, segment, config):
+    """Change `first_s` of `segment` in `segment_ranges` alone, and open the result."""
+    key = bytes([segment.last_index, segment.first_index, segment.first_s, segment.last_s])
+    image = database.export_image()
+    assert image.count(key) == 1
+    return NodeDatabase.open_in_memory(config, image.replace(key, key[:2] + b"\x7f" + key[3:]))
+
+
+def test_a_damaged_index_hides_no_segment():
+    history, database, store = create_history()
+    history.append_seconds(48)
+    damaged = damage_index(database, store.find_segment((20, 20)), StorageConfig())
+    assert read_archived_readings(damaged.get_store(0), 10, 30) == history.list_readings(10, 30)

@@ -15,6 +15,7 @@ from gammamesh.region.store import (
     decode_segment,
     encode_segment,
 )
+from gammamesh.storage.errors import CorruptStorageError
 from gammamesh.storage.sqlite_file import compute_checksum
 
 MAX_EXPIRY_COUNT = 64
@@ -26,6 +27,8 @@ CREATE TABLE pins (region, first_s, last_s, PRIMARY KEY (region, last_s)) WITHOU
 CREATE TABLE segments (region, first_index, last_index, first_s, last_s, checksum, data);
 CREATE INDEX segment_ranges ON segments (region, last_index, first_index, first_s, last_s);
 """
+SPAN_INDEX = "CREATE INDEX IF NOT EXISTS segment_spans ON segments (region, last_s, first_s)"
+"""An index has no checksum, so a search by time uses two. A file of any release may lack this."""
 IS_VALID_PIN = "typeof(first_s) = 'integer' AND typeof(last_s) = 'integer'"
 IS_CITED = f"""EXISTS (SELECT 1 FROM pins WHERE pins.region = segments.region
     AND pins.last_s >= segments.first_s AND pins.first_s - {CONTEXT_S} <= segments.last_s)"""
@@ -100,12 +103,15 @@ class ArchiveWriter:
         The table of pins has no checksum, so any of `pins` that it turns out to lack is put back.
         """
         expired = self._connection.execute(
-            "SELECT rowid, first_index, last_index, first_s, last_s FROM segments WHERE region = ? "
+            "SELECT rowid, first_index, last_index, first_s, last_s "
+            "FROM segments INDEXED BY segment_ranges WHERE region = ? "
             f"AND last_index < ? AND last_s >= 0 AND last_s < ? AND NOT {IS_CITED} "
             "ORDER BY last_index LIMIT ?",
             (self._region, before_index, before_s, MAX_EXPIRY_COUNT),
         ).fetchall()
         for row_id, first_index, last_index, first_s, last_s in expired:
+            if not self._is_span_stored(row_id, first_s, last_s):
+                raise CorruptStorageError(f"the index of segment {last_index} differs from its row")
             if lost := [pin for pin in pins if pin[1] >= first_s and pin[0] - CONTEXT_S <= last_s]:
                 self.insert_pin(lost[0])
                 continue
@@ -117,6 +123,10 @@ class ArchiveWriter:
             )
             marker = create_expired_segment(min([(first_index,), *preceding])[0], last_index)
             self._insert_row(marker)
+
+    def _is_span_stored(self, row_id: int, first_s: int, last_s: int) -> bool:
+        query = "SELECT first_s, last_s FROM segments NOT INDEXED WHERE rowid = ?"
+        return self._connection.execute(query, (row_id,)).fetchall() == [(first_s, last_s)]
 
     def _delete_rows(self, columns: str, selection: str, *parameters: int) -> list[Any]:
         """Delete `selection` and return its `columns`. One statement for both needs SQLite 3.35."""

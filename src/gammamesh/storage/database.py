@@ -39,7 +39,9 @@ JournalRecord = tuple[int, int | None, list[Entry], int]
 class NodeDatabase:
     """One thread may `commit` while another uses the stores."""
 
-    def __init__(self, file: SqliteFile, config: StorageConfig) -> None:
+    def __init__(
+        self, file: SqliteFile, config: StorageConfig, *, is_read_only: bool = False
+    ) -> None:
         self.file = file
         self._retention_s = config.retention_days * 86_400
         self._stores: dict[int, SqliteRegionStore] = {}
@@ -47,6 +49,8 @@ class NodeDatabase:
         self._first_journal_ids: dict[int, int] = {}  # of records not yet in `regions`
         with file.close_on_error():
             self._load_logs()
+            if not is_read_only:
+                file.writer.execute(archive_writer.SPAN_INDEX)
             if file.is_restored:
                 self._mark_logs_incomplete()
 
@@ -64,7 +68,11 @@ class NodeDatabase:
 
     @classmethod
     def open_read_only(cls, directory: Path) -> "NodeDatabase":
-        return cls(SqliteFile.open_read_only(directory / FILE_NAME, FILE_FORMAT), StorageConfig())
+        return cls(
+            SqliteFile.open_read_only(directory / FILE_NAME, FILE_FORMAT),
+            StorageConfig(),
+            is_read_only=True,
+        )
 
     @classmethod
     def open_in_memory(cls, config: StorageConfig, image: bytes | None = None) -> "NodeDatabase":
@@ -166,13 +174,12 @@ class NodeDatabase:
             archive.insert_pin(interval_s)
         for segment in segments:
             archive.insert_segment(segment)
-        if write.checkpoint:
+        if write.checkpoint and write.raft and write.raft.snapshot:
             data = write.checkpoint.decision
             last_decision = None if data is None else decode_decision(data, write.region)
-            if write.raft and write.raft.snapshot:
-                sequence = last_decision.sequence if last_decision else 0
-                snapshot_end = write.checkpoint.position.log_index, sequence
-                archive.delete_after(*write.shared_prefix or snapshot_end)
+            sequence = last_decision.sequence if last_decision else 0
+            snapshot_end = write.checkpoint.position.log_index, sequence
+            archive.delete_after(*write.shared_prefix or snapshot_end)
             if last_decision:
                 archive.insert_decision(last_decision)
         if write.keyframes:
