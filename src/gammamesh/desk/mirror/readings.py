@@ -18,7 +18,7 @@ Query = tuple[int, tuple[int, ...], int, int, Dating]
 
 
 class ReadingCache:
-    """Equal concurrent queries share one transfer, and complete results are kept."""
+    """Equal concurrent queries share transfers, and results that lack no second are kept."""
 
     def __init__(
         self,
@@ -42,12 +42,9 @@ class ReadingCache:
         keep_result: bool,
         dating: Dating = CURRENT_DATING,
     ) -> list[DetectorReadings] | None:
-        """Return None if the region does not answer. A kept result omits later backfill."""
+        """Return None if the region does not answer."""
         query = (region, tuple(sorted(set(slots))), first_s, last_s, dating)
-        future = self._results.get(query)
-        if future is None or (future.done() and not (keep_result and future.result())):
-            future = self._start_transfer(query)
-        readings = await asyncio.shield(future)
+        readings = await self._fetch_result(query, keep_result)
         if readings is None:
             return None
         counts = {slot: [NO_READING] * (last_s - first_s + 1) for slot in slots}
@@ -69,6 +66,20 @@ class ReadingCache:
             )
             for slot, series in counts.items()
         ]
+
+    async def _fetch_result(self, query: Query, keep_result: bool) -> list[Reading] | None:
+        """A transfer that began before this call lacks any backfill that has committed since."""
+        _, slots, first_s, last_s, _ = query
+        earlier = self._results.get(query)
+        if earlier is not None and (keep_result or not earlier.done()):
+            readings = await asyncio.shield(earlier)
+            key_count = len({reading[:2] for reading in readings or ()})
+            if key_count == len(slots) * (last_s + 1 - first_s):
+                return readings
+        future = self._results.get(query)
+        if future is None or future is earlier:
+            future = self._start_transfer(query)
+        return await asyncio.shield(future)
 
     def _start_transfer(self, query: Query) -> "asyncio.Future[list[Reading] | None]":
         if len(self._results) >= MAX_SHARED_RESULT_COUNT:
