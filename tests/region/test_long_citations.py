@@ -1,5 +1,7 @@
 """Alarms that cite readings with many missing seconds, and many incidents."""
 
+import math
+
 import numpy as np
 import pytest
 from hypothesis import given
@@ -11,11 +13,13 @@ from gammamesh.desk.audit.verification import verify_readings
 from gammamesh.engine.evidence import CitedReadings, build_citation
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.publisher import restate_decision
+from gammamesh.evaluation.simulation.measurements import start_cluster
 from gammamesh.model.citations import attach_citations, resolve_citations
 from gammamesh.model.decision import Reason
 from gammamesh.model.reading import NO_READING
 from gammamesh.protocol.codec.decision_codec import decode_decision, encode_decision
 from gammamesh.region.timeline import correct_decision
+from gammamesh.simulator.ground_truth.scenario import SourceTruth
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite
 from tests.engine.test_incidents import restart_monitor
 from tests.protocol.codec.test_decision_codec import DECISIONS, VERSION_1_DECISIONS
@@ -120,3 +124,20 @@ def test_a_count_that_has_changed_by_any_amount_fails_the_audit(change):
     alarm = site.replay(counts)[1][-1]
     counts[alarm.batches[0].first_s, alarm.batches[0].slot] += change
     assert "have changed" in audit_counts(site, alarm, counts)[0]
+
+
+def test_a_region_with_many_incidents_and_missing_seconds_stays_confirmed():
+    cluster = start_cluster(0)
+    cluster.missing_fraction, desk = 0.35, cluster.desks[0]
+    for index, (x_m, y_m) in enumerate(POINTS):
+        start_s = math.ceil(cluster.time_s) + 30 * index
+        cluster.world.add_source(SourceTruth(x_m=x_m, y_m=y_m, strength_cps=10, start_s=start_s))
+    unconfirmed_count = 0
+    for _ in range(210):
+        cluster.run_for(1)
+        unconfirmed_count += desk.read_status(0).leader_rank is None
+    decisions = [decision for _, decision in desk.decisions[0]]
+    assert len(decisions[-1].sources) == len(POINTS)
+    assert len(decisions[-1].batches) > 2000
+    assert Reason.EVIDENCE_GAP not in {decision.reason for decision in decisions}
+    assert unconfirmed_count <= 5

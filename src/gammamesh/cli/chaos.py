@@ -36,6 +36,12 @@ def run_command(
     drain_timeout_s: Annotated[
         int, typer.Option(min=45, max=7200, help="For backfill and archive repair at the end.")
     ] = 900,
+    missing_fraction: Annotated[
+        float, typer.Option(min=0, max=0.4, help="Of the seconds, at random, that have no count.")
+    ] = 0.0,
+    standing_sources: Annotated[
+        int, typer.Option(min=0, max=9, help="Strong sources that stay in region 0.")
+    ] = 0,
     node_count: NodesOption = None,
     speed: SpeedOption = 1.0,
     config_path: ConfigOption = None,
@@ -49,6 +55,8 @@ def run_command(
             raise InputError(f"--fault {min(unknown_names)}: not one of {', '.join(FAULT_NAMES)}")
         if math.isnan(speed):
             raise InputError("--speed is not a number")
+        if math.isnan(missing_fraction):
+            raise InputError("--missing-fraction is not a number")
         _create_directory(directory)
         options = ChaosOptions(
             seed=secrets.randbelow(2**31) if seed is None else seed,
@@ -57,6 +65,8 @@ def run_command(
             round_count=rounds,
             fault_s=fault_s,
             drain_timeout_s=drain_timeout_s,
+            missing_fraction=missing_fraction,
+            standing_source_count=standing_sources,
             node_count=node_count,
             speed=speed,
             config_path=config_path,

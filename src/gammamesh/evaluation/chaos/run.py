@@ -49,6 +49,8 @@ class ChaosOptions:
     round_count: int
     fault_s: int
     drain_timeout_s: int
+    missing_fraction: float = 0.0
+    standing_source_count: int = 0
     node_count: int | None = None
     speed: float = 1.0
     config_path: Path | None = None
@@ -71,6 +73,7 @@ def run_chaos(directory: Path, options: ChaosOptions, report: Callable[[str], No
         [layout.bounds_m for layout in layouts],
         pack_replicas(len(layouts), replica_count, node_count),
         config.detection.target_strength_cps,
+        options.standing_source_count,
     )
     report(
         f"{len(schedule.episodes)} faults, {len(schedule.sources)} sources, to {schedule.end_s} s"
@@ -85,6 +88,9 @@ def run_chaos(directory: Path, options: ChaosOptions, report: Callable[[str], No
     write_site(directory / "site.csv", site)
     world = World(site, scenario)
     counts = world.draw_counts(0, schedule.end_s)
+    played = counts[CALIBRATION_S:]
+    is_missing = np.random.default_rng(options.seed).random(played.shape) < options.missing_fraction
+    played[is_missing] = NO_READING
     silence = ((0, options.drain_timeout_s + round(SHUTDOWN_S * options.speed)), (0, 0))
     np.save(directory / "counts.npy", np.pad(counts, silence, constant_values=NO_READING))
     arguments = ["--site", directory / "site.csv", "--counts", directory / "counts.npy"]

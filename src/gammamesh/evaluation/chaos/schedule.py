@@ -6,6 +6,7 @@ fault, so that faults overlap across the site but never within a region.
 
 import math
 from collections.abc import Iterator, Sequence
+from itertools import product
 from random import Random
 from typing import NamedTuple
 
@@ -26,6 +27,8 @@ STRONG_CPS = 10.0
 HOTSPOT_CPS = 100_000.0
 GROUPS_PER_HOTSPOT = 25
 SOURCE_PROBABILITY = 0.3
+STANDING_FRACTIONS = (0.1, 0.9, 0.5)
+STANDING_INTERVAL_S = 9
 OUTAGE_SOURCES = {
     "detector-outage": (STRONG_CPS, math.inf),
     "outage-restart": (20.0, 60),
@@ -61,6 +64,7 @@ def draw_schedule(
     bounds_m: Sequence[Bounds],
     node_names: Sequence[Sequence[str]],
     target_strength_cps: float,
+    standing_source_count: int = 0,
 ) -> Schedule:
     """Hotspots come in the last round. `site-kill` takes a round of its own after that."""
     random = Random(seed)
@@ -69,7 +73,7 @@ def draw_schedule(
         groups.setdefault(frozenset(nodes), []).append(region)
     deck = _deal_names([name for name in names if name in EPISODES and name != "hotspot"], random)
     desk_deck = _deal_names([name for name in names if name in DESK_FAULTS], random)
-    episodes, sources = [], list[SourceTruth]()
+    episodes, sources = [], _list_standing_sources(bounds_m[0])[:standing_source_count]
     round_s = fault_s + max(fault_s, MIN_RECOVERY_S)
     start_s = CALIBRATION_S + WARM_UP_S
     for round_index in range(round_count):
@@ -92,6 +96,20 @@ def draw_schedule(
         episodes.append(Episode("site-kill", start_s + SETTLE_S // 2, None))
         start_s += round_s + SETTLE_S // 2
     return Schedule(sorted(episodes, key=lambda item: item.start_s), sources, start_s + SETTLE_S)
+
+
+def _list_standing_sources(bounds_m: Bounds) -> list[SourceTruth]:
+    """Return sources on a grid over `bounds_m`, which arrive one by one during the warm-up."""
+    min_x_m, min_y_m, max_x_m, max_y_m = bounds_m
+    return [
+        SourceTruth(
+            x_m=min_x_m + (max_x_m - min_x_m) * x_fraction,
+            y_m=min_y_m + (max_y_m - min_y_m) * y_fraction,
+            strength_cps=STRONG_CPS,
+            start_s=CALIBRATION_S + STANDING_INTERVAL_S * (index + 1),
+        )
+        for index, (x_fraction, y_fraction) in enumerate(product(STANDING_FRACTIONS, repeat=2))
+    ]
 
 
 def _deal_names(names: list[str], random: Random) -> Iterator[str]:

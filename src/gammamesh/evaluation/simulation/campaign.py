@@ -32,6 +32,8 @@ SMALL_SIZE_LIMITS = SizeLimits(message_bytes=120, log_catch_up_bytes=100, tail_b
 FAULT_PHASE_S = 80
 CHECKPOINT_RUN_FRACTION = 0.15
 DELAY_RUN_FRACTION = 0.25
+MISSING_RUN_FRACTION = 0.25
+MISSING_FRACTIONS = (0.05, 0.1, 0.35)
 REPLACEMENT_RUN_FRACTION = 0.15
 MAX_DELAY_DURATION_S = 60
 SOURCE_STRENGTH_CPS = 30.0
@@ -63,10 +65,13 @@ class SeededRun:
     """Each run enables a random subset of the fault kinds, so that rare pairs coincide.
 
     The delay of frames and the replacement of a node have their own random streams, so `can_delay`
-    and `can_replace` change no draw of the faults before them.
+    and `can_replace` change no draw of the faults before them. Nor does `can_omit`, with which
+    some runs have seconds without a count.
     """
 
-    def __init__(self, seed: int, can_delay: bool = True, can_replace: bool = True) -> None:
+    def __init__(
+        self, seed: int, can_delay: bool = True, can_replace: bool = True, can_omit: bool = True
+    ) -> None:
         self._replacement_random = Random(f"replacement {seed}")
         self._has_replacement = (
             can_replace and self._replacement_random.random() < REPLACEMENT_RUN_FRACTION
@@ -79,6 +84,10 @@ class SeededRun:
         size_limits = random.choice([DEFAULT_SIZE_LIMITS, SMALL_SIZE_LIMITS])
         self.cluster = Cluster(spec, seed, draw_radio_config(random), size_limits)
         self.events = [f"{spec}, {self.cluster.environment.config.radio}, {size_limits}"]
+        missing_random = Random(f"missing {seed}")
+        if can_omit and missing_random.random() < MISSING_RUN_FRACTION:
+            self.cluster.missing_fraction = missing_random.choice(MISSING_FRACTIONS)
+            self.events.append(f"{self.cluster.missing_fraction:.0%} of the counts are missing")
         self._injector = FaultInjector(self.cluster, random)
         self._active_faults: list[Fault] = []
         self._source: SourceTruth | None = None
@@ -176,9 +185,11 @@ class SeededRun:
             raise InvariantError(f"P4: {desk.name} shows clear {ALARM_DEADLINE_S} s into a source")
 
 
-def run_seed(seed: int, can_delay: bool = True, can_replace: bool = True) -> SeedResult:
+def run_seed(
+    seed: int, can_delay: bool = True, can_replace: bool = True, can_omit: bool = True
+) -> SeedResult:
     """Run `seed`. A violated invariant or a crash of the production code is its `failure`."""
-    run = SeededRun(seed, can_delay, can_replace)
+    run = SeededRun(seed, can_delay, can_replace, can_omit)
     failure = recovery_s = None
     try:
         recovery_s = run.run()

@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterable
 from heapq import heappop, heappush
 
 import msgspec
+import numpy as np
 
 from gammamesh.consensus.limits import DEFAULT_SIZE_LIMITS, SizeLimits
 from gammamesh.evaluation.simulation.desk_process import DeskProcess
@@ -18,6 +19,7 @@ from gammamesh.evaluation.simulation.site import SiteSpec, prepare_site
 from gammamesh.model.address import is_detector
 from gammamesh.model.config.radio import RadioConfig
 from gammamesh.model.plan import ReplicaPlan
+from gammamesh.model.reading import NO_READING
 from gammamesh.protocol.codec.frame import ADDRESSES
 from gammamesh.protocol.link.host import TICKS_PER_S
 from gammamesh.simulator.ground_truth.scenario import Scenario
@@ -31,7 +33,7 @@ class Cluster:
 
     `link_bytes` counts the bytes of each (source, destination). `recent_frames` holds the last
     (destination, frame) pairs, and `digest` is a checksum of all frames so far. A frame to an
-    address in `delays_s` arrives that much later.
+    address in `delays_s` arrives that much later. `missing_fraction` of the counts are missing.
     """
 
     def __init__(
@@ -50,6 +52,8 @@ class Cluster:
         self.link_bytes: Counter[tuple[int, int]] = Counter()
         self.recent_frames: deque[tuple[int, bytes]] = deque(maxlen=CAPTURED_FRAME_COUNT)
         self.digest = 0
+        self.missing_fraction = 0.0
+        self._missing_generator = np.random.default_rng(seed)
         self.delays_s: dict[int, float] = {}
         self.nodes: list[list[NodeProcess]] = [[] for _ in self.layouts]
         self.desks: list[DeskProcess] = []
@@ -177,7 +181,9 @@ class Cluster:
 
     def _finish_second(self) -> None:
         self.schedule(1, self._finish_second)
-        self.detectors.record_counts(self.world.draw_counts(int(self.time_s) - 1, 1)[0].tolist())
+        counts = self.world.draw_counts(int(self.time_s) - 1, 1)[0]
+        is_missing = self._missing_generator.random(len(counts)) < self.missing_fraction
+        self.detectors.record_counts(np.where(is_missing, NO_READING, counts).tolist())
         for desk in self.desks:
             if desk.is_running:
                 for region in range(len(self.layouts)):
