@@ -29,11 +29,26 @@ def test_every_spec_has_its_rows_attributes():
 
 
 def test_revised_attributes_keep_indexes_and_routes():
-    network = plan_network(PLAIN_SITE, Config(), b"")
+    network = plan_network(replace(PLAIN_SITE, efficiency=SITE.efficiency), Config(), b"")
     revised, changes = revise_network(network, SITE)
     assert (changes.added_ids, changes.moved_ids, changes.retired_ids) == ([], [], [])
     assert revised.layouts == plan_network(SITE, Config(), b"").layouts
     assert revised.topologies == network.topologies
+
+
+def test_a_changed_efficiency_gets_a_new_slot():
+    network, efficiency = plan_network(SITE, Config(), b""), SITE.efficiency.copy()
+    efficiency[:2] *= 2, 1.005
+    revised, changes = revise_network(network, replace(SITE, efficiency=efficiency))
+    assert (changes.resized_ids, changes.moved_ids) == ([SITE.ids[0]], [])
+    specs = {spec.index: spec for layout in revised.layouts for spec in layout.detectors}
+    old, new = specs[0], specs[network.index_count]
+    assert (old.retired, old.efficiency, new.id, new.efficiency) == (True, 1, old.id, 2)
+
+
+def test_omitted_columns_keep_their_values():
+    network = plan_network(SITE, Config(), b"")
+    assert revise_network(network, PLAIN_SITE)[0].layouts == network.layouts
 
 
 def test_spec_of_release_0_1_decodes_with_default_attributes():

@@ -53,7 +53,7 @@ def test_district_becomes_a_region_and_changes_no_pilot_detector(origin_m):
     site = extend_site(PILOT, build_lattice(10, 10, origin_m=origin_m))
     revised, changes = revise_and_check(NETWORK, site)
     assert [len(list_active_specs(layout)) for layout in revised.layouts] == [100, 100]
-    assert changes == (list(site.ids[100:]), [], [], [], {})
+    assert changes == (list(site.ids[100:]), [], [], [], [], {})
     assert list_detector_plans(revised).items() >= list_detector_plans(NETWORK).items()
 
 
@@ -80,7 +80,7 @@ def test_small_group_gets_a_region_only_if_none_can_adopt_it():
 def test_full_region_is_split_within_its_rectangle():
     site = extend_site(PILOT, np.random.default_rng(2).uniform(0, 351, (201, 2)))
     revised, changes = revise_and_check(NETWORK, site)
-    assert changes == (list(site.ids[100:]), [], [], [], {1: 0, 2: 0})
+    assert changes == (list(site.ids[100:]), [], [], [], [], {1: 0, 2: 0})
     assert all(90 <= len(list_active_specs(layout)) <= 110 for layout in revised.layouts)
     assert measure_area_m2(revised.layouts) == pytest.approx(measure_area_m2(NETWORK.layouts))
     assert revised.layouts[0].earlier_bounds_m == (NETWORK.layouts[0].bounds_m,)

@@ -19,14 +19,14 @@ NETWORK = plan_network(SITE, Config(), b"secret")
 def test_reordered_rows_change_no_process():
     site = Site(SITE.ids[::-1], SITE.x_m[::-1] + 0.004, SITE.y_m[::-1], SITE.height_m)
     revised, changes = revise_network(NETWORK, site)
-    assert changes == ([], [], [], [], {})
+    assert changes == ([], [], [], [], [], {})
     assert list_processes(revised) == list_processes(NETWORK)
 
 
 def test_add_move_and_retire_are_reported():
     site = edit_site(SITE, ["d7"], d8=(400, 600), gate=(300, 500), outside=(-60, 500), far=(9e3, 0))
     revised, changes = revise_network(NETWORK, site)
-    assert changes == (["gate", "outside"], ["d8"], ["d7"], ["outside"], {})
+    assert changes == (["gate", "outside"], ["d8"], [], ["d7"], ["outside"], {})
     assert revised.unreachable_ids == ("far",)
     specs = {spec for layout in revised.layouts for spec in layout.detectors if spec.id == "d8"}
     assert {(spec.index, spec.retired) for spec in specs} == {(8, True), (400, False)}

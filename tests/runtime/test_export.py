@@ -195,6 +195,20 @@ def test_replay_of_an_export_gives_the_logged_incident(nodes, tmp_path, options)
     assert logged["strength_low_cps"] <= found["strength_cps"] <= logged["strength_high_cps"]
 
 
+def test_each_period_between_long_gaps_has_a_replay(nodes, tmp_path):
+    counts = np.random.default_rng(1).poisson(30, (100, len(SITE.ids)))
+    for day in (0, 1, 5):
+        nodes.append_counts(FIRST_S + day * 86_400, counts)
+    output = run_gammamesh("export night --nodes .").stdout
+    assert len(read_export(tmp_path / "night")[1]) == 300
+    commands = [
+        line.partition("gammamesh ")[2] for line in output.splitlines() if "Replay:" in line
+    ]
+    paths = [tmp_path / shlex.split(command)[2] for command in commands]
+    assert [len(path.read_text().splitlines()) - 1 for path in paths] == [200, 100]
+    assert run_gammamesh(commands[1]).stdout
+
+
 @pytest.mark.parametrize(
     ("options", "expected_message"),
     [

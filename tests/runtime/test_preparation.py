@@ -1,19 +1,23 @@
 import dataclasses
-import os
+import shutil
 import signal
 import time
+from contextlib import closing
 
 import numpy as np
 import pytest
 
 from gammamesh.model.config import Config
 from gammamesh.model.config.desk import DeskConfig
+from gammamesh.model.config.storage import StorageConfig
 from gammamesh.model.errors import InputError
 from gammamesh.planning.deployment.plan_files import read_calibration
 from gammamesh.planning.topology.regions import plan_regions
 from gammamesh.runtime import preparation
 from gammamesh.runtime.clock import SiteClock
 from gammamesh.simulator.ground_truth.layouts import generate_site
+from gammamesh.storage.database import NodeDatabase
+from tests.storage.history import History
 
 
 @pytest.mark.parametrize("detector_count", [30, 300])
@@ -41,11 +45,20 @@ def test_calibration_ends_although_workers_start_slowly(tmp_path, monkeypatch, d
 
 
 def test_resume_time_follows_the_last_write(tmp_path):
-    (tmp_path / "node.sqlite").write_bytes(b"page")
-    os.utime(tmp_path / "node.sqlite", (1010, 1010))
+    with closing(
+        NodeDatabase.open(tmp_path / "node-0", "site/node-0", StorageConfig())
+    ) as database:
+        history = History(database, region=0, segment_entry_count=16)
+        for time_s in range(600, 640):
+            history.append_entry([(0, time_s, 30)] * (time_s < 630), time_s)
+    shutil.copytree(tmp_path / "node-0", tmp_path / "copy", copy_function=shutil.copy)
+    (tmp_path / "node-0/backup.sqlite").write_bytes(b"page")
+    (tmp_path / "corrupt").mkdir()
+    (tmp_path / "corrupt/node.sqlite").write_bytes(b"page")
     clock = SiteClock(speed=4, site_origin_s=600, unix_origin_s=1000)
-    resume_s = preparation.find_resume_time([tmp_path, tmp_path / "absent"], clock)
-    assert resume_s == 640 + preparation.RESUME_MARGIN_S
+    for name in ("node-0", "copy"):
+        directories = [tmp_path / item for item in (name, "absent", "corrupt")]
+        assert preparation.find_resume_time(directories, clock) == 640 + preparation.RESUME_MARGIN_S
 
 
 def test_resuming_with_another_configuration_is_refused(tmp_path):

@@ -13,7 +13,7 @@ from gammamesh.planning.deployment.plan_files import read_desk_plan
 from gammamesh.planning.deployment.summary import format_names
 from gammamesh.protocol.codec.packed import TIME_MASK
 from gammamesh.runtime.archive_reader import ArchiveReader
-from gammamesh.runtime.export import ExportSummary, write_export
+from gammamesh.runtime.export import ExportSummary, ReplayPeriod, write_export
 from gammamesh.storage.node_directories import NodeDirectories
 
 TIME_HELP = "Site time in seconds, or ISO 8601 (UTC without an offset)."
@@ -118,11 +118,19 @@ def _print_summary(directory: Path, summary: ExportSummary) -> None:
             "readings are in counts-earlier-*.csv"
         )
     typer.echo(f"Logged incidents: {' '.join(summary.incident_ids) or 'none'}")
-    if summary.incident_ids and not summary.quiet_s:
+    if len(summary.periods) > 1:
+        spans = ", ".join("{} to {}".format(*period.span_s) for period in summary.periods)
+        typer.echo(f"Long gaps divide the counts, so each period has its own replay: {spans}")
+    for period in summary.periods:
+        _print_period(directory, period)
+
+
+def _print_period(directory: Path, period: ReplayPeriod) -> None:
+    if period.incident_ids and not period.quiet_s:
         typer.echo("A source was present from the start. To replay it, export from earlier on.")
         return
     site, counts, config = (
-        str(directory / name) for name in ("site.csv", "counts.csv", "config.toml")
+        str(directory / name) for name in ("site.csv", period.file_name, "config.toml")
     )
-    options = ["--config", config, "--calibration-s", str(summary.quiet_s)]
+    options = ["--config", config, "--calibration-s", str(period.quiet_s)]
     typer.echo(f"Replay: {shlex.join(['gammamesh', 'replay', site, counts, *options])}")

@@ -85,9 +85,13 @@ def load_counts(
     time_zone: str | None = None,
     date_order: DateOrder | None = None,
     head_s: int | None = None,
+    *,
+    is_partial: bool = False,
 ) -> CountLog:
     """Open count files, and print how they were read on stderr."""
-    options = CountFormat(_parse_columns(columns), interval_s, unit, time_zone, date_order, head_s)
+    options = CountFormat(
+        _parse_columns(columns), interval_s, unit, time_zone, date_order, head_s, is_partial
+    )
     log = open_counts(paths, site, options)
     for note in log.notes:
         print_note(note)

@@ -14,6 +14,7 @@ import typer
 from msgspec import structs
 
 from gammamesh.cli import inputs
+from gammamesh.model.config import Config
 from gammamesh.model.errors import InputError
 from gammamesh.model.reading import NO_READING
 from gammamesh.model.site import Site
@@ -21,11 +22,11 @@ from gammamesh.planning.deployment.master import (
     check_unplanned,
     create_master,
     read_master,
-    sort_restarts,
     write_plan_directory,
 )
 from gammamesh.planning.deployment.placement import extend_local_hosts, list_local_hosts
 from gammamesh.planning.deployment.planner import pause_garbage_collection, plan_network
+from gammamesh.planning.deployment.restarts import clear_restarts
 from gammamesh.planning.deployment.summary import (
     describe_calibration_peaks,
     describe_changes,
@@ -79,6 +80,10 @@ def run_command(
     force: Annotated[
         bool, typer.Option("--force", help="Revise: allow retiring or moving many detectors.")
     ] = False,
+    reset_config: Annotated[
+        bool,
+        typer.Option("--reset-config", help="Revise: default the settings that --config omits."),
+    ] = False,
     split_regions: Annotated[
         list[int] | None, typer.Option("--split", help="Revise: divide this region.")
     ] = None,
@@ -106,13 +111,11 @@ def run_command(
     mode_count = template + local + (hosts_path is not None)
     if not revise and (mode_count > 1 or not (mode_count or dry_run)):
         raise InputError("pass one of --hosts FILE, --template (prints that file) and --local")
-    if (
-        local
-        if revise
-        else (replaced_names or force or split_regions or node_directories or relink)
-    ):
+    revision_options = replaced_names, force, reset_config, split_regions, node_directories, relink
+    if local if revise else any(revision_options):
         raise InputError(
-            "--revise excludes --local; --replace, --force, --split, --nodes and --relink need it"
+            "--revise excludes --local; --replace, --force, --reset-config, --split, --nodes and "
+            "--relink need it"
         )
     if calibration_s and not counts_paths:
         raise InputError("--calibration-s needs --counts")
@@ -124,7 +127,7 @@ def run_command(
     previous = read_master(directory) if directory and revise else None
     if directory and previous:
         site = inputs.load_site(site_path, crs, columns, previous.network.crs)
-        network = _revise_settings(previous.network, config_path, site.crs)
+        network = _revise_settings(previous.network, config_path, reset_config, site.crs)
         network, changes = revise_network(network, site, split_regions or (), should_relink=relink)
         _check_changes(site_path, changes, len(previous.placement.detector_names), force)
         _print_lines(describe_changes(previous, network, changes), template)
@@ -149,29 +152,35 @@ def run_command(
     calibration = None
     if counts_paths:
         log = inputs.load_counts(
-            counts_paths, site, columns, interval_s, count_unit, time_zone, date_order
+            counts_paths,
+            site,
+            columns,
+            interval_s,
+            count_unit,
+            time_zone,
+            date_order,
+            is_partial=revise,
         )
         calibration = _build_calibration_inputs(network, site, log, calibration_s)
     _print_lines(describe_network(network, master), template)
     if not (directory and master and is_written):
         return
-    changed_names, removed_names = write_plan_directory(directory, master)
+    restarts = write_plan_directory(directory, master, previous)
     if calibration:
         peaks = calibrate_cluster(directory, calibration, network.layouts)
         _print_lines(describe_calibration_peaks(peaks))
     typer.echo(f"Wrote revision {network.revision} to {directory}")
-    if previous:
-        old_names = set(previous.placement.list_process_names().values())
-        changed_names = sort_restarts(previous, master, changed_names)
-        _print_lines(format_names("Copy the plan and restart", changed_names))
-        _print_lines(
-            format_names("Of these, new", [n for n in changed_names if n not in old_names])
-        )
-        _print_lines(format_names("Stop", removed_names))
+    _print_lines(format_names("Copy the plan and restart", restarts.changed_names))
+    _print_lines(format_names("Of these, new", restarts.added_names))
+    _print_lines(format_names("Stop", restarts.removed_names))
+    clear_restarts(directory)
 
 
-def _revise_settings(network: Network, config_path: Path | None, crs: str | None) -> Network:
-    config = read_config(config_path) if config_path else network.config
+def _revise_settings(
+    network: Network, config_path: Path | None, should_reset: bool, crs: str | None
+) -> Network:
+    config = Config(planner=network.config.planner) if should_reset else network.config
+    config = read_config(config_path, config) if config_path else config
     if config.planner != network.config.planner:
         raise InputError(
             f"{config_path}: [planner] cannot change in a revision; "
@@ -182,10 +191,11 @@ def _revise_settings(network: Network, config_path: Path | None, crs: str | None
 
 def _check_changes(site_path: Path, changes: Changes, detector_count: int, force: bool) -> None:
     limit = max(MAX_UNFORCED_COUNT, MAX_UNFORCED_SHARE * detector_count)
-    if len(changes.moved_ids) + len(changes.retired_ids) > limit and not force:
+    moved_count = len(changes.moved_ids) + len(changes.resized_ids)
+    if moved_count + len(changes.retired_ids) > limit and not force:
         raise InputError(
-            f"{site_path}: would retire {len(changes.retired_ids)} and move "
-            f"{len(changes.moved_ids)} of {detector_count} detectors, discarding their learned "
+            f"{site_path}: would retire {len(changes.retired_ids)} and move or resize "
+            f"{moved_count} of {detector_count} detectors, discarding their learned "
             "backgrounds; the file must list the whole site. Pass --force if this is intended"
         )
 

@@ -71,6 +71,15 @@ def read_timeline(store: RegionStore) -> Timeline:
     return ledger.timeline
 
 
+def read_last_time_s(store: RegionStore) -> int:
+    """Return the site time of the last stored reading entry, or -1."""
+    ledger_state, entries = _read_log_tail(store)
+    ledger = Ledger.from_state(ledger_state)
+    for data in entries:
+        ledger.apply_packed(data)
+    return ledger.time_s - ledger.timeline.correction_s
+
+
 def _read_log_tail(store: RegionStore) -> tuple[bytes | None, list[bytes]]:
     """Return the ledger at the checkpoint, and the data of the entries after it."""
     log, checkpoint = store.load()

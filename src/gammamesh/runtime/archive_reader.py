@@ -41,7 +41,8 @@ class ArchiveReader:
     """Reads every detector that `regions` score, as far as `nodes` hold it.
 
     `specs` has one detector a column. One that a split gave a new index keeps its column, and one
-    that moved has a column for each position. `stores` lists each region's copies, newest first.
+    that moved or was resized has a column for each position and efficiency. `stores` lists each
+    region's copies, newest first.
     """
 
     def __init__(
@@ -129,5 +130,5 @@ class ArchiveReader:
         return counts
 
 
-def _get_identity(spec: DetectorSpec) -> tuple[str, float, float, float]:
-    return spec.id, spec.x_m, spec.y_m, spec.height_m
+def _get_identity(spec: DetectorSpec) -> tuple[str, float, float, float, float]:
+    return spec.id, spec.x_m, spec.y_m, spec.height_m, spec.efficiency

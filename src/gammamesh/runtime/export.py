@@ -19,6 +19,7 @@ from gammamesh.model.plan import DeskPlan
 from gammamesh.model.reading import NO_READING
 from gammamesh.model.record import build_decision_record
 from gammamesh.model.site import DetectorSpec, RegionLayout, Site
+from gammamesh.planning.files.counts.format import is_too_sparse
 from gammamesh.planning.files.site_file import write_site
 from gammamesh.planning.files.table import escape_formula
 from gammamesh.planning.topology.network import list_active_specs
@@ -29,26 +30,41 @@ ONSET_MARGIN_S = 15
 """A source's logged onset can be this late."""
 
 
-class ExportSummary(NamedTuple):
-    """`quiet_s` counts the first seconds before any logged incident, up to MAX_CALIBRATION_S.
+class ReplayPeriod(NamedTuple):
+    """The counts that one `replay` takes.
 
-    `earlier_count` of the readings are in the files of seconds that passed twice.
+    `quiet_s` counts the first seconds before any logged incident, up to MAX_CALIBRATION_S.
     """
+
+    file_name: str
+    span_s: Interval
+    incident_ids: list[str]
+    quiet_s: int
+
+
+class ExportSummary(NamedTuple):
+    """`earlier_count` of the readings are in the files of seconds that passed twice."""
 
     span_s: Interval
     detector_count: int
     reading_count: int
     earlier_count: int
-    incident_ids: list[str]
-    quiet_s: int
+    periods: list[ReplayPeriod]
+
+    @property
+    def incident_ids(self) -> list[str]:
+        return list(dict.fromkeys(item for period in self.periods for item in period.incident_ids))
 
 
 class _SavedBlocks(NamedTuple):
-    """`reading_counts` has one number for each column."""
+    """Each block's span, and its number of readings [blocks, columns]."""
 
-    block_count: int
-    span_s: Interval
+    spans_s: list[Interval]
     reading_counts: NDArray[np.int64]
+
+    @property
+    def span_s(self) -> Interval:
+        return self.spans_s[0][0], self.spans_s[-1][1]
 
 
 def write_export(
@@ -62,6 +78,7 @@ def write_export(
     """Write site.csv, counts.csv, config.toml and the decisions.jsonl of `regions`.
 
     Where site time passed twice, counts-earlier-N.csv has the counts of the Nth last earlier pass.
+    If gaps are too long for one replay, counts-period-N.csv repeats each part of counts.csv.
     """
     directory.mkdir(parents=True, exist_ok=True)
     # The columns depend on all blocks, so the blocks wait in a file.
@@ -71,12 +88,17 @@ def write_export(
             passes.append(saved)
         if not passes:
             raise InputError("the nodes hold no reading of that period")
-        columns = _select_columns(reader, passes[0].reading_counts.tolist())
+        columns = _select_columns(reader, passes[0].reading_counts.sum(axis=0).tolist())
         site = _build_site([reader.specs[column] for column in columns], desk.crs)
-        scratch.seek(0)
-        for pass_index, saved in enumerate(passes):
-            name = f"counts-earlier-{pass_index}.csv" if pass_index else "counts.csv"
-            _write_counts(directory / name, site, columns, _load_blocks(scratch, saved.block_count))
+        files = {
+            f"counts-earlier-{pass_index}.csv" if pass_index else "counts.csv": saved
+            for pass_index, saved in enumerate(passes)
+        }
+        _write_count_files(directory, site, columns, scratch, files)
+        files = {"counts.csv": passes[0]}
+        if len(parts := _split_at_gaps(passes[0], len(columns))) > 1:
+            files = {f"counts-period-{number}.csv": part for number, part in enumerate(parts, 1)}
+            _write_count_files(directory, site, columns, scratch, files)
     write_site(directory / "site.csv", site)
     planned_count = sum(len(list_active_specs(layout)) for layout in desk.layouts)
     _write_config(directory / "config.toml", config, min(len(columns) / planned_count, 1.0))
@@ -84,20 +106,41 @@ def write_export(
     decisions = list(heapq.merge(*logs, key=lambda item: item.corrected.time_s))
     records = [_build_record(item, desk.layouts[item.published.region]) for item in decisions]
     (directory / "decisions.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(records))
-    span_s = passes[0].span_s
+    reading_counts = [int(saved.reading_counts.sum()) for saved in passes]
+    return ExportSummary(
+        passes[0].span_s,
+        len(columns),
+        sum(reading_counts),
+        sum(reading_counts[1:]),
+        [_describe_period(name, saved.span_s, logs) for name, saved in files.items()],
+    )
+
+
+def _describe_period(
+    file_name: str, span_s: Interval, logs: list[list[DatedDecision]]
+) -> ReplayPeriod:
     counted = itertools.chain(*(_select_decisions(log, span_s) for log in logs))
     sources = [source for item in counted for source in item.corrected.sources]
     onset_s = min((source.onset_s - ONSET_MARGIN_S for source in sources), default=span_s[1])
     quiet_s = onset_s - span_s[0] if sources else (onset_s - span_s[0]) // 2
-    reading_counts = [int(saved.reading_counts.sum()) for saved in passes]
-    return ExportSummary(
-        span_s,
-        len(columns),
-        sum(reading_counts),
-        sum(reading_counts[1:]),
-        list(dict.fromkeys(source.incident for source in sources)),
-        min(max(quiet_s, 0), MAX_CALIBRATION_S),
-    )
+    incident_ids = list(dict.fromkeys(source.incident for source in sources))
+    return ReplayPeriod(file_name, span_s, incident_ids, min(max(quiet_s, 0), MAX_CALIBRATION_S))
+
+
+def _split_at_gaps(saved: _SavedBlocks, detector_count: int) -> list[_SavedBlocks]:
+    """Divide `saved` at its longest gaps, until `replay` accepts each part."""
+    (first_s, last_s), (spans_s, reading_counts) = saved.span_s, saved
+    filled_s = int(reading_counts.sum(axis=0).max())
+    if len(spans_s) == 1 or not is_too_sparse(last_s - first_s, filled_s, detector_count):
+        return [saved]
+    index = max(range(1, len(spans_s)), key=lambda at: spans_s[at][0] - spans_s[at - 1][1])
+    return [
+        part
+        for rows in (slice(index), slice(index, None))
+        for part in _split_at_gaps(
+            _SavedBlocks(spans_s[rows], reading_counts[rows]), detector_count
+        )
+    ]
 
 
 def _save_blocks(file: BinaryIO, blocks: Iterator[Block]) -> _SavedBlocks | None:
@@ -108,9 +151,7 @@ def _save_blocks(file: BinaryIO, blocks: Iterator[Block]) -> _SavedBlocks | None
         np.save(file, counts)
         reading_counts.append((counts >= 0).sum(axis=0))
         spans_s.append((int(times_s[0]), int(times_s[-1])))
-    if not spans_s:
-        return None
-    return _SavedBlocks(len(spans_s), (spans_s[0][0], spans_s[-1][1]), np.sum(reading_counts, 0))
+    return _SavedBlocks(spans_s, np.array(reading_counts)) if spans_s else None
 
 
 def _select_columns(reader: ArchiveReader, reading_counts: list[int]) -> list[int]:
@@ -140,8 +181,18 @@ def _build_site(specs: list[DetectorSpec], crs: str | None) -> Site:
     )
 
 
-def _load_blocks(file: BinaryIO, block_count: int) -> Iterator[Block]:
-    return ((np.load(file), np.load(file)) for _ in range(block_count))
+def _write_count_files(
+    directory: Path,
+    site: Site,
+    columns: list[int],
+    scratch: BinaryIO,
+    files: dict[str, _SavedBlocks],
+) -> None:
+    """`files` are in the order of their blocks, from the start of `scratch` on."""
+    scratch.seek(0)
+    for name, saved in files.items():
+        blocks = ((np.load(scratch), np.load(scratch)) for _ in saved.spans_s)
+        _write_counts(directory / name, site, columns, blocks)
 
 
 def _write_counts(path: Path, site: Site, columns: list[int], blocks: Iterator[Block]) -> None:

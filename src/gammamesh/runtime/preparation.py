@@ -7,6 +7,7 @@ import os
 import signal
 import socket
 from collections.abc import Callable
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from itertools import chain
 from pathlib import Path
@@ -15,6 +16,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from gammamesh.engine.calibration_merging import merge_calibrations
 from gammamesh.engine.calibration_peaks import CalibrationPeak, find_calibration_peaks, merge_peaks
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.monitor import calibrate_region
@@ -26,6 +28,7 @@ from gammamesh.model.plan import ProcessPlan
 from gammamesh.model.site import RegionLayout, Site
 from gammamesh.planning.deployment.plan_files import (
     get_plan_path,
+    read_calibration,
     read_process_plan,
     read_record,
     write_calibration,
@@ -33,9 +36,12 @@ from gammamesh.planning.deployment.plan_files import (
     write_record,
 )
 from gammamesh.planning.deployment.planner import plan_deployment
+from gammamesh.region.archive import read_last_time_s
 from gammamesh.runtime import resources
 from gammamesh.runtime.clock import SiteClock
 from gammamesh.runtime.kernels import load_kernels
+from gammamesh.storage.database import FILE_NAME, NodeDatabase
+from gammamesh.storage.errors import StorageError
 
 MANIFEST_FILE_NAME = "launch.manifest"
 RESUME_MARGIN_S = 5
@@ -110,7 +116,10 @@ def plan_cluster(
 def calibrate_cluster(
     directory: Path, inputs: SiteInputs, layouts: tuple[RegionLayout, ...]
 ) -> list[CalibrationPeak]:
-    """Write each region's calibration into `directory`, on all cores. Return possible sources."""
+    """Write each region's calibration into `directory`, on all cores. Return possible sources.
+
+    A detector without counts keeps its level in the calibration that `directory` has.
+    """
 
     def calibrate(index: int) -> list[CalibrationPeak]:
         layout, config = layouts[index], inputs.config.detection
@@ -119,6 +128,8 @@ def calibrate_cluster(
         if not (counts[:, layout.list_owned_slots(layout.region)] >= 0).any():
             return []
         state = calibrate_region(layout, config, counts, inputs.first_s)
+        if (earlier := read_calibration(directory, layout.region)) is not None:
+            state = merge_calibrations(layout, earlier, state)
         write_calibration(directory, layout.region, state)
         levels_cps = decode_state(state).prior[REFERENCE]
         return find_calibration_peaks(
@@ -179,15 +190,13 @@ def read_earlier_plans(
 
 def find_resume_time(data_directories: list[Path], clock: SiteClock) -> int:
     """Return a site time after every reading that the run under `clock` stored."""
-    files = [path for directory in data_directories for path in directory.rglob("*")]
-    # A reader of a database, such as `export`, touches its index and creates an empty WAL.
-    files = [
-        path
-        for path in files
-        if path.is_file() and path.stat().st_size and not path.name.endswith("-shm")
-    ]
-    written_at = max([clock.unix_origin_s, *(path.stat().st_mtime for path in files)])
-    return math.ceil(clock.convert_unix_time(written_at)) + RESUME_MARGIN_S
+    times_s = [clock.site_origin_s]
+    for path in chain(*(directory.rglob(FILE_NAME) for directory in data_directories)):
+        # Its node sets an unreadable database aside, and its peers hold the same log.
+        with suppress(StorageError), closing(NodeDatabase.open_read_only(path.parent)) as database:
+            stores = map(database.get_store, database.list_regions())
+            times_s += [read_last_time_s(store) + 1 for store in stores]
+    return math.ceil(max(times_s)) + RESUME_MARGIN_S
 
 
 def _find_desk(plans: tuple[ProcessPlan, ...]) -> ProcessPlan:

@@ -11,11 +11,13 @@ from gammamesh.planning.deployment.placement import place_stations, replace_keys
 from gammamesh.planning.deployment.plan_files import (
     MASTER_FILE_NAME,
     get_plan_path,
+    list_changed_plans,
     read_record,
-    write_deployment,
+    write_plans,
     write_record,
 )
 from gammamesh.planning.deployment.processes import Placement, build_deployment
+from gammamesh.planning.deployment.restarts import Restarts, record_restarts
 from gammamesh.planning.deployment.survey import write_survey
 from gammamesh.planning.deployment.units import write_units
 from gammamesh.planning.files.hosts_file import Host
@@ -75,11 +77,13 @@ def check_unplanned(directory: Path) -> None:
         )
 
 
-def write_plan_directory(directory: Path, master: MasterPlan) -> tuple[list[str], list[str]]:
-    """Write `master` and all that derives from it. Return the (changed, removed) process names.
+def write_plan_directory(
+    directory: Path, master: MasterPlan, previous: MasterPlan | None
+) -> Restarts:
+    """Write `master` and all that derives from it. Return the restarts since `previous`.
 
-    The changed ones are in the order in which to restart them: desks, nodes, detectors.
-    The master goes first, so that after an interruption a revision completes the other files.
+    Those are stored first, until `clear_restarts`, and then the master, so that after an
+    interruption a revision completes the other files and lists the same restarts.
     """
     hosts = {host.name: host for host in master.hosts}
     deployment = build_deployment(
@@ -88,11 +92,18 @@ def write_plan_directory(directory: Path, master: MasterPlan) -> tuple[list[str]
         lambda name, _: (hosts[name].host, hosts[name].udp_port),
         is_exercise=master.is_exercise,
     )
-    write_record(directory / MASTER_FILE_NAME, master, durable=True)
-    written_names = set(write_deployment(directory, deployment))
+    plans, restarts = list_changed_plans(directory, deployment), Restarts()
     current_names = dict.fromkeys(master.placement.list_process_names().values())
-    changed_names = [name for name in current_names if name in written_names]
     removed_names = sorted({path.stem for path in directory.glob("*.plan")} - current_names.keys())
+    if previous is not None:
+        added_names = current_names.keys() - previous.placement.list_process_names().values()
+        restarts = record_restarts(
+            directory,
+            Restarts([plan.name for plan in plans], list(added_names), removed_names),
+            sort_restarts(previous, master, list(current_names)),
+        )
+    write_record(directory / MASTER_FILE_NAME, master, durable=True)
+    write_plans(directory, plans)
     try:
         for name in removed_names:
             get_plan_path(directory, name).unlink()
@@ -100,4 +111,4 @@ def write_plan_directory(directory: Path, master: MasterPlan) -> tuple[list[str]
         write_units(directory / "systemd", {hosts[name].role for name in current_names})
     except OSError as error:
         raise InputError(f"{error.filename}: {error.strerror}") from None
-    return changed_names, removed_names
+    return restarts

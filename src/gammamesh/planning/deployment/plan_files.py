@@ -35,12 +35,16 @@ def get_calibration_path(directory: Path, region: int) -> Path:
 
 def write_deployment(directory: Path, deployment: "Deployment") -> list[str]:
     """Write each process's plan over any earlier one. Return the names whose plan changed."""
-    return [
-        process.name
-        for process in deployment.processes
-        if not _is_stored(directory, process)
-        and write_record(get_plan_path(directory, process.name), process)
-    ]
+    return write_plans(directory, list_changed_plans(directory, deployment))
+
+
+def list_changed_plans(directory: Path, deployment: "Deployment") -> list[ProcessPlan]:
+    return [process for process in deployment.processes if not _is_stored(directory, process)]
+
+
+def write_plans(directory: Path, plans: list[ProcessPlan]) -> list[str]:
+    """Return the names whose file changed."""
+    return [plan.name for plan in plans if write_record(get_plan_path(directory, plan.name), plan)]
 
 
 def _is_stored(directory: Path, plan: ProcessPlan) -> bool:

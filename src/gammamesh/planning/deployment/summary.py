@@ -3,9 +3,11 @@
 from collections import Counter
 from collections.abc import Iterator, Sequence
 
+from msgspec import structs
 from scipy.spatial.distance import pdist
 
 from gammamesh.engine.calibration_peaks import CalibrationPeak
+from gammamesh.model.config import Config
 from gammamesh.planning.deployment.master import MasterPlan
 from gammamesh.planning.topology.network import Network, list_active_specs
 from gammamesh.planning.topology.revision import Changes
@@ -85,9 +87,23 @@ def describe_calibration_peaks(peaks: Sequence[CalibrationPeak]) -> Iterator[str
         )
 
 
+def _list_changed_settings(old: Config, new: Config) -> list[str]:
+    """The values of the [desk] table are left out, because they may hold credentials."""
+    return [
+        f"{table}.{key}" + f" from {old_value} to {value}" * (table != "desk")
+        for table, section in structs.asdict(new).items()
+        for key, value in structs.asdict(section).items()
+        if (old_value := getattr(getattr(old, table), key)) != value
+    ]
+
+
 def describe_changes(previous: MasterPlan, network: Network, changes: Changes) -> Iterator[str]:
+    yield from format_names(
+        "Changed settings", _list_changed_settings(previous.network.config, network.config), "; "
+    )
     yield from format_names("Added", changes.added_ids)
     yield from format_names("Moved", changes.moved_ids)
+    yield from format_names("Changed efficiency", changes.resized_ids)
     yield from format_names("Retired", changes.retired_ids)
     for layout in network.layouts[len(previous.network.layouts) :]:
         parent = changes.parent_regions.get(layout.region)

@@ -17,8 +17,11 @@ KEY_DOT = re.compile(r"\.(?!\.)")
 MAX_KEY_LENGTH = 60
 
 
-def read_config(path: Path | None) -> Config:
-    """Return the configuration in `path`, or the defaults for None."""
+def read_config(path: Path | None, base: Config | None = None) -> Config:
+    """Return the configuration in `path`, or the defaults for None.
+
+    The keys that `path` omits have the values of `base`, or else their defaults.
+    """
     if path is None:
         return Config()
     try:
@@ -29,7 +32,11 @@ def read_config(path: Path | None) -> Config:
         for number, line in enumerate(text.split("\n"), 1):
             if len(KEY_DOT.findall(line)) > MAX_LINE_DOT_COUNT:
                 raise InputError(f"{path}, line {number}: more than {MAX_LINE_DOT_COUNT} dots")
-        return msgspec.convert(tomllib.loads(text), Config)
+        tables = tomllib.loads(text)
+        for name, values in msgspec.to_builtins(base or {}).items():
+            if isinstance(stated := tables.get(name, {}), dict):
+                tables[name] = values | stated
+        return msgspec.convert(tables, Config)
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}") from None
     except msgspec.ValidationError as error:

@@ -36,16 +36,21 @@ from gammamesh.planning.topology.regions import (
 
 POSITION_TOLERANCE_M = 0.05
 """A smaller difference is rounding in the site file, not a move."""
+EFFICIENCY_TOLERANCE = 0.01
+"""A smaller relative difference is rounding in the site file, not another tube."""
 
 
 class Changes(NamedTuple):
     """`outside_ids` are all planned detectors that lie in no rectangle.
+
+    `resized_ids` have another efficiency. Like `moved_ids`, they get new indexes and slots.
 
     `parent_regions` maps each region that a split created to the region that was split.
     """
 
     added_ids: list[str]
     moved_ids: list[str]
+    resized_ids: list[str]
     retired_ids: list[str]
     outside_ids: list[str]
     parent_regions: dict[int, int]
@@ -71,12 +76,12 @@ def revise_network(
     _add_districts(network, layouts, points, owners)
     adopt_detectors(points, owners, network.config.planner.radio_range_m)
     parent_regions = _split_regions(network, layouts, points, owners, split_regions)
-    active, changed_ids, index_count = [], [], network.index_count
+    active, changed, index_count = [], [], network.index_count
     for spec, owner in zip(specs, owners.tolist(), strict=True):
         if owner != NO_REGION:
             if owner != spec.region:
                 if parent_regions.get(owner) != spec.region:
-                    changed_ids.append(spec.id)
+                    changed.append(spec)
                 spec = structs.replace(spec, index=index_count, region=owner)
                 index_count += 1
             active.append(spec)
@@ -100,9 +105,11 @@ def revise_network(
     )
     active_ids = {spec.id for spec in active}
     outside_rows = np.flatnonzero(_find_containers(get_points(active), layouts) == NO_REGION)
+    pairs = [(spec, previous[spec.id]) for spec in changed if spec.id in previous]
     return revised, Changes(
-        added_ids=[name for name in changed_ids if name not in previous],
-        moved_ids=[name for name in changed_ids if name in previous],
+        added_ids=[spec.id for spec in changed if spec.id not in previous],
+        moved_ids=[spec.id for spec, old in pairs if not _is_resized(spec, old)],
+        resized_ids=[spec.id for spec, old in pairs if _is_resized(spec, old)],
         retired_ids=[name for name in previous if name not in active_ids],
         outside_ids=[active[row].id for row in outside_rows.tolist()],
         parent_regions=parent_regions,
@@ -110,23 +117,35 @@ def revise_network(
 
 
 def _match_detectors(site: Site, previous: dict[str, DetectorSpec]) -> list[DetectorSpec]:
-    """Return each site row's spec. Only one that has not moved has an index and a region."""
+    """Return each site row's spec. Only one that keeps its background has an index and a region.
+
+    An optional column that `site` lacks keeps its `previous` values.
+    """
+    columns = {
+        "efficiency": site.efficiency,
+        "mast": site.masts,
+        "place": site.places,
+        "is_yard": site.yards,
+    }
+    absent_fields = [field for field, column in columns.items() if column is None]
     specs = []
     for row, detector_id in enumerate(site.ids):
         spec, old = site.build_spec(row, -1, NO_REGION), previous.get(detector_id)
-        if old is not None and (
-            math.dist((spec.x_m, spec.y_m, spec.height_m), (old.x_m, old.y_m, old.height_m))
-            <= POSITION_TOLERANCE_M
-        ):
-            spec = structs.replace(
-                old,
-                efficiency=spec.efficiency,
-                mast=spec.mast,
-                place=spec.place,
-                is_yard=spec.is_yard,
-            )
+        if old is not None:
+            spec = structs.replace(spec, **{field: getattr(old, field) for field in absent_fields})
+            if not (_is_moved(spec, old) or _is_resized(spec, old)):
+                spec = structs.replace(old, mast=spec.mast, place=spec.place, is_yard=spec.is_yard)
         specs.append(spec)
     return specs
+
+
+def _is_moved(spec: DetectorSpec, old: DetectorSpec) -> bool:
+    distance_m = math.dist((spec.x_m, spec.y_m, spec.height_m), (old.x_m, old.y_m, old.height_m))
+    return distance_m > POSITION_TOLERANCE_M
+
+
+def _is_resized(spec: DetectorSpec, old: DetectorSpec) -> bool:
+    return not math.isclose(spec.efficiency, old.efficiency, rel_tol=EFFICIENCY_TOLERANCE)
 
 
 def _find_containers(points: Points, layouts: Sequence[RegionLayout]) -> Indexes:

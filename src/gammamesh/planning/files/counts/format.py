@@ -6,6 +6,15 @@ from enum import StrEnum
 
 MAX_INTERVAL_S = 900
 """Over a longer interval, weather hides any source near the target strength."""
+MAX_EMPTY_RATIO = 10
+MAX_EMPTY_S = 3 * 86_400
+MAX_EMPTY_CELL_COUNT = 1 << 26
+
+
+def is_too_sparse(span_s: int, filled_s: int, detector_count: int) -> bool:
+    """Return whether readings that cover `filled_s` of `span_s` are refused as one period."""
+    allowed_s = min(MAX_EMPTY_S, MAX_EMPTY_CELL_COUNT // detector_count)
+    return span_s - filled_s > max(MAX_EMPTY_RATIO * filled_s, allowed_s)
 
 
 class CountUnit(StrEnum):
@@ -60,7 +69,8 @@ class CountFormat:
     """`columns` maps keys of COLUMN_NAMES to header cells. What is not given is inferred.
 
     `time_zone` is that of the timestamps for which the files state none. With `head_s`, the
-    caller needs only so many first seconds, and later rows may be left unread.
+    caller needs only so many first seconds, and later rows may be left unread. With `is_partial`,
+    a wide table may lack the columns of some detectors.
     """
 
     columns: Mapping[str, str] = field(default_factory=dict)
@@ -69,3 +79,4 @@ class CountFormat:
     time_zone: str | None = None
     date_order: DateOrder | None = None
     head_s: int | None = None
+    is_partial: bool = False

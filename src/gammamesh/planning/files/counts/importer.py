@@ -21,7 +21,12 @@ from gammamesh.planning.files.counts import exposures, timing, units
 from gammamesh.planning.files.counts.cells import Times
 from gammamesh.planning.files.counts.count_log import DroppedReadings, LoggedFault
 from gammamesh.planning.files.counts.exposures import Readings
-from gammamesh.planning.files.counts.format import MAX_INTERVAL_S, CountFormat, CountUnit
+from gammamesh.planning.files.counts.format import (
+    MAX_INTERVAL_S,
+    CountFormat,
+    CountUnit,
+    is_too_sparse,
+)
 from gammamesh.planning.files.counts.reader import CountReader
 from gammamesh.planning.files.counts.spool import Series, Spool
 from gammamesh.planning.files.counts.stated_units import StatedUnits
@@ -33,9 +38,6 @@ if TYPE_CHECKING:
 
 SURVEY_TIME_COUNT = 128
 SAMPLE_DETECTOR_COUNT = 200
-MAX_EMPTY_RATIO = 10
-MAX_EMPTY_S = 3 * 86_400
-MAX_EMPTY_CELL_COUNT = 1 << 26
 """These bound the seconds without a row, which take as long to score as others."""
 MIN_UNIX_TIME_S = 10**8
 SITE_WIDE_SHARE = 0.75
@@ -166,7 +168,7 @@ class Importer:
             )
         if not surveys:
             raise InputError(f"{self._label}: no counts follow the header")
-        if silent_ids and not self._has_long_table:
+        if silent_ids and not (self._has_long_table or self._format.is_partial):
             raise InputError(
                 f"{next(self._reader.read_batches()).locate_row(None)}: no column for detector "
                 f"{silent_ids[0]!r} ({len(silent_ids)} of the site's {len(self._site.ids)} "
@@ -223,9 +225,8 @@ class Importer:
     def _check_span(self, groups: dict[int, units.Group]) -> None:
         reading_counts = self._spool.reading_counts
         filled_s = max(int(reading_counts[row]) * group.interval_s for row, group in groups.items())
-        allowed_s = min(MAX_EMPTY_S, MAX_EMPTY_CELL_COUNT // len(self._site.ids))
         span_s = int(self._max_s - self._min_s)
-        if span_s - filled_s > max(MAX_EMPTY_RATIO * filled_s, allowed_s):
+        if is_too_sparse(span_s, filled_s, len(self._site.ids)):
             first, last = (next(self._find_lines(time_s)) for time_s in (self._min_s, self._max_s))
             raise InputError(
                 f"{last}: this row is {span_s:,} s after {first}, but the rows cover only "

@@ -1,0 +1,67 @@
+"""What `plan --revise` keeps of the earlier plan, and what it prints."""
+
+import numpy as np
+import pytest
+
+from gammamesh.engine.smoother import REFERENCE
+from gammamesh.engine.state_codec import decode_state
+from gammamesh.planning.deployment.master import read_master
+from gammamesh.planning.deployment.plan_files import read_calibration
+from gammamesh.planning.files.site_file import write_site
+from tests.planning.sites import build_lattice, build_site
+from tests.planning.test_plan_command import append_detectors, run_plan
+
+DETECTOR_COUNT = 20
+
+
+@pytest.fixture(autouse=True)
+def site_directory(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    write_site(tmp_path / "site.csv", build_site(build_lattice(5, 4)))
+
+
+def test_settings_that_a_revision_omits_are_kept(tmp_path):
+    (tmp_path / "first.toml").write_text(
+        "storage.retention_days = 365\nplanner.halo_m = 99\ndesk.webhook_url = 'https://a.test/k'"
+    )
+    (tmp_path / "second.toml").write_text("detection.target_strength_cps = 5")
+    run_plan("plan --local --config first.toml")
+    output = run_plan("plan --revise --config second.toml")
+    assert "Changed settings (1): detection.target_strength_cps from 3.5 to 5.0\n" in output
+    assert read_master(tmp_path / "plan").network.config.storage.retention_days == 365
+    output = run_plan("plan --revise --config second.toml --reset-config")
+    assert "(2): storage.retention_days from 365.0 to 30.0; desk.webhook_url\n" in output
+
+
+@pytest.mark.parametrize("counted_count", [1, 15])
+def test_counts_of_some_detectors_keep_the_calibration_of_the_others(tmp_path, counted_count):
+    generator = np.random.default_rng(1)
+    np.save(tmp_path / "counts.npy", generator.poisson(30, (600, DETECTOR_COUNT)))
+    run_plan("plan --local --counts counts.npy")
+    append_detectors(tmp_path, [(50, 50)])
+    specs = read_master(tmp_path / "plan").network.layouts[0].detectors[: counted_count - 1]
+    header = ",".join(["time_s", "new0", *(spec.id for spec in specs)])
+    table = np.column_stack([np.arange(600), generator.poisson(40, (600, counted_count))])
+    np.savetxt(tmp_path / "some.csv", table, "%d", ",", header=header, comments="")
+    run_plan("plan --revise --counts some.csv")
+    levels_cps = decode_state(read_calibration(tmp_path / "plan", 0)).prior[REFERENCE]
+    expected_cps = [40] * (counted_count - 1) + [30] * (DETECTOR_COUNT + 1 - counted_count) + [40]
+    assert levels_cps == pytest.approx(expected_cps, rel=0.05)
+
+
+@pytest.mark.parametrize(
+    "function", ["cli.plan.calibrate_cluster", "planning.deployment.master.write_plans"]
+)
+def test_the_rerun_of_an_interrupted_revision_lists_its_restarts(tmp_path, monkeypatch, function):
+    def fail(*_):
+        raise MemoryError
+
+    run_plan("plan --local")
+    append_detectors(tmp_path, [(50, 50)])
+    np.save(tmp_path / "counts.npy", np.full((60, DETECTOR_COUNT + 1), 30))
+    with monkeypatch.context() as patch, pytest.raises(MemoryError):
+        patch.setattr(f"gammamesh.{function}", fail)
+        run_plan("plan --revise --counts counts.npy")
+    output = run_plan("plan --revise --counts counts.npy")
+    assert "node-0 node-1 node-2 detectors-1\nOf these, new (1): detectors-1\n" in output
+    assert "restart" not in run_plan("plan --revise")
