@@ -12,7 +12,10 @@ from msgspec import Struct
 from gammamesh.engine.arrays import Point, Span
 from gammamesh.engine.evidence import CitedReadings
 from gammamesh.engine.track import Track, TrackState
-from gammamesh.model.decision import Cause, EndReason, Source
+from gammamesh.model.decision import Cause, Decision, EndReason, Source
+
+SUFFIXES_PER_EPOCH = 1000
+"""[spec] More than the sources of one decision."""
 
 
 class State(StrEnum):
@@ -150,9 +153,13 @@ def apply_event(incident: Incident, event: Event, time_s: int) -> None:
         incident.state, incident.since_s = state, time_s
 
 
-def build_incident_id(region: int, sequence: int, index: int) -> str:
-    """Return the id of the new incident number `index` of the decision `sequence`."""
-    return f"{region}-{sequence}" + f".{index}" * (index > 0)
+def build_incident_id(decision: Decision, index: int) -> str:
+    """Return the id of the new incident number `index` of `decision`.
+
+    A resumed log may use the sequences of a lost one, so the suffix also holds the epoch.
+    """
+    suffix = SUFFIXES_PER_EPOCH * decision.epoch + index
+    return f"{decision.region}-{decision.sequence}" + f".{suffix}" * (suffix > 0)
 
 
 def get_rank(incident_id: str) -> tuple[int, ...]:

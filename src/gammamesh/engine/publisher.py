@@ -113,6 +113,7 @@ def _build_decision(
         excluded_strength_cps=None if verdict is Verdict.ALARM else assessment.limit_cps,
         cause=cause,
         unverified=assessment.items,
+        epoch=last.epoch if last else 0,
     )
 
 
@@ -171,7 +172,7 @@ class Publisher:
         renewed = self._select_citations(listed)
         listed = [item for item in listed if item.record or item in renewed]
         for index, incident in enumerate(item for item in listed if item.id is None):
-            incident.id = build_incident_id(decision.region, decision.sequence, index)
+            incident.id = build_incident_id(decision, index)
         sources, citations = zip(
             *(self._describe_incident(item, renewed.get(item), decision) for item in listed),
             strict=True,

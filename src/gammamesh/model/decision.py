@@ -63,7 +63,8 @@ class Source(Struct, frozen=True, kw_only=True):
     """An open incident.
 
     `incident` is "<region>-<sequence>" of the decision that opened it, with ".<n>" appended for
-    further incidents of that decision. `radius_m` and the strength interval are at 95%.
+    further incidents of that decision, and after a resume. `radius_m` and the strength interval
+    are at 95%.
     `saturated` makes the strength a lower bound. `statistic` is the log likelihood ratio in nats.
     `first_s` through `last_s` is the interval of the cited readings. The source had been present
     for `prior_duration_s` before it. `velocity_m_s` is 0 unless it `is_moving` on a known course.

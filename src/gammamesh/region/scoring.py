@@ -251,15 +251,16 @@ class Scorer:
         self._decisions.append(decision)
         return decision
 
-    def declare_log_gap(self, first_s: int, last_s: int, sequence: int = 0) -> Decision:
+    def declare_log_gap(self, first_s: int, last_s: int, sequence: int, epoch: int) -> Decision:
         """Return the decision that records an interval whose commits may have been lost.
 
-        It stands for each sequence through `sequence`, unless it ends an incident.
+        It stands for each sequence through `sequence`, unless it ends an incident. The engine takes
+        `epoch` from it, for the ids of new incidents.
         """
         decision = self._restate(Reason.LOG_GAP, 0 if self._is_log_unscored() else last_s)
         if not decision.ended:
             decision = replace(decision, sequence=max(decision.sequence, sequence))
-        self._decisions.append(replace(mark_outage(decision), gap_s=(first_s, last_s)))
+        self._decisions.append(replace(mark_outage(decision), gap_s=(first_s, last_s), epoch=epoch))
         return self._decisions[-1]
 
     def accept_background(self, acceptance: Acceptance) -> Decision | None:
