@@ -8,8 +8,9 @@ from gammamesh.engine.state_codec import decode_state
 from gammamesh.planning.deployment.master import read_master
 from gammamesh.planning.deployment.plan_files import read_calibration
 from gammamesh.planning.files.site_file import write_site
+from tests.planning.invariants import check_processes
 from tests.planning.sites import build_lattice, build_site
-from tests.planning.test_plan_command import append_detectors, run_plan
+from tests.planning.test_plan_command import append_detectors, read_processes, run_plan, write_hosts
 
 DETECTOR_COUNT = 20
 
@@ -65,3 +66,14 @@ def test_the_rerun_of_an_interrupted_revision_lists_its_restarts(tmp_path, monke
     output = run_plan("plan --revise --counts counts.npy")
     assert "node-0 node-1 node-2 detectors-1\nOf these, new (1): detectors-1\n" in output
     assert "restart" not in run_plan("plan --revise")
+
+
+def test_removing_a_desk_leaves_the_other_its_index_and_keys(tmp_path):
+    write_hosts(tmp_path, "abc", "second,desk,192.0.2.202,8610\n")
+    run_plan("plan --hosts hosts.csv")
+    expected_plan, path = read_processes(tmp_path)["second"], tmp_path / "hosts.csv"
+    path.write_text(path.read_text().replace("desk,desk,192.0.2.200,8610\n", ""))
+    assert "Stop (1): desk\n" in run_plan("plan --revise --hosts hosts.csv")
+    processes = read_processes(tmp_path)
+    assert processes["second"] == expected_plan
+    check_processes(processes.values())

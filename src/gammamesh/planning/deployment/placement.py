@@ -222,8 +222,9 @@ def _place_detectors(
 
 
 def _place_desks(hosts: list[Host], previous: list[str]) -> list[str]:
-    """Keep each desk's index where the new desk count allows."""
+    """Keep each desk's index, which its address, keys and records hold. New ones fill the gaps."""
     names = [host.name for host in hosts if host.role == "desk"]
-    kept = {index: name for index, name in enumerate(previous[: len(names)]) if name in names}
+    kept = {index: name for index, name in enumerate(previous) if name in names}
     others = (name for name in names if name not in kept.values())
-    return [kept.get(index) or next(others) for index in range(len(names))]
+    index_count = max(len(names), max(kept, default=0) + 1)
+    return [kept.get(index) or next(others, "") for index in range(index_count)]

@@ -1,7 +1,7 @@
 """The plan of each process: its stations, their keys and the routes to their peers."""
 
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -25,15 +25,21 @@ class Deployment:
 
 
 class Placement(NamedTuple):
-    """The process name of each station: by region and rank, by detector index, by desk index."""
+    """The process name of each station: by region and rank, by detector index, by desk index.
+
+    The index of a removed desk has an empty name.
+    """
 
     node_names: list[list[str]]
     detector_names: dict[int, str]
     desk_names: list[str]
 
+    def list_desks(self) -> dict[int, str]:
+        return {index: name for index, name in enumerate(self.desk_names) if name}
+
     def list_process_names(self) -> dict[int, str]:
         """Return the process name by station address: desks, then nodes, then detectors."""
-        names = {get_desk_address(index): name for index, name in enumerate(self.desk_names)}
+        names = {get_desk_address(index): name for index, name in self.list_desks().items()}
         for region, node_names in enumerate(self.node_names):
             names |= {get_replica_address(region, rank): n for rank, n in enumerate(node_names)}
         return names | self.detector_names
@@ -47,7 +53,7 @@ def build_deployment(
     is_exercise: bool = True,
 ) -> Deployment:
     """Only a hosts file can state that every detector is real, so `is_exercise` is the default."""
-    links = _list_links(network, len(placement.desk_names))
+    links = _list_links(network, placement.list_desks())
     replicas: dict[str, list[ReplicaPlan]] = defaultdict(list)
     detectors: dict[str, list[DetectorPlan]] = defaultdict(list)
     desks: dict[str, DeskPlan] = {}
@@ -61,7 +67,7 @@ def build_deployment(
             name = placement.detector_names[detector.address]
             detectors[name].append(detector)
             addresses[name].append(detector.address)
-    for desk_index, name in enumerate(placement.desk_names):
+    for desk_index, name in placement.list_desks().items():
         desks[name] = DeskPlan(
             desk_index=desk_index,
             layouts=network.layouts,
@@ -107,7 +113,7 @@ def _list_addresses(network: Network, layout: RegionLayout) -> list[int]:
     ]
 
 
-def _list_links(network: Network, desk_count: int) -> dict[int, LinkKeys]:
+def _list_links(network: Network, desk_indexes: Iterable[int]) -> dict[int, LinkKeys]:
     """Return the link keys of every station by address. A relay derives those of joined links."""
     links: dict[int, LinkKeys] = defaultdict(dict)
 
@@ -118,7 +124,7 @@ def _list_links(network: Network, desk_count: int) -> dict[int, LinkKeys]:
                 keys[peer] = links[peer][address] = network.derive_key(address, peer)
 
     ranks = range(network.config.planner.replica_count)
-    desks = [get_desk_address(desk_index) for desk_index in range(desk_count)]
+    desks = [get_desk_address(desk_index) for desk_index in desk_indexes]
     for layout, topology in zip(network.layouts, network.topologies, strict=True):
         addresses = _list_addresses(network, layout)
         for detector, parents in enumerate(topology.parents):

@@ -28,7 +28,7 @@ def describe_network(network: Network, master: MasterPlan | None) -> Iterator[st
     node_count, desk_count = len(network.layouts) * network.config.planner.replica_count, 2
     if master is not None:
         node_count = len({name for names in master.placement.node_names for name in names})
-        desk_count = len(master.placement.desk_names)
+        desk_count = len(master.placement.list_desks())
     depths = Counter(
         depth for topology in network.topologies for depth in measure_tree(topology.parents)[0]
     )
