@@ -24,6 +24,7 @@ from tests.region.test_region_time import (
     ONE_REGION,
     TWO_REGIONS,
     allow_wrong_time,
+    restart_nodes,
     set_clock_errors,
 )
 
@@ -116,8 +117,13 @@ def audit_alarm(cluster, alarm):
     async def read_range(reading_range, dating):
         return fetch_readings(cluster, *reading_range, dating)
 
+    async def read_decision(sequence):
+        return cluster.desks[0].read_decision(0, sequence)
+
     evidence = Evidence(alarm, cluster.layouts[0], cluster.environment.config.detection, [])
-    return verify_readings(asyncio.run(collect_readings(evidence, 0, read_range))).mismatches
+    return verify_readings(
+        asyncio.run(collect_readings(evidence, 0, read_range, read_decision))
+    ).mismatches
 
 
 def test_an_alarm_that_was_published_under_the_wrong_time_passes_its_audit(cluster):
@@ -144,3 +150,37 @@ def test_an_alarm_passes_its_audit_after_a_neighbor_has_re_dated_the_halo(step):
     assert any(cluster.layouts[0].detectors[batch.slot].region == 1 for batch in alarm.batches)
     assert not audit_alarm(cluster, alarm)
     assert audit_alarm(cluster, replace(alarm, evidence_checksum=alarm.evidence_checksum ^ 1))
+
+
+@pytest.fixture(scope="module", params=[900, 9000])
+def restated_alarm(request):
+    """(cluster, first alarm, its restatement after clocks were ahead, corrected and restarted)."""
+    cluster = Cluster(TWO_REGIONS, 0, RadioConfig(loss_fraction=0))
+    nodes = [node for replicas in cluster.nodes for node in replicas]
+    for region in cluster.checker.regions:
+        region.may_have_wrong_time = True
+    cluster.run_for(60)
+    plant_source(cluster, Random(0), 0, 100.0)
+    cluster.run_for(100)
+    _, original = cluster.desks[0].decisions[0][-1]
+    for error_s in (request.param, 0):
+        set_clock_errors(cluster, nodes, error_s)
+        cluster.run_for(120)
+    restart_nodes(cluster, downtime_s=20)
+    cluster.run_for(30)
+    restated = [item for _, item in cluster.desks[0].decisions[0] if item.gap_s][-1]
+    assert restated.time_correction_s > 0
+    assert restated.citations[0].sequence <= original.sequence
+    return cluster, original, restated
+
+
+def test_an_alarm_that_is_restated_after_a_correction_passes_its_audit(restated_alarm):
+    cluster, _, restated = restated_alarm
+    assert any(cluster.layouts[0].detectors[batch.slot].region == 1 for batch in restated.batches)
+    assert not audit_alarm(cluster, restated)
+
+
+@pytest.mark.xfail(strict=True, reason="a decision has one time_correction_s for all its times")
+def test_an_alarm_that_is_restated_after_a_correction_shows_the_true_seconds(restated_alarm):
+    _, original, restated = restated_alarm
+    assert restated.batches == original.batches

@@ -9,6 +9,7 @@ from gammamesh.desk.api.regions import RETRY_HEADERS, check_sequence
 from gammamesh.desk.api.support import build_json_response, describe_route
 from gammamesh.desk.audit.collection import collect_readings
 from gammamesh.desk.audit.evidence import Evidence, ReadingRange
+from gammamesh.model.decision import Decision
 from gammamesh.model.reading import NO_READING, Reading
 from gammamesh.region.store import CONTEXT_S
 from gammamesh.region.timeline import Dating
@@ -45,4 +46,8 @@ async def fetch_evidence(
             if count != NO_READING
         ]
 
-    return build_json_response(await collect_readings(evidence, lead_s, fetch_range))
+    async def read_decision(earlier_sequence: int) -> Decision:
+        (earlier,) = await desk.mirror.read_receipts([(region, earlier_sequence, earlier_sequence)])
+        return earlier.decision
+
+    return build_json_response(await collect_readings(evidence, lead_s, fetch_range, read_decision))

@@ -1,30 +1,57 @@
 """Collects an alarm's readings under the dates that they had when it was raised."""
 
+from collections import defaultdict
 from collections.abc import Awaitable, Callable
 
 from msgspec.structs import replace
 
 from gammamesh.desk.audit.evidence import Evidence, ReadingRange, list_evidence_ranges
 from gammamesh.desk.audit.verification import verify_readings
+from gammamesh.model.citations import attach_citations
+from gammamesh.model.decision import Citation, Decision
 from gammamesh.model.reading import Reading
-from gammamesh.region.timeline import Dating
+from gammamesh.region.timeline import Dating, correct_decision
 
 RangeReader = Callable[[ReadingRange, Dating], Awaitable[list[Reading]]]
+DecisionReader = Callable[[int], Awaitable[Decision]]
 
 
-async def collect_readings(evidence: Evidence, lead_s: int, read_range: RangeReader) -> Evidence:
+async def collect_readings(
+    evidence: Evidence, lead_s: int, read_range: RangeReader, read_decision: DecisionReader
+) -> Evidence:
     """Return `evidence` with the cited readings, and those of `lead_s` before them.
 
-    The alarm states its own region's correction, but not its neighbors'. A halo is used only while
-    site times agree, so either all its readings were re-dated since, or none. The alarm's checksum
-    tells which. If neither matches, the result has the current dates.
+    A citation is read under the correction of the decision that first made it, which may differ
+    from the alarm's. That states its own region's correction, but not its neighbors'. A halo is
+    used only while site times agree, so either all its readings were re-dated since, or none. The
+    alarm's checksum tells which. If neither matches, the result has the current dates.
     """
+    parts = await _split_by_correction(evidence.decision, read_decision)
     attempts: list[Evidence] = []
     for is_original in (False, True):
-        dating = Dating(correction_s=evidence.decision.time_correction_s, is_original=is_original)
-        ranges = list_evidence_ranges(evidence.decision, lead_s)
-        readings = [reading for item in ranges for reading in await read_range(item, dating)]
+        readings: list[Reading] = []
+        for part in parts:
+            dating = Dating(correction_s=part.time_correction_s, is_original=is_original)
+            shift_s = part.time_correction_s - evidence.decision.time_correction_s
+            for item in list_evidence_ranges(part, lead_s):
+                found = await read_range(item, dating)
+                readings += [(slot, time_s + shift_s, count) for slot, time_s, count in found]
         attempts.append(replace(evidence, readings=readings))
         if not verify_readings(attempts[-1]).mismatches:
             return attempts[-1]
     return attempts[0]
+
+
+async def _split_by_correction(decision: Decision, read_decision: DecisionReader) -> list[Decision]:
+    """Return `decision` under each correction that its citations were made with, with those."""
+    groups: dict[int, list[Citation]] = defaultdict(list)
+    for citation in decision.citations:
+        is_own = citation.sequence == decision.sequence
+        origin = decision if is_own else await read_decision(citation.sequence)
+        groups[origin.time_correction_s].append(citation)
+    if groups.keys() <= {decision.time_correction_s}:
+        return [decision]
+    return [
+        correct_decision(attach_citations(decision, citations), correction_s)
+        for correction_s, citations in groups.items()
+    ]

@@ -45,7 +45,10 @@ class NodeFiles:
         async def read_range(reading_range: ReadingRange, dating: Dating) -> list[Reading]:
             return self.read_range(region, reading_range, dating)
 
-        evidence = asyncio.run(collect_readings(evidence, lead_s, read_range))
+        async def read_decision(earlier_sequence: int) -> Decision:
+            return self._read_decision(region, earlier_sequence)
+
+        evidence = asyncio.run(collect_readings(evidence, lead_s, read_range, read_decision))
         self.mismatches = list(dict.fromkeys(self.mismatches + self._nodes.list_errors()))
         return evidence
 

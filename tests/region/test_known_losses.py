@@ -1,0 +1,75 @@
+"""Faults beyond one lost disk or one wrong clock, which still lose data or misdate it."""
+
+import pytest
+
+from gammamesh.evaluation.simulation.records import InvariantError
+from gammamesh.protocol.codec.mesh_control import SlotAck
+from gammamesh.protocol.mesh.recorder import Recorder
+from tests.region.test_log_gap import inject_triple_fault, start_cluster
+from tests.region.test_region_time import allow_wrong_time, restart_nodes, set_clock_errors
+
+
+def expect_failure(reason):
+    return pytest.mark.xfail(strict=True, raises=(AssertionError, InvariantError), reason=reason)
+
+
+@expect_failure("nothing that is reachable distinguishes the old disk from an intact one")
+def test_an_undetected_rollback_beside_a_dead_node_and_without_witnesses_loses_nothing():
+    cluster = start_cluster()
+    leader = cluster.find_leader(0)
+    follower = next(node for node in cluster.nodes[0] if node is not leader)
+    inject_triple_fault(cluster, follower.database.export_image())
+    cluster.run_for(60)
+    assert cluster.checker.discarded_entry_count == 0
+
+
+@expect_failure("resume goes on without the only disk that holds the entries")
+def test_a_resume_loses_nothing():
+    cluster = start_cluster()
+    inject_triple_fault(cluster)
+    cluster.run_for(45)
+    cluster.desks[0].resume_region(0)
+    cluster.run_for(30)
+    assert cluster.checker.discarded_entry_count == 0
+
+
+@expect_failure("the archive repair needs longer than the time between the losses")
+def test_disks_that_are_lost_in_turn_before_their_repair_lose_no_reading():
+    cluster = start_cluster()
+    cluster.run_for(580)
+    record = cluster.checker.regions[0]
+    expected = {(*key, reading.value) for key, reading in record.readings.items()}
+    for node in cluster.nodes[0]:
+        node.replace_disk(None)
+        node.start()
+        cluster.run_until(lambda node=node: node.replica.is_caught_up, 120)
+    cluster.run_for(300)
+    held = {
+        item for node in cluster.nodes[0] for item in node.replica.state.read_readings(0, 2**31)
+    }
+    assert not expected - held
+
+
+@expect_failure("the nodes' clocks define site time, and a decision is never rewritten")
+def test_decisions_have_the_true_time_while_all_node_clocks_are_ahead():
+    cluster = start_cluster()
+    allow_wrong_time(cluster)
+    set_clock_errors(cluster, cluster.nodes[0], 3600)
+    restart_nodes(cluster)
+    cluster.run_for(40)
+    assert cluster.checker.regions[0].decisions[-1].time_s <= cluster.time_s
+
+
+@expect_failure("a detector has no durable state, and a beacon does not show its own delay")
+def test_a_quick_restart_with_a_changed_clock_and_delayed_beacons_stamps_no_second_twice():
+    def stamp_counts(start_s, read_clock, beacon_delay_s):
+        recorder = Recorder(read_clock, None, False, start_s)
+        for _ in range(2):
+            recorder.observe_beacon(-beacon_delay_s, start_s)
+        recorder.apply_ack(SlotAck(0, start_s - 4), start_s)
+        for now in range(start_s + 1, start_s + 11):
+            recorder.record_count(30, now, now)
+        return set(recorder.times_s)
+
+    first_stamps = stamp_counts(100, lambda now: now + 1.9 * (now > 105), 0)
+    assert not first_stamps & stamp_counts(110, lambda now: now - 1.9, 1.9)
