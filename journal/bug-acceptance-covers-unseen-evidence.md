@@ -20,7 +20,8 @@ the newest second that the desk knew its region to have scored. That second is t
 plus an offset from the region's report, so no desk clock enters it. `engine/acceptances.py` covers one
 track: the named one, if it has not changed since that second and is within the limit. The desk revokes
 an acceptance whose revision no longer covers its incident, as it does for a threat, and sends
-AllClear only once the incident has ended.
+AllClear only once the incident has ended. The circle and the limit come from the client's `revision`, so
+the desk refuses one whose estimate no decision has.
 
 **What failed.** The testers tried redating alone, which fixed 3 of 5 runs: the seen estimate can end
 exactly where the gap starts. Dating the waiver by the seen estimate was rejected without a run. That

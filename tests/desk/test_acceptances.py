@@ -5,6 +5,7 @@ import time
 import pytest
 from msgspec import structs
 
+from gammamesh.desk.incidents.revisions import decode_revision, encode_revision
 from gammamesh.model.decision import Acceptance, Cause, Reason, UnverifiedItem, Verdict
 from gammamesh.runtime.clock import SiteClock
 from tests.desk.scripted_desk import build_decision, build_source, wait_until
@@ -208,3 +209,15 @@ def test_a_refit_within_the_errors_sounds_and_leaves_the_acceptance_in_force(des
     desk.publish(build_decision(0, 2, refit), build_logged(3, acceptance))
     wait_until(lambda: "Changed before its acceptance" in desk.http.get(f"{INCIDENT}/cap").text)
     assert (list_states(desk), get_cell(desk)[1]) == (["accepted"], "alarm")
+
+
+@pytest.mark.parametrize("field", ["radius_m", "strength_high_cps"])
+def test_a_revision_with_an_estimate_that_no_decision_has_is_refused(desk, field):
+    desk.publish(ALARM)
+    revision = decode_revision(desk.get_json(INCIDENT)["revision"])
+    revision = structs.replace(
+        revision, estimate=structs.replace(revision.estimate, **{field: 1e6})
+    )
+    body = {"operator": "A", "text": "Granite", "revision": encode_revision(revision)}
+    assert desk.http.post(f"{INCIDENT}/accept", json=body).status_code == 422
+    assert list_states(desk) == []

@@ -68,6 +68,9 @@ def build_incident_fields(
     author: Author, subject: str, entry: Entry, seen: Revision
 ) -> dict[str, Any]:
     estimate = seen.estimate
+    logged = (item for sighting in entry.evidence.sightings for item in sighting.estimates)
+    if all(structs.replace(item, received_at=0.0) != estimate for item in logged):
+        raise HTTPException(422, f"No decision about {subject} has the estimate in revision.")
     sightings = [item for item in entry.evidence.sightings if item.is_active]
     acceptance = build_acceptance(author, subject, estimate, entry.incident.region)
     acceptance = structs.replace(
