@@ -79,3 +79,13 @@ def test_a_successor_with_a_copy_of_the_old_disk_forms_no_majority_with_one_revi
     replacement.complete_rollout()
     wait_for_recovery(cluster, has_source=False)
     assert cluster.checker.discarded_entry_count == 0
+
+
+@pytest.mark.xfail(strict=True, reason="a peer gets the successor's link key only by a restart")
+def test_a_region_keeps_its_majority_while_a_peer_restarts_for_a_replacement():
+    cluster, replacement, _, third = replace_follower()
+    replacement.successor.start()
+    cluster.run_for(20)
+    third.kill()
+    cluster.run_for(15)
+    assert cluster.find_leader(0) is not None

@@ -264,3 +264,12 @@ def test_monotonic_time_includes_a_suspend_of_the_machine(monkeypatch):
         time, "clock_gettime", lambda key: read_clock(key) + 3600 * (key == time.CLOCK_BOOTTIME)
     )
     assert site_clock.get_now() - before >= 3600
+
+
+@pytest.mark.xfail(strict=True, reason="only a desk's clock contradicts the nodes' clocks")
+def test_a_restart_of_nodes_and_detectors_with_plausible_clocks_does_not_hide_the_downtime():
+    cluster = start_cluster()
+    lose_power_with_clocks_behind(cluster, 3, -110, are_detectors_restarted=True)
+    cluster.run_for(40)
+    gaps_s = [decision.gap_s for _, decision in cluster.desks[0].decisions[0] if decision.gap_s]
+    assert any(last_s - first_s > 110 for first_s, last_s in gaps_s)
