@@ -127,8 +127,13 @@ def run_command(
     previous = read_master(directory) if directory and revise else None
     if directory and previous:
         site = inputs.load_site(site_path, crs, columns, previous.network.crs)
-        network = _revise_settings(previous.network, config_path, reset_config, site.crs)
-        network, changes = revise_network(network, site, split_regions or (), should_relink=relink)
+        network, changes = revise_network(
+            structs.replace(previous.network, crs=site.crs),
+            site,
+            split_regions or (),
+            should_relink=relink,
+            config=_revise_settings(previous.network, config_path, reset_config),
+        )
         _check_changes(site_path, changes, len(previous.placement.detector_names), force)
         _print_lines(describe_changes(previous, network, changes), template)
         hosts = hosts or previous.hosts
@@ -176,9 +181,7 @@ def run_command(
     clear_restarts(directory)
 
 
-def _revise_settings(
-    network: Network, config_path: Path | None, should_reset: bool, crs: str | None
-) -> Network:
+def _revise_settings(network: Network, config_path: Path | None, should_reset: bool) -> Config:
     config = Config(planner=network.config.planner) if should_reset else network.config
     config = read_config(config_path, config) if config_path else config
     if config.planner != network.config.planner:
@@ -186,7 +189,7 @@ def _revise_settings(
             f"{config_path}: [planner] cannot change in a revision; "
             f"the plan has {structs.asdict(network.config.planner)}"
         )
-    return structs.replace(network, config=config, crs=crs)
+    return config
 
 
 def _check_changes(site_path: Path, changes: Changes, detector_count: int, force: bool) -> None:

@@ -25,10 +25,10 @@ class Network(Struct, frozen=True, kw_only=True):
 
     `topologies[region]` numbers the detectors as `list_active_specs(layouts[region])` does.
     `index_count` is the next unused detector index. `region_revisions[region]` is the revision
-    that last changed that region's layout. `key_generations` counts how often the station at an
-    address was replaced. `joined_addresses[relay]` lists every detector that has had a link
-    through that relay's join key. `inherited_states` holds the first engine state of each region
-    that a split created.
+    that last changed that region's layout or the [detection] table. `key_generations` counts how
+    often the station at an address was replaced. `joined_addresses[relay]` lists every detector
+    that has had a link through that relay's join key. `inherited_states` holds the first engine
+    state of each region that a split created.
     """
 
     config: Config

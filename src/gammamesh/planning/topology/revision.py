@@ -11,6 +11,7 @@ import numpy as np
 from msgspec import structs
 from scipy.spatial import KDTree
 
+from gammamesh.model.config import Config
 from gammamesh.model.errors import InputError
 from gammamesh.model.site import DetectorSpec, RegionLayout, Site
 from gammamesh.planning.topology.geometry import (
@@ -62,12 +63,15 @@ def revise_network(
     split_regions: Collection[int] = (),
     *,
     should_relink: bool = False,
+    config: Config | None = None,
 ) -> tuple[Network, Changes]:
     """Return the next revision of `network`, with the detectors of `site`.
 
     A region is split if it is full or in `split_regions`. `should_relink` turns joined links into
-    planned ones, which changes their relays' plans.
+    planned ones, which changes their relays' plans. `config` replaces that of `network`.
     """
+    config = config or network.config
+    is_retuned = config.detection != network.config.detection
     previous = {spec.id: spec for layout in network.layouts for spec in list_active_specs(layout)}
     specs = _match_detectors(site, previous)
     points = get_points(specs)
@@ -90,13 +94,16 @@ def revise_network(
     revision = network.revision + 1
     revised = structs.replace(
         network,
+        config=config,
         layouts=tuple(layouts),
         topologies=tuple(topologies),
         unreachable_ids=list_unreachable_ids(site, layouts),
         index_count=index_count,
         region_revisions=tuple(
             network.region_revisions[region]
-            if region < len(network.layouts) and layout == network.layouts[region]
+            if region < len(network.layouts)
+            and layout == network.layouts[region]
+            and not is_retuned
             else revision
             for region, layout in enumerate(layouts)
         ),
