@@ -1,3 +1,6 @@
+from contextlib import suppress
+from itertools import chain, compress
+
 import numpy as np
 import pytest
 from hypothesis import given, settings
@@ -10,7 +13,7 @@ from gammamesh.planning.deployment.planner import plan_network
 from gammamesh.planning.topology.revision import revise_network
 from gammamesh.simulator.ground_truth.layouts import generate_site
 from tests.planning.invariants import check_history_is_kept, check_processes, list_processes
-from tests.planning.sites import UNEVEN_SITES, edit_site
+from tests.planning.sites import UNEVEN_SITES, build_site, edit_site
 
 SITE = generate_site("harbor", 400, 3)
 NETWORK = plan_network(SITE, Config(), b"secret")
@@ -64,3 +67,23 @@ def test_emptying_a_region_is_refused():
     ids = [spec.id for spec in NETWORK.layouts[1].detectors]
     with pytest.raises(InputError, match="region 1"):
         revise_network(NETWORK, edit_site(SITE, ids))
+
+
+@pytest.mark.parametrize("seed", range(90, 125))
+def test_splits_retire_no_detector_and_every_node_keeps_a_link_on_a_sparse_site(seed):
+    generator = np.random.default_rng(seed)
+    count = generator.integers(20, 120)
+    site = build_site(generator.uniform(0, 1, (count, 2)) * generator.uniform(200, 1100, 2))
+    network = plan_network(site, Config(), b"")
+    for _ in range(5):
+        regions = (
+            [int(generator.integers(len(network.layouts)))] if generator.random() < 0.6 else []
+        )
+        is_kept = [True] * len(site.ids) if regions else generator.random(len(site.ids)) > 0.15
+        edited = edit_site(site, set(site.ids) - set(compress(site.ids, is_kept)))
+        with suppress(InputError):
+            (network, changes), site = revise_network(network, edited, regions), edited
+            assert not (regions and changes.retired_ids)
+    for topology in network.topologies:
+        assert {-1, -2, -3} <= set(chain(*topology.parents))
+    check_processes(list_processes(network))

@@ -23,13 +23,12 @@ def revise_topology(
     new_specs: list[DetectorSpec],
     config: PlannerConfig,
     *,
-    is_split: bool,
     should_relink: bool,
 ) -> Topology:
     """Return the links of `new_specs`.
 
     If detectors were only added, they join and no other's links change, unless `should_relink`.
-    After a split, a fusion node with no detector left in range gets a new position.
+    A fusion node with no detector left in range gets a new position.
     """
     numbers = {spec.index: number for number, spec in enumerate(new_specs)}
     should_relink |= any(spec.index not in numbers for spec in old_specs)
@@ -50,9 +49,7 @@ def revise_topology(
             parents[renumbered[relay]].append(renumbered[detector])
     points = get_points(new_specs)
     graph = build_range_graph(points, config.radio_range_m)
-    node_positions = topology.node_positions
-    if is_split:
-        node_positions = _relocate_nodes(node_positions, points, graph, config.radio_range_m)
+    node_positions = _relocate_nodes(topology.node_positions, points, graph, config.radio_range_m)
     revised = complete_topology(points, graph, Topology(node_positions, parents), config)
     if not should_relink:
         # Added detectors have the highest numbers, so the others keep theirs.

@@ -245,8 +245,7 @@ def _split_regions(
             budget_share=share,
             earlier_bounds_m=(*layout.earlier_bounds_m, layout.bounds_m),
         )
-        owners[members] = NO_REGION
-        owners[kept.members] = region
+        # A group that is in no part reaches only this region's nodes, so it stays with them.
         for part in parts:
             parent_regions[len(layouts)] = region
             _append_region(layouts, owners, part, share)
@@ -295,7 +294,6 @@ def _revise_links(network: Network, layout: RegionLayout, should_relink: bool) -
         list_active_specs(old_layout),
         specs,
         config,
-        is_split=layout.bounds_m != old_layout.bounds_m,
         should_relink=should_relink,
     )
 
