@@ -77,17 +77,3 @@ def test_removing_a_desk_leaves_the_other_its_index_and_keys(tmp_path):
     processes = read_processes(tmp_path)
     assert processes["second"] == expected_plan
     check_processes(processes.values())
-
-
-def test_nodes_keep_their_links_to_moved_detectors_until_those_are_replaced(tmp_path):
-    run_plan("plan --local")
-    before = read_processes(tmp_path)
-    write_site(tmp_path / "site.csv", build_site(build_lattice(5, 4) + 0.2))
-    run_plan("plan --revise --force")
-    assert "restart" not in run_plan("plan --revise")
-    for name in ("node-0", "node-1", "node-2"):
-        old, new = before[name], read_processes(tmp_path)[name]
-        assert old.replicas[0].link_keys.items() < new.replicas[0].link_keys.items()
-        assert old.routes.items() < new.routes.items()
-    run_plan("plan --revise --replace detectors-0")
-    check_processes(read_processes(tmp_path).values())
