@@ -175,6 +175,13 @@ def test_response_to_a_moving_source_covers_nothing_else(moving_desk, fields):
     assert moving_desk["a"].needs_attention
 
 
+def test_a_parked_source_that_steps_up_sounds_again(moving_desk):
+    moving_desk.report(x_m=180.0, strength_cps=4.2)
+    assert not moving_desk["a"].needs_attention
+    moving_desk.report(x_m=180.0, after_s=240, strength_cps=7.0)
+    assert moving_desk["a"].changes == ["The strength rose from 4.2 to 7 cps"]
+
+
 def test_one_displacement_does_not_make_a_source_moving(desk):
     desk.report(x_m=130.0)
     desk.respond()

@@ -98,3 +98,14 @@ def test_a_wider_registration_does_not_take_over_without_being_asked(desk):
     post_limits(desk, wider).raise_for_status()
     desk.post_action(f"{PATH}/{known_id}/revoke")
     assert desk.get_json(INCIDENT)["needs_attention"]
+
+
+def test_a_repeated_key_does_not_revive_a_revoked_registration(desk):
+    request = {"json": {"operator": "A", "limits": build_limits()}}
+    known_id = desk.http.post(PATH, **request).json()["id"]
+    request["headers"] = {"Idempotency-Key": "registration-0001"}
+    assert desk.http.post(PATH, **request).json()["id"] == known_id
+    desk.post_action(f"{PATH}/{known_id}/revoke")
+    desk.restart()
+    assert desk.http.post(PATH, **request).json()["id"] == known_id
+    assert desk.get_json(PATH) == []

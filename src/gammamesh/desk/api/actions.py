@@ -67,12 +67,21 @@ class Author:
         async with log.lock:
             if key is not None and (record := log.by_id.get(key)):
                 expected = {"kind": kind, "subject": subject, "operator": name, **fields}
+                answer = (
+                    log.by_id.get(record.subject, record) if record.kind == "repeat" else record
+                )
+                if answer is not record and answer.kind == kind:
+                    expected = {"operator": name, "text": action.text}
                 if any(getattr(record, field) != value for field, value in expected.items()):
                     raise HTTPException(409, f"Idempotency-Key {key} was used for another request.")
-                return record
-            if isinstance(result := check(), Record):
-                return result
+                return answer
             login_id = self.identity.login.id if self.identity.login else None
+            if isinstance(result := check(), Record):
+                if key is not None:  # By its next retry, `result` may no longer be equivalent.
+                    await log.append(
+                        "repeat", result.id, name, key, login=login_id, text=action.text
+                    )
+                return result
             return await log.append(kind, subject, name, key, login=login_id, **fields, **result)
 
     async def confirm_record(self, record: Record, body: object = None) -> Response:

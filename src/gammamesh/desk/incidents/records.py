@@ -25,6 +25,7 @@ RecordKind = Literal[
     "outage_acknowledgement",
     "login",
     "resume",
+    "repeat",
     "lost_sighting",
 ]
 Disposition = Literal["false", "innocent", "resolved", "threat"]
@@ -52,6 +53,7 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
     `sequences` has, by region, the newest decision that the desk held when it stored a version or
     a revocation of a known source. Unlike `created_at`, it depends on no clock. `overruled_by` is
     the record for which a desk revoked a known source.
+    A `repeat` has the id of a request that was answered with the record `subject`.
     `sighting` is one whose decisions a resume has lost, for the desks that never received them.
     Only records of release 0.1.0 have `while_quiet` and `peak_strength_cps`, from which
     `migration.py` derives their `seen`.

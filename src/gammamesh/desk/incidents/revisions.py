@@ -111,6 +111,7 @@ def list_changes(
     kinds = (
         _list_returns(revision, presences, sightings),
         _list_strength_rises(revision, estimates),
+        _list_rises_at_rest(revision, sighting, estimates),
         displacements,
     )
     return sort_changes(change for changes in kinds if (change := next(changes, None)))
@@ -190,6 +191,18 @@ def _list_strength_rises(revision: Revision, estimates: Iterable[Estimate]) -> I
             if is_stronger(before, item, revision.is_moving):
                 yield _build_rise(before, item)
         weakest = min(weakest, item, key=lambda estimate: estimate.strength_high_cps)
+
+
+def _list_rises_at_rest(
+    revision: Revision, sighting: Sighting, estimates: Sequence[Estimate]
+) -> Iterator[Change]:
+    """A source that was seen moving is tested as a standing one from its first estimate at rest."""
+    if revision.is_moving and estimates and not sighting.source.is_moving:
+        rest = sighting.motion.rest or estimates[0]
+        later = (item for item in estimates if item.sequence > rest.sequence)
+        yield from _list_strength_rises(
+            structs.replace(revision, estimate=rest, is_moving=False), later
+        )
 
 
 def _list_displacements(seen: Estimate, estimates: Iterable[Estimate]) -> Iterator[Change]:

@@ -46,10 +46,12 @@ class Motion(Struct, frozen=True, kw_only=True):
     """`anchor` is the position from which a displacement is measured.
 
     `jump` is the last start from rest, or the last displacement that no vehicle could make.
+    `rest` is the first estimate of a source that has moved and now stands.
     """
 
     anchor: Estimate
     jump: Estimate | None = None
+    rest: Estimate | None = None
 
 
 class Sighting(Struct, frozen=True, kw_only=True):
@@ -211,7 +213,7 @@ def _extend_sighting(previous: Sighting | None, source: Source, receipt: Receipt
 def _advance_motion(previous: Sighting, source: Source, estimate: Estimate) -> Motion:
     motion, was_moving = previous.motion, previous.source.is_moving
     if was_moving and is_reachable(previous.estimates[-1], estimate):
-        return structs.replace(motion, anchor=estimate)
+        return structs.replace(motion, anchor=estimate, rest=None if source.is_moving else estimate)
     if is_displaced(motion.anchor, estimate) or (source.is_moving and not was_moving):
         return Motion(anchor=estimate, jump=estimate)
     is_refined = estimate.radius_m < ANCHOR_REFINEMENT_FACTOR * motion.anchor.radius_m

@@ -1,0 +1,20 @@
+# A repeated Idempotency-Key revived a revoked known source
+
+Found by a second independent tester of the clients.
+
+## How it showed
+
+A request was answered with an equal, earlier registration. After that was revoked, a retry with the same key
+registered it again.
+
+## Cause
+
+Only a request that stored a record reserved its key.
+
+## Fix
+
+Such a request stores a `repeat` record that names the answer.
+
+## Test
+
+`test_a_repeated_key_does_not_revive_a_revoked_registration`.
