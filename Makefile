@@ -4,6 +4,8 @@ RUNNABLE := .venv/runnable
 INSTALLED := .venv/installed
 # Python compiles only the modules that it imports, which are few of those installed.
 PIP_INSTALL := $(BIN)/pip install --quiet --no-compile
+# Unlike nproc, this honors a container's CPU quota.
+CORE_COUNT = $$($(BIN)/python -c "from gammamesh.runtime.resources import count_cores; print(count_cores())")
 
 .PHONY: demo test lint lock
 
@@ -12,8 +14,8 @@ demo: $(RUNNABLE)
 
 # Live tests run in real time, so they do not share the cores with the CPU-bound tests.
 test: $(INSTALLED)
-	$(BIN)/pytest -q -n $$(nproc) --dist worksteal -m "not live"
-	$(BIN)/pytest -q -n $$(( ($$(nproc) + 3) / 4 )) -m live
+	$(BIN)/pytest -q -n $(CORE_COUNT) --dist worksteal -m "not live"
+	$(BIN)/pytest -q -n $$(( ($(CORE_COUNT) + 3) / 4 )) -m live
 
 lint: $(INSTALLED)
 	$(BIN)/ruff check .

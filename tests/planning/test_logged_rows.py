@@ -339,3 +339,10 @@ def test_every_logger_that_alternates_between_two_rows_is_named(path):
     log = import_rows(path, site, copy_rows(sums, 70, slots, slots, 2), 60 * np.arange(120))
     fault = DetectorFault.COPIED_READINGS
     assert {item.detector for item in log.faults if item.fault is fault} == set(slots)
+
+
+def test_healthy_rows_are_not_left_out_for_chance_noise(path):
+    site = SyntheticSite(0)
+    sums = np.random.default_rng(0).poisson(300, (4320, len(site.points)))
+    log = import_rows(path, site, sums, 10 * np.arange(len(sums)))
+    assert np.count_nonzero(measure_rates(log)[1] < 43_200 - 60) == 0

@@ -196,3 +196,38 @@ def test_mean_rates_skip_missing_readings():
     np.testing.assert_array_equal(
         compute_mean_rates(counts, 2), [[10, np.nan], [30, 6], [7, np.nan]]
     )
+
+
+def test_shares_are_the_sites_and_an_outage_is_unwatched():
+    counts = draw_counts(1000)
+    counts[600:] = -1
+    summary = create_summary(LAYOUTS, 0, 1000, counts=counts)
+    for time_s, verdict, region in ((100, "clear", 0), (200, "clear", 1), (300, "alarm", 0)):
+        summary.add_decision(build_decision(time_s, Verdict(verdict), region))
+    for region, fraction in enumerate((0.1, 0.3)):
+        summary.add_health(region, 999, EngineHealth(blind_fraction=fraction))
+    lines = list_lines(summary)
+    assert lines[0].endswith(
+        "unwatched 40.0%, an alarm in some region 30.0%, undecided in some region 20.0%, "
+        "clear in every region 10.0% of the time; 20% of the area is blind at the end; 1 incident."
+    )
+    assert lines[1].endswith("in alarm until the outage from 600 s.")
+
+
+def test_an_incident_has_its_best_strength_and_both_ends_of_its_path():
+    summary = create_summary(LAYOUTS, 0, 100)
+    summary.add_decision(build_decision(10, Verdict.ALARM))
+    last = replace(SOURCE, x_m=400.0, strength_cps=1.0, statistic=5.0)
+    summary.add_decision(build_decision(70, Verdict.ALARM, source=last))
+    assert list_lines(summary)[1].startswith(
+        "Incident 0-1 at 10 s: 5.0 cps, 8 m N of detector d3, and at 70 s 8 m N of detector d40;"
+    )
+
+
+def test_a_suspicion_that_lasts_is_listed():
+    summary = create_summary(LAYOUTS, 0, 1000)
+    for time_s, point_m in ((10, (50, 8)), (20, None), (100, (35, 8)), (130, (30, 8)), (520, None)):
+        summary.add_decision(replace(build_decision(time_s, Verdict.UNDECIDED), suspect_m=point_m))
+    assert list_lines(summary)[1:] == [
+        "Possible source 8 m N of detector d3, not confirmed from 100 s to 519 s."
+    ]

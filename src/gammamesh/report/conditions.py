@@ -142,7 +142,7 @@ class ConditionLog:
         """The engine lists a fault for LISTED_S after its end."""
         delay_s = self.tolerance_s + (0 if condition == "silent" else LISTED_S)
         outages = self.outages if condition in OUTAGE_CONDITIONS else []
-        return _merge_spans(Span(a - self.tolerance_s, b + delay_s) for a, b in outages)
+        return merge_spans(Span(a - self.tolerance_s, b + delay_s) for a, b in outages)
 
 
 def group_findings(findings: Sequence[Finding], tolerance_s: int) -> list[list[Finding]]:
@@ -168,7 +168,7 @@ def _is_within(span: Span, extents: Sequence[Span]) -> bool:
     return any(first_s <= span.first_s and span.last_s <= last_s for first_s, last_s in extents)
 
 
-def _merge_spans(spans: Iterable[Span]) -> list[Span]:
+def merge_spans(spans: Iterable[Span]) -> list[Span]:
     merged: list[Span] = []
     for span in sorted(spans):
         if merged and span.first_s <= merged[-1].last_s + 1:

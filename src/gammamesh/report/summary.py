@@ -1,5 +1,6 @@
 """Accumulates a replay's decisions and health. Memory grows only with what happens in it."""
 
+import math
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -11,11 +12,21 @@ import numpy as np
 from gammamesh.model.decision import Decision, Source, UnverifiedItem, Verdict
 from gammamesh.model.site import RegionLayout
 from gammamesh.model.status import EngineHealth
-from gammamesh.report.conditions import ConditionLog
+from gammamesh.report.conditions import ConditionLog, Span, merge_spans
 
 MAX_BIN_COUNT = 900
 MAX_TRACK_POINT_COUNT = 256
 SEVERITIES = (Verdict.CLEAR, Verdict.UNDECIDED, Verdict.ALARM)
+MIN_MOVE_M = 25.0
+MIN_SUSPECT_S = 60
+"""A suspicion that ends sooner is chance, or the start of an alarm."""
+
+
+class Suspect(NamedTuple):
+    region: int
+    x_m: float
+    y_m: float
+    span: Span
 
 
 class TrackPoint(NamedTuple):
@@ -25,11 +36,16 @@ class TrackPoint(NamedTuple):
 
 @dataclass(slots=True)
 class Incident:
-    """`end_s` is None while a region lists it. `points` is thinned, and ends with the newest."""
+    """`end_s` is None while a region lists it. `points` is thinned, and ends with the newest.
+
+    `best` is the estimate with the most evidence. The last may be of the row in which it left.
+    """
 
     alarm_s: int
+    first_region: int
     region: int
     points: list[TrackPoint]
+    best: Source
     end_s: int | None = None
     regions: set[int] = field(default_factory=set)
     min_step_s: int = 1
@@ -38,7 +54,14 @@ class Incident:
     def source(self) -> Source:
         return self.points[-1].source
 
+    @property
+    def has_moved(self) -> bool:
+        first, last = self.points[0].source, self.source
+        distance_m = math.hypot(first.x_m - last.x_m, first.y_m - last.y_m)
+        return distance_m > max(first.radius_m + last.radius_m, MIN_MOVE_M)
+
     def add_point(self, point: TrackPoint) -> None:
+        self.best = max(point.source, self.best, key=lambda source: source.statistic)
         points = self.points
         if len(points) > 1 and points[-1].time_s - points[-2].time_s < self.min_step_s:
             points.pop()
@@ -75,6 +98,8 @@ class ReplaySummary:
         self.incidents: dict[str, Incident] = {}
         self.last_decisions: dict[int, Decision] = {}
         self.last_health: dict[int, EngineHealth] = {}
+        self._spans: dict[Verdict, list[Span]] = {Verdict.UNDECIDED: [], Verdict.ALARM: []}
+        self._suspects: dict[int, list[Suspect]] = {layout.region: [] for layout in layouts}
 
     def add_decision(self, decision: Decision) -> None:
         region, time_s = decision.region, decision.time_s
@@ -84,7 +109,9 @@ class ReplaySummary:
         if decision.sources:  # An alarm that is superseded within its second still shows.
             self.severities[region, self._get_bin(time_s)] = SEVERITIES.index(Verdict.ALARM)
         for source in decision.sources:
-            incident = self.incidents.setdefault(source.incident, Incident(time_s, region, []))
+            incident = self.incidents.setdefault(
+                source.incident, Incident(time_s, region, region, [], source)
+            )
             incident.add_point(TrackPoint(time_s, source))
             incident.regions.add(region)
             incident.region, incident.end_s = region, None
@@ -111,6 +138,52 @@ class ReplaySummary:
         decisions = sorted(self.last_decisions.items())
         return [(region, item) for region, decision in decisions for item in decision.unverified]
 
+    def count_site_seconds(self) -> dict[str, int]:
+        """Return the seconds of a site outage, and the others by their most severe verdict."""
+        scored = Span(self.start_s, self.end_s - 1)
+        outages = [
+            Span(max(first_s, scored.first_s), last_s)
+            for first_s, last_s in self.conditions.outages
+            if last_s >= scored.first_s
+        ]
+        seconds: dict[str, int] = {}
+        spans: list[Span] = []
+        for name, added in (
+            ("unwatched", outages),
+            (Verdict.ALARM, self._spans[Verdict.ALARM]),
+            (Verdict.UNDECIDED, self._spans[Verdict.UNDECIDED]),
+            (Verdict.CLEAR, [scored]),
+        ):
+            spans = merge_spans(spans + added)
+            seconds[name] = sum(b - a + 1 for a, b in spans) - sum(seconds.values())
+        return seconds
+
+    def measure_blind_share(self) -> float:
+        """Return the blind share of the regions' area at the end."""
+        bounds_m = np.array([self.layouts[region].bounds_m for region in self.last_health])
+        if not len(bounds_m):
+            return 1.0
+        areas_m2 = (bounds_m[:, 2:] - bounds_m[:, :2]).clip(1).prod(axis=1)
+        fractions = [health.blind_fraction for health in self.last_health.values()]
+        return float(np.average(fractions, weights=areas_m2))
+
+    def list_suspects(self) -> list[Suspect]:
+        """Return the suspicions that lasted, or that stand at the end, in time order."""
+        suspects = (
+            item
+            for items in self._suspects.values()
+            for item in items
+            if item.span.last_s - item.span.first_s + 1 >= MIN_SUSPECT_S
+            or item.span.last_s == self.end_s - 1
+        )
+        return sorted(suspects, key=lambda item: item.span)
+
+    def _add_suspect(self, region: int, point_m: tuple[float, float], span: Span) -> None:
+        suspects = self._suspects[region]
+        if suspects and suspects[-1].span.last_s + 1 == span.first_s:
+            span = Span(suspects.pop().span.first_s, span.last_s)
+        suspects.append(Suspect(region, *point_m, span))
+
     def _close_verdict(self, region: int, end_s: int) -> None:
         """Count the region's standing verdict, which is undecided before its first decision."""
         last = self.last_decisions.get(region)
@@ -120,6 +193,11 @@ class ReplaySummary:
             return
         verdict = last.verdict if last else Verdict.UNDECIDED
         self.verdict_seconds[verdict] += duration_s
+        span = Span(first_s, first_s + duration_s - 1)
+        if verdict in self._spans:
+            self._spans[verdict].append(span)
+        if last is not None and last.suspect_m is not None:
+            self._add_suspect(region, last.suspect_m, span)
         if verdict is Verdict.UNDECIDED:
             self.undecided_seconds[(last.cause or last.reason) if last else "startup"] += duration_s
         bins = self.severities[region, self._get_bin(first_s) : self._get_bin(end_s - 1) + 1]

@@ -17,6 +17,12 @@ UNIX_TIMES_S = range(10**8, 10**11)
 MAX_LINE_COUNT = 10
 """Further incidents, and further detectors with one condition, are counted."""
 
+SITE_STATES = {
+    "unwatched": "unwatched",
+    Verdict.ALARM: "an alarm in some region",
+    Verdict.UNDECIDED: "undecided in some region",
+    Verdict.CLEAR: "clear in every region",
+}
 MAX_GROUP_ID_COUNT = 20
 MAX_SPAN_COUNT = 3
 CONDITION_DESCRIPTIONS: dict[DetectorCondition, str] = {
@@ -80,32 +86,58 @@ def describe_position(geography: Geography, region: int, x_m: float, y_m: float)
     return describe_location(x_m, y_m, detector)
 
 
-def describe_outcome(incident: Incident, zone: tzinfo | None) -> str:
+def describe_outcome(incident: Incident, summary: ReplaySummary) -> str:
     if incident.source.merged_into is not None:
         return f"merged into {incident.source.merged_into}"
-    if incident.end_s is None:
-        return "still in alarm at the end"
-    return f"signal lost at {format_time(incident.end_s, zone)}"
+    if incident.end_s is not None:
+        return f"signal lost at {format_time(incident.end_s, summary.zone)}"
+    outages = summary.conditions.outages
+    if outages and outages[-1].last_s == summary.end_s - 1:
+        return f"in alarm until the outage from {format_time(outages[-1].first_s, summary.zone)}"
+    return "still in alarm at the end"
+
+
+def describe_path(geography: Geography, incident: Incident, zone: tzinfo | None) -> str:
+    """Return the last position, and before it that of the alarm if the source has moved."""
+    (_, first), (time_s, last) = incident.points[0], incident.points[-1]
+    text = describe_position(geography, incident.region, last.x_m, last.y_m)
+    if not incident.has_moved:
+        return text
+    origin = describe_position(geography, incident.first_region, first.x_m, first.y_m)
+    return f"{origin}, and at {format_time(time_s, zone)} {text}"
+
+
+def describe_shares(summary: ReplaySummary) -> str:
+    seconds = summary.count_site_seconds()
+    return ", ".join(
+        f"{SITE_STATES[name]} {format_share(duration_s, summary.end_s - summary.start_s)}"
+        for name, duration_s in seconds.items()
+    )
 
 
 def list_summary_lines(summary: ReplaySummary, geography: Geography) -> Iterator[str]:
-    seconds = summary.verdict_seconds
-    shares = (f"{item} {format_share(seconds[item], seconds.total())}" for item in Verdict)
     yield (
         f"Scored {format_duration(summary.end_s - summary.start_s)} in "
-        f"{format_count(len(summary.layouts), 'region')}: {', '.join(shares)} of the time; "
+        f"{format_count(len(summary.layouts), 'region')}: {describe_shares(summary)} of the time; "
+        f"{summary.measure_blind_share():.0%} of the area is blind at the end; "
         f"{format_count(len(summary.incidents), 'incident')}."
     )
     for name, incident in list(summary.incidents.items())[:MAX_LINE_COUNT]:
-        source = incident.source
+        source = incident.best
         yield (
             f"Incident {name} at {format_time(incident.alarm_s, summary.zone)}: "
             f"{'at least ' if source.saturated else ''}{source.strength_cps:,.1f} cps, "
-            f"{describe_position(geography, incident.region, source.x_m, source.y_m)}; "
-            f"{describe_outcome(incident, summary.zone)}."
+            f"{describe_path(geography, incident, summary.zone)}; "
+            f"{describe_outcome(incident, summary)}."
         )
     if (omitted_count := len(summary.incidents) - MAX_LINE_COUNT) > 0:
         yield f"{format_count(omitted_count, 'further incident')}: --report lists all."
+    suspects = summary.list_suspects()
+    for region, x_m, y_m, span in suspects[:MAX_LINE_COUNT]:
+        position = describe_position(geography, region, x_m, y_m)
+        yield f"Possible source {position}, not confirmed {format_span(*span, summary.zone)}."
+    if (omitted_count := len(suspects) - MAX_LINE_COUNT) > 0:
+        yield f"{format_count(omitted_count, 'further possible source')}: --report lists all."
     if items := summary.list_unverified_items():
         yield f"{format_count(len(items), 'position')} unverified at the end: --report lists all."
     yield from _list_condition_lines(summary)

@@ -17,6 +17,7 @@ PORT_RANGE = range(10_240, 32_768)
 """Below Linux's ephemeral ports, so that no client takes the port of a process that restarts."""
 PORT_BLOCK_SIZE = 64
 
+CONTROL_GROUP_ROOT, GROUP_LIST_PATH = Path("/sys/fs/cgroup"), Path("/proc/self/cgroup")
 NODE_MEMORY_BYTES = 100 << 20
 MEMORY_FRACTION = 0.6
 NODES_PER_CORE = 20
@@ -26,16 +27,26 @@ DETECTOR_READINGS_PER_HOST_S = 1500
 def count_cores() -> int:
     """Return the cores that this process may use, within its affinity and cgroup quota."""
     core_count = len(os.sched_getaffinity(0))
-    with suppress(OSError, ValueError):
-        quota, period = Path("/sys/fs/cgroup/cpu.max").read_text().split()
-        core_count = min(core_count, math.ceil(int(quota) / int(period)))
+    for directory in _list_control_groups():
+        with suppress(OSError, ValueError):
+            quota, period = (directory / "cpu.max").read_text().split()
+            core_count = min(core_count, math.ceil(int(quota) / int(period)))
     return core_count
+
+
+def _list_control_groups() -> list[Path]:
+    """Return this process's cgroup and those above it, each of which may set a limit."""
+    group = Path()
+    with suppress(OSError):
+        group = Path(GROUP_LIST_PATH.read_text().rpartition("0::/")[2].strip())
+    return [CONTROL_GROUP_ROOT / item for item in (group, *group.parents)]
 
 
 def measure_available_memory() -> int:
     available_bytes = psutil.virtual_memory().available
-    with suppress(OSError, ValueError):
-        available_bytes = min(available_bytes, int(Path("/sys/fs/cgroup/memory.max").read_text()))
+    for directory in _list_control_groups():
+        with suppress(OSError, ValueError):
+            available_bytes = min(available_bytes, int((directory / "memory.max").read_text()))
     return available_bytes
 
 

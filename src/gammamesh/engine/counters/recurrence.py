@@ -10,6 +10,7 @@ from gammamesh.engine.counters.codes import CORRUPT, NOISY, WITHHELD, Codes, is_
 from gammamesh.engine.counters.runs import CONTEXT_COUNT, SIGMAS, mark_valleys
 from gammamesh.engine.counters.signatures import compute_ratio
 from gammamesh.engine.counters.surroundings import RING_COUNT, find_neighbors
+from gammamesh.model.signature import HEALTHY
 
 SUSPECT_ROWS = 16
 """[tuned] For this many rows on both sides of a corrupt one, a counter is not trusted."""
@@ -65,7 +66,11 @@ def _measure_ratio(values: Counts, first: int, end: int) -> float:
 def share_noise(
     values: Counts, codes: Codes, levels: Floats, dispersion: float, positions: Floats
 ) -> None:
-    """Mask the neighbors of a noisy counter that vary too much in the same rows [rows, slots]."""
+    """Mask the neighbors of a noisy counter that vary too much in the same rows [rows, slots].
+
+    Noise that is too weak for a name, and that no neighbor shares, is chance. It is used, since one
+    counter raises no alarm.
+    """
     is_noisy = (codes == NOISY) | (codes == WITHHELD)
     for slot in range(values.shape[1]):
         first = 0
@@ -73,9 +78,14 @@ def share_noise(
             if end < len(values) and is_noisy[end, slot]:
                 continue
             if end - first >= MIN_NOISY_ROWS:
+                is_shared = False
                 for other in find_neighbors(positions, levels, slot)[0][:RING_COUNT]:
                     series, marks = values[:, other].copy(), codes[:, other].copy()
                     if _measure_ratio(series, first, end) > SHARED_NOISY_RATIO * dispersion:
                         mark_valleys(series, marks, levels[other], dispersion, first, end, WITHHELD)
                         codes[:, other] = marks
+                        is_masked = (marks[first:end] == NOISY) | (marks[first:end] == WITHHELD)
+                        is_shared |= is_masked.any()
+                if not is_shared and (codes[first:end, slot] == WITHHELD).all():
+                    codes[first:end, slot] = HEALTHY
             first = end + 1
