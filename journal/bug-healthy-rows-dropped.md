@@ -15,6 +15,9 @@ alarm.
 
 Such a run stays masked only if a neighbor is noisy in the same rows. One detector alone raises no alarm.
 
+This is partial: in the finder's script 2 of 100 detectors, which were noisy together by chance, still lose 10 rows
+and are listed as silent.
+
 ## Test
 
 `test_healthy_rows_are_not_left_out_for_chance_noise`.

@@ -26,6 +26,9 @@ Ending a registration at the arrival of its revocation would give the two desks 
 sequences of a desk that is refilling an empty disk would reopen every past visit, so those regions are left
 out.
 
+The first fix dated such an ending at the present. The incident then changed at every refresh, and the supervisor
+never yielded: the finder's script hung the other desk. The ending now has the record's own date.
+
 ## Test
 
 `tests/desk/test_known_source_order.py`: the first two tests.

@@ -36,6 +36,18 @@ def test_a_revocation_separates_visits_whatever_its_clock(virtual_desk, offset_s
         assert (item["before"].state, item["after"].needs_attention) == ("closed", True)
 
 
+def test_an_incident_does_not_change_with_time_before_the_date_of_a_revocation(virtual_desk, clock):
+    """Each change wakes the supervisor, which would then never yield to a request."""
+    known = virtual_desk.append_record("known_source", limits=RECURRING)
+    virtual_desk.report()
+    append_dated_record(virtual_desk, 600, "revocation", known.id)
+    virtual_desk.update()
+    revision = virtual_desk.supervisor.changed.revision
+    clock.time_s += 1
+    virtual_desk.update()
+    assert virtual_desk.supervisor.changed.revision == revision
+
+
 def test_a_registration_from_a_slow_clock_quiets_no_open_alarm(virtual_desk):
     virtual_desk.report()
     append_dated_record(virtual_desk, -600, "known_source", limits=CLINIC, covers=())

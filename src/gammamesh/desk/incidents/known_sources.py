@@ -167,7 +167,7 @@ class KnownSourceRegistry:
                 )
             }
             if ended_at <= present_at or _has_outlasted(registration, sightings):
-                change = self._build_ending(registration, min(ended_at, present_at))
+                change = self._build_ending(registration, ended_at)
                 found = {f"{registration.record.id}.period": change} | found
             if not found and self._is_included(registration, sightings):
                 return Match(registration.limits, {})
@@ -191,7 +191,7 @@ class KnownSourceRegistry:
     def _build_ending(self, registration: Registration, ended_at: float) -> Change:
         name, known = registration.limits.name, self.known_sources[registration.known_source_id]
         text = f"The registration of {name} has ended"
-        if known.revoked_by is None and known.valid_until > max(ended_at, registration.valid_until):
+        if known.revoked_by is None and known.valid_until > registration.valid_until:
             text = f"An edit of {name} does not cover this incident"
         return Change(self._clock.convert_unix_time(ended_at), ended_at, text)
 
