@@ -62,13 +62,32 @@ def weigh_shape(positions: Floats, members: Indexes) -> float:
 
 
 @compile_kernel
-def select_group(rises: Floats, weights: Floats, positions: Floats) -> tuple[Indexes, float]:
-    """Return the likeliest group among the highest relative `rises`, and `weigh_shape` of it.
+def _order_connected(sigmas: Floats, positions: Floats, first: int, count: int) -> Indexes:
+    """Return `count` detectors from `first` on, each the highest one beside the earlier ones."""
+    order, priorities = np.empty(count, np.int64), np.full(len(sigmas), IMPOSSIBLE)
+    is_free, member = np.ones(len(sigmas), np.bool_), first
+    for index in range(count):
+        order[index], is_free[member], priorities[member] = member, False, IMPOSSIBLE
+        for other in np.argsort(_measure_squares(positions, positions[member]))[: RING_COUNT + 1]:
+            if is_free[other]:
+                priorities[other] = sigmas[other]
+        member = int(priorities.argmax())
+        if priorities[member] == IMPOSSIBLE:
+            return order[: index + 1]
+    return order
 
-    `weights` are their inverse variances. Equal rises have the log likelihood ratio
-    (sum of w r)^2 / (2 sum of w).
+
+@compile_kernel
+def select_group(
+    rises: Floats, weights: Floats, positions: Floats, first: int
+) -> tuple[Indexes, float]:
+    """Return the likeliest connected group that contains `first`, and `weigh_shape` of it.
+
+    `weights` are the inverse variances of the relative `rises`. Equal rises have the log likelihood
+    ratio (sum of w r)^2 / (2 sum of w).
     """
-    order = np.argsort(-rises * np.sqrt(weights))[: min(MAX_GROUP_SIZE, len(rises) // 2)]
+    max_count = min(MAX_GROUP_SIZE, len(rises) // 2)
+    order = _order_connected(rises * np.sqrt(weights), positions, first, max_count)
     best_count, best_nats, best_cost = 0, IMPOSSIBLE, 0.0
     score = information = 0.0
     for count in range(1, len(order) + 1):
@@ -96,13 +115,14 @@ def _measure_ring(rises: Floats, positions: Floats, members: Indexes) -> float:
 
 
 def integrate_group(
-    contrast: Contrast, levels_cps: Floats, positions: Floats, distances: Floats
+    contrast: Contrast, levels_cps: Floats, positions: Floats, distances: Floats, excess: Floats
 ) -> tuple[float, Indexes]:
     """Return the Bayes factor of a group's step in `contrast`, per detector, and its slots by z.
 
-    `distances` [slots] are from the peak, in spacings. The step's logarithm is uniform, as one
-    faulty detector's is. The rain field is integrated out for this pattern, because the rough
-    field that a source needs to fit a group would hide that the ring is quiet.
+    `distances` [slots] are from the peak, in spacings. The group contains the detector that gives
+    most evidence of the source's `excess` [slots]. The step's logarithm is uniform, as one faulty
+    detector's is. The rain field is integrated out for this pattern, because the rough field that
+    a source needs to fit a group would hide that the ring is quiet.
     """
     is_read = (contrast.weights > 0) & (levels_cps > 0)
     slots = np.flatnonzero(is_read & (distances < REACH_SPACINGS))
@@ -114,7 +134,9 @@ def integrate_group(
         return IMPOSSIBLE, slots[:0]
     rises -= common_rise
     weights = contrast.weights[slots] * levels_cps[slots] ** 2
-    members, shape_nats = select_group(rises, weights, positions[slots])
+    first = int((weights * rises * excess[slots] / levels_cps[slots]).argmax())
+    members, shape_nats = select_group(rises, weights, positions[slots], first)
+    members = members[np.argsort(-(rises * np.sqrt(weights))[members])]
     rise = float(weights[members] @ rises[members] / (weights[members].sum() + 1e-30))
     if rise <= 0 or (len(members) >= MANY_COUNT and rise > DOUBLED_SHARE):
         return IMPOSSIBLE, members[:0]

@@ -17,9 +17,7 @@ from gammamesh.engine.arrays import Floats, compile_kernel
 from gammamesh.engine.classifier import PATCH_SIZE, Candidate, Hypothesis
 from gammamesh.engine.geometry import Geometry, build_grid
 from gammamesh.engine.hypotheses import IMPOSSIBLE, integrate_faults, sum_logs
-
-PAIR_NATS = math.log(1000)
-"""[spec] Odds against a second source within a patch, at the same onset."""
+from gammamesh.engine.parameters import PARAMETERS
 
 STRENGTH_SD = 0.35
 """[spec] Relative to the typical strength. Of an unequal pair, the stronger is accepted alone."""
@@ -51,7 +49,8 @@ def compute_pair_nats(geometry: Geometry, candidate: Candidate, typical_cps: flo
         ratios = integrate_faults(scores, information, geometry.groups[slots])
         faults.append(marginal.log_weight + sum_logs(ratios))
     cell_share = (STEP_SPACINGS * geometry.spacing_m) ** 2 / geometry.area_m2
-    log_weight = math.log(cell_share / len(points) * max(int(geometry.own.sum()), 1)) - PAIR_NATS
+    log_weight = math.log(cell_share / len(points) * max(int(geometry.own.sum()), 1))
+    log_weight -= PARAMETERS.further_source_nats
     step_nats = candidate.nats[Hypothesis.FAULT] - np.logaddexp(0, candidate.courses.drift_nats)
     step_nats -= candidate.group_gain_nats  # `faults` are independent ones
     return float(step_nats + log_weight + sum_logs(np.array(pairs)) - sum_logs(np.array(faults)))

@@ -101,7 +101,9 @@ def _find_outlying_periods(
             (period is first) & (levels_cps < other_cps) & (other_cps < LIFTED_RATIO * levels_cps)
         )
         is_better = is_outlying[period] & (is_typical | is_open) & (other_cps > 0)
-        levels_cps = np.where(is_better, other_cps, levels_cps)
+        # Against a large group's former levels, this period has passed for rain.
+        corrected = compare_rates(np.where(is_better, other_cps, levels_cps))[1]
+        levels_cps = np.where(is_better, rates_cps[period] / (1 + corrected[period]), levels_cps)
     (is_outlying, rises), ratios = compare_rates(levels_cps), rates_cps / levels_cps
     is_rising = is_outlying[last] & (ratios[last] > 1) & (ratios[last] < LIFTED_RATIO + rises[last])
     return is_outlying & ~(is_rising & (ratios > 1)), ratios

@@ -1,0 +1,75 @@
+"""Sources with one onset are each listed, and neither veto nor absorb each other."""
+
+import math
+
+import numpy as np
+import pytest
+
+from gammamesh.engine.groups import select_group
+from gammamesh.model.reading import NO_READING
+from tests.engine.synthetic import START_S, SyntheticSite, get_standing_decision
+
+ONSET_S = START_S + 200
+
+
+def draw_points(site, count, min_distance_m):
+    """Return `count` positions between the detectors, `min_distance_m` or more apart."""
+    points = []
+    while len(points) < count:
+        point = site.generator.uniform(40, 350, 2)
+        is_separate = all(math.dist(point, other) > min_distance_m for other in points)
+        if is_separate and np.linalg.norm(site.points - point, axis=1).min() > 15:
+            points.append(point)
+    return points
+
+
+def assert_each_is_listed(decision, points):
+    assert len(decision.sources) == len(points)
+    for point in points:
+        assert min(math.dist(point, (s.x_m, s.y_m)) for s in decision.sources) < 25
+
+
+@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize(("count", "strength_cps"), [(2, 20.0), (3, 7.0)])
+def test_sources_that_arrive_together_are_listed_without_a_quarantine(count, strength_cps, seed):
+    site = SyntheticSite(300, seed)
+    points = draw_points(site, count, 110)
+    for point in points:
+        site.add_source(point, strength_cps, ONSET_S)
+    monitor, decisions = site.replay()
+    assert_each_is_listed(get_standing_decision(decisions, ONSET_S + 90), points)
+    assert not monitor._state.quarantines
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_four_sources_that_arrive_during_one_outage_are_listed(seed):
+    site = SyntheticSite(800, seed)
+    points = draw_points(site, 4, 90)
+    for index, point in enumerate(points):
+        site.add_source(point, 20.0, ONSET_S + 120 * index)
+    counts = site.draw_counts()
+    counts[ONSET_S - 20 : ONSET_S + 480] = NO_READING
+    monitor, decisions = site.replay(counts)
+    assert_each_is_listed(get_standing_decision(decisions, ONSET_S + 480 + 90), points)
+    assert not monitor._state.quarantines
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_sources_that_lift_the_region_together_are_not_replaced_by_a_distant_one(seed):
+    site = SyntheticSite(300, seed)
+    points = draw_points(site, 4, 110)
+    for point in points:
+        site.add_source(point, 10.0, ONSET_S)
+    sources = [source for decision in site.replay()[1] for source in decision.sources]
+    assert sources
+    for source in sources:
+        assert min(math.dist(point, (source.x_m, source.y_m)) for point in points) < 100
+
+
+def test_a_group_is_connected_and_contains_its_first_detector():
+    positions = 39.0 * np.indices((10, 10)).reshape(2, -1).T
+    near, far = [11, 12, 21, 22], [16, 17, 26, 27]
+    rises = np.zeros(100)
+    rises[near], rises[far] = 0.5, 0.6
+    members, _ = select_group(rises, np.full(100, 1e4), positions, near[0])
+    assert sorted(members) == near
