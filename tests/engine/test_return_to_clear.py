@@ -8,6 +8,7 @@ from gammamesh.engine.baselines import build_baseline
 from gammamesh.engine.changes import Change, ChangeKind
 from gammamesh.engine.coverage import CellClass, CellTable
 from gammamesh.engine.excesses import ExcessTest
+from gammamesh.engine.long_term_baseline import LongTermBaseline
 from gammamesh.model.decision import Verdict
 from gammamesh.model.reading import NO_READING
 from tests.engine.synthetic import START_S, SyntheticSite, build_layout
@@ -90,7 +91,13 @@ def test_a_comparison_with_an_old_baseline_begins_no_excess():
     baseline.rows[[0, 2]] -= 2.5 * 625 / (((site.points - POINT) ** 2).sum(axis=1) + 16)
     state.baselines = [baseline]
     table = monitor._tables
-    test = ExcessTest(table.geometry, table.field, table.cells, state)
+    test = ExcessTest(
+        table.geometry,
+        table.field,
+        table.cells,
+        state,
+        LongTermBaseline(table.geometry, state, monitor._history),
+    )
     test.update(fit, monitor._verifier.classes, is_excluded=True)
     assert state.site_memory.excess_items == []
 

@@ -4,9 +4,17 @@ from enum import StrEnum
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from gammamesh.engine.arrays import Floats, Indexes, Point, Span
-from gammamesh.engine.smoother import INPUT_COUNT, JUMP_VARIANCE, KEPT, SHIFT, TRANSIENT_VARIANCE
+from gammamesh.engine.smoother import (
+    CORRECTED_INPUTS,
+    INPUT_COUNT,
+    JUMP_VARIANCE,
+    KEPT,
+    SHIFT,
+    TRANSIENT_VARIANCE,
+)
 
 
 class ChangeKind(StrEnum):
@@ -16,11 +24,12 @@ class ChangeKind(StrEnum):
     """Steps of many detectors that fit no source, such as the scatter of a distant hotspot."""
 
 
-class Change(Struct, eq=False, kw_only=True):
+class Change(Struct, eq=False, kw_only=True, omit_defaults=True):
     """An excess [slots] in cps, with its prior `variance`, that began within `start`.
 
     It stands until it has an `end`. One whose `end` equals its `start` is a transient: the
-    readings of that span may hold any part of the excess.
+    readings of that span may hold any part of the excess. A `correction` [4, slots] holds the
+    smoother's CORRECTED_INPUTS at its start.
     """
 
     kind: ChangeKind
@@ -29,6 +38,7 @@ class Change(Struct, eq=False, kw_only=True):
     variance: Floats
     start: Span
     end: Span | None = None
+    correction: Floats | None = None
 
     def is_standing(self, time_s: int) -> bool:
         return self.start[0] < time_s and (self.end is None or self.end[0] >= time_s)
@@ -44,6 +54,11 @@ def build_transient(point: Point, excess: Floats, span: Span) -> Change:
         start=span,
         end=span,
     )
+
+
+def build_correction(point: Point, rows: Floats, span: Span) -> Change:
+    """Return a change that only adds `rows` to the smoother's CORRECTED_INPUTS within `span`."""
+    return replace(build_transient(point, 0 * rows[0], span), correction=rows)
 
 
 def find_bins(edges_s: Indexes, span: Span) -> slice:
@@ -73,9 +88,11 @@ def build_inputs(changes: list[Change], edges_s: Indexes, slot_count: int) -> Fl
         if is_open:
             bins = find_bins(edges_s, span)
             inputs[bins, TRANSIENT_VARIANCE] += 4 * (change.excess**2 + change.variance)
+        is_jump = is_open and edges_s[0] <= span[0]
+        if is_jump and change.correction is not None:
+            inputs[bins.start, CORRECTED_INPUTS] += change.correction
         if change.end == change.start:
             continue
-        is_jump = is_open and edges_s[0] <= span[0]
         if is_end and change in standing:
             if is_jump:
                 share, part = split_excess(change, standing, np.zeros(slot_count))

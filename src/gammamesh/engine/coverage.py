@@ -304,6 +304,13 @@ class CellTable:
         nats: Floats = strengths_cps * (scores - strengths_cps * informations / 2)
         return nats
 
+    def measure_target_nats(self, marginal: Marginal, min_sigmas: float) -> Floats:
+        """Return each cell's log likelihood ratio of the target, or of `min_sigmas` if higher."""
+        scores, informations = self._project(marginal, np.arange(len(self.points)))
+        strengths_cps = np.maximum(self.target_cps, min_sigmas / np.sqrt(informations))
+        nats: Floats = strengths_cps * (scores - strengths_cps * informations / 2)
+        return nats
+
     def _project(self, marginal: Marginal, cells: Indexes) -> Floats:
         """Return [2, cells]: the score s and the information I of a source of strength 1."""
         return _project_cells(

@@ -2,6 +2,7 @@
 
 from msgspec import Struct, field
 
+from gammamesh.engine.arrays import Point
 from gammamesh.model.decision import UnverifiedItem
 
 
@@ -13,11 +14,20 @@ class ObstructionSite(Struct, array_like=True):
     until_s: int
 
 
+class LongTermExcess(Struct, array_like=True):
+    """The counts since `since_s` exceeded their long-term baseline like a source of this size."""
+
+    point: Point
+    strength_cps: float
+    since_s: int
+
+
 class SiteMemory(Struct, kw_only=True, omit_defaults=True):
     """`observed_since_s` is the first second of live counts.
 
     `calibration_peaks` were found among the first levels of `learned_count` detectors.
-    `excess_items` locate what the newest dry counts show above an earlier baseline.
+    `excess_items` locate what the newest dry counts show above an earlier baseline, and
+    `long_term_excesses` what they show above the long-term rates.
     """
 
     observed_since_s: int | None = None
@@ -25,3 +35,4 @@ class SiteMemory(Struct, kw_only=True, omit_defaults=True):
     learned_count: int = 0
     calibration_peaks: list[UnverifiedItem] = field(default_factory=list)
     excess_items: list[UnverifiedItem] = field(default_factory=list)
+    long_term_excesses: list[LongTermExcess] = field(default_factory=list)

@@ -27,6 +27,7 @@ class Track(Struct, eq=False, kw_only=True):
     `is_doubtful`: it may be the fringe of a larger source whose own readings are late.
     `is_companion`: it was tested against the scatter of a strong source that arrived with it.
     `is_external`: it was taken from a neighbor's report or the log, not found in these counts.
+    `offsets_cps` [slots] is how far its detectors were from their long-term rates as it arrived.
     """
 
     state: TrackState
@@ -46,6 +47,7 @@ class Track(Struct, eq=False, kw_only=True):
     is_companion: bool = False
     is_doubtful: bool = False
     citation: CitedReadings | None = None
+    offsets_cps: Floats | None = None
 
     def get_possible_stay(self, changes: dict[int, Change]) -> Span:
         """Return the earliest second in which it may have arrived, and the latest it may have left.

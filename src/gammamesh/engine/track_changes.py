@@ -69,6 +69,12 @@ class TrackChanges:
         track.change_id = self._state.add_change(change)
         self._history.reopen(change.start)
 
+    def add_earlier_change(self, track: Track, onset_s: int) -> None:
+        """Add a standing excess that began before the history, so that it makes no step there."""
+        first_s = min(onset_s, int(self._state.edges_s[0]))
+        change = build_transient(track.estimate.point, track.signal, (first_s - 1, first_s))
+        change.end, track.change_id = None, self._state.add_change(change)
+
     def fit_change(
         self, track: Track, change: Change, steps: Floats | None, window: Measurement | None
     ) -> None:

@@ -68,8 +68,17 @@ class Cleaner:
             return self._judge_page(first_s // PAGE_S, end_s)
         return self._judge_seconds(first_s, end_s, end_s, is_growing=False)
 
-    def read_counts(self, first_s: int, end_s: int, known_end_s: int) -> Counts:
-        """Return the usable counts [seconds, slots], as known before `known_end_s`."""
+    def read_counts(
+        self,
+        first_s: int,
+        end_s: int,
+        known_end_s: int,
+        used_faults: tuple[DetectorFault, ...] = (),
+    ) -> Counts:
+        """Return the usable counts [seconds, slots], as known before `known_end_s`.
+
+        They include the slots that are quarantined for `used_faults`.
+        """
         if self.is_bypassed:
             return self._store.read(first_s + 1, end_s - 1, known_end_s)
         counts = np.empty((end_s - first_s, self._geometry.slot_count), np.int32)
@@ -85,7 +94,7 @@ class Cleaner:
             last_s = quarantine.end_s
             if last_s == NEVER_S and quarantine.fault in RUN_FAULTS:
                 last_s = checked_s
-            if last_s > first_s:
+            if last_s > first_s and quarantine.fault not in used_faults:
                 counts[max(quarantine.first_s - first_s, 0) : last_s - first_s, slot] = NO_READING
         return counts
 

@@ -10,6 +10,9 @@ from gammamesh.simulator.ground_truth import events
 from gammamesh.simulator.ground_truth.scenario import Obstruction, Scenario, Shower, SourceTruth
 from gammamesh.simulator.ground_truth.world import World
 
+RAMP_STEP_COUNT = 500
+"""Its sources are constant, so a ramp is a series of this many."""
+
 
 class FixedPhysics:
     """A `GroundTruth`. It has no beams, and its obstructions are round and arrive at once."""
@@ -68,6 +71,15 @@ def _convert_obstruction(item: composed.Obstruction) -> Obstruction:
 def _convert_emitter(generator: np.random.Generator, item: composed.Emitter) -> list[SourceTruth]:
     standing = events.draw_source(generator, item.position_m, item.strength_cps, item.rest_s)
     sources = [replace(standing, end_s=item.end_s)] if item.rest_s < item.end_s else []
+    if item.final_strength_cps is not None:
+        edges_s = np.linspace(item.first_s, item.first_s + item.ramp_s, RAMP_STEP_COUNT, dtype=int)
+        steps = zip(
+            edges_s, [*edges_s[1:], item.end_s], item.compute_strengths(edges_s), strict=True
+        )
+        sources = [
+            replace(standing, start_s=int(first_s), end_s=int(end_s), strength_cps=float(cps))
+            for first_s, end_s, cps in steps
+        ]
     if item.origin_m is not None and item.travel_s > 0:
         (x_m, y_m), (east_m, north_m) = (
             item.origin_m,

@@ -40,6 +40,7 @@ class Emitter(Event, frozen=True, kw_only=True):
     It moves from `origin_m` to `position_m` in its first `travel_s` seconds. `strength_cps` is the
     excess at a nominal detector 25 m away in its weakest direction, and `beam_gain` times that in
     its strongest. If `is_cancelled`, its container removes exactly the counts that it adds.
+    With `final_strength_cps`, its strength changes linearly to that in its first `ramp_s` seconds.
     """
 
     kind: str
@@ -49,11 +50,21 @@ class Emitter(Event, frozen=True, kw_only=True):
     travel_s: int = 0
     beam_gain: float = 1.0
     is_cancelled: bool = False
+    final_strength_cps: float | None = None
+    ramp_s: int = 1
 
     @property
     def rest_s(self) -> int:
         """The first second at `position_m`."""
         return self.first_s + self.travel_s
+
+    def compute_strengths(self, times_s: NDArray[np.int64]) -> Floats:
+        """Return the strength in cps at each of `times_s`, at which it is present."""
+        final_cps = (
+            self.strength_cps if self.final_strength_cps is None else self.final_strength_cps
+        )
+        ramp = (0, self.ramp_s), (self.strength_cps, final_cps)
+        return np.asarray(np.interp(times_s - self.first_s, *ramp))
 
     def compute_positions(self, times_s: NDArray[np.int64]) -> Floats:
         """Return the positions [times, 2] in meters."""

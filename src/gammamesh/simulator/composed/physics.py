@@ -68,7 +68,8 @@ class Radiator:
         alignment = np.cos(np.arctan2(north_m, east_m) - self._beam_bearing)
         beam = 1 + (emitter.beam_gain - 1) * np.exp(self._beam_concentration * (alignment - 1))
         flux = self._compute_flux(distances_m) / self._compute_flux(np.array(REFERENCE_DISTANCE_M))
-        return np.asarray(emitter.strength_cps * flux * beam * self._clutter)
+        strengths_cps = emitter.compute_strengths(times_s)[:, None]
+        return np.asarray(strengths_cps * flux * beam * self._clutter)
 
     def _compute_flux(self, distances_m: Floats) -> Floats:
         """Return (1 + b r/L) exp(-r/L) / r^2: attenuation in air with linear scatter buildup."""

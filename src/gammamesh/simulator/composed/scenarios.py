@@ -15,6 +15,7 @@ from gammamesh.simulator.composed.events import (
     CALIBRATION_S,
     DAY_S,
     TARGET_STRENGTH_CPS,
+    Emitter,
     FaultKind,
     Point,
     Scenario,
@@ -157,6 +158,34 @@ def compose_standing_sources(composer: Composer, index: int) -> Scenario:
         composer.add_emitter("standing", position_m, composer.draw_strength(), time_s)
     composer.add_natural_events(time_s + DAY_S + 3600)
     return composer.build_scenario(time_s + DAY_S + 3600)
+
+
+def compose_gradual_sources(composer: Composer, index: int) -> Scenario:
+    """Two sources that grow from nothing, grow after their alarm, or decay to nothing.
+
+    That takes an hour to three days of natural weather and faults.
+    """
+    time_s, ramp_s = add_weather(composer, Condition.DRY), composer.draw_duration(3600, 3 * DAY_S)
+    for position_m in composer.draw_separate_positions(2):
+        strength_cps = draw_log_uniform(composer.generator, 2 * TARGET_STRENGTH_CPS, 100)
+        kind, first_cps, final_cps = (
+            ("appearing", 0, strength_cps),
+            ("growing", composer.draw_strength(), 4 * strength_cps),
+            ("decaying", strength_cps, 0),
+        )[index % 3]
+        composer.events.append(
+            Emitter(
+                first_s=time_s,
+                end_s=FOREVER_S,
+                kind=kind,
+                position_m=position_m,
+                strength_cps=first_cps,
+                final_strength_cps=final_cps,
+                ramp_s=ramp_s,
+            )
+        )
+    composer.add_natural_events(time_s + ramp_s)
+    return composer.build_scenario(max(time_s + ramp_s, composer.get_dry_time()) + STALE_S + 60)
 
 
 def compose_quiet_week(composer: Composer, index: int) -> Scenario:

@@ -1,0 +1,269 @@
+"""Keeps each detector's dry rate for weeks, and measures the newest counts against it.
+
+The smoother's levels follow any slow rise within minutes, so only steps stand out from them. This
+baseline follows nothing that may be a source, and it includes the detectors that are quarantined
+for a rise. Its error is the detectors' drift, which the scatter of the whole region measures.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from gammamesh.engine import baselines, smoother
+from gammamesh.engine.arrays import Flags, Floats, Indexes, Point
+from gammamesh.engine.changes import ChangeKind
+from gammamesh.engine.contrast import Contrast
+from gammamesh.engine.field import FieldModel
+from gammamesh.engine.fit import Measurement
+from gammamesh.engine.geometry import Geometry
+from gammamesh.engine.history import Fit, History
+from gammamesh.engine.parameters import PARAMETERS
+from gammamesh.engine.readings import sum_rows
+from gammamesh.engine.site_memory import LongTermExcess
+from gammamesh.engine.source_meter import MIN_NOISE_CPS, UNKNOWN_VARIANCE
+from gammamesh.engine.state import EngineState, LongTermRates
+from gammamesh.engine.unverified import find_accepted
+from gammamesh.model.status import DetectorFault
+
+WINDOW_S, MIN_READING_COUNT = 256, 32
+"""The newest seconds that are compared, and the readings that a detector needs in them."""
+
+RISING_FAULTS = DetectorFault.HIGH, DetectorFault.BURSTING
+"""A detector beside a growing source passes for these, by one step or by several."""
+
+MEMORY_S, COVER_MEMORY_S = 30 * 86_400, 86_400
+"""[physics] The baseline follows the detectors' aging, and faster a cover of the whole region."""
+
+MAX_COMMON_DRIFT = 0.08
+"""[physics] A larger common change is snow or an earlier rain, which each detector sees its way."""
+
+MIN_QUIET_COUNT, MIN_SCATTER_COUNT = 3, 20
+"""The detectors away from known changes that measure the common change, and the drift."""
+
+NEIGHBOR_COUNT = 4
+FRINGE_REACH = 3.0
+"""In spacings: the detectors that a faint excess reaches."""
+
+OUTLIER_SIGMAS = 3.0
+"""A detector this far from its baseline has changed by more than drift."""
+
+EXCESS_SCATTER_SD = 0.15
+"""[physics] Of a detector's excess about its model, from shielding and undeclared efficiency."""
+
+
+class Residual(NamedTuple):
+    """Per slot: the mean counts since `first_s`, less `backgrounds_cps` and the known sources.
+
+    `variances` are those of the counts and the backgrounds, and `change_variances` those of the
+    known changes. `is_quiet` marks the slots at which the former are the larger.
+    """
+
+    first_s: int
+    steps: Floats
+    variances: Floats
+    change_variances: Floats
+    backgrounds_cps: Floats
+    reading_counts: Floats
+    is_quiet: Flags
+    is_dry: bool
+
+    def build_contrast(self, field: FieldModel, excess_cps: Floats) -> Contrast:
+        """Return the steps for the test of a template that scatters as `excess_cps` does."""
+        variances = self.build_measurement().variance
+        variances += (EXCESS_SCATTER_SD * excess_cps.clip(0)) ** 2
+        return Contrast.from_steps(field, self.steps, 1 / variances, self.backgrounds_cps)
+
+    def recenter(self, excess_cps: Floats) -> "Residual":
+        """Measure the common change again, given that `excess_cps` of the steps is a source."""
+        is_quiet = self.is_quiet & (excess_cps < self.backgrounds_cps * MAX_COMMON_DRIFT)
+        shifts_cps = self.backgrounds_cps * _measure_common_change(
+            self.steps - excess_cps, self.backgrounds_cps, is_quiet
+        )
+        return self._replace(
+            steps=self.steps - shifts_cps, backgrounds_cps=self.backgrounds_cps + shifts_cps
+        )
+
+    def build_measurement(self) -> Measurement:
+        variances = self.variances + self.change_variances
+        is_obstructed = self.steps < -OUTLIER_SIGMAS * np.sqrt(variances)
+        variances += is_obstructed * baselines.OBSTRUCTED_VARIANCE_RATIO * self.steps**2
+        return Measurement(self.steps, variances, self.reading_counts, self.backgrounds_cps)
+
+
+def _measure_common_change(steps: Floats, rates_cps: Floats, is_quiet: Flags) -> float:
+    if np.count_nonzero(is_quiet) < MIN_QUIET_COUNT:
+        return 0.0
+    return float(np.median(steps[is_quiet] / rates_cps[is_quiet]))
+
+
+class LongTermBaseline:
+    """`newest` is the residual of the last comparison."""
+
+    def __init__(self, geometry: Geometry, state: EngineState, history: History) -> None:
+        self._geometry, self._state, self._history = geometry, state, history
+        self.newest: Residual | None = None
+
+    def update(self, fit: Fit) -> Residual | None:
+        """Return the residual of the newest WINDOW_S, if they have readings, and learn from it."""
+        state, first_s = self._state, fit.end_s - WINDOW_S
+        if self._history.store.late_pages:  # they may hold a source that has left
+            return None
+        if not (state.long_term_rates and state.long_term_rates.rates_cps @ self._geometry.active):
+            references_cps = state.prior[smoother.REFERENCE]
+            rises_s = np.zeros(len(references_cps), np.int64)
+            state.long_term_rates = LongTermRates(references_cps.copy(), rises_s, first_s)
+        rates = state.long_term_rates
+        counts = self._history.cleaner.read_counts(
+            first_s, fit.end_s, fit.end_s, used_faults=RISING_FAULTS
+        )
+        totals, reading_counts = sum_rows(counts, np.array([0, WINDOW_S]))[:, 0]
+        is_read = (reading_counts >= MIN_READING_COUNT) & self._geometry.active
+        is_read &= fit.states[-1, smoother.REFERENCE] > 0
+        if not (is_read & (rates.rates_cps > 0)).any():
+            return None
+        means_cps = totals / np.maximum(reading_counts, 1)
+        residual, common = self._compare_rates(rates, fit, means_cps, reading_counts * is_read)
+        if residual.is_dry:
+            is_new = is_read & (rates.rates_cps == 0) & (2 * reading_counts > WINDOW_S)
+            is_new &= residual.change_variances < means_cps / WINDOW_S
+            rates.rates_cps[is_new] = means_cps[is_new] / (1 + common)
+        self._record_acceptances(rates, residual)
+        residual = residual._replace(steps=residual.steps - sum(rates.accepted_cps.values()))
+        if residual.is_dry:
+            self._follow_rates(rates, residual, common)
+        self.newest = residual
+        return residual
+
+    def list_open_excesses(self) -> list[LongTermExcess]:
+        acceptances = self._state.acceptances.values()
+        return [
+            item
+            for item in self._state.site_memory.long_term_excesses
+            if not find_accepted(self._geometry, acceptances, np.array([item.point]), item.since_s)
+        ]
+
+    def is_being_accepted(self, point: Point) -> bool:
+        """Return whether an acceptance of `point` awaits the dry counts that measure its excess."""
+        rates = self._state.long_term_rates
+        assert rates is not None
+        waiting = (a for a in self._state.acceptances.values() if a.key not in rates.accepted_cps)
+        return bool(find_accepted(self._geometry, waiting, np.array([point]), 0)[0])
+
+    def find_rise_times(self, latest_s: int) -> Indexes:
+        """Return since when each slot has exceeded its baseline, and at most `latest_s`."""
+        rates = self._state.long_term_rates
+        assert rates is not None
+        return np.where(rates.rises_s > 0, rates.rises_s, latest_s).clip(max=latest_s)
+
+    def _compare_rates(
+        self, rates: LongTermRates, fit: Fit, means_cps: Floats, reading_counts: Floats
+    ) -> tuple[Residual, float]:
+        """Return the residual of `means_cps`, and the relative change of all detectors."""
+        first_s, levels_cps = fit.end_s - WINDOW_S, rates.rates_cps + 1e-9
+        is_read, first = (reading_counts > 0) & (rates.rates_cps > 0), fit.find_bin(first_s)
+        known_cps, change_variances = self._sum_changes(first_s)
+        rain_cps, variances = _predict_rain(fit, first)
+        variances += fit.dispersion * (means_cps + MIN_NOISE_CPS) / np.maximum(reading_counts, 1)
+        drift_variances = (PARAMETERS.open_level_sd * levels_cps) ** 2
+        is_quiet = is_read & (change_variances < variances + drift_variances)
+        steps = means_cps - known_cps - rain_cps - levels_cps
+        common = _measure_common_change(steps, levels_cps, is_quiet)
+        steps = (steps - common * levels_cps) * is_read
+        cover = max(abs(common) - MAX_COMMON_DRIFT, 0)
+        variances += (PARAMETERS.response_sd * cover * levels_cps) ** 2
+        if common < -MAX_COMMON_DRIFT:  # a sheltered detector has not fallen with the others
+            variances += np.clip(steps, 0, -common * levels_cps) ** 2
+        drift = self._measure_drift(fit, steps / levels_cps, variances / levels_cps**2, is_quiet)
+        variances += np.maximum(drift * levels_cps**2, drift_variances)
+        residual = Residual(
+            first_s,
+            steps,
+            np.where(is_read, variances, UNKNOWN_VARIANCE),
+            change_variances,
+            np.maximum((1 + common) * levels_cps + rain_cps, 1e-9),
+            reading_counts * is_read,
+            is_quiet,
+            fit.get_peak_wetness(first) <= baselines.MAX_WETNESS,
+        )
+        return residual, common
+
+    def _measure_drift(self, fit: Fit, ratios: Floats, variances: Floats, is_quiet: Flags) -> float:
+        """Return the variance of the relative steps `ratios` [slots], beyond their `variances`.
+
+        Neighbors are compared, because a source's fringe and the ground's changes are smooth.
+        """
+        slots = np.flatnonzero(is_quiet)
+        if len(slots) < MIN_SCATTER_COUNT:
+            common = MAX_COMMON_DRIFT**2 * (len(slots) < MIN_QUIET_COUNT)
+            return fit.variances.item(0) * smoother.MAX_DRIFT_S + common
+        neighbors = self._geometry.nearest_slots[slots, 1 : NEIGHBOR_COUNT + 1]
+        squares = (ratios[slots, None] - ratios[neighbors])[is_quiet[neighbors]] ** 2 / 2
+        scatter = np.median(squares) / baselines.MEDIAN_SQUARED_NORMAL if len(squares) else 0
+        return float(scatter - np.median(variances[slots]))
+
+    def _sum_changes(self, first_s: int) -> Floats:
+        """Return [2, slots]: the sources' excess since `first_s`, and the variance of all changes.
+
+        A disturbance may be a source, and an obstruction its decay, so neither has a mean here.
+        """
+        sums = np.zeros((2, self._geometry.slot_count))
+        for change in self._state.changes.values():
+            if change.kind is ChangeKind.DISTURBANCE or (change.end and change.end[1] <= first_s):
+                continue
+            is_steady = change.end is None and change.start[1] <= first_s
+            if change.kind is ChangeKind.SOURCE and is_steady:
+                sums += change.excess, change.variance
+            else:
+                sums[1] += baselines.UNCERTAIN_CHANGE_SDS**2 * change.excess**2 + change.variance
+        return sums
+
+    def _record_acceptances(self, rates: LongTermRates, residual: Residual) -> None:
+        """Keep the steps around each acceptance as they first were, until they fall again."""
+        geometry, accepted_cps = self._geometry, rates.accepted_cps
+        max_cps = residual.steps + OUTLIER_SIGMAS * np.sqrt(residual.variances)
+        for key, item in self._state.acceptances.items():
+            if item.is_revoked:
+                accepted_cps.pop(key, None)
+            elif residual.is_dry and key in accepted_cps:
+                accepted_cps[key] = np.minimum(accepted_cps[key], max_cps.clip(0))
+            elif residual.is_dry:
+                distances_m = geometry.compute_distances_m((item.x_m, item.y_m))
+                is_near = distances_m < item.radius_m + FRINGE_REACH * geometry.spacing_m
+                for other in self.list_open_excesses():
+                    is_near &= distances_m < geometry.compute_distances_m(other.point)
+                steps = residual.steps - sum(accepted_cps.values())
+                accepted_cps[key] = np.where(is_near & residual.is_quiet, steps, 0.0)
+
+    def _follow_rates(self, rates: LongTermRates, residual: Residual, common: float) -> None:
+        """Move `rates` towards the dry counts, by no more than drift explains."""
+        end_s, sds = residual.first_s + WINDOW_S, np.sqrt(residual.variances)
+        is_read, sigmas = residual.reading_counts > 0, residual.steps / sds
+        rates.rises_s[is_read & (sigmas < 1) & residual.is_quiet] = 0
+        rates.rises_s[(sigmas > OUTLIER_SIGMAS - 1) & (rates.rises_s == 0)] = rates.time_s
+        memory_s = COVER_MEMORY_S if abs(common) > MAX_COMMON_DRIFT else MEMORY_S
+        share = min(max(end_s - rates.time_s, 0), PARAMETERS.history_s) / memory_s
+        steps = np.clip(residual.steps, -OUTLIER_SIGMAS * sds, OUTLIER_SIGMAS * sds)
+        for item in self.list_open_excesses():
+            distances_m = self._geometry.compute_distances_m(item.point)
+            steps[distances_m < FRINGE_REACH * self._geometry.spacing_m] = 0
+        rates.rates_cps += share * (steps * residual.is_quiet + common * rates.rates_cps)
+        rates.time_s = end_s
+        # The smoother takes a source's growth for a higher open ground.
+        is_lifted = sum(track.signal for track in self._state.tracks if not track.ended_s) > sds
+        references_cps = self._state.prior[smoother.REFERENCE]
+        np.minimum(references_cps, residual.backgrounds_cps, out=references_cps, where=is_lifted)
+
+
+def _predict_rain(fit: Fit, first: int) -> tuple[Floats, Floats]:
+    """Return the rain's mean cps [slots] from bin `first` on, and its variance.
+
+    The fitted field holds a part of any source, so only its median gives the mean.
+    """
+    newest = fit.states[-1]
+    levels_cps, responses = newest[smoother.REFERENCE], newest[smoother.RESPONSE]
+    rises = fit.outputs[first, smoother.MEAN_FIELD] - fit.weathers[-1, smoother.DRY_FIELD]
+    rise = max(float(np.median(rises)), 0.0)
+    response_variances = newest[smoother.P_RR] + (fit.repeat_sd * levels_cps) ** 2
+    field_error = PARAMETERS.field_error_sd * fit.weathers[first:, smoother.SPREAD].mean()
+    variances = np.maximum(rises, rise) ** 2 * response_variances + (field_error * levels_cps) ** 2
+    return rise * responses, variances

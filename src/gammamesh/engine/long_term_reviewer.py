@@ -1,0 +1,321 @@
+"""Acts on the long-term comparison: on sources that have grown or decayed without a step.
+
+A source-shaped excess withholds `clear`. It alarms once no drift, fault or departure can explain
+it. A standing source that the counts no longer fit is located again, or ended.
+"""
+
+import math
+from collections.abc import Iterator
+
+import numpy as np
+
+from gammamesh.engine.arrays import NEVER_S, Floats, Point
+from gammamesh.engine.changes import ChangeKind, build_correction
+from gammamesh.engine.contrast import Marginal
+from gammamesh.engine.coverage import CONTAINED_SHARE
+from gammamesh.engine.excesses import LOWER_NATS
+from gammamesh.engine.fit import Estimate, predict_excess
+from gammamesh.engine.history import Fit
+from gammamesh.engine.hypotheses import add_scatter, project_templates
+from gammamesh.engine.incidents import Incidents
+from gammamesh.engine.long_term_baseline import RISING_FAULTS, LongTermBaseline, Residual
+from gammamesh.engine.long_term_peaks import Peak, classify_peak
+from gammamesh.engine.parameters import PARAMETERS
+from gammamesh.engine.site_memory import LongTermExcess
+from gammamesh.engine.source_meter import UNKNOWN_VARIANCE, SourceMeter
+from gammamesh.engine.source_prior import MAX_MISFIT_RATIO
+from gammamesh.engine.state import EngineState
+from gammamesh.engine.tables import Tables
+from gammamesh.engine.track import Track, TrackState
+from gammamesh.engine.tracker import Tracker
+from gammamesh.engine.unverified import ITEM_REACH, MAX_ITEM_COUNT
+
+PERIOD_S = 512
+MAX_PEAK_COUNT = 6
+
+MIN_TARGET_SHARE = 0.7
+"""[tuned] An excess withholds `clear` from here on: 2 standard errors below the target."""
+
+MAX_LEAD_NATS = 2.5
+"""[tuned] The most that another shape gains on a true source in 95% of the comparisons."""
+
+MARGIN_NATS = PARAMETERS.exclusion_nats
+"""[tuned] By which a source must lead every rival to alarm, and trail one to be refuted."""
+
+WET_FACTOR = 2.0
+"""[tuned] On each threshold in rain, whose errors have heavy tails."""
+
+OFFSET_SIGMAS = 2.0
+"""A smaller difference between the smoother's background and the baseline is drift."""
+
+MIN_STRENGTH_RATIO = 1.4
+"""[spec] A standing source's excess has changed once it differs by this factor."""
+
+
+class LongTermReviewer:
+    def __init__(
+        self,
+        tables: Tables,
+        state: EngineState,
+        baseline: LongTermBaseline,
+        meter: SourceMeter,
+        tracker: Tracker,
+        incidents: Incidents,
+    ) -> None:
+        self._geometry, self._field, self._cells = tables.geometry, tables.field, tables.cells
+        self._thresholds = tables.thresholds
+        self._state, self._baseline, self._meter = state, baseline, meter
+        self._tracker, self._incidents = tracker, incidents
+
+    def review(self, fit: Fit) -> bool:
+        """Compare the counts of `fit`, if that is due. Return whether the model has changed."""
+        if fit.end_s % PERIOD_S or (residual := self._baseline.update(fit)) is None:
+            return False
+        standing = [track for track in self._state.tracks if track.state is TrackState.STANDING]
+        standing.sort(key=lambda track: -track.signal.max())
+        is_corrected = False
+        for track in standing:
+            own = self._isolate_source(track, residual, fit)
+            if own and self._incidents.has_incident(track) and self._incidents.is_remote(track):
+                is_corrected = is_corrected or self._correct_levels(track, own, fit)
+            elif own and self._follow_source(track, own, fit):
+                return True
+        return self._review_peaks(standing, residual, fit) or is_corrected
+
+    # New sources
+
+    def _review_peaks(self, standing: list[Track], residual: Residual, fit: Fit) -> bool:
+        """Begin and end the excesses away from `standing`. Return whether one became a source."""
+        peaks = list(self._list_peaks(residual))
+        known = [track.estimate.point for track in standing]
+        refuted = [
+            peak.point
+            for peak in peaks
+            if residual.is_dry and peak.shape_nats > peak.source_nats + MAX_LEAD_NATS + MARGIN_NATS
+        ]
+        self._end_excesses(residual, known + refuted)
+        for peak in peaks:
+            is_known = any(self._is_near(peak.point, point) for point in known)
+            is_known |= self._baseline.is_being_accepted(peak.point)
+            if not is_known and self._is_plausible(peak, residual):
+                if self._is_source(peak, residual) and self._add_source(peak, residual, fit):
+                    return True
+                self._add_excess(peak, residual)
+        return False
+
+    def _list_peaks(self, residual: Residual) -> Iterator[Peak]:
+        """Yield the highest peaks. A mast that stands out alone is left out of the later ones."""
+        geometry, table = self._geometry, self._cells
+        min_cps, is_tested = MIN_TARGET_SHARE * table.target_cps, table.is_land.copy()
+        for _ in range(MAX_PEAK_COUNT):
+            contrast = residual.build_contrast(self._field, residual.steps)
+            marginal = contrast.marginalize_likeliest()
+            nats = table.measure_excesses(marginal) * is_tested
+            if nats[cell := int(nats.argmax())] < PARAMETERS.exclusion_nats:
+                return
+            slots = table.slots[cell]
+            slot = int(slots[(table.responses[cell] * marginal.scores[slots]).argmax()])
+            peak = classify_peak(geometry, residual, contrast, slot, min_cps)
+            rival_nats = peak.fault_nats + self._thresholds.corroboration
+            if max(peak.source_nats, peak.shape_nats - MARGIN_NATS) < rival_nats:
+                is_faulty = geometry.groups == geometry.groups[slot]
+                variances = np.where(is_faulty, UNKNOWN_VARIANCE, residual.variances)
+                residual = residual._replace(variances=variances)
+            else:
+                is_tested &= np.hypot(*(table.points - table.points[cell]).T) > self._get_reach_m()
+                yield peak
+
+    def _is_plausible(self, peak: Peak, residual: Residual) -> bool:
+        """Return whether a source of about the target explains `peak` as well as anything does."""
+        is_strong = peak.strength_cps >= MIN_TARGET_SHARE * self._cells.target_cps
+        return is_strong and peak.source_nats >= max(
+            _get_factor(residual) * PARAMETERS.support_nats,
+            peak.fault_nats + self._thresholds.corroboration,
+            peak.shape_nats - MAX_LEAD_NATS,
+        )
+
+    def _is_source(self, peak: Peak, residual: Residual) -> bool:
+        factor, thresholds = _get_factor(residual), self._thresholds
+        rival_nats = max(peak.fault_nats + thresholds.corroboration, peak.shape_nats)
+        return peak.source_nats >= max(
+            factor * thresholds.alarm, rival_nats + factor * MARGIN_NATS + thresholds.offset
+        )
+
+    def _add_source(self, peak: Peak, residual: Residual, fit: Fit) -> bool:
+        """Add a track for `peak`. Return whether its readings locate one."""
+        residual, first_s = residual.recenter(peak.template), residual.first_s
+        window = residual.build_measurement()
+        estimate = self._meter.locate_source(window, peak.point, self._geometry.attenuation_per_m)
+        if estimate is None or not self._is_near(estimate.point, peak.point):
+            return False
+        onset_s = int(self._baseline.find_rise_times(first_s)[peak.slot])
+        track = self._tracker.add_grown_track(estimate, window, onset_s, (first_s, fit.end_s))
+        track.offsets_cps = 0 * track.signal
+        self._separate_source(track, track.signal, residual, fit)
+        return True
+
+    def _add_excess(self, peak: Peak, residual: Residual) -> None:
+        geometry, items = self._geometry, self._baseline.list_open_excesses()
+        if (
+            len(items) < MAX_ITEM_COUNT
+            and geometry.get_distance_outside_m(peak.point) < geometry.spacing_m / 2
+            and not any(self._is_near(peak.point, item.point) for item in items)
+        ):
+            item = LongTermExcess(peak.point, peak.strength_cps, residual.first_s)
+            self._state.site_memory.long_term_excesses.append(item)
+
+    def _end_excesses(self, residual: Residual, explained: list[Point]) -> None:
+        """End the excesses that dry counts exclude, or that lie at the points `explained`.
+
+        An accepted one stays, so that a revocation lists it again at once.
+        """
+        for item in self._baseline.list_open_excesses():
+            point = item.point
+            template = item.strength_cps * self._geometry.compute_responses(np.array([point]))[0]
+            score, information = _project_template(self._marginalize(residual, template), template)
+            is_excluded = residual.is_dry and score - information / 2 < -LOWER_NATS
+            if is_excluded or any(self._is_near(point, other) for other in explained):
+                self._state.site_memory.long_term_excesses.remove(item)
+
+    # Standing sources
+
+    def _isolate_source(self, track: Track, residual: Residual, fit: Fit) -> Residual | None:
+        """Return `residual` with the excess of `track` left in, unless that has just stepped."""
+        change = self._state.changes[track.change_id]
+        if track.offsets_cps is None:
+            track.offsets_cps = self._measure_offsets(track, residual, fit)
+        if change.start[1] > residual.first_s or self._tracker.is_fading(track):
+            return None
+        return residual._replace(
+            steps=residual.steps + change.excess - track.offsets_cps,
+            backgrounds_cps=residual.backgrounds_cps + track.offsets_cps,
+            change_variances=np.maximum(residual.change_variances - change.variance, 0),
+        )
+
+    def _correct_levels(self, track: Track, residual: Residual, fit: Fit) -> bool:
+        """Take a neighbor's source out of the levels, if they have absorbed a change of it."""
+        weighted = track.signal / residual.variances
+        score = weighted @ _measure_absorbed(residual, fit)
+        is_absorbed = bool(score**2 > 2 * PARAMETERS.change_nats * weighted @ track.signal)
+        if is_absorbed := is_absorbed and residual.is_dry:
+            self._separate_source(track, track.signal, residual, fit)
+        return is_absorbed
+
+    def _follow_source(self, track: Track, residual: Residual, fit: Fit) -> bool:
+        """Locate a source whose excess has changed again, or end it. Return whether it has."""
+        signal_cps, previous = track.signal, track.estimate
+        marginal = self._marginalize(residual, signal_cps)
+        score, information = _project_template(marginal, signal_cps)
+        ratio, change_nats = score / information, (score - information) ** 2 / information / 2
+        is_grown = ratio > MIN_STRENGTH_RATIO and self._is_corroborated(marginal, signal_cps)
+        is_weaker = ratio < 1 / MIN_STRENGTH_RATIO and residual.is_dry
+        min_nats = _get_factor(residual) * PARAMETERS.support_nats
+        if not (is_grown or is_weaker) or change_nats < min_nats:
+            return False
+        residual = residual.recenter(max(ratio, 0) * signal_cps)
+        window = residual.build_measurement()
+        estimate = self._meter.locate_source(window, previous.point, previous.attenuation_per_m)
+        if estimate is None or not self._is_present(estimate):
+            if is_absent := information / 2 - score >= min_nats:
+                self._separate_source(track, signal_cps, residual, fit)
+                self._tracker.end_decayed(track, max(ratio, 0) * signal_cps, fit)
+            return is_absent
+        # An excess that the model has always misfitted gives the same estimate again.
+        before, after = (predict_excess(self._geometry, item) for item in (previous, estimate))
+        weighted = marginal.weights * np.sqrt(before * after)
+        growth = math.log(weighted @ after / (weighted @ before))
+        is_confirmed = growth * (1 if is_grown else -1) > math.log(MIN_STRENGTH_RATIO) / 2
+        if is_confirmed := is_confirmed and self._is_near(estimate.point, previous.point):
+            span = residual.first_s, fit.end_s
+            self._tracker.refit(track, estimate, window, span, is_grown=is_grown)
+            self._separate_source(track, np.maximum(track.signal, signal_cps), residual, fit)
+        return is_confirmed
+
+    def _measure_offsets(self, track: Track, residual: Residual, fit: Fit) -> Floats:
+        """Return how far the smoother's backgrounds were from the baseline as `track` arrived.
+
+        A rise that is recent, or has a source's shape, is the same source's earlier growth.
+        """
+        offsets_cps, point = _measure_absorbed(residual, fit), track.estimate.point
+        is_offset = offsets_cps**2 > OFFSET_SIGMAS**2 * residual.variances
+        is_offset &= (track.signal**2 > residual.variances) & (track.first_s >= fit.edges_s[0])
+        ages_s = track.first_s - self._baseline.find_rise_times(track.first_s)
+        is_growth = any(
+            self._is_near(point, item.point) for item in self._baseline.list_open_excesses()
+        )
+        is_offset &= (offsets_cps < 0) | (ages_s > PARAMETERS.history_s) & (not is_growth)
+        return np.where(is_offset, offsets_cps, 0.0)
+
+    def _marginalize(self, residual: Residual, template: Floats) -> Marginal:
+        """Return the scores under the likeliest field, given the likeliest size of `template`."""
+        contrast = residual.build_contrast(self._field, np.minimum(residual.steps, template))
+        weighted = contrast.weights * template
+        ratio = weighted @ contrast.steps / (weighted @ template + 1e-30)
+        return min(contrast.marginalize_each(ratio * template), key=lambda item: item.log_weight)
+
+    def _is_present(self, estimate: Estimate) -> bool:
+        """Return whether `estimate` may hide a target, or is clear enough for its end to show."""
+        is_strong = estimate.strength_cps >= CONTAINED_SHARE * self._cells.target_cps
+        return is_strong or estimate.statistic >= 2 * PARAMETERS.change_nats
+
+    def _is_corroborated(self, marginal: Marginal, signal_cps: Floats) -> bool:
+        """Return whether `signal_cps` has also grown without the mast that shows that most."""
+        slots, groups = np.arange(len(signal_cps)), self._geometry.groups
+        scores, information = marginal.select(slots)
+        scores = scores - information @ signal_cps
+        is_top = groups == groups[(scores * signal_cps).argmax()]
+        _, *rest = add_scatter(scores, information, is_top * (1e3 * signal_cps) ** 2)
+        score, precision = project_templates(signal_cps[None], *rest)[:, 0]
+        return bool(score > math.sqrt(2 * self._thresholds.corroboration * precision))
+
+    def _separate_source(
+        self, track: Track, excess_cps: Floats, residual: Residual, fit: Fit
+    ) -> None:
+        """Give `track` what the model has made of its slow change, of at most about `excess_cps`.
+
+        That is a part of the levels, the disturbances around it, and the steps of the detectors
+        that are quarantined as `high`.
+        """
+        state, first_s, point = self._state, residual.first_s, track.estimate.point
+        is_read = residual.reading_counts > 0
+        shares = is_read * excess_cps**2 / (excess_cps**2 + residual.variances)
+        max_cps = MAX_MISFIT_RATIO * excess_cps
+        is_released = np.zeros(len(shares), bool)
+        for slot, item in state.quarantines.items():
+            is_high = item.fault in RISING_FAULTS and item.end_s == NEVER_S
+            if is_high and is_read[slot] and residual.steps[slot] < max_cps[slot]:
+                item.end_s, item.step_cps, is_released[slot] = max(first_s, item.first_s), 0.0, True
+        jumps_cps = residual.backgrounds_cps + residual.steps - fit.predict_rates(first_s)[0]
+        jumps_cps *= is_released
+        transfers_cps = shares * np.clip(_measure_absorbed(residual, fit), -max_cps, max_cps)
+        rows = np.array([transfers_cps, shares * residual.variances, jumps_cps, jumps_cps**2])
+        state.add_change(build_correction(point, rows, (first_s - 1, first_s)))
+        for key, change in list(state.changes.items()):
+            is_rise = change.kind is ChangeKind.DISTURBANCE and change.excess.sum() >= 0
+            is_settled = change.end is None and change.start[1] <= state.edges_s[0]
+            if is_rise and is_settled and self._is_near(change.point, point):
+                del state.changes[key]
+
+    def _get_reach_m(self) -> float:
+        return ITEM_REACH * self._geometry.spacing_m
+
+    def _is_near(self, point: Point, other: Point) -> bool:
+        return math.dist(point, other) < self._get_reach_m()
+
+
+def _get_factor(residual: Residual) -> float:
+    return 1.0 if residual.is_dry else WET_FACTOR
+
+
+def _measure_absorbed(residual: Residual, fit: Fit) -> Floats:
+    """Return how far the smoother's backgrounds [slots] are above the long-term ones."""
+    return np.where(
+        residual.reading_counts > 0,
+        fit.predict_rates(residual.first_s)[2] - residual.backgrounds_cps,
+        0.0,
+    )
+
+
+def _project_template(marginal: Marginal, template: Floats) -> tuple[float, float]:
+    score, information = marginal.project_templates(template[None])[:, 0].tolist()
+    return score, information
