@@ -53,3 +53,23 @@ def test_floor_waits_for_held_readings_below_it():
     assert pending.take_floors(NOW_S) == []
     pending.remove_committed(pack_readings([(0, NOW_S - 50, 30)]))
     assert pending.take_floors(NOW_S) == [(0, NOW_S - 5)]
+
+
+def test_an_overloaded_link_takes_the_newest_whole_second_and_completes_started_ones():
+    pending = PendingReadings()
+
+    def add_second(time_s, slots):
+        pending.add_readings(pack_readings([(slot, time_s, 30) for slot in slots]), Ledger(), NOW_S)
+
+    def take_keys(time_s):
+        readings = unpack_readings(pending.take_fresh(time_s, 4, is_overloaded=True))
+        return sorted(reading[:2] for reading in readings)
+
+    for time_s in range(NOW_S - 5, NOW_S - 1):
+        add_second(time_s, range(4))
+    add_second(NOW_S - 1, range(3))
+    assert take_keys(NOW_S - 1) == [(slot, NOW_S - 1) for slot in range(3)]
+    add_second(NOW_S - 1, [3])
+    add_second(NOW_S, range(4))
+    assert take_keys(NOW_S) == sorted([(3, NOW_S - 1), *((slot, NOW_S) for slot in range(4))])
+    assert len(drain(pending)) == 16

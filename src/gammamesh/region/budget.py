@@ -24,8 +24,11 @@ class ReadingBudget:
 
     def take_fresh(self, time_s: int, link_fraction: float) -> PackedReadings:
         """Never take less than a second: part of one shows a strong source at a wrong position."""
-        limit = max(self._get_limit(link_fraction), self._detector_count)
-        return self.pending.take_fresh(time_s, limit)
+        limit = self._get_limit(link_fraction)
+        is_overloaded = limit < self._detector_count
+        return self.pending.take_fresh(
+            time_s, max(limit, self._detector_count), is_overloaded=is_overloaded
+        )
 
     def take_backfill(
         self, time_s: int, link_fraction: float, fresh: PackedReadings

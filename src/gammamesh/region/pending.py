@@ -4,6 +4,7 @@ They stay here until they commit, so an election costs no resend over the mesh. 
 durable: a detector keeps each reading until it is acknowledged.
 """
 
+from collections import Counter
 from collections.abc import Iterable
 from itertools import islice
 
@@ -34,6 +35,8 @@ class PendingReadings:
         self._queued_keys: list[int] = []
         self._queued_backfill: dict[int, list[int]] = {}
         self._queued_floor_slots: set[int] = set()
+        self._started_s: set[int] = set()
+        """The fresh seconds of which some readings have been taken."""
 
     @property
     def held_count(self) -> int:
@@ -90,8 +93,11 @@ class PendingReadings:
         }
         self._queued_floor_slots = set(self._floors)
 
-    def take_fresh(self, time_s: int, limit: int) -> PackedReadings:
-        """Take up to `limit` fresh readings through second `time_s`."""
+    def take_fresh(self, time_s: int, limit: int, *, is_overloaded: bool = False) -> PackedReadings:
+        """Take up to `limit` fresh readings through second `time_s`.
+
+        A link that `is_overloaded` would never catch up, so it takes the newest whole seconds.
+        """
         oldest_s = time_s - FRESH_AGE_S
         fresh = [key for key in self._queued_keys if oldest_s <= key & TIME_MASK <= time_s]
         remaining: list[int] = []
@@ -102,11 +108,29 @@ class PendingReadings:
                 elif key & TIME_MASK < oldest_s:
                     self._queued_backfill.setdefault(key >> TIME_BITS, []).append(key)
         if len(fresh) > limit:
-            fresh.sort(key=lambda key: (key & TIME_MASK, key))
+            if is_overloaded:
+                limit = self._sort_whole_seconds(fresh, limit)
+            else:
+                fresh.sort(key=lambda key: (key & TIME_MASK, key))
             remaining += fresh[limit:]
             del fresh[limit:]
         self._queued_keys = remaining
+        self._started_s = {s for s in self._started_s if s >= oldest_s}
+        self._started_s.update(key & TIME_MASK for key in fresh)
         return self._pack(fresh)
+
+    def _sort_whole_seconds(self, keys: list[int], limit: int) -> int:
+        """Put the rest of the started seconds first, then the newest. Return how many to take."""
+        sizes = Counter(key & TIME_MASK for key in keys)
+        ranks = {s: (s not in self._started_s, -s) for s in sizes}
+        keys.sort(key=lambda key: ranks[key & TIME_MASK])
+        count, has_new_second = 0, False
+        for time_s in sorted(sizes, key=ranks.__getitem__):
+            if count + sizes[time_s] > limit and (has_new_second or count >= limit):
+                break
+            count += sizes[time_s]
+            has_new_second = time_s not in self._started_s
+        return count
 
     def take_backfill(self, time_s: int, limit: int) -> PackedReadings:
         """Take up to `limit` older readings, round-robin over the slots."""
