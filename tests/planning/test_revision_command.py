@@ -5,9 +5,11 @@ import pytest
 
 from gammamesh.engine.smoother import REFERENCE
 from gammamesh.engine.state_codec import decode_state
+from gammamesh.model.address import get_replica_address, is_detector
 from gammamesh.planning.deployment.master import read_master
 from gammamesh.planning.deployment.plan_files import read_calibration
 from gammamesh.planning.files.site_file import write_site
+from gammamesh.protocol.link.port import Radio
 from tests.planning.invariants import check_processes
 from tests.planning.sites import build_lattice, build_site
 from tests.planning.test_plan_command import append_detectors, read_processes, run_plan, write_hosts
@@ -77,3 +79,21 @@ def test_removing_a_desk_leaves_the_other_its_index_and_keys(tmp_path):
     processes = read_processes(tmp_path)
     assert processes["second"] == expected_plan
     check_processes(processes.values())
+
+
+def test_nodes_keep_their_links_to_moved_detectors_until_those_are_replaced(tmp_path):
+    run_plan("plan --local")
+    before = read_processes(tmp_path)
+    write_site(tmp_path / "site.csv", build_site(build_lattice(5, 4) + 0.2))
+    run_plan("plan --revise --force")
+    assert "restart" not in run_plan("plan --revise")
+    for name in ("node-0", "node-1", "node-2"):
+        old, new = before[name], read_processes(tmp_path)[name]
+        assert old.replicas[0].link_keys.items() < new.replicas[0].link_keys.items()
+        assert old.routes.items() < new.routes.items()
+        (replica,) = new.replicas
+        assert len(replica.retired_addresses) == sum(map(is_detector, old.replicas[0].link_keys))
+        address = get_replica_address(0, replica.rank)
+        Radio(address, replica.link_keys, new.config.radio, bytes, replica.retired_addresses)
+    run_plan("plan --revise --replace detectors-0")
+    check_processes(read_processes(tmp_path).values())

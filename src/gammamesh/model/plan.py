@@ -51,6 +51,8 @@ class ReplicaPlan(Struct, frozen=True, kw_only=True):
     halo_exports: dict[int, tuple[int, ...]]
     inherited_state: bytes | None = None
     generations: tuple[int, ...] = ()
+    retired_addresses: tuple[int, ...] = ()
+    """Those of `link_keys` that a linked detector has until it restarts with its new plan."""
 
 
 class DeskPlan(Struct, frozen=True, kw_only=True):

@@ -132,7 +132,7 @@ def run_node(
         return Replica(
             replica_plan,
             plan.config,
-            runner.create_radio(address, replica_plan.link_keys),
+            runner.create_radio(address, replica_plan.link_keys, replica_plan.retired_addresses),
             database.get_store(region),
             calibrations[region],
             runner.create_clock_reader(address),

@@ -51,8 +51,10 @@ class UdpRunner:
         self._timer_deadline = math.inf
         self._is_watching_socket = False
 
-    def create_radio(self, address: int, link_keys: LinkKeys) -> Radio:
-        return Radio(address, link_keys, self._plan.config.radio, os.urandom)
+    def create_radio(
+        self, address: int, link_keys: LinkKeys, retired_addresses: tuple[int, ...] = ()
+    ) -> Radio:
+        return Radio(address, link_keys, self._plan.config.radio, os.urandom, retired_addresses)
 
     def create_clock_reader(self, address: int) -> Callable[[float], float]:
         """Return the wall clock of the station `address`: the site time at a monotonic time."""

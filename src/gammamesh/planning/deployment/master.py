@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from gammamesh.model.address import is_desk, is_detector
 from gammamesh.model.errors import InputError
@@ -18,6 +18,7 @@ from gammamesh.planning.deployment.plan_files import (
 )
 from gammamesh.planning.deployment.processes import Placement, build_deployment
 from gammamesh.planning.deployment.restarts import Restarts, record_restarts
+from gammamesh.planning.deployment.retired_links import Revision, list_retired_links
 from gammamesh.planning.deployment.survey import write_survey
 from gammamesh.planning.deployment.units import write_units
 from gammamesh.planning.files.hosts_file import Host
@@ -45,6 +46,9 @@ def create_master(
     placement = place_stations(network, hosts, previous.placement if previous else None)
     if previous is not None:
         network = replace_keys(network, previous.placement, placement, replaced_names)
+        old = Revision(previous.network, previous.placement.detector_names)
+        links = list_retired_links(old, Revision(network, placement.detector_names), replaced_names)
+        network = structs.replace(network, retired_links=links)
     return MasterPlan(network, placement, hosts)
 
 

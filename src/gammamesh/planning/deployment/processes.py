@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
+from itertools import chain
 from typing import NamedTuple
 
 from msgspec import structs
@@ -83,6 +84,9 @@ def build_deployment(
     }
     endpoints = {name: assign_endpoint(name, role) for name, role in roles.items()}
     routes = {address: endpoints[name] for name in addresses for address in addresses[name]}
+    routes_by_id = {plan.id: routes[plan.address] for plans in detectors.values() for plan in plans}
+    for link in chain(*network.retired_links.values()):
+        routes[link.address] = routes_by_id[link.detector_id]
     # The [desk] table may hold credentials, which field devices must not have.
     field_config = structs.replace(network.config, desk=DeskConfig())
     deployment_id = network.derive_deployment_id()
@@ -141,6 +145,8 @@ def _list_links(network: Network, desk_indexes: Iterable[int]) -> dict[int, Link
         peers = [get_replica_address(region, rank) for region in regions for rank in ranks]
         for rank in ranks:
             add_links(get_replica_address(layout.region, rank), peers + desks)
+    for node, retired_links in network.retired_links.items():
+        links[node] |= {link.address: link.key for link in retired_links}
     return links
 
 
@@ -171,6 +177,10 @@ def _build_replica_plans(
             halo_exports=halo_exports,
             inherited_state=network.inherited_states.get(layout.region),
             generations=generations if any(generations) else (),
+            retired_addresses=tuple(
+                link.address
+                for link in network.retired_links.get(get_replica_address(layout.region, rank), ())
+            ),
         )
         for rank, position_m in enumerate(network.topologies[layout.region].node_positions)
     ]

@@ -28,6 +28,7 @@ def revise_topology(
     """Return the links of `new_specs`.
 
     If detectors were only added, they join and no other's links change, unless `should_relink`.
+    A moved detector keeps its links to the nodes in its range.
     A fusion node with no detector left in range gets a new position.
     """
     numbers = {spec.index: number for number, spec in enumerate(new_specs)}
@@ -48,6 +49,11 @@ def revise_topology(
         if relay in renumbered and detector in renumbered:
             parents[renumbered[relay]].append(renumbered[detector])
     points = get_points(new_specs)
+    numbers_by_id = {spec.id: number for number, spec in enumerate(new_specs)}
+    is_in_range = cdist(topology.node_positions, points) <= config.radio_range_m
+    for spec, peers in zip(old_specs, topology.parents, strict=True):
+        if spec.index not in numbers and (moved := numbers_by_id.get(spec.id)) is not None:
+            parents[moved] = [peer for peer in peers if peer < 0 and is_in_range[~peer, moved]]
     graph = build_range_graph(points, config.radio_range_m)
     node_positions = _relocate_nodes(topology.node_positions, points, graph, config.radio_range_m)
     revised = complete_topology(points, graph, Topology(node_positions, parents), config)

@@ -12,6 +12,14 @@ from gammamesh.protocol.link.joining import KEY_BYTES, derive_joined_key
 SECRET_BYTES = 32
 
 
+class RetiredLink(Struct, frozen=True, array_like=True):
+    """A node's link to the `address` that a detector has until it restarts with its new plan."""
+
+    detector_id: str
+    address: int
+    key: bytes
+
+
 class Network(Struct, frozen=True, kw_only=True):
     """Every link key derives from `secret`, which no process receives.
 
@@ -35,6 +43,8 @@ class Network(Struct, frozen=True, kw_only=True):
     key_generations: dict[int, int] = {}
     joined_addresses: dict[int, tuple[int, ...]] = {}
     inherited_states: dict[int, bytes] = {}
+    retired_links: dict[int, tuple[RetiredLink, ...]] = {}
+    """By the node's address."""
 
     def derive_deployment_id(self) -> str:
         return blake2b(self.secret + b"deployment", digest_size=8).hexdigest()

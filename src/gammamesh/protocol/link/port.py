@@ -47,9 +47,11 @@ class Radio:
         link_keys: LinkKeys,
         config: RadioConfig,
         nonce_source: Callable[[int], bytes],
+        retired_addresses: tuple[int, ...] = (),
     ) -> None:
+        """Each of `retired_addresses` is a second address of a linked detector."""
         self._is_shared = is_detector(address)
-        detector_link_count = sum(map(is_detector, link_keys))
+        detector_link_count = sum(map(is_detector, link_keys.keys() - retired_addresses))
         if not self._is_shared and detector_link_count > MAX_DETECTOR_LINK_COUNT:
             raise ValueError(
                 f"station {address} has {detector_link_count} detector links; "
