@@ -147,6 +147,7 @@ class ScriptedLink:
             confirmed_age_s=41.0 if is_lost else 1.0,
             leader_rank=None if is_lost else 0,
             health=self.health[region],
+            health_age_s=3.0,
             repair_backlogs=(),
             excluded_strength_cps=decision.excluded_strength_cps if is_current else None,
             cause=decision.cause if is_current else None,

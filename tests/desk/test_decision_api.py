@@ -144,9 +144,10 @@ def test_stream_of_a_lagging_desk_skips_older_decisions_and_statuses(create_desk
     first.publish(*log)
     second.publish(log[0], build_decision(1, 1))
     ((event_id, _, _),) = read_events(first, 1)
-    events = read_events(second, 4, event_id, statuses=True)
-    assert [name for _, name, _ in events] == ["decision", "status", "status", "status"]
-    assert list_positions(events) == [(1, 1), (1, 1), (2, 0), (3, 0)]
+    events = read_events(second, 5, event_id, statuses=True)
+    assert [name for _, name, _ in events] == ["decision", *["status"] * 4]
+    assert list_positions(events) == [(1, 1), (0, 3), (1, 1), (2, 0), (3, 0)]
+    assert (events[1][2]["verdict"], events[1][2]["reason"]) == ("undecided", "catching_up")
     second.publish(*log[1:], build_decision(0, 4))
     assert list_positions(read_events(second, 1, events[0][0])) == [(0, 4)]
 

@@ -102,8 +102,12 @@ def test_released_file_opens_whole_and_only_a_silenced_source_sounds(released_de
     desk.http.get("/api/incidents/closed/cap").raise_for_status()
     wait_until(lambda: not desk.desk.outbox.pending_keys)
     payloads = receiver.list_kept_payloads()
-    assert [payload["key"] for payload in payloads[: len(keys)]] == keys
-    new_ids = {payload["incident"]["incident"] for payload in payloads[len(keys) :]}
+    for incident_id in cells:
+        expected = [key for key in keys if key.split(".")[1] == incident_id]
+        actual = [item["key"] for item in payloads if item["incident"]["incident"] == incident_id]
+        assert expected and actual[: len(expected)] == expected
+    assert set(keys) <= {payload["key"] for payload in payloads}
+    new_ids = {item["incident"]["incident"] for item in payloads if item["key"] not in keys}
     assert new_ids == cells.keys() - {"closed"}
     desk.restart()
     assert read_state() == (cells, records)

@@ -8,7 +8,7 @@ from gammamesh.desk.geography import Geography
 from gammamesh.desk.incidents.board import IncidentBoard
 from gammamesh.desk.incidents.operator_log import OperatorLog
 from gammamesh.desk.incidents.sightings import Receipt, update_sightings
-from gammamesh.desk.incidents.supervisor import IncidentSupervisor
+from gammamesh.desk.incidents.supervisor import IncidentSupervisor, Synchronization
 from gammamesh.desk.outputs.notices import Outbox
 from gammamesh.desk.places import Places
 from gammamesh.model.config.desk import DeskConfig
@@ -98,7 +98,7 @@ class VirtualDesk:
             self.acceptances,
             PLACES,
             SiteClock(),
-            lambda _: False,
+            Synchronization(),
         )
 
     def build_restarted(self) -> "VirtualDesk":

@@ -27,8 +27,9 @@ def run_command(
 ) -> None:
     """Print a region's decision log."""
     client = connect_desk(data_directory, url, token)
+    speed = client.get_json("/api/site")["speed"]
     path = f"/api/regions/{region}/decisions"
     while records := client.get_json(path, after=after, limit=PAGE_SIZE):
         for record in records:
-            print(json.dumps(record) if as_json else format_decision(record))
+            print(json.dumps(record) if as_json else format_decision(record, speed))
         after = records[-1]["sequence"]

@@ -58,10 +58,12 @@ def describe_reason(reason: str) -> str:
     return next((text for key, text in REASON_TEXTS.items() if key == reason), reason)
 
 
-def format_decision(record: dict[str, Any]) -> str:
-    received = datetime.fromtimestamp(record["received_at"])
+def format_decision(record: dict[str, Any], speed: float) -> str:
+    """Date it by its own time, not its arrival. `speed` is site seconds per Unix second."""
+    delay_s = max(0, record["received_s"] - record["time_s"] - 1) / speed
+    decided = datetime.fromtimestamp(record["received_at"] - delay_s)
     lines = [
-        f"{received:%Y-%m-%d %H:%M:%S}  region {record['region']} #{record['sequence']}  "
+        f"{decided:%Y-%m-%d %H:%M:%S}  region {record['region']} #{record['sequence']}  "
         f"{record['verdict'].upper()}  {describe_reason(record['reason'])}"
     ]
     for source in record["sources"]:

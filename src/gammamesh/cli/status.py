@@ -35,7 +35,7 @@ def run_command(
         int | None,
         typer.Option(
             min=0,
-            help="First wait up to so long for all nodes and fresh readings; else exit with 1.",
+            help="First wait up to so long for nodes, archives and readings; else exit with 1.",
         ),
     ] = None,
     data_directory: DeskDataOption = None,

@@ -2,6 +2,7 @@
 
 import json
 import sys
+from contextlib import closing
 from datetime import datetime
 from typing import Annotated
 
@@ -32,22 +33,31 @@ def run_command(
 ) -> None:
     """Print decisions as the desk receives them. Outages of regions or the desk go to stderr."""
     client = connect_desk(data_directory, url, token)
-    client.get_json("/api/session")
+    speed = client.get_json("/api/site")["speed"]
+
+    def find_url() -> str:
+        with closing(connect_desk(data_directory, url, token)) as current:
+            return current.url
+
     events = client.follow_events(
         lambda cause: report_status(f"NO CONNECTION to {client.url} ({cause}); retrying"),
+        find_url if data_directory is not None else None,
         start="beginning" if from_beginning else "latest",
         statuses=True,
     )
     regions_in_outage: set[int] = set()
     for name, record in events:
-        region, is_outage = record["region"], record["reason"] in OUTAGE_REASONS
+        region = record["region"]
+        is_outage = record["reason"] in OUTAGE_REASONS or record.get("is_unwatched", False)
         if name == "decision":
-            print(json.dumps(record) if as_json else format_decision(record), flush=True)
+            print(json.dumps(record) if as_json else format_decision(record, speed), flush=True)
         elif name == "replacement":
-            report_status(f"replaces a decision that a resume lost: {format_decision(record)}")
+            text = format_decision(record, speed)
+            report_status(f"replaces a decision that a resume lost: {text}")
         elif is_outage or region in regions_in_outage:
             reason = describe_reason(record["reason"])
-            report_status(f"region {region} is now {record['verdict'].upper()}: {reason}")
+            note = " (unwatched)" * record.get("is_unwatched", False)
+            report_status(f"region {region} is now {record['verdict'].upper()}: {reason}{note}")
             (regions_in_outage.add if is_outage else regions_in_outage.discard)(region)
 
 

@@ -1,5 +1,6 @@
 """A client of the HTTP API, for the CLI and the launcher."""
 
+import contextlib
 import json
 import time
 from collections.abc import Callable, Iterator
@@ -85,11 +86,18 @@ class DeskClient:
                 yield record
 
     def follow_events(
-        self, handle_disconnection: Callable[[str], None], **parameters: Any
+        self,
+        handle_disconnection: Callable[[str], None],
+        find_url: Callable[[], str] | None = None,
+        **parameters: Any,
     ) -> Iterator[tuple[str, dict[str, Any]]]:
-        """Yield (event name, data) without end. `handle_disconnection` runs once per outage."""
+        """Yield (event name, data) without end. `handle_disconnection` runs once per outage,
+        and once more if the desk then refuses the token.
+
+        `find_url` runs before each retry, because a desk that restarts may change its URL.
+        """
         headers: dict[str, str] = {}
-        is_reported = False
+        reported_refusals: set[bool] = set()
         while True:
             try:
                 with self._client.stream(
@@ -101,18 +109,24 @@ class DeskClient:
                 ) as response:
                     self._check_status(response)
                     for fields in parse_events(response.iter_bytes()):
-                        is_reported = False
+                        reported_refusals.clear()
                         if "id" in fields:
                             headers["Last-Event-ID"] = fields["id"]
                         if "data" in fields:
                             yield fields["event"], json.loads(fields["data"])
             except (httpx.TransportError, DeskError) as error:
-                if isinstance(error, DeskError) and error.status_code != STOPPING_STATUS:
+                status_code = error.status_code if isinstance(error, DeskError) else None
+                # A desk that restarts with an empty disk refuses a login until it has copied it.
+                is_refusal = status_code == httpx.codes.UNAUTHORIZED and bool(headers)
+                if status_code not in (None, STOPPING_STATUS) and not is_refusal:
                     raise
-                if not is_reported:
+                if is_refusal not in reported_refusals:
                     handle_disconnection(str(error) or type(error).__name__)
-                is_reported = True
+                reported_refusals.add(is_refusal)
             time.sleep(RECONNECT_INTERVAL_S)
+            if find_url is not None:
+                with contextlib.suppress(InputError):
+                    self.url = find_url()
 
 
 def parse_events(chunks: Iterator[bytes]) -> Iterator[dict[str, str]]:

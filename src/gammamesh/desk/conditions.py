@@ -146,11 +146,23 @@ def _describe_unwatched(
 
 def _describe_undecided(statuses: Sequence[RegionStatusRecord]) -> Iterator[Condition]:
     groups: defaultdict[Cause | None, list[RegionStatusRecord]] = defaultdict(list)
+    unconfirmed = []
     for status in statuses:
-        if status.verdict is Verdict.UNDECIDED and not status.is_unwatched:
-            is_starting = status.confirmed_age_s is None or status.sequence == 0
-            groups[Cause.STARTUP if is_starting else status.cause].append(status)
+        if status.verdict is not Verdict.UNDECIDED or status.is_unwatched:
+            continue
+        if status.confirmed_age_s is None:
+            unconfirmed.append(status)
+        else:
+            groups[Cause.STARTUP if status.sequence == 0 else status.cause].append(status)
     for cause in CAUSE_ORDER:
+        if cause is Cause.OUTAGE and unconfirmed:
+            yield Condition(
+                kind="undecided",
+                title=f"{_name_regions(unconfirmed)} not yet decided: no contact",
+                detail="No majority of the fusion nodes has answered since this desk started.",
+                regions=tuple(item.region for item in unconfirmed),
+                cause=Cause.STARTUP,
+            )
         if not (members := groups[cause]):
             continue
         limit_cps = max(item.excluded_strength_cps or math.inf for item in members)

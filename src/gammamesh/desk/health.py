@@ -1,5 +1,6 @@
 """The health view's data, with detector ids and node names in place of slots and ranks."""
 
+import math
 from collections.abc import Iterable
 
 from gammamesh.desk.link.status import RegionStatus
@@ -27,7 +28,6 @@ def build_desk_health(desk: Desk) -> DeskHealth:
 def build_region_health(plan: DeskPlan, region: int, status: RegionStatus) -> RegionHealthRecord:
     health = status.health or RegionHealth()
     detectors = plan.layouts[region].detectors
-    is_current = status.health is not None and status.leader_rank is not None
     backlogs = {
         backlog.rank: backlog.missing_decision_count + backlog.missing_entry_count
         for backlog in status.repair_backlogs
@@ -39,7 +39,8 @@ def build_region_health(plan: DeskPlan, region: int, status: RegionStatus) -> Re
 
     return RegionHealthRecord(
         region=region,
-        is_current=is_current,
+        is_current=status.current_health is not None,
+        age_s=None if status.health_age_s is None else math.ceil(status.health_age_s),
         calibration_fraction=health.engine.calibration_fraction,
         background_cps=health.engine.background_cps,
         rain_fraction=health.engine.rain_fraction,
@@ -85,6 +86,8 @@ def _get_node_state(status: RegionStatus, rank: int) -> str:
         return ReplicaState.DOWN if status.answering_ranks else "unknown"
     if rank == status.leader_rank:
         return ReplicaState.LEADER
-    state = dict(enumerate(status.health.replica_states if status.health else ())).get(rank)
+    if (health := status.current_health) is None:
+        return ReplicaState.FOLLOWER if rank in status.answering_ranks else "unknown"
+    state = dict(enumerate(health.replica_states)).get(rank)
     # A report that names another leader is from before the failover.
     return "unknown" if state is None or state is ReplicaState.LEADER else state

@@ -13,14 +13,7 @@ MAX_BODY_BYTES = 256 << 20
 
 
 class RequestError(Exception):
-    """A request failed. The message is short and omits the URL, which may contain a secret.
-
-    `is_unreachable` is true if no connection was made, so any other request would fail too.
-    """
-
-    def __init__(self, message: str, *, is_unreachable: bool = False) -> None:
-        super().__init__(message)
-        self.is_unreachable = is_unreachable
+    """A request failed. The message is short and omits the URL, which may contain a secret."""
 
 
 class OutboundClient:
@@ -60,9 +53,7 @@ class OutboundClient:
         except Exception as error:
             # httpx does not wrap all errors: ssl.SSLError for an alert after a TLS 1.3 handshake,
             # ImportError for a SOCKS proxy, OverflowError for a port and UnicodeError for a host.
-            is_unreachable = isinstance(error, httpx.ConnectError | httpx.ConnectTimeout)
-            message = str(error) or type(error).__name__
-            raise RequestError(message, is_unreachable=is_unreachable) from error
+            raise RequestError(str(error) or type(error).__name__) from error
 
     def _get_client(self) -> httpx.AsyncClient:
         """Create the client at its first use, since a bad environment variable makes that fail."""

@@ -1,4 +1,4 @@
-"""Waits until regions have all their nodes and fresh readings, as a rolling restart must."""
+"""Waits until regions have all their nodes, whole archives and fresh readings."""
 
 import time
 from collections.abc import Callable
@@ -9,8 +9,8 @@ from gammamesh.model.errors import InputError
 
 POLL_INTERVAL_S = 0.5
 MAX_EVIDENCE_AGE_S = 10.0
-STABLE_S = 10.0
-"""A report can be this old, so it may still show a node that has just been stopped."""
+STABLE_S = 16.0
+"""A leader notices a stopped node after 7 s, and reports that within 4 s more, given no loss."""
 
 
 def wait_until_ready(
@@ -44,11 +44,15 @@ def _find_obstacle(client: DeskClient, region: int | None) -> str | None:
     for status, health in zip(statuses, client.get_json("/api/health")["regions"], strict=False):
         if region not in (None, status["region"]):
             continue
-        if status["leader"] is None or not health["is_current"]:
+        if status["leader"] is None:
             return f"region {status['region']} has no leader"
+        if not health["is_current"]:
+            return f"the leader of region {status['region']} does not report to this desk"
         for node in health["nodes"]:
             if node["state"] not in ("leader", "follower"):
                 return f"{node['name']} of region {status['region']} is {node['state']}"
+            if count := node["missing_archive_count"]:
+                return f"{node['name']} of region {status['region']} lacks {count} archive entries"
         if status["evidence_age_s"] is None or status["evidence_age_s"] > MAX_EVIDENCE_AGE_S:
             return f"region {status['region']} has no recent reading"
     return None

@@ -354,10 +354,14 @@ class DetectorFaultRecord(Struct):
 
 
 class RegionHealthRecord(Struct, kw_only=True):
-    """The leader's last report. While `is_current` is false, it may be out of date."""
+    """The leader's last report, from `age_s` ago. That is null if none has come since the start.
+
+    While `is_current` is false, it may be out of date.
+    """
 
     region: int
     is_current: bool
+    age_s: int | None
     calibration_fraction: float
     background_cps: float
     rain_fraction: float

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 import ssl
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
@@ -18,7 +19,7 @@ from gammamesh.desk.incidents.inspections import InspectionBoard
 from gammamesh.desk.incidents.migration import migrate_records
 from gammamesh.desk.incidents.operator_log import OperatorLog
 from gammamesh.desk.incidents.peers import PeerFollower
-from gammamesh.desk.incidents.supervisor import IncidentSupervisor
+from gammamesh.desk.incidents.supervisor import IncidentSupervisor, Synchronization
 from gammamesh.desk.link.station import DeskLink
 from gammamesh.desk.link.status import RegionStatus
 from gammamesh.desk.logins import LoginDirectory
@@ -45,6 +46,9 @@ from gammamesh.model.status import EngineHealth
 from gammamesh.runtime.clock import SiteClock
 
 INSPECTION_INTERVAL_S = 2.0
+HEALTH_SETTLING_S = 10.0
+"""A link that returns first delivers the health reports that it had queued."""
+EVIDENCE_STORE_INTERVAL_S = 10.0
 STORE_CHECK_INTERVAL_S = 1.0
 IDLE_TIMEOUT_S = 60.0
 
@@ -105,7 +109,7 @@ class Desk:
         self.mirror = Mirror(
             store,
             geography,
-            clock.read_site_time,
+            clock,
             lambda sightings: self.supervisor.handle_sightings(sightings),
         )
         self.supervisor: IncidentSupervisor = IncidentSupervisor(
@@ -115,11 +119,17 @@ class Desk:
             self.mirror.acceptances,
             self.places,
             clock,
-            self._is_catching_up,
+            Synchronization(
+                self._is_catching_up,
+                lambda region: self.statuses.is_current(region),
+                lambda: all(peer.is_checked for peer in self.peers),
+            ),
         )
         self.link, wake_link = create_link(self.mirror)
         self._wake_link = wake_link
-        self.statuses = StatusBoard(plan, self.link, self.mirror, clock, wake_link)
+        self.statuses = StatusBoard(
+            plan, self.link, self.mirror, clock, wake_link, initial.evidence_times_s
+        )
         self.readings = ReadingCache(plan.layouts, self.link, clock, wake_link)
         self.coverage = CoverageCache(plan.layouts, config.detection)
         credentials = options.credentials
@@ -135,6 +145,7 @@ class Desk:
                 config.desk.webhook_url,
                 credentials.webhook_secret,
                 options.webhook_tls_context,
+                self.supervisor.may_be_outdated,
             )
 
     async def run(self) -> None:
@@ -146,6 +157,7 @@ class Desk:
             tasks.create_task(self._send_acceptances())
             tasks.create_task(self._share_lost_sightings())
             tasks.create_task(self._watch_store())
+            tasks.create_task(self._store_evidence_times())
             for peer in self.peers:
                 tasks.create_task(peer.run())
             if self.webhook is not None:
@@ -158,18 +170,25 @@ class Desk:
             await self.store.retry_writes()
             await asyncio.sleep(STORE_CHECK_INTERVAL_S)
 
+    async def _store_evidence_times(self) -> None:
+        while True:
+            await asyncio.sleep(EVIDENCE_STORE_INTERVAL_S / self.clock.speed)
+            await self.store.write_evidence_times(self.statuses.evidence_times_s)
+
     async def _run_inspections(self) -> None:
         """Reading the statuses also keeps the outages current while no client asks for them."""
+        stale_times: dict[int, float] = {}
         while True:
             await asyncio.sleep(INSPECTION_INTERVAL_S / self.clock.speed)
             for record in (await self.statuses.read_snapshot()).statuses:
-                status = self.get_link_status(record.region)
+                region, now = record.region, self.clock.get_now()
+                status = self.get_link_status(region)
                 # The silence of a whole region is one outage, not an item for each detector.
                 is_outage = record.is_unwatched or record.reason is Reason.DETECTORS_SILENT
-                if status.health is not None and status.leader_rank is not None and not is_outage:
-                    await self.inspections.observe_health(
-                        record.region, status.health.engine, self.clock.get_now()
-                    )
+                if (health := status.current_health) is None:
+                    stale_times[region] = now
+                elif not is_outage and now > stale_times.get(region, -math.inf) + HEALTH_SETTLING_S:
+                    await self.inspections.observe_health(region, health.engine, now)
 
     async def _send_acceptances(self) -> None:
         """Hand each to the link once, which repeats it until its region has logged it."""
@@ -198,9 +217,10 @@ class Desk:
 
     def build_conditions(self, region: int, status: RegionStatus) -> Conditions:
         """Return the inputs of the coverage grid. An outage has none: its last report is old."""
-        is_outage = status.leader_rank is None or region in self.statuses.outages.unwatched_regions
-        health = EngineHealth() if is_outage or status.health is None else status.health.engine
-        return Conditions.from_health(health)
+        health = status.current_health
+        if health is None or region in self.statuses.outages.unwatched_regions:
+            return Conditions.from_health(EngineHealth())
+        return Conditions.from_health(health.engine)
 
     def build_attention(self, statuses: Sequence[RegionStatusRecord]) -> SiteAttention:
         return build_site_attention(

@@ -181,3 +181,30 @@ def test_console_follows_a_desk_that_restarts_for_a_drill(page, desk):
     desk.options["is_drill"] = True
     desk.restart()
     expect(page.locator("#top-bar .exercise-mark")).to_be_visible()
+
+
+def test_alarm_without_readings_is_marked_and_still_counted(screen):
+    screen.publish(build_alarm_source())
+    screen.desk.link.status_changes[0] = {"evidence_age_s": 42.0}
+    expect(screen.get_card("0-2")).to_contain_text("Not being updated. Readings are missing")
+    expect(screen.get_counter("unwatched")).to_have_text("1")
+    expect(screen.get_counter("alarm")).to_have_text("1")
+    expect(screen.page.locator("#top-bar .count")).to_have_text("1")
+
+
+def test_health_that_cannot_be_reloaded_says_so(screen):
+    screen.open_view("health")
+    expect(screen.page.locator("#page")).to_contain_text("Silent detectors")
+    screen.page.route("**/api/health", lambda route: route.abort())
+    expect(screen.page.locator("#page")).to_contain_text("may be out of date")
+
+
+def test_desk_without_contact_since_its_start_claims_no_report(page, desk):
+    unheard = dict.fromkeys(("confirmed_age_s", "evidence_age_s", "health", "health_age_s"))
+    desk.link.status_changes.update(dict.fromkeys(range(4), unheard))
+    desk.link.lost_regions.update(range(4))
+    screen = Screen(page, desk)
+    expect(screen.headline).to_have_text("4 regions not yet decided: no contact")
+    expect(screen.panel).to_contain_text("unknown; no report from 4 regions")
+    screen.open_view("region/0")
+    expect(screen.panel).to_contain_text("No leader has reported since this desk started")

@@ -35,7 +35,7 @@ def parse_cursor(desk: Desk, text: str) -> Cursor:
 
 async def check_sequence(desk: Desk, region: int, after: int) -> None:
     check_region(desk, region)
-    await desk.mirror.wait_for_commit()
+    await desk.statuses.wait_for_start([region])
     if (sequence := int(desk.mirror.sequences[region])) < after:
         message = f"this desk is at sequence {sequence} of region {region}, behind {after}"
         raise HTTPException(503, message, RETRY_HEADERS)
@@ -52,6 +52,7 @@ async def read_snapshot_after(desk: Desk, cursor: str | None) -> StatusSnapshot:
 @router.get("/regions", **describe_route(list[RegionStatusRecord]))
 async def list_regions(desk: ViewerDesk, cursor: CursorText = None) -> Response:
     """Each region's status now. Pass the X-Cursor header back as `cursor`, to any desk."""
+    await desk.statuses.wait_for_start(range(len(desk.plan.layouts)))
     snapshot = await read_snapshot_after(desk, cursor)
     headers = {"X-Cursor": encode_cursor(desk.mirror.position)}
     return build_json_response(snapshot.json, headers)
@@ -109,8 +110,11 @@ async def follow_events(
     Without Last-Event-ID or `cursor`, `start` selects all decisions, each region's latest
     onwards, or only new ones.
     """
+    text = last_event_id or cursor
+    if not text:
+        await desk.statuses.wait_for_start(range(len(desk.plan.layouts)))
     position = Cursor(*(numbers.copy() for numbers in desk.mirror.position))
-    if text := last_event_id or cursor:
+    if text:
         position = parse_cursor(desk, text)
     elif start == "beginning":
         position.sequences[:] = 0

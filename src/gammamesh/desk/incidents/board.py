@@ -182,7 +182,7 @@ class IncidentBoard:
         if incident.needs_attention:
             earlier = (self.open_incidents[item] for item in members if item in self.open_incidents)
             attention_at = min(
-                _find_attention_time(incident, assessment),
+                _find_attention_time(incident, evidence, assessment),
                 unix_time,
                 *(item.attention_at for item in earlier if item.attention_at is not None),
             )
@@ -203,7 +203,7 @@ class IncidentBoard:
         geography = self._places.geography
         latitude, longitude = geography.convert_to_degrees(source.x_m, source.y_m)
         location_text = self._places.describe_position(*position)
-        opened_at = min(item.opening.received_at for item in sightings)
+        opened_at = min(item.opened_at for item in sightings)
         needs_attention = assessment.attention in ("alarm", "escalated")
         disposition = assessment.disposition.disposition if assessment.disposition else None
         limits = evidence.match.limits if disposition != "threat" else None
@@ -276,15 +276,16 @@ def _list_ending_keys(sightings: Sequence[Sighting]) -> list[int | None]:
     return [item.acceptance_key for item in _list_endings(sightings)]
 
 
-def _find_attention_time(incident: Incident, assessment: Assessment) -> float:
+def _find_attention_time(incident: Incident, evidence: Evidence, assessment: Assessment) -> float:
     """Return the Unix time of the first uncovered change, or of a later record that exposed it.
 
     An edit or a revocation can make an incident sound for evidence that is hours old.
     """
     responses = [record for record in incident.records if record.seen is not None]
+    received_at = min(item.opening.received_at for item in evidence.sightings)
     return max(
-        incident.opened_at,
-        min((change.received_at for change in assessment.changes), default=incident.opened_at),
+        received_at,
+        min((change.received_at for change in assessment.changes), default=received_at),
         *(record.created_at for record in (*responses, *incident.related_records)),
     )
 

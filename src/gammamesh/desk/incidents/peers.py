@@ -1,7 +1,9 @@
 """Copies another desk's operator records by long polling. Decisions never travel this way."""
 
 import asyncio
+import math
 import ssl
+import time
 
 import msgspec
 
@@ -12,7 +14,10 @@ from gammamesh.runtime.logs import log_event
 from gammamesh.storage.errors import StorageError
 
 WAIT_S = 5
+TIMEOUT_S = 2 * WAIT_S
 RETRY_INTERVAL_S = 1.0
+CHECK_LIFETIME_S = 2 * (TIMEOUT_S + RETRY_INTERVAL_S)
+"""A running desk ends the next request within this time of starting the previous one."""
 
 
 class PeerFollower:
@@ -28,15 +33,24 @@ class PeerFollower:
         self.last_error: str | None = None
         self._log = log
         self._headers = {"Authorization": f"Bearer {token}"}
-        self._client = OutboundClient(tls_context, 2 * WAIT_S)
+        self._client = OutboundClient(tls_context, TIMEOUT_S)
+        self._checked_at = -math.inf
+
+    @property
+    def is_checked(self) -> bool:
+        """False after a start or a pause, until the peer has no further records or fails."""
+        return time.monotonic() - self._checked_at < CHECK_LIFETIME_S
 
     async def run(self) -> None:
         page = RecordPage("", 0, [])
         async with self._client:
             while True:
+                started_at = time.monotonic()
                 try:
                     page = await self._copy_next_page(page)
                     self.last_error = None
+                    if not page.records:
+                        self._checked_at = started_at
                 except (
                     RequestError,
                     msgspec.DecodeError,
@@ -45,12 +59,13 @@ class PeerFollower:
                 ) as error:
                     if self.last_error is None:
                         log_event("peer_failed", url=self.url, error=str(error))
-                    self.last_error = str(error)
+                    self.last_error, self._checked_at = str(error), started_at
                     page = RecordPage("", 0, [])
                     await asyncio.sleep(RETRY_INTERVAL_S)
 
     async def _copy_next_page(self, previous: RecordPage) -> RecordPage:
-        parameters = {"epoch": previous.epoch, "offset": previous.offset, "wait_s": WAIT_S}
+        wait_s = WAIT_S if self.is_checked else 0
+        parameters = {"epoch": previous.epoch, "offset": previous.offset, "wait_s": wait_s}
         if self._log.is_durable:
             parameters["stored_by"] = self._log.epoch
         body = await self._client.send_request(

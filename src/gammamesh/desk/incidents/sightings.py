@@ -26,11 +26,15 @@ ANCHOR_REFINEMENT_FACTOR = 0.7
 
 
 class Receipt(Struct, frozen=True, array_like=True):
-    """A decision with its time of arrival, as site time and as Unix time."""
+    """A decision with its time of arrival, as site time and as Unix time.
+
+    `decided_at` is the Unix time of the decision itself. Earlier releases did not store it.
+    """
 
     decision: Decision
     received_s: float
     received_at: float
+    decided_at: float | None = None
 
 
 class Presence(Struct, frozen=True, kw_only=True):
@@ -40,6 +44,7 @@ class Presence(Struct, frozen=True, kw_only=True):
     start_s: int
     end_s: float = field(default_factory=lambda: math.inf)  # A JSON schema has no infinity.
     end_sequence: int | None = None
+    decided_at: float | None = None
 
 
 class Motion(Struct, frozen=True, kw_only=True):
@@ -94,6 +99,11 @@ class Sighting(Struct, frozen=True, kw_only=True):
         return self.presences[0].first
 
     @property
+    def opened_at(self) -> float:
+        """The Unix time of its first decision, which this desk may have received much later."""
+        return self.presences[0].decided_at or self.opening.received_at
+
+    @property
     def newest_sequence(self) -> int:
         """The last decision about the incident, which may be the one that omitted it."""
         return max(self.presences[-1].end_sequence or 0, self.last_sequence)
@@ -128,7 +138,7 @@ def _undo_lost_acceptance(sighting: Sighting, decision: Decision) -> Sighting:
     *earlier, last = sighting.presences
     if sighting.acceptance_key is None or decision.sequence > (last.end_sequence or 0):
         return sighting
-    presences = (*earlier, Presence(first=last.first, start_s=last.start_s))
+    presences = (*earlier, structs.replace(last, end_s=math.inf, end_sequence=None))
     return structs.replace(sighting, presences=presences, acceptance_key=None)
 
 
@@ -176,7 +186,9 @@ def _extend_sighting(previous: Sighting | None, source: Source, receipt: Receipt
         updated_at=receipt.received_at,
         peak_strength_cps=source.strength_cps,
         estimates=(estimate,),
-        presences=(Presence(first=estimate, start_s=decision.time_s),),
+        presences=(
+            Presence(first=estimate, start_s=decision.time_s, decided_at=receipt.decided_at),
+        ),
         motion=Motion(anchor=estimate),
         announced=estimate,
     )

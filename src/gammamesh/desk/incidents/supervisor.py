@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import Callable, Iterable, Mapping
+from typing import NamedTuple
 
 from gammamesh.desk.change_signal import ChangeSignal
 from gammamesh.desk.incidents.acceptances import AcceptanceRegistry
@@ -28,6 +29,14 @@ HISTORY_AGE_S = 300.0
 """Evidence older than this is history, which a desk that refills an empty disk does not repeat."""
 
 
+class Synchronization(NamedTuple):
+    """Tests of whether this desk holds what the regions and the other desks do."""
+
+    is_catching_up: Callable[[int], bool] = lambda region: False
+    is_region_current: Callable[[int], bool] = lambda region: True
+    are_peers_checked: Callable[[], bool] = lambda: True
+
+
 class IncidentSupervisor:
     """`changed` fires on every decision, record and change of an incident."""
 
@@ -42,7 +51,7 @@ class IncidentSupervisor:
         logged_acceptances: Mapping[tuple[int, int], Acceptance],
         places: Places,
         clock: SiteClock,
-        is_catching_up: Callable[[int], bool],
+        synchronization: Synchronization,
     ) -> None:
         self._board = board
         self._log = log
@@ -50,7 +59,8 @@ class IncidentSupervisor:
         self._logged_acceptances = logged_acceptances
         self._places = places
         self._clock = clock
-        self._is_catching_up = is_catching_up
+        self._synchronization = synchronization
+        self._earlier_record_ids = set(log.by_id)
         self._escalation_s = outbox.escalation_s
         self._unannounced_ids: set[str] = set()
         self._outbox_lock = asyncio.Lock()
@@ -136,7 +146,8 @@ class IncidentSupervisor:
         await log.merge(list(revoke_void_acceptances(entries, log)))
         await log.merge(list(revoke_overruled_registrations(entries, known_sources, log)))
         await log.merge(list(replace_machine_zones(known_sources, log)))
-        self._escalate_overdue()
+        if self._synchronization.are_peers_checked():
+            self._escalate_overdue()
         if self._refresh_board():
             self.changed.notify()
         if time.monotonic() >= self._renewal_time:
@@ -154,10 +165,38 @@ class IncidentSupervisor:
                 if entry is not None and not self._is_closed_history(entry):
                     await self._outbox.announce_changes(entry)
 
+    def may_be_outdated(self, incident_id: str) -> bool:
+        """Return whether decisions or records that this desk lacks may make the incident sound.
+
+        False if an operator has just answered it at this desk, since no other may announce that.
+        """
+        if (entry := self._board.find_entry(incident_id)) is None:
+            return False
+        incident, synchronization = entry.incident, self._synchronization
+        records = [item for item in incident.records if item.disposition or item.acceptance]
+        if any(
+            record.desk == self._log.desk_index
+            and record.id not in self._earlier_record_ids
+            and self._is_recent(record.created_at)
+            for record in records[-1:]
+        ):
+            return False
+        return not (
+            synchronization.are_peers_checked()
+            and all(map(synchronization.is_region_current, incident.regions))
+        )
+
     def _may_change_soon(self, entry: Entry) -> bool:
-        """Return true during a possible handover between regions, or the replay of an old log."""
-        incident = entry.incident
-        if self._is_history(entry) and any(map(self._is_catching_up, incident.regions)):
+        """Return true during a possible handover between regions, or the replay of an old log.
+
+        A notice that reassures also waits until nothing that this desk lacks can contradict it.
+        """
+        incident, is_catching_up = entry.incident, self._synchronization.is_catching_up
+        if self._is_history(entry) and any(map(is_catching_up, incident.regions)):
+            return True
+        if incident.attention in ("explained", "closed") and self.may_be_outdated(
+            incident.incident
+        ):
             return True
         return (
             not entry.evidence.is_active

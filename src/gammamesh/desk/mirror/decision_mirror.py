@@ -25,6 +25,7 @@ from gammamesh.desk.mirror.store import DeskStore
 from gammamesh.model.decision import Acceptance, Decision
 from gammamesh.model.reading import LogPosition
 from gammamesh.model.record import build_decision_record
+from gammamesh.runtime.clock import SiteClock
 
 RECENT_DECISION_COUNT = 4
 PAGE_SIZE = 8
@@ -44,12 +45,12 @@ class Mirror:
         self,
         store: DeskStore,
         geography: Geography,
-        read_clock: Callable[[], float],
+        clock: SiteClock,
         handle_sightings: Callable[[Iterable[Sighting]], None],
     ) -> None:
         self._store = store
         self._geography = geography
-        self._read_clock = read_clock
+        self._clock = clock
         self._handle_sightings = handle_sightings
         regions = range(len(geography.layouts))
         self.position = create_cursor(len(regions))
@@ -73,7 +74,9 @@ class Mirror:
         )
 
     def handle_decision(self, decision: Decision, now: float) -> None:
-        self._pending_receipts.append(Receipt(decision, round(self._read_clock(), 3), time.time()))
+        received_at, received_s = time.time(), round(self._clock.read_site_time(), 3)
+        decided_at = min(received_at, self._clock.convert_site_time(decision.time_s + 1))
+        self._pending_receipts.append(Receipt(decision, received_s, received_at, decided_at))
         self._received_count += 1
         self._has_receipts.set()
 

@@ -1,6 +1,7 @@
 """The server-sent event stream."""
 
 import asyncio
+import time
 from collections.abc import AsyncIterator, Iterator
 
 import msgspec
@@ -9,7 +10,12 @@ from numpy.typing import NDArray
 
 from gammamesh.desk.mirror.cursor import Cursor, encode_cursor
 from gammamesh.desk.mirror.decision_mirror import PAGE_SIZE, Mirror
-from gammamesh.desk.mirror.statuses import StatusBoard, StatusSnapshot
+from gammamesh.desk.mirror.statuses import (
+    StatusBoard,
+    StatusSnapshot,
+    build_lagging_status,
+    encode_state,
+)
 
 HEARTBEAT_INTERVAL_S = 2.0
 STATUS_INTERVAL_S = 0.5
@@ -21,11 +27,14 @@ async def stream_events(
     """Yield every decision after `cursor`, and status changes if `statuses` is given.
 
     The stream has no queue: a slow reader only holds its cursor. A region in which this desk is
-    behind `cursor` yields nothing until the desk has caught up. Where `cursor` has passed
-    decisions that a resume lost, the log's own come first, as `replacement` events.
+    behind `cursor` yields no decision, and is undecided, until the desk has caught up. Where
+    `cursor` has passed decisions that a resume lost, the log's own come first, as `replacement`
+    events.
     """
     sent_codes = np.full(len(cursor.sequences), -1)
     yield b"retry: 1000\nid: %s\n\n" % encode_cursor(cursor).encode()
+    interval_s = HEARTBEAT_INTERVAL_S if statuses is None else STATUS_INTERVAL_S
+    heartbeat_at = time.monotonic() + interval_s
     while True:
         revision = mirror.changed.revision
         if (regions := np.flatnonzero(mirror.position.epochs > cursor.epochs)).size:
@@ -39,12 +48,13 @@ async def stream_events(
             continue
         if statuses is not None:
             snapshot = await statuses.read_snapshot()
-            if changes := b"".join(_format_changes(snapshot, cursor, sent_codes)):
+            lagging_regions = cursor.find_regions_after(mirror.position)
+            if changes := b"".join(_format_changes(snapshot, cursor, lagging_regions, sent_codes)):
                 yield changes
-        timeout_s = HEARTBEAT_INTERVAL_S if statuses is None else STATUS_INTERVAL_S
-        await mirror.changed.wait_for_change(revision, timeout_s)
-        if mirror.changed.revision == revision:
+        await mirror.changed.wait_for_change(revision, heartbeat_at - time.monotonic())
+        if mirror.changed.revision == revision or time.monotonic() >= heartbeat_at:
             yield b": heartbeat\n\n"
+            heartbeat_at = time.monotonic() + interval_s
 
 
 async def _encode_next_page(mirror: Mirror, cursor: Cursor) -> bytes:
@@ -75,10 +85,21 @@ async def _encode_replacements(mirror: Mirror, cursor: Cursor, region: int) -> A
 
 
 def _format_changes(
-    snapshot: StatusSnapshot, cursor: Cursor, sent_codes: NDArray[np.int64]
+    snapshot: StatusSnapshot,
+    cursor: Cursor,
+    lagging_regions: list[int],
+    sent_codes: NDArray[np.int64],
 ) -> Iterator[bytes]:
     """Status events do not move the cursor, so they carry no id."""
-    is_due = (snapshot.sequences == cursor.sequences) & (snapshot.state_codes != sent_codes)
-    sent_codes[is_due] = snapshot.state_codes[is_due]
+    codes, is_current = snapshot.state_codes.copy(), snapshot.sequences == cursor.sequences
+    lagging = {
+        region: build_lagging_status(snapshot.statuses[region], int(cursor.sequences[region]))
+        for region in lagging_regions
+    }
+    for region, status in lagging.items():
+        codes[region], is_current[region] = encode_state(status), True
+    is_due = is_current & (codes != sent_codes)
+    sent_codes[is_due] = codes[is_due]
     for region in np.flatnonzero(is_due).tolist():
-        yield b"event: status\ndata: %s\n\n" % msgspec.json.encode(snapshot.statuses[region])
+        status = lagging.get(region, snapshot.statuses[region])
+        yield b"event: status\ndata: %s\n\n" % msgspec.json.encode(status)

@@ -32,9 +32,11 @@ DEFAULT_CAUSES = {
 def select_cause(status: RegionStatus, reason: Reason) -> Cause:
     if reason not in DEFAULT_CAUSES:
         return Cause.OUTAGE
+    engine = status.health.engine if status.health else EngineHealth()
+    if (reason, status.cause) == (Reason.COVERAGE_LOST, Cause.OUTAGE) and engine.silent_slots:
+        return Cause.DETECTOR  # The engine calls many silent detectors an outage.
     if status.cause is not None:
         return status.cause
-    engine = status.health.engine if status.health else EngineHealth()
     is_raining = engine.rain_fraction >= MIN_RAIN_FRACTION
     if is_raining and reason in (Reason.GATHERING_EVIDENCE, Reason.COVERAGE_LOST):
         return Cause.RAIN
@@ -47,6 +49,7 @@ def is_gap_over(status: RegionStatus, decision: Decision | None, decision_age_s:
     """Return whether the reason is a logged gap, about an outage that has ended."""
     return (
         decision is not None
+        and status.verdict is Verdict.UNDECIDED
         and decision.reason is status.reason in (Reason.EVIDENCE_GAP, Reason.LOG_GAP)
         and decision_age_s > EVIDENCE_TIMEOUT_S
         and status.evidence_age_s is not None
@@ -54,12 +57,12 @@ def is_gap_over(status: RegionStatus, decision: Decision | None, decision_age_s:
     )
 
 
-def is_half_silent(status: RegionStatus, layout: RegionLayout) -> bool:
-    """The reason of an alarm decision cannot also say `detectors_silent`."""
-    if status.verdict is not Verdict.ALARM or status.health is None:
-        return False
+def is_half_silent(status: RegionStatus, layout: RegionLayout) -> bool | None:
+    """Return None if that is unknown. Other reasons take precedence over `detectors_silent`."""
+    if status.is_half_silent is not None or (health := status.current_health) is None:
+        return status.is_half_silent
     slots = {s for s in layout.list_owned_slots(layout.region) if not layout.detectors[s].retired}
-    return 2 * len(slots.intersection(status.health.engine.silent_slots)) >= len(slots)
+    return 2 * len(slots.intersection(health.engine.silent_slots)) >= len(slots)
 
 
 class OutageTracker:
@@ -67,7 +70,8 @@ class OutageTracker:
 
     def __init__(self, now: float) -> None:
         self._started_at = now
-        self._reason_times: dict[int, tuple[Reason, float]] = {}
+        self._silence_times: dict[int, float] = {}
+        self._lag_times: dict[int, float] = {}
         self.unwatched_regions: set[int] = set()
         self.acknowledged_regions: set[int] = set()
 
@@ -78,25 +82,32 @@ class OutageTracker:
         decision: Decision | None,
         now: float,
     ) -> bool:
-        """Return whether `region` is unwatched. Recovery ends its acknowledgement."""
+        """Return whether `region` is unwatched.
+
+        Only a current status ends an outage, and with it its acknowledgement.
+        """
         reason = status.reason
         is_logged = decision is not None and decision.reason is reason
-        if self._reason_times.get(region, (None,))[0] is not reason:
-            self._reason_times[region] = reason, now
-        duration_s = now - self._reason_times[region][1]
+        is_unconfirmed = reason in UNCONFIRMED_REASONS or status.leader_rank is None
+        is_silent = reason is Reason.DETECTORS_SILENT or status.is_half_silent
+        is_lagging = reason is Reason.CATCHING_UP or (None if is_unconfirmed else False)
+        has_contact = status.confirmed_age_s is not None
         is_started = now - self._started_at > START_TIMEOUT_S
-        if reason in UNCONFIRMED_REASONS:
-            age_s = status.confirmed_age_s
-            is_unwatched = is_started if age_s is None else age_s > UNCONFIRMED_TIMEOUT_S
-        else:
-            age_s = status.evidence_age_s
-            is_unwatched = (
-                (is_started if age_s is None else age_s > EVIDENCE_TIMEOUT_S)
-                or reason is Reason.SCORING_FAULT
-                or (reason is Reason.LOG_GAP and (not is_logged or status.leader_rank is None))
-                or (reason is Reason.DETECTORS_SILENT and duration_s > UNCONFIRMED_TIMEOUT_S)
-                or (reason is Reason.CATCHING_UP and duration_s > START_TIMEOUT_S)
-            )
+
+        def is_overdue(age_s: float | None, timeout_s: float) -> bool:
+            return is_started if age_s is None else age_s > timeout_s
+
+        silence_s = _measure_duration(self._silence_times, region, is_silent, now)
+        lag_s = _measure_duration(self._lag_times, region, is_lagging, now)
+        is_unwatched = (
+            (is_unconfirmed and is_overdue(status.confirmed_age_s, UNCONFIRMED_TIMEOUT_S))
+            or (has_contact and is_overdue(status.evidence_age_s, EVIDENCE_TIMEOUT_S))
+            or reason is Reason.SCORING_FAULT
+            or (reason is Reason.LOG_GAP and (not is_logged or status.leader_rank is None))
+            or (silence_s is not None and silence_s > UNCONFIRMED_TIMEOUT_S)
+            or (lag_s is not None and lag_s > START_TIMEOUT_S)
+            or (region in self.unwatched_regions and is_lagging is not False)
+        )
         if is_unwatched:
             self.unwatched_regions.add(region)
         else:
@@ -106,3 +117,14 @@ class OutageTracker:
 
     def acknowledge_regions(self, regions: set[int]) -> None:
         self.acknowledged_regions |= regions & self.unwatched_regions
+
+
+def _measure_duration(
+    start_times: dict[int, float], region: int, is_true: bool | None, now: float
+) -> float | None:
+    """Return how long a condition has held, if it does. An unknown one neither starts nor ends."""
+    if is_true:
+        start_times.setdefault(region, now)
+    elif is_true is not None:
+        start_times.pop(region, None)
+    return now - start_times[region] if region in start_times else None

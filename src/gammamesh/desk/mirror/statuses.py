@@ -4,7 +4,7 @@ import asyncio
 import functools
 import itertools
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -13,11 +13,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gammamesh.desk.link.station import DeskLink
-from gammamesh.desk.link.status import CONFIRMATION_LIFETIME_S, RegionStatus
+from gammamesh.desk.link.status import (
+    CONFIRMATION_LIFETIME_S,
+    MAX_CLEAR_EVIDENCE_AGE_S,
+    RegionStatus,
+)
 from gammamesh.desk.mirror.cursor import RegionNumbers
 from gammamesh.desk.mirror.decision_mirror import Mirror
 from gammamesh.desk.mirror.outages import (
-    UNCONFIRMED_REASONS,
     OutageTracker,
     is_gap_over,
     is_half_silent,
@@ -31,6 +34,8 @@ from gammamesh.model.status import EngineHealth
 from gammamesh.runtime.clock import SiteClock
 
 SNAPSHOT_LIFETIME_S = 0.2
+START_WAIT_S = 10.0
+START_CHECK_INTERVAL_S = 0.05
 STATES = itertools.product(Verdict, Reason, (None, *Cause), (False, True))
 STATE_CODES = {state: code for code, state in enumerate(STATES)}
 
@@ -50,11 +55,33 @@ class StatusSnapshot:
 
     @functools.cached_property
     def state_codes(self) -> NDArray[np.int64]:
-        states = ((s.verdict, s.reason, s.cause, s.is_unwatched) for s in self.statuses)
-        return np.array([STATE_CODES[state] for state in states])
+        return np.array([encode_state(status) for status in self.statuses])
+
+
+def encode_state(status: RegionStatusRecord) -> int:
+    """Return a code of the fields whose change is worth a status event."""
+    return STATE_CODES[status.verdict, status.reason, status.cause, status.is_unwatched]
+
+
+def build_lagging_status(status: RegionStatusRecord, sequence: int) -> RegionStatusRecord:
+    """Return `status` for a reader that has seen decision `sequence`, which this desk lacks."""
+    return msgspec.structs.replace(
+        status,
+        verdict=Verdict.UNDECIDED,
+        reason=status.reason if status.leader is None else Reason.CATCHING_UP,
+        sequence=sequence,
+        covered_fraction=0.0,
+        slow_fraction=0.0,
+        blind_fraction=1.0,
+        suspect_m=None,
+        cause=Cause.OUTAGE,
+        excluded_strength_cps=None,
+    )
 
 
 class StatusBoard:
+    """`evidence_times_s` has, by region, a site time that its newest reading does not precede."""
+
     def __init__(
         self,
         plan: DeskPlan,
@@ -62,14 +89,39 @@ class StatusBoard:
         mirror: Mirror,
         clock: SiteClock,
         wake_link: Callable[[], None],
+        evidence_times_s: Mapping[int, int],
     ) -> None:
         self._plan = plan
         self._link = link
         self._mirror = mirror
         self._clock = clock
         self._wake_link = wake_link
-        self.outages = OutageTracker(clock.get_now())
+        self._started_at = clock.get_now()
+        self.evidence_times_s = dict(evidence_times_s)
+        self.outages = OutageTracker(self._started_at)
         self._snapshot = StatusSnapshot([], mirror.sequences.copy(), -math.inf)
+
+    def is_current(self, region: int) -> bool:
+        """Return whether a quorum has confirmed that this desk has published every decision."""
+        status = self._link.get_status(region, self._clock.get_now())
+        return status.is_current and self._is_published(region, status)
+
+    def _is_published(self, region: int, status: RegionStatus) -> bool:
+        mirror = self._mirror
+        is_equal = status.sequence == int(mirror.sequences[region])
+        return is_equal and not mirror.has_pending_replacements(region)
+
+    async def wait_for_start(self, regions: Iterable[int]) -> None:
+        """Return once `regions` are current, or START_WAIT_S after this desk's start.
+
+        Its disk may lack decisions that it published before, which readers must not lose again.
+        """
+        for region in regions:
+            while (now := self._clock.get_now()) < self._started_at + START_WAIT_S:
+                if self._link.get_status(region, now).is_current:
+                    break
+                await asyncio.sleep(START_CHECK_INTERVAL_S)
+        await self._mirror.wait_for_commit()
 
     async def read_status(self, region: int) -> RegionStatusRecord:
         await self._mirror.wait_for_commit()
@@ -114,6 +166,8 @@ class StatusBoard:
             statuses[region : region + 1] = [status]
             if status.verdict is not Verdict.UNDECIDED:
                 expiry = min(expiry, now + CONFIRMATION_LIFETIME_S - (status.confirmed_age_s or 0))
+            if status.verdict is Verdict.CLEAR:
+                expiry = min(expiry, now + MAX_CLEAR_EVIDENCE_AGE_S - (status.evidence_age_s or 0))
         self._snapshot = StatusSnapshot(statuses, self._mirror.sequences.copy(), expiry)
         return self._snapshot
 
@@ -128,33 +182,33 @@ class StatusBoard:
         sequence = decision.sequence if decision else 0
         verdict, reason = status.verdict, status.reason
         decision_age_s = self._clock.read_site_time() - decision.time_s if decision else 0.0
-        observed = status
-        if is_half_silent(status, self._plan.layouts[region]):
-            observed = msgspec.structs.replace(status, reason=Reason.DETECTORS_SILENT)
-        is_unwatched = self.outages.observe_status(region, observed, decision, now)
-        is_current = status.sequence == sequence and not self._mirror.has_pending_replacements(
-            region
-        )
+        is_current = self._is_published(region, status)
         if not is_current:
             verdict, reason = Verdict.UNDECIDED, Reason.CATCHING_UP
-        elif is_gap_over(status, decision, decision_age_s):
+        observed = msgspec.structs.replace(
+            status,
+            reason=status.reason if status.leader_rank is None else reason,
+            is_half_silent=is_half_silent(status, self._plan.layouts[region]),
+        )
+        is_unwatched = self.outages.observe_status(region, observed, decision, now)
+        if is_current and is_gap_over(status, decision, decision_age_s):
             reason = Reason.GATHERING_EVIDENCE
-        evidence_age_s = status.evidence_age_s
-        if evidence_age_s is None and decision is not None:
-            # No report since this desk started: the last decision bounds the age from above.
-            evidence_age_s = max(0.0, decision_age_s - 1)
+        evidence_age_s = self._track_evidence_age(region, status.evidence_age_s)
         sources = decision.sources if decision else ()
         leader_rank, node_names = status.leader_rank, self._plan.node_names[region]
+        health = status.current_health
         coverage: Decision | EngineHealth = decision or EngineHealth()
-        if is_unwatched or status.reason in UNCONFIRMED_REASONS:
+        if is_unwatched or leader_rank is None:
             coverage = EngineHealth()
-        elif status.health is not None and leader_rank is not None:
-            coverage = status.health.engine
+        elif health is not None:
+            coverage = health.engine
         limit_cps = status.excluded_strength_cps if is_current and not is_unwatched else None
         if verdict is Verdict.CLEAR and decision is not None:
-            # Health reports are older or newer than the decision, which alone vouches for clear.
+            # Only the decision vouches for clear, but it is not renewed for a small loss of cover.
             limit_cps = decision.excluded_strength_cps or limit_cps
-            coverage = decision
+            is_newer = health is not None and status.health_sequence == sequence
+            if not (is_newer and _is_less_covered(coverage, decision)):
+                coverage = decision
         return RegionStatusRecord(
             region=region,
             verdict=verdict,
@@ -174,6 +228,22 @@ class StatusBoard:
             is_unwatched=is_unwatched,
             awaited_nodes=tuple(node_names[rank] for rank in status.awaited_ranks),
         )
+
+    def _track_evidence_age(self, region: int, reported_age_s: float | None) -> float | None:
+        """Without a report since this desk started, the stored time bounds the age from above."""
+        time_s = self._clock.read_site_time()
+        if reported_age_s is not None:
+            self.evidence_times_s[region] = math.floor(time_s - reported_age_s)
+            return reported_age_s
+        age_s = time_s - self.evidence_times_s.get(region, math.inf)
+        return age_s if age_s >= 0 else None
+
+
+def _is_less_covered(coverage: Decision | EngineHealth, decision: Decision) -> bool:
+    return (
+        coverage.covered_fraction < decision.covered_fraction
+        or coverage.blind_fraction > decision.blind_fraction
+    )
 
 
 def _round_age(age_s: float | None) -> float | None:

@@ -48,7 +48,10 @@ PUT_RECORD = "INSERT OR IGNORE INTO records VALUES (?, ?)"
 REPLACE_RECORD = "UPDATE records SET body = ?2 WHERE id = ?1"
 PUT_NOTICE = "INSERT OR IGNORE INTO notices (key, body, payload, is_pending) VALUES (?, ?, ?, ?)"
 MARK_DELIVERED = "UPDATE notices SET is_pending = 0 WHERE key = ?"
-PUT_REPLICATED_COUNT = "INSERT OR REPLACE INTO counters VALUES ('replicated', ?)"
+PUT_COUNTER = "INSERT OR REPLACE INTO counters VALUES (?, ?)"
+EVIDENCE_PREFIX = "evidence."
+WRITE_TIMEOUT_S = 5.0
+READ_TIMEOUT_S = 20.0
 CHECKSUM_SIZE = 4
 RECORD_MARKER = msgspec.msgpack.encode("id")
 """The first key of an encoded record, which is on its leaf page however long the record is."""
@@ -68,6 +71,7 @@ class StoredDesk(NamedTuple):
     acceptances: dict[tuple[int, int], Acceptance]
     records: list[Record]
     replicated_count: int
+    evidence_times_s: dict[int, int]
     notices: list[Notice]
     pending_notice_keys: list[str]
 
@@ -117,8 +121,8 @@ FILE_FORMAT = FileFormat(3, SCHEMA, (_migrate_version_1, _migrate_version_2))
 class DeskStore:
     """`initial` is the content at opening. Reads raise StorageError; writes only on corruption.
 
-    A write that fails, as on a full disk, sets `write_error` and waits in memory, where reads find
-    it, for `retry_writes`. So the desk keeps alarming.
+    A write that fails, as on a full disk, or that exceeds WRITE_TIMEOUT_S, sets `write_error` and
+    waits in memory, where reads find it, for `retry_writes`. So the desk keeps alarming.
     """
 
     def __init__(self, file: SqliteFile, region_count: int) -> None:
@@ -126,6 +130,7 @@ class DeskStore:
         self._write_executor = ThreadPoolExecutor(1, "desk-write")
         self._read_executor = ThreadPoolExecutor(1, "desk-read")
         self._unwritten: Rows = {}
+        self._running_commit_count = 0
         self.write_error: str | None = None
         with file.close_on_error():
             if file.path is not None:
@@ -156,6 +161,11 @@ class DeskStore:
             replicated_count=execute(
                 "SELECT coalesce(max(value), 0) FROM counters WHERE name = 'replicated'"
             ).fetchone()[0],
+            evidence_times_s={
+                int(name.removeprefix(EVIDENCE_PREFIX)): time_s
+                for name, time_s in execute("SELECT name, value FROM counters")
+                if name.startswith(EVIDENCE_PREFIX)
+            },
             notices=self._select(Notice, "SELECT body FROM notices ORDER BY rowid"),
             pending_notice_keys=[
                 key for (key,) in execute("SELECT key FROM notices WHERE is_pending ORDER BY rowid")
@@ -203,10 +213,19 @@ class DeskStore:
 
     def replace_records(self, records: Iterable[Record]) -> None:
         """Blocks, for use before the event loop starts."""
-        self._commit_or_keep(_build_record_rows(REPLACE_RECORD, records))
+        rows = _build_record_rows(REPLACE_RECORD, records)
+        if (error := self._try_commit(rows)) is not None:
+            self._unwritten.update(rows)
+            self._set_write_error(error)
 
     async def write_replicated_count(self, count: int) -> None:
-        await self._write({(PUT_REPLICATED_COUNT,): (count,)})
+        await self._write({(PUT_COUNTER, "replicated"): (count,)})
+
+    async def write_evidence_times(self, times_s: Mapping[int, int]) -> None:
+        """Store, by region, a site time that its newest reading does not precede."""
+        await self._write(
+            {(PUT_COUNTER, f"{EVIDENCE_PREFIX}{key}"): (value,) for key, value in times_s.items()}
+        )
 
     async def append_notices(self, notices: Iterable[tuple[Notice, bytes]]) -> None:
         """Store (notice, payload) pairs in one transaction."""
@@ -221,8 +240,11 @@ class DeskStore:
         await self._write({(MARK_DELIVERED, key): ()})
 
     async def retry_writes(self) -> None:
-        if self.write_error is not None:
-            await asyncio.wrap_future(self._write_executor.submit(self._flush))
+        while self.write_error is not None and not self._running_commit_count:
+            if not await self._flush():
+                return
+            if not self._unwritten:
+                self.write_error = None
 
     async def read_notice_payload(self, key: str) -> bytes | None:
         if row := self._unwritten.get((PUT_NOTICE, key)):
@@ -262,29 +284,53 @@ class DeskStore:
             for (statement, *key), columns in rows.items():
                 writer.execute(statement, (*key, *columns))
 
-    def _commit_or_keep(self, rows: Rows) -> None:
-        self._unwritten.update(rows)
-        if self.write_error is None:
-            self._flush()
-
-    def _flush(self) -> None:
+    def _try_commit(self, rows: Rows) -> str | None:
+        """Return the error, if there is one that a retry may overcome."""
         try:
-            self._commit(self._unwritten)
+            self._commit(rows)
         except CorruptStorageError as error:
             self._file.failure = error
             raise
         except StorageError as error:
-            if self.write_error is None:
-                log_event("desk_write_failed", error=str(error))
-            self.write_error = str(error)
-        else:
-            self._unwritten, self.write_error = {}, None
+            return str(error)
+        return None
+
+    def _set_write_error(self, error: str) -> None:
+        if self.write_error is None:
+            log_event("desk_write_failed", error=error)
+        self.write_error = error
+
+    async def _flush(self) -> bool:
+        """Return whether the unwritten rows were committed within WRITE_TIMEOUT_S."""
+        rows = dict(self._unwritten)
+
+        def finish_commit(future: "asyncio.Future[str | None]") -> None:
+            self._running_commit_count -= 1
+            if future.exception() is None and future.result() is None:
+                self._unwritten = {
+                    key: row for key, row in self._unwritten.items() if row is not rows.get(key)
+                }
+
+        commit = asyncio.wrap_future(self._write_executor.submit(self._try_commit, rows))
+        self._running_commit_count += 1
+        commit.add_done_callback(finish_commit)
+        await asyncio.wait([commit], timeout=WRITE_TIMEOUT_S)
+        error = commit.result() if commit.done() else f"a write took over {WRITE_TIMEOUT_S:g} s"
+        if error is not None:
+            self._set_write_error(error)
+        return error is None
 
     async def _write(self, rows: Rows) -> None:
-        await asyncio.wrap_future(self._write_executor.submit(self._commit_or_keep, rows))
+        self._unwritten.update(rows)
+        if self.write_error is None:
+            await self._flush()
 
     async def _read(self, function: Callable[[], Value]) -> Value:
-        return await asyncio.wrap_future(self._read_executor.submit(function))
+        try:
+            async with asyncio.timeout(READ_TIMEOUT_S):
+                return await asyncio.wrap_future(self._read_executor.submit(function))
+        except TimeoutError:
+            raise StorageError(f"a read took over {READ_TIMEOUT_S:g} s") from None
 
 
 def _build_record_rows(statement: str, records: Iterable[Record]) -> Rows:

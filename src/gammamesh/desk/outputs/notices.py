@@ -93,6 +93,10 @@ class Outbox:
         notices = self._by_incident.get(incident_id)
         return notices[-1] if notices else None
 
+    def list_pending_notices(self, incident_id: str) -> list[Notice]:
+        notices = (self.notices[key] for key in self.pending_keys)
+        return [notice for notice in notices if notice.incident == incident_id]
+
     async def read_cap_message(self, key: str) -> str | None:
         payload = await self._store.read_notice_payload(key)
         return None if payload is None else str(msgspec.json.decode(payload)["cap"])
@@ -145,7 +149,11 @@ class Outbox:
             or (previous.outcome, previous.dispositions) != (summary.outcome, summary.dispositions)
         ):
             events.append("disposition")
-        if not events and (summary != previous or alarm_id not in (None, history[-1].alarm_id)):
+        if not events and (
+            summary != previous
+            or alarm_id not in (None, history[-1].alarm_id)
+            or _is_false_escalation(history[-1], incident)
+        ):
             events.append("updated")
         if incident.escalated and not any(
             (notice.event, notice.alarm_id) == ("escalated", alarm_id) for notice in history
@@ -173,6 +181,7 @@ class Outbox:
         merged = map(self._list_history, incident.merged_incidents)
         references = [item for notices in (history, *merged) for item in _list_references(notices)]
         prefix = "EXERCISE: " * self._is_exercise + "UNACKNOWLEDGED: " * (event == "escalated")
+        prefix += "ACKNOWLEDGED: " * any(_is_false_escalation(n, incident) for n in history[-1:])
         text = f"{prefix}{incident.headline} (incident {incident.incident})"
         return notice, NoticePayload(
             key=key,
@@ -209,10 +218,12 @@ class Outbox:
     def _is_subscribed(
         self, announcement: Announcement, event: NoticeEvent, history: list[Notice]
     ) -> bool:
-        """A new alarm counts as `opened`, and the end of an all-clear as `disposition`."""
+        """A new alarm counts as `opened`, and a withdrawal as the event that it withdraws."""
         events = {event}
         if history and announcement.alarm_id not in (None, history[-1].alarm_id):
             events.add("opened")
+        if history and _is_false_escalation(history[-1], announcement.incident):
+            events.add("escalated")
         merged = map(self._list_history, announcement.incident.merged_incidents)
         notices = sorted(itertools.chain(*merged), key=lambda item: item.created_at) + history
         is_withdrawal = not announcement.summary.is_all_clear and _has_standing_all_clear(notices)
@@ -228,6 +239,20 @@ class Outbox:
 
 def _compute_digest(*values: object) -> str:
     return hashlib.sha256(msgspec.json.encode(values)).hexdigest()[:DIGEST_LENGTH]
+
+
+def _is_false_escalation(notice: Notice, incident: Incident) -> bool:
+    """Return whether `notice` escalated an alarm that another desk had seen acknowledged."""
+    return (
+        notice.event == "escalated"
+        and not incident.needs_attention
+        and all(
+            record.created_at < notice.created_at
+            for record in incident.records
+            if record.seen is not None
+        )
+        and incident.acknowledged_by is not None
+    )
 
 
 def _has_standing_all_clear(notices: Iterable[Notice]) -> bool:

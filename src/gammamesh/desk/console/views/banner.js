@@ -9,7 +9,7 @@ import {
   formatPercent,
   formatTime,
 } from "../format.js";
-import { getOverviewAgeS, state } from "../state.js";
+import { getOverviewAgeS, isExplained, state } from "../state.js";
 import {
   getLocateAttributes,
   REGION_STATUSES,
@@ -142,6 +142,10 @@ function renderStrip([summary, ...rest], index) {
 
 function renderCounters() {
   const statuses = listRegionStatuses();
+  // An outage does not end an alarm, so such a region counts twice.
+  const alarms = state.incidents.filter((item) => item.state === "active" && !isExplained(item));
+  const interrupted = alarms.map((item) => item.region).filter((i) => statuses[i] !== "alarm");
+  statuses.push(...Array(new Set(interrupted).size).fill("alarm"));
   const counters = ["alarm", "explained", "unwatched", "undecided", "clear"].map((name) => {
     const { label, tone, icon } = REGION_STATUSES[name];
     const count = statuses.filter((status) => status === name).length;

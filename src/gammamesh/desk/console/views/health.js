@@ -208,7 +208,7 @@ function renderRegions(regions) {
         ),
       ),
       impaired.length === 0
-        ? span({ class: "muted" }, `all ${health.nodes.length} up${health.is_current ? "" : ", without a majority"}`)
+        ? span({ class: "muted" }, `all ${health.nodes.length} up${health.nodes[0].state === "no_quorum" ? ", without a majority" : ""}`)
         : impaired.map((node) => div(`${node.name}: `, renderNodeState(node))),
       ...[health.silent_detectors, health.quarantined_detectors, health.bad_clock_detectors].map(
         (ids) => showIfCurrent(renderIdList(ids, MAX_ID_COUNT)),

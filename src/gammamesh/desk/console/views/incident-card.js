@@ -65,7 +65,7 @@ export function renderIncidentNotices(incident) {
     incident.state === "signal_lost" &&
       `Not seen since ${formatTime(incident.updated_at)}. This is the last known position`,
     incident.state === "active" &&
-      region.verdict === "undecided" &&
+      (region.verdict === "undecided" || region.is_unwatched) &&
       `Not being updated. ${describeRegion(region)} (${formatEvidenceAge(region.evidence_age_s)})`,
     incident.acceptance && incident.state !== "closed" && "An acceptance as background is recorded",
   ];

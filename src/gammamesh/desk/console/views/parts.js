@@ -54,7 +54,8 @@ export function describeIncidentStatus(incident) {
 export const describeReason = (reason) => state.site.reason_texts[reason] ?? reason;
 
 /** Why a region has its status now. A cause is current; the reason of a decision may be old. */
-export function describeRegion({ cause, reason, is_unwatched }) {
+export function describeRegion({ verdict, cause, reason, is_unwatched }) {
+  if (is_unwatched && verdict === "alarm") return "Readings are missing";
   const text = (!is_unwatched && state.site.cause_texts[cause]) || describeReason(reason);
   return text.replace(/\.$/, "");
 }
@@ -199,6 +200,10 @@ export function renderDownloadButton(label, path, name) {
 
 /** Render the `{ value, error }` of the resource cache. */
 export function renderResource({ value, error }, renderValue, loadingText = "Loading…") {
-  if (value !== undefined) return renderValue(value);
+  if (value !== undefined)
+    return [
+      error && p({ class: "notice warning" }, `This may be out of date: ${error}`),
+      renderValue(value),
+    ];
   return p({ class: "muted" }, error ? `Not available: ${error}` : loadingText);
 }

@@ -71,11 +71,16 @@ function renderNetworkSummary() {
     state.overview.health;
   const peakRain = Math.max(...rain_fractions);
   const unknownCount = state.regions.filter((region) => region.is_unwatched).length;
+  const unreportedCount = unreported_regions.filter((i) => !state.regions[i].is_unwatched).length;
+  const isUnknown = unreported_regions.length === state.regions.length;
   const renderFaults = (count, total, text) =>
     a(
-      { href: "#/health", class: count + unknownCount > 0 ? "warning" : "" },
-      `${formatInteger(count)} of ${formatInteger(total)} ${text}`,
+      { href: "#/health", class: count + unknownCount + unreportedCount > 0 ? "warning" : "" },
+      isUnknown && count === 0
+        ? "unknown"
+        : `${formatInteger(count)} of ${formatInteger(total)} ${text}`,
       unknownCount > 0 && `; ${formatCount(unknownCount, "region")} unwatched`,
+      unreportedCount > 0 && `; no report from ${formatCount(unreportedCount, "region")}`,
     );
   const nodeCount = new Set(state.site.node_names.flat()).size;
   const dryText = unreported_regions.length > 0 ? "none reported" : "none";

@@ -88,12 +88,23 @@ function renderRegionHealth(health) {
         "Kill",
       ),
   ];
+  const nodes = renderTable(["Fusion node", "State", ""], health.nodes.map(renderNode));
+  const waiting = awaitedNodes.length > 0 && ["Waiting for", renderIdList(awaitedNodes)];
+  if (health.age_s === null)
+    return [
+      nodes,
+      p({ class: "notice warning" }, "No leader has reported since this desk started."),
+      renderFacts([waiting]),
+    ];
   return [
-    renderTable(["Fusion node", "State", ""], health.nodes.map(renderNode)),
+    nodes,
     !health.is_current &&
-      p({ class: "notice warning" }, "No leader answers. These figures are from its last report."),
+      p(
+        { class: "notice warning" },
+        `No leader answers. These figures are from its last report, ${formatDuration(health.age_s)} ago.`,
+      ),
     renderFacts([
-      awaitedNodes.length > 0 && ["Waiting for", renderIdList(awaitedNodes)],
+      waiting,
       ["Scoring fault", health.scoring_fault],
       ["Calibration", formatPercent(health.calibration_fraction)],
       [

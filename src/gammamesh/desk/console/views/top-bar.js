@@ -20,7 +20,10 @@ export function renderTopBar() {
   const { site, overview, route } = state;
   const currentTab = route.view in TABS ? route.view : (PARENT_TABS[route.view] ?? "map");
   const faultCount =
-    overview.problems.length + overview.inspections.length + overview.health.impaired_nodes.length;
+    overview.problems.length +
+    overview.inspections.length +
+    overview.health.impaired_nodes.length +
+    state.regions.filter((region) => region.is_unwatched).length;
   const renderTab = ([view, label]) =>
     a(
       { href: `#/${view}`, "aria-current": view === currentTab && "page" },
