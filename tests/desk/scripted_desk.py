@@ -108,6 +108,7 @@ class ScriptedLink:
     """
 
     def __init__(self, mirror: Mirror) -> None:
+        self.lost_sources = []
         regions = range(len(mirror.sequences))
         self.mirror = mirror
         self.latest = [mirror.get_latest_decision(region) for region in regions]
@@ -156,6 +157,9 @@ class ScriptedLink:
 
     def request_acceptance(self, region, acceptance, now, callback) -> None:
         self.acceptance_requests.append((region, acceptance))
+
+    def send_lost_source(self, region, source, now) -> None:
+        self.lost_sources.append((region, source))
 
     def request_resume(self, region, now) -> None:
         self.status_changes.pop(region, None)

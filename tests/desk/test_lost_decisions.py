@@ -57,6 +57,12 @@ def test_the_log_has_its_own_decisions_and_shows_the_lost_ones_in_them(lost_desk
         lost_desk.restart()
 
 
+def test_the_region_is_told_of_an_active_incident_that_it_has_lost(lost_desk):
+    lost_desk.replace_decisions(*(build_gap(item.sequence) for item in LOST))
+    wait_until(lambda: lost_desk.link.lost_sources)
+    assert lost_desk.link.lost_sources[0] == (0, LOST[-1].sources[0])
+
+
 def test_the_incidents_of_both_logs_need_a_response(lost_desk):
     lost_desk.replace_decisions(*LOGGED)
     lost_desk.publish(build_decision(0, 24, epoch=1))

@@ -6,14 +6,17 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.engine.monitor import RegionMonitor
-from gammamesh.model.decision import Verdict
+from gammamesh.engine.monitor import RegionMonitor, calibrate_region, load_state
+from gammamesh.engine.smoother import REFERENCE
+from gammamesh.model.decision import Reason, Verdict
 from tests.engine.synthetic import (
     CONFIG,
     START_S,
     SyntheticSite,
     build_layout,
+    find_first_alarm,
     get_standing_decision,
+    list_incidents,
 )
 
 LAYOUT = build_layout(7)
@@ -59,6 +62,40 @@ def replay_rollout(site, revised, slots, restarts_s=DETECTORS_S, downtime_s=0):
     return decisions
 
 
+@pytest.mark.parametrize("restarts_s", [DETECTORS_S, DETECTORS_S + 7 * np.array(ALL_SLOTS)])
+def test_a_source_alarms_before_moved_detectors_restart_and_stays_in_alarm(restarts_s):
+    site = SyntheticSite(1500, layout=LAYOUT)
+    site.add_source(POINT, 10.0, NODES_S + 5)
+    decisions = replay_rollout(site, revise_layout(ALL_SLOTS), ALL_SLOTS, restarts_s)
+    alarm = find_first_alarm(decisions)
+    assert alarm.time_s < NODES_S + 25
+    assert Reason.DETECTORS_SILENT not in {item.reason for item in decisions}
+    assert {batch.slot for batch in alarm.batches} <= set(ALL_SLOTS)
+    assert all(item.sources for item in decisions if item.sequence > alarm.sequence)
+    assert len(list_incidents(decisions)) == 1
+
+
+def test_a_split_region_scores_the_detectors_that_it_gave_away_until_they_restart():
+    slots = [spec.index for spec in LAYOUT.detectors if spec.x_m > 117]
+    halo = [
+        replace(spec, index=100 + spec.index, region=1)
+        for spec in map(LAYOUT.detectors.__getitem__, slots)
+    ]
+    revised = replace(
+        LAYOUT,
+        neighbors=(1,),
+        bounds_m=(0.0, 0.0, 117.0, LAYOUT.bounds_m[3]),
+        earlier_bounds_m=(LAYOUT.bounds_m,),
+        detectors=(*retire_slots(slots), *halo),
+    )
+    site = SyntheticSite(1200, layout=LAYOUT)
+    site.add_source((235.0, 150.0), 6.0, NODES_S + 10, NODES_S + 70)
+    decisions = replay_rollout(site, revised, slots, DETECTORS_S + 100)
+    (source,) = find_first_alarm(decisions).sources
+    assert math.dist((source.x_m, source.y_m), (235, 150)) < 25
+    assert decisions[-1].verdict is Verdict.CLEAR
+
+
 @pytest.mark.parametrize("strength_cps", [8.0, 100.0])
 @pytest.mark.parametrize("offset_m", [0.2, 3.0])
 def test_detectors_that_learn_beside_a_source_find_the_next_one(strength_cps, offset_m):
@@ -79,3 +116,29 @@ def test_a_source_that_arrives_while_moved_detectors_are_off_is_located():
     assert Verdict.CLEAR not in {item.verdict for item in decisions if item.sequence >= first}
     (item,) = decisions[-1].unverified
     assert math.dist((item.x_m, item.y_m), POINT) < item.radius_m
+
+
+@pytest.mark.parametrize(
+    ("fields", "is_inherited"),
+    [
+        ({"region": 1}, True),
+        ({"region": 1, "height_m": 9.0}, False),
+        ({"region": 1, "efficiency": 2.0}, False),
+        ({}, False),
+    ],
+)
+def test_a_new_slot_at_the_same_position_inherits_only_in_a_split(fields, is_inherited):
+    counts = SyntheticSite(0, layout=LAYOUT).draw_counts()
+    state = load_state(revise_layout([3], 0, **fields), calibrate_region(LAYOUT, CONFIG, counts))
+    assert state.prior[REFERENCE, -1] == state.prior[REFERENCE, 3] * is_inherited
+
+
+@pytest.mark.parametrize("count", [8, len(ALL_SLOTS)])
+@pytest.mark.parametrize("efficiency", [1.0, 1.3, 2.0])
+def test_a_declared_efficiency_raises_no_alarm(count, efficiency):
+    site, slots = SyntheticSite(2200, layout=LAYOUT), list_nearest_slots(count)
+    site.rates[DETECTORS_S:, slots] *= efficiency
+    revised = revise_layout(slots, 0.2 * (efficiency == 1), efficiency=efficiency)
+    decisions = replay_rollout(site, revised, slots)
+    assert list_incidents(decisions) == []
+    assert decisions[-1].verdict is Verdict.CLEAR

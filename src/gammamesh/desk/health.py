@@ -50,6 +50,9 @@ def build_region_health(plan: DeskPlan, region: int, status: RegionStatus) -> Re
                 _get_node_state(status, rank),
                 rank in health.bad_clock_ranks,
                 backlogs.get(rank, 0),
+                any(
+                    item.rank == rank and item.has_outdated_plan for item in status.repair_backlogs
+                ),
             )
             for rank, name in enumerate(plan.node_names[region])
         ],

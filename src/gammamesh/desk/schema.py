@@ -339,12 +339,16 @@ class InspectionItem(Struct, frozen=True, kw_only=True):
 
 
 class NodeHealth(Struct):
-    """`missing_archive_count` is the number of decisions and log entries left to repair."""
+    """`missing_archive_count` is the number of decisions and log entries left to repair.
+
+    `has_outdated_plan` is whether another node of the region runs a later revision of its plan.
+    """
 
     name: str
     state: str
     has_bad_clock: bool
     missing_archive_count: int
+    has_outdated_plan: bool = False
 
 
 class DetectorFaultRecord(Struct):

@@ -45,6 +45,7 @@ from gammamesh.model.plan import DeskPlan
 from gammamesh.model.status import EngineHealth
 from gammamesh.runtime.clock import SiteClock
 
+LOST_SOURCE_INTERVAL_S = 3.0
 INSPECTION_INTERVAL_S = 2.0
 HEALTH_SETTLING_S = 10.0
 """A link that returns first delivers the health reports that it had queued."""
@@ -156,6 +157,7 @@ class Desk:
             tasks.create_task(self._run_inspections())
             tasks.create_task(self._send_acceptances())
             tasks.create_task(self._share_lost_sightings())
+            tasks.create_task(self._send_lost_sources())
             tasks.create_task(self._watch_store())
             tasks.create_task(self._store_evidence_times())
             for peer in self.peers:
@@ -207,6 +209,17 @@ class Desk:
             revision = self.mirror.changed.revision
             await self.log.merge(record_lost_sightings(self.mirror.list_lost_sightings(), self.log))
             await self.mirror.changed.wait_for_change(revision, IDLE_TIMEOUT_S)
+
+    async def _send_lost_sources(self) -> None:
+        """A resumed region may be learning them as background. One goes out in each interval."""
+        for turn in itertools.count():
+            await asyncio.sleep(LOST_SOURCE_INTERVAL_S / self.clock.speed)
+            sightings = self.mirror.list_lost_sightings(is_active=True)
+            for region, group in itertools.groupby(sightings, lambda item: item.region):
+                if sources := [item.source for item in group if not item.source.is_moving]:
+                    source = sources[turn % len(sources)]
+                    self.link.send_lost_source(region, source, self.clock.get_now())
+                    self._wake_link()
 
     def resume_region(self, region: int) -> None:
         self.link.request_resume(region, self.clock.get_now())

@@ -4,6 +4,7 @@ import math
 
 import msgspec
 
+from gammamesh.model.plan import ReplicaPlan
 from gammamesh.protocol.codec.msgpack import decode_message
 from gammamesh.protocol.link.port import Priority, Radio
 from gammamesh.protocol.mesh.gateway import MeshGateway
@@ -18,6 +19,7 @@ class PeerReport(msgspec.Struct, frozen=True, array_like=True):
     bad_clock_slots: tuple[int, ...] = ()
     busiest_link_bytes_per_s: int = 0
     rejected_frame_count: int = 0
+    plan_revision: int = 0
 
 
 REPORT_DECODER = msgspec.msgpack.Decoder(PeerReport)
@@ -27,9 +29,10 @@ class PeerExchange:
     """`reports` holds the newest report of each rank, this replica's included."""
 
     def __init__(
-        self, rank: int, peer_addresses: dict[int, int], radio: Radio, gateway: MeshGateway
+        self, plan: ReplicaPlan, peer_addresses: dict[int, int], radio: Radio, gateway: MeshGateway
     ) -> None:
-        self._rank = rank
+        self._rank = rank = plan.rank
+        self._plan_revision = plan.revision
         self._peer_addresses = peer_addresses
         self._radio = radio
         self._gateway = gateway
@@ -46,6 +49,11 @@ class PeerExchange:
     def list_bad_clock_ranks(self) -> list[int]:
         return [rank for rank, report in self.reports.items() if report.has_bad_clock]
 
+    def list_revised_ranks(self) -> list[int]:
+        """Return the ranks that have a later revision of this region's plan."""
+        reports = self.reports.items()
+        return [rank for rank, report in reports if report.plan_revision > self._plan_revision]
+
     def poll(self, has_bad_clock: bool, now: float) -> None:
         """Send the reports that are due, and any that changes a clock finding."""
         slots = tuple(self._gateway.list_bad_clock_slots(now)[:MAX_REPORTED_SLOT_COUNT])
@@ -57,6 +65,7 @@ class PeerExchange:
             slots,
             round(self._radio.get_busiest_link_bytes_per_s(now)),
             self._radio.rejected_frame_count,
+            self._plan_revision,
         )
         for rank, address in self._peer_addresses.items():
             if now >= self._due_at[rank] and not self._radio.get_backlog_bytes(

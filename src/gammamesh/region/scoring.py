@@ -188,6 +188,13 @@ class Scorer:
             with self._catch_fault("observe_neighbor"):
                 monitor.observe_context(region, context)
 
+    def observe_lost_sources(self, sources: tuple[Source, ...]) -> None:
+        """A desk repeats them, so an engine that is being rebuilt gets them later."""
+        if monitor := self._get_current_monitor():
+            with self._catch_fault("observe_lost_source"):
+                for source in sources:
+                    monitor.observe_lost_source(source)
+
     def build_context(self) -> NeighborContext | None:
         """Return the context for the neighbors, or None while the engine is being rebuilt."""
         monitor = self._get_current_monitor()
@@ -443,7 +450,10 @@ class Scorer:
         readings = join_readings([*self._blocks, *self._halo_blocks])
         self._blocks.clear()
         self._halo_blocks.clear()
-        monitor.add_readings(*self._split_readings(readings))
+        slots, times_s, counts = self._split_readings(readings)
+        monitor.add_readings(slots, times_s, counts)
+        if len(slots) < readings.shape[1]:
+            monitor.mark_unscored_readings()
         monitor.restore_context(self._read_fed_readings)
 
     def _read_fed_readings(self, first_s: int, last_s: int) -> tuple[Integers, Integers, Integers]:

@@ -183,13 +183,13 @@ class Mirror:
         lost = self._lost[region]
         return [item for key in sorted(lost) if first <= key <= last for item in lost[key]]
 
-    def list_lost_sightings(self) -> list[Sighting]:
-        """Return the ended sightings that a lost decision listed, and no later epoch has."""
+    def list_lost_sightings(self, *, is_active: bool = False) -> list[Sighting]:
+        """Return the ended or active sightings that a lost decision listed, and no later epoch."""
         sightings = (self._sightings[region][key] for region, key in sorted(self._lost_ids))
         return [
             item
             for item in sightings
-            if not item.is_active and item.epoch < self.position.epochs[item.region]
+            if item.is_active == is_active and item.epoch < self.position.epochs[item.region]
         ]
 
     async def find_first_replacement(self, region: int, epoch: int) -> int:

@@ -37,12 +37,14 @@ export const getHealthVersion = () => Math.floor(state.overview.unix_time / REFR
 const isHealthy = (node) =>
   ["leader", "follower", "no_quorum"].includes(node.state) &&
   !node.has_bad_clock &&
+  !node.has_outdated_plan &&
   !node.missing_archive_count;
 
 export function renderNodeState(node) {
   const parts = [
     NODE_STATES[node.state],
     node.has_bad_clock && "bad clock",
+    node.has_outdated_plan && "outdated plan",
     node.missing_archive_count > 0 &&
       `repairing archive, ${formatInteger(node.missing_archive_count)} entries left`,
   ];
