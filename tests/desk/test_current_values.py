@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from gammamesh.cli.desk_access import format_decision
 from gammamesh.desk.client import DeskClient
+from gammamesh.desk.incidents.revisions import decode_revision, encode_revision
 from gammamesh.desk.link.status import RepairBacklog
 from gammamesh.desk.mirror.outages import OutageTracker, select_cause
 from gammamesh.desk.mirror.store import DeskStore
@@ -174,3 +175,10 @@ def test_client_follows_a_desk_to_its_new_url(create_desk):
     assert next(events)[1]["sequence"] == 1
     first.stop()
     assert next(events)[1]["sequence"] == 2
+
+
+def test_revision_with_a_huge_integer_is_refused(desk):
+    desk.publish(build_decision(0, 1, build_source("0-1")))
+    revision = decode_revision(desk.get_json("/api/incidents/0-1")["revision"])
+    body = {"operator": "A", "revision": encode_revision(replace(revision, epochs={"x": 2**70}))}
+    assert desk.http.post("/api/incidents/0-1/acknowledge", json=body).status_code == 422

@@ -84,7 +84,12 @@ def encode_revision(revision: Revision) -> str:
 
 def decode_revision(text: str) -> Revision:
     """Raise ValueError unless `text` is from `encode_revision`."""
-    return msgspec.json.decode(base64.urlsafe_b64decode(text + "=="), type=Revision)
+    revision = msgspec.json.decode(base64.urlsafe_b64decode(text + "=="), type=Revision)
+    try:
+        msgspec.msgpack.encode(revision)
+    except OverflowError as error:
+        raise ValueError("the revision has an integer that a record cannot store") from error
+    return revision
 
 
 def list_unseen_estimates(revision: Revision, sighting: Sighting) -> list[Estimate]:
