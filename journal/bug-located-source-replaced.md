@@ -16,6 +16,11 @@ three times its noise. Only a sudden step can have an unknown cause. A fitted tr
 attribution test, which reads its counts.
 
 **What failed.** The second change alone left the dry cases: 2 of 30 triples still had a ghost for 20 s or more.
+On a fresh seed, the attribution test still replaced one of three tracks for 287 s, because it left that track out of the sum. It now
+counts it whenever there are several.
+
+**Open.** While only the first of several sources has a track, that test can still replace it: 1 of 143 triples, for 18 s. Counting a
+lone track too was not tried, because a ghost at a fringe's edge could then explain the fringe.
 
 **Cost.** A faint fringe of a really distant source is assumed a few seconds later.
 

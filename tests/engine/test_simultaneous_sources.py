@@ -29,6 +29,13 @@ def assert_each_is_listed(decision, points):
         assert min(math.dist(point, (s.x_m, s.y_m)) for s in decision.sources) < 25
 
 
+def assert_none_is_displaced(decisions, points):
+    sources = [source for decision in decisions for source in decision.sources]
+    assert sources
+    for source in sources:
+        assert min(math.dist(point, (source.x_m, source.y_m)) for point in points) < 100
+
+
 @pytest.mark.parametrize("seed", range(6))
 @pytest.mark.parametrize(("count", "strength_cps"), [(2, 20.0), (3, 7.0)])
 def test_sources_that_arrive_together_are_listed_without_a_quarantine(count, strength_cps, seed):
@@ -60,10 +67,20 @@ def test_sources_that_lift_the_region_together_are_not_replaced_by_a_distant_one
     points = draw_points(site, 4, 110)
     for point in points:
         site.add_source(point, 10.0, ONSET_S)
-    sources = [source for decision in site.replay()[1] for source in decision.sources]
-    assert sources
-    for source in sources:
-        assert min(math.dist(point, (source.x_m, source.y_m)) for point in points) < 100
+    assert_none_is_displaced(site.replay()[1], points)
+
+
+ONE_TRACK = pytest.mark.xfail(strict=True, reason="one track does not explain the step of three")
+
+
+@pytest.mark.parametrize("seed", [121, pytest.param(40, marks=ONE_TRACK)])
+def test_a_young_track_is_not_taken_for_the_fringe_of_sources_that_arrived_with_it(seed):
+    site = SyntheticSite(240, seed)
+    points = draw_points(site, 3, 120)
+    for point in points:
+        for delay_s in range(10):
+            site.add_source(point, 2.0, ONSET_S + delay_s)
+    assert_none_is_displaced(site.replay()[1], points)
 
 
 def test_a_group_is_connected_and_contains_its_first_detector():
