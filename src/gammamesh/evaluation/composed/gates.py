@@ -36,6 +36,7 @@ GATES = {
     "false alarms a city-week": Gate(12 / 20, 20),
     "false clear in the open": Gate(0.001, 4000),
     "false clear in a container": Gate(0.005, 1000),
+    "plain source not in alarm": Gate(0.01, 1000),
     "hotspot not in alarm": Gate(0, 400),
     "ghost or duplicate for 60 s": Gate(0, 400),
     "alarm after 30 dry minutes": Gate(0, 400),

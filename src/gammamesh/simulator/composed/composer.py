@@ -240,6 +240,23 @@ class Composer:
             )
         )
 
+    def add_low_background(self, position_m: Point) -> None:
+        """Lower the ground's flux alike at the 3 to 6 detectors nearest to `position_m`."""
+        depth = self.generator.uniform(0.15, 0.4)
+        for column in self._measure_distances(position_m).argsort()[: self.draw_integer(3, 6)]:
+            x_m, y_m = self._points_m[column].tolist()
+            self.events.append(
+                Obstruction(
+                    first_s=-FOREVER_S,
+                    end_s=FOREVER_S,
+                    start_m=(x_m, y_m),
+                    stop_m=self._draw_offset((x_m, y_m), 1),
+                    depth=depth,
+                    half_distance_m=6,
+                    ramp_s=1,
+                )
+            )
+
     def add_container(self, position_m: Point, first_s: int) -> None:
         """Add the container, or small stack, in which an emitter arrives at `first_s`."""
         self.events.append(

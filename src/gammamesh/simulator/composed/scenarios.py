@@ -34,6 +34,7 @@ MAX_SHOWER_AGE_S = 4 * 3600
 """A longer dry spell is cut to this, to save its simulation."""
 SPEED_RANGE_M_S = (0.5, 12)
 STRONG_RANGE_CPS = (20, 100)
+PLAIN_RANGE_CPS = (7, 25)
 WEATHERS = (Condition.DRY, Condition.FIRST_SHOWER, Condition.LEARNED_SHOWER)
 CONTAINER_WEATHERS = (Condition.DRY, Condition.DRY, *WEATHERS)
 DELAY_CONDITIONS = (*WEATHERS[1:], Condition.AFTER_SHOWER, Condition.GAP)
@@ -267,6 +268,33 @@ def compose_hotspot_neighbors(composer: Composer, index: int) -> Scenario:
         kind = Condition.BESIDE_HOTSPOT.value
         composer.add_emitter(kind, position_m, TARGET_STRENGTH_CPS, READY_S + lead_s)
     return composer.build_scenario(READY_S + lead_s + DELAY_WATCH_S)
+
+
+def compose_simultaneous_sources(composer: Composer, index: int) -> Scenario:
+    """2 to 4 plain sources, 100 to 300 m apart, that arrive in one second or during one gap."""
+    positions_m, count = [composer.draw_position()], 2 + index % 3
+    for _ in range(100):
+        candidate_m = composer.draw_position_near(positions_m[0], 100, 300)
+        if all(math.dist(candidate_m, other_m) > 100 for other_m in positions_m):
+            positions_m.append(candidate_m)
+    gap_s = composer.draw_item([0, composer.draw_duration(60, 1800)])
+    if gap_s:
+        composer.add_site_gap(READY_S, READY_S + gap_s)
+    for position_m in positions_m[:count]:
+        strength_cps = draw_log_uniform(composer.generator, *PLAIN_RANGE_CPS)
+        arrival_s = READY_S + composer.draw_integer(0, gap_s)
+        composer.add_emitter("simultaneous", position_m, strength_cps, arrival_s)
+    return composer.build_scenario(READY_S + gap_s + DELAY_WATCH_S)
+
+
+def compose_uneven_background(composer: Composer, index: int) -> Scenario:
+    """A plain source in each region, among detectors whose background is always low."""
+    for position_m in composer.draw_separate_positions(4):
+        composer.add_low_background(position_m)
+        strength_cps = draw_log_uniform(composer.generator, *PLAIN_RANGE_CPS)
+        arrival_s = READY_S + composer.draw_integer(0, 60)
+        composer.add_emitter("uneven", position_m, strength_cps, arrival_s)
+    return composer.build_scenario(READY_S + 60 + DELAY_WATCH_S)
 
 
 def compose_passage(composer: Composer, index: int) -> Scenario:
