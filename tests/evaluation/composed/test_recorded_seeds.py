@@ -39,3 +39,15 @@ def test_a_standing_source_keeps_its_incident_beside_a_disturbance_in_decaying_r
     timeline = Timeline(scenario, run_scenario(scenario, GROUND_TRUTHS["fixed"]))
     for emitter in timeline.emitters:
         assert timeline.compute_alarm_mask(emitter)[20_000:].all()
+
+
+@pytest.mark.xfail(strict=True, reason="no hypothesis is an ending plus another source")
+def test_a_source_that_arrives_seconds_after_another_has_left_gets_its_own_incident():
+    result, _ = run_seed("succession", "fixed", SiteLayout("harbor"), 2_000_211)
+    assert result.findings.violations == []
+
+
+@pytest.mark.xfail(strict=True, reason="the rise of a first shower passes for a source")
+def test_a_first_shower_before_a_hotspot_raises_no_alarm():
+    result, _ = run_seed("hotspot", "composed", SiteLayout("harbor"), 2_000_139)
+    assert result.findings.tallies["ghost incident"][0] == 0
