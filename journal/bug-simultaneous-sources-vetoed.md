@@ -25,6 +25,7 @@ ship, a cable or a large group is not cut into pieces.
 | A ship as the cause of all peaks, at its usual margin | Its 50% scatter fits any two peaks: 1 of 60 pairs of 7 cps sources raised no alarm. |
 | No ship as their cause on open ground | 11 of 20 sudden, round shadows alarmed as they left, against 4. With the open-ground margin of a stack: 4, and no silent pair in 180. |
 | The first estimate from the smoother's steps less the others | After a gap the field holds a part of the sources, so a 20 cps source was fitted as 3 cps and merged into its neighbor. |
+| Subtracting sources of any strength, however few detectors are read | 2 of 24 fresh hotspots got a ghost, against none before: their fringes fitted several sources. The fit now needs half of the detectors, and no source above 40 times the target. |
 
 **Cost.** A peak with other sources is classified twice. The fit adds one or two source searches to any
 other classification.

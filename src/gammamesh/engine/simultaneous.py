@@ -23,6 +23,9 @@ MIN_SIGMAS = 3.0
 SEPARATION_SPACINGS = 1.8
 """[physics] Sources that are closer together have no quiet detector between them."""
 
+MAX_STRENGTH_RATIO = 40.0
+"""[physics] Of the typical strength. A stronger source's fringe is for `companions` to test."""
+
 MISFIT_SIGMAS = 3.0
 """[spec] Of the mean squared z that the sources leave. More is the scatter of a wider change."""
 
@@ -35,10 +38,11 @@ _OFFSETS = _SQUARE[np.hypot(*_SQUARE.T) <= RADIUS_SPACINGS]
 
 
 class FittedSource(NamedTuple):
-    """`excess` [slots] at `point`, near `slot`. `prior_nats` are the odds against all three."""
+    """`excess` [slots] at `point`, near `slot`. `prior_nats` are the odds against that source."""
 
     slot: int
     point: Point
+    strength_cps: float
     excess: Floats
     prior_nats: float
 
@@ -52,9 +56,14 @@ class SimultaneousSources:
         )
 
     def find_others(self, contrast: Contrast, slot: int) -> list[FittedSource]:
-        """Return the sources in `contrast` beside that at `slot`, if they explain its steps."""
-        sources = self._fit_sources(contrast)
-        if len(sources) < 2:
+        """Return the sources in `contrast` beside that at `slot`, if they explain its steps.
+
+        A hotspot's fringe also fits several sources, above all if the hotspot itself is unread.
+        """
+        if 2 * np.count_nonzero(contrast.weights) <= self._geometry.active.sum():
+            return []
+        sources, max_cps = self._fit_sources(contrast), MAX_STRENGTH_RATIO * self._typical_cps
+        if len(sources) < 2 or any(source.strength_cps > max_cps for source in sources):
             return []
         squares = (
             _compute_sigmas(_marginalize_without(contrast, sources))[contrast.weights > 0] ** 2
@@ -107,7 +116,9 @@ class SimultaneousSources:
         strength_cps = max(score / information, 0.0)
         prior_nats = PARAMETERS.further_source_nats + strength_cps * score / 2 - sum_logs(nats)
         x_m, y_m = points[cell].tolist()
-        return FittedSource(slot, (x_m, y_m), strength_cps * templates[cell], prior_nats)
+        return FittedSource(
+            slot, (x_m, y_m), strength_cps, strength_cps * templates[cell], prior_nats
+        )
 
 
 def subtract_sources(contrast: Contrast, sources: list[FittedSource]) -> Contrast:

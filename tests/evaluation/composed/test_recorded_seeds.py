@@ -13,6 +13,8 @@ SEEDS = {
     "wrong_attenuation": ("hotspot", "composed", "harbor", 2_000_062),
     "inferred_size_in_fringe": ("hotspot", "composed", "harbor", 2_000_011),
     "rain_on_fringe": ("hotspot", "fixed", "harbor", 2_000_179),
+    "hotspot_split_into_sources": ("hotspot", "fixed", "harbor", 3_120_022),
+    "fringe_of_unread_hotspot": ("hotspot", "composed", "grid", 3_120_016),
     "own_step_beside_hotspot": ("beside-hotspot", "fixed", "harbor", 2_000_118),
     "excess_above_fringe": ("beside-hotspot", "fixed", "harbor", 2_000_444),
     "late_arrival": ("false-clear", "fixed", "grid", 2_000_661),
