@@ -13,6 +13,9 @@ published, and each peer has been read to its end or has failed. A queued all-cl
 operator's answer at this desk since its start is exempt, because no other desk may be able to send it.
 Exempting every record of this desk was rejected: one from before a crash is as stale as a peer's.
 
+**What failed.** The first version took a record for new if the disk had lacked it at the start. A
+restored desk gets its own old records back from its peer, so the record's time decides now.
+
 **Cost.** During a region's outage only the desk that took an all-clear sends it.
 
 **Tests.** `tests/desk/test_held_notices.py`:

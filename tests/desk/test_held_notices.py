@@ -35,6 +35,16 @@ def test_peers_all_clear_waits_for_the_regions_decisions_but_an_own_one_does_not
     assert deliver_all({}, first) == ["disposition"]
 
 
+def test_own_all_clear_that_returns_from_the_peer_after_a_restore_waits(desks, clock):
+    restored_from = desks[0].build_restarted()
+    desks[0].respond("a", "innocent")
+    clock.time_s += 30
+    restored = restored_from.build_restarted()
+    restored.supervisor._synchronization = Synchronization(is_region_current=lambda _: False)
+    restored.copy_records(desks[0])
+    assert deliver_all({}, restored) == ["opened"]
+
+
 def test_escalation_waits_for_the_peers_records(desks, clock):
     desks[0].supervisor._synchronization = Synchronization(are_peers_checked=lambda: False)
     clock.time_s += 70

@@ -60,7 +60,7 @@ class IncidentSupervisor:
         self._places = places
         self._clock = clock
         self._synchronization = synchronization
-        self._earlier_record_ids = set(log.by_id)
+        self._started_at = time.time()
         self._escalation_s = outbox.escalation_s
         self._unannounced_ids: set[str] = set()
         self._outbox_lock = asyncio.Lock()
@@ -176,7 +176,7 @@ class IncidentSupervisor:
         records = [item for item in incident.records if item.disposition or item.acceptance]
         if any(
             record.desk == self._log.desk_index
-            and record.id not in self._earlier_record_ids
+            and record.created_at >= self._started_at
             and self._is_recent(record.created_at)
             for record in records[-1:]
         ):
