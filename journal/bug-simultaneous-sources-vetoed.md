@@ -28,6 +28,9 @@ ship, a cable or a large group is not cut into pieces.
 | Subtracting sources of any strength, however few detectors are read | 2 of 24 fresh hotspots got a ghost, against none before: their fringes fitted several sources. The fit now needs half of the detectors, and no source above 40 times the target. |
 
 **Cost.** A peak with other sources is classified twice. The fit adds one or two source searches to any
-other classification.
+other classification. Of 40 further hotspots, one (`hotspot` 3120035) gets a ghost for under 60 s that it had not before.
+
+**Open.** With six to nine sources in one region and second, a third to a half stay unlisted: the rain field and the
+first tracks absorb them.
 
 **Tests.** `tests/engine/test_simultaneous_sources.py`, and the `simultaneous` campaign.

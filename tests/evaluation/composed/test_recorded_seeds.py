@@ -53,3 +53,9 @@ def test_a_source_that_arrives_seconds_after_another_has_left_gets_its_own_incid
 def test_a_first_shower_before_a_hotspot_raises_no_alarm():
     result, _ = run_seed("hotspot", "composed", SiteLayout("harbor"), 2_000_139)
     assert result.findings.tallies["ghost incident"][0] == 0
+
+
+@pytest.mark.xfail(strict=True, reason="the edge of its fringe fits several simultaneous sources")
+def test_a_neighbors_hotspot_gives_no_brief_ghost():
+    result, _ = run_seed("hotspot", "fixed", SiteLayout("harbor"), 3_120_035)
+    assert result.findings.violations == []
