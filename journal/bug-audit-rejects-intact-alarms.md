@@ -1,0 +1,21 @@
+# `audit` rejected intact alarms, or could not run
+
+Found by the design reviewer, and independent testers of recovery and of the operator's tools.
+
+## How it showed
+
+Beside a source that had stood for 2.5 h it got a 503. After a passing source, or a change of
+`reference_distance_m`, it reported a mismatch. A count that changed by 65,521 passed.
+
+## Cause
+
+It fetched the interval that bounds all batches, recomputed under the present settings and sources, and used
+one 16-bit checksum.
+
+## Fix
+
+Each source is audited from its own citation, which has a 32-bit checksum and its strength's model.
+
+## Test
+
+`tests/desk/test_audit_sources.py`, `test_a_count_that_has_changed_by_any_amount_fails_the_audit`.
