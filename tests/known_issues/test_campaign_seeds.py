@@ -1,0 +1,48 @@
+"""Every campaign seed that has failed. They take half an hour of CPU, so only CI runs them."""
+
+import pytest
+
+from gammamesh.evaluation.composed.campaigns import run_seed
+from gammamesh.simulator.composed.sites import SiteLayout
+
+VARIANTS = [("composed", "grid"), ("composed", "harbor"), ("fixed", "grid"), ("fixed", "harbor")]
+MAX_NOT_CLEAR_SHARE = 0.02
+SEEDS = {
+    "standing": "2000017 2000034 2000038",
+    "false-alarm": "2000005 2000012 2000019 3000186",
+    "gradual": "3130010",
+    "false-clear": (
+        "2000137 2000254 2000932 2000445 2000559 2001136 2000049 "
+        "2000246 2000710 2001097 2001284 2001300 2000019 2000281 "
+        "2000511 2000661 2000843 2000873 2001193 2001261 2001531 "
+    ),
+    "container": "2000148 2000199 2000203",
+    "weather-delay": "2000405 2000537",
+    "failover": "2000004 2000015 2000016 2000017 2000022 2000035 2000053",
+    "hotspot": "2000011 2000062 2000139 2000179",
+    "beside-hotspot": "2000118 2000186 2000373 2000444",
+    "operator": "2000008",
+    "succession": "2000211 2000244",
+    "removal": "2000123",
+    "yard": "2000027",
+    "stacks": "2000049 2000080 2000113",
+}
+FAILING_SEEDS = {}
+
+
+def list_cases():
+    for kind, seeds in SEEDS.items():
+        for seed in seeds.split():
+            is_failing = seed in FAILING_SEEDS.get(kind, "").split()
+            mark = pytest.mark.xfail(is_failing, reason="see the README", raises=AssertionError)
+            yield pytest.param(kind, int(seed), marks=mark)
+
+
+@pytest.mark.timeout(3000)
+@pytest.mark.parametrize(("kind", "seed"), list(list_cases()))
+def test_seed_has_no_violation(kind, seed):
+    ground_truth, layout = VARIANTS[(seed + seed // 4) % 4]
+    findings = run_seed(kind, ground_truth, SiteLayout(layout), seed)[0].findings
+    assert [violation.metric for violation in findings.violations] == []
+    not_clear_s, dry_s = findings.tallies.get("dry time not clear", (0, 0))
+    assert kind != "false-alarm" or not_clear_s <= MAX_NOT_CLEAR_SHARE * dry_s
