@@ -18,8 +18,11 @@ def audit_alarm(site, counts, alarm, config=CONFIG):
         seconds = range(first_s, last_s + 1)
         return [(slot, time_s, int(counts[time_s, slot])) for slot in slots for time_s in seconds]
 
+    async def read_decision(sequence):
+        return replace(alarm, sequence=sequence)  # No clock is corrected.
+
     evidence = Evidence(alarm, site.layout, config, [])
-    evidence = asyncio.run(collect_readings(evidence, LEAD_S, read_range))
+    evidence = asyncio.run(collect_readings(evidence, LEAD_S, read_range, read_decision))
     report = verify_readings(evidence)
     compare_sources(report, evidence, None)
     assert all(item.recomputed for item in report.sources)
