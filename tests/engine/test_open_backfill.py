@@ -12,8 +12,8 @@ RUN_S = 45
 
 def replay_with_outage(site, first_s, end_s):
     """After the outage, two detectors a second deliver RUN_S of their readings."""
-    counts, decisions = site.draw_counts().astype(np.int64), []
-    monitor, slots = site.create_monitor(site.draw_counts()), np.arange(len(site.points))
+    counts, decisions = site.draw_counts(), []
+    monitor, slots = site.create_monitor(counts), np.arange(len(site.points))
     order = np.random.default_rng(1).permutation(slots)
     runs = [(slot, start_s) for start_s in range(first_s, end_s, RUN_S) for slot in order]
     for time_s in range(START_S, site.end_s):
@@ -21,7 +21,9 @@ def replay_with_outage(site, first_s, end_s):
             monitor.add_counts(time_s, counts[time_s : time_s + 1])
         for slot, start_s in runs[2 * (time_s - end_s) :][: 2 * (time_s >= end_s)]:
             times_s = np.arange(start_s, min(start_s + RUN_S, end_s))
-            monitor.add_readings(np.full(len(times_s), slot), times_s, counts[times_s, slot])
+            monitor.add_readings(
+                np.full(len(times_s), slot), times_s, counts[times_s, slot].astype(int)
+            )
         decisions += monitor.advance(time_s)
     return decisions
 
