@@ -19,6 +19,8 @@ without losing them.
 
 Deleting drafts at a change of name would lose text to a corrected typing error.
 
+The first fix let Sign out delete text under another name without asking.
+
 ## Test
 
 `tests/desk/console/test_sessions.py`: the three tests of drafts.

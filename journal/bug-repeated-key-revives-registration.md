@@ -15,6 +15,9 @@ Only a request that stored a record reserved its key.
 
 Such a request stores a `repeat` record that names the answer.
 
+The first fix stored the repeat under the key itself, which hid the other desk's record of that key, and
+compared only the author and text.
+
 ## Test
 
 `test_a_repeated_key_does_not_revive_a_revoked_registration`.

@@ -12,12 +12,15 @@ Whole numbers were cpm only if all shared the divisor 60 / N. Any other dispersi
 
 ## Fix
 
-They are cpm if the dispersion of the undisturbed rows is that of cpm and too high for sums, as the documented
+They are refused if the dispersion of the undisturbed rows is that of cpm and too high for sums, as the documented
 table says.
 
 ## What failed or was rejected
 
 Between about 40 s and 85 s the two dispersions are too close to tell apart, and the column needs its name.
+
+Reading them as cpm was the first fix. The tester of that fix showed noisy sums of the same dispersion, so
+such a file is now refused.
 
 ## Test
 

@@ -121,3 +121,20 @@ def test_a_repeated_key_does_not_revive_a_revoked_registration(desk):
     desk.restart()
     assert desk.http.post(PATH, **request).json()["id"] == known_id
     assert desk.get_json(PATH) == []
+
+
+def test_a_reserved_key_refuses_another_request(desk):
+    ids = [desk.post_action(PATH, limits=build_limits(name=name))["id"] for name in "AB"]
+    desk.post_action(f"{PATH}/{ids[0]}/revoke")
+    request = {"json": {"operator": "A"}, "headers": {"Idempotency-Key": "revocation-0001"}}
+    codes = [desk.http.post(f"{PATH}/{key}/revoke", **request).status_code for key in ids]
+    assert codes == [202, 409]
+
+
+def test_a_reserved_key_does_not_hide_the_other_desks_record(isolated_pair):
+    body = {"operator": "A", "limits": build_limits()}
+    isolated_pair.desks[1].http.post(PATH, json=body)
+    for desk in isolated_pair.desks:
+        desk.http.post(PATH, json=body, headers={"Idempotency-Key": "registration-0001"})
+    isolated_pair.exchange_records()
+    assert [len(desk.get_json(PATH)) for desk in isolated_pair.desks] == [2, 2]

@@ -110,7 +110,8 @@ def test_rounded_minute_rates_are_not_sums(tmp_path, interval_s):
     sums = draw_sums(interval_s)
     rates = np.rint(sums * 60 / np.random.default_rng(1).normal(interval_s, 0.02, sums.shape))
     path = write_wide(tmp_path / "counts.csv", rates.astype(int), interval_s)
-    assert f"cpm every {interval_s} s" in open_counts([path], SITE).notes[0]
+    with pytest.raises(InputError, match="--count-unit cpm"):
+        open_counts([path], SITE)
 
 
 @pytest.mark.parametrize(
@@ -213,3 +214,16 @@ def test_coverage_measures_loggers_that_start_late(tmp_path):
     rows = [row for row in list_rows(draw_sums(10), 10) if row[1] == "d0" or row[0] > FIRST_S + 900]
     log = open_counts([write_rows(tmp_path / "counts.csv", rows)], SITE, CountFormat(head_s=600))
     assert _measure_backgrounds(log) == pytest.approx([30] * 6, rel=0.05)
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_s"),
+    [
+        ("local_time,utc_time,id,count\n2026-02-28 19:00:00,2026-03-01 00:00:00,d0,30", MARCH_1_S),
+        ("time_s,timestamp,id,count\n0,2026-03-01 00:00:00,d0,30", MARCH_1_S),
+        ("Time (sec.),id,count\n5,d0,30", 5),
+        ("Time (s since start),id,count\n5,d0,30", 5),
+    ],
+)
+def test_midnight_and_spelled_seconds_are_read(tmp_path, text, expected_s):
+    assert read_lines(tmp_path, text)[1] == [Reading(expected_s, 0, 30)]

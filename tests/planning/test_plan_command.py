@@ -5,11 +5,17 @@ from collections import Counter
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from gammamesh.cli.main import build_application
 from gammamesh.model.errors import InputError
-from gammamesh.planning.deployment.plan_files import read_calibration, read_process_plan
+from gammamesh.planning.deployment.master import MASTER_FILE_NAME, read_master
+from gammamesh.planning.deployment.plan_files import (
+    read_calibration,
+    read_process_plan,
+    write_record,
+)
 from gammamesh.planning.files.site_file import write_site
 from gammamesh.simulator.ground_truth.layouts import generate_site
 from tests.planning.invariants import check_processes, list_link_keys
@@ -279,3 +285,15 @@ def test_a_replacing_node_starts_before_its_peers_and_they_get_its_generation(tm
         expected = tuple(int(rank == successor.rank) for rank in range(3))
         for name in ("n0", "n1", "n2"):
             assert processes[name].replicas[successor.layout.region].generations == expected
+
+
+def test_a_replacement_by_an_earlier_release_is_no_generation(tmp_path):
+    write_hosts(tmp_path, "abc")
+    run_plan("plan --hosts hosts.csv")
+    run_plan("plan --revise --replace n0")
+    master = read_master(tmp_path / "plan")
+    released = replace(master, network=replace(master.network, fenced_generations={}))
+    write_record(tmp_path / "plan" / MASTER_FILE_NAME, released)
+    run_plan("plan --revise --replace n2")
+    for successor in read_processes(tmp_path)["n2"].replicas:
+        assert successor.generations == tuple(int(rank == successor.rank) for rank in range(3))

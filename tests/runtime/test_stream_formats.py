@@ -83,3 +83,13 @@ def test_a_status_line_does_not_displace_a_count():
     assert assembler.add_counts([31, NO_READING], 2.0) == [(31, 2.0)]
     assert assembler.add_counts([NO_READING], 2.1) == []
     assert assembler.add_counts([NO_READING], 3.0) == [(NO_READING, 3.0)]
+
+
+@pytest.mark.parametrize("strength_cps", [30, 300, 3000, 30_000])
+@pytest.mark.parametrize(("speed_m_s", "distance_m"), [(1, 10), (2, 5), (5, 10), (10, 5)])
+def test_a_passing_source_is_no_wrapping_total(strength_cps, speed_m_s, distance_m):
+    offsets_m = speed_m_s * (np.arange(300) - 100)
+    for seed in SEEDS:
+        rates_cps = 30 + strength_cps * 625 / (distance_m**2 + (offsets_m + seed / 7) ** 2)
+        counts = np.random.default_rng(seed).poisson(rates_cps)
+        assert convert(counts) == dict(enumerate(counts.tolist())), seed

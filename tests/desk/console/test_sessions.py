@@ -138,3 +138,13 @@ def test_the_sign_in_outlasts_escape_and_refuses_spaces(page, start_clear_desk):
     page.get_by_label("Token").fill("   ")
     page.get_by_role("button", name="Sign in").click()
     expect(page.locator("#sign-in .error")).to_contain_text("A token has only")
+
+
+def test_signing_out_asks_about_text_under_another_name(screen):
+    page = screen.page
+    open_handover(page).fill("Crane is blocked")
+    page.locator("#top-bar .operator").click()
+    enter_operator_name(page, "Operator 2")
+    expect(get_message(page)).to_have_value("")
+    page.get_by_role("button", name="Sign out").click()
+    expect(page.locator("dialog[open]")).to_contain_text("under the name Operator 1")

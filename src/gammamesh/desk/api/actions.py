@@ -1,9 +1,11 @@
 """What all operator actions share: the author, idempotency, revisions and the peer's copy."""
 
+import hashlib
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Annotated, Any
 
+import msgspec
 from fastapi import Depends, Header, HTTPException, Request, Response
 from msgspec import Meta, Struct, structs
 
@@ -64,22 +66,24 @@ class Author:
         """A repeated request skips `check`, which its own first record could now fail."""
         log, name, key = self.desk.log, self.get_name(action), self.idempotency_key
         fields["text"] = action.text
+        expected = {"kind": kind, "subject": subject, "operator": name, **fields}
+        digest = hashlib.sha256(msgspec.json.encode(expected)).hexdigest()
+        login_id = self.identity.login.id if self.identity.login else None
+        repeat_id = f"repeat.{key}"
+        reuse = HTTPException(409, f"Idempotency-Key {key} was used for another request.")
         async with log.lock:
             if key is not None and (record := log.by_id.get(key)):
-                expected = {"kind": kind, "subject": subject, "operator": name, **fields}
-                answer = (
-                    log.by_id.get(record.subject, record) if record.kind == "repeat" else record
-                )
-                if answer is not record and answer.kind == kind:
-                    expected = {"operator": name, "text": action.text}
                 if any(getattr(record, field) != value for field, value in expected.items()):
-                    raise HTTPException(409, f"Idempotency-Key {key} was used for another request.")
-                return answer
-            login_id = self.identity.login.id if self.identity.login else None
+                    raise reuse
+                return record
+            if (repeat := log.by_id.get(repeat_id)) and repeat.subject in log.by_id:
+                if repeat.text != digest:
+                    raise reuse
+                return log.by_id[repeat.subject]
             if isinstance(result := check(), Record):
                 if key is not None:  # By its next retry, `result` may no longer be equivalent.
                     await log.append(
-                        "repeat", result.id, name, key, login=login_id, text=action.text
+                        "repeat", result.id, name, repeat_id, login=login_id, text=digest
                     )
                 return result
             return await log.append(kind, subject, name, key, login=login_id, **fields, **result)

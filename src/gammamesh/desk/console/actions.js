@@ -2,7 +2,13 @@
 
 import { requestJson, RequestError, sendRequest } from "./api.js";
 import { requireConfirmation, showDialog, showToast } from "./dialogs.js";
-import { deleteDraft, getDraft, listUnsentDrafts, updateDraft } from "./drafts.js";
+import {
+  deleteDraft,
+  getDraft,
+  listOtherDraftAuthors,
+  listUnsentDrafts,
+  updateDraft,
+} from "./drafts.js";
 import { formatCount, formatStrength } from "./format.js";
 import {
   addDraftPoint,
@@ -90,11 +96,12 @@ export const actions = {
     location.reload();
   },
   async signOut() {
-    const drafts = listUnsentDrafts();
-    if (drafts.length > 0) {
-      const lines = drafts.map(([, draft]) => draft.text ?? draft.name);
+    const lines = [
+      ...listUnsentDrafts().map(([, draft]) => draft.text ?? draft.name),
+      ...listOtherDraftAuthors().map((name) => `Text that was typed under the name ${name}`),
+    ];
+    if (lines.length > 0)
       await requireConfirmation("Discard and sign out", ["Not sent:", ...lines].join("\n"));
-    }
     await signOut();
   },
   changeOperator: askOperatorName,

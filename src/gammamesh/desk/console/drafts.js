@@ -53,8 +53,14 @@ export function deleteDraft(key) {
 export const isEdited = (key) => edited.has(key);
 
 /** Return `[key, draft]` for each form in which the operator has typed a text or a name. */
-export const listUnsentDrafts = () =>
-  [...edited].filter(([key, draft]) => key !== "search" && (draft.text ?? draft.name)?.trim());
+export const listUnsentDrafts = (drafts = edited) =>
+  [...drafts].filter(([key, draft]) => key !== "search" && (draft.text ?? draft.name)?.trim());
+
+/** Return the other names under which something has been typed and not sent. */
+export const listOtherDraftAuthors = () =>
+  [...draftsByAuthor]
+    .filter(([, drafts]) => drafts !== edited && listUnsentDrafts(drafts).length > 0)
+    .map(([name]) => name);
 
 /** Remove what was `submitted` from a draft, and keep what has been typed since. */
 export function finishDraft(key, submitted) {

@@ -77,8 +77,11 @@ def replace_keys(
                 f"replacing {' and '.join(replaced)} at once could lose acknowledged readings "
                 f"of region {region}; replace one, wait until it has caught up, then the next"
             )
-    generations = Counter(network.key_generations) + Counter(addresses)
-    return structs.replace(network, key_generations=dict(generations))
+    return structs.replace(
+        network,
+        key_generations=dict(Counter(network.key_generations) + Counter(addresses)),
+        fenced_generations=dict(Counter(network.fenced_generations) + Counter(addresses)),
+    )
 
 
 def _count_tolerated_failures(replica_count: int) -> int:

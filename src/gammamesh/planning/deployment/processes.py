@@ -163,7 +163,7 @@ def _build_replica_plans(
         for neighbor in layout.neighbors
     }
     generations = tuple(
-        network.key_generations.get(get_replica_address(layout.region, rank), 0)
+        network.fenced_generations.get(get_replica_address(layout.region, rank), 0)
         for rank in range(network.config.planner.replica_count)
     )
     return [

@@ -45,6 +45,8 @@ class Network(Struct, frozen=True, kw_only=True):
     inherited_states: dict[int, bytes] = {}
     retired_links: dict[int, tuple[RetiredLink, ...]] = {}
     """By the node's address."""
+    fenced_generations: dict[int, int] = {}
+    """As `key_generations`, without replacements before 0.4.0, which no node's disk records."""
 
     def derive_deployment_id(self) -> str:
         return blake2b(self.secret + b"deployment", digest_size=8).hexdigest()

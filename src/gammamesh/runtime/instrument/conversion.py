@@ -218,7 +218,9 @@ def _is_wrapping(values: Sequence[int]) -> bool:
         _measure_dispersion([(value - before) % size for before, value in pairwise(values)])
         for size in (2 ** max(values).bit_length(), 10 ** len(str(max(values))))
     )
-    return _measure_dispersion(values) > MIN_WRAP_RATIO * max(step_dispersion, 1)
+    # The steps of a passing source vary more, but so may those of a total in a few lines.
+    is_steady = step_dispersion < MIN_WRAP_RATIO or len(values) < MIN_WRAP_LINE_COUNT
+    return is_steady and _measure_dispersion(values) > MIN_WRAP_RATIO * max(step_dispersion, 1)
 
 
 def _measure_dispersion(values: Sequence[int]) -> float:
@@ -263,7 +265,9 @@ def _identify_values(values: list[int]) -> StreamFormat | None:
         find_signature(values, 1, 1, FOUND_NATS),
     )
     if _is_wrapping(values) and signature != RUNNING_TOTAL:
-        return StreamFormat.WRAPPING if len(values) >= MIN_WRAP_LINE_COUNT else None
+        # A source that leaves falls as steadily, but never wraps.
+        is_shown = len(values) >= MIN_WRAP_LINE_COUNT and fall_count < len(steps)
+        return StreamFormat.WRAPPING if is_shown else None
     if fall_count < max(MIN_FALL_COUNT, MIN_FALL_SHARE * len(steps)):
         is_rising = len(steps) - fall_count >= FOUND_NATS
         is_rising &= not any(before / 2 < value < before for before, value in pairwise(values))

@@ -33,8 +33,11 @@ MAX_SYMBOL_LENGTH = 4
 UNIT_WORD_PATTERN = re.compile(
     r"/|\bper\b|count|cp[sm]|sievert|gray|ntgen|becquerel|volt|micro|milli|nano", re.IGNORECASE
 )
-COMPLETE_TIME_PATTERN = re.compile(r"^\d{9}|^\d+[-/. ]\w+[-/. ]\d+[ T,]+(?![0:.]+$)\d\d?[:.]\d\d")
-"""A Unix time, or a date with a time. At midnight, it may be a spreadsheet's date alone."""
+COMPLETE_TIME_PATTERN = re.compile(r"^\d{9}|^\d+[-/. ]\w+[-/. ]\d+[ T,]+\d\d?[:.]\d\d")
+"""A Unix time, or a date with a time."""
+MIDNIGHT_PATTERN = r"[ T]0?0:00(?::00(?:\.0+)?)?$"
+"""A spreadsheet adds this to a date."""
+SECONDS_QUALIFIER_PATTERN = re.compile(r"local|iso|elapsed|relative|s(?:ecs?|econds)?\b.*", re.I)
 DATED_NAME_PATTERN = re.compile(r"[ _.-]+\d{4}-?\d\d-?\d\d.*")
 """The end of a file name such as "gate-7_2026-03-01"."""
 
@@ -154,6 +157,7 @@ class Layout:
             cell = self._first_cells.get(label.position, "")
             is_date = label.position in date_positions
             is_complete = bool(COMPLETE_TIME_PATTERN.search(cell))
+            is_complete &= not (is_date and re.search(MIDNIGHT_PATTERN, cell))
             is_complete |= is_wide and label.text == "time_s"
             is_complete |= ":" in cell and bool(date_positions) and not is_date
             has_zone = bool(label.get_zone_name())
@@ -175,7 +179,7 @@ class Layout:
         zone_names = [label.get_zone_name() for label in (time, *self._labels["date"][:1])]
         self._check_meridiem_column()
         has_unit = any(text.casefold() in SECONDS_BY_UNIT for _, text in split_label(time.text))
-        is_known = has_unit or zone_names[0] or time.qualifier.casefold() in ("local", "iso")
+        is_known = has_unit or zone_names[0] or SECONDS_QUALIFIER_PATTERN.fullmatch(time.qualifier)
         return TimeFormat(
             time.get_unit_s(),
             next(filter(None, zone_names), self.metadata.zone_name),

@@ -9,7 +9,7 @@ import pyarrow.compute as pc
 from gammamesh.planning.files.counts import cells
 from gammamesh.planning.files.counts.blocks import Block
 from gammamesh.planning.files.counts.cells import UNREADABLE, CellError, Times
-from gammamesh.planning.files.counts.layout import DurationColumn
+from gammamesh.planning.files.counts.layout import MIDNIGHT_PATTERN, DurationColumn
 from gammamesh.planning.files.counts.quantities import TIMESTAMP_PATTERN
 from gammamesh.planning.files.counts.timestamps import NUMERIC_ZONE_PATTERN, Instants, TimeParser
 from gammamesh.planning.files.counts.zones import find_zones
@@ -23,7 +23,6 @@ SHORT_DATE_PATTERN = re.compile(
     r"(?=\d{10}$|\d{12}$)(?:20)?[23]\d(?:0[1-9]|1[0-2])[0-3]\d[0-2]\d(?:[0-5]\d){1,2}"
 )
 """YYMMDDhhmm, YYMMDDhhmmss and YYYYMMDDhhmm, which pass for Unix seconds or milliseconds."""
-MIDNIGHT_PATTERN = r"[ T]0?0:00(?::00(?:\.0+)?)?$"
 
 
 def parse_instants(block: Block, parser: TimeParser, field: str = "timestamp") -> Instants:

@@ -21,8 +21,8 @@ MIN_SPARSE_RATIO = 1.5
 MIN_RUN_LENGTH = 8
 MIN_RATE_RUN_LENGTH = 32
 """So many equal longer steps in a row are not random losses, even if half of the rows are lost."""
-MAX_STEP_CHANGE = 0.08
-"""Of the interval. Over MIN_RUN_LENGTH steps, that is more than jitter can shift a timestamp."""
+MAX_STEP_CHANGE = 0.09
+"""Of the interval. Neither jitter over MIN_RUN_LENGTH steps nor a clock's slew reaches that."""
 MIN_OVERLAP_SPACING = 30
 """Readings between two that a fast clock makes overlap: it gains at most 1 s in 30 readings."""
 

@@ -265,7 +265,11 @@ def choose_unit(samples: Sequence[Sample], group: Group, example_s: float) -> Va
     elif divisor * interval_s == 60 != interval_s:
         candidates = [minute_rates]
     elif interval_s > 1 and has_floor and _is_minute_rate_floor(floor, interval_s, slack):
-        return minute_rates
+        raise ReadingError(
+            example_s,
+            f"has whole values every {interval_s} s of an unclear unit: they vary like counts per "
+            "minute, or like the sums of a noisy counter. Pass --count-unit cpm or sum",
+        )
     elif interval_s == 1 or dispersion >= MIN_DISPERSION / slack:
         return sums
     else:
