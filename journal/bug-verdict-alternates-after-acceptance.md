@@ -6,4 +6,4 @@
 
 **Fix.** It waives the same onsets. That costs nothing.
 
-**Tests.** It has no deterministic test of its own yet.
+**Tests.** `tests/engine/test_accepted_verdict.py`.
