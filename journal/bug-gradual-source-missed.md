@@ -26,3 +26,13 @@ Three `false-alarm` weeks (`fixed`, `harbor`, 3130000 to 3130002) had no alarm, 
 **Open.** In `gradual` 3130010 (`composed`, `grid`), a source that decayed from 91 cps to 0 in 9 hours was still in alarm 30 minutes later. The cause is not known.
 
 **Tests.** `tests/engine/test_gradual_sources.py`, and the `gradual` campaign.
+
+**Cost, together with the other engine fixes.** Part of a `campaign scorecard --first-seed 3200000`, 1a657a5 against 2287582, on a loaded machine:
+
+| Measure | 1a657a5 | 2287582 |
+|---|---|---|
+| False alarms in 0.33 city-weeks | 0 | 0 |
+| Dry time not `clear` (16 seeds) | 2.29% | 2.21% |
+| Alarms for 298 departures of stacks | 16 | 18 |
+| False `clear` of 76 sources in the open | 0 | 0 |
+| Engine CPU in `false-alarm` / `stacks` | 3,090 / 396 s | 2,933 / 322 s |
