@@ -1,0 +1,61 @@
+"""Known issues: `replay` of loggers' rows misstates healthy detectors and strengths."""
+
+import numpy as np
+import pytest
+
+from tests.planning.test_import_commands import run_gammamesh
+
+EPOCH_S = 1_780_000_200
+
+
+def create_site(generator):
+    """Return (positions_m, levels_cps) of 100 detectors."""
+    grid_m = 39.0 * np.indices((10, 10)).reshape(2, -1).T
+    return grid_m + generator.uniform(-8, 8, grid_m.shape), 30 * generator.lognormal(0, 0.1, 100)
+
+
+def replay_counts(directory, positions_m, counts, interval_s):
+    """Return the summary's lines for `counts` [seconds, detectors] in rows of `interval_s`."""
+    rows = [f"d{index},{x:.2f},{y:.2f}" for index, (x, y) in enumerate(positions_m)]
+    (directory / "site.csv").write_text("\n".join(["id,x_m,y_m", *rows]))
+    sums = counts.reshape(-1, interval_s, len(rows)).sum(axis=1)
+    table = np.column_stack([EPOCH_S + interval_s * np.arange(len(sums)), sums])
+    header = ",".join(["timestamp", *(f"d{index}" for index in range(len(rows)))])
+    np.savetxt(directory / "counts.csv", table, "%d", ",", header=header, comments="")
+    options = ["--workers", 1, "--calibration-s", 1800]
+    result = run_gammamesh(directory, "replay", "site.csv", "counts.csv", *options)
+    return result.stderr.splitlines()
+
+
+def list_intervals(failing_interval_s, reason):
+    mark = pytest.mark.xfail(reason=reason, raises=AssertionError)
+    return [1, pytest.param(failing_interval_s, marks=mark)]
+
+
+@pytest.mark.parametrize("interval_s", list_intervals(10, "healthy rows are dropped by chance"))
+def test_no_healthy_logger_is_listed_as_silent(tmp_path, interval_s):
+    generator = np.random.default_rng(0)
+    positions_m, levels_cps = create_site(generator)
+    counts = generator.poisson(levels_cps, (6 * 3600, len(levels_cps)))
+    lines = replay_counts(tmp_path, positions_m, counts, interval_s)
+    assert [line for line in lines if "sends no readings" in line] == []
+
+
+@pytest.mark.parametrize("interval_s", list_intervals(60, "a partial row gives the estimate"))
+def test_each_listed_strength_is_within_a_factor_of_2(tmp_path, interval_s):
+    source_count, period_s, strength_cps = 8, 1500, 15
+    generator = np.random.default_rng(0)
+    positions_m, levels_cps = create_site(generator)
+    rates_cps = np.tile(levels_cps, (2400 + source_count * period_s, 1))
+    onsets_s = 2400 + period_s * np.arange(source_count) + generator.integers(0, 60, source_count)
+    for onset_s in onsets_s:
+        offsets_m = positions_m - generator.uniform(40, 310, 2)
+        distances_m = np.sqrt((offsets_m**2).sum(axis=1) + 16)
+        responses = (25 / distances_m) ** 2 * np.exp((25 - distances_m) / 200)
+        rates_cps[onset_s : onset_s + 600] += strength_cps * responses
+    lines = replay_counts(tmp_path, positions_m, generator.poisson(rates_cps), interval_s)
+    incident_lines = [line for line in lines if line.startswith("Incident")]
+    if len(incident_lines) != source_count:
+        pytest.fail(f"expected {source_count} incidents: {incident_lines}")
+    strengths_cps = [float(line.split(" cps")[0].split()[-1]) for line in incident_lines]
+    assert [item for item in strengths_cps if not 0.5 < item / strength_cps < 2] == []
