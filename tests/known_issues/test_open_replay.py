@@ -59,3 +59,19 @@ def test_each_listed_strength_is_within_a_factor_of_2(tmp_path, interval_s):
         pytest.fail(f"expected {source_count} incidents: {incident_lines}")
     strengths_cps = [float(line.split(" cps")[0].split()[-1]) for line in incident_lines]
     assert [item for item in strengths_cps if not 0.5 < item / strength_cps < 2] == []
+
+
+UNSAMPLED = pytest.mark.xfail(reason="no health sample has the fault", raises=AssertionError)
+
+
+@pytest.mark.parametrize("offset_s", [440, pytest.param(30, marks=UNSAMPLED)])
+def test_a_brief_fault_is_listed(tmp_path, offset_s):
+    """A replay of 128 * 512 s samples the health every 512 s. `offset_s` follows a sample."""
+    generator = np.random.default_rng(0)
+    positions_m, levels_cps = create_site(generator)
+    slots = np.arange(100).reshape(10, 10)[:5, :5].ravel()
+    rates_cps = np.tile(levels_cps[slots], (1800 + 128 * 512, 1))
+    first_s = 1800 + 2 * 512 + offset_s
+    rates_cps[first_s : first_s + 120, 12] *= 0.2
+    lines = replay_counts(tmp_path, positions_m[slots], generator.poisson(rates_cps), 1)
+    assert any(line.startswith("Detector d12 reads far below") for line in lines), lines
