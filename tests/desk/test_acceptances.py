@@ -50,7 +50,7 @@ def test_both_desks_send_it_until_it_is_logged_and_the_incident_closes(desk_pair
     second.publish(build_logged(2, acceptance))
     second.restart()
     assert (list_states(second), get_cell(second)) == (["accepted"], ("closed", "closed"))
-    assert "AllClear" in second.http.get(f"{INCIDENT}/cap").text
+    wait_until(lambda: "AllClear" in second.http.get(f"{INCIDENT}/cap").text)  # its peer is read
     assert second.link.acceptance_requests == []
     second.publish(build_decision(0, 3, build_source("0-3")))
     assert second.get_json("/api/incidents/0-3")["needs_attention"]
