@@ -1,0 +1,64 @@
+"""Known issues of the engine whose tests run the `replay` command."""
+
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from tests.engine.misreporting import find_nearest
+from tests.engine.synthetic import SyntheticSite
+from tests.planning.test_import_commands import list_alarms, run_gammamesh
+
+INTERVAL_S = 10
+CALIBRATION_S = 1800
+
+
+def replay_counts(directory, *arguments):
+    """Return the alarms of `replay`. Its failure must not raise the expected AssertionError."""
+    options = ["--calibration-s", CALIBRATION_S, "--workers", 1]
+    try:
+        return list_alarms(run_gammamesh(directory, "replay", "site.csv", *arguments, *options))
+    except AssertionError as error:
+        pytest.fail(f"replay failed: {error}")
+
+
+def replay_interval_log(directory, site, is_logged):
+    """Return the alarms of `replay` on the rows for which `is_logged` [rows, slots] is true."""
+    sums = site.draw_counts().reshape(-1, INTERVAL_S, len(site.points)).sum(axis=1)
+    site_rows = [f"d{slot},{x_m:.1f},{y_m:.1f}" for slot, (x_m, y_m) in enumerate(site.points)]
+    count_rows = [
+        f"{row * INTERVAL_S},d{slot},{sums[row, slot]}" for row, slot in np.argwhere(is_logged)
+    ]
+    (directory / "site.csv").write_text("\n".join(["id,x_m,y_m", *site_rows]))
+    (directory / "counts.csv").write_text("\n".join(["timestamp,detector_id,count", *count_rows]))
+    return replay_counts(directory, "counts.csv")
+
+
+@pytest.mark.xfail(reason="their decaying excess fits a source", raises=AssertionError)
+def test_four_adjacent_loggers_that_restart_with_high_counts_raise_no_alarm(tmp_path):
+    site = SyntheticSite(7500)
+    is_logged = np.ones((site.end_s // INTERVAL_S, len(site.points)), bool)
+    steady_rates = site.rates.copy()
+    decay = np.exp(-np.arange(100)[:, None] / 15)
+    for restart_s in range(2200, 8200, 600):
+        slots = find_nearest(site, site.generator.uniform(60, 330, 2), 4)
+        is_logged[(restart_s - 120) // INTERVAL_S : restart_s // INTERVAL_S, slots] = False
+        site.rates[restart_s : restart_s + 100, slots] *= (
+            1 + site.generator.uniform(2, 6, 4) * decay
+        )
+    alarms = replay_interval_log(tmp_path, site, is_logged)
+    site.rates = steady_rates
+    if replay_interval_log(tmp_path, site, is_logged):
+        pytest.fail("the control, with the same outages and steady rates, alarms")
+    assert alarms == []
+
+
+@pytest.mark.xfail(reason="unequal rain responses fit a source", raises=AssertionError)
+def test_a_first_shower_with_unequal_rain_responses_raises_no_alarm(tmp_path):
+    """The input has 95 detectors of a site of 5,000 and no source. Responses differ by 18%."""
+    data = np.load(Path(__file__).with_name("data") / "first-shower.npz")
+    rows = [f"d{slot},{x},{y},{z}" for slot, (x, y, z) in enumerate(data["positions_m"])]
+    (tmp_path / "site.csv").write_text("\n".join(["id,x_m,y_m,height_m", *rows]))
+    (tmp_path / "config.toml").write_text("[detection]\nfalse_alarms_per_week = 0.00047\n")
+    np.save(tmp_path / "counts.npy", data["counts"].astype(np.int32))
+    assert replay_counts(tmp_path, "counts.npy", "--config", "config.toml") == []
