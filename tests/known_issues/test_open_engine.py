@@ -1,10 +1,17 @@
-"""Known issues of the engine whose tests run the `replay` command."""
+"""Known issues of the engine whose tests replay long inputs."""
 
+import dataclasses
 from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from gammamesh.evaluation.composed.campaigns import GROUND_TRUTHS, compose_scenario
+from gammamesh.evaluation.composed.runner import run_scenario
+from gammamesh.evaluation.composed.timeline import Timeline
+from gammamesh.simulator.composed.events import Emitter
+from gammamesh.simulator.composed.sites import SiteLayout
 from tests.engine.misreporting import find_nearest
 from tests.engine.synthetic import SyntheticSite
 from tests.planning.test_import_commands import list_alarms, run_gammamesh
@@ -62,3 +69,20 @@ def test_a_first_shower_with_unequal_rain_responses_raises_no_alarm(tmp_path):
     (tmp_path / "config.toml").write_text("[detection]\nfalse_alarms_per_week = 0.00047\n")
     np.save(tmp_path / "counts.npy", data["counts"].astype(np.int32))
     assert replay_counts(tmp_path, "counts.npy", "--config", "config.toml") == []
+
+
+@pytest.mark.xfail(reason="the rain field absorbs a recent faint source", raises=AssertionError)
+def test_a_standing_source_that_arrives_around_a_first_shower_stays_in_alarm():
+    scenario = compose_scenario("removal", SiteLayout("grid"), 1_130_242)
+    events = tuple(
+        replace(event, end_s=scenario.end_s, strength_cps=3.5)
+        if isinstance(event, Emitter)
+        else event
+        for event in scenario.events
+    )
+    scenario = dataclasses.replace(scenario, events=events)
+    timeline = Timeline(scenario, run_scenario(scenario, GROUND_TRUTHS["fixed"]))
+    masks = [timeline.compute_alarm_mask(emitter) for emitter in timeline.emitters]
+    if sum(mask.any() for mask in masks) != 3:
+        pytest.fail("precondition not satisfied: each of the 3 sources alarms")
+    assert [np.count_nonzero(~mask[mask.argmax() :]) for mask in masks] == [0, 0, 0]
