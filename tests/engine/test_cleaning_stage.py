@@ -277,3 +277,12 @@ def test_a_rising_shower_rarely_confirms_a_corrupt_row():
             corrupt[row, slot] += 1 << 15
             is_kept.append(mask_counts(site, corrupt, 60)[row, slot] >= 0)
     assert np.mean(is_kept) < 0.03
+
+
+@pytest.mark.parametrize(("seed", "strength_cps"), [(3_360_019, 300), (3_360_067, 20)])
+def test_chance_rises_beside_a_standing_source_are_no_running_total(seed, strength_cps):
+    site = SyntheticSite(3600, seed=seed)
+    site.add_source(site.generator.uniform(60, 330, 2), strength_cps, 1200, 4000)
+    counts = site.draw_counts()
+    counts[site.generator.random(counts.shape) < 0.05] = -1
+    assert score_in_steps(site, counts, 256)[1] == set()

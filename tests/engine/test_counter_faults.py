@@ -94,3 +94,24 @@ def test_declared_efficiencies_scale_strength_and_coverage():
     plain, mixed = (compute_coverage(item, CONFIG).classes for item in (layout, site.layout))
     assert (mixed >= plain).mean() > 0.99
     assert (mixed == CellClass.COVERED).mean() > (plain == CellClass.COVERED).mean() + 0.1
+
+
+@pytest.mark.parametrize(("stall_count", "is_named"), [(1, False), (3, True)])
+def test_a_doubled_reading_after_a_lost_second_is_named_only_if_it_recurs(stall_count, is_named):
+    site = SyntheticSite(400)
+    site.rates[:, 44] = 30
+    counts = site.draw_counts()
+    lost_s = START_S + 100 + 7 * np.arange(stall_count)
+    counts[lost_s, 44] = -1
+    counts[lost_s + 1, 44] = 60  # A healthy 30 cps detector reaches this once in 13 days.
+    faults = site.replay(counts)[0].get_health().detector_faults
+    assert faults == ((44, DetectorFault.CATCH_UP_SUMS),) * is_named
+
+
+@pytest.mark.parametrize(("duration_s", "is_listed"), [(800, True), (1200, False)])
+def test_a_quarantine_stays_listed_for_10_minutes_after_it_ends(duration_s, is_listed):
+    site = SyntheticSite(duration_s)
+    site.rates[START_S + 100 : START_S + 220, 44] *= 0.2
+    health = site.replay()[0].get_health()
+    assert health.quarantined_slots == ()
+    assert health.detector_faults == ((44, DetectorFault.LOW),) * is_listed

@@ -168,6 +168,16 @@ def test_high_count_with_clear_grouping_is_read(tmp_path, text):
     assert [reading.value for reading in readings] == [30, 1200, 31]
 
 
+def test_an_inaccessible_directory_is_listed(tmp_path, monkeypatch):
+    (tmp_path / "a.csv").write_text("time_s,d0,d1\n0,1,2\n")
+    (tmp_path / "lost+found").mkdir()
+    # No file mode refuses root, who may run the tests.
+    monkeypatch.setattr("os.access", lambda path, _: path != tmp_path / "lost+found")
+    log = open_counts([tmp_path], SITE)
+    assert log.read_seconds(0, 1).tolist() == [[1, 2]]
+    assert log.notes[-1].endswith(f"not read (1): {tmp_path / 'lost+found'}")
+
+
 def test_files_that_a_directory_leaves_unread_are_listed(tmp_path):
     for name, text in {"a.csv": "time_s,d0,d1\n0,1,2\n", "b.csv": "", "c.txt": "x"}.items():
         (tmp_path / name).write_text(text)

@@ -346,3 +346,13 @@ def test_healthy_rows_are_not_left_out_for_chance_noise(path):
     sums = np.random.default_rng(0).poisson(300, (4320, len(site.points)))
     log = import_rows(path, site, sums, 10 * np.arange(len(sums)))
     assert np.count_nonzero(measure_rates(log)[1] < 43_200 - 60) == 0
+
+
+def test_rows_are_not_left_out_for_the_chance_noise_of_two_loggers(path):
+    site = SyntheticSite(0)
+    sums = np.random.default_rng(0).poisson(300, (360, len(site.points)))
+    signs = np.tile([1, -1], 5)
+    sums[100:110, 44], sums[100:110, 45] = 300 + 37 * signs, 300 + 20 * signs
+    sums[[103, 107], 45] = 258
+    log = import_rows(path, site, sums, 10 * np.arange(len(sums)))
+    assert measure_rates(log)[1][[44, 45]].tolist() == [3600, 3600]

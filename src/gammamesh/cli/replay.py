@@ -73,7 +73,7 @@ def run_command(
             else None
         )
 
-    conditions = ConditionLog(layouts, log.first_s, log.max_interval_s, log.faults)
+    conditions = ConditionLog(layouts, log.first_s, log.max_interval_s, log.faults, log.dropped)
     for first_s in range(log.first_s, start_s, CHUNK_S):
         conditions.add_counts(first_s, log.read_seconds(first_s, min(first_s + CHUNK_S, start_s)))
     summary = ReplaySummary(layouts, start_s, log.end_s, conditions, log.zone)

@@ -111,8 +111,16 @@ class Quarantines:
 
     def list_faults(self) -> dict[int, DetectorFault]:
         state = self._state
-        faults = {slot: fault for slot, (fault, _) in state.counter_faults.items()}
-        return faults | {s: q.fault for s, q in state.quarantines.items() if q.end_s == NEVER_S}
+        faults = {
+            slot: quarantine.fault
+            for slot, quarantine in state.quarantines.items()
+            # A withdrawn quarantine ends where it starts.
+            if quarantine.end_s > max(quarantine.first_s, state.time_s - LISTED_S)
+        }
+        for slot, (fault, _) in state.counter_faults.items():
+            if not self.is_quarantined(slot):
+                faults[slot] = fault
+        return faults
 
     def check_counters(self, end_s: int, excess_cps: Floats) -> None:
         """Examine the pages before `end_s`. Known sources may add up to `excess_cps` in them."""

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from gammamesh.engine.quarantine import LISTED_S
 from gammamesh.model.site import DetectorSpec, RegionLayout
 from gammamesh.model.status import DetectorFault, EngineHealth
-from gammamesh.planning.files.counts.count_log import LoggedFault
+from gammamesh.planning.files.counts.count_log import DroppedReadings, LoggedFault
 
 MIN_SILENCE_S = 60
 MIN_SILENCE_INTERVALS = 1.5
@@ -54,8 +54,9 @@ class ConditionLog:
         first_s: int,
         interval_s: int = 1,
         logged_faults: Sequence[LoggedFault] = (),
+        dropped: Sequence[DroppedReadings] = (),
     ) -> None:
-        self._layouts, self._logged_faults = layouts, logged_faults
+        self._layouts, self._logged_faults, self._dropped = layouts, logged_faults, dropped
         self._specs = {spec.index: spec for layout in layouts for spec in layout.detectors}
         self._indexes = np.array(sorted(self._specs))
         self._min_silence_s = max(MIN_SILENCE_S, round(MIN_SILENCE_INTERVALS * interval_s))
@@ -115,6 +116,8 @@ class ConditionLog:
         self._add_changes(np.array([end_s]))
         for fault in self._logged_faults:
             self._add_logged_fault(fault)
+        for readings in self._dropped:
+            self._remove_dropped_silences(readings)
         for condition, spans_by_index in self._spans.items():
             explained = self._list_explained_spans(condition)
             for index, spans in sorted(spans_by_index.items()):
@@ -137,6 +140,17 @@ class ConditionLog:
         silences[:] = [span for span in silences if span not in removed]
         for span in removed or [Span(fault.first_s, fault.last_s)]:
             self._add_span(fault.fault, fault.detector, span)
+
+    def _remove_dropped_silences(self, readings: DroppedReadings) -> None:
+        """A detector that sent rows which were left out was not silent."""
+
+        def count_silent_s(span: Span) -> int:
+            ends_s = np.minimum(readings.starts_s + readings.lengths_s, span.last_s + 1)
+            dropped_s = (ends_s - np.maximum(readings.starts_s, span.first_s)).clip(0).sum()
+            return span.last_s + 1 - span.first_s - int(dropped_s)
+
+        silences = self._spans["silent"].get(readings.detector, [])
+        silences[:] = [span for span in silences if count_silent_s(span) >= self._min_silence_s]
 
     def _list_explained_spans(self, condition: DetectorCondition) -> list[Span]:
         """The engine lists a fault for LISTED_S after its end."""

@@ -17,8 +17,8 @@ MIN_FAULT_S = 16
 """[tuned] A fault that lasts is named once its readings cover this time."""
 MIN_NOISY_S = 48
 """[tuned] Chance marks shorter segments as noisy now and then."""
-STUCK_NATS = 22.0
-"""[spec] A healthy detector in a city of 20,000 is named as stuck about once a week."""
+NAMED_NATS = 22.0
+"""[spec] The evidence that names a fault. Chance gives it to 20,000 detectors about once a week."""
 OVERLOAD_CPS, OVERLOAD_RATIO = 200.0, 4.0
 """[physics] From this rate and multiple of its level, a counter may wrap or a tube stop."""
 OVERLOAD_NEIGHBOR_COUNT = 24
@@ -55,6 +55,14 @@ def _list_marked_slots(codes: Codes) -> Indexes:
     return np.flatnonzero(marks)
 
 
+def _compute_outlier_nats(values: Counts, codes: Codes, code: int) -> float:
+    """Return the Poisson evidence against one slot's readings with `code`, and its zeros."""
+    healthy = values[(codes == HEALTHY) & (values >= 0)]
+    rate = max(float(np.median(healthy)) if len(healthy) else 0.0, 1.0)
+    outliers = values[np.isin(codes, (code, OFFLINE)) & (values >= 0)]
+    return float((outliers * (np.log(outliers.clip(1) / rate) - 1) + rate).sum())
+
+
 def list_findings(
     values: Counts, codes: Codes, interval_s: int = 1, quantum: int = 1
 ) -> Iterator[Finding]:
@@ -68,13 +76,15 @@ def list_findings(
             min_count = math.ceil(min_s / interval_s)
             if code in (HEALTHY, WITHHELD) or row_counts[code] < min_count:
                 continue
+            if is_single and _compute_outlier_nats(values[:, slot], column, code) < NAMED_NATS:
+                continue
             rows = np.flatnonzero(column == code)
             is_run = code % USED in (STUCK, OFFLINE)
             if is_run:  # chance gives short runs, so only consecutive readings add up
                 ranks = np.cumsum((values[:, slot] >= 0) & (column != code))[rows]
                 if code != OFFLINE:
                     nats = compute_repeat_nats(float(values[rows[-1], slot]), quantum)
-                    min_count = max(min_count, math.ceil(STUCK_NATS / nats) + 1)
+                    min_count = max(min_count, math.ceil(NAMED_NATS / nats) + 1)
                 rows = rows[np.bincount(ranks)[ranks] >= min_count]
                 if len(rows) == 0:
                     continue

@@ -3,11 +3,19 @@
 A row sums many seconds, so a few faulty rows that the other rules leave can raise an alarm.
 """
 
+import math
+
 import numpy as np
 
 from gammamesh.engine.arrays import Counts, Floats, compile_kernel
 from gammamesh.engine.counters.codes import CORRUPT, NOISY, WITHHELD, Codes, is_usable
-from gammamesh.engine.counters.runs import CONTEXT_COUNT, SIGMAS, mark_valleys
+from gammamesh.engine.counters.runs import (
+    CONTEXT_COUNT,
+    EARLY_NOISY_NATS,
+    SIGMAS,
+    compute_noise_nats,
+    mark_valleys,
+)
 from gammamesh.engine.counters.signatures import compute_ratio
 from gammamesh.engine.counters.surroundings import RING_COUNT, find_neighbors
 from gammamesh.model.signature import HEALTHY
@@ -54,12 +62,14 @@ def mark_further_outliers(values: Counts, codes: Codes, dispersion: float) -> No
 
 
 @compile_kernel
-def _measure_ratio(values: Counts, first: int, end: int) -> float:
-    total, count = 0.0, 0
+def _measure_noise(values: Counts, dispersion: float, first: int, end: int) -> tuple[float, float]:
+    """Return the mean ratio of the rows' pairs in units of `dispersion`, and its evidence."""
+    total, nats, count = 0.0, 0.0, 0
     for row in range(first + 1, end):
         if min(values[row - 1], values[row]) >= 0:
-            total, count = total + compute_ratio(values[row - 1], values[row]), count + 1
-    return total / max(count, 1)
+            ratio = compute_ratio(values[row - 1], values[row]) / dispersion
+            total, nats, count = total + ratio, nats + compute_noise_nats(ratio), count + 1
+    return total / max(count, 1), nats
 
 
 @compile_kernel
@@ -68,8 +78,8 @@ def share_noise(
 ) -> None:
     """Mask the neighbors of a noisy counter that vary too much in the same rows [rows, slots].
 
-    Noise that is too weak for a name, and that no neighbor shares, is chance. It is used, since one
-    counter raises no alarm.
+    Noise that is too weak for a name is chance, unless the neighbors give as much evidence again.
+    It is then used, since one counter raises no alarm.
     """
     is_noisy = (codes == NOISY) | (codes == WITHHELD)
     for slot in range(values.shape[1]):
@@ -78,14 +88,16 @@ def share_noise(
             if end < len(values) and is_noisy[end, slot]:
                 continue
             if end - first >= MIN_NOISY_ROWS:
-                is_shared = False
-                for other in find_neighbors(positions, levels, slot)[0][:RING_COUNT]:
+                ring = find_neighbors(positions, levels, slot)[0][:RING_COUNT]
+                is_shared, shared_nats = np.zeros(len(ring), np.bool_), 0.0
+                for index, other in enumerate(ring):
+                    ratio, nats = _measure_noise(values[:, other], dispersion, first, end)
+                    is_shared[index] = ratio > SHARED_NOISY_RATIO
+                    shared_nats += max(nats - math.log(RING_COUNT), 0.0)
+                if shared_nats < EARLY_NOISY_NATS and (codes[first:end, slot] == WITHHELD).all():
+                    codes[first:end, slot], is_shared[:] = HEALTHY, False
+                for other in ring[is_shared]:
                     series, marks = values[:, other].copy(), codes[:, other].copy()
-                    if _measure_ratio(series, first, end) > SHARED_NOISY_RATIO * dispersion:
-                        mark_valleys(series, marks, levels[other], dispersion, first, end, WITHHELD)
-                        codes[:, other] = marks
-                        is_masked = (marks[first:end] == NOISY) | (marks[first:end] == WITHHELD)
-                        is_shared |= is_masked.any()
-                if not is_shared and (codes[first:end, slot] == WITHHELD).all():
-                    codes[first:end, slot] = HEALTHY
+                    mark_valleys(series, marks, levels[other], dispersion, first, end, WITHHELD)
+                    codes[:, other] = marks
             first = end + 1

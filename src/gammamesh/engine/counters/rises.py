@@ -186,6 +186,15 @@ def _judge_segment(
 
 
 @compile_kernel
+def _can_continue(code: int, segment: Counts) -> bool:
+    """Return whether `segment` may have the wrong unit `code` of the rows before it."""
+    readings = segment[segment > 0]
+    rise_count = int((readings[1:] > readings[:-1]).sum())
+    is_total = code == RUNNING_TOTAL and rise_count >= TOTAL_SHARE * (len(readings) - 1)
+    return is_total or code == PER_MINUTE
+
+
+@compile_kernel
 def mark_high_segments(
     values: Counts,
     codes: Codes,
@@ -213,7 +222,7 @@ def mark_high_segments(
                 first, has_peak = row if first < 0 else first, has_peak or value > peak
                 continue
         if has_peak:
-            if last_code in (PER_MINUTE, RUNNING_TOTAL) and first <= last_end + RESET_ROWS:
+            if first <= last_end + RESET_ROWS and _can_continue(last_code, values[first:row, slot]):
                 code, first = last_code, last_end
             else:
                 code = _judge_segment(

@@ -260,6 +260,12 @@ def mark_valleys(
 
 
 @compile_kernel
+def compute_noise_nats(ratio: float) -> float:
+    """Return the log likelihood ratio of NOISY_RATIO for one pair's `ratio`."""
+    return NOISY_SLOPE * min(ratio, MAX_RATIO) - NOISY_OFFSET
+
+
+@compile_kernel
 def mark_noise(
     values: Counts, codes: Codes, level: float, dispersion: float, is_logged: bool
 ) -> None:
@@ -282,7 +288,7 @@ def mark_noise(
         if not is_last and previous >= 0:
             ratio = compute_ratio(before, value) / dispersion
             first = first if nats > 0 else previous
-            nats += NOISY_SLOPE * min(ratio, MAX_RATIO) - NOISY_OFFSET
+            nats += compute_noise_nats(ratio)
             if nats > peak_nats:
                 peak_nats, end = nats, row + 1
         if is_last or nats <= max(peak_nats - NOISY_END_NATS, 0.0):

@@ -1,5 +1,6 @@
 """Count files: .npy arrays, or CSV and Parquet tables in wide or long format."""
 
+import os
 import re
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -25,7 +26,9 @@ def open_counts(
         names = ", ".join(others[:MAX_LISTED_FILE_COUNT]) + ", ..." * (
             len(others) > MAX_LISTED_FILE_COUNT
         )
-        log.notes.append(f"Empty or of another type, so not read ({len(others):,}): {names}")
+        log.notes.append(
+            f"Empty, inaccessible or of another type, so not read ({len(others):,}): {names}"
+        )
     return log
 
 
@@ -65,7 +68,10 @@ def _list_files(path: Path) -> tuple[list[Path], list[Path]]:
 
 
 def _walk_files(directory: Path, visited: set[Path]) -> Iterator[Path]:
-    """Yield the files that are not hidden. Follow links, but enter each directory only once."""
+    """Yield the files and the inaccessible directories, such as lost+found, that are not hidden.
+
+    Follow links, but enter each directory only once.
+    """
     if directory.resolve() in visited:
         return
     visited.add(directory.resolve())
@@ -74,7 +80,7 @@ def _walk_files(directory: Path, visited: set[Path]) -> Iterator[Path]:
     except OSError as error:
         raise InputError(f"{directory}: {error.strerror}") from None
     for path in paths:
-        if path.is_dir():
+        if path.is_dir() and os.access(path, os.R_OK | os.X_OK):
             yield from _walk_files(path, visited)
         elif not path.name.startswith("."):
             yield path

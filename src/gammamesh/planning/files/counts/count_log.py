@@ -29,11 +29,11 @@ class LoggedFault(NamedTuple):
 
 
 class DroppedReadings(NamedTuple):
-    """The cleaning stage left out `row_count` rows of `detector`, the first at `first_s`."""
+    """The rows of `detector` that the cleaning stage left out, in time order."""
 
     detector: int
-    row_count: int
-    first_s: int
+    starts_s: NDArray[np.int64]
+    lengths_s: NDArray[np.int64]
 
 
 class CountLog(ABC):
@@ -47,6 +47,7 @@ class CountLog(ABC):
         self.first_s, self.end_s, self.detector_count = first_s, end_s, detector_count
         self.notes: list[str] = []
         self.faults: list[LoggedFault] = []
+        self.dropped: list[DroppedReadings] = []
         self.zone: tzinfo | None = UTC
         self.max_interval_s = 1
 

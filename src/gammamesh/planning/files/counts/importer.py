@@ -85,11 +85,11 @@ class Importer:
         log = TableLog(
             int(self._min_s) - margin_s, int(self._max_s) + margin_s, len(self._site.ids)
         )
-        formats, dropped = self._add_detectors(log, surveys, groups, kinds)
+        formats = self._add_detectors(log, surveys, groups, kinds)
         log.notes += [_describe_format(*key, count) for key, count in formats.most_common()]
         log.notes += self._describe_faults(log.faults, len(surveys))
-        if dropped:
-            log.notes.append(self._describe_dropped(dropped))
+        if log.dropped:
+            log.notes.append(self._describe_dropped(log.dropped))
         for label, ids in (
             ("Without readings", silent_ids),
             ("Not in the site file, so ignored", list(self._ids.unknown_ids)),
@@ -239,8 +239,8 @@ class Importer:
         surveys: dict[int, Survey],
         groups: dict[int, units.Group],
         kinds: dict[units.Group, units.ValueKind],
-    ) -> tuple[Counter[tuple[int, units.ValueKind]], list[DroppedReadings]]:
-        """Add all readings to `log`. Return the detectors per format, and the dropped rows."""
+    ) -> Counter[tuple[int, units.ValueKind]]:
+        """Add all readings to `log`. Return the detectors per format."""
         site, medians = self._site, defaultdict(list)
         efficiencies = np.ones(len(site.ids)) if site.efficiency is None else site.efficiency
         for detector, survey in surveys.items():
@@ -279,19 +279,21 @@ class Importer:
             for detector, readings in cleaner.clean_readings():
                 log.add_readings(detector, site.ids[detector], readings)
             log.faults += cleaner.faults.values()
-        return formats, [item for cleaner in cleaners.values() for item in cleaner.dropped]
+            log.dropped += cleaner.dropped
+        return formats
 
     def _describe_dropped(self, dropped: list[DroppedReadings]) -> str:
         """Name the detectors that lost the most rows, with the time of each one's first."""
         zone, parts = self._reader.get_zone(), []
-        for item in sorted(dropped, key=lambda item: -item.row_count)[:MAX_LISTED_ID_COUNT]:
-            first = f"{item.first_s:,} s"
-            if item.first_s >= MIN_UNIX_TIME_S:
-                time = datetime.fromtimestamp(item.first_s, zone or UTC)
+        for item in sorted(dropped, key=lambda item: -len(item.starts_s))[:MAX_LISTED_ID_COUNT]:
+            first_s = int(item.starts_s[0])
+            first = f"{first_s:,} s"
+            if first_s >= MIN_UNIX_TIME_S:
+                time = datetime.fromtimestamp(first_s, zone or UTC)
                 first = f"{time:%Y-%m-%d %H:%M:%S} {time.tzname() if zone else ''}".rstrip()
-            parts.append(f"{self._site.ids[item.detector]!r} {item.row_count:,} from {first}")
+            parts.append(f"{self._site.ids[item.detector]!r} {len(item.starts_s):,} from {first}")
         parts += ["..."] * (len(dropped) > MAX_LISTED_ID_COUNT)
-        total = sum(item.row_count for item in dropped)
+        total = sum(len(item.starts_s) for item in dropped)
         return f"Readings left out as misreported or implausible ({total:,}): {'; '.join(parts)}"
 
     def _describe_faults(self, faults: list[LoggedFault], detector_count: int) -> Iterator[str]:

@@ -82,9 +82,9 @@ class RowCleaner:
             if slot in marks:
                 rows, codes = map(np.concatenate, zip(*marks.pop(slot), strict=True))
                 cleaned = self._apply_codes(readings, rows, codes)
-                starts_s = readings.starts_s[(cleaned.sums < 0) & (readings.sums >= 0)]
-                if len(starts_s):
-                    self.dropped.append(DroppedReadings(detector, len(starts_s), int(starts_s[0])))
+                if (is_dropped := (cleaned.sums < 0) & (readings.sums >= 0)).any():
+                    starts_s, _, lengths_s = (array[is_dropped] for array in readings)
+                    self.dropped.append(DroppedReadings(detector, starts_s, lengths_s))
                 readings = cleaned
             yield detector, readings
 
