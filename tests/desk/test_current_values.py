@@ -15,6 +15,7 @@ from gammamesh.desk.mirror.outages import OutageTracker, select_cause
 from gammamesh.desk.mirror.store import DeskStore
 from gammamesh.desk.readiness import _find_obstacle
 from gammamesh.model.decision import Cause, Reason, Verdict
+from gammamesh.model.status import DetectorFault
 from gammamesh.protocol.codec.packed import pack_readings
 from gammamesh.region.silence import SilenceTracker
 from tests.desk.scripted_desk import CREDENTIALS, HEALTHY, build_decision, build_source, wait_until
@@ -100,6 +101,25 @@ def test_half_silent_region_is_unwatched_under_any_reason(desk, monkeypatch):
     desk.publish(build_decision(0, 1, verdict=Verdict.UNDECIDED, reason=Reason.NEIGHBOR_SOURCE))
     set_health(desk, 0, silent_slots=tuple(desk.plan.layouts[0].list_owned_slots(0)))
     assert desk.get_json("/api/regions/0")["is_unwatched"]
+
+
+@pytest.mark.parametrize(
+    ("fault", "is_unwatched"),
+    [(DetectorFault.OFFLINE_ZEROS, True), (DetectorFault.OVERLOADED, False)],
+)
+def test_region_whose_counters_misreport_is_unwatched(desk, monkeypatch, fault, is_unwatched):
+    monkeypatch.setattr("gammamesh.desk.mirror.outages.UNCONFIRMED_TIMEOUT_S", -1.0)
+    desk.link.status_changes[0] = {"is_half_silent": False}
+    desk.publish(build_decision(0, 1, build_source("0-1")))
+    slots = tuple(desk.plan.layouts[0].list_owned_slots(0))
+    set_health(desk, 0, quarantined_slots=slots, detector_faults=tuple((s, fault) for s in slots))
+    assert desk.get_json("/api/regions/0")["is_unwatched"] is is_unwatched
+
+
+def test_outage_lasts_if_the_nodes_return_to_silent_detectors():
+    tracker = OutageTracker(0.0)
+    assert tracker.observe_status(0, replace(STATUS, evidence_age_s=40.0), None, 0.0)
+    assert tracker.observe_status(0, replace(STATUS, is_half_silent=True), None, 1.0)
 
 
 @pytest.mark.parametrize("fields", [{"evidence_age_s": 40.0}, {"is_half_silent": True}])

@@ -3,7 +3,7 @@
 from gammamesh.desk.link.status import RegionStatus
 from gammamesh.model.decision import Cause, Decision, Reason, Verdict
 from gammamesh.model.site import RegionLayout
-from gammamesh.model.status import EngineHealth
+from gammamesh.model.status import DetectorFault, EngineHealth
 
 UNCONFIRMED_TIMEOUT_S = 20.0
 """Longer than a failover, so that one node's death is no outage."""
@@ -58,11 +58,19 @@ def is_gap_over(status: RegionStatus, decision: Decision | None, decision_age_s:
 
 
 def is_half_silent(status: RegionStatus, layout: RegionLayout) -> bool | None:
-    """Return None if that is unknown. Other reasons take precedence over `detectors_silent`."""
-    if status.is_half_silent is not None or (health := status.current_health) is None:
+    """Return None if that is unknown. Other reasons take precedence over `detectors_silent`.
+
+    A quarantined detector gives no evidence either, unless a source has overloaded it.
+    """
+    if (health := status.current_health) is None:
         return status.is_half_silent
+    engine = health.engine
+    overloaded = {s for s, fault in engine.detector_faults if fault is DetectorFault.OVERLOADED}
+    unused = set(engine.quarantined_slots) - overloaded
+    if status.is_half_silent or (status.is_half_silent is False and not unused):
+        return status.is_half_silent  # It is newer than the health report.
     slots = {s for s in layout.list_owned_slots(layout.region) if not layout.detectors[s].retired}
-    return 2 * len(slots.intersection(health.engine.silent_slots)) >= len(slots)
+    return 2 * len(slots & unused.union(engine.silent_slots)) >= len(slots)
 
 
 class OutageTracker:
@@ -106,7 +114,7 @@ class OutageTracker:
             or (reason is Reason.LOG_GAP and (not is_logged or status.leader_rank is None))
             or (silence_s is not None and silence_s > UNCONFIRMED_TIMEOUT_S)
             or (lag_s is not None and lag_s > START_TIMEOUT_S)
-            or (region in self.unwatched_regions and is_lagging is not False)
+            or (region in self.unwatched_regions and (is_lagging is not False or bool(is_silent)))
         )
         if is_unwatched:
             self.unwatched_regions.add(region)
