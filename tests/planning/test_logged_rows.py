@@ -351,8 +351,7 @@ def test_healthy_rows_are_not_left_out_for_chance_noise(path):
 def test_rows_are_not_left_out_for_the_chance_noise_of_two_loggers(path):
     site = SyntheticSite(0)
     sums = np.random.default_rng(0).poisson(300, (360, len(site.points)))
-    signs = np.tile([1, -1], 5)
-    sums[100:110, 44], sums[100:110, 45] = 300 + 37 * signs, 300 + 20 * signs
-    sums[[103, 107], 45] = 258
+    sums[90:120, [44, 45]] = 300 + 8 * np.tile([1, -1], 15)[:, None]
+    sums[100:108, 44], sums[100:108, 45] = np.tile([340, 260], 4), np.tile([320, 256], 4)
     log = import_rows(path, site, sums, 10 * np.arange(len(sums)))
     assert measure_rates(log)[1][[44, 45]].tolist() == [3600, 3600]
