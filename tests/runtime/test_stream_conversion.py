@@ -154,6 +154,40 @@ def test_a_sudden_strong_source_is_sent_whole(rate_cps):
         assert convert(counts) == dict(enumerate(counts))
 
 
+def count_exact_readings(sent, counts):
+    assert {index: count for index, count in sent.items() if count != counts[index]} == {}
+    return len(sent)
+
+
+@pytest.mark.parametrize(("peak_cps", "min_count"), [(3000, 880), (20_000, 860), (50_000, 600)])
+def test_a_source_that_passes_a_16_bit_total_gives_exact_counts(peak_cps, min_count):
+    for seed in SEEDS:
+        counts = draw_counts(seed, 30 + peak_cps / (1 + ((np.arange(900) - 350) / 25) ** 2), 900)
+        sent = convert((20_000 + counts.cumsum()) % 2**16)
+        assert count_exact_readings(sent, counts) >= min_count
+        assert 899 in sent or 898 in sent
+
+
+@pytest.mark.parametrize("factor", [0.1, 10])
+def test_a_corrupt_line_of_a_total_gives_no_wrong_count(factor):
+    for seed in SEEDS:
+        counts = draw_counts(seed)
+        totals = 5_000_000 + counts.cumsum()
+        totals[100] *= factor
+        assert count_exact_readings(convert(totals), counts) >= len(counts) - 3
+
+
+@pytest.mark.parametrize("value", [NO_READING, 5_003_500])
+def test_a_total_that_pauses_after_a_silence_is_not_sent_as_counts(value):
+    counts = draw_counts(0, size=600)
+    counts[100:250] = 0
+    totals = 5_000_000 + counts.cumsum()
+    totals[100:] += 5_003_500 - totals[100]
+    totals[100:250] = value
+    times = np.r_[0:100, 108:600]
+    assert count_exact_readings(convert(totals[times], times), counts) >= 440
+
+
 @given(st.lists(st.integers(NO_READING, 3) | st.integers(0, MAX_COUNT), max_size=150))
 def test_arbitrary_values_give_valid_counts(values):
     assert all(0 <= count <= MAX_COUNT for count in convert(values).values())

@@ -86,7 +86,7 @@ class StreamConverter:
             found = self._identify_lines(lines)
             return [] if found is None else self._release_lines(found)
         if not self._has_format_changed(lines):
-            return self._convert(lines[-2:])[-1:]
+            return self._convert(lines[-MIN_LINE_COUNT:])[-1:]
         # A total that goes on needs the line before for its next step.
         is_total = self._format is StreamFormat.TOTAL and value >= lines[-2][0]
         self._lines, self._is_holding = deque(lines[-1 - is_total :], MAX_LINE_COUNT), True
@@ -113,6 +113,9 @@ class StreamConverter:
             return None
         found = found or _identify_values(values)
         if found is StreamFormat.TOTAL and _is_near_minute(lines):
+            return None
+        was_total = self._format in (StreamFormat.TOTAL, StreamFormat.WRAPPING)
+        if was_total and found is StreamFormat.COUNTS and not _is_steady(values):
             return None
         if not was_refused or found not in EXACT_FORMATS:
             return found
@@ -142,15 +145,7 @@ class StreamConverter:
 
     def _convert(self, lines: list[DatedCount]) -> list[DatedCount]:
         if self._format is StreamFormat.TOTAL:
-            return [
-                (
-                    value - before
-                    if 0 <= before <= value and ended_at - previous_at < MAX_STEP_S
-                    else NO_READING,
-                    ended_at,
-                )
-                for (before, previous_at), (value, ended_at) in pairwise(lines)
-            ]
+            return _convert_total(lines)
         divisor = MINUTE_S if self._format is StreamFormat.TIMES_60 else 1
         return [(value // divisor, ended_at) for value, ended_at in lines]
 
@@ -165,7 +160,7 @@ class StreamConverter:
         if self._format is StreamFormat.TIMES_60:
             return values[-1] % MINUTE_S != 0
         if self._format is StreamFormat.TOTAL:
-            return _is_near_minute(lines) or values[-1] < values[-2:][0]
+            return _is_near_minute(lines) or (values[-1] < values[-2:][0] and not _is_wrap(lines))
         recent = values[-RECENT_LINE_COUNT:]
         if recent[-1] > MAX_JUMP_RATIO * max(fmean(recent[:-1] or recent), MIN_JUMP_BASE_COUNT):
             return True
@@ -199,6 +194,52 @@ def _check_steps(
     return StreamFormat.SLOW if drift_s > 0 else StreamFormat.FAST
 
 
+def _list_increments(lines: Sequence[DatedCount]) -> list[DatedCount]:
+    return [
+        (
+            value - before
+            if 0 <= before <= value and ended_at - previous_at < MAX_STEP_S
+            else NO_READING,
+            ended_at,
+        )
+        for (before, previous_at), (value, ended_at) in pairwise(lines)
+    ]
+
+
+def _convert_total(lines: Sequence[DatedCount]) -> list[DatedCount]:
+    """Return the increments of a total, without the first of a jump: a line may be corrupt."""
+    increments, counts = _list_increments(lines), []
+    # The first increment is compared with the second.
+    before = ([count for count, _ in increments if count != NO_READING] or [0])[:2][-1]
+    for count, ended_at in increments:
+        is_jump = count > MAX_JUMP_RATIO * max(before, MIN_JUMP_BASE_COUNT)
+        counts.append((NO_READING if is_jump else count, ended_at))
+        before = before if count == NO_READING else count
+    return counts
+
+
+def _list_register_sizes(value: int) -> tuple[int, int]:
+    """Return the smallest binary and decimal registers that hold `value`."""
+    return 2 ** value.bit_length(), 10 ** len(str(value))
+
+
+def _is_wrap(lines: Sequence[DatedCount]) -> bool:
+    """Return whether the total in `lines` has just fallen by passing the end of its register."""
+    increments = [count for count, _ in _list_increments(lines[-MIN_WRAP_LINE_COUNT:])]
+    (before, _), (value, _) = lines[-2:]
+    limit = MAX_RATE_RATIO * max(*increments, MIN_JUMP_BASE_COUNT)
+    return before > value and any(
+        value + size - before <= min(limit, size / 2) for size in _list_register_sizes(before)
+    )
+
+
+def _is_steady(values: Sequence[int]) -> bool:
+    """Return whether `values` scatter like counts, as a total neither at rest nor wrapping does."""
+    values = [value for value in values if value != NO_READING]
+    fall_count = sum(value < before for before, value in pairwise(values))
+    return fall_count >= MIN_FALL_COUNT and _measure_dispersion(values) < MIN_WRAP_RATIO
+
+
 def _measure_saturation(values: Sequence[int]) -> float:
     """Return the odds that smooth `values` are independent counts, and not a moving average.
 
@@ -216,7 +257,7 @@ def _is_wrapping(values: Sequence[int]) -> bool:
         return False
     step_dispersion = min(
         _measure_dispersion([(value - before) % size for before, value in pairwise(values)])
-        for size in (2 ** max(values).bit_length(), 10 ** len(str(max(values))))
+        for size in _list_register_sizes(max(values))
     )
     # The steps of a passing source vary more, but so may those of a total in a few lines.
     is_steady = step_dispersion < MIN_WRAP_RATIO or len(values) < MIN_WRAP_LINE_COUNT
