@@ -70,6 +70,21 @@ def test_the_rerun_of_an_interrupted_revision_lists_its_restarts(tmp_path, monke
     assert "restart" not in run_plan("plan --revise")
 
 
+@pytest.mark.parametrize("function", ["cli.plan.clear_restarts", "cli.plan.write_plan_directory"])
+def test_the_rerun_of_an_interrupted_split_divides_once(tmp_path, monkeypatch, function):
+    def fail(*_):
+        raise MemoryError
+
+    monkeypatch.setattr("gammamesh.cli.plan.inherit_states", lambda _, network, *__: network)
+    write_hosts(tmp_path, "abc")
+    run_plan("plan --hosts hosts.csv")
+    with monkeypatch.context() as patch, pytest.raises(MemoryError):
+        patch.setattr(f"gammamesh.{function}", fail)
+        run_plan("plan --revise --split 0")
+    run_plan("plan --revise --split 0")
+    assert len(read_master(tmp_path / "plan").network.layouts) == 2
+
+
 def test_removing_a_desk_leaves_the_other_its_index_and_keys(tmp_path):
     write_hosts(tmp_path, "abc", "second,desk,192.0.2.202,8610\n")
     run_plan("plan --hosts hosts.csv")

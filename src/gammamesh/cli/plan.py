@@ -26,7 +26,7 @@ from gammamesh.planning.deployment.master import (
 )
 from gammamesh.planning.deployment.placement import extend_local_hosts, list_local_hosts
 from gammamesh.planning.deployment.planner import pause_garbage_collection, plan_network
-from gammamesh.planning.deployment.restarts import clear_restarts
+from gammamesh.planning.deployment.restarts import clear_restarts, list_stored_splits, record_splits
 from gammamesh.planning.deployment.summary import (
     describe_calibration_peaks,
     describe_changes,
@@ -127,10 +127,11 @@ def run_command(
     previous = read_master(directory) if directory and revise else None
     if directory and previous:
         site = inputs.load_site(site_path, crs, columns, previous.network.crs)
+        stored_splits = list_stored_splits(directory, len(previous.network.layouts))
         network, changes = revise_network(
             structs.replace(previous.network, crs=site.crs),
             site,
-            split_regions or (),
+            [region for region in split_regions or () if region not in stored_splits],
             should_relink=relink,
             config=_revise_settings(previous.network, config_path, reset_config),
         )
@@ -170,6 +171,8 @@ def run_command(
     _print_lines(describe_network(network, master), template)
     if not (directory and master and is_written):
         return
+    if split_regions:
+        record_splits(directory, split_regions, len(network.layouts))
     restarts = write_plan_directory(directory, master, previous)
     if calibration:
         peaks = calibrate_cluster(directory, calibration, network.layouts)

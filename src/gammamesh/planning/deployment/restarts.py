@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from gammamesh.planning.deployment.plan_files import read_record, write_record
 
@@ -11,11 +11,34 @@ FILE_NAME = "pending.restarts"
 
 
 class Restarts(Struct, frozen=True):
-    """`changed_names` are in the order in which to restart them, and include `added_names`."""
+    """`changed_names` are in the order in which to restart them, and include `added_names`.
+
+    `split_regions` have been divided once the master has `region_count` regions.
+    """
 
     changed_names: list[str] = []
     added_names: list[str] = []
     removed_names: list[str] = []
+    split_regions: list[int] = []
+    region_count: int = 0
+
+
+def _read_pending(directory: Path) -> Restarts:
+    path = directory / FILE_NAME
+    return read_record(path, Restarts) if path.exists() else Restarts()
+
+
+def record_splits(directory: Path, split_regions: list[int], region_count: int) -> None:
+    pending = structs.replace(
+        _read_pending(directory), split_regions=split_regions, region_count=region_count
+    )
+    write_record(directory / FILE_NAME, pending, durable=True)
+
+
+def list_stored_splits(directory: Path, region_count: int) -> list[int]:
+    """Return the regions that an interrupted revision divided in a master of `region_count`."""
+    pending = _read_pending(directory)
+    return pending.split_regions if region_count >= pending.region_count else []
 
 
 def record_restarts(directory: Path, restarts: Restarts, ordered_names: list[str]) -> Restarts:
@@ -23,8 +46,7 @@ def record_restarts(directory: Path, restarts: Restarts, ordered_names: list[str
 
     `ordered_names` are all present processes, in the order of their restarts.
     """
-    path, names = directory / FILE_NAME, set(ordered_names)
-    pending = read_record(path, Restarts) if path.exists() else Restarts()
+    pending, names = _read_pending(directory), set(ordered_names)
     changed_names = {*pending.changed_names, *restarts.changed_names}
     added_names = {*pending.added_names, *restarts.added_names}
     # An interrupted revision has the order of its replacements, which its rerun no longer sees.
@@ -34,8 +56,10 @@ def record_restarts(directory: Path, restarts: Restarts, ordered_names: list[str
         [name for name in ordered_names if name in changed_names],
         [name for name in ordered_names if name in added_names],
         sorted({*pending.removed_names, *restarts.removed_names} - names),
+        pending.split_regions,
+        pending.region_count,
     )
-    write_record(path, merged, durable=True)
+    write_record(directory / FILE_NAME, merged, durable=True)
     return merged
 
 
