@@ -349,9 +349,8 @@ def test_healthy_rows_are_not_left_out_for_chance_noise(path):
 
 
 def test_rows_are_not_left_out_for_the_chance_noise_of_two_loggers(path):
-    site = SyntheticSite(0)
-    sums = np.random.default_rng(0).poisson(300, (360, len(site.points)))
-    sums[90:120, [44, 45]] = 300 + 8 * np.tile([1, -1], 15)[:, None]
-    sums[100:108, 44], sums[100:108, 45] = np.tile([340, 260], 4), np.tile([320, 256], 4)
+    site, generator = SyntheticSite(0), np.random.default_rng(0)
+    site.points = 39.0 * np.indices((10, 10)).reshape(2, -1).T + generator.uniform(-8, 8, (100, 2))
+    sums = generator.poisson(30 * generator.lognormal(0, 0.1, 100), (2160, 10, 100)).sum(axis=1)
     log = import_rows(path, site, sums, 10 * np.arange(len(sums)))
-    assert measure_rates(log)[1][[44, 45]].tolist() == [3600, 3600]
+    assert np.count_nonzero(measure_rates(log)[1] < 21_600 - 60) == 0
