@@ -289,13 +289,19 @@ class Desk:
             for peer in self.peers
             if peer.last_error is not None
         ]
+        problems += [
+            f"Upgrade this desk. It cannot read {peer.unreadable_count} of the records at "
+            f"{peer.url}, so those do not apply here."
+            for peer in self.peers
+            if peer.unreadable_count
+        ]
         if self.webhook is not None and self.webhook.last_error is not None:
             count = len(self.outbox.pending_keys)
             problems.insert(0, f"Webhook failing ({count} queued): {self.webhook.last_error}")
         if (error := self.store.write_error) is not None:
             problems.insert(
                 0,
-                "This desk cannot write to its disk. It still shows alarms, but a restart loses "
-                f"the records that only it holds: {error}",
+                "This desk cannot write to its disk. It still shows alarms and takes actions, "
+                f"but a restart loses any that it has not confirmed: {error}",
             )
         return problems

@@ -89,10 +89,16 @@ class Author:
             return await log.append(kind, subject, name, key, login=login_id, **fields, **result)
 
     async def confirm_record(self, record: Record, body: object = None) -> Response:
-        """Answer 200 once another desk has stored `record`, and otherwise 202."""
+        """Answer 200 once another desk has stored `record`, 202 if only this one has, else 503."""
         log = self.desk.log
         if log.has_recent_reader or any(peer.is_reachable for peer in self.desk.list_peers()):
             await log.wait_for_replication(record, REPLICATION_TIMEOUT_S)
+        if not (log.is_replicated(record) or self.desk.store.is_record_on_disk(record.id)):
+            message = (
+                "The action is in force, but no disk has its record yet, so a restart of this desk "
+                f"would undo it. Repeat the request. The cause: {self.desk.store.write_error}"
+            )
+            raise HTTPException(503, message, {"Retry-After": "1"})
         conflicts = (item for item in self.desk.list_conflicts() if item.overruled.id == record.id)
         body = body or ActionRecord(**structs.asdict(record), conflict=next(conflicts, None))
         return build_json_response(body, None, 200 if log.is_replicated(record) else 202)

@@ -8,7 +8,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable
 from typing import Any
 
-from msgspec import structs
+from msgspec import NODEFAULT, Struct, structs
 
 from gammamesh.desk.change_signal import ChangeSignal
 from gammamesh.desk.incidents.records import SYSTEM_OPERATOR, Record, RecordKind, sort_records
@@ -16,7 +16,16 @@ from gammamesh.desk.mirror.store import DeskStore
 from gammamesh.runtime.logs import log_event
 
 READER_TIMEOUT_S = 10.0
-DESK_FIELDS = "created_at", "desk", "seen", "acceptance", "regions", "sequences"
+DESK_FIELDS = (
+    "created_at",
+    "desk",
+    "seen",
+    "acceptance",
+    "regions",
+    "sequences",
+    "supersedes",
+    "covers",
+)
 
 
 class OperatorLog:
@@ -105,10 +114,11 @@ class OperatorLog:
     async def merge(self, records: Iterable[Record]) -> None:
         """Store those of `records` that are new. They become visible after the write.
 
-        If two desks have each stored one request, both keep the earlier copy.
+        If two desks have each stored one request, both keep the earlier copy. A copy that
+        lacks fields, because an earlier release made it, is completed.
         """
         records = list(records)
-        copies = [item for item in records if _is_earlier_copy(item, self.by_id.get(item.id))]
+        copies = [item for item in records if _is_better_copy(item, self.by_id.get(item.id))]
         new_records = [record for record in records if record.id not in self.by_id]
         if not (new_records or copies):
             return
@@ -142,9 +152,27 @@ class OperatorLog:
                 self.by_kind[record.kind].append(record)
 
 
-def _is_earlier_copy(record: Record, stored: Record | None) -> bool:
+def _is_better_copy(record: Record, stored: Record | None) -> bool:
+    if stored is None or stored == record:
+        return False
+    return _is_earlier_copy(record, stored) or _is_projection(stored, record)
+
+
+def _is_projection(part: object, whole: object) -> bool:
+    """Return whether `part` equals `whole`, except in nested fields that have their defaults."""
+    if not (isinstance(part, Struct) and isinstance(whole, Struct)):
+        return part == whole
+    for field in structs.fields(part):
+        value = getattr(part, field.name)
+        default = field.default if field.default_factory is NODEFAULT else field.default_factory()
+        if value != default and not _is_projection(value, getattr(whole, field.name)):
+            return False
+    return True
+
+
+def _is_earlier_copy(record: Record, stored: Record) -> bool:
     """Return whether `record` precedes `stored`, and differs only in what its desk filled in."""
-    if stored is None or (record.created_at, record.desk) >= (stored.created_at, stored.desk):
+    if (record.created_at, record.desk) >= (stored.created_at, stored.desk):
         return False
     return stored == structs.replace(
         record, **{name: getattr(stored, name) for name in DESK_FIELDS}

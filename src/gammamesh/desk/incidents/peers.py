@@ -8,8 +8,8 @@ import time
 import msgspec
 
 from gammamesh.desk.incidents.operator_log import OperatorLog
+from gammamesh.desk.incidents.records import Record
 from gammamesh.desk.outbound import OutboundClient, RequestError
-from gammamesh.desk.schema import RecordPage
 from gammamesh.runtime.logs import log_event
 from gammamesh.storage.errors import StorageError
 
@@ -20,10 +20,19 @@ CHECK_LIFETIME_S = 2 * (TIMEOUT_S + RETRY_INTERVAL_S)
 """A running desk ends the next request within this time of starting the previous one."""
 
 
+class _RawPage(msgspec.Struct):
+    """A `RecordPage` whose records are decoded one by one."""
+
+    epoch: str
+    offset: int
+    records: list[msgspec.Raw]
+
+
 class PeerFollower:
     """Starts from the peer's first record after either desk restarts; merging is idempotent.
 
     Each request confirms that the records before its offset are on this desk's disk.
+    A record of a later release is skipped and ends the confirmations. An upgrade then copies it.
     """
 
     def __init__(
@@ -31,6 +40,7 @@ class PeerFollower:
     ) -> None:
         self.url = url
         self.last_error: str | None = None
+        self.unreadable_count = 0
         self._log = log
         self._headers = {"Authorization": f"Bearer {token}"}
         self._client = OutboundClient(tls_context, TIMEOUT_S)
@@ -42,7 +52,7 @@ class PeerFollower:
         return time.monotonic() - self._checked_at < CHECK_LIFETIME_S
 
     async def run(self) -> None:
-        page = RecordPage("", 0, [])
+        page = _RawPage("", 0, [])
         async with self._client:
             while True:
                 started_at = time.monotonic()
@@ -60,13 +70,13 @@ class PeerFollower:
                     if self.last_error is None:
                         log_event("peer_failed", url=self.url, error=str(error))
                     self.last_error, self._checked_at = str(error), started_at
-                    page = RecordPage("", 0, [])
+                    page = _RawPage("", 0, [])
                     await asyncio.sleep(RETRY_INTERVAL_S)
 
-    async def _copy_next_page(self, previous: RecordPage) -> RecordPage:
+    async def _copy_next_page(self, previous: _RawPage) -> _RawPage:
         wait_s = WAIT_S if self.is_checked else 0
         parameters = {"epoch": previous.epoch, "offset": previous.offset, "wait_s": wait_s}
-        if self._log.is_durable:
+        if self._log.is_durable and not self.unreadable_count:
             parameters["stored_by"] = self._log.epoch
         body = await self._client.send_request(
             "GET",
@@ -74,6 +84,15 @@ class PeerFollower:
             headers=self._headers,
             params=parameters,
         )
-        page = msgspec.json.decode(body, type=RecordPage)
-        await self._log.merge(page.records)
+        page = msgspec.json.decode(body, type=_RawPage)
+        if page.epoch != previous.epoch:
+            self.unreadable_count = 0
+        records = []
+        for data in page.records:
+            try:
+                records.append(msgspec.json.decode(data, type=Record))
+            except msgspec.ValidationError as error:
+                self.unreadable_count += 1
+                log_event("record_unreadable", url=self.url, error=str(error))
+        await self._log.merge(records)
         return page

@@ -6,7 +6,7 @@ import sqlite3
 import zlib
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
@@ -15,6 +15,7 @@ import msgspec
 from gammamesh.desk.incidents.records import Record
 from gammamesh.desk.incidents.released_logs import StoredSighting
 from gammamesh.desk.incidents.sightings import Receipt, Sighting, update_sightings
+from gammamesh.desk.mirror.reserve import ReserveFile
 from gammamesh.desk.outputs.summary import Notice
 from gammamesh.model.decision import Acceptance
 from gammamesh.model.reading import LogPosition
@@ -51,6 +52,7 @@ MARK_DELIVERED = "UPDATE notices SET is_pending = 0 WHERE key = ?"
 PUT_COUNTER = "INSERT OR REPLACE INTO counters VALUES (?, ?)"
 EVIDENCE_PREFIX = "evidence."
 WRITE_TIMEOUT_S = 5.0
+RESERVE_TIMEOUT_S = 5.0
 READ_TIMEOUT_S = 20.0
 CHECKSUM_SIZE = 4
 RECORD_MARKER = msgspec.msgpack.encode("id")
@@ -123,12 +125,17 @@ class DeskStore:
 
     A write that fails, as on a full disk, or that exceeds WRITE_TIMEOUT_S, sets `write_error` and
     waits in memory, where reads find it, for `retry_writes`. So the desk keeps alarming.
+    Operator records, which no region can send again, also wait in the reserve file.
     """
 
     def __init__(self, file: SqliteFile, region_count: int) -> None:
         self._file = file
         self._write_executor = ThreadPoolExecutor(1, "desk-write")
         self._read_executor = ThreadPoolExecutor(1, "desk-read")
+        self._reserve_executor = ThreadPoolExecutor(1, "desk-reserve")
+        self._reserve = ReserveFile(Path(f"{file.path}-reserve"))
+        self._reserved_ids: set[str] = set()
+        self._overdue_reserve_write: Future[None] | None = None
         self._unwritten: Rows = {}
         self._running_commit_count = 0
         self.write_error: str | None = None
@@ -136,6 +143,23 @@ class DeskStore:
             if file.path is not None:
                 self._commit(_build_record_rows(PUT_RECORD, _salvage_records(file.path)))
             self.initial = self._load_state(region_count)
+            self._restore_reserved_records()
+
+    def _restore_reserved_records(self) -> None:
+        try:
+            self._reserve.load_rows()
+        except OSError as error:
+            log_event("reserve_incomplete", error=str(error))
+        if not self._reserve.rows:
+            return
+        stored_ids = {record.id for record in self.initial.records}
+        records = _decode_intact_records(self._reserve.rows)
+        records = [record for record in records if record.id not in stored_ids]
+        self.initial.records.extend(records)
+        self._reserved_ids.update(record.id for record in records)
+        self._write_blocking(_build_record_rows(PUT_RECORD, records))
+        if self.write_error is None:
+            self._clear_reserve()
 
     def _load_state(self, region_count: int) -> StoredDesk:
         execute = self._file.reader.execute
@@ -175,6 +199,7 @@ class DeskStore:
     def close(self) -> None:
         self._write_executor.shutdown()
         self._read_executor.shutdown()
+        self._reserve_executor.shutdown()
         self._file.close()
 
     def check_integrity(self) -> None:
@@ -207,13 +232,20 @@ class DeskStore:
 
     async def append_records(self, records: Iterable[Record]) -> None:
         await self._write(_build_record_rows(PUT_RECORD, records))
+        if self.write_error is not None:
+            await self._reserve_records()
+
+    def is_record_on_disk(self, record_id: str) -> bool:
+        return (PUT_RECORD, record_id) not in self._unwritten or record_id in self._reserved_ids
 
     async def overwrite_records(self, records: Iterable[Record]) -> None:
         await self._write(_build_record_rows(REPLACE_RECORD, records))
 
     def replace_records(self, records: Iterable[Record]) -> None:
         """Blocks, for use before the event loop starts."""
-        rows = _build_record_rows(REPLACE_RECORD, records)
+        self._write_blocking(_build_record_rows(REPLACE_RECORD, records))
+
+    def _write_blocking(self, rows: Rows) -> None:
         if (error := self._try_commit(rows)) is not None:
             self._unwritten.update(rows)
             self._set_write_error(error)
@@ -242,9 +274,30 @@ class DeskStore:
     async def retry_writes(self) -> None:
         while self.write_error is not None and not self._running_commit_count:
             if not await self._flush():
-                return
+                return await self._reserve_records()
             if not self._unwritten:
                 self.write_error = None
+                self._clear_reserve()
+
+    async def _reserve_records(self) -> None:
+        """Write the records that are only in memory to the reserve, unless its disk hangs."""
+        rows = {
+            key[0]: columns[0]
+            for (statement, *key), columns in self._unwritten.items()
+            if statement == PUT_RECORD and key[0] not in self._reserved_ids
+        }
+        if not rows or (self._overdue_reserve_write and not self._overdue_reserve_write.done()):
+            return
+        write = self._reserve_executor.submit(self._reserve.append_rows, rows.values())
+        try:
+            await asyncio.wait_for(asyncio.wrap_future(write), RESERVE_TIMEOUT_S)
+            self._reserved_ids.update(rows)
+        except OSError:  # Includes TimeoutError.
+            self._overdue_reserve_write = write
+
+    def _clear_reserve(self) -> None:
+        self._reserved_ids.clear()
+        self._reserve_executor.submit(self._reserve.clear_rows)
 
     async def read_notice_payload(self, key: str) -> bytes | None:
         if row := self._unwritten.get((PUT_NOTICE, key)):
@@ -346,9 +399,15 @@ def _salvage_records(path: Path) -> list[Record]:
         except OSError as error:
             log_event("salvage_incomplete", error=str(error))
             continue
-        for _, body in rows:
-            with contextlib.suppress(CorruptStorageError, msgspec.DecodeError):
-                records.append(_decode_row(body, Record))
+        records += _decode_intact_records(body for _, body in rows)
+    return records
+
+
+def _decode_intact_records(bodies: Iterable[bytes]) -> list[Record]:
+    records = []
+    for body in bodies:
+        with contextlib.suppress(CorruptStorageError, msgspec.DecodeError):
+            records.append(_decode_row(body, Record))
     return records
 
 

@@ -1,0 +1,57 @@
+"""Preallocated disk space for the operator records that the desk's database cannot take."""
+
+import os
+import struct
+from collections.abc import Iterable
+from pathlib import Path
+
+from gammamesh.storage.sqlite_file import sync_directory
+
+RESERVE_BYTES = 1 << 20
+ROW_HEADER = struct.Struct("<I")
+
+
+class ReserveFile:
+    """Length-prefixed rows, followed by zeros. Writes are in place, so they need no free block.
+
+    A crash can truncate the last row, so each needs its own checksum. All calls raise OSError.
+    """
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._end_offset = 0
+        self.rows: list[bytes] = []
+
+    def load_rows(self) -> None:
+        """Read `rows`, and allocate whatever the file lacks of RESERVE_BYTES."""
+        self._path.touch(mode=0o600)
+        data = self._path.read_bytes()
+        while (start := self._end_offset + ROW_HEADER.size) < len(data):
+            (size,) = ROW_HEADER.unpack_from(data, self._end_offset)
+            if not 0 < size <= len(data) - start:
+                break
+            self._end_offset = start + size
+            self.rows.append(data[start : self._end_offset])
+        if len(data) < RESERVE_BYTES:
+            self._write_bytes(len(data), bytes(RESERVE_BYTES - len(data)))
+            sync_directory(self._path.parent)
+
+    def append_rows(self, rows: Iterable[bytes]) -> None:
+        """Durably add those of `rows` that the file lacks."""
+        stored_rows = set(self.rows)
+        if new_rows := [row for row in rows if row not in stored_rows]:
+            data = b"".join(ROW_HEADER.pack(len(row)) + row for row in new_rows)
+            self._write_bytes(self._end_offset, data + ROW_HEADER.pack(0))
+            self._end_offset += len(data)
+            self.rows += new_rows
+
+    def clear_rows(self) -> None:
+        size, self._end_offset, self.rows = self._end_offset, 0, []
+        self._write_bytes(0, bytes(size))
+
+    def _write_bytes(self, offset: int, data: bytes) -> None:
+        with self._path.open("r+b") as file:
+            file.seek(offset)
+            file.write(data)
+            file.flush()
+            os.fsync(file.fileno())

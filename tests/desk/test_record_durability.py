@@ -1,0 +1,97 @@
+"""A confirmed operator record survives a full disk, a restart and an upgrade."""
+
+import errno
+import os
+
+import pytest
+from msgspec.structs import replace
+
+from gammamesh.desk.mirror.reserve import RESERVE_BYTES, ReserveFile
+from gammamesh.desk.mirror.store import FILE_NAME, DeskStore
+from tests.desk.scripted_desk import build_decision, build_plan, build_source, wait_until
+from tests.desk.test_store import fill_disk
+
+RESERVE_NAME = f"{FILE_NAME}-reserve"
+
+
+def sign_handover(desk, key):
+    body = {"operator": "Operator 1", "text": "a" * 4000}
+    return desk.http.post("/api/handover", json=body, headers={"Idempotency-Key": key}).status_code
+
+
+def list_record_ids(desk):
+    return [record["id"] for record in desk.get_json("/api/records")["records"]]
+
+
+def test_confirmed_records_survive_restarts_on_a_full_disk(desk, monkeypatch):
+    fill_disk(desk).__enter__()  # The limit ends with the connection, which the restart closes.
+    assert sign_handover(desk, "request-1") == 202
+    with monkeypatch.context() as patch:
+        patch.setattr(DeskStore, "_try_commit", lambda *_: "database or disk is full")
+        desk.restart()
+        assert list_record_ids(desk) == ["request-1"]
+        assert [sign_handover(desk, key) for key in ("request-1", "request-2")] == [202, 202]
+        desk.stop()
+    for _ in range(2):
+        assert list_record_ids(desk.start()) == ["request-1", "request-2"]
+        desk.stop()
+        assert (desk.directory / RESERVE_NAME).read_bytes() == bytes(RESERVE_BYTES)
+
+
+def test_a_record_that_no_disk_has_is_in_force_but_not_confirmed(desk, monkeypatch):
+    def raise_disk_full(*_):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    monkeypatch.setattr(ReserveFile, "_write_bytes", raise_disk_full)
+    with fill_disk(desk):
+        assert [sign_handover(desk, "request-1") for _ in range(2)] == [503, 503]
+        assert list_record_ids(desk) == ["request-1"]
+    wait_until(lambda: sign_handover(desk, "request-1") == 202)
+    desk.restart()
+    assert list_record_ids(desk) == ["request-1"]
+
+
+@pytest.mark.parametrize("written_bytes", range(12))
+def test_an_interrupted_write_to_the_reserve_loses_no_other_row(tmp_path, written_bytes):
+    def open_reserve():
+        reserve = ReserveFile(path)
+        reserve.load_rows()
+        return reserve
+
+    path = tmp_path / RESERVE_NAME
+    open_reserve().append_rows([b"first", b"damaged"])
+    data = path.read_bytes()
+    end_offset = data.index(b"first") + len(b"first") + written_bytes
+    path.write_bytes(data[:end_offset].ljust(RESERVE_BYTES, b"\0"))
+    open_reserve().append_rows([b"last"])
+    rows = open_reserve().rows
+    assert (rows[0], rows[-1]) == (b"first", b"last")
+
+
+def test_a_record_of_an_unknown_kind_stops_only_the_confirmations(desk_pair):
+    first, second = desk_pair
+    first.merge_records([first.desk.log.build_record("later_kind", "", "system", "later")])
+    assert sign_handover(first, "request-1") == 202
+    assert wait_until(lambda: list_record_ids(second)) == ["request-1"]
+    (problem,) = second.get_json("/api/health")["problems"]
+    assert problem.startswith("Upgrade this desk. It cannot read 1 of")
+
+
+def test_an_upgraded_desk_copies_the_fields_and_records_that_it_had_omitted(create_desk):
+    first, second = create_desk().start(), create_desk(plan=build_plan(desk_index=1)).start()
+    first.publish(build_decision(0, 1, build_source("0-1")))
+    for key in ("request-1", "request-2"):
+        body = {"operator": "Operator 1", "text": "Granite"}
+        first.http.post("/api/incidents/0-1/accept", json=body, headers={"Idempotency-Key": key})
+    expected = first.get_json("/api/records")["records"]
+    assert [item["kind"] for item in expected] == ["acceptance", "repeat"]
+    record = first.desk.log.records[0]
+    acceptance = replace(record.acceptance, incidents=(), max_strength_cps=None)
+    second.merge_records([replace(record, acceptance=acceptance)])
+    first.merge_records(second.desk.log.records)
+    second.options["peer_urls"] = (first.url,)
+    second.restart()
+    wait_until(lambda: len(list_record_ids(second)) == 2)
+    first.stop()
+    second.restart()
+    assert second.get_json("/api/records")["records"] == expected
