@@ -50,7 +50,7 @@ def test_any_return_sounds(desk, disposition, is_answered_after_loss, region, af
         desk.respond("a", disposition)
     desk.report(region=region, after_s=after_s)
     incident = desk["a"]
-    is_overdue = disposition == "threat" and not is_answered_after_loss and after_s > 60
+    is_overdue = disposition in (None, "threat") and not is_answered_after_loss and after_s > 60
     assert (get_cell(incident), incident.changes) == (
         ("active", "escalated" if is_overdue else "alarm"),
         ["The signal has returned"],

@@ -150,9 +150,14 @@ class TwoDesks(RuleBasedStateMachine):
         assert incident.needs_attention or is_seen
         if incident.attention in ("explained", "closed"):
             assert any(screen.episode == self.episode for _, screen in standing)
-        if is_threat and not self.is_present and not incident.needs_attention:
-            assert any(not screen.revision.is_active for _, screen in screens)
-        if is_seen and not is_threat and not self.logs[1]:
+        is_loss_seen = any(
+            screen.episode == self.episode and not screen.revision.is_active
+            for _, screen in screens
+        )
+        is_cleared = not is_threat and any(screen.episode == self.episode for _, screen in standing)
+        if not (self.is_present or is_loss_seen or is_cleared):
+            assert incident.needs_attention
+        elif is_seen and not is_threat and not self.logs[1]:
             assert not incident.needs_attention
         if self.is_present:
             assert abs(incident.x_m - self.x_m) <= 5

@@ -96,7 +96,7 @@ class IncidentBoard:
         return self.entries.get(self.index.list_members(incident_id)[0])
 
     def list_by_danger(self) -> list[Incident]:
-        """Return the open incidents: escalated, then sounding, then threats, then by strength."""
+        """Return the open incidents: escalated, sounding, threats, present, then by strength."""
         return sorted(
             self.open_incidents.values(),
             key=lambda item: (
@@ -104,6 +104,7 @@ class IncidentBoard:
                 not item.needs_attention,
                 item.disposition != "threat",
                 item.attention == "explained",
+                item.state != "active",
                 -item.peak_strength_cps,
                 item.opened_at,
                 item.incident,

@@ -29,6 +29,7 @@ class Response(Enum):
 
     NONE = auto()
     ACKNOWLEDGED = auto()
+    LOSS_ACKNOWLEDGED = auto()
     THREAT_UNANSWERED = auto()
     THREAT_SEEN_ACTIVE = auto()
     THREAT_SEEN_LOST = auto()
@@ -47,7 +48,8 @@ class Row(NamedTuple):
 
 TRANSITIONS = {
     Response.NONE: Row(("active", "alarm"), ("signal_lost", "alarm")),
-    Response.ACKNOWLEDGED: Row(("active", "acknowledged"), ("signal_lost", "acknowledged")),
+    Response.ACKNOWLEDGED: Row(("active", "acknowledged"), ("signal_lost", "alarm")),
+    Response.LOSS_ACKNOWLEDGED: Row(("active", "acknowledged"), ("signal_lost", "acknowledged")),
     Response.THREAT_UNANSWERED: Row(("active", "alarm"), ("signal_lost", "alarm")),
     Response.THREAT_SEEN_ACTIVE: Row(("active", "threat"), ("signal_lost", "alarm")),
     Response.THREAT_SEEN_LOST: Row(("active", "threat"), ("signal_lost", "threat")),
@@ -121,34 +123,35 @@ def assess_incident(evidence: Evidence, records: Sequence[Record], is_accepted: 
         disposition = None
     if attention != "alarm":
         responses = [record for record in records if record.seen is not None]
-        if response is Response.THREAT_SEEN_LOST:
+        if response in (Response.THREAT_SEEN_LOST, Response.LOSS_ACKNOWLEDGED):
             responses = _list_loss_responses(records, dispositions)
         covering = (record for record in responses if evidence.is_covered([record]))
         acknowledgement = next(covering, responses[-1] if evidence.is_covered(records) else None)
         return Assessment(response, state, attention, disposition, acknowledgement, [])
     changes = evidence.list_uncovered(records)
-    if disposition is not None and not evidence.is_active:
+    if not evidence.is_active and any(record.seen for record in records):
         changes.append(evidence.build_loss())
     return Assessment(response, state, attention, disposition, None, changes)
 
 
 def _list_loss_responses(records: Sequence[Record], dispositions: Sequence[Record]) -> list[Record]:
-    """Return the `records` whose authors saw a current threat without its signal."""
+    """Return the `records` whose authors saw the signal lost, and the current threat if any."""
     threat_ids = {record.id for record in dispositions if record.disposition == "threat"}
     return [
         record
         for record in records
         if record.seen is not None
         and not record.seen.is_active
-        and not threat_ids.isdisjoint((record.id, *record.seen.dispositions))
+        and not (threat_ids and threat_ids.isdisjoint((record.id, *record.seen.dispositions)))
     ]
 
 
 def _select_response(
     evidence: Evidence, records: Sequence[Record], dispositions: Sequence[Record], is_accepted: bool
 ) -> Response:
+    is_loss_covered = evidence.is_covered(_list_loss_responses(records, dispositions))
     if any(record.disposition == "threat" for record in dispositions):
-        if evidence.is_covered(_list_loss_responses(records, dispositions)):
+        if is_loss_covered:
             return Response.THREAT_SEEN_LOST
         is_answered = evidence.is_covered(records)
         return Response.THREAT_SEEN_ACTIVE if is_answered else Response.THREAT_UNANSWERED
@@ -159,6 +162,8 @@ def _select_response(
         return Response.ACCEPTED
     if (limits := evidence.match.limits) is not None:
         return Response.RECURRING if limits.is_recurring else Response.KNOWN
+    if is_loss_covered:
+        return Response.LOSS_ACKNOWLEDGED
     return Response.ACKNOWLEDGED if evidence.is_covered(records) else Response.NONE
 
 
