@@ -25,6 +25,7 @@ from gammamesh.engine.verdict import Condition, choose_verdict
 from gammamesh.engine.verification import Assessment
 from gammamesh.model.citations import attach_citations, find_citation, list_citations
 from gammamesh.model.decision import (
+    RISE_TOLERANCE_S,
     Cause,
     Citation,
     Decision,
@@ -275,6 +276,7 @@ class Publisher:
             or is_moving != record.is_moving
             or distance_m > max(estimate.radius_m - travel_m, POSITION_STEP * spacing_m)
             or is_sharper
+            or _find_rise_time_s(track, record) > record.risen_s
             or strength_change > max(STRENGTH_CHANGE_SIGMAS * estimate.log_sd, MIN_STRENGTH_CHANGE)
         )
 
@@ -305,6 +307,7 @@ class Publisher:
             is_moving=is_moving,
             velocity_m_s=(x_m_s, y_m_s),
             prior_duration_s=first_s - int(min(known_onset_s, track.first_s, first_s)),
+            risen_s=_find_rise_time_s(track, record),
         ), citation
 
     def _extend_citation(self, citation: CitedReadings, track: Track) -> CitedReadings:
@@ -362,3 +365,9 @@ def _get_citation(incident: Incident) -> CitedReadings | None:
     """Return the readings behind the estimate of the incident's track, if there are any."""
     track = incident.track
     return track.citation.trim() if track and track.citation else None
+
+
+def _find_rise_time_s(track: Track, record: Source | None) -> int:
+    """Return the `risen_s` to publish. Another leader may have dated the same rise differently."""
+    logged_s = record.risen_s if record else 0
+    return track.risen_s if track.risen_s > logged_s + RISE_TOLERANCE_S else logged_s

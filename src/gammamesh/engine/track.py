@@ -22,6 +22,7 @@ class Track(Struct, eq=False, kw_only=True):
 
     The counts support it from `first_s` through `last_s`. It was found at `found_s`, last grew or
     moved at `changed_s`, and was found to have left at `ended_s`.
+    At `risen_s`, unless that is 0, its counts rose again by enough for the alarm of a new source.
     The counts exclude that it left before `present_s`.
     `course` is set while it moves. `earlier_change_ids` are its past positions and passages.
     `is_doubtful`: it may be the fringe of a larger source whose own readings are late.
@@ -48,6 +49,7 @@ class Track(Struct, eq=False, kw_only=True):
     is_doubtful: bool = False
     citation: CitedReadings | None = None
     offsets_cps: Floats | None = None
+    risen_s: int = 0
 
     def get_possible_stay(self, changes: dict[int, Change]) -> Span:
         """Return the earliest second in which it may have arrived, and the latest it may have left.

@@ -59,6 +59,10 @@ class EndReason(StrEnum):
     MERGED = "merged"
 
 
+RISE_TOLERANCE_S = 10
+"""Two values of `Source.risen_s` that differ by at most this are of one rise."""
+
+
 class Source(Struct, frozen=True, kw_only=True):
     """An open incident.
 
@@ -68,6 +72,7 @@ class Source(Struct, frozen=True, kw_only=True):
     `saturated` makes the strength a lower bound. `statistic` is the log likelihood ratio in nats.
     `first_s` through `last_s` is the interval of the cited readings. The source had been present
     for `prior_duration_s` before it. `velocity_m_s` is 0 unless it `is_moving` on a known course.
+    `risen_s` is the onset of its last further rise that passed the test of a new source, or 0.
     """
 
     incident: str
@@ -85,6 +90,7 @@ class Source(Struct, frozen=True, kw_only=True):
     is_moving: bool = False
     velocity_m_s: tuple[float, float] = (0.0, 0.0)
     prior_duration_s: int = 0
+    risen_s: int = 0
 
     @property
     def onset_s(self) -> int:

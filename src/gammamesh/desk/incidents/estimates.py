@@ -8,7 +8,7 @@ from collections.abc import Sequence
 
 from msgspec import Struct
 
-from gammamesh.model.decision import Source
+from gammamesh.model.decision import RISE_TOLERANCE_S, Source
 
 MIN_DISPLACEMENT_M = 15.0
 MIN_STRENGTH_FACTOR = 1.3
@@ -35,6 +35,7 @@ class Estimate(Struct, frozen=True, kw_only=True, gc=False):
     strength_low_cps: float
     strength_high_cps: float
     saturated: bool
+    risen_s: int = 0
 
     @classmethod
     def from_source(cls, source: Source, sequence: int, received_at: float) -> "Estimate":
@@ -49,6 +50,7 @@ class Estimate(Struct, frozen=True, kw_only=True, gc=False):
             strength_low_cps=source.strength_low_cps,
             strength_high_cps=source.strength_high_cps,
             saturated=source.saturated,
+            risen_s=source.risen_s,
         )
 
 
@@ -63,7 +65,7 @@ def is_displaced(before: Estimate, after: Estimate) -> bool:
 
 
 def is_stronger(before: Estimate, after: Estimate, is_moving: bool) -> bool:
-    """Return true for new saturation, a doubling, or a rise that the 95% intervals support.
+    """Return true for new saturation, a doubling, or a rise that intervals or counts support.
 
     A moving source's estimates vary with the detectors that it passes, so it has to double and
     leave the earlier interval.
@@ -74,6 +76,8 @@ def is_stronger(before: Estimate, after: Estimate, is_moving: bool) -> bool:
     is_outside = after.strength_cps > before.strength_high_cps
     if is_moving:
         return is_doubled and is_outside
+    if after.risen_s > before.risen_s + RISE_TOLERANCE_S:
+        return True
     factor = MIN_STRENGTH_FACTOR if is_outside else LIKELY_STRENGTH_FACTOR
     return is_doubled or (
         after.strength_cps > factor * before.strength_cps

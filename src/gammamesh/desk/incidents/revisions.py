@@ -151,6 +151,8 @@ def describe_changes(changes: Sequence[Change], shown: Estimate) -> list[str]:
 def _build_rise(before: Estimate, after: Estimate) -> Change:
     old, new = format_strength(before.strength_cps), format_strength(after.strength_cps)
     text = f"The strength rose from {old} to {'at least ' * after.saturated}{new} cps"
+    if not after.saturated and (old == new or after.strength_cps < before.strength_cps):
+        text = "The counts have risen again, which may be a further source"
     return Change(after.time_s, after.received_at, text, "rise", before)
 
 

@@ -9,6 +9,7 @@ trailing extension. A decision without them ends before it, so it keeps the byte
 The epoch, the ended incidents, the sources' motion and prior duration, and the acceptance's scope
 each follow a flag after that extension, and a message that ends earlier reads as having none. So do
 the citations, which replace the batches. One that an earlier decision encodes is only a reference.
+The times of the sources' further rises follow the citations, after another flag.
 """
 
 import re
@@ -210,6 +211,7 @@ def _write_extension(writer: BitWriter, decision: Decision) -> None:
         writer.write_bits(1, 1)
         for source, citation in zip(decision.sources, decision.citations, strict=True):
             _write_citation(writer, citation, decision.sequence, source.last_s)
+        _write_rise_times(writer, decision.sources)
 
 
 def _read_extension(reader: BitReader, decision: Decision) -> Decision:
@@ -232,10 +234,24 @@ def _read_extension(reader: BitReader, decision: Decision) -> Decision:
     decision = replace(decision, acceptance=acceptance and _read_scope(reader, acceptance))
     if not reader.read_extension_flag():
         return decision
-    return attach_citations(
-        decision,
-        [_read_citation(reader, decision.sequence, source.last_s) for source in decision.sources],
-    )
+    citations = [
+        _read_citation(reader, decision.sequence, item.last_s) for item in decision.sources
+    ]
+    sources = _read_rise_times(reader, decision.sources)
+    return attach_citations(replace(decision, sources=sources), citations)
+
+
+def _write_rise_times(writer: BitWriter, sources: Sequence[Source]) -> None:
+    if any(source.risen_s for source in sources):
+        writer.write_bits(1, 1)
+        for source in sources:
+            write_integer(writer, source.risen_s)
+
+
+def _read_rise_times(reader: BitReader, sources: tuple[Source, ...]) -> tuple[Source, ...]:
+    if not reader.read_extension_flag():
+        return sources
+    return tuple(replace(source, risen_s=read_integer(reader)) for source in sources)
 
 
 def _write_citation(writer: BitWriter, citation: Citation, sequence: int, last_s: int) -> None:
