@@ -6,6 +6,7 @@ import pytest
 from msgspec import structs
 
 from gammamesh.desk.incidents.revisions import decode_revision, encode_revision
+from gammamesh.desk.incidents.sightings import MAX_ESTIMATE_COUNT
 from gammamesh.model.decision import Acceptance, Cause, Reason, UnverifiedItem, Verdict
 from gammamesh.runtime.clock import SiteClock
 from tests.desk.scripted_desk import build_decision, build_source, wait_until
@@ -221,3 +222,16 @@ def test_a_revision_with_an_estimate_that_no_decision_has_is_refused(desk, field
     body = {"operator": "A", "text": "Granite", "revision": encode_revision(revision)}
     assert desk.http.post(f"{INCIDENT}/accept", json=body).status_code == 422
     assert list_states(desk) == []
+
+
+def test_an_estimate_that_the_sighting_has_dropped_can_be_accepted(create_desk):
+    desk = create_desk().start()
+    decisions = [
+        build_decision(0, sequence, build_source("0-1", last_s=3700 + sequence))
+        for sequence in range(1, MAX_ESTIMATE_COUNT + 10)
+    ]
+    desk.publish(*decisions[:2])
+    revision = desk.get_json("/api/incidents/0-1")["revision"]
+    desk.publish(*decisions[2:])
+    record = desk.post_action("/api/incidents/0-1/accept", text="Granite", revision=revision)
+    assert record["seen"]["estimate"]["sequence"] == 2

@@ -121,3 +121,34 @@ def test_revocation_after_an_edit_is_no_conflict_and_keeps_each_reason(desk):
 
 def test_no_operator_signs_as_the_desk(desk):
     assert desk.http.post("/api/handover", json={"operator": "System"}).status_code == 422
+
+
+@pytest.mark.parametrize(
+    ("action", "fields"),
+    [("disposition", {"disposition": "innocent"}), ("accept", {"text": "Granite"})],
+)
+def test_a_conflict_outlasts_the_resolution_of_its_threat(desks, isolated_pair, action, fields):
+    first, second = desks
+    first.post_action(f"{INCIDENT}/{action}", "A", **fields)
+    second.post_action(f"{INCIDENT}/disposition", "B", disposition="threat")
+    isolated_pair.exchange_records()
+    wait_until(lambda: list_conflicts(second))
+    second.post_action(f"{INCIDENT}/disposition", "B", disposition="resolved")
+    assert list_conflicts(second) == [("A", "B")]
+    (conflict,) = second.get_json("/api/conflicts")
+    assert "has since been replaced" in conflict["detail"]
+    second.post_action(f"/api/conflicts/{conflict['id']}/acknowledge", "A")
+    assert list_conflicts(second) == []
+
+
+def test_a_conflict_outlasts_the_winners_next_edit_but_not_its_authors(desks, isolated_pair):
+    limits = build_limits()
+    path = f"{KNOWN_SOURCES}/{desks[0].post_action(KNOWN_SOURCES, limits=limits)['id']}"
+    isolated_pair.exchange_records()
+    desks[0].post_action(path, "A", limits=limits | {"radius_m": 31})
+    desks[1].post_action(path, "B", limits=limits | {"radius_m": 32})
+    isolated_pair.exchange_records()
+    desks[1].post_action(path, "B", limits=limits | {"radius_m": 33})
+    assert list_conflicts(desks[1]) == [("A", "B")]
+    desks[1].post_action(path, "A", limits=limits | {"radius_m": 34})
+    assert list_conflicts(desks[1]) == []

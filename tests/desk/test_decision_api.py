@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import shutil
 import sqlite3
 import threading
 
@@ -275,3 +276,43 @@ def test_a_first_start_names_the_awaited_node_and_can_be_resumed(desk):
     assert (status["reason"], status["awaited_nodes"]) == ("awaiting_nodes", ["node-5"])
     desk.post_action("/api/regions/1/resume")
     assert desk.get_json("/api/regions/1")["awaited_nodes"] == []
+
+
+def test_a_desk_that_is_catching_up_with_its_reader_sends_heartbeats(create_desk):
+    first, second = create_desk().start(), create_desk().start()
+    log = [build_decision(0, sequence) for sequence in range(1, 301)]
+    first.publish(*log)
+    headers = {"Last-Event-ID": first.http.get("/api/regions").headers["X-Cursor"]}
+    has_heartbeat = threading.Event()
+
+    def publish_slowly():
+        for decision in log:
+            if not has_heartbeat.wait(0.1):
+                second.publish(decision)
+
+    with second.http.stream("GET", "/api/events", headers=headers) as response:
+        publisher = threading.Thread(target=publish_slowly)
+        publisher.start()
+        assert ": heartbeat" in response.iter_lines()
+        has_heartbeat.set()
+        publisher.join()
+    assert second.link.get_sequence(0) < len(log)
+
+
+def test_client_outlasts_a_desk_that_refuses_its_login_until_it_has_copied_it(desk):
+    token = desk.post_action("/api/logins", name="Viewer", role="viewer")["token"]
+    records, causes = list(desk.desk.log.records), []
+
+    def handle_disconnection(cause):
+        causes.append(cause)
+        if "HTTP 401" in cause:
+            desk.merge_records(records)
+
+    desk.publish(build_decision(0, 1))
+    events = DeskClient(desk.url, token).follow_events(handle_disconnection)
+    assert next(events)[1]["sequence"] == 1
+    desk.stop()
+    shutil.rmtree(desk.directory)
+    desk.start().publish(build_decision(0, 1), build_decision(0, 2))
+    assert next(events)[1]["sequence"] == 2
+    assert sum("HTTP 401" in cause for cause in causes) == 1

@@ -337,3 +337,16 @@ def test_second_escalation_is_dated_from_the_second_alarm(desk, clock):
     desk.update()
     notice = desk.outbox.find_latest_notice("a")
     assert (notice.event, notice.sent_at) == ("escalated", clock.time_s)
+
+
+def test_an_old_record_from_a_cut_off_desk_sounds_before_it_escalates(desk, clock):
+    other = desk.build_restarted()
+    other.index = 1
+    other.respond("a", "threat")
+    desk.drop_all()
+    desk.respond()
+    clock.time_s += 3600
+    desk.copy_records(other)
+    assert desk["a"].attention == "alarm"
+    clock.time_s += 61
+    assert desk["a"].attention == "escalated"

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from gammamesh.desk.incidents.inspections import InspectionBoard
 from gammamesh.model.status import DetectorFault, EngineHealth
-from tests.desk.scripted_desk import HEALTHY, wait_until
+from tests.desk.scripted_desk import HEALTHY, build_decision, wait_until
 from tests.desk.virtual_desk import PLACES, run_coroutine
 
 PATH = "/api/inspections"
@@ -72,4 +72,17 @@ def test_equal_finding_of_another_operator_is_recorded_under_her_name(desk):
         assert desk.post_action(f"{PATH}/{item['id']}/close", name, text="OK")["operator"] == name
     (item,) = desk.get_json(PATH, all=True)
     assert [record["operator"] for record in item["findings"]] == ["A", "B"]
+    assert desk.get_json("/api/conflicts") == []
+
+
+def test_a_blank_finding_is_refused_and_a_stored_one_overrules_nothing(desk):
+    desk.publish(build_decision(0, 1))
+    set_health(desk, quarantined_slots=(7,))
+    (item,) = wait_until(lambda: desk.get_json("/api/inspections"))
+    path = f"/api/inspections/{item['id']}/close"
+    assert desk.http.post(path, json={"operator": "A", "text": " "}).status_code == 422
+    blank = desk.desk.log.build_record("inspection_closed", item["id"], "A", None, text=" ")
+    desk.merge_records([blank])
+    desk.post_action(path, "B", text="Loose cable")
+    assert desk.get_json("/api/inspections", all=True)[0]["finding"] == "Loose cable"
     assert desk.get_json("/api/conflicts") == []

@@ -221,3 +221,12 @@ def test_exercise_controls_exist_only_with_an_exercise_file(create_desk, tmp_pat
     assert demo.http.post("/api/exercise", json=action | {"name": "desk-0"}).status_code == 404
     assert demo.http.post("/api/exercise", json=action).status_code == 200
     assert json.loads(path.read_text()) == action
+
+
+def test_a_search_for_an_incidents_id_finds_only_that_incident(desk):
+    ids = ["0-8", "0-80", "10-8", "0-9"]
+    desk.publish(build_decision(0, 1, *map(build_source, ids)))
+    body, headers = {"operator": "A", "text": "Gate 12-34"}, {"Idempotency-Key": "request-0-8"}
+    desk.http.post("/api/incidents/0-9/notes", json=body, headers=headers)
+    for text, expected in {"0-8": ["0-8"], "request": [], "request-0-8 ate": ["0-9"]}.items():
+        assert [item["incident"] for item in desk.get_json("/api/incidents", q=text)] == expected

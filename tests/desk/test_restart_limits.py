@@ -9,16 +9,6 @@ from tests.desk.scripted_desk import build_decision, build_source
 ALARM = build_decision(0, 1, build_source("0-1"))
 
 
-@pytest.mark.xfail(strict=True, reason="nothing marks an incident as simulated")
-def test_simulated_incident_stays_an_exercise_on_a_real_plan(create_desk, tmp_path):
-    desk = create_desk(exercise_path=tmp_path / "control").start()
-    desk.publish(ALARM)
-    desk.http.get("/api/incidents/0-1/cap").raise_for_status()
-    del desk.options["exercise_path"]
-    desk.restart()
-    assert "<status>Actual</status>" not in desk.http.get("/api/incidents/0-1/cap").text
-
-
 @pytest.mark.xfail(strict=True, reason="only the unreachable region has the newer decision")
 def test_desk_without_its_disk_or_region_serves_no_older_sequence(desk, monkeypatch):
     monkeypatch.setattr("gammamesh.desk.mirror.statuses.START_WAIT_S", 0.0)

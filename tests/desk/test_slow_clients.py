@@ -9,7 +9,7 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from gammamesh.desk import backpressure
+from gammamesh.desk import backpressure, server
 from gammamesh.model.decision import BatchReference
 from tests.desk.scripted_desk import CREDENTIALS, build_decision, build_source, wait_until
 
@@ -82,3 +82,26 @@ def test_a_limit_drops_the_stalled_clients_and_not_a_reader(
     wait_until_dropped(capsys, CLIENT_COUNT - 10)
     decisions = desk.get_json("/api/regions/0/decisions")
     assert [item["sequence"] for item in decisions] == list(range(1, DECISION_COUNT + 1))
+
+
+@pytest.mark.parametrize(
+    ("path", "request_count"), [("/", 0), ("/api/regions/0", 1), ("/api/events?start=now", 1)]
+)
+def test_connections_that_never_block_are_bounded_and_lock_nobody_out(
+    desk, open_client, monkeypatch, capsys, path, request_count
+):
+    monkeypatch.setattr(server, "MAX_CONNECTION_COUNT", 10)
+    for _ in range(CLIENT_COUNT):
+        open_client(path, request_count)
+    wait_until_dropped(capsys, CLIENT_COUNT - 10)
+    assert desk.get_json("/api/regions/0")["sequence"] == DECISION_COUNT
+
+
+def test_connections_without_a_request_displace_no_stream(desk, open_client, monkeypatch, capsys):
+    monkeypatch.setattr(server, "MAX_CONNECTION_COUNT", 10)
+    with desk.http.stream("GET", "/api/events?start=now") as response:
+        for _ in range(CLIENT_COUNT):
+            open_client("/", 0)
+        wait_until_dropped(capsys, CLIENT_COUNT - 10)
+        desk.publish(build_decision(0, DECISION_COUNT + 1))
+        assert "event: decision" in response.iter_lines()

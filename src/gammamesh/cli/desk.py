@@ -74,7 +74,9 @@ def run_command(
         peer_tls_context=load_tls_context(peer_ca),
         webhook_tls_context=load_tls_context(webhook_ca, webhook_certificate, webhook_key),
         exercise_path=exercise,
-        is_drill=drill or control_directory is not None or is_exercise_plan(plan_directory, plan),
+        is_drill=drill,
+        has_simulated_detectors=control_directory is not None
+        or is_exercise_plan(plan_directory, plan),
         outlines=[] if outlines is None else read_outlines(outlines, geography),
     )
     try:

@@ -35,7 +35,10 @@ class ErrorBody(Struct):
 
 
 class Conflict(Struct, frozen=True, kw_only=True):
-    """`overruled` lost to `standing`, which its author had not seen, or which was a threat."""
+    """`overruled` lost to `standing`, which its author had not seen, or which was a threat.
+
+    A later record may have replaced `standing` since.
+    """
 
     id: str
     title: str
@@ -139,6 +142,8 @@ class Incident(Struct, frozen=True, kw_only=True):
     do not cover. `violation` says why a known source or an all-clear no longer applies.
     `track` holds (time_s, x_m, y_m, radius_m). `related_records` are its known sources' versions
     and all revocations. `void_records` says by id why a disposition or acceptance does not stand.
+    `displacement_m` is its longest significant displacement, or 0. `changed_s` is the time of its
+    last return, step up or displacement.
     """
 
     incident: str
@@ -174,6 +179,8 @@ class Incident(Struct, frozen=True, kw_only=True):
     opened_at: float
     updated_at: float
     track: list[TrackPoint]
+    displacement_m: float = 0.0
+    changed_s: int | None = None
     known_source: str | None
     violation: str | None
     acknowledged_by: str | None
@@ -415,7 +422,7 @@ class DetectorReadings(Struct):
 
 
 class Handover(Struct, kw_only=True):
-    """Everything that is still open."""
+    """Everything that is still open. `closed_inspections` have a fault that persists."""
 
     created_at: float
     conditions: list[Condition]
@@ -424,6 +431,7 @@ class Handover(Struct, kw_only=True):
     unverified: list[UnverifiedRecord]
     acceptances: list[AcceptedBackground]
     inspections: list[InspectionItem]
+    closed_inspections: list[InspectionItem] = []
     known_sources: list[KnownSource]
     undecided_regions: list[RegionStatusRecord]
     problems: list[str]

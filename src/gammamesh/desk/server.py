@@ -6,6 +6,7 @@ import ipaddress
 import logging
 import socket
 import ssl
+import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -22,6 +23,8 @@ from gammamesh.runtime.logs import log_event
 
 KEEP_ALIVE_S = 75
 SOCKET_BACKLOG = 2048
+MAX_CONNECTION_COUNT = 800
+"""Bounds their memory, and leaves files of the usual limit of 1,024 for the desk itself."""
 WRITE_BUFFER_BYTES = 4 << 10
 SEND_BUFFER_BYTES = 64 << 10
 """Linux would otherwise queue up to 4 MB for each client that does not read."""
@@ -73,11 +76,30 @@ class UnbufferedProtocol(H11Protocol):
     """Blocks a response as soon as the socket is full, so that BackpressureLimiter sees it.
 
     It is based on h11, because httptools queues pipelined requests without a limit.
+    Above MAX_CONNECTION_COUNT a new connection replaces an old one, so nobody is locked out.
     """
 
     def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
         super().connection_made(transport)
         transport.set_write_buffer_limits(high=WRITE_BUFFER_BYTES)
+        self.used_at = time.monotonic()
+        if len(self.connections) > MAX_CONNECTION_COUNT:
+            self._drop_oldest_connection()
+
+    def on_response_complete(self) -> None:
+        self.used_at = time.monotonic()
+        super().on_response_complete()
+
+    def _drop_oldest_connection(self) -> None:
+        """Drop a blocked one, or else one of the larger group: with or without a request."""
+        others = [item for item in self.connections - {self} if isinstance(item, type(self))]
+        busy = {item for item in others if item.cycle and not item.cycle.response_complete}
+        blocked = {item for item in others if item.flow.write_paused}
+        candidates = blocked or max(set(others) - busy, busy, key=len)
+        oldest = min(candidates, key=lambda item: item.used_at)
+        self.connections.discard(oldest)
+        oldest.transport.abort()
+        log_event("client_dropped", client=oldest.client, connection_count=len(others) + 1)
 
 
 class EmbeddedServer(uvicorn.Server):

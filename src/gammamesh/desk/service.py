@@ -59,7 +59,10 @@ LinkFactory = Callable[[Mirror], tuple[DeskLink, Callable[[], None]]]
 
 @dataclass(frozen=True, kw_only=True)
 class DeskOptions:
-    """`exercise_path` enables the exercise controls. It and `is_drill` mark all as an exercise."""
+    """`exercise_path` enables the exercise controls.
+
+    It, `is_drill` and `has_simulated_detectors` each mark all as an exercise.
+    """
 
     deployment_id: str
     credentials: Credentials
@@ -68,11 +71,16 @@ class DeskOptions:
     webhook_tls_context: ssl.SSLContext | None = None
     exercise_path: Path | None = None
     is_drill: bool = False
+    has_simulated_detectors: bool = False
     outlines: list[Outline] = field(default_factory=list)
 
     @property
     def is_exercise(self) -> bool:
-        return self.is_drill or self.exercise_path is not None
+        return self.is_drill or self.is_simulated
+
+    @property
+    def is_simulated(self) -> bool:
+        return self.has_simulated_detectors or self.exercise_path is not None
 
 
 class Desk:
@@ -100,7 +108,13 @@ class Desk:
         self.log = OperatorLog(store, plan.desk_index, records)
         self.logins = LoginDirectory(options.credentials, self.log)
         self.outbox = Outbox(
-            store, config.desk, options.deployment_id, plan.desk_index, options.is_exercise, clock
+            store,
+            config.desk,
+            options.deployment_id,
+            plan.desk_index,
+            options.is_exercise,
+            clock,
+            options.is_simulated,
         )
         self.incidents = IncidentBoard(
             self.places, config.detection.target_strength_cps, self.log.by_subject
@@ -124,6 +138,7 @@ class Desk:
                 self._is_catching_up,
                 lambda region: self.statuses.is_current(region),
                 lambda: all(peer.is_checked for peer in self.peers),
+                lambda region: self.statuses.evidence_times_s.get(region, 0),
             ),
         )
         self.link, wake_link = create_link(self.mirror)

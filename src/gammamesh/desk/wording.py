@@ -1,6 +1,7 @@
 """Plain-language descriptions, shared by the console, CAP messages and the CLI."""
 
 import math
+from decimal import ROUND_HALF_UP, Context
 
 from gammamesh.model.decision import Cause, Reason, Source
 from gammamesh.model.site import DetectorSpec
@@ -60,8 +61,9 @@ DISPOSITION_HEADLINES = {
 
 
 def format_strength(strength_cps: float) -> str:
-    """Return two significant digits, without an exponent."""
-    return f"{float(f'{strength_cps:.2g}'):,.10g}"
+    """Return two significant digits, without an exponent. A half rounds up, as in a browser."""
+    rounded = Context(prec=2, rounding=ROUND_HALF_UP).create_decimal(str(strength_cps))
+    return f"{float(rounded):,.10g}"
 
 
 def describe_strength(source: Source, target_strength_cps: float) -> str:

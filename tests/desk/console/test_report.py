@@ -1,5 +1,6 @@
 """The printed incident report."""
 
+import math
 import re
 
 import pytest
@@ -31,7 +32,7 @@ def test_long_incident_names_its_place_and_prints_on_one_page(page, start_clear_
     expect(screen.headline).to_contain_text("Reefer Yard")
     screen.open_view("report/0-2")
     report = page.locator(".report")
-    expect(report.locator("svg.chart")).to_have_count(3)
+    expect(report.locator("svg.chart")).to_have_count(4)
     for text in ("Reefer Yard", "recorded: Threat", "Note 0", "Note 32", "log index"):
         expect(report).to_contain_text(text)
     assert [count_pages(page, paper) for paper in ("A4", "Letter")] == [1, 1]
@@ -49,3 +50,29 @@ def test_report_prints_every_record_in_full(screen):
     screen.page.emulate_media(media="print")
     expect(screen.page.locator(".report .record p")).to_have_text(["Cesium", *notes, "Removed"])
     assert count_pages(screen.page, "A4") > 1
+
+
+def test_report_names_the_escalation_and_the_closing(screen):
+    screen.publish(build_alarm_source())
+    screen.desk.desk.incidents.mark_escalated("0-2")
+    expect(screen.headline).to_contain_text("Escalated")
+    screen.record_disposition("0-2", "False")
+    screen.publish()
+    screen.open_view("report/0-2")
+    expect(screen.page.locator(".report dt")).to_contain_text(["Escalated", "Closed"])
+
+
+def test_report_of_a_source_that_moved_and_grew_is_consistent(screen):
+    screen.publish(build_alarm_source(radius_m=16, first_s=1000, last_s=1030))
+    screen.desk.post_action(f"{INCIDENT}/acknowledge")
+    screen.publish(build_alarm_source(strength_cps=40, radius_m=16, x_m=129.0))
+    screen.open_view("report/0-2")
+    report = screen.page.locator(".report")
+    for text in ("The position moved by 29 m", "Moved 29 m", "shaded from the last change"):
+        expect(report).to_contain_text(text)
+    for item in screen.desk.get_json(f"{INCIDENT}/counts", around="change"):
+        assert item["first_s"] < 3700 < 3731 < item["first_s"] + len(item["counts"])
+    item = screen.desk.get_json(f"{INCIDENT}/counts")[0]
+    distance_m = math.dist((item["x_m"], item["y_m"]), (129, 120))
+    legend = report.locator(".chart-legend").first
+    expect(legend).to_contain_text(f"{item['detector']} · {distance_m:.0f} m")

@@ -105,17 +105,24 @@ def test_finding_outlasts_its_unverified_item(screen):
     expect(screen.page.get_by_label("Finding")).to_have_count(0)
 
 
-def test_text_typed_during_a_save_stays(screen):
+@pytest.mark.parametrize(
+    ("sent", "typed", "expected"),
+    [
+        ("Patrol sent.", "Patrol sent. Gate closed", "Gate closed"),
+        ("Team 1", "Team 12 is on site", "Team 12 is on site"),
+    ],
+)
+def test_text_typed_during_a_save_stays(screen, sent, typed, expected):
     screen.publish(SOURCE)
     screen.open_view("incident/0-2")
     note, routes = screen.page.get_by_label("Note"), hold_posts(screen.page, "**/notes")
-    note.fill("Patrol sent.")
+    note.fill(sent)
     screen.get_button("Add note").click()
     route = wait_for_route(screen.page, routes)
-    note.fill("Patrol sent. Gate closed")
+    note.fill(typed)
     route.continue_()
-    expect(screen.panel.locator(".record p")).to_have_text("Patrol sent.")
-    expect(note).to_have_value("Gate closed")
+    expect(screen.panel.locator(".record p")).to_have_text(sent)
+    expect(note).to_have_value(expected)
 
 
 def test_limits_changed_during_a_save_stay_as_an_edit(screen):
@@ -175,7 +182,8 @@ def test_edit_outlasts_a_colleagues_change(screen, event):
     page.get_by_label("Strength limit").fill("77")
     path = f"/api/known-sources/{known_id}"
     if event == "edit":
-        screen.desk.post_action(path, "Operator 2", limits=limits | {"radius_m": 31})
+        limits |= {"radius_m": 31}
+        screen.desk.post_action(path, "Operator 2", limits=limits)
         expect(screen.panel).to_contain_text("Operator 2 set it to")
         screen.get_button("Save").click()
         screen.get_button("Replace that edit").click()

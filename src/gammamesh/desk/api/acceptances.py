@@ -15,6 +15,7 @@ from gammamesh.desk.api.actions import (
     IncidentAction,
     Operator,
     describe_action,
+    parse_revision,
     resolve_revision,
 )
 from gammamesh.desk.api.incidents import require_entry
@@ -68,9 +69,6 @@ def build_incident_fields(
     author: Author, subject: str, entry: Entry, seen: Revision
 ) -> dict[str, Any]:
     estimate = seen.estimate
-    logged = (item for sighting in entry.evidence.sightings for item in sighting.estimates)
-    if all(structs.replace(item, received_at=0.0) != estimate for item in logged):
-        raise HTTPException(422, f"No decision about {subject} has the estimate in revision.")
     sightings = [item for item in entry.evidence.sightings if item.is_active]
     acceptance = build_acceptance(author, subject, estimate, entry.incident.region)
     acceptance = structs.replace(
@@ -83,6 +81,28 @@ def build_incident_fields(
     )
     regions = tuple(sorted({item.region for item in sightings}))
     return {"seen": seen, "acceptance": acceptance, "regions": regions}
+
+
+async def has_logged_estimate(desk: Desk, incident_id: str, revision_text: str | None) -> bool:
+    """Return whether a decision has the revision's estimate, which a sighting may have dropped."""
+    if revision_text is None or (entry := desk.incidents.find_entry(incident_id)) is None:
+        return revision_text is None
+    estimate = parse_revision(revision_text).estimate
+    sightings, sequence = entry.evidence.sightings, estimate.sequence
+    kept = (item for sighting in sightings for item in sighting.estimates)
+    if any(structs.replace(item, received_at=0.0) == estimate for item in kept):
+        return True
+    ids = {item.source.incident for item in sightings}
+    ranges = [
+        (item.region, sequence, sequence)
+        for item in sightings
+        if item.opening.sequence <= sequence <= item.last_sequence
+    ]
+    return any(
+        source.incident in ids and Estimate.from_source(source, sequence, 0.0) == estimate
+        for receipt in await desk.mirror.read_receipts(ranges)
+        for source in receipt.decision.sources
+    )
 
 
 def require_no_alarm(desk: Desk, item: UnverifiedRecord) -> None:
@@ -111,6 +131,7 @@ async def accept_incident(author: Operator, incident_id: str, request: Request) 
     """After a survey, make a standing excess part of the background. That ends its incident."""
     action, desk = await read_body(request, IncidentAction), author.desk
     require_finding(action)
+    is_logged = await has_logged_estimate(desk, incident_id, action.revision)
 
     def check_incident() -> dict[str, Any] | Record:
         entry = require_entry(desk, incident_id)
@@ -122,6 +143,10 @@ async def accept_incident(author: Operator, incident_id: str, request: Request) 
                 raise HTTPException(409, "An earlier acceptance is pending. Revoke it first.")
             message = "Only a source that is present, stationary and no threat can be background."
             raise HTTPException(409, message)
+        if not is_logged:
+            raise HTTPException(
+                422, f"No decision about {incident_id} has the estimate in revision."
+            )
         return build_incident_fields(author, incident_id, entry, seen)
 
     return await author.submit_record("acceptance", incident_id, action, check_incident)

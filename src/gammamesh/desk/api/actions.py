@@ -151,15 +151,18 @@ def describe_action(body_type: Any, response_type: Any = ActionRecord) -> dict[s
     return options
 
 
+def parse_revision(text: str) -> Revision:
+    try:
+        return decode_revision(text)
+    except ValueError:
+        raise HTTPException(422, "The field revision is not an incident's revision.") from None
+
+
 def resolve_revision(entry: Entry, text: str | None) -> Revision:
     """Return the revision that `text` names. Raise unless it still covers the incident."""
     if text is None:
         return entry.revision
-    incident_id = entry.incident.incident
-    try:
-        revision = decode_revision(text)
-    except ValueError:
-        raise HTTPException(422, "The field revision is not an incident's revision.") from None
+    incident_id, revision = entry.incident.incident, parse_revision(text)
     sequences = entry.revision.sequences
     if sequences.keys().isdisjoint(revision.sequences):
         raise HTTPException(422, f"The field revision is not a revision of incident {incident_id}.")

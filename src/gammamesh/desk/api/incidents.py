@@ -2,7 +2,7 @@
 
 import itertools
 import time
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
 import msgspec
 from fastapi import APIRouter, HTTPException, Query, Response
@@ -16,6 +16,7 @@ from gammamesh.desk.api.support import (
     filter_by_words,
 )
 from gammamesh.desk.incidents.board import Entry
+from gammamesh.desk.incidents.sighting_index import select_best_sighting
 from gammamesh.desk.outputs.cap import CAP_MEDIA_TYPE, build_atom_feed
 from gammamesh.desk.outputs.exports import build_csv, build_geojson
 from gammamesh.desk.schema import DetectorReadings, HistoryEntry, Incident
@@ -111,13 +112,30 @@ async def list_incident_history(
     return build_json_response(ordered)
 
 
+@router.get("/incidents/{incident_id}/escalations", **describe_route(list[float]))
+async def list_escalation_times(desk: ViewerDesk, incident_id: str) -> Response:
+    """The Unix times at which this desk escalated an incident."""
+    await desk.supervisor.announce_changes()
+    incident = require_entry(desk, incident_id).incident
+    ids = incident.incident, *incident.merged_incidents
+    return build_json_response(desk.outbox.list_escalation_times(ids))
+
+
 @router.get("/incidents/{incident_id}/counts", **describe_route(list[DetectorReadings]))
-async def fetch_incident_counts(desk: ViewerDesk, incident_id: str) -> Response:
+async def fetch_incident_counts(
+    desk: ViewerDesk,
+    incident_id: str,
+    around: Annotated[Literal["onset", "change"], Query(description="Or at changed_s.")] = "onset",
+) -> Response:
     """Counts around the onset at the nearest detectors. One radio transfer serves all readers."""
     sightings = require_entry(desk, incident_id).evidence.sightings
     sighting = min(sightings, key=lambda item: item.opening.received_at)
     point = sighting.opening
     onset_s = max(sighting.first_s, point.time_s - PLOT_DURATION_S + PLOT_LEAD_S)
+    if around == "change":
+        sighting = select_best_sighting(sightings)
+        point = sighting.find_last_change()
+        onset_s = point.time_s - PLOT_LEAD_S
     first_s = max(0, min(onset_s, point.time_s) - PLOT_LEAD_S)
     settled_s = int(desk.clock.read_site_time() - PLOT_DELAY_S) // PLOT_STEP_S * PLOT_STEP_S
     last_s = max(point.time_s, min(first_s + PLOT_DURATION_S, settled_s))

@@ -131,6 +131,8 @@ async def close_inspection(author: Operator, item_id: str, request: Request) -> 
     if author.desk.inspections.find_item(item_id) is None:
         raise HTTPException(404, f"There is no inspection item {item_id}.")
     action = await read_body(request, Action)
+    if action.text.isspace():
+        raise HTTPException(422, "The finding is blank. Say what was found.")
     return await author.submit_record(
         "inspection_closed",
         item_id,
@@ -155,6 +157,7 @@ async def get_handover(desk: ViewerDesk) -> Response:
         unverified=desk.list_unverified(),
         acceptances=desk.supervisor.acceptances.list_current(),
         inspections=desk.inspections.list_items(),
+        closed_inspections=desk.inspections.list_closed_flagged_items(),
         known_sources=desk.supervisor.known_sources.list_valid(time.time()),
         undecided_regions=[item for item in statuses if item.verdict is Verdict.UNDECIDED],
         problems=desk.list_problems(),

@@ -1,6 +1,7 @@
 """msgspec types as FastAPI request and response schemas."""
 
-from collections.abc import Iterable
+import re
+from collections.abc import Iterable, Iterator
 from types import UnionType
 from typing import Annotated, Any, TypeVar
 
@@ -13,6 +14,9 @@ from gammamesh.desk.service import Desk
 
 MAX_BODY_SIZE = 64 * 1024
 REFERENCE_TEMPLATE = "#/components/schemas/{name}"
+UNSEARCHED_FIELDS = {"revision", "seen", "covers", "supersedes", "overruled_by", "login"}
+ID_FIELDS = {"id", "subject", "acceptance"}
+INCIDENT_ID_PATTERN = re.compile(r"\d+-\d+")
 
 Body = TypeVar("Body")
 Item = TypeVar("Item")
@@ -73,17 +77,33 @@ def check_region(desk: Desk, region: int) -> None:
 
 
 def filter_by_words(items: Iterable[Item], search_text: str) -> list[Item]:
-    """Return the `items` in whose texts, nested ones included, every word occurs."""
-    words = search_text.casefold().split()
-    if not words:
+    """Return the `items` in whose texts, nested ones included, every word occurs.
+
+    A word matches an id, or anything in the form of an incident's id, only as a whole.
+    """
+    if not (words := search_text.casefold().split()):
         return list(items)
-    texts = ((item, " ".join(_list_texts(msgspec.to_builtins(item))).casefold()) for item in items)
-    return [item for item, text in texts if all(word in text for word in words)]
+    texts = ((item, list(_list_texts(msgspec.to_builtins(item)))) for item in items)
+    return [
+        item
+        for item, fields in texts
+        if all(any(_has_word(name, text, word) for name, text in fields) for word in words)
+    ]
 
 
-def _list_texts(value: object) -> Iterable[str]:
+def _has_word(field_name: str, text: str, word: str) -> bool:
+    if field_name in ID_FIELDS or word not in text:
+        return word == text
+    return not INCIDENT_ID_PATTERN.fullmatch(word) or bool(re.search(rf"(?<!\d){word}(?!\d)", text))
+
+
+def _list_texts(value: object, field_name: str = "") -> Iterator[tuple[str, str]]:
+    """Yield (field name, case-folded text)."""
     if isinstance(value, dict):
-        value = [item for name, item in value.items() if name not in ("revision", "seen")]
-    if isinstance(value, list | tuple):
-        return (text for item in value for text in _list_texts(item))
-    return [value] if isinstance(value, str) else []
+        for name in value.keys() - UNSEARCHED_FIELDS:
+            yield from _list_texts(value[name], name)
+    elif isinstance(value, list | tuple):
+        for item in value:
+            yield from _list_texts(item, field_name)
+    elif isinstance(value, str):
+        yield field_name, value.casefold()

@@ -13,8 +13,10 @@ import { formatCount, formatStrength } from "./format.js";
 import {
   addDraftPoint,
   convertDraftToLimits,
-  describeLimits,
+  describeConcurrentEdit,
+  describeRegistration,
   getKnownSourceDraftKey,
+  mergeLimits,
 } from "./known-source-draft.js";
 import { openPeer, signOut, storeOperator, storeToken } from "./session.js";
 import { findIncident, findKnownSource, getSeenIncident, notifyChange, state } from "./state.js";
@@ -75,13 +77,15 @@ async function confirmCoverage(limits, incidentId, edited) {
   return Object.fromEntries(others.map((item) => [item.incident, item.revision]));
 }
 
-/** Return the revision that an edit replaces. Ask if a colleague made it after `draft` began. */
+/** Return an edit's `limits` and `revision`. It keeps a colleague's changes to other fields. */
 async function confirmReplacement(known, draft) {
+  let limits = convertDraftToLimits(draft);
+  if (draft.baseLimits) limits = mergeLimits(draft.baseLimits, limits, known.limits);
   if (known.revision !== draft.revision) {
-    const text = `After you began, ${known.operator} set it to: ${describeLimits(known.limits)}.`;
-    await requireConfirmation("Replace that edit", text);
+    const result = `With your changes it becomes ${describeRegistration(limits)}.`;
+    await requireConfirmation("Replace that edit", `${describeConcurrentEdit(known)}\n${result}`);
   }
-  return known.revision;
+  return { limits, revision: known.revision };
 }
 
 /** The launcher reports the outcome, which the exercise tools then show. */
@@ -151,10 +155,11 @@ export const actions = {
   async saveKnownSource({ id }) {
     const key = getKnownSourceDraftKey();
     const draft = getDraft(key);
-    const limits = convertDraftToLimits(draft);
-    const fields = { limits };
-    if (id) fields.revision = await confirmReplacement(findKnownSource(id), draft);
-    else if (findIncident(draft.incident))
+    const fields = id
+      ? await confirmReplacement(findKnownSource(id), draft)
+      : { limits: convertDraftToLimits(draft) };
+    const { limits } = fields;
+    if (!id && findIncident(draft.incident))
       Object.assign(fields, { incident: draft.incident, revision: draft.revision });
     fields.covers = await confirmCoverage(limits, fields.incident, findKnownSource(id));
     const path = `api/known-sources${id ? `/${encodeURIComponent(id)}` : ""}`;
@@ -171,7 +176,8 @@ export const actions = {
     const knownId = record.subject || record.id;
     const hasUnsentChanges = latest !== draft;
     if (hasUnsentChanges) {
-      updateDraft(`edit:${knownId}`, { ...latest, incident: null, revision: record.id });
+      const base = { incident: null, revision: record.id, baseLimits: record.limits };
+      updateDraft(`edit:${knownId}`, { ...latest, ...base });
       showToast(`${confirmation}, without your changes since. Save again for those.`, "warning");
     }
     if (key === getKnownSourceDraftKey())

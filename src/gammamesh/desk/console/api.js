@@ -45,7 +45,7 @@ export class ResourceCache {
 
   /**
    * Return `{ value, error }` as known now, and reload in the background if `version` is new.
-   * Paths that share a `key` replace each other, and the old value stays until the new one loads.
+   * Paths that share a `key` replace each other, and the old value stays until the new one ends.
    */
   get(path, version = 0, key = path) {
     const entry = this.#entries.get(key) ?? {};
@@ -65,8 +65,9 @@ export class ResourceCache {
     Object.assign(entry, { isLoading: true, path, version });
     try {
       entry.value = await requestJson(path, { timeoutMs: RESOURCE_TIMEOUT_MS });
-      entry.error = null;
+      Object.assign(entry, { error: null, loadedPath: path });
     } catch (error) {
+      if (entry.loadedPath !== path) entry.value = undefined;
       entry.error = error instanceof RequestError ? error.message : "The desk did not answer.";
       entry.retryTime = performance.now() + RESOURCE_RETRY_MS;
     }

@@ -2,12 +2,13 @@
 
 import { RequestError } from "./api.js";
 import { getDraft, updateDraft } from "./drafts.js";
-import { formatCount, formatDateTimeInput, formatMeters } from "./format.js";
+import { formatCount, formatDateTime, formatDateTimeInput, formatMeters } from "./format.js";
 import { getUnixTime, state } from "./state.js";
 
 export const WEEKDAYS = ["Mon", "Tue", "Wed", "Thu", "Fri", "Sat", "Sun"];
 const DEFAULT_RADIUS_M = 50;
 const DEFAULT_DURATION_S = 8 * 3600;
+const POSITION_FIELDS = ["x_m", "y_m", "polygon_m", "route_m"];
 const MIN_POINT_COUNTS = { polygon: 3, route: 2 };
 
 /** Return the key of the form that is open, or null. */
@@ -97,6 +98,18 @@ export function convertDraftToLimits(draft) {
   };
 }
 
+/** Return `current` with the fields in which `edited` differs from `base`. An area is one field. */
+export function mergeLimits(base, edited, current) {
+  const original = convertDraftToLimits(convertLimitsToDraft(base));
+  const isChanged = (name) => JSON.stringify(edited[name]) !== JSON.stringify(original[name]);
+  const names = Object.keys(edited).filter(isChanged);
+  if (POSITION_FIELDS.some(isChanged)) {
+    names.push(...POSITION_FIELDS);
+    if (getShape(edited) !== getShape(current)) names.push("radius_m");
+  }
+  return { ...current, ...Object.fromEntries(names.map((name) => [name, edited[name]])) };
+}
+
 /** Move the circle of the draft `key` to (xM, yM), or add that point to its polygon or route. */
 export function addDraftPoint(key, xM, yM) {
   const { shape, points } = getDraft(key);
@@ -106,10 +119,15 @@ export function addDraftPoint(key, xM, yM) {
 
 export function describeLimits(limits) {
   const { radius_m, max_strength_cps, source_count, schedule } = limits;
+  const points = limits.polygon_m ?? limits.route_m ?? [[limits.x_m, limits.y_m]];
+  const [lowest, highest] = [Math.min, Math.max].map((select) =>
+    formatPoint([0, 1].map((axis) => select(...points.map((point) => point[axis])))),
+  );
+  const extent = `of ${points.length} points between (${lowest}) and (${highest})`;
   const areas = {
-    circle: `within ${formatMeters(radius_m)}`,
-    polygon: `inside a polygon${radius_m > 0 ? ` or within ${formatMeters(radius_m)} of it` : ""}`,
-    route: `within ${formatMeters(radius_m)} of a route`,
+    circle: `within ${formatMeters(radius_m)} of (${lowest})`,
+    polygon: `inside a polygon ${extent}${radius_m > 0 ? ` or within ${formatMeters(radius_m)} of it` : ""}`,
+    route: `within ${formatMeters(radius_m)} of a route ${extent}`,
   };
   const parts = [
     `${formatCount(source_count, "source")} of up to ${max_strength_cps} cps`,
@@ -120,3 +138,9 @@ export function describeLimits(limits) {
   ];
   return parts.filter(Boolean).join(", ");
 }
+
+export const describeRegistration = (limits) =>
+  `${limits.name}: ${describeLimits(limits)}, until ${formatDateTime(limits.expires_at)}`;
+
+export const describeConcurrentEdit = ({ operator, limits }) =>
+  `After you began, ${operator} set it to ${describeRegistration(limits)}.`;

@@ -1,5 +1,6 @@
 """Incidents: sightings joined across regions and merges, with the operators' records. No I/O."""
 
+import itertools
 import math
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
@@ -7,7 +8,8 @@ from typing import NamedTuple
 from msgspec import structs
 
 from gammamesh.desk.incidents.acceptances import AcceptanceRegistry, format_acceptance_id
-from gammamesh.desk.incidents.conflicts import build_conflict, find_void_causes
+from gammamesh.desk.incidents.conflicts import find_void_causes, list_incident_conflicts
+from gammamesh.desk.incidents.estimates import compute_distance_m, is_displaced
 from gammamesh.desk.incidents.known_sources import KnownSourceRegistry
 from gammamesh.desk.incidents.records import Record, sort_records
 from gammamesh.desk.incidents.revisions import (
@@ -140,7 +142,7 @@ class IncidentBoard:
             if entry.incident.state == "closed":
                 del self.open_incidents[incident_id]
             self.conflicts.pop(incident_id, None)
-            if conflicts := _list_conflicts(entry):
+            if conflicts := list_incident_conflicts(entry.incident, entry.assessment.disposition):
                 self.conflicts[incident_id] = conflicts
         return changed_ids
 
@@ -182,8 +184,10 @@ class IncidentBoard:
         )
         if incident.needs_attention:
             earlier = (self.open_incidents[item] for item in members if item in self.open_incidents)
+            # A record from a cut-off desk can be hours old, and nobody here has heard its alarm.
+            was_shown = any(item in self.entries for item in members)
             attention_at = min(
-                _find_attention_time(incident, evidence, assessment),
+                unix_time if was_shown else _find_attention_time(incident, evidence, assessment),
                 unix_time,
                 *(item.attention_at for item in earlier if item.attention_at is not None),
             )
@@ -208,7 +212,7 @@ class IncidentBoard:
         needs_attention = assessment.attention in ("alarm", "escalated")
         disposition = assessment.disposition.disposition if assessment.disposition else None
         limits = evidence.match.limits if disposition != "threat" else None
-        acknowledgement = assessment.acknowledgement
+        acknowledgement, change = assessment.acknowledgement, best.find_last_change()
         is_awaiting_region = evidence.is_reopening or (
             background is not None and background.state == "pending"
         )
@@ -245,6 +249,8 @@ class IncidentBoard:
             opened_at=opened_at,
             updated_at=max(item.updated_at for item in sightings),
             track=_build_track(sightings),
+            displacement_m=_compute_displacement_m(sightings, revision, assessment),
+            changed_s=None if change is best.opening else change.time_s,
             known_source=limits.name if limits else None,
             violation=_find_violation(evidence, records, assessment, revision),
             acknowledged_by=acknowledgement.operator if acknowledgement else None,
@@ -291,15 +297,6 @@ def _find_attention_time(incident: Incident, evidence: Evidence, assessment: Ass
     )
 
 
-def _list_conflicts(entry: Entry) -> list[Conflict]:
-    incident, standing = entry.incident, entry.assessment.disposition
-    return [
-        build_conflict(f"Incident {incident.incident}", record, standing)
-        for record in incident.records
-        if standing is not None and incident.void_records.get(record.id) == "overruled"
-    ]
-
-
 def _describe_state(
     assessment: Assessment, evidence: Evidence, background: AcceptedBackground | None
 ) -> str:
@@ -324,6 +321,20 @@ def _find_violation(
     if not changes and assessment.disposition is None and evidence.match.limits is None:
         changes = evidence.list_uncovered([item for item in records if item.disposition])
     return next(iter(describe_changes(changes, revision.estimate)), None)
+
+
+def _compute_displacement_m(
+    sightings: Sequence[Sighting], revision: Revision, assessment: Assessment
+) -> float:
+    """Return the longest displacement from the shown, the most precise or an answered estimate."""
+    estimates = [revision.estimate, *list_track_estimates(sightings)]
+    origins = [revision.estimate, min(estimates, key=lambda item: item.radius_m)]
+    for change in assessment.changes:
+        if change.kind == "displacement" and change.before is not None:
+            origins.append(change.before)
+            estimates = [item for sighting in sightings for item in sighting.estimates]
+    pairs = (pair for pair in itertools.product(origins, estimates) if is_displaced(*pair))
+    return round(max(itertools.starmap(compute_distance_m, pairs), default=0.0), 1)
 
 
 def _build_track(sightings: Sequence[Sighting]) -> list[TrackPoint]:

@@ -1,10 +1,16 @@
 """Records that lost to one that their author had not seen. Both are kept, and she is told."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 from gammamesh.desk.incidents.acceptances import AcceptanceRegistry, format_acceptance_id
-from gammamesh.desk.incidents.records import SYSTEM_OPERATOR, Record, list_current_records
-from gammamesh.desk.schema import Conflict, VoidCause
+from gammamesh.desk.incidents.records import (
+    SYSTEM_OPERATOR,
+    Record,
+    find_most_severe,
+    list_concurrent_records,
+    list_current_records,
+)
+from gammamesh.desk.schema import Conflict, Incident, VoidCause
 from gammamesh.desk.wording import DISPOSITION_LABELS
 
 
@@ -13,14 +19,40 @@ def format_conflict_id(record_id: str) -> str:
     return f"conflict.{record_id}"
 
 
-def build_conflict(subject_text: str, overruled: Record, standing: Record) -> Conflict:
+def build_conflict(
+    subject_text: str, overruled: Record, standing: Record, replaced_ids: Collection[str] = ()
+) -> Conflict:
+    outcome = "prevailed, and has since been replaced" if standing.id in replaced_ids else "stands"
     return Conflict(
         id=format_conflict_id(overruled.id),
         title=f"{subject_text}: {_name_record(overruled)} was overruled",
-        detail=f"The {_name_record(standing)} stands. Both are kept.",
+        detail=f"The {_name_record(standing)} {outcome}. Both are kept.",
         overruled=overruled,
         standing=standing,
     )
+
+
+def list_incident_conflicts(incident: Incident, standing: Record | None) -> list[Conflict]:
+    """Return each overruled record of `incident`, whatever has been recorded since."""
+    dispositions = {item.id: item for item in incident.records if item.disposition is not None}
+    replaced_ids = {key for item in dispositions.values() for key in item.supersedes}
+    threat_ids = {
+        item.subject: item.overruled_by for item in incident.related_records if item.overruled_by
+    }
+    conflicts = []
+    for record in incident.records:
+        winner = None
+        if incident.void_records.get(record.id) == "overruled":
+            winner = standing
+        elif record.acceptance is not None:
+            subject = format_acceptance_id(record.acceptance.key)
+            winner = dispositions.get(threat_ids.get(subject, ""))
+        elif record.disposition is not None:
+            winner = find_most_severe(list_concurrent_records(record, dispositions.values()))
+        if winner is not None and winner.disposition != record.disposition:
+            subject_text = f"Incident {incident.incident}"
+            conflicts.append(build_conflict(subject_text, record, winner, replaced_ids))
+    return conflicts
 
 
 def _name_record(record: Record) -> str:
@@ -45,6 +77,10 @@ def find_void_causes(
             del causes[record.id]
         else:
             causes[record.id] = "lapsed" if standing is None else "overruled"
+    for record in dispositions:
+        successor = next((item for item in dispositions if record.id in item.supersedes), record)
+        if (record.disposition, successor.disposition) == ("threat", "resolved"):
+            del causes[record.id]  # A resolution confirms the finding of its threat.
     is_threat = standing is not None and standing.disposition == "threat"
     automatic_cause: VoidCause = "overruled" if is_threat else "lapsed"
     for record in records:

@@ -20,7 +20,7 @@ from gammamesh.desk.schema import Incident, KnownSource
 
 def revoke_void_acceptances(entries: Iterable[Entry], log: OperatorLog) -> Iterator[Record]:
     """Revoke the acceptance of a threat, or of a source that has gone beyond what was seen."""
-    for incident, revision, evidence, _ in entries:
+    for incident, revision, evidence, assessment in entries:
         if (subject := incident.acceptance) is None:
             continue
         records = [
@@ -34,7 +34,8 @@ def revoke_void_acceptances(entries: Iterable[Entry], log: OperatorLog) -> Itera
             evidence, records
         ):
             changes = []  # The incident sounds for them, and its region tests them on the counts.
-        if incident.disposition == "threat":
+        threat = assessment.disposition if incident.disposition == "threat" else None
+        if threat is not None:
             text = f"Incident {incident.incident} is a threat."
         elif changes:
             causes = ". ".join(describe_changes(changes, revision.estimate))
@@ -42,7 +43,14 @@ def revoke_void_acceptances(entries: Iterable[Entry], log: OperatorLog) -> Itera
         else:
             continue
         record_id = f"revocation.{subject}"
-        yield log.build_record("revocation", subject, SYSTEM_OPERATOR, record_id, text=text)
+        yield log.build_record(
+            "revocation",
+            subject,
+            SYSTEM_OPERATOR,
+            record_id,
+            text=text,
+            overruled_by=threat and threat.id,
+        )
 
 
 def _is_within_errors(evidence: Evidence, records: Iterable[Record]) -> bool:

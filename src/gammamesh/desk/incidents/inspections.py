@@ -45,6 +45,11 @@ class InspectionBoard:
     def list_items(self, include_closed: bool = False) -> list[InspectionItem]:
         return [item for item in self._items.values() if include_closed or item.closed_by is None]
 
+    def list_closed_flagged_items(self) -> list[InspectionItem]:
+        """Return the closed items whose detectors have not recovered since."""
+        ids = sorted(item_id for ids in self._rearmable_ids.values() for item_id in ids)
+        return [self._items[key] for key in ids if self._items[key].closed_by is not None]
+
     async def observe_health(self, region: int, health: EngineHealth, now: float) -> None:
         flags = dict(self._list_flags(region, health))
         previous_times = self._silence_times.get(region, {})
@@ -112,7 +117,7 @@ class InspectionBoard:
         opening = self._log.find_record(item_id, "inspection_opened")
         closings = sorted(
             (record for record in sort_records(records) if record.kind == "inspection_closed"),
-            key=lambda record: (record.operator == SYSTEM_OPERATOR, not record.text),
+            key=lambda record: (record.operator == SYSTEM_OPERATOR, not record.text.strip()),
         )
         closing = next(iter(closings), None)
         latitude, longitude = geography.convert_to_degrees(detector.x_m, detector.y_m)
@@ -141,5 +146,6 @@ def _list_conflicts(detector_id: str, standing: Record, *others: Record) -> list
     return [
         build_conflict(f"Detector {detector_id}", record, standing)
         for record in others
-        if record.operator != standing.operator and record.text not in ("", standing.text)
+        if record.operator != standing.operator
+        and record.text.strip() not in ("", standing.text.strip())
     ]

@@ -10,7 +10,12 @@ from msgspec import structs
 from gammamesh.desk.incidents.conflicts import build_conflict
 from gammamesh.desk.incidents.estimates import Estimate
 from gammamesh.desk.incidents.limits import KnownSourceLimits
-from gammamesh.desk.incidents.records import Record, list_current_records, sort_records
+from gammamesh.desk.incidents.records import (
+    Record,
+    list_concurrent_records,
+    list_current_records,
+    sort_records,
+)
 from gammamesh.desk.incidents.revisions import Change, Revision, list_unseen_estimates
 from gammamesh.desk.incidents.sighting_index import SightingIndex
 from gammamesh.desk.incidents.sightings import Sighting
@@ -100,10 +105,11 @@ class KnownSourceRegistry:
         limits = self._registrations[-1].limits
         pairs = list(_list_overruled_edits(versions, revocation))
         if revocation and (standing := self._find_record(revocation.overruled_by or "")):
-            pairs = [(current, standing)]
-        conflicts = [build_conflict(f"Known source {limits.name}", *pair) for pair in pairs]
-        self.conflicts += conflicts
+            pairs = [*(pair for pair in pairs if pair[0] is not current), (current, standing)]
         void_records: dict[str, VoidCause] = {item.id: "replaced" for item in versions[:-1]}
+        subject_text = f"Known source {limits.name}"
+        conflicts = [build_conflict(subject_text, *pair, void_records) for pair in pairs]
+        self.conflicts += conflicts
         self.known_sources[known_source_id] = KnownSource(
             id=known_source_id,
             revision=current.id,
@@ -240,17 +246,17 @@ def _list_overruled_edits(
     versions: list[Record], revocation: Record | None
 ) -> Iterator[tuple[Record, Record]]:
     """Yield (overruled, standing). Revocations without `supersedes` are ordered by their time."""
-    current = versions[-1]
-    for record in list_current_records(versions):
+    current_versions = list_current_records(versions)
+    for record in versions:
         is_seen = revocation is None or (
             record.id in revocation.supersedes
             if revocation.supersedes
             else record.created_at < revocation.created_at
         )
-        if revocation is not None and not is_seen and record.subject:
+        if revocation is not None and not is_seen and record.subject and record in current_versions:
             yield record, revocation
-        elif record.limits != current.limits:
-            yield record, current
+        elif record.limits != (newest := list_concurrent_records(record, versions)[-1]).limits:
+            yield record, newest
 
 
 def _get_interval_s(sightings: Sequence[Sighting]) -> tuple[float, float]:

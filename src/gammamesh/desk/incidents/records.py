@@ -1,6 +1,6 @@
 """Operator records: immutable, append-only, and merged between desks by set union."""
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import Literal, get_args
 
 from msgspec import Struct
@@ -27,6 +27,7 @@ RecordKind = Literal[
     "resume",
     "repeat",
     "lost_sighting",
+    "simulation_end",
 ]
 Disposition = Literal["false", "innocent", "resolved", "threat"]
 """In order of severity. `resolved` is a threat that has been dealt with."""
@@ -92,6 +93,18 @@ def list_current_records(records: Iterable[Record]) -> list[Record]:
     ordered = sort_records(records)
     superseded_ids = {record_id for record in ordered for record_id in record.supersedes}
     return [record for record in ordered if record.id not in superseded_ids]
+
+
+def list_concurrent_records(record: Record, records: Collection[Record]) -> list[Record]:
+    """Return `record` and those of `records` that were made without seeing it or being seen.
+
+    One that the author of `record` has since superseded is left out, because she has seen it.
+    """
+    own_records = (item for item in records if item.operator == record.operator)
+    seen_ids = {key for item in own_records for key in item.supersedes} - {record.id}
+    return sort_records(
+        item for item in records if item.id not in seen_ids and record.id not in item.supersedes
+    )
 
 
 def find_most_severe(dispositions: Iterable[Record]) -> Record | None:

@@ -14,6 +14,7 @@ from gammamesh.desk.incidents.estimates import (
     compute_distance_m,
     is_displaced,
     is_reachable,
+    is_stronger,
     remove_least_detour,
 )
 from gammamesh.desk.incidents.released_logs import infer_acceptance_key
@@ -107,6 +108,16 @@ class Sighting(Struct, frozen=True, kw_only=True):
     def newest_sequence(self) -> int:
         """The last decision about the incident, which may be the one that omitted it."""
         return max(self.presences[-1].end_sequence or 0, self.last_sequence)
+
+    def find_last_change(self) -> Estimate:
+        """Return the first estimate after its last return, step up or displacement."""
+        change = self.presences[-1].first
+        for item in self.estimates:
+            if item.sequence > change.sequence and (
+                is_displaced(change, item) or is_stronger(change, item, self.source.is_moving)
+            ):
+                change = item
+        return change
 
 
 def update_sightings(sightings: Mapping[str, Sighting], receipt: Receipt) -> Iterator[Sighting]:

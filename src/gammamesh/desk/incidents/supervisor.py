@@ -18,6 +18,7 @@ from gammamesh.desk.incidents.operator_log import OperatorLog
 from gammamesh.desk.incidents.records import Record
 from gammamesh.desk.incidents.revisions import REGION_HANDOVER_S
 from gammamesh.desk.incidents.sightings import Sighting
+from gammamesh.desk.incidents.simulation import has_only_simulated_evidence, record_simulation_end
 from gammamesh.desk.outputs.notices import Outbox
 from gammamesh.desk.places import Places
 from gammamesh.model.decision import Acceptance
@@ -35,6 +36,7 @@ class Synchronization(NamedTuple):
     is_catching_up: Callable[[int], bool] = lambda region: False
     is_region_current: Callable[[int], bool] = lambda region: True
     are_peers_checked: Callable[[], bool] = lambda: True
+    get_evidence_time_s: Callable[[int], float] = lambda region: 0
 
 
 class IncidentSupervisor:
@@ -63,6 +65,9 @@ class IncidentSupervisor:
         self._started_at = time.time()
         self._escalation_s = outbox.escalation_s
         self._unannounced_ids: set[str] = set()
+        self._simulated_ids: set[str] = set()
+        notices = () if outbox.is_simulated else outbox.notices.values()
+        self._start_records = list(record_simulation_end(notices, log))
         self._outbox_lock = asyncio.Lock()
         self._renewal_time = time.monotonic()
         self.changed = ChangeSignal()
@@ -157,13 +162,22 @@ class IncidentSupervisor:
 
     async def announce_changes(self) -> None:
         async with self._outbox_lock:
+            await self._log.merge(self._start_records)
+            self._unannounced_ids |= self._simulated_ids
+            self._simulated_ids = set()
             for incident_id in sorted(self._unannounced_ids):
                 entry = self._board.entries.get(incident_id)
+                if entry is not None and entry.evidence.is_active and self._was_simulated(entry):
+                    self._simulated_ids.add(incident_id)  # It can become real without a decision.
                 if entry is not None and self._may_change_soon(entry):
                     continue
                 self._unannounced_ids.discard(incident_id)
                 if entry is not None and not self._is_closed_history(entry):
-                    await self._outbox.announce_changes(entry)
+                    await self._outbox.announce_changes(entry, self._was_simulated(entry))
+
+    def _was_simulated(self, entry: Entry) -> bool:
+        get_time_s = self._synchronization.get_evidence_time_s
+        return has_only_simulated_evidence(entry, self._log, self._clock, get_time_s)
 
     def may_be_outdated(self, incident_id: str) -> bool:
         """Return whether decisions or records that this desk lacks may make the incident sound.
@@ -200,7 +214,7 @@ class IncidentSupervisor:
             return True
         return (
             not entry.evidence.is_active
-            and self._outbox.is_only_loss_due(entry)
+            and self._outbox.is_only_loss_due(entry, self._was_simulated(entry))
             and 0 <= time.time() - incident.updated_at < REGION_HANDOVER_S / self._clock.speed
         )
 

@@ -60,6 +60,7 @@ class Announcement(NamedTuple):
     alarm_id: str | None
     fact_time: float
     alarm_time: float
+    is_exercise: bool
 
 
 class Outbox:
@@ -71,11 +72,12 @@ class Outbox:
         desk_index: int,
         is_exercise: bool,
         clock: SiteClock,
+        is_simulated: bool = False,
     ) -> None:
         self._store = store
         self._config = config
-        # A receiver must never drop a real notice as the duplicate of an exercise.
-        self._key_prefix = EXERCISE_PREFIX * is_exercise + deployment_id
+        self._deployment_id = deployment_id
+        self.is_simulated = is_simulated
         self._desk_index = desk_index
         self._is_exercise = is_exercise
         self._clock = clock
@@ -93,6 +95,10 @@ class Outbox:
         notices = self._by_incident.get(incident_id)
         return notices[-1] if notices else None
 
+    def list_escalation_times(self, incident_ids: Iterable[str]) -> list[float]:
+        notices = (item for key in incident_ids for item in self._by_incident.get(key, ()))
+        return sorted(notice.created_at for notice in notices if notice.event == "escalated")
+
     def list_pending_notices(self, incident_id: str) -> list[Notice]:
         notices = (self.notices[key] for key in self.pending_keys)
         return [notice for notice in notices if notice.incident == incident_id]
@@ -106,12 +112,14 @@ class Outbox:
         await self._store.mark_delivered(key)
         self.pending_keys.remove(key)
 
-    def is_only_loss_due(self, entry: Entry) -> bool:
-        return self._list_due_events(_build_announcement(entry, self._clock)) == ["signal_lost"]
+    def is_only_loss_due(self, entry: Entry, was_simulated: bool) -> bool:
+        announcement = self._prepare_announcement(entry, was_simulated)
+        return self._list_due_events(announcement) == ["signal_lost"]
 
-    async def announce_changes(self, entry: Entry) -> None:
-        announcement = _build_announcement(entry, self._clock)
-        history = self._list_history(entry.incident.incident)
+    async def announce_changes(self, entry: Entry, was_simulated: bool) -> None:
+        """`was_simulated`: all evidence of `entry` is from before the site became real."""
+        announcement = self._prepare_announcement(entry, was_simulated)
+        history = self._list_history(entry.incident.incident, announcement.is_exercise)
         built: list[tuple[Notice, NoticePayload]] = []
         for event in self._list_due_events(announcement):
             built.append(self._build_notice(announcement, event, history, is_first=not built))
@@ -127,17 +135,27 @@ class Outbox:
         self._delivery_times[entry.incident.incident] = time.time()
         self.changed.notify()
 
-    def _list_history(self, incident_id: str) -> list[Notice]:
+    def _prepare_announcement(self, entry: Entry, was_simulated: bool) -> Announcement:
+        """On a real site, an incident that has been announced as real stays so."""
+        is_announced = bool(self._list_history(entry.incident.incident, is_exercise=False))
+        is_exercise = self._is_exercise or (was_simulated and not is_announced)
+        return _build_announcement(entry, self._clock, is_exercise)
+
+    def _list_merged_histories(self, announcement: Announcement) -> list[list[Notice]]:
+        ids = announcement.incident.merged_incidents
+        return [self._list_history(item, announcement.is_exercise) for item in ids]
+
+    def _list_history(self, incident_id: str, is_exercise: bool) -> list[Notice]:
         """Return its notices. Receivers discard those of a drill, so after it they do not count."""
         return [
             notice
             for notice in self._by_incident.get(incident_id, ())
-            if self._is_exercise or not notice.key.startswith(EXERCISE_PREFIX)
+            if is_exercise or not notice.key.startswith(EXERCISE_PREFIX)
         ]
 
     def _list_due_events(self, announcement: Announcement) -> list[NoticeEvent]:
         incident, summary, alarm_id, *_ = announcement
-        history = self._list_history(incident.incident)
+        history = self._list_history(incident.incident, announcement.is_exercise)
         if not history and incident.state == "closed" and self._by_incident.get(incident.incident):
             return []  # It opened and closed within a drill.
         previous = history[-1].summary if history else None
@@ -177,28 +195,31 @@ class Outbox:
             alarm_id=alarm_id or (history[-1].alarm_id if history else None),
             sent_at=sent_at,
             is_sent=self._is_subscribed(announcement, event, history),
+            is_simulated=self.is_simulated,
         )
-        merged = map(self._list_history, incident.merged_incidents)
+        merged, is_exercise = self._list_merged_histories(announcement), announcement.is_exercise
         references = [item for notices in (history, *merged) for item in _list_references(notices)]
-        prefix = "EXERCISE: " * self._is_exercise + "UNACKNOWLEDGED: " * (event == "escalated")
+        prefix = "EXERCISE: " * is_exercise + "UNACKNOWLEDGED: " * (event == "escalated")
         prefix += "ACKNOWLEDGED: " * any(_is_false_escalation(n, incident) for n in history[-1:])
         text = f"{prefix}{incident.headline} (incident {incident.incident})"
         return notice, NoticePayload(
             key=key,
             event=event,
-            exercise=self._is_exercise,
+            exercise=is_exercise,
             desk=self._desk_index,
             text=". ".join([text, *incident.changes]),
             incident=incident,
-            cap=build_cap_message(incident, notice, references, self._config, self._is_exercise),
+            cap=build_cap_message(incident, notice, references, self._config, is_exercise),
         )
 
     def _derive_key(
         self, announcement: Announcement, event: NoticeEvent, history: list[Notice], is_first: bool
     ) -> tuple[str, int]:
         """Return the key and the CAP time."""
-        incident, summary, alarm_id, fact_time, alarm_time = announcement
-        prefix = f"{self._key_prefix}.{incident.incident}.{event}."
+        incident, summary, alarm_id, fact_time, alarm_time, is_exercise = announcement
+        # A receiver must never drop a real notice as the duplicate of an exercise.
+        prefix = EXERCISE_PREFIX * is_exercise
+        prefix += f"{self._deployment_id}.{incident.incident}.{event}."
         if not history:
             return prefix + _compute_digest(summary, int(fact_time)), int(fact_time)
         previous = history[-1]
@@ -224,7 +245,7 @@ class Outbox:
             events.add("opened")
         if history and _is_false_escalation(history[-1], announcement.incident):
             events.add("escalated")
-        merged = map(self._list_history, announcement.incident.merged_incidents)
+        merged = self._list_merged_histories(announcement)
         notices = sorted(itertools.chain(*merged), key=lambda item: item.created_at) + history
         is_withdrawal = not announcement.summary.is_all_clear and _has_standing_all_clear(notices)
         config = self._config
@@ -271,7 +292,7 @@ def _list_references(notices: list[Notice]) -> list[str]:
     return list(dict.fromkeys(notice.cap_reference for notice in last))
 
 
-def _build_announcement(entry: Entry, clock: SiteClock) -> Announcement:
+def _build_announcement(entry: Entry, clock: SiteClock, is_exercise: bool) -> Announcement:
     incident, revision, evidence, assessment = entry
     best = select_best_sighting(evidence.sightings)
     is_accepted = assessment.response is Response.ACCEPTED
@@ -305,4 +326,5 @@ def _build_announcement(entry: Entry, clock: SiteClock) -> Announcement:
         response_ids = [record.id for record in incident.records if record.seen is not None]
         alarm_id = _compute_digest(response_ids, revision.violations)
     alarm_s = min((change.time_s for change in assessment.changes), default=min(start_times_s))
-    return Announcement(incident, summary, alarm_id, fact_time, clock.convert_site_time(alarm_s))
+    alarm_time = clock.convert_site_time(alarm_s)
+    return Announcement(incident, summary, alarm_id, fact_time, alarm_time, is_exercise)

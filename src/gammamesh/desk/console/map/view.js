@@ -17,6 +17,8 @@ const FIT_MARGIN_PX = 12;
 const MARKER_MARGIN_PX = 56;
 const MAX_PULSE_COUNT = 3;
 const LABEL_WIDTH_PX = 110;
+const LABEL_HEIGHT_PX = 26;
+const OFF_VIEW_WIDTH_PX = 170;
 const FOCUS_SPACING_COUNT = 9;
 
 export class MapView {
@@ -72,7 +74,7 @@ export class MapView {
     this.canvas.classList.toggle("picking", Boolean(state.tool ?? getKnownSourceDraftKey()));
     if (route !== this.#focusedRoute) {
       const incident = findIncident(route.id);
-      const regionBounds = route.view === "region" && state.site.region_bounds_m[route.id];
+      const regionBounds = route.view === "region" && state.site.region_bounds_m[Number(route.id)];
       if (incident) this.focusOn(incident.x_m, incident.y_m);
       else if (route.view === "map" || (regionBounds && !this.#camera.projectBounds(regionBounds)))
         this.fitSite();
@@ -134,21 +136,45 @@ export class MapView {
     this.regionLayer.drawLabels(context, this.#camera);
     drawOverlays(context, this.#camera);
     context.restore();
+    const edgePoints = [];
     updateChildren(
       this.markers,
-      state.incidents.map((item, rank) => this.#renderMarker(item, rank)),
+      state.incidents.map((item, rank) => this.#renderMarker(item, rank, edgePoints)),
     );
     this.canvas.dataset.drawn = "";
   }
 
-  /** A marker that is out of view stays at the map's edge, so an alarm is never hidden. */
-  #renderMarker(incident, rank) {
-    const camera = this.#camera;
+  /** Add to `usedPoints`, and return, the point nearest to (x, y) whose label covers no other. */
+  #reserveEdgePoint(x, y, usedPoints) {
+    const { width, height } = this.#camera;
     const clamp = (value, limit) =>
       Math.min(limit - MARKER_MARGIN_PX, Math.max(MARKER_MARGIN_PX, value));
+    const listSteps = (start, step, limit) =>
+      Array.from({ length: Math.ceil(limit / step) }, (_, index) => (start % step) + index * step)
+        .filter((value) => value >= LABEL_HEIGHT_PX && value <= limit - LABEL_HEIGHT_PX)
+        .sort((first, second) => Math.abs(first - start) - Math.abs(second - start));
+    const nearest = [clamp(x, width), clamp(y, height)];
+    const tops = listSteps(nearest[1], LABEL_HEIGHT_PX, height);
+    const getLabelLeft = (left) => left - (left > width / 2 ? OFF_VIEW_WIDTH_PX : 0);
+    const isFree = ([left, top]) =>
+      usedPoints.every(
+        ([usedLeft, usedTop]) =>
+          Math.abs(top - usedTop) > LABEL_HEIGHT_PX - 1 ||
+          Math.abs(getLabelLeft(left) - getLabelLeft(usedLeft)) > OFF_VIEW_WIDTH_PX - 1,
+      );
+    const points = listSteps(nearest[0], OFF_VIEW_WIDTH_PX, width).flatMap((left) =>
+      tops.map((top) => [left, top]),
+    );
+    usedPoints.push(points.find(isFree) ?? nearest);
+    return usedPoints.at(-1);
+  }
+
+  /** A marker that is out of view stays at the map's edge, so an alarm is never hidden. */
+  #renderMarker(incident, rank, edgePoints) {
+    const camera = this.#camera;
     const [x, y] = [camera.toScreenX(incident.x_m), camera.toScreenY(incident.y_m)];
     const outside = x < 0 || y < 0 || x > camera.width || y > camera.height;
-    const [left, top] = outside ? [clamp(x, camera.width), clamp(y, camera.height)] : [x, y];
+    const [left, top] = outside ? this.#reserveEdgePoint(x, y, edgePoints) : [x, y];
     // The label goes to the side on which it does not hide the detector that the incident names.
     const detectorIndex = this.detectorLayer.indexes.get(incident.nearest_detector);
     const isDetectorEast = state.site.detector_x_m[detectorIndex] > incident.x_m;
@@ -156,7 +182,10 @@ export class MapView {
     const classes = {
       pulse: incident.needs_attention && rank < MAX_PULSE_COUNT,
       outside,
-      flipped: left > camera.width - LABEL_WIDTH_PX || (isDetectorEast && left > LABEL_WIDTH_PX),
+      flipped: outside
+        ? left > camera.width / 2
+        : left > camera.width - LABEL_WIDTH_PX || (isDetectorEast && left > LABEL_WIDTH_PX),
+      below: !outside && top < 1.5 * LABEL_HEIGHT_PX,
     };
     return html.a(
       {

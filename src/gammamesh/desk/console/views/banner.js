@@ -70,13 +70,14 @@ function describeIncidentControls(incident, waitingCount) {
   const { incident: id, attention } = incident;
   const isLost = incident.state !== "active";
   const label = waitingCount > 1 ? `Acknowledge 1 of ${waitingCount}` : "Acknowledge";
+  const link = { href: `#/incident/${id}`, ...getLocateAttributes(incident) };
   const statuses = { escalated: "escalated", alarm: "attention", threat: "alarm" };
   return {
     status: statuses[attention] ?? (isLost ? "warning" : "alarm"),
     icon: isLost ? "lost" : "alarm",
     controls: [
       incident.needs_attention && renderAcknowledgeButton(incident, label),
-      a({ class: "button", href: `#/incident/${id}`, ...getLocateAttributes(incident) }, "Show"),
+      a({ class: "button", ...link, ...getGuardAttributes(id) }, "Show"),
     ],
   };
 }

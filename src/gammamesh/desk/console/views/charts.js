@@ -85,7 +85,8 @@ export function renderEvidenceChart(incident, history) {
   );
 }
 
-export function renderCountChart(incident, detectors) {
+/** `around` is "onset" or "change". */
+export function renderCountChart(incident, detectors, around) {
   const smooth = ({ first_s, counts }) =>
     counts.map((_, index) => {
       const window = counts
@@ -97,9 +98,11 @@ export function renderCountChart(incident, detectors) {
         isUsable ? window.reduce((sum, value) => sum + value) / window.length : null,
       ];
     });
-  const [, xM, yM] = incident.track[0];
-  const title = `Counts per second at the nearest detectors (${SMOOTHING_S} s mean; shaded from the onset)`;
-  const onsetS = Math.max(incident.first_s, detectors[0].first_s);
+  const { x_m: xM, y_m: yM } = incident;
+  const [name, startS] =
+    around === "onset" ? ["onset", incident.first_s] : ["last change", incident.changed_s];
+  const title = `Counts per second at the nearest detectors (${SMOOTHING_S} s mean; shaded from the ${name})`;
+  const onsetS = Math.max(startS, detectors[0].first_s);
   return html.figure(
     html.figcaption(title),
     renderChart(

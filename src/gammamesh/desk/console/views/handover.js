@@ -29,6 +29,8 @@ const { a, article, button, div, form, h1, p, textarea } = html;
 const MAX_ID_COUNT = 60;
 const DRAFT_VIEWS = { respond: "incident", register: "register", edit: "edit" };
 
+const loadHandover = () => resources.get("api/handover", state.overview.revision);
+
 export function renderHandover() {
   const { inspections, known_sources, acceptances, problems, health, unix_time } = state.overview;
   const conflicts = listConflicts();
@@ -47,11 +49,15 @@ export function renderHandover() {
       { class: "muted" },
       `${state.site.name}, desk ${state.site.desk}. As of ${formatDateTime(unix_time)}.`,
     ),
-    renderSection("Open incidents", renderIncidentTable(state.incidents)),
+    renderSection("Open incidents", renderIncidentTable(state.incidents, Infinity)),
     conflicts.length > 0 && renderSection("Overruled records", conflicts.map(renderConflict)),
     renderSection("Regions unwatched or not yet decided", renderRegionConditions()),
     renderSection("Unverified", renderTable(["Location", "Cause"], unverifiedRows)),
     renderSection("Detectors to inspect", renderInspectionTable(inspections)),
+    renderSection(
+      "Inspected, and not yet recovered",
+      renderResource(loadHandover(), (item) => renderInspectionTable(item.closed_inspections)),
+    ),
     renderSection("Known sources", renderKnownSourceTable(known_sources)),
     renderSection("Accepted backgrounds", renderAcceptanceTable(acceptances)),
     renderSection(
@@ -107,7 +113,7 @@ function renderSignatures() {
         a({ class: "push muted", href: "#/history" }, "All handovers are in History"),
       ),
     ),
-    renderResource(resources.get("api/handover", state.overview.revision), (handover) =>
+    renderResource(loadHandover(), (handover) =>
       handover.recent_handovers.map((record) => renderRecord(record, formatDateTime)),
     ),
   ];

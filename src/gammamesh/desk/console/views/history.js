@@ -22,15 +22,14 @@ import { renderRecord } from "./records.js";
 const { div, form, h1, input, p } = html;
 const MAX_ROW_COUNT = 200;
 
-/** Return the disposition that stands and the last note after it. Older text may contradict it. */
-function listStandingRecords({ records, void_records }) {
+/** Return the dispositions that stand, and the newest `noteCount` other records with a text. */
+function listStandingRecords({ records, void_records }, noteCount) {
   const standing = records.filter((record) => !Object.hasOwn(void_records, record.id));
-  const dispositions = standing.filter((record) => record.disposition);
-  const later = standing.slice(standing.indexOf(dispositions.at(-1)) + 1);
-  return [...dispositions, ...later.filter((record) => record.text).slice(-1)];
+  const notes = standing.filter((record) => record.text && !record.disposition).slice(-noteCount);
+  return standing.filter((record) => record.disposition || notes.includes(record));
 }
 
-export function renderIncidentTable(incidents) {
+export function renderIncidentTable(incidents, noteCount = 1) {
   const renderRow = (incident) => [
     renderIncidentLink(incident.incident),
     [
@@ -41,7 +40,7 @@ export function renderIncidentTable(incidents) {
     [incident.location_text, renderIncidentNotices(incident)],
     formatStrength(incident),
     describeHandling(incident),
-    listStandingRecords(incident).map((record) => renderRecord(record)),
+    listStandingRecords(incident, noteCount).map((record) => renderRecord(record)),
   ];
   return renderTable(
     ["Incident", "State", "Opened", "Location", "Strength", "Response", "Latest records"],

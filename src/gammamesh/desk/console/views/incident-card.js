@@ -9,7 +9,7 @@ import {
   formatStrength,
   formatTime,
 } from "../format.js";
-import { getUnixTime, state } from "../state.js";
+import { convertSiteTime, getUnixTime, state } from "../state.js";
 import {
   describeIncidentStatus,
   describeRegion,
@@ -24,7 +24,7 @@ const { a, article, div, h3, header, p, span, strong } = html;
 
 export function renderIncidentCard(incident) {
   const status = describeIncidentStatus(incident);
-  const href = `#/incident/${incident.incident}`;
+  const link = { href: `#/incident/${incident.incident}`, "data-guard": incident.incident };
   const classes = `card incident ${status.tone}${incident.needs_attention ? " unacknowledged" : ""}`;
   return article(
     { class: classes, "data-key": incident.incident },
@@ -36,7 +36,7 @@ export function renderIncidentCard(incident) {
         `${formatTime(incident.opened_at)} · ${formatAgo(incident.opened_at)}`,
       ),
     ),
-    h3(a({ href }, incident.location_text)),
+    h3(a(link, incident.location_text)),
     p(`${formatPosition(incident)} · within ${formatMeters(incident.radius_m)}`),
     p(`${incident.strength_text.split(":")[0]}: ${formatStrength(incident)}`),
     renderIncidentNotices(incident),
@@ -46,14 +46,15 @@ export function renderIncidentCard(incident) {
       incident.needs_attention && renderAcknowledgeButton(incident),
       div({ class: "push" }),
       renderRegistrationLink(incident),
-      a({ class: "button", href }, "Details"),
+      a({ class: "button", ...link }, "Details"),
     ),
   );
 }
 
 export function renderRegistrationLink({ incident, state, known_source, disposition }) {
   if (state !== "active" || known_source || disposition === "threat") return null;
-  return a({ class: "button", href: `#/register/${incident}` }, "Register as known");
+  const href = `#/register/${incident}`;
+  return a({ class: "button", href, "data-guard": incident }, "Register as known");
 }
 
 /** Warnings that change how an incident's figures must be read. */
@@ -63,7 +64,7 @@ export function renderIncidentNotices(incident) {
     ...incident.changes,
     incident.violation,
     incident.state === "signal_lost" &&
-      `Not seen since ${formatTime(incident.updated_at)}. This is the last known position`,
+      `Not seen since ${formatTime(convertSiteTime(incident.last_s))}. This is the last known position`,
     incident.state === "active" &&
       (region.verdict === "undecided" || region.is_unwatched) &&
       `Not being updated. ${describeRegion(region)} (${formatEvidenceAge(region.evidence_age_s)})`,
@@ -79,6 +80,8 @@ export function describeHandling(incident) {
     return strong(`Escalated: no response for ${formatAgo(incident.attention_at, "")}`);
   if (incident.needs_attention) {
     const dueTime = incident.attention_at + state.site.escalation_s / state.site.speed;
+    if (!state.isConnected) return "Not acknowledged at the last update";
+    if (dueTime - getUnixTime() < 0.5) return "Not acknowledged. Its escalation is due";
     return `Not acknowledged. Escalates in ${formatDuration(dueTime - getUnixTime())}`;
   }
   const { disposition, disposition_by, acknowledged_by } = incident;

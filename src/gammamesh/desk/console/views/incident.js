@@ -49,6 +49,7 @@ const { a, article, button, details, div, form, h3, header, input, p, span, summ
   html;
 const MAX_LISTED_COUNT = 6;
 const COUNT_RELOAD_AGES_S = [25, 65, 185];
+const CHANGE_RELOAD_INTERVAL_S = 60;
 const DISPOSITION_BUTTONS = {
   false: ["False", "Nothing was there"],
   innocent: ["Innocent", "A real but harmless source"],
@@ -71,8 +72,11 @@ export function loadHistory(incident) {
   return resources.get(`api/incidents/${incident.incident}/history`, incident.updated_at);
 }
 
-export function loadDecision({ region, sequence }) {
-  return resources.get(`api/regions/${region}/decisions?after=${sequence - 1}&limit=1`);
+export function loadDecision({ incident, merged_incidents, region, sequence }) {
+  const isOwnSource = (source) => [incident, ...merged_incidents].includes(source.incident);
+  const resource = resources.get(`api/regions/${region}/decisions?after=${sequence - 1}&limit=1`);
+  const isLost = resource.value && !resource.value[0]?.sources.some(isOwnSource);
+  return isLost ? { error: `The log has lost decision ${region}/${sequence}.` } : resource;
 }
 
 export function renderIncident(id) {
@@ -131,11 +135,9 @@ export function renderIncident(id) {
   ];
 }
 
-export function renderIncidentFacts(incident, formatStamp) {
+export function renderIncidentFacts(incident, formatStamp, furtherRows = []) {
   const position = formatPosition(incident);
-  const [, firstX, firstY, firstRadiusM] = incident.track[0];
-  const movedM = Math.hypot(incident.x_m - firstX, incident.y_m - firstY);
-  const hasMoved = movedM > firstRadiusM + incident.radius_m;
+  const movedM = incident.displacement_m;
   return renderFacts([
     [
       "Position",
@@ -154,7 +156,7 @@ export function renderIncidentFacts(incident, formatStamp) {
     ["Signal since", formatStamp(convertSiteTime(incident.first_s))],
     [
       "Track",
-      hasMoved
+      movedM > 0
         ? `Moved ${formatMeters(movedM)} in ${formatDuration(incident.last_s - incident.track[0][0])}`
         : "No significant movement",
     ],
@@ -173,6 +175,7 @@ export function renderIncidentFacts(incident, formatStamp) {
       renderIdList(incident.merged_incidents, MAX_LISTED_COUNT, ""),
     ],
     ["Known source", incident.known_source],
+    ...furtherRows,
   ]);
 }
 
@@ -228,16 +231,28 @@ function renderResponseForm(incident) {
 }
 
 /** The counts cross the radio, so they reload only a few times, while their window still grows. */
+export function renderCounts(incident, around) {
+  const unixTime = around === "onset" ? incident.opened_at : convertSiteTime(incident.changed_s);
+  const ageS = (getUnixTime() - unixTime) * state.site.speed;
+  const reloadCount = COUNT_RELOAD_AGES_S.filter((reloadAgeS) => ageS > reloadAgeS).length;
+  const path = `api/incidents/${incident.incident}/counts`;
+  const counts =
+    around === "onset"
+      ? resources.get(path, reloadCount)
+      : resources.get(
+          `${path}?around=${around}`,
+          `${Math.floor(incident.changed_s / CHANGE_RELOAD_INTERVAL_S)}.${reloadCount}`,
+        );
+  return renderResource(
+    counts,
+    (detectors) => renderCountChart(incident, detectors, around),
+    "Fetching counts over the radio…",
+  );
+}
+
 export function renderCharts(incident) {
-  const ageS = (getUnixTime() - incident.opened_at) * state.site.speed;
-  const version = COUNT_RELOAD_AGES_S.filter((reloadAgeS) => ageS > reloadAgeS).length;
-  const counts = resources.get(`api/incidents/${incident.incident}/counts`, version);
   return [
-    renderResource(
-      counts,
-      (detectors) => renderCountChart(incident, detectors),
-      "Fetching counts over the radio…",
-    ),
+    renderCounts(incident, "onset"),
     renderResource(loadHistory(incident), (history) => renderEvidenceChart(incident, history)),
   ];
 }

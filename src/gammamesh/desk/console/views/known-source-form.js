@@ -4,7 +4,7 @@ import { html } from "../dom.js";
 import { getDraft, isEdited } from "../drafts.js";
 import {
   convertLimitsToDraft,
-  describeLimits,
+  describeConcurrentEdit,
   getKnownSourceDraftKey,
   WEEKDAYS,
 } from "../known-source-draft.js";
@@ -41,15 +41,12 @@ export function renderKnownSourceEditor(id) {
   const createDefaults = () => ({
     ...convertLimitsToDraft(known.limits),
     revision: known.revision,
+    baseLimits: known.limits,
   });
   const isStale = getDraft(getKnownSourceDraftKey(), createDefaults).revision !== known.revision;
   return renderFormSection(
     "Edit a known source",
-    isStale &&
-      p(
-        { class: "notice warning" },
-        `After you began, ${known.operator} set it to: ${describeLimits(known.limits)}.`,
-      ),
+    isStale && p({ class: "notice warning" }, describeConcurrentEdit(known)),
     renderForm(createDefaults, id),
   );
 }

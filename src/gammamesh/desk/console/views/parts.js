@@ -81,7 +81,8 @@ export const renderBadge = ({ label, tone, icon }) =>
   span({ class: `badge ${tone}` }, renderIcon(icon), label);
 export const renderBackLink = () => a({ href: "#/map", class: "back" }, "← Overview");
 export const renderRegionLink = (index) => a({ href: `#/region/${index}` }, `Region ${index}`);
-export const renderIncidentLink = (id) => a({ href: `#/incident/${id}` }, id);
+export const renderIncidentLink = (id) =>
+  a({ href: `#/incident/${id}`, ...getGuardAttributes(id) }, id);
 
 export function renderSection(title, ...children) {
   return section({ "data-key": title }, h2(title), children);

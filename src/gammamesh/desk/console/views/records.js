@@ -1,8 +1,8 @@
 // Operators' records, and the conflicts between them.
 
 import { html } from "../dom.js";
-import { formatDateTime, formatTime } from "../format.js";
-import { describeLimits } from "../known-source-draft.js";
+import { formatTime } from "../format.js";
+import { describeRegistration } from "../known-source-draft.js";
 import { state } from "../state.js";
 import {
   DISPOSITION_LABELS,
@@ -28,10 +28,8 @@ const VOID_LABELS = {
 };
 
 function describeAction({ kind, subject, disposition, limits }) {
-  if (kind === "known_source") {
-    const until = formatDateTime(limits.expires_at);
-    return `${subject ? "edited" : "registered"} ${limits.name}: ${describeLimits(limits)}, until ${until}`;
-  }
+  if (kind === "known_source")
+    return `${subject ? "edited" : "registered"} ${describeRegistration(limits)}`;
   if (kind === "revocation")
     return `revoked the ${subject.startsWith("acceptance-") ? "acceptance" : "registration"}`;
   return RECORD_VERBS[kind] ?? `recorded: ${DISPOSITION_LABELS[disposition]}`;

@@ -2,7 +2,7 @@
 
 import { html } from "../dom.js";
 import { formatDateTime } from "../format.js";
-import { state } from "../state.js";
+import { resources, state } from "../state.js";
 import { renderSketch } from "./charts.js";
 import { renderIncidentNotices } from "./incident-card.js";
 import {
@@ -11,6 +11,7 @@ import {
   loadHistory,
   loadIncident,
   renderCharts,
+  renderCounts,
   renderDecisionTable,
   renderIncidentFacts,
 } from "./incident.js";
@@ -43,7 +44,7 @@ export function renderReport(id) {
         div(
           renderBadge(describeIncidentStatus(incident)),
           h3(incident.location_text),
-          renderIncidentFacts(incident, formatDateTime),
+          renderIncidentFacts(incident, formatDateTime, listHandlingFacts(incident)),
           p({ class: "caveat" }, state.site.strength_caveat),
         ),
         renderSketch(incident),
@@ -52,7 +53,11 @@ export function renderReport(id) {
       renderSection("Response", renderResponses(incident)),
       renderSection(
         "Evidence",
-        div({ class: "columns even" }, renderCharts(incident)),
+        div(
+          { class: "columns even" },
+          renderCharts(incident),
+          incident.changed_s !== null && renderCounts(incident, "change"),
+        ),
         renderResource(loadDecision(incident), ([decision]) =>
           p({ class: "caveat" }, `${describeBatches(decision)}.`),
         ),
@@ -60,6 +65,20 @@ export function renderReport(id) {
       renderSection("Decisions", renderResource(loadHistory(incident), renderDecisions)),
     ),
   );
+}
+
+function listHandlingFacts(incident) {
+  const path = `api/incidents/${incident.incident}/escalations`;
+  const escalations = resources.get(path, state.overview.revision);
+  const outcomes = incident.records.filter((record) => record.disposition || record.acceptance);
+  const closedTime = Math.max(incident.updated_at, ...outcomes.map((record) => record.created_at));
+  return [
+    escalations.value?.length !== 0 && [
+      "Escalated",
+      renderResource(escalations, (times) => times.map((time) => div(formatDateTime(time)))),
+    ],
+    incident.state === "closed" && ["Closed", formatDateTime(closedTime)],
+  ];
 }
 
 function renderResponses(incident) {
