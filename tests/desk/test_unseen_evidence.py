@@ -18,7 +18,7 @@ from gammamesh.desk.incidents.limits import KnownSourceLimits
 from gammamesh.engine.state import build_empty_state
 from gammamesh.engine.state_codec import decode_state, encode_state
 from gammamesh.engine.track import TrackState
-from gammamesh.model.decision import Reason
+from gammamesh.model.decision import EndReason, Reason
 from gammamesh.protocol.codec.decision_codec import decode_decision, encode_decision
 from tests.desk.virtual_desk import VirtualDesk
 from tests.engine.test_lifecycle import (
@@ -53,6 +53,7 @@ class History:
         self.log, self.episodes, self.receiver = [], {}, {}
         self.evidence_times_s, self.outage_s = [0, 0], None
         self.seen_numbers, self.accepted_numbers = set(), {}
+        self.excluded_numbers, self.answered_sequences, self.cleared_ids = {}, {}, set()
         self.append_decision(self.replica.publish(Reason.GATHERING_EVIDENCE))
 
     # The region
@@ -185,18 +186,35 @@ class History:
 
     def respond(self, desk):
         if choice := self.choose_entry(desk):
-            disposition = self.random.choice([None, "innocent", "threat"])
-            desk.respond(choice[0].incident.incident, disposition)
+            disposition = self.random.choice([None, None, "false", "innocent", "resolved", "threat"])
+            incident_id = choice[0].incident.incident
+            desk.respond(incident_id, disposition)
+            sequence = max(desk.sequences[REGION], self.answered_sequences.get(incident_id, 0))
+            self.answered_sequences[incident_id] = sequence
+            if disposition not in (None, "threat"):
+                self.cleared_ids.add(incident_id)
             self.seen_numbers |= choice[1]
 
     def revoke(self, desk):
         subjects = [item.id for item in desk.supervisor.acceptances.list_current()]
         subjects += [item.id for item in desk.log.by_kind["known_source"]]
         if subjects:
-            desk.append_record("revocation", self.random.choice(subjects))
+            subject = self.random.choice(subjects)
+            desk.append_record("revocation", subject, sequences=dict(desk.sequences))
+            self.excluded_numbers.pop(subject, None)
 
     def register(self, desk):
-        desk.append_record("known_source", limits=LIMITS, covers=())
+        """It must explain no episode that its desk holds, except that of the incident it names."""
+        fields = {"covers": (), "sequences": dict(desk.sequences)}
+        held = {n for _, numbers in self.log[: desk.sequences[REGION]] for n in numbers.values()}
+        entry, numbers = self.choose_entry(desk) or (None, None)
+        is_within = entry and entry.incident.strength_cps <= LIMITS.max_strength_cps
+        if is_within and entry.incident.disposition != "threat" and self.random.random() < 0.5:
+            ids = tuple({item.source.incident: None for item in entry.evidence.sightings})
+            fields |= {"seen": entry.revision, "covers": ids}
+            held -= numbers
+        record = desk.append_record("known_source", limits=LIMITS, **fields)
+        self.excluded_numbers[record.id] = held
 
     # The history
 
@@ -223,25 +241,61 @@ class History:
                 self.send_requests(index)
                 self.deliver_notices(index)
 
-    def check_source(self, desk, point, episode):
-        accepted_numbers = set().union(
+    def is_accepted(self, desk, episode):
+        return episode.number in set().union(
             *(self.accepted_numbers[item.id] for item in desk.supervisor.acceptances.list_current())
         )
+
+    def check_source(self, desk, point, episode):
         incidents = [
             item
             for item in desk.board.open_incidents.values()
             if item.state == "active" and math.dist(point, (item.x_m, item.y_m)) < 1
         ]
-        assert incidents or episode.number in accepted_numbers
+        assert incidents or self.is_accepted(desk, episode)
         is_known = episode.strength_cps <= LIMITS.max_strength_cps
-        is_known &= bool(desk.supervisor.known_sources.list_valid(self.clock.time_s))
+        is_known &= any(episode.number not in item for item in self.excluded_numbers.values())
         if episode.number not in self.seen_numbers and not is_known:
             (incident,) = incidents
-            assert incident.needs_attention
-            payloads = self.receiver.values()
-            *_, last = (p for p in payloads if p["incident"]["incident"] == incident.incident)
-            assert "AllClear" not in last["cap"]
-            assert last["incident"]["needs_attention"]
+            self.check_alarm(incident)
+
+    def check_lost_sources(self, desk):
+        """A loss sounds until a response sees it, unless its last episode may be explained."""
+        losses, last_episodes = {}, {}
+        for decision, numbers in self.log:
+            for source in decision.sources:
+                losses.pop(source.incident, None)
+                if source.incident in numbers:
+                    episode = Episode(numbers[source.incident], source.strength_cps)
+                    last_episodes[source.incident] = episode
+            for item in decision.ended:
+                if item.reason is EndReason.SIGNAL_LOST and item.incident in last_episodes:
+                    losses[item.incident] = decision.sequence
+        for incident_id, sequence in losses.items():
+            episode, ids = last_episodes[incident_id], desk.board.index.list_members(incident_id)
+            is_answered = any(self.answered_sequences.get(key, 0) >= sequence for key in ids)
+            is_cleared = episode.number in self.seen_numbers and self.cleared_ids & set(ids)
+            is_cleared = is_cleared or self.is_accepted(desk, episode)
+            is_faint = episode.strength_cps <= LIMITS.max_strength_cps
+            if not (is_answered or is_cleared or (is_faint and desk.log.by_kind["known_source"])):
+                self.check_alarm(desk.board.find_entry(incident_id).incident)
+
+    def check_alarm(self, incident):
+        assert incident.needs_attention
+        payloads = self.receiver.values()
+        *_, last = (p for p in payloads if p["incident"]["incident"] == incident.incident)
+        assert "AllClear" not in last["cap"]
+        assert last["incident"]["needs_attention"]
+
+    def check_agreement(self):
+        first, second = (
+            {
+                key: (item.state, item.needs_attention, item.disposition, item.acceptance)
+                for key, item in desk.board.open_incidents.items()
+            }
+            for desk in self.desks
+        )
+        assert first == second
 
 
 @pytest.mark.parametrize("seed", range(60))
@@ -253,3 +307,6 @@ def test_evidence_that_no_author_saw_sounds_on_both_desks_and_at_the_webhook(clo
         history.heal_all()
         for desk, item in itertools.product(history.desks, history.episodes.items()):
             history.check_source(desk, *item)
+        for desk in history.desks:
+            history.check_lost_sources(desk)
+        history.check_agreement()

@@ -53,7 +53,7 @@ def test_citations_survive_the_radio_and_a_restatement(decision, seed, missing_f
         readings = CitedReadings(generator.permutation(20)[:6], max(source.last_s - 39, 0), counts)
         citations.append(build_citation(readings, decision.sequence, GEOMETRY))
     sources = tuple(
-        replace(source, incident=f"0-{index}") for index, source in enumerate(decision.sources)
+        replace(source, incident=f"0-{index}", risen_s=seed * index) for index, source in enumerate(decision.sources)
     )
     first = attach_citations(replace(decision, sources=sources), citations)
     second = restate_decision(first, first.region, Reason.EVIDENCE_GAP, 0)
@@ -61,6 +61,7 @@ def test_citations_survive_the_radio_and_a_restatement(decision, seed, missing_f
     for actual, expected in zip(transmit_decisions(sent), sent, strict=True):
         assert (actual.citations, actual.batches) == (expected.citations, expected.batches)
         assert actual.evidence_checksum == expected.evidence_checksum
+        assert [item.risen_s for item in actual.sources] == [item.risen_s for item in sources]
         assert encode_decision(actual) == encode_decision(expected)
 
 

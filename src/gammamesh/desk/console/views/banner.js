@@ -11,6 +11,7 @@ import {
 } from "../format.js";
 import { getOverviewAgeS, isExplained, state } from "../state.js";
 import {
+  getGuardAttributes,
   getLocateAttributes,
   REGION_STATUSES,
   renderAcknowledgeButton,
