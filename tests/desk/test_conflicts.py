@@ -67,7 +67,9 @@ def test_equal_or_successive_dispositions_are_no_conflict(desks, isolated_pair):
     isolated_pair.exchange_records()
     assert desks[0].get_json(INCIDENT)["void_records"] == {}
     desks[0].post_action(f"{INCIDENT}/disposition", disposition="resolved")
-    assert list(desks[0].get_json(INCIDENT)["void_records"].values()) == ["replaced"] * 2
+    assert desks[0].get_json(INCIDENT)["void_records"] == {}
+    desks[0].post_action(f"{INCIDENT}/disposition", disposition="innocent")
+    assert list(desks[0].get_json(INCIDENT)["void_records"].values()) == ["replaced"]
     assert list_conflicts(desks[0]) == []
 
 

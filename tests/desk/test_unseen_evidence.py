@@ -186,7 +186,9 @@ class History:
 
     def respond(self, desk):
         if choice := self.choose_entry(desk):
-            disposition = self.random.choice([None, None, "false", "innocent", "resolved", "threat"])
+            disposition = self.random.choice(
+                [None, None, "false", "innocent", "resolved", "threat"]
+            )
             incident_id = choice[0].incident.incident
             desk.respond(incident_id, disposition)
             sequence = max(desk.sequences[REGION], self.answered_sequences.get(incident_id, 0))

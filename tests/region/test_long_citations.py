@@ -53,7 +53,8 @@ def test_citations_survive_the_radio_and_a_restatement(decision, seed, missing_f
         readings = CitedReadings(generator.permutation(20)[:6], max(source.last_s - 39, 0), counts)
         citations.append(build_citation(readings, decision.sequence, GEOMETRY))
     sources = tuple(
-        replace(source, incident=f"0-{index}", risen_s=seed * index) for index, source in enumerate(decision.sources)
+        replace(source, incident=f"0-{index}", risen_s=seed * index)
+        for index, source in enumerate(decision.sources)
     )
     first = attach_citations(replace(decision, sources=sources), citations)
     second = restate_decision(first, first.region, Reason.EVIDENCE_GAP, 0)

@@ -123,11 +123,11 @@ export function describeLimits(limits) {
   const [lowest, highest] = [Math.min, Math.max].map((select) =>
     formatPoint([0, 1].map((axis) => select(...points.map((point) => point[axis])))),
   );
-  const extent = `of ${points.length} points between (${lowest}) and (${highest})`;
+  const extent = `${points.length} points between (${lowest}) and (${highest})`;
   const areas = {
     circle: `within ${formatMeters(radius_m)} of (${lowest})`,
-    polygon: `inside a polygon ${extent}${radius_m > 0 ? ` or within ${formatMeters(radius_m)} of it` : ""}`,
-    route: `within ${formatMeters(radius_m)} of a route ${extent}`,
+    polygon: `inside a polygon${radius_m > 0 ? ` or within ${formatMeters(radius_m)} of it` : ""}`,
+    route: `within ${formatMeters(radius_m)} of a route`,
   };
   const parts = [
     `${formatCount(source_count, "source")} of up to ${max_strength_cps} cps`,
@@ -135,6 +135,7 @@ export function describeLimits(limits) {
     limits.is_recurring && "recurring",
     schedule &&
       `${schedule.weekdays.map((day) => WEEKDAYS[day]).join(" ")} from ${schedule.start} to ${schedule.end} (${schedule.time_zone})`,
+    points.length > 1 && extent,
   ];
   return parts.filter(Boolean).join(", ");
 }

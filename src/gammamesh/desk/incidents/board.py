@@ -185,9 +185,15 @@ class IncidentBoard:
         if incident.needs_attention:
             earlier = (self.open_incidents[item] for item in members if item in self.open_incidents)
             # A record from a cut-off desk can be hours old, and nobody here has heard its alarm.
-            was_shown = any(item in self.entries for item in members)
+            shown = (self.entries[item].incident for item in members if item in self.entries)
+            has_new_record = any(
+                (item.records, item.related_records) != (records, incident.related_records)
+                for item in shown
+            )
             attention_at = min(
-                unix_time if was_shown else _find_attention_time(incident, evidence, assessment),
+                unix_time
+                if has_new_record
+                else _find_attention_time(incident, evidence, assessment),
                 unix_time,
                 *(item.attention_at for item in earlier if item.attention_at is not None),
             )
