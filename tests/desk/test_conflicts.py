@@ -5,6 +5,7 @@ import io
 
 import pytest
 
+from gammamesh.model.decision import Acceptance
 from tests.desk.scripted_desk import build_decision, build_source, wait_until
 from tests.desk.test_known_sources import build_limits
 
@@ -154,3 +155,31 @@ def test_a_conflict_outlasts_the_winners_next_edit_but_not_its_authors(desks, is
     assert list_conflicts(desks[1]) == [("A", "B")]
     desks[1].post_action(path, "A", limits=limits | {"radius_m": 34})
     assert list_conflicts(desks[1]) == []
+
+
+def test_a_request_that_two_desks_complete_differently_becomes_one_record(desks, isolated_pair):
+    desks[0].post_action(f"{INCIDENT}/disposition", disposition="threat")
+    body, headers = {"operator": "A", "disposition": "resolved"}, {"Idempotency-Key": "request-1"}
+    for desk in desks:
+        desk.http.post(f"{INCIDENT}/disposition", json=body, headers=headers)
+    isolated_pair.exchange_records()
+    assert [desk.get_json(INCIDENT)["disposition"] for desk in desks] == ["resolved"] * 2
+
+
+@pytest.mark.parametrize("is_resolved", [True, False])
+def test_an_acceptance_without_its_record_is_not_revoked_for_an_old_threat(
+    virtual_desk, is_resolved
+):
+    desk = virtual_desk
+    desk.report()
+    desk.respond("a", "threat")
+    peer = desk.build_restarted()
+    peer.respond("a", "resolved")
+    desk.drop_all(acceptance=Acceptance(key=7, x_m=100, y_m=120, radius_m=15, time_s=0))
+    assert (desk["a"].needs_attention, desk.log.by_kind["revocation"]) == (True, [])
+    if is_resolved:
+        desk.copy_records(peer)
+    else:
+        desk.respond()
+    desk.update()
+    assert len(desk.log.by_kind["revocation"]) == (0 if is_resolved else 1)

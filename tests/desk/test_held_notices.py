@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from gammamesh.desk.incidents.supervisor import Synchronization
+from gammamesh.desk.mirror.statuses import StatusBoard
 from gammamesh.desk.outputs.webhook import WebhookSender
 from gammamesh.model.config import Config
 from gammamesh.model.config.desk import DeskConfig
@@ -71,3 +72,44 @@ def test_request_that_hangs_delays_no_other_incident(create_desk, receiver, monk
     desk = create_desk(config=Config(desk=DeskConfig(webhook_url=receiver.url))).start()
     desk.publish(*(build_decision(region, 1, build_source(f"{region}-1")) for region in (0, 1)))
     assert wait_until(receiver.list_events)[0] == ("1-1", "opened")
+
+
+@pytest.fixture
+def failing_desk(create_desk, receiver):
+    """A desk with the queued all-clear of 1-1, which its receiver has refused."""
+    receiver.choose_status = lambda payload: 503 if payload["event"] == "disposition" else 204
+    desk = create_desk(config=Config(desk=DeskConfig(webhook_url=receiver.url))).start()
+    desk.publish(*(build_decision(region, 1, build_source(f"{region}-1")) for region in (0, 1)))
+    wait_until(lambda: len(receiver.list_events()) == 2)
+    desk.post_action("/api/incidents/1-1/disposition", disposition="false")
+    wait_until(lambda: desk.desk.webhook.last_error)
+    return desk
+
+
+def test_a_merged_ids_all_clear_precedes_its_withdrawal(failing_desk, receiver):
+    desk = failing_desk
+    desk.publish(build_decision(0, 2, build_source("0-1", strength_cps=80.0)))
+    desk.publish(build_decision(1, 2, build_source("1-1", merged_into="0-1")))
+    desk.http.get("/api/incidents/0-1/cap")
+    request_count = len(receiver.requests)
+    wait_until(lambda: [item[0] for item in receiver.requests[request_count:]].count(503))
+    receiver.choose_status = lambda payload: 204
+    desk.publish(build_decision(2, 1, build_source("2-1")))  # A new notice ends each backoff.
+    wait_until(lambda: not desk.desk.outbox.pending_keys)
+    payloads = [p for p in receiver.list_kept_payloads() if p["incident"]["incident"] != "2-1"]
+    assert any("AllClear" in payload["cap"] for payload in payloads)
+    assert "AllClear" not in payloads[-1]["cap"]
+
+
+@pytest.mark.parametrize("is_recent", [True, False])
+def test_a_restart_without_quorum_retries_an_own_all_clear_or_names_it(
+    failing_desk, receiver, monkeypatch, is_recent
+):
+    failing_desk.stop()
+    monkeypatch.setattr(StatusBoard, "is_current", lambda *_: False)
+    monkeypatch.setattr("gammamesh.desk.incidents.supervisor.HISTORY_AGE_S", 300 * is_recent)
+    receiver.choose_status = lambda payload: 204
+    desk = failing_desk.start().desk
+    if not is_recent:
+        assert "The all-clear of 1-1 has not" in wait_until(desk.list_problems)[0]
+    wait_until(lambda: (("1-1", "disposition") in receiver.list_events()) == is_recent)

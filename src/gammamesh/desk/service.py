@@ -161,7 +161,7 @@ class Desk:
                 config.desk.webhook_url,
                 credentials.webhook_secret,
                 options.webhook_tls_context,
-                self.supervisor.may_be_outdated,
+                lambda incident_id: self.supervisor.may_be_outdated(incident_id, is_queued=True),
             )
 
     async def run(self) -> None:
@@ -313,6 +313,11 @@ class Desk:
         if self.webhook is not None and self.webhook.last_error is not None:
             count = len(self.outbox.pending_keys)
             problems.insert(0, f"Webhook failing ({count} queued): {self.webhook.last_error}")
+        if self.webhook is not None and (held_ids := sorted(self.webhook.held_ids)):
+            problems.append(
+                f"The all-clear of {', '.join(held_ids)} has not reached the webhook. It waits "
+                "until this desk has its region's decisions and the other desk's records."
+            )
         if (error := self.store.write_error) is not None:
             problems.insert(
                 0,

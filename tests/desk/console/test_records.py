@@ -70,3 +70,20 @@ def test_a_refused_search_shows_the_cause_and_no_earlier_rows(screen):
     screen.page.get_by_label("Search").fill("x" * 201)
     expect(screen.page.locator("#page")).to_contain_text("at most 200 characters")
     expect(rows).to_have_count(0)
+
+
+@pytest.mark.parametrize("later_notes", [[], ["Gate opened", "Gate closed"]])
+def test_only_a_retry_reuses_the_key_of_an_unanswered_note(screen, later_notes):
+    screen.publish(SOURCE)
+    screen.open_view("incident/0-2")
+    note = screen.page.get_by_label("Note")
+    screen.page.route("**/notes", lambda route: (route.fetch(), route.abort()), times=1)
+    note.fill("Gate closed")
+    screen.get_button("Add note").click()
+    expect(screen.toast).to_contain_text("may not be saved")
+    for text in later_notes or [None]:
+        if text is not None:
+            note.fill(text)
+        screen.get_button("Add note").click()
+        expect(note).to_have_value("")
+    assert [item["text"] for item in screen.list_records("note")] == ["Gate closed", *later_notes]

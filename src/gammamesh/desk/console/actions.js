@@ -26,6 +26,7 @@ import { describeConflict } from "./views/records.js";
 const ACCEPTANCE_EFFECT =
   "will count as background and will no longer be reported. Do this only after a survey. You can revoke it under Known sources.";
 const SERVICE_UNAVAILABLE = 503;
+const RETRY_LIFETIME_MS = 120_000;
 const unconfirmedKeys = new Map();
 
 export function describeFailure(error) {
@@ -36,14 +37,20 @@ export function describeFailure(error) {
 
 const askOperatorName = () => showDialog("operator-dialog");
 
+/** After new input or another action, an equal request is a new one and no retry. */
+export const forgetUnconfirmedKeys = () => unconfirmedKeys.clear();
+
 /** Post a record. A retry of an unconfirmed request reuses its key, so it is stored once. */
 async function postRecord(path, fields, confirmation) {
   if (!state.operator) await askOperatorName();
   if (!state.operator) throw new RequestError("Enter your name first.");
   const body = { operator: state.operator, ...fields };
   const request = JSON.stringify([path, body]);
-  if (!unconfirmedKeys.has(request)) unconfirmedKeys.set(request, crypto.randomUUID());
-  const response = await sendRequest(path, { body, key: unconfirmedKeys.get(request) });
+  const previous = unconfirmedKeys.get(request);
+  const key = Date.now() < previous?.expiryTime ? previous.key : crypto.randomUUID();
+  forgetUnconfirmedKeys();
+  unconfirmedKeys.set(request, { key, expiryTime: Date.now() + RETRY_LIFETIME_MS });
+  const response = await sendRequest(path, { body, key });
   const record = await response.json();
   unconfirmedKeys.delete(request);
   const conflict =

@@ -1,6 +1,6 @@
 // Start-up, routing, event delegation and rendering.
 
-import { actions, describeFailure } from "./actions.js";
+import { actions, describeFailure, forgetUnconfirmedKeys } from "./actions.js";
 import { requestJson } from "./api.js";
 import { getSound } from "./attention.js";
 import { showToast } from "./dialogs.js";
@@ -120,6 +120,7 @@ function attachListeners() {
     runAction(control.dataset.action, { ...control.dataset }, [control]);
   });
   addEventListener("input", (event) => {
+    forgetUnconfirmedKeys();
     saveInput(event);
     notifyChange();
   });

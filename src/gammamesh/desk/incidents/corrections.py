@@ -14,7 +14,7 @@ from gammamesh.desk.incidents.records import SYSTEM_OPERATOR, Record
 from gammamesh.desk.incidents.revisions import describe_changes, list_unseen_estimates
 from gammamesh.desk.incidents.schedule import PORTABLE_ZONES, find_portable_zone
 from gammamesh.desk.incidents.sightings import Sighting
-from gammamesh.desk.incidents.transitions import Evidence
+from gammamesh.desk.incidents.transitions import Evidence, Response
 from gammamesh.desk.schema import Incident, KnownSource
 
 
@@ -36,6 +36,8 @@ def revoke_void_acceptances(entries: Iterable[Entry], log: OperatorLog) -> Itera
             changes = []  # The incident sounds for them, and its region tests them on the counts.
         threat = assessment.disposition if incident.disposition == "threat" else None
         if threat is not None:
+            if not records and assessment.response is not Response.THREAT_SEEN_LOST:
+                continue  # The records that this desk lacks may have resolved the threat first.
             text = f"Incident {incident.incident} is a threat."
         elif changes:
             causes = ". ".join(describe_changes(changes, revision.estimate))

@@ -24,6 +24,7 @@ DESK_FIELDS = (
     "regions",
     "sequences",
     "supersedes",
+    "login",
     "covers",
 )
 

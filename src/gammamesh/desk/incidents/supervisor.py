@@ -179,10 +179,11 @@ class IncidentSupervisor:
         get_time_s = self._synchronization.get_evidence_time_s
         return has_only_simulated_evidence(entry, self._log, self._clock, get_time_s)
 
-    def may_be_outdated(self, incident_id: str) -> bool:
+    def may_be_outdated(self, incident_id: str, *, is_queued: bool = False) -> bool:
         """Return whether decisions or records that this desk lacks may make the incident sound.
 
         False if an operator has just answered it at this desk, since no other may announce that.
+        If its notice `is_queued`, that also holds across a restart.
         """
         if (entry := self._board.find_entry(incident_id)) is None:
             return False
@@ -190,7 +191,7 @@ class IncidentSupervisor:
         records = [item for item in incident.records if item.disposition or item.acceptance]
         if any(
             record.desk == self._log.desk_index
-            and record.created_at >= self._started_at
+            and (is_queued or record.created_at >= self._started_at)
             and self._is_recent(record.created_at)
             for record in records[-1:]
         ):

@@ -3,9 +3,10 @@
 import asyncio
 import base64
 import hmac
+import itertools
 import ssl
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from urllib.parse import urlsplit
 
 from gammamesh.desk.mirror.store import DeskStore
@@ -30,9 +31,9 @@ def sign_payload(secret: str, key: str, timestamp: int, payload: bytes) -> str:
 
 
 class WebhookSender:
-    """Retries without limit. Each incident's notices go in order, and wait for no other's.
+    """Retries without limit. The notices of an incident and its merged ids go in order.
 
-    An all-clear that is its incident's last queued notice waits while `may_be_outdated`.
+    They wait for no other's. An all-clear with no withdrawal queued waits while `may_be_outdated`.
     """
 
     def __init__(
@@ -51,6 +52,7 @@ class WebhookSender:
         self._tls_context = tls_context
         self._may_be_outdated = may_be_outdated
         self._errors: dict[str, str] = {}
+        self.held_ids: set[str] = set()
         self._served_ids: set[str] = set()
         self._requests = asyncio.Semaphore(MAX_REQUEST_COUNT)
 
@@ -75,14 +77,10 @@ class WebhookSender:
         """Deliver its pending notices. An interval runs from the start of the failed attempt."""
         outbox, retry_s = self._outbox, FIRST_RETRY_S
         while notices := outbox.list_pending_notices(incident_id):
-            revision, started_at, summary = (
-                outbox.changed.revision,
-                time.monotonic(),
-                notices[-1].summary,
-            )
-            if summary is not None and summary.is_all_clear and self._may_be_outdated(incident_id):
-                notices.pop()
-            if not notices or self._follows_merged_notices(notices[0]):
+            revision, started_at = outbox.changed.revision, time.monotonic()
+            is_held = self._is_held(notices[0])
+            (self.held_ids.add if is_held else self.held_ids.discard)(incident_id)
+            if is_held or self._follows_merged_notices(notices[0]):
                 await outbox.changed.wait_for_change(revision, HOLD_CHECK_INTERVAL_S)
                 continue
             try:
@@ -100,14 +98,25 @@ class WebhookSender:
                 retry_s = FIRST_RETRY_S
         self._served_ids.remove(incident_id)
 
-    def _follows_merged_notices(self, notice: Notice) -> bool:
-        """Return whether notices about ids that merged into its own are about to be delivered."""
-        return notice.summary is not None and any(
-            item in self._served_ids
-            and item not in self._errors
-            and not self._may_be_outdated(item)
-            for item in notice.summary.merged_incidents
+    def _is_held(self, notice: Notice) -> bool:
+        """Return whether `notice` may be outdated, and only all-clears are queued from it on."""
+        if notice.summary is None or not notice.summary.is_all_clear:
+            return False
+        later = itertools.dropwhile(lambda item: item is not notice, self._iterate_pending())
+        return self._may_be_outdated(notice.incident) and all(
+            item.summary.is_all_clear
+            for item in later
+            if item.summary and notice.incident in (item.incident, *item.summary.merged_incidents)
         )
+
+    def _follows_merged_notices(self, notice: Notice) -> bool:
+        """Return whether an earlier notice about an id that merged into its own is pending."""
+        merged_ids = notice.summary.merged_incidents if notice.summary else ()
+        earlier = itertools.takewhile(lambda item: item is not notice, self._iterate_pending())
+        return bool(merged_ids) and any(item.incident in merged_ids for item in earlier)
+
+    def _iterate_pending(self) -> Iterator[Notice]:
+        return (self._outbox.notices[key] for key in self._outbox.pending_keys)
 
     async def _deliver(self, client: OutboundClient, key: str) -> None:
         payload = await self._store.read_notice_payload(key)

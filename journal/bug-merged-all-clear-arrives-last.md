@@ -1,0 +1,16 @@
+# A merged id's all-clear was the last notice about a live threat
+
+**Found by** the independent tester who checked a record of requests against the promises.
+
+**How it showed.** While the receiver answered 503, a duplicate was recorded as false and merged into a threat. The
+merge was delivered first, and the AllClear 27 s later.
+
+**Cause.** Since bug-webhook-retries-late.md each id has its own retries, and a survivor did not wait for a merged id
+that had failed or was held.
+
+**Fix.** A notice waits for every earlier one of its merged ids. An all-clear is not held once its withdrawal is queued,
+under any id, so it cannot block that.
+
+**Cost.** After an outage a survivor can wait one retry interval longer.
+
+**Tests.** `tests/desk/test_held_notices.py`: `test_a_merged_ids_all_clear_precedes_its_withdrawal`.
