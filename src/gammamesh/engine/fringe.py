@@ -66,6 +66,11 @@ class Fringe(NamedTuple):
     sigmas: Floats
     is_outlier: Flags
 
+    def compute_log_likelihood(self) -> float:
+        """Return the log density of all steps, without the constant that each normal has."""
+        cost = _compute_cost(self.covariance, self.residuals, np.zeros_like(self.is_outlier))
+        return -cost - float(np.log(np.hypot(self.scales_cps, self.steps_cps)).sum())
+
     def compute_log_ratios(self, indexes: Indexes, templates: Floats) -> Floats:
         """Return the log likelihood ratio of each of `templates` [..., indexes] of `slots`."""
         is_outlier = self.is_outlier.copy()
@@ -97,8 +102,7 @@ def fit_fringe(geometry: Geometry, steps: Measurement, source: Estimate) -> Frin
     kernels = _build_kernels(geometry, source.point, slots, squares)
     model_cps = predict_excess(geometry, source)
     is_near = squares[slots] < LIFTED_SPACINGS**2
-    offset_kernel = 1 + np.exp(squares / (-2 * OFFSET_SPACINGS**2))
-    offset_kernel *= OFFSET_SD**2 * np.outer(steps.background, steps.background[slots])
+    offset_kernel = build_offset_kernel(geometry, steps.background, slots)
     read_kernels, read_offset_kernel = kernels[:, slots], offset_kernel[slots]
     logs, offsets_cps = np.zeros((2, geometry.slot_count))
     scatter_sd = PARAMETERS.source_scatter_sd
@@ -165,6 +169,13 @@ def estimate_distant_source(geometry: Geometry, steps: Measurement) -> Estimate:
     return Estimate((x_m, y_m), radius_m, strength_cps, SCALE_SD, 0.0, geometry.attenuation_per_m)
 
 
+def build_offset_kernel(geometry: Geometry, backgrounds_cps: Floats, slots: Indexes) -> Floats:
+    """Return the covariance of g [all slots, `slots`]."""
+    squares_m2 = geometry.compute_squared_distances_m2(geometry.positions)[:, slots]
+    kernel: Floats = 1 + np.exp(squares_m2 / (-2 * (OFFSET_SPACINGS * geometry.spacing_m) ** 2))
+    return kernel * OFFSET_SD**2 * np.outer(backgrounds_cps, backgrounds_cps[slots])
+
+
 def _build_kernels(geometry: Geometry, origin: Point, slots: Indexes, squares: Floats) -> Floats:
     """Return the covariances of f [priors, all slots, `slots`], at `squares` in spacings."""
     x_m, y_m = (geometry.positions[:, :2] - origin).T
@@ -178,12 +189,14 @@ def _build_kernels(geometry: Geometry, origin: Point, slots: Indexes, squares: F
 
 def _choose_covariance(covariances: Floats, residuals: Floats, is_outlier: Flags) -> int:
     """Return the index of the covariance with the highest marginal likelihood."""
-    costs = []
-    for covariance in covariances:
-        factor = _factorize_covariance(covariance, is_outlier)
-        whitened = linalg.solve_triangular(factor, residuals, lower=True, check_finite=False)
-        costs.append(whitened @ whitened / 2 + np.log(factor.diagonal()).sum())
-    return int(np.argmin(costs))
+    return int(np.argmin([_compute_cost(item, residuals, is_outlier) for item in covariances]))
+
+
+def _compute_cost(covariance: Floats, residuals: Floats, is_outlier: Flags) -> float:
+    """Return the negative log marginal likelihood of `residuals`."""
+    factor = _factorize_covariance(covariance, is_outlier)
+    whitened = linalg.solve_triangular(factor, residuals, lower=True, check_finite=False)
+    return float(whitened @ whitened / 2 + np.log(factor.diagonal()).sum())
 
 
 def _choose_scatter(errors: Floats, variances: Floats) -> float:

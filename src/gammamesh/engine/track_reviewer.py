@@ -69,7 +69,7 @@ class TrackReviewer:
             )
         ]
         standing.sort(key=lambda track: -track.signal.max())
-        if any(self._review_track(track, fit) for track in standing):
+        if self._separate_sources(fit) or any(self._review_track(t, fit) for t in standing):
             return True
         return fit.end_s % PAGE_S == 0 and any(self._resume(t, fit) for t in self._state.tracks)
 
@@ -95,6 +95,16 @@ class TrackReviewer:
 
     def is_foreign(self, track: Track) -> bool:
         return self._incidents.has_incident(track) and self._incidents.is_remote(track)
+
+    def _separate_sources(self, fit: Fit) -> bool:
+        """Track each of several sources that arrived together. Return whether one is new."""
+        if (separation := self._companions.separate_sources(fit)) is None:
+            return False
+        self._tracker.apply_separation(separation, fit)
+        for track in separation.misplaced:
+            if not self._incidents.has_incident(track):
+                self._tracker.discard(track)
+        return True
 
     def _resume(self, track: Track, fit: Fit) -> bool:
         """Withdraw the end of an own source that later counts refute. Return whether they do."""

@@ -1,0 +1,196 @@
+"""Fits the steps of a whole region as a sum of point sources: the rival of one source's `Fringe`.
+
+A detector's step is d = sum(sources) * exp(e) + g + noise, with the e and g of `fringe`. So
+asinh(d / c) is normal with a fixed covariance, and the fit is nonlinear least squares. Sources are
+added at the highest residuals, and all are fitted again together after each.
+"""
+
+import functools
+import math
+from typing import NamedTuple
+
+import numpy as np
+from scipy import linalg, optimize
+
+from gammamesh.engine.arrays import Floats, Point
+from gammamesh.engine.fit import ATTENUATIONS_PER_M, SCATTERS, Measurement
+from gammamesh.engine.fringe import build_offset_kernel
+from gammamesh.engine.geometry import Geometry
+from gammamesh.engine.parameters import PARAMETERS
+from gammamesh.engine.simultaneous import MAX_SOURCE_COUNT, MISFIT_SIGMAS, SEPARATION_SPACINGS
+
+SOURCE_COST_NATS = 8.0
+"""[physics] The Occam factor of one position in a region, and of one strength."""
+CERTAIN_NATS = SOURCE_COST_NATS + PARAMETERS.support_nats
+"""[spec] What a source must add to the likelihood of the others to get a track."""
+CORROBORATION_NATS = 3.0
+"""[tuned] What it must add without its highest mast, which may be faulty."""
+MIN_MEDIAN_SHARE = 0.5
+"""[physics] Of the median step. If sources among the detectors add less, another causes it."""
+INSIDE_SPACINGS = 0.9
+"""[physics] A source this close to a detector lies among them."""
+MAX_EVALUATION_COUNT = 12
+"""[tuned] Of one least-squares fit, which starts from the previous one."""
+
+_START_OFFSETS = 0.3 * np.array([[1, 1], [1, -1], [-1, 1], [-1, -1]])
+_DIFFERENCE_M, _MAX_LOG_STRENGTH = 0.01, 20.0
+
+
+class SummedSource(NamedTuple):
+    """A source that adds `excess` [slots]. Unless it `is_certain`, it may be others' scatter."""
+
+    point: Point
+    strength_cps: float
+    excess: Floats
+    is_certain: bool
+
+
+class SourceSum(NamedTuple):
+    """`log_likelihood` includes the cost of the `sources`, and compares with a `Fringe`'s."""
+
+    sources: list[SummedSource]
+    log_likelihood: float
+
+
+class _Likelihood:
+    """The density of `steps`, given `rows` [sources, 3] of x_m, y_m and log(strength_cps)."""
+
+    def __init__(self, geometry: Geometry, steps: Measurement, scatter_sd: float) -> None:
+        self._geometry = geometry
+        self.slots = slots = np.flatnonzero(steps.reading_count)
+        self._scales_cps = np.sqrt(steps.variance[slots]) / scatter_sd
+        self._values = np.arcsinh(steps.excess[slots] / self._scales_cps)
+        norms_cps = np.hypot(self._scales_cps, steps.excess[slots])
+        covariance = build_offset_kernel(geometry, steps.background, slots)[slots]
+        covariance /= np.outer(norms_cps, norms_cps)
+        factor = linalg.cholesky(covariance + scatter_sd**2 * np.eye(len(slots)), lower=True)
+        self._whitening = linalg.solve_triangular(factor, np.eye(len(slots)), lower=True)
+        self._log_scale = float(np.log(factor.diagonal() * norms_cps).sum())
+
+    def compute_nats(self, rows: Floats, attenuation_per_m: float) -> float:
+        residuals = self.compute_residuals(rows, attenuation_per_m)
+        return -float(residuals @ residuals) / 2 - self._log_scale
+
+    def compute_residuals(self, rows: Floats, attenuation_per_m: float) -> Floats:
+        model_cps = self._predict_parts(rows, attenuation_per_m).sum(axis=0)
+        errors = np.arcsinh(model_cps / self._scales_cps) - self._values
+        residuals: Floats = self._whitening @ errors
+        return residuals
+
+    def fit_rows(self, rows: Floats, attenuation_per_m: float) -> Floats:
+        result = optimize.least_squares(
+            self.compute_residuals,
+            rows.ravel(),
+            self._compute_jacobian,
+            method="lm",
+            ftol=1e-3,
+            x_scale=np.tile([self._geometry.spacing_m, self._geometry.spacing_m, 1], len(rows)),
+            max_nfev=MAX_EVALUATION_COUNT,
+            args=(attenuation_per_m,),
+        )
+        fitted: Floats = result.x.reshape(-1, 3)
+        return fitted
+
+    def propose_row(self, rows: Floats, attenuation_per_m: float) -> Floats:
+        """Return the further source that gains most, to first order in all parameters."""
+        geometry = self._geometry
+        points = geometry.positions[self.slots, None, :2] + geometry.spacing_m * _START_OFFSETS
+        points = points.reshape(-1, 2)
+        responses = geometry.compute_responses(points, self.slots, attenuation_per_m)
+        templates = responses / (self._scales_cps * np.cosh(self._values)) @ self._whitening.T
+        basis = np.linalg.qr(self._compute_jacobian(rows, attenuation_per_m))[0]
+        templates -= templates @ basis @ basis.T
+        scores = np.maximum(-templates @ self.compute_residuals(rows, attenuation_per_m), 1e-9)
+        strengths_cps = scores / ((templates**2).sum(axis=1) + 1e-9)
+        best = int((scores * strengths_cps).argmax())
+        return np.append(points[best], math.log(strengths_cps[best]))
+
+    def _predict_parts(self, rows: Floats, attenuation_per_m: float) -> Floats:
+        return _predict_excesses(self._geometry, rows, attenuation_per_m)[:, self.slots]
+
+    def _compute_jacobian(self, rows: Floats, attenuation_per_m: float) -> Floats:
+        parts, *shifted = (
+            self._predict_parts(rows.reshape(-1, 3) + shift, attenuation_per_m)
+            for shift in _DIFFERENCE_M * np.eye(3, k=-1)
+        )
+        slopes = np.stack([*((item - parts) / _DIFFERENCE_M for item in shifted), parts], axis=1)
+        slopes /= np.hypot(self._scales_cps, parts.sum(axis=0))
+        jacobian: Floats = self._whitening @ slopes.reshape(-1, len(self.slots)).T
+        return jacobian
+
+
+def fit_source_sum(geometry: Geometry, steps: Measurement) -> SourceSum | None:
+    """Return two or more sources among the detectors that explain `steps`, if there are any."""
+    likelihood = _Likelihood(geometry, steps, PARAMETERS.source_scatter_sd)
+    rows, attenuation_per_m = _search_rows(likelihood, geometry.attenuation_per_m)
+    slots, excesses = likelihood.slots, _predict_excesses(geometry, rows, attenuation_per_m)
+    squares_m2 = geometry.compute_squared_distances_m2(rows[:, :2].copy())[:, slots]
+    is_inside = squares_m2.min(axis=1) < (INSIDE_SPACINGS * geometry.spacing_m) ** 2
+    misfit = np.mean(likelihood.compute_residuals(rows, attenuation_per_m) ** 2)
+    inside_cps = np.median(excesses[is_inside].sum(axis=0)[slots])
+    if (
+        is_inside.sum() < 2
+        or misfit > 1 + MISFIT_SIGMAS * math.sqrt(2 / len(slots))
+        or inside_cps < MIN_MEDIAN_SHARE * np.median(steps.excess[slots])
+    ):
+        return None
+    sources = []
+    for index, (x_m, y_m, log_strength) in enumerate(rows.tolist()):
+        slot = slots[excesses[index, slots].argmax()]
+        separation_m = np.sort(np.hypot(*(rows[:, :2] - (x_m, y_m)).T))[1]
+        others = slots[geometry.groups[slots] != geometry.groups[slot]]
+        is_certain = (
+            is_inside[index]
+            and separation_m >= SEPARATION_SPACINGS * geometry.spacing_m
+            and 2 * excesses[index, slot] > excesses[:, slot].sum()
+            and _measure_gain(likelihood, rows, index, attenuation_per_m) >= CERTAIN_NATS
+        )
+        if is_certain:
+            rest = _Likelihood(geometry, steps.restrict(others), PARAMETERS.source_scatter_sd)
+            is_certain = _measure_gain(rest, rows, index, attenuation_per_m) >= CORROBORATION_NATS
+        strength_cps = math.exp(min(log_strength, _MAX_LOG_STRENGTH))
+        sources.append(SummedSource((x_m, y_m), strength_cps, excesses[index], bool(is_certain)))
+    nats = max(
+        item.compute_nats(rows, attenuation_per_m)
+        for item in (likelihood, _Likelihood(geometry, steps, SCATTERS[0]))
+    )
+    return SourceSum(sources, nats - SOURCE_COST_NATS * (len(rows) - 1))
+
+
+def _search_rows(likelihood: _Likelihood, attenuation_per_m: float) -> tuple[Floats, float]:
+    """Add sources, and then remove them, while that gains more than they cost."""
+    rows = np.zeros((0, 3))
+    nats = likelihood.compute_nats(rows, attenuation_per_m)
+    while len(rows) < MAX_SOURCE_COUNT:
+        extended = np.vstack([rows, likelihood.propose_row(rows, attenuation_per_m)])
+        extended = likelihood.fit_rows(extended, attenuation_per_m)
+        if likelihood.compute_nats(extended, attenuation_per_m) < nats + SOURCE_COST_NATS:
+            break
+        attenuation_per_m = max(
+            ATTENUATIONS_PER_M, key=functools.partial(likelihood.compute_nats, extended)
+        )
+        rows = likelihood.fit_rows(extended, attenuation_per_m)
+        nats = likelihood.compute_nats(rows, attenuation_per_m)
+    for index in reversed(range(len(rows))):
+        if _measure_gain(likelihood, rows, index, attenuation_per_m) < SOURCE_COST_NATS:
+            rows = likelihood.fit_rows(np.delete(rows, index, axis=0), attenuation_per_m)
+    return rows, attenuation_per_m
+
+
+def _measure_gain(
+    likelihood: _Likelihood, rows: Floats, index: int, attenuation_per_m: float
+) -> float:
+    """Return the nats that the source `index` adds to the best fit of the others, if any."""
+    if len(rows) == 1:
+        return math.inf
+    others = likelihood.fit_rows(np.delete(rows, index, axis=0), attenuation_per_m)
+    nats = likelihood.compute_nats(rows, attenuation_per_m)
+    return nats - likelihood.compute_nats(others, attenuation_per_m)
+
+
+def _predict_excesses(geometry: Geometry, rows: Floats, attenuation_per_m: float) -> Floats:
+    """Return the excess [sources, slots] of each of `rows`."""
+    rows = rows.reshape(-1, 3)
+    responses = geometry.compute_responses(rows[:, :2].copy(), None, attenuation_per_m)
+    excesses: Floats = np.exp(rows[:, 2:].clip(max=_MAX_LOG_STRENGTH)) * responses
+    return excesses
