@@ -8,6 +8,7 @@ from gammamesh.engine.arrays import Point
 from gammamesh.engine.companions import CompanionTest
 from gammamesh.engine.history import Fit
 from gammamesh.engine.incidents import REVISION_S, Incidents
+from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.readings import PAGE_S
 from gammamesh.engine.rivals import RivalChanges
 from gammamesh.engine.source_changes import (
@@ -87,7 +88,9 @@ class TrackReviewer:
         is_due |= refined_s < track.found_s + REVISION_S < fit.end_s
         is_due &= not (incidents.is_accepted(track) or tracker.is_fading(track))
         is_withdrawn = incidents.is_withdrawn(track)
-        if track.citation is None or (is_due and (is_withdrawn or not tracker.is_final(track))):
+        # Late readings and the rain field revise the background while the onset is in the history.
+        is_open = is_withdrawn or age_s < PARAMETERS.history_s or not tracker.is_final(track)
+        if track.citation is None or (is_due and is_open):
             tracker.refine(track, fit, is_confirmation=is_withdrawn)
             known = {item: self._refined_s.get(item, 0) for item in self._state.tracks}
             self._refined_s = known | {track: fit.end_s - 1}
