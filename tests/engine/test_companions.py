@@ -106,5 +106,6 @@ def test_fringe_recovers_level_and_scatter_under_another_attenuation(scatter_sd)
     )
     assert np.median(predict_excess(geometry, source) / levels_cps) > 1.8
     errors_cps = fringe.levels_cps + fringe.offsets_cps - levels_cps
+    assert np.median(np.abs(np.log1p(errors_cps / levels_cps))) < max(scatter_sd / 3, 0.04)
     assert np.median(np.abs(errors_cps) / np.hypot(0.3, scatter_sd * levels_cps)) < 1 / 3
     assert fringe.scatter_sd == pytest.approx(scatter_sd, rel=0.3)

@@ -95,7 +95,9 @@ def test_a_moving_source_is_handed_over_with_its_id_and_speed(speed_m_s):
     (last,) = replay.history.list_open_sources(replay.end_s)
     assert last.x_m > CORNER_M[0] + 50
     velocities_m_s = [s.velocity_m_s for d in decisions for s in d.sources if s.is_moving]
-    assert math.dist(np.median(velocities_m_s, axis=0), (speed_m_s, 0)) < speed_m_s / 2
+    # The tested speeds around 2 m/s are 1.35 m/s apart.
+    max_error_m_s = min(speed_m_s / 2, max(speed_m_s / 4, 1.35 / 2))
+    assert math.dist(np.median(velocities_m_s, axis=0), (speed_m_s, 0)) < max_error_m_s
 
 
 @pytest.mark.parametrize("hidden_s", [12, 25, 40])

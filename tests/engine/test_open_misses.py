@@ -15,15 +15,6 @@ def count_unlisted(site, points):
     return sum(all(math.dist(point, (s.x_m, s.y_m)) > 25 for s in sources) for point in points)
 
 
-@pytest.mark.xfail(strict=True, reason="the rain field and the first tracks absorb the others")
-def test_nine_sources_that_arrive_together_in_one_region_are_listed():
-    site = SyntheticSite(400)
-    points = [(x_m, y_m) for x_m in (78, 195, 312) for y_m in (78, 195, 312)]
-    for point in points:
-        site.add_source(point, 20.0, ONSET_S)
-    assert count_unlisted(site, points) == 0
-
-
 @pytest.mark.xfail(strict=True, reason="the stronger source's prior absorbs the other's step")
 def test_a_faint_source_that_arrives_with_a_stronger_one_nearby_is_listed():
     site, points = SyntheticSite(400), [(156, 195), (234, 195)]

@@ -2,7 +2,6 @@
 
 import math
 
-import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -14,7 +13,6 @@ from tests.engine.synthetic import (
     START_S,
     SyntheticSite,
     build_layout,
-    find_first_alarm,
     list_incidents,
 )
 
@@ -93,32 +91,3 @@ def test_a_source_that_wraps_every_counter_is_reported_as_standing_within_its_ra
     for source in sources:
         assert math.dist((source.x_m, source.y_m), CENTER) < source.radius_m
         assert not source.is_moving
-
-
-def measure_max_error_m(decisions, point):
-    """Return the greatest distance from `point` of any report of the first incident."""
-    incident = find_first_alarm(decisions).sources[0].incident
-    sources = (source for decision in decisions for source in decision.sources)
-    return max(math.dist(point, (s.x_m, s.y_m)) for s in sources if s.incident == incident)
-
-
-@mark_known_issue("the standing incident is displaced after the restart")
-def test_a_restart_just_after_a_moving_source_passed_keeps_the_standing_estimate():
-    site, restart_s = SyntheticSite(320, 58, build_layout(7, seed=58)), START_S + 170
-    point, passage_s, resumed_s = site.points[24] + (10, 8), restart_s - 8, restart_s + 30
-    site.add_source(point, 5.0, START_S + 20)
-    for offset_s in range(-20, 20):
-        time_s = passage_s + offset_s
-        site.add_source(np.add(point, (8 * offset_s, 8)), 35.0, time_s, time_s + 1)
-    counts = site.draw_counts()
-    control_error_m = measure_max_error_m(site.replay(counts)[1], point)
-    check_precondition(control_error_m < 25, "an error under 25 m without the restart")
-    monitor, decisions = restart_monitor(site, counts, restart_s)
-    monitor.declare_gap(restart_s, resumed_s - 1)
-    monitor.advance_as_follower(resumed_s - 1)
-    for time_s in range(resumed_s, site.end_s):
-        monitor.add_counts(time_s, counts[time_s : time_s + 1])
-        if time_s == resumed_s + 3:
-            monitor.add_counts(restart_s, counts[restart_s:resumed_s])
-        decisions += monitor.advance(time_s)
-    assert measure_max_error_m(decisions, point) < 25

@@ -70,6 +70,15 @@ def test_sources_that_lift_the_region_together_are_not_replaced_by_a_distant_one
     assert_none_is_displaced(site.replay()[1], points)
 
 
+@pytest.mark.parametrize("strength_cps", [7.0, 20.0])
+def test_nine_sources_that_arrive_together_in_one_region_are_listed(strength_cps):
+    site = SyntheticSite(400)
+    points = [(x_m, y_m) for x_m in (78, 195, 312) for y_m in (78, 195, 312)]
+    for point in points:
+        site.add_source(point, strength_cps, ONSET_S)
+    assert_each_is_listed(site.replay()[1][-1], points)
+
+
 ONE_TRACK = pytest.mark.xfail(strict=True, reason="one track does not explain the step of three")
 
 
