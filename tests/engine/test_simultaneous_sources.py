@@ -79,10 +79,7 @@ def test_nine_sources_that_arrive_together_in_one_region_are_listed(strength_cps
     assert_each_is_listed(site.replay()[1][-1], points)
 
 
-ONE_TRACK = pytest.mark.xfail(strict=True, reason="one track does not explain the step of three")
-
-
-@pytest.mark.parametrize("seed", [121, pytest.param(40, marks=ONE_TRACK)])
+@pytest.mark.parametrize("seed", [121, 40])
 def test_a_young_track_is_not_taken_for_the_fringe_of_sources_that_arrived_with_it(seed):
     site = SyntheticSite(240, seed)
     points = draw_points(site, 3, 120)

@@ -1,6 +1,7 @@
 """Campaign seeds that once gave a ghost, a displaced or ended incident, or a second id."""
 
 import dataclasses
+import math
 
 import pytest
 
@@ -41,6 +42,14 @@ def test_a_standing_source_keeps_its_incident_beside_a_disturbance_in_decaying_r
     timeline = Timeline(scenario, run_scenario(scenario, GROUND_TRUTHS["fixed"]))
     for emitter in timeline.emitters:
         assert timeline.compute_alarm_mask(emitter)[20_000:].all()
+
+
+def test_an_estimate_from_a_part_of_a_backlog_is_corrected():
+    scenario = compose_scenario("false-clear", SiteLayout("harbor"), 2_000_137)
+    trace = run_scenario(dataclasses.replace(scenario, end_s=3850), GROUND_TRUTHS["fixed"])
+    (source,) = [decision for decision in trace.decisions if decision.region == 2][-1].sources
+    assert math.dist((source.x_m, source.y_m), (577.4, 21.7)) < 10
+    assert 3.5 / 1.5 < source.strength_cps < 3.5 * 1.5
 
 
 @pytest.mark.xfail(strict=True, reason="no hypothesis is an ending plus another source")
