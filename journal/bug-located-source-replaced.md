@@ -19,8 +19,7 @@ attribution test, which reads its counts.
 On a fresh seed, the attribution test still replaced one of three tracks for 287 s, because it left that track out of the sum. It now
 counts it whenever there are several.
 
-**Open.** While only the first of several sources has a track, that test can still replace it: 1 of 143 triples, for 18 s. Counting a
-lone track too was not tried, because a ghost at a fringe's edge could then explain the fringe.
+**Later.** The case of a lone track is in `bug-many-sources-taken-for-a-fringe.md`.
 
 **Cost.** A faint fringe of a really distant source is assumed a few seconds later.
 

@@ -30,7 +30,6 @@ ship, a cable or a large group is not cut into pieces.
 **Cost.** A peak with other sources is classified twice. The fit adds one or two source searches to any
 other classification. Of 40 further hotspots, one (`hotspot` 3120035) gets a ghost for under 60 s that it had not before.
 
-**Open.** With six to nine sources in one region and second, a third to a half stay unlisted: the rain field and the
-first tracks absorb them.
+**Later.** Six or more sources are in `bug-many-sources-taken-for-a-fringe.md`.
 
 **Tests.** `tests/engine/test_simultaneous_sources.py`, and the `simultaneous` campaign.
