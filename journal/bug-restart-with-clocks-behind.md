@@ -15,7 +15,7 @@ delay, by a correction, which is reversed when they are set.
 My first version needed a lead of 10 s in every case, and still misdated the readings after a short outage. Clocks behind the log
 are certainly wrong, so any lead counts there.
 
-**Not fixed.** If the detectors restart too and all node clocks resume after the log's end, the desk alone cannot be told from a wrong desk.
+If the detectors restart too and all node clocks resume after the log's end, see bug-plausible-clocks-hide-downtime.md.
 
 **Cost.** 6 B in each SOLICIT to a replica. After a power loss, the first entry waits up to 8 s if no detector or no desk answers.
 

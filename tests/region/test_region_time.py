@@ -266,10 +266,24 @@ def test_monotonic_time_includes_a_suspend_of_the_machine(monkeypatch):
     assert site_clock.get_now() - before >= 3600
 
 
-@pytest.mark.xfail(strict=True, reason="only a desk's clock contradicts the nodes' clocks")
-def test_a_restart_of_nodes_and_detectors_with_plausible_clocks_does_not_hide_the_downtime():
+@pytest.mark.parametrize(
+    "restarted_desk_indexes",
+    [
+        (),
+        (0,),
+        (1,),
+        pytest.param((0, 1), marks=pytest.mark.xfail(strict=True, reason="nothing kept the time")),
+    ],
+    ids=str,
+)
+def test_a_restart_of_nodes_and_detectors_with_plausible_clocks_does_not_hide_the_downtime(
+    restarted_desk_indexes,
+):
     cluster = start_cluster()
     lose_power_with_clocks_behind(cluster, 3, -110, are_detectors_restarted=True)
+    for index in restarted_desk_indexes:
+        cluster.desks[index].start()
     cluster.run_for(40)
     gaps_s = [decision.gap_s for _, decision in cluster.desks[0].decisions[0] if decision.gap_s]
     assert any(last_s - first_s > 110 for first_s, last_s in gaps_s)
+    assert all(abs(node.get_time_error_s()) < 2 for node in cluster.nodes[0])

@@ -68,7 +68,7 @@ class Timekeeper:
     def _prepare_start(self, now: float) -> bool:
         """Pass the detectors' time to the clock. Return whether the leader may start a time."""
         raft, ledger, mesh_time = self._raft, self._state.ledger, self._gateway.get_mesh_time(now)
-        has_witnesses = self._gateway.has_solicitation and self.clock.desk_offset_s is not None
+        has_witnesses = self._gateway.has_solicitation and self.clock.desk_time is not None
         if not has_witnesses and now - self._started_at < WITNESS_TIMEOUT_S:
             return False
         if mesh_time is None:
