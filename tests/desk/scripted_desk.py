@@ -83,6 +83,7 @@ def build_decision(region, sequence, *sources, **fields) -> Decision:
         "covered_fraction": 0.93,
         "slow_fraction": 0.07,
         "blind_fraction": 0.0,
+        "log_index": 100 * sequence,
         "batches": tuple(BatchReference(0, item.first_s, item.last_s) for item in sources),
     }
     return Decision(region=region, sequence=sequence, sources=sources, **(defaults | fields))

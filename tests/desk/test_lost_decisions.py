@@ -119,6 +119,16 @@ def test_a_reader_that_saw_no_lost_decision_gets_no_replacement(desk):
     assert list_events(read_events(desk, 2, cursor)) == [("decision", 1, 11), ("decision", 1, 12)]
 
 
+def test_a_desk_without_the_lost_log_replaces_a_decision_that_was_uncommitted_at_the_resume(
+    lost_desk, create_desk
+):
+    desk = create_desk().start()
+    uncommitted = build_decision(0, 11, log_index=build_gap(12).log_index - 3)
+    desk.publish(*SHARED, uncommitted, build_gap(12))
+    events = read_events(desk, 1, read_cursor(lost_desk))
+    assert list_events(events)[0] == ("replacement", 0, 11)
+
+
 def test_a_reader_of_the_resumed_log_is_not_served_the_lost_one(lost_desk, create_desk):
     desk = create_desk().start()
     desk.publish(*SHARED, *LOGGED[:2])

@@ -25,6 +25,7 @@ from gammamesh.desk.mirror.store import DeskStore
 from gammamesh.model.decision import Acceptance, Decision
 from gammamesh.model.reading import LogPosition
 from gammamesh.model.record import build_decision_record
+from gammamesh.region.forks import MAX_UNCOMMITTED_COUNT
 from gammamesh.runtime.clock import SiteClock
 
 RECENT_DECISION_COUNT = 4
@@ -195,26 +196,36 @@ class Mirror:
     async def find_first_replacement(self, region: int, epoch: int) -> int:
         """Return the first sequence at which a log of the earlier `epoch` may differ from this.
 
-        If this log has no decision of `epoch`, the other one branched off in the epoch before.
+        If this log has no decision of `epoch`, the other one branched off in the epoch before. The
+        last entries before a resume may not have been committed, so the other log may lack them.
         """
-        sequence, shared_epoch = await self._find_epoch_end(region, epoch)
-        if shared_epoch < epoch:
-            sequence, _ = await self._find_epoch_end(region, shared_epoch - 1)
+        last = await self._find_last_decision(region, lambda item: item.epoch <= epoch)
+        if last is not None and (earlier_epoch := last.epoch) < epoch:
+            last = await self._find_last_decision(region, lambda item: item.epoch < earlier_epoch)
+        if last is not None:
+            (resumed,) = await self.read_receipts([(region, last.sequence + 1, last.sequence + 1)])
+            committed_index = resumed.decision.log_index - MAX_UNCOMMITTED_COUNT
+            last = await self._find_last_decision(
+                region, lambda item: item.log_index < committed_index
+            )
+        sequence = last.sequence if last else 0
         lost = self.list_lost_receipts(region, 1, sequence)
         sequences = [item.decision.sequence for item in lost if item.decision.epoch == epoch]
         return min([sequence + 1, *sequences])
 
-    async def _find_epoch_end(self, region: int, epoch: int) -> tuple[int, int]:
-        """Return the sequence and epoch of the last decision through `epoch`, or (0, 0)."""
-        low, low_epoch, high = 0, 0, int(self.sequences[region])
+    async def _find_last_decision(
+        self, region: int, is_in_prefix: Callable[[Decision], bool]
+    ) -> Decision | None:
+        """Bisect for the end of the prefix of `region`'s log in which `is_in_prefix` holds."""
+        last, low, high = None, 0, int(self.sequences[region])
         while low < high:
             middle = (low + high + 1) // 2
             (receipt,) = await self.read_receipts([(region, middle, middle)])
-            if receipt.decision.epoch <= epoch:
-                low, low_epoch = middle, receipt.decision.epoch
+            if is_in_prefix(receipt.decision):
+                last, low = receipt.decision, middle
             else:
                 high = middle - 1
-        return low, low_epoch
+        return last
 
     async def read_page_after(self, cursor: Cursor) -> list[Receipt]:
         """Return about PAGE_SIZE decisions that follow `cursor`, each region's in order."""
