@@ -1,4 +1,4 @@
-# A desk that missed a resume takes decisions from the lost log (open)
+# A desk that missed a resume takes decisions from the lost log
 
 **Found by** the simulation campaign: seed 7590 at b442786, without delays, replacements or omissions. Later
 commits pass that seed only because their timing differs.
@@ -15,9 +15,14 @@ off just before the `resume` command.
 **Afterwards.** When the desk sees the new epoch, it replaces each lost decision with the log's own. Until then,
 its readers get decisions that the log lacks.
 
-**Proposed fix, not tried.** Deliver a `DecisionReply` only through the newest sequence that a quorum has
-confirmed to this desk, and keep the rest undelivered; a higher term already discards those. The cost: a desk that
-reaches only a minority could not fetch an alarm that it has missed.
+**Fix.** While no quorum confirms its status, a desk fetches decisions but delivers them only through the last that lists or ends an
+incident. A higher term discards the rest. Pushes wait too, because a cut-off leader retransmits them. A desk that starts empty takes
+everything until its first confirmation, and one that lacks more than its buffer of 192 takes the older ones.
 
-**Test.** `tests/region/test_open_lost_log.py`: the delivery is a strict expected failure. A desk that has seen the
-resume takes nothing, and the replacement passes.
+**No fix for alarms.** The proposal was to deliver only confirmed sequences. But one reachable node looks the same whether the
+others are dead or resumed, so that rule would withhold a committed alarm for as long as the outage lasts. A lost alarm rested on real counts,
+and is replaced and marked afterwards.
+
+**Cost.** In an outage, a desk that had been cut off shows an earlier `sequence`, under `undecided`.
+
+**Tests.** `tests/region/test_missed_resume.py`. The lost alarm is expected to fail, beside the test that it cannot be told from.

@@ -41,7 +41,7 @@ the rest as `decision` events.
 
 Any desk can serve them, also one that never held the lost log: the cursor has the reader's epoch, and epochs
 ascend in a log, so a binary search finds the first decision of a later one. That misses a decision which the
-surviving log held uncommitted, as it has the old epoch. Only a desk that held its rival knows of it.
+surviving log held uncommitted, as it has the old epoch. bug-uncommitted-decision-not-replaced.md closes that.
 
 ## Responses
 

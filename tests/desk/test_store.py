@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from gammamesh.desk.link.status import RegionStatus
 from gammamesh.desk.mirror.decision_mirror import RECENT_DECISION_COUNT
 from gammamesh.desk.mirror.store import FILE_NAME, _decode_row, _encode_row
 from gammamesh.model.config import Config
@@ -14,6 +15,7 @@ from gammamesh.model.config.desk import DeskConfig
 from gammamesh.runtime.clock import SiteClock
 from gammamesh.storage.sqlite_file import compute_checksum
 from tests.desk.scripted_desk import build_decision, build_source, wait_until
+from tests.desk.test_decision_api import list_positions, read_events
 
 RELEASED_PATH = Path(__file__).parent / "data" / "desk-0.1.0.sqlite.xz"
 
@@ -27,8 +29,9 @@ def fill_disk(desk):
         store._write_executor.submit(store._file.writer.executescript, script).result()
 
     execute("PRAGMA max_page_count = 1")
-    yield
-    execute("PRAGMA max_page_count = 1000000")
+    with contextlib.ExitStack() as stack:
+        stack.callback(execute, "PRAGMA max_page_count = 1000000")
+        yield stack
 
 
 def test_full_disk_hides_no_alarm_and_loses_nothing(create_desk, receiver):
@@ -57,6 +60,27 @@ def test_full_disk_hides_no_alarm_and_loses_nothing(create_desk, receiver):
     assert desk.get_json("/api/regions/0/decisions") == decisions
     assert desk.get_json("/api/incidents/0-1")["acknowledged_by"] == "Operator 1"
     assert desk.desk.store.initial.pending_notice_keys == []
+
+
+def test_a_restart_on_a_full_disk_serves_no_older_sequence_during_an_outage(desk, monkeypatch):
+    monkeypatch.setattr("gammamesh.desk.mirror.statuses.START_WAIT_S", 0.0)
+    decisions = [build_decision(0, sequence) for sequence in range(1, 81)]
+    desk.publish(decisions[0])
+    with fill_disk(desk) as stack:
+        desk.publish(*decisions[1:])
+        stack.pop_all()
+    with monkeypatch.context() as patch:
+        patch.setattr(RegionStatus, "is_current", False)
+        desk.restart()
+        stored_count = desk.link.get_sequence(0)
+        assert stored_count < 79
+        for status in (desk.get_json("/api/regions/0"), desk.get_json("/api/regions")[0]):
+            assert (status["sequence"], status["verdict"]) == (80, "undecided")
+        assert desk.http.get("/api/regions/0/decisions").status_code == 503
+        desk.publish(build_decision(1, 1))
+        assert list_positions(read_events(desk, 1)) == [(1, 1)]
+        desk.publish(*decisions[stored_count:])
+        assert len(desk.get_json("/api/regions/0/decisions")) == 80
 
 
 def test_peer_with_a_full_disk_confirms_no_record(desk_pair):

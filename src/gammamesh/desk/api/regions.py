@@ -77,6 +77,9 @@ async def list_decisions(
 ) -> Response:
     """The decisions after sequence `after`, in order."""
     await check_sequence(desk, region, after)
+    if desk.statuses.is_lagging(region):
+        message = f"this desk has not yet fetched its published decisions of region {region} again"
+        raise HTTPException(503, message, RETRY_HEADERS)
     last = int(desk.mirror.sequences[region])
     chunks = encode_decisions(desk.mirror, region, after + 1, min(last, after + (limit or last)))
     if last - after <= PAGE_SIZE:
@@ -113,7 +116,7 @@ async def follow_events(
     text = last_event_id or cursor
     if not text:
         await desk.statuses.wait_for_start(range(len(desk.plan.layouts)))
-    position = Cursor(*(numbers.copy() for numbers in desk.mirror.position))
+    position = desk.statuses.build_published_cursor()
     if text:
         position = parse_cursor(desk, text)
     elif start == "beginning":

@@ -56,6 +56,8 @@ class Mirror:
         regions = range(len(geography.layouts))
         self.position = create_cursor(len(regions))
         self.sequences = self.position.sequences
+        self.previous_position = store.published.initial
+        """What this desk had published before its start. Its database may lack some of that."""
         self.changed = ChangeSignal()
         self.acceptances = dict(store.initial.acceptances)
         self._recent = [deque[Receipt](maxlen=RECENT_DECISION_COUNT) for _ in regions]
@@ -202,13 +204,11 @@ class Mirror:
         last = await self._find_last_decision(region, lambda item: item.epoch <= epoch)
         if last is not None and (earlier_epoch := last.epoch) < epoch:
             last = await self._find_last_decision(region, lambda item: item.epoch < earlier_epoch)
-        if last is not None:
-            (resumed,) = await self.read_receipts([(region, last.sequence + 1, last.sequence + 1)])
-            committed_index = resumed.decision.log_index - MAX_UNCOMMITTED_COUNT
-            last = await self._find_last_decision(
-                region, lambda item: item.log_index < committed_index
-            )
         sequence = last.sequence if last else 0
+        if following := await self.read_receipts([(region, sequence + 1, sequence + 1)]):
+            end_index = following[0].decision.log_index - MAX_UNCOMMITTED_COUNT
+            last = await self._find_last_decision(region, lambda item: item.log_index < end_index)
+            sequence = last.sequence if last else 0
         lost = self.list_lost_receipts(region, 1, sequence)
         sequences = [item.decision.sequence for item in lost if item.decision.epoch == epoch]
         return min([sequence + 1, *sequences])

@@ -18,7 +18,7 @@ from gammamesh.desk.link.status import (
     MAX_CLEAR_EVIDENCE_AGE_S,
     RegionStatus,
 )
-from gammamesh.desk.mirror.cursor import RegionNumbers
+from gammamesh.desk.mirror.cursor import Cursor, RegionNumbers
 from gammamesh.desk.mirror.decision_mirror import Mirror
 from gammamesh.desk.mirror.outages import (
     OutageTracker,
@@ -98,6 +98,7 @@ class StatusBoard:
         self._wake_link = wake_link
         self._started_at = clock.get_now()
         self.evidence_times_s = dict(evidence_times_s)
+        self._lagging_regions = set(mirror.previous_position.find_regions_after(mirror.position))
         self.outages = OutageTracker(self._started_at)
         self._snapshot = StatusSnapshot([], mirror.sequences.copy(), -math.inf)
 
@@ -105,6 +106,21 @@ class StatusBoard:
         """Return whether a quorum has confirmed that this desk has published every decision."""
         status = self._link.get_status(region, self._clock.get_now())
         return status.is_current and self._is_published(region, status)
+
+    def is_lagging(self, region: int) -> bool:
+        """Return whether this desk lacks decisions that it had published before its start."""
+        if region in self._lagging_regions and (
+            self.is_current(region)
+            or region
+            not in self._mirror.previous_position.find_regions_after(self._mirror.position)
+        ):
+            self._lagging_regions.remove(region)
+        return region in self._lagging_regions
+
+    def build_published_cursor(self) -> Cursor:
+        """Return the cursor of a reader who has seen everything, also before this desk's start."""
+        is_lagging = [self.is_lagging(region) for region in range(len(self._plan.layouts))]
+        return Cursor(*np.where(is_lagging, self._mirror.previous_position, self._mirror.position))
 
     def _is_published(self, region: int, status: RegionStatus) -> bool:
         mirror = self._mirror
@@ -209,7 +225,7 @@ class StatusBoard:
             is_newer = health is not None and status.health_sequence == sequence
             if not (is_newer and _is_less_covered(coverage, decision)):
                 coverage = decision
-        return RegionStatusRecord(
+        record = RegionStatusRecord(
             region=region,
             verdict=verdict,
             reason=reason,
@@ -228,6 +244,10 @@ class StatusBoard:
             is_unwatched=is_unwatched,
             awaited_nodes=tuple(node_names[rank] for rank in status.awaited_ranks),
         )
+        if self.is_lagging(region):
+            sequence = int(self._mirror.previous_position.sequences[region])
+            return build_lagging_status(record, sequence)
+        return record
 
     def _track_evidence_age(self, region: int, reported_age_s: float | None) -> float | None:
         """Without a report since this desk started, the stored time bounds the age from above."""

@@ -15,6 +15,7 @@ import msgspec
 from gammamesh.desk.incidents.records import Record
 from gammamesh.desk.incidents.released_logs import StoredSighting
 from gammamesh.desk.incidents.sightings import Receipt, Sighting, update_sightings
+from gammamesh.desk.mirror.position_file import PositionFile
 from gammamesh.desk.mirror.reserve import ReserveFile
 from gammamesh.desk.outputs.summary import Notice
 from gammamesh.model.decision import Acceptance
@@ -128,7 +129,8 @@ class DeskStore:
     Operator records, which no region can send again, also wait in the reserve file.
     """
 
-    def __init__(self, file: SqliteFile, region_count: int) -> None:
+    def __init__(self, file: SqliteFile, published: PositionFile, region_count: int) -> None:
+        self.published = published
         self._file = file
         self._write_executor = ThreadPoolExecutor(1, "desk-write")
         self._read_executor = ThreadPoolExecutor(1, "desk-read")
@@ -201,6 +203,7 @@ class DeskStore:
         self._read_executor.shutdown()
         self._reserve_executor.shutdown()
         self._file.close()
+        self.published.close()
 
     def check_integrity(self) -> None:
         """Raise CorruptStorageError if any read or write has found the file corrupt."""
@@ -229,6 +232,9 @@ class DeskStore:
         await self._write(
             {key: (None if value is None else _encode_row(value),) for key, value in values.items()}
         )
+        if receipts:
+            decisions = [receipt.decision for receipt in receipts]
+            await self.published.record_decisions(decisions, self.write_error is not None)
 
     async def append_records(self, records: Iterable[Record]) -> None:
         await self._write(_build_record_rows(PUT_RECORD, records))
@@ -414,7 +420,12 @@ def _decode_intact_records(bodies: Iterable[bytes]) -> list[Record]:
 def open_store(data_directory: Path, identity: str, region_count: int) -> DeskStore:
     """Open the desk's file. A corrupt one is set aside; regions and peers refill the new one."""
     path = data_directory / FILE_NAME
+
+    def open_files() -> DeskStore:
+        file = SqliteFile.open(path, FILE_FORMAT, identity)
+        return DeskStore(file, PositionFile(data_directory, region_count), region_count)
+
     try:
-        return DeskStore(SqliteFile.open(path, FILE_FORMAT, identity), region_count)
+        return open_files()
     except CorruptStorageError:
-        return DeskStore(SqliteFile.open(path, FILE_FORMAT, identity), region_count)
+        return open_files()

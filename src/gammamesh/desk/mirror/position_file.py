@@ -1,0 +1,52 @@
+"""The newest sequence and epoch that a desk has published of each region.
+
+The file is overwritten in place, so that it needs no free space, and outlasts a corrupt database.
+"""
+
+import asyncio
+import contextlib
+import os
+from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+
+from gammamesh.desk.mirror.cursor import SEQUENCE_TYPE, Cursor
+from gammamesh.model.decision import Decision
+
+FILE_NAME = "published.bin"
+WRITE_TIMEOUT_S = 0.3
+
+
+class PositionFile:
+    """`initial` is the content at opening. An I/O error never keeps a desk from publishing."""
+
+    def __init__(self, directory: Path, region_count: int) -> None:
+        self._path = directory / FILE_NAME
+        self._rows = np.zeros((region_count, 2), SEQUENCE_TYPE)
+        self._executor = ThreadPoolExecutor(1, "desk-position")
+        with contextlib.suppress(OSError), self._path.open("rb") as file:
+            file.readinto(self._rows.data)
+        self.initial = Cursor(*self._rows.T.copy())
+        self._write_rows(should_sync=True)
+
+    async def record_decisions(self, decisions: Iterable[Decision], should_sync: bool) -> None:
+        """Raise the position of each decision's region to that decision."""
+        for decision in decisions:
+            sequence, epoch = self._rows[decision.region].tolist()
+            if (decision.epoch, decision.sequence) > (epoch, sequence):
+                self._rows[decision.region] = decision.sequence, decision.epoch
+        write = asyncio.wrap_future(self._executor.submit(self._write_rows, should_sync))
+        await asyncio.wait([write], timeout=WRITE_TIMEOUT_S)
+
+    def close(self) -> None:
+        self._executor.shutdown()
+
+    def _write_rows(self, should_sync: bool) -> None:
+        with contextlib.suppress(OSError):
+            self._path.touch(mode=0o600)
+            with self._path.open("r+b", buffering=0) as file:
+                file.write(self._rows.tobytes())
+                if should_sync:
+                    os.fsync(file)
