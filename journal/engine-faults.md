@@ -27,5 +27,4 @@ ended all three nodes, and again after each restart. Ingest stopped with them. T
   open incidents the decision stays an alarm, and only the status reads `undecided`.
 - Catching exceptions would hide engine bugs from the seeded simulations. Their fault handler raises again.
 
-**Not solved.** A fault that the same readings always cause blinds the region until the software changes. A second
-engine that starts after those readings, and may alarm but never clear, would close that.
+For a fault that the same readings always cause, see bug-repeating-engine-fault.md.

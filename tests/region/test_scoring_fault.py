@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from gammamesh.engine.monitor import RegionMonitor
+from gammamesh.engine.publisher import Publisher
 from gammamesh.evaluation.simulation.measurements import (
     find_alarm_delay_s,
     is_acknowledged_through,
@@ -179,3 +180,54 @@ def test_a_followers_fault_leaves_the_region_clear(cluster, monkeypatch):
     assert not cluster.run_until(lambda: get_status(cluster).verdict is not Verdict.CLEAR, 60)
     leader = cluster.find_leader(0)
     assert all(bool(node.scoring_faults) != (node is leader) for node in cluster.nodes[0])
+
+
+def make_one_second_fail(cluster, monkeypatch):
+    """Make every engine raise whenever it is given the readings of one second. Return that."""
+    failing_s, add_readings = int(cluster.time_s) + 3, RegionMonitor.add_readings
+
+    def add_or_raise(monitor, slots, times_s, counts):
+        if failing_s in times_s:
+            raise ZeroDivisionError("injected")
+        add_readings(monitor, slots, times_s, counts)
+
+    monkeypatch.setattr(RegionMonitor, "add_readings", add_or_raise)
+    return failing_s
+
+
+@pytest.mark.parametrize("disruption", [None, "leader change", "restart"])
+def test_readings_that_always_raise_become_a_gap_and_a_later_source_alarms(
+    cluster, monkeypatch, disruption
+):
+    failing_s = make_one_second_fail(cluster, monkeypatch)
+    cluster.run_for(40)
+    ((first_s, last_s),) = (d.gap_s for d in cluster.checker.regions[0].decisions if d.gap_s)
+    assert first_s <= failing_s <= last_s < failing_s + 10
+    if disruption == "restart":
+        restart_nodes(cluster.nodes[0])
+    elif disruption == "leader change":
+        cluster.find_leader(0).kill()
+    add_source(cluster)
+    assert wait_for_verdict(cluster, Verdict.ALARM, 90)
+
+
+def test_an_incident_outlasts_readings_that_always_raise(cluster, monkeypatch):
+    decisions = cluster.checker.regions[0].decisions
+    add_source(cluster)
+    assert wait_for_verdict(cluster, Verdict.ALARM, 60)
+    incident, decision_count = decisions[-1].sources[0].incident, len(decisions)
+    make_one_second_fail(cluster, monkeypatch)
+    cluster.run_for(300)
+    assert get_status(cluster).verdict is Verdict.ALARM
+    for decision in decisions[decision_count:]:
+        assert [source.incident for source in decision.sources] == [incident]
+    assert not any(node.replica.get_health(node.now).scoring_fault for node in cluster.nodes[0])
+
+
+def test_a_source_whose_alarm_always_raises_is_never_cleared(cluster, monkeypatch):
+    monkeypatch.setattr(Publisher, "publish_alarm", lambda *_: 1 / 0)
+    add_source(cluster)
+    assert wait_for_verdict(cluster, Verdict.UNDECIDED, 60)
+    assert not wait_for_verdict(cluster, Verdict.CLEAR, 900)
+    monkeypatch.undo()
+    assert wait_for_verdict(cluster, Verdict.ALARM, 200)

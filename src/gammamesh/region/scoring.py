@@ -7,6 +7,9 @@ An exception discards the engine. It is rebuilt from its last checkpoint and the
 number of segments per entry. Until the leader's engine has reached the end of the log, the last
 decision has the reason `scoring_fault`, and its `time_s` is the first second that is not scored.
 No replica follows past that second, so that any later leader scores it.
+
+If the rebuild keeps failing, but the engine runs without the readings since its checkpoint, it goes
+on without them, as after an outage. A leader logs the unscored seconds as an `evidence_gap`.
 """
 
 from collections import deque
@@ -54,6 +57,8 @@ such as a calibration dated by a wrong clock or zone, is redated."""
 MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 2, 128
 RETRY_RESET_S = 600
 """The retry delay doubles with each fault, unless the previous one is this old."""
+MIN_SKIP_DELAY_S = 8
+"""From this retry delay on, a failed rebuild is followed by one that skips the readings."""
 
 FaultHandler = Callable[[str, Exception], None]
 """Takes the description of an engine fault, and the exception."""
@@ -239,6 +244,7 @@ class Scorer:
         elif time_s >= self._retry_time_s:
             with self._catch_fault("restore"):
                 self._rebuild_as_leader(unapplied, time_s)
+            self._skip_failing_readings(self._log_skipped_seconds)
         if self._get_current_monitor() is None:
             if not self._is_log_unscored():
                 self._decisions.append(self._build_fault_decision(time_s))
@@ -350,6 +356,7 @@ class Scorer:
                 for monitor, segment in self._replay_segments():
                     if self._has_readings:
                         self._catch_up(monitor, segment.time_s)
+            self._skip_failing_readings(lambda monitor: self._catch_up(monitor, self._log_time_s))
 
     def _rebuild_as_leader(self, unapplied: Sequence[PackedReadings], time_s: int) -> None:
         decision_count = len(self._decisions)
@@ -375,23 +382,54 @@ class Scorer:
             self._replayed_index = segment.last_index
             yield monitor, segment
             if segment.is_last:
-                for region, sources in self._neighbor_sources.items():
-                    monitor.observe_neighbor(region, sources)
-                for region, context in self._neighbor_contexts.items():
-                    monitor.observe_context(region, context)
-                self._replayed_index = self.fault = None
+                self._finish_rebuild(monitor)
                 return
+
+    def _finish_rebuild(self, monitor: RegionMonitor) -> None:
+        for region, sources in self._neighbor_sources.items():
+            monitor.observe_neighbor(region, sources)
+        for region, context in self._neighbor_contexts.items():
+            monitor.observe_context(region, context)
+        self._replayed_index = self.fault = None
+
+    def _skip_failing_readings(self, resume_engine: Callable[[RegionMonitor], None]) -> None:
+        """Go on from the checkpoint's compact state alone, unless `resume_engine` fails too."""
+        if self._monitor is not None or self._retry_delay_s < MIN_SKIP_DELAY_S:
+            return
+        fault, decision_count = self.fault, len(self._decisions)
+        try:
+            monitor = self._create_monitor(self._checkpoint.compact_state or self._checkpoint.state)
+            self._halo_blocks.clear()
+            self._finish_rebuild(monitor)
+            resume_engine(monitor)
+        except Exception:  # The readings are not the cause, so a later rebuild must score them.
+            self._monitor, self.fault = None, fault
+            del self._decisions[decision_count:]
+
+    def _log_skipped_seconds(self, monitor: RegionMonitor) -> None:
+        time_s = self._log_time_s
+        self._catch_up(monitor, time_s - 1)
+        self._adopt_remaining(monitor)
+        first_s = min(self._first_unscored_s or time_s, time_s)
+        self._record_adopted([monitor.declare_gap(first_s, time_s)])
+        self._advance(monitor, time_s)
 
     def _load_monitor(self) -> RegionMonitor:
         checkpoint = self._checkpoint
-        monitor = RegionMonitor(self._layout, self._config, checkpoint.state or None)
-        if self._is_ahead_of_log(monitor):
-            state = redate_state(checkpoint.state, self._log_time_s)
-            monitor = RegionMonitor(self._layout, self._config, state)
-        self._monitor, self._replayed_index, self._engine_time_s = monitor, checkpoint.log_index, -1
+        monitor = self._create_monitor(checkpoint.state)
         readings = self._log.read_readings(monitor.resume_s, checkpoint.time_s + MAX_FUTURE_S)
         self._blocks, self._has_readings = [pack_readings(readings)], bool(readings)
-        self._adopted_count = 0
+        return monitor
+
+    def _create_monitor(self, state: bytes) -> RegionMonitor:
+        """Start a rebuild from `state`, which is one of the checkpoint's."""
+        checkpoint = self._checkpoint
+        monitor = RegionMonitor(self._layout, self._config, state or None)
+        if self._is_ahead_of_log(monitor):
+            state = redate_state(state, self._log_time_s)
+            monitor = RegionMonitor(self._layout, self._config, state)
+        self._monitor, self._replayed_index, self._engine_time_s = monitor, checkpoint.log_index, -1
+        self._blocks, self._adopted_count = [], 0
         if self._decisions and self._decisions[0].sequence <= checkpoint.sequence:
             self._adopt_next(monitor)
         return monitor
