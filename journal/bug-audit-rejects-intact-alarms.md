@@ -15,7 +15,10 @@ one 16-bit checksum.
 ## Fix
 
 Each source is audited from its own citation, which has a 32-bit checksum and its strength's model.
+A recomputed statistic above the logged one is no longer a mismatch: the engine widens its variances for what it has
+seen nearby, so its own can be far lower, and more evidence refutes no alarm.
 
 ## Test
 
 `tests/desk/test_audit_sources.py`, `test_a_count_that_has_changed_by_any_amount_fails_the_audit`.
+`test_a_statistic_below_the_recomputed_one_is_no_mismatch` in `tests/desk/test_audit.py`.

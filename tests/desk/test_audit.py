@@ -146,6 +146,15 @@ def test_an_estimate_that_the_readings_do_not_support_is_a_mismatch(tmp_path, ru
     assert [text.split()[3] for text in mismatches] == ["location", "strength", "statistic"]
 
 
+def test_a_statistic_below_the_recomputed_one_is_no_mismatch(tmp_path, run):
+    cautious = replace(run.alarm.sources[0], statistic=run.alarm.sources[0].statistic / 20)
+    write_nodes(tmp_path, run, run.counts, alarm=replace(run.alarm, sources=(cautious,)))
+    report = audit_alarm(run, "--nodes", tmp_path)
+    (source,) = report["sources"]
+    assert source["recomputed"]["statistic"] > 3 * source["logged"]["statistic"]
+    assert report["mismatches"] == []
+
+
 def test_bad_arguments_name_their_cause(tmp_path, run):
     write_nodes(tmp_path, run, run.counts, first_s=END_S - 1)
     for region, sequence, message in [

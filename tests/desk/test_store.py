@@ -130,6 +130,7 @@ def test_released_file_opens_whole_and_only_a_silenced_source_sounds(released_de
         expected = [key for key in keys if key.split(".")[1] == incident_id]
         actual = [item["key"] for item in payloads if item["incident"]["incident"] == incident_id]
         assert expected and actual[: len(expected)] == expected
+        assert (actual == expected) == (incident_id == "closed")
     assert set(keys) <= {payload["key"] for payload in payloads}
     new_ids = {item["incident"]["incident"] for item in payloads if item["key"] not in keys}
     assert new_ids == cells.keys() - {"closed"}

@@ -38,6 +38,8 @@ TRANSIENT_BLOCK_S, TRANSIENT_RATIO, TRANSIENT_CHI_SQUARE = 16, 2.0, 25.0
 """A rate has changed if the chi-square of its blocks exceeds this many a block, plus this."""
 ONSET_MARGIN_S = 10
 MIN_DETECTOR_COUNT = 3
+MIN_INFORMATION_SHARE = 0.5
+"""Of the source's squared excess in its cited readings: the least that must have backgrounds."""
 MODEL_SCATTER = 0.3
 """Of a detector's excess about the inverse-square law, and of its response to rain."""
 
@@ -181,17 +183,20 @@ def fit_source(
     point = source.x_m, source.y_m
     means_cps, reading_counts = compute_means(rows, geometry.slot_count)
     slots = np.argsort(geometry.compute_distances_m(point))
-    slots = slots[(reading_counts > 0)[slots] & np.isfinite(background.variance)[slots]]
-    slots = slots[:SLOT_COUNT]
-    if len(slots) < MIN_DETECTOR_COUNT:
+    is_usable = (reading_counts > 0) & np.isfinite(background.variance)
+    slots = slots[is_usable[slots]][:SLOT_COUNT]
+    excesses_cps = [
+        predict_excess(geometry, convert_to_estimate(item, geometry.attenuation_per_m))
+        for item in (source, *others)
+    ]
+    information = reading_counts * excesses_cps[0] ** 2
+    has_evidence = information[is_usable].sum() >= MIN_INFORMATION_SHARE * information.sum()
+    if len(slots) < MIN_DETECTOR_COUNT or not has_evidence:
         return None
     # A background that is less certain than the cited counts cannot confirm or refute them.
     if np.median(background.variance[slots] * reading_counts[slots] - means_cps[slots]) > 0:
         return None
-    signal_cps, *others_cps = (
-        predict_excess(geometry, convert_to_estimate(item, geometry.attenuation_per_m))[slots]
-        for item in (source, *others)
-    )
+    signal_cps, *others_cps = (excess_cps[slots] for excess_cps in excesses_cps)
     other_cps = np.sum([np.zeros(len(slots)), *others_cps], axis=0)
     expected_cps = background.level_cps[slots] + other_cps
     variance = np.maximum(expected_cps, 1) / reading_counts[slots] + background.variance[slots]

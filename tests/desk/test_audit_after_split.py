@@ -1,4 +1,4 @@
-"""Known issue: `audit` rejects an intact alarm that a split passed to a new region."""
+"""`audit` of an alarm that a split passed to a new region."""
 
 import numpy as np
 import pytest
@@ -8,10 +8,9 @@ from gammamesh.desk.audit.verification import compare_sources, verify_readings
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite
 
 ONSET_S = START_S + 20
-XFAIL = pytest.mark.xfail(reason="only distant detectors have backgrounds", raises=AssertionError)
 
 
-@pytest.mark.parametrize("is_split", [False, pytest.param(True, marks=XFAIL)])
+@pytest.mark.parametrize("is_split", [False, True])
 def test_an_intact_alarm_has_no_mismatch(is_split):
     site = SyntheticSite(200)
     site.add_source((300, 200), 20, ONSET_S)
