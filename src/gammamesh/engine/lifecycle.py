@@ -10,7 +10,6 @@ from typing import NamedTuple
 from msgspec import Struct
 
 from gammamesh.engine.arrays import Point, Span
-from gammamesh.engine.evidence import CitedReadings
 from gammamesh.engine.track import Track, TrackState
 from gammamesh.model.decision import Cause, Decision, EndReason, Source
 
@@ -120,9 +119,9 @@ class Suspicion(NamedTuple):
 class Incident(Struct, eq=False, kw_only=True, omit_defaults=True, weakref=True):
     """An incident has been in `state` since `since_s`. A suspect has a `track` or a `suspicion`.
 
-    `record` is its entry in the region's newest decision, `citation` the readings behind that, and
-    `report` its entry in a neighbor's. `source` is the newest of both, and outlasts them, as does
-    `moving_source`, the newest in which it moved.
+    `record` is its entry in the region's newest decision, and `report` its entry in a neighbor's.
+    `source` is the newest of both, and outlasts them, as does `moving_source`, the newest in which
+    it moved.
     """
 
     state: State = State.SUSPECT
@@ -131,7 +130,6 @@ class Incident(Struct, eq=False, kw_only=True, omit_defaults=True, weakref=True)
     track: Track | None = None
     suspicion: Suspicion | None = None
     record: Source | None = None
-    citation: CitedReadings | None = None
     report: Source | None = None
     source: Source | None = None
     moving_source: Source | None = None
