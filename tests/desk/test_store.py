@@ -29,9 +29,8 @@ def fill_disk(desk):
         store._write_executor.submit(store._file.writer.executescript, script).result()
 
     execute("PRAGMA max_page_count = 1")
-    with contextlib.ExitStack() as stack:
-        stack.callback(execute, "PRAGMA max_page_count = 1000000")
-        yield stack
+    yield
+    execute("PRAGMA max_page_count = 1000000")
 
 
 def test_full_disk_hides_no_alarm_and_loses_nothing(create_desk, receiver):
@@ -66,9 +65,8 @@ def test_a_restart_on_a_full_disk_serves_no_older_sequence_during_an_outage(desk
     monkeypatch.setattr("gammamesh.desk.mirror.statuses.START_WAIT_S", 0.0)
     decisions = [build_decision(0, sequence) for sequence in range(1, 81)]
     desk.publish(decisions[0])
-    with fill_disk(desk) as stack:
-        desk.publish(*decisions[1:])
-        stack.pop_all()
+    fill_disk(desk).__enter__()  # It stays full until the restart.
+    desk.publish(*decisions[1:])
     with monkeypatch.context() as patch:
         patch.setattr(RegionStatus, "is_current", False)
         desk.restart()
