@@ -14,7 +14,7 @@ time. The leader starts at the earlier of the desk's two clocks, so a jump of on
 **No fix** if every desk restarts too. Then "112 s down, nodes 110 s behind" and "2 s down, desks 110 s ahead" give every process
 the same disk, clocks and messages.
 
-**Cost.** Up to 5 B in each poll that goes to all replicas. Older nodes ignore the field.
+**Cost.** 1 B in each poll, and 5 B in an outage. Older nodes ignore the field.
 
 **Test.** `test_a_restart_of_nodes_and_detectors_with_plausible_clocks_*` in `tests/region/test_region_time.py`; the case in which
 both desks restart is expected to fail.
