@@ -11,6 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gammamesh.engine.arrays import Flags, Floats, Indexes
+from gammamesh.engine.counters.calibration import clean_calibration
 from gammamesh.engine.evidence import (
     ESTIMATE_WINDOW_S,
     TIME_BITS,
@@ -149,9 +150,21 @@ def compute_means(rows: Indexes, slot_count: int) -> tuple[Floats, Floats]:
     return totals / np.maximum(reading_counts, 1), reading_counts
 
 
+def remove_misreports(geometry: Geometry, rows: Indexes) -> Indexes:
+    """Return the `rows` [readings, 3] that a calibration would learn from."""
+    if not len(rows):
+        return rows
+    cells = rows[:, 1] - rows[:, 1].min(), rows[:, 0]
+    counts = np.full((cells[0].max() + 1, geometry.slot_count), NO_READING, np.int32)
+    counts[cells] = rows[:, 2]
+    kept: Indexes = rows[clean_calibration(geometry, counts).counts[cells] != NO_READING]
+    return kept
+
+
 def estimate_background(
     geometry: Geometry, rows: Indexes, calibration: EngineState | None, onset_s: int
 ) -> Background:
+    rows = remove_misreports(geometry, rows)
     means_cps, reading_counts = compute_means(rows, geometry.slot_count)
     weights = reading_counts / np.maximum(means_cps, 1)
     weighted_sums = weights * means_cps
