@@ -4,6 +4,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from gammamesh.desk.audit.verification import list_source_mismatches
+from gammamesh.engine.audit import recompute_sources
 from gammamesh.engine.coverage import CellClass, compute_coverage
 from gammamesh.model.decision import Verdict
 from gammamesh.model.status import DetectorFault
@@ -115,3 +117,25 @@ def test_a_quarantine_stays_listed_for_10_minutes_after_it_ends(duration_s, is_l
     health = site.replay()[0].get_health()
     assert health.quarantined_slots == ()
     assert health.detector_faults == ((44, DetectorFault.LOW),) * is_listed
+
+
+@pytest.mark.parametrize(("seed", "outage_s"), [(0, 43), (13, 0), (13, 43)])
+def test_a_high_detector_does_not_alarm_when_a_source_arrives_elsewhere(seed, outage_s):
+    site, step_s = SyntheticSite(500, seed=seed), START_S + 97
+    site.rates[step_s:, 44] *= 3
+    site.add_source(site.points[44] + (80, 77), 35, step_s + 163)
+    counts = site.draw_counts()
+    counts[step_s + 82 : step_s + 82 + outage_s] = -1
+    assert len(list_incidents(site.replay(counts)[1])) == 1
+
+
+@pytest.mark.parametrize("factor", [0, 0.25, 60])
+def test_audit_does_not_learn_a_background_from_misreported_readings(factor):
+    site = SyntheticSite(900)
+    site.rates[START_S + 100 : START_S + 300, 44] *= factor
+    site.add_source(site.points[44] + (45, 20), 5, START_S + 650)
+    counts = site.draw_counts()
+    alarm = [decision for decision in site.replay(counts)[1] if decision.sources][-1]
+    readings = [(slot, time_s, count) for (time_s, slot), count in np.ndenumerate(counts)]
+    (fit,) = recompute_sources(site.layout, CONFIG, alarm, readings, None)
+    assert list_source_mismatches(alarm.sources[0], fit) == []
