@@ -16,7 +16,8 @@ where that is hardest. Lines that showed no format ended as counts, even after a
 ## Fix
 
 A fall that the recent increments explain, modulo a binary or decimal register, keeps the format. After a total, only
-lines that scatter like counts are counts. The first increment of a 15-fold jump is dropped.
+lines that scatter like counts are counts. The first increment of a 15-fold jump is dropped. A first version compared with one adjacent
+increment, which an independent tester defeated with two corrupt lines.
 
 Letting a refused moving average return to a total was rejected: an average over a ramp has steady increments too.
 Cost: one second of a source that appears suddenly.

@@ -168,13 +168,14 @@ def test_a_source_that_passes_a_16_bit_total_gives_exact_counts(peak_cps, min_co
         assert 899 in sent or 898 in sent
 
 
-@pytest.mark.parametrize("factor", [0.1, 10])
-def test_a_corrupt_line_of_a_total_gives_no_wrong_count(factor):
+@pytest.mark.parametrize("factors", [[0.1], [10], [0.1, 1, 0.1], [-1, 1, 10]])
+def test_a_corrupt_line_of_a_total_gives_no_wrong_count(factors):
     for seed in SEEDS:
         counts = draw_counts(seed)
         totals = 5_000_000 + counts.cumsum()
-        totals[100] *= factor
-        assert count_exact_readings(convert(totals), counts) >= len(counts) - 3
+        lines = slice(100, 100 + len(factors))
+        totals[lines] = np.maximum(totals[lines] * factors, NO_READING)
+        assert count_exact_readings(convert(totals), counts) >= len(counts) - 2 - len(factors)
 
 
 @pytest.mark.parametrize("value", [NO_READING, 5_003_500])

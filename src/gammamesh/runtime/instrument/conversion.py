@@ -9,7 +9,7 @@ from collections import deque
 from collections.abc import Sequence
 from enum import StrEnum
 from itertools import pairwise
-from statistics import fmean, pvariance
+from statistics import fmean, median_low, pvariance
 
 from gammamesh.model.reading import NO_READING
 from gammamesh.model.signature import (
@@ -86,7 +86,7 @@ class StreamConverter:
             found = self._identify_lines(lines)
             return [] if found is None else self._release_lines(found)
         if not self._has_format_changed(lines):
-            return self._convert(lines[-MIN_LINE_COUNT:])[-1:]
+            return self._convert(lines[-RECENT_LINE_COUNT:])[-1:]
         # A total that goes on needs the line before for its next step.
         is_total = self._format is StreamFormat.TOTAL and value >= lines[-2][0]
         self._lines, self._is_holding = deque(lines[-1 - is_total :], MAX_LINE_COUNT), True
@@ -209,12 +209,12 @@ def _list_increments(lines: Sequence[DatedCount]) -> list[DatedCount]:
 def _convert_total(lines: Sequence[DatedCount]) -> list[DatedCount]:
     """Return the increments of a total, without the first of a jump: a line may be corrupt."""
     increments, counts = _list_increments(lines), []
-    # The first increment is compared with the second.
-    before = ([count for count, _ in increments if count != NO_READING] or [0])[:2][-1]
+    valid_counts = [count for count, _ in increments if count != NO_READING]
+    accepted, before = median_low([0, *valid_counts]), NO_READING
     for count, ended_at in increments:
-        is_jump = count > MAX_JUMP_RATIO * max(before, MIN_JUMP_BASE_COUNT)
-        counts.append((NO_READING if is_jump else count, ended_at))
-        before = before if count == NO_READING else count
+        is_valid = 0 <= count <= MAX_JUMP_RATIO * max(accepted, before, MIN_JUMP_BASE_COUNT)
+        counts.append((count if is_valid else NO_READING, ended_at))
+        accepted, before = count if is_valid else accepted, count
     return counts
 
 
