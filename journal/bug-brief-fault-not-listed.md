@@ -16,6 +16,9 @@ the faults of the cleaning stage: `low`, `high`, `bursting` and `overloaded` lef
 An ended quarantine stays listed too. A withdrawn one does not. Sampling more often was the first idea, and would have
 left the live health report at odds with the manual.
 
+An independent tester found that the desk then opened an inspection item for the recovered detector. It no longer does
+(`test_a_recovered_detector_gets_no_second_item`).
+
 ## Test
 
 `test_a_quarantine_stays_listed_for_10_minutes_after_it_ends` and `test_a_brief_fault_is_listed`.

@@ -17,6 +17,9 @@ of that silence started anew when the nodes returned, and nothing held the outag
 Quarantined detectors count with the silent ones. Overloaded ones do not: their region is in alarm, and maintenance
 must not be sent there. An outage lasts while half of the detectors are silent.
 
+An independent tester found that a failover, which makes the health report stale, ended that outage for 21 s. The state
+is now unknown until the next report.
+
 ## Test
 
 `test_region_whose_counters_misreport_is_unwatched` and `test_outage_lasts_if_the_nodes_return_to_silent_detectors`.

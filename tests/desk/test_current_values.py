@@ -11,7 +11,7 @@ from gammamesh.cli.desk_access import format_decision
 from gammamesh.desk.client import DeskClient
 from gammamesh.desk.incidents.revisions import decode_revision, encode_revision
 from gammamesh.desk.link.status import RepairBacklog
-from gammamesh.desk.mirror.outages import OutageTracker, select_cause
+from gammamesh.desk.mirror.outages import OutageTracker, is_half_silent, select_cause
 from gammamesh.desk.mirror.store import DeskStore
 from gammamesh.desk.readiness import _find_obstacle
 from gammamesh.model.decision import Cause, Reason, Verdict
@@ -114,6 +114,12 @@ def test_region_whose_counters_misreport_is_unwatched(desk, monkeypatch, fault, 
     slots = tuple(desk.plan.layouts[0].list_owned_slots(0))
     set_health(desk, 0, quarantined_slots=slots, detector_faults=tuple((s, fault) for s in slots))
     assert desk.get_json("/api/regions/0")["is_unwatched"] is is_unwatched
+
+
+def test_a_failover_leaves_misreporting_counters_unknown():
+    engine = replace(HEALTHY.engine, quarantined_slots=tuple(range(SLOT_COUNT)))
+    status = replace(STATUS, health=replace(HEALTHY, engine=engine), is_half_silent=False)
+    assert is_half_silent(replace(status, is_health_stale=True), LAYOUT) is None
 
 
 def test_outage_lasts_if_the_nodes_return_to_silent_detectors():

@@ -49,6 +49,15 @@ def test_items_and_health_name_each_fault(desk):
     assert [item["fault"] for item in listed] == ["running_total", "corrupt_readings"]
 
 
+def test_a_recovered_detector_gets_no_second_item(desk):
+    faults = ((7, DetectorFault.LOW),)
+    set_health(desk, quarantined_slots=(7,), detector_faults=faults)
+    wait_until(lambda: desk.get_json(PATH))
+    set_health(desk, detector_faults=(*faults, (8, DetectorFault.CORRUPT_READINGS)))
+    wait_until(lambda: len(desk.get_json(PATH)) > 1)
+    assert {item["id"] for item in desk.get_json(PATH)} == {"quarantined.1.7.1", "fault.1.8.1"}
+
+
 def test_silent_detector_is_a_located_item_from_a_minute_on_until_it_returns(virtual_desk):
     def list_items(now, *slots):
         run_coroutine(board.observe_health(1, EngineHealth(silent_slots=slots), now))

@@ -8,7 +8,7 @@ from gammamesh.desk.incidents.operator_log import OperatorLog
 from gammamesh.desk.incidents.records import SYSTEM_OPERATOR, Record, RecordKind, sort_records
 from gammamesh.desk.places import Places
 from gammamesh.desk.schema import Conflict, InspectionCause, InspectionItem
-from gammamesh.model.status import FAULT_DESCRIPTIONS, EngineHealth
+from gammamesh.model.status import FAULT_DESCRIPTIONS, DetectorFault, EngineHealth
 
 SILENCE_TIMEOUT_S = 60.0
 """A detector that is silent for less may only be changing its route."""
@@ -20,6 +20,13 @@ CAUSE_DESCRIPTIONS: dict[InspectionCause, str] = {
     "fault": "is faulty",
 }
 RECOVERY_FINDING = "It sends readings again."
+LEVEL_FAULTS = (
+    DetectorFault.LOW,
+    DetectorFault.HIGH,
+    DetectorFault.BURSTING,
+    DetectorFault.OVERLOADED,
+)
+"""These end with their quarantine, although they stay listed."""
 
 
 class InspectionBoard:
@@ -77,11 +84,16 @@ class InspectionBoard:
         """Yield the item id and the fault's description, which is empty if none is known."""
         detectors = self._places.geography.layouts[region].detectors
         faults = {slot: FAULT_DESCRIPTIONS[fault] for slot, fault in health.detector_faults}
+        recovered_slots = {
+            slot
+            for slot, fault in health.detector_faults
+            if fault in LEVEL_FAULTS and f"quarantined.{region}.{slot}.1" in self._items
+        }
         for cause, slots in (
             ("quarantined", health.quarantined_slots),
             ("hot_spot", health.hot_spot_slots),
             ("silent", health.silent_slots),
-            ("fault", faults.keys() - set(health.quarantined_slots)),
+            ("fault", faults.keys() - set(health.quarantined_slots) - recovered_slots),
         ):
             for slot in slots:
                 if detectors[slot].region == region and not detectors[slot].retired:

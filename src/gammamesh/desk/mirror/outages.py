@@ -62,15 +62,18 @@ def is_half_silent(status: RegionStatus, layout: RegionLayout) -> bool | None:
 
     A quarantined detector gives no evidence either, unless a source has overloaded it.
     """
-    if (health := status.current_health) is None:
+    if status.health is None:
         return status.is_half_silent
-    engine = health.engine
+    engine = status.health.engine
     overloaded = {s for s, fault in engine.detector_faults if fault is DetectorFault.OVERLOADED}
     unused = set(engine.quarantined_slots) - overloaded
     if status.is_half_silent or (status.is_half_silent is False and not unused):
         return status.is_half_silent  # It is newer than the health report.
     slots = {s for s in layout.list_owned_slots(layout.region) if not layout.detectors[s].retired}
-    return 2 * len(slots & unused.union(engine.silent_slots)) >= len(slots)
+    is_half_unused = 2 * len(slots & unused.union(engine.silent_slots)) >= len(slots)
+    if status.current_health is None:
+        return None if is_half_unused else status.is_half_silent
+    return is_half_unused
 
 
 class OutageTracker:
