@@ -70,3 +70,17 @@ def find_first_alarm(decisions):
 
 def get_standing_decision(decisions, time_s):
     return [decision for decision in decisions if decision.time_s <= time_s][-1]
+
+
+def restart_monitor(site, counts, restart_s, old_config=CONFIG, new_config=CONFIG):
+    """Return the monitor rebuilt from the calibration and the log to `restart_s`, and that log."""
+    monitor = site.create_monitor(counts, old_config)
+    restarted = RegionMonitor(site.layout, new_config, monitor.export_state())
+    for instance in (monitor, restarted):
+        instance.add_counts(START_S, counts[START_S:restart_s])
+    decisions = monitor.advance(restart_s - 1)
+    for decision in decisions:
+        restarted.advance_as_follower(decision.time_s)
+        restarted.apply_decision(decision)
+    restarted.advance_as_follower(restart_s - 1)
+    return restarted, decisions

@@ -257,7 +257,7 @@ def test_a_source_that_wraps_every_counter_is_located_within_its_radius(seed):
     assert math.dist(estimate.point, CENTER) < estimate.radius_m
 
 
-@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("seed", [*range(8), 12])
 def test_a_source_that_wraps_every_counter_alarms(seed):
     site = SyntheticSite(330, seed=seed)
     site.add_source(CENTER, 70_000, ONSET_S)
@@ -265,6 +265,14 @@ def test_a_source_that_wraps_every_counter_alarms(seed):
     assert find_first_alarm(decisions).time_s < ONSET_S + 45
     for source in (source for decision in decisions for source in decision.sources):
         assert math.dist((source.x_m, source.y_m), CENTER) < source.radius_m
+
+
+@pytest.mark.parametrize("seed", [4, 8, 11, 12])
+def test_a_source_that_wraps_every_counter_is_reported_as_standing(seed):
+    site = SyntheticSite(330, seed=seed)
+    site.add_source(CENTER, 70_000, ONSET_S)
+    _, decisions = site.replay(site.draw_counts() % 256)
+    assert {source.is_moving for decision in decisions for source in decision.sources} == {False}
 
 
 def test_a_rising_shower_rarely_confirms_a_corrupt_row():

@@ -2,48 +2,10 @@
 
 import math
 
-import numpy as np
 import pytest
 
-from tests.engine.synthetic import START_S, SyntheticSite, list_incidents
-
-RUN_S = 45
-
-
-def replay_with_outage(site, first_s, end_s):
-    """After the outage, two detectors a second deliver RUN_S of their readings."""
-    counts, decisions = site.draw_counts(), []
-    monitor, slots = site.create_monitor(counts), np.arange(len(site.points))
-    order = np.random.default_rng(1).permutation(slots)
-    runs = [(slot, start_s) for start_s in range(first_s, end_s, RUN_S) for slot in order]
-    for time_s in range(START_S, site.end_s):
-        if not first_s <= time_s < end_s:
-            monitor.add_counts(time_s, counts[time_s : time_s + 1])
-        for slot, start_s in runs[2 * (time_s - end_s) :][: 2 * (time_s >= end_s)]:
-            times_s = np.arange(start_s, min(start_s + RUN_S, end_s))
-            monitor.add_readings(
-                np.full(len(times_s), slot), times_s, counts[times_s, slot].astype(int)
-            )
-        decisions += monitor.advance(time_s)
-    return decisions
-
-
-@pytest.mark.xfail(strict=True, reason="a late peak near a known track is booked to that track")
-def test_a_past_source_beside_a_known_one_alarms():
-    site = SyntheticSite(800)
-    site.add_source((88, 190), 5.0, START_S + 10)
-    site.add_source((178, 190), 20.0, START_S + 340, START_S + 380)
-    assert len(list_incidents(replay_with_outage(site, START_S + 330, START_S + 405))) == 2
-
-
-@pytest.mark.xfail(strict=True, reason="late readings are not tested on paths")
-def test_a_source_that_drives_past_in_an_outage_alarms():
-    for seed in range(4):
-        site = SyntheticSite(500, seed)
-        for step in range(30):
-            time_s = START_S + 105 + step
-            site.add_source((50 + 10 * step, 190), 5.0, time_s, time_s + 1)
-        assert list_incidents(replay_with_outage(site, START_S + 100, START_S + 150))
+from tests.engine.synthetic import START_S, SyntheticSite
+from tests.engine.test_backfill import replay_with_outage
 
 
 @pytest.mark.xfail(strict=True, reason="a past source is estimated once, from part of its readings")

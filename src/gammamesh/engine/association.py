@@ -220,12 +220,15 @@ def get_speed_bound(geometry: Geometry, incident: Incident) -> float:
     """Return the speed in m/s that the source of `incident` may have had when it was last listed.
 
     One that vanished after a brief stay, never seen as moving, went at most a spacing each way.
+    The cited readings of one that was found in a backfill do not bound its stay.
     """
     source, moving = incident.source, incident.moving_source
     if source and moving and source.last_s <= moving.last_s + MAX_UNTRACKED_S:
         speed_m_s = MAX_SPEED_RATIO * math.hypot(*moving.velocity_m_s) + MIN_SPEED_M_S
         return speed_m_s if any(moving.velocity_m_s) else PARAMETERS.max_speed_m_s
     is_gone = incident.state is State.ENDED and incident.live_track is None
+    if (track := incident.track) and track.last_s < track.found_s - LATE_S:
+        return 0.0
     if source and is_gone and (duration_s := source.last_s - source.onset_s + 1) < SETTLING_S:
         return min(2 * geometry.spacing_m / duration_s, PARAMETERS.max_speed_m_s)
     return 0.0

@@ -3,6 +3,7 @@
 import math
 
 import numpy as np
+from numpy.typing import NDArray
 
 from gammamesh.engine import smoother
 from gammamesh.engine.arrays import Flags, Floats, Singles, compile_kernel
@@ -239,9 +240,14 @@ class CellClasses:
         is_waived: Flags = self._has_margin & (self.predicted > self._classes)
         return is_waived
 
+    def _get_reported_classes(self) -> NDArray[np.uint8]:
+        """A cell stays blind while a source that arrived in its blind time may still be there."""
+        is_untested = self._state.untested_cells
+        return self._classes if is_untested is None else self._classes * ~is_untested
+
     def get_fractions(self) -> list[float]:
         """Return the share of the cells in each class, in the order of `CellClass`."""
-        classes = self._classes
+        classes = self._get_reported_classes()
         if self._is_yard.any():
             classes = self._cells.apply_yards(classes, self._yard_strengths_cps, self._is_yard)
         return [
@@ -251,5 +257,8 @@ class CellClasses:
 
     def build_coverage(self) -> Coverage:
         return self._cells.build_coverage(
-            self._weights[_COVERED], self._classes, self._yard_strengths_cps, self._is_yard
+            self._weights[_COVERED],
+            self._get_reported_classes(),
+            self._yard_strengths_cps,
+            self._is_yard,
         )

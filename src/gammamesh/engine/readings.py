@@ -15,6 +15,10 @@ RETENTION_S = 640
 LATE_S = 16
 """A reading that is older than this when it arrives is tested as of its own time."""
 
+FILL_PAUSE_S, FILL_TIMEOUT_S, FILLED_SHARE = 6, 64, 0.8
+"""[tuned] A backfill is filling a page until it pauses or lasts this long, or the page has this
+share of its readings. A region's detectors deliver a run of 48 s each in about 48 s."""
+
 RESTORED_PAGE_COUNT = 8
 """Pages are restored in aligned groups of this many, because each read of the archive is slow."""
 
@@ -113,6 +117,13 @@ def join_pages(
     return counts
 
 
+def _is_partial(counts: Counts) -> bool:
+    """Return whether the seconds that have any reading have under FILLED_SHARE of them."""
+    reading_counts = np.count_nonzero(counts >= 0, axis=1)
+    expected_count = np.count_nonzero(reading_counts) * counts.shape[1]
+    return bool(reading_counts.sum() < FILLED_SHARE * expected_count)
+
+
 class ReadingStore:
     """`pages` maps time_s // PAGE_S to counts [PAGE_S, slots].
 
@@ -128,6 +139,8 @@ class ReadingStore:
         self.oldest_write_s = NEVER_S
         self._written_s: dict[int, int] = {}
         """When each page last got a late reading or was restored, even if it stayed empty."""
+        self._filling_since_s: dict[int, int] = {}
+        """When each of `late_pages` became one."""
         self._partial_pages: set[int] = set()
         """Those that a late reading has opened. Their other readings may have been dropped."""
 
@@ -139,6 +152,17 @@ class ReadingStore:
             page = self._open_page(number)
             oldest_s = _store_readings(page, number * PAGE_S, slots, times_s, counts)
             self._mark_written(number, oldest_s, now_s)
+
+    def list_filling_pages(self, is_counted: Flags, now_s: int) -> set[int]:
+        """Return the late pages in which the slots `is_counted` are about to get more readings."""
+        since_s = self._filling_since_s
+        self._filling_since_s = {number: since_s.get(number, now_s) for number in self.late_pages}
+        return {
+            number
+            for number, first_s in self._filling_since_s.items()
+            if now_s < min(first_s + FILL_TIMEOUT_S, self._written_s.get(number, 0) + FILL_PAUSE_S)
+            and _is_partial(self.pages[number][:, is_counted])
+        }
 
     def take_dropped_spans(self, margin_page_count: int, now_s: int) -> list[Interval]:
         """Return the seconds within `margin_page_count` of a late page that may have been dropped.

@@ -26,6 +26,9 @@ class Retests:
         candidates = self._registry.list_mergeable()
         self._due_s = {track: self._due_s.get(track, 0) for track, _ in candidates}
         for track, causes in candidates:
+            if plateau := next((item for item in causes if self._is_overload(track, item)), None):
+                self._registry.absorb_track(track, plateau)
+                return True
             if fit.end_s < self._due_s[track] or not self._is_provisional(track, fit):
                 continue
             self._due_s[track] = fit.end_s + INTERVAL_S
@@ -47,6 +50,12 @@ class Retests:
                 self._due_s[cause] = fit.end_s + INTERVAL_S
                 return True
         return False
+
+    def _is_overload(self, track: Track, cause: Track) -> bool:
+        """Return whether `track` was found after `cause` had overloaded all counters around it."""
+        is_plateau = cause.estimate.saturated and self._registry.is_vague(cause)
+        is_later = track.found_s >= cause.found_s and not track.is_external
+        return is_plateau and is_later and cause.citation is not None and not cause.estimate.mode
 
     def _is_within(self, track: Track, cause: Track) -> bool:
         """Return whether `cause` adds enough to be the source of `track`.

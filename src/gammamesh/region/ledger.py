@@ -119,6 +119,12 @@ class Ledger:
                 holes.append((first & TIME_MASK, last & TIME_MASK))
         return self._holes_by_slot.get(slot, ())
 
+    def has_backlog(self, min_length_s: int, min_head_s: int) -> bool:
+        """Return whether a slot with a head from `min_head_s` on has a hole of `min_length_s`."""
+        firsts, lasts = self._holes.T
+        slots = firsts[lasts - firsts + 1 >= min_length_s] >> TIME_BITS
+        return bool((self._heads[slots] >= min_head_s).any())
+
     def select_awaited(self, readings: PackedReadings, newest_s: int = TIME_MASK) -> PackedReadings:
         """Return the `readings` through `newest_s` that are neither held nor declared lost."""
         return ledger_kernels.select_awaited(readings, self._heads, self._holes, newest_s)

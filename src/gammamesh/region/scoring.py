@@ -253,6 +253,11 @@ class Scorer:
             self._decisions.append(self._restate(Reason.INCIDENT_UPDATED, time_s))
         return self._decisions[decision_count:]
 
+    def mark_undelivered_readings(self) -> None:
+        """Withhold `clear`, because the detectors hold readings that the log still awaits."""
+        if monitor := self._get_current_monitor():
+            monitor.mark_unscored_readings()
+
     def declare_gap(self, first_s: int, last_s: int) -> Decision:
         """Return the decision that records an interval without a quorum."""
         if monitor := self._get_current_monitor():

@@ -1,0 +1,28 @@
+# Sources that existed only in an outage were missed, or shared an id
+
+**Found by** an independent tester of the engine.
+
+**How it showed.** See the table: seeds 3300000 to 3300023, in four orders of backfill. The fix was developed on the same seeds.
+
+| Source in the outage | Before | After |
+|---|---|---|
+| 20 cps, 60 to 115 m from a known one of 5 cps: located | 1 of 24 | 24 |
+| 10 cps beside a known one of 20 cps: located | 0 of 24 | 21 |
+| 5 cps at 10 m/s: alarms (23 with timely readings) | 4 of 24 | 19 |
+| Four of 20 cps in turn: located under their own ids | 76 of 96 | 92 |
+
+**Cause.** Any late peak within three spacings was booked to a known track. Only steps were tested, at the ends of pages.
+A page was tested, and its source estimated for good, as soon as its first detectors had delivered. And the short citation
+of such a source passed for a brief stay, so for a speed that reached any later source.
+
+**Fix.** A timely track explains only what its own excess reaches. Paths are tested wherever 4 s of a detector stand out.
+A page that is being filled waits for up to 64 s. A past source's citation gives no speed.
+
+**What failed.** Testing a standing source at those 4 s too took a passing one of 20 cps for two, in 12 of 24 runs.
+Following a past path with the present fit lost 4 of 24.
+
+**Cost.** A past source alarms up to 64 s later.
+
+**Still open.** The estimate is not revised, so a backfill of one detector after another can misplace a source or misstate its strength.
+
+**Tests.** `tests/engine/test_backfill.py`; `tests/engine/test_open_backfill.py` for what is open.
