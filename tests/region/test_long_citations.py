@@ -62,7 +62,7 @@ def test_citations_survive_the_radio_and_a_restatement(decision, seed, missing_f
     for actual, expected in zip(transmit_decisions(sent), sent, strict=True):
         assert (actual.citations, actual.batches) == (expected.citations, expected.batches)
         assert actual.evidence_checksum == expected.evidence_checksum
-        assert [item.risen_s for item in actual.sources] == [item.risen_s for item in sources]
+        assert [s.risen_s for s in actual.sources] == [s.risen_s for s in expected.sources]
         assert encode_decision(actual) == encode_decision(expected)
 
 
