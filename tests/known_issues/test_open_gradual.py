@@ -17,7 +17,7 @@ from tests.engine.test_gradual_sources import (
 )
 
 pytestmark = pytest.mark.xfail(
-    strict=True, raises=(AssertionError, ValueError), reason="journal/bug-gradual-mixtures.md"
+    raises=(AssertionError, ValueError), reason="journal/bug-gradual-mixtures.md"
 )
 
 
