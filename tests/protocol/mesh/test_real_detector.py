@@ -100,7 +100,10 @@ def test_three_line_bursts_at_9600_baud_lose_no_count(cluster):
             send_until_logged(500)
             for count in (600, 603, 606):
                 send_burst(range(count, count + 3))
-            counts = send_until_logged(501)
+            # Lines that were held arrive by backfill, after the newer ones.
+            while not set(range(600, 609)) <= set(counts := send_until_logged(501)):
+                assert time.monotonic() < deadline, counts
+                send_burst([501] * 3)
         finally:
             process.terminate()
     os.close(controller)
