@@ -184,3 +184,28 @@ def test_files_that_a_directory_leaves_unread_are_listed(tmp_path):
     log = open_counts([tmp_path], SITE)
     assert log.read_seconds(0, 1).tolist() == [[1, 2]]
     assert log.notes[-1].endswith(f"not read (2): {tmp_path / 'b.csv'}, {tmp_path / 'c.txt'}")
+
+
+def test_a_grouped_count_before_an_empty_last_column_is_not_read_as_its_thousands(directory):
+    rows = [f"{row}," for row in list_rows()]
+    rows[4] = f"{FIRST_S + 4},d0,1,523,"
+    reader, readings = read_lines(directory, f"{LONG_HEADER},note", *rows)
+    assert [reading.value for reading in readings] == [30, 31, 32, 33, 35, 36, 37, 38, 39]
+    assert "line 6: 5 cells, but the header has 4; quote values" in reader.notes[0]
+
+
+def test_a_grouped_coordinate_before_an_empty_last_column_is_refused(directory):
+    path = directory / "site.csv"
+    path.write_text("id,x_m,y_m,note\na,960,40,\nb,1,000.5,40,\n")
+    with pytest.raises(InputError, match="line 3: 5 cells, but the header has 4"):
+        read_site(path)
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [["0,310,620,", "1,311,621,"], ["0,31,62", "1,31,62,"], ["0,310,620", "1,311,621,,"]],
+)
+def test_trailing_delimiters_that_shift_no_cell_lose_no_row(directory, rows):
+    reader, readings = read_lines(directory, "time_s,d0,d1", *rows)
+    assert len(readings) == 4
+    assert reader.notes == []

@@ -10,6 +10,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
+from statistics import median_low
 from typing import NamedTuple, TextIO
 
 import numpy as np
@@ -159,9 +160,9 @@ class Table(Header):
         for block in self.read_blocks(1 << 20):
             rows = list(self.parse_rows(self.close_quotes(block)))
             self.check_blank_lines(block, len(rows))
-            for line, cells in rows:
-                if any(cells[width:]):
-                    raise self.build_error(line, describe_width(self, len(cells)))
+            for (line, cells), cell_count in zip(rows, count_cells(rows, width), strict=True):
+                if cell_count > width:
+                    raise self.build_error(line, describe_width(self, cell_count))
                 yield line, cells + [""] * (width - len(cells))
 
     def close_quotes(self, block: TextBlock) -> TextBlock:
@@ -219,6 +220,28 @@ def open_table(
         raise InputError(f"{path}: {error.strerror}") from None
 
 
+def count_cells(rows: list[Row], width: int) -> list[int]:
+    """Return each row's number of cells, without mere trailing delimiters past `width`.
+
+    An unquoted "1,523" makes its row longer than the others, and fills a later column than they do.
+    """
+    shapes = [(len(cells), len(_strip_empty_cells(cells))) for _, cells in rows]
+    usual_count = min((count for count, _ in shapes if count >= width), default=width)
+    filled_counts = [filled for count, filled in shapes if count == usual_count]
+    usual_filled = min(median_low(filled_counts or [width]), width)
+    return [
+        count if filled > (usual_filled if count > usual_count else width) else min(count, width)
+        for count, filled in shapes
+    ]
+
+
+def _strip_empty_cells(cells: list[str]) -> list[str]:
+    end = len(cells)
+    while end and not cells[end - 1]:
+        end -= 1
+    return cells[:end]
+
+
 def describe_width(header: Header, cell_count: int) -> str:
     cause = f"{cell_count} cell{'s' * int(cell_count > 1)}, but the header has {len(header.header)}"
     return cause + "; quote values that contain the delimiter" * int(
@@ -232,10 +255,7 @@ def split_line(text: str, delimiter: str) -> list[str]:
         row = next(csv.reader([text], delimiter=delimiter, skipinitialspace=True))
     except csv.Error:
         return []
-    cells = [cell.strip() for cell in row]
-    while cells and not cells[-1]:
-        cells.pop()
-    return cells
+    return _strip_empty_cells([cell.strip() for cell in row])
 
 
 def _read_line(path: Path, file: TextIO, line: int) -> str:

@@ -23,6 +23,7 @@ from gammamesh.planning.files.table import (
     Row,
     Table,
     TextBlock,
+    count_cells,
     open_table,
     split_line,
 )
@@ -107,9 +108,7 @@ def _split_block(table: Table, layout: Layout, lines: TextBlock) -> Block | None
         return None
     padded = [cells + [""] * (width - len(cells)) for _, cells in rows]
     arrays = {column: pa.array([cells[column] for cells in padded]) for column in layout.columns}
-    cell_counts = np.array(
-        [len(cells) if any(cells[width:]) else min(len(cells), width) for _, cells in rows]
-    )
+    cell_counts = np.array(count_cells(rows, width))
     return Block(
         layout, arrays, len(rows), table.get_decimal_separator(), rows.__getitem__, cell_counts
     )
