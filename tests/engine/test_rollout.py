@@ -108,13 +108,14 @@ def test_detectors_that_learn_beside_a_source_find_the_next_one(strength_cps, of
     assert get_standing_decision(decisions, START_S + 2290).sources
 
 
-def test_a_source_that_arrives_while_moved_detectors_are_off_is_located():
+@pytest.mark.parametrize(("offset_m", "field"), [(0.2, "sources"), (3.0, "unverified")])
+def test_a_source_that_arrives_while_moved_detectors_are_off_is_located(offset_m, field):
     site = SyntheticSite(1500, layout=LAYOUT)
     site.add_source(POINT, 4.0, DETECTORS_S + 10)
-    decisions = replay_rollout(site, revise_layout(ALL_SLOTS), ALL_SLOTS, downtime_s=60)
+    decisions = replay_rollout(site, revise_layout(ALL_SLOTS, offset_m), ALL_SLOTS, downtime_s=60)
     first = get_standing_decision(decisions, DETECTORS_S + 100).sequence
     assert Verdict.CLEAR not in {item.verdict for item in decisions if item.sequence >= first}
-    (item,) = decisions[-1].unverified
+    (item,) = getattr(decisions[-1], field)
     assert math.dist((item.x_m, item.y_m), POINT) < item.radius_m
 
 
@@ -141,4 +142,48 @@ def test_a_declared_efficiency_raises_no_alarm(count, efficiency):
     revised = revise_layout(slots, 0.2 * (efficiency == 1), efficiency=efficiency)
     decisions = replay_rollout(site, revised, slots)
     assert list_incidents(decisions) == []
+    assert decisions[-1].verdict is Verdict.CLEAR
+
+
+@pytest.mark.parametrize("revision", [{"offset_m": 0, "height_m": 4.1}, {"offset_m": 0.1}])
+def test_a_source_that_arrives_as_resurveyed_detectors_restart_alarms(revision):
+    site = SyntheticSite(500, layout=LAYOUT)
+    site.add_source(POINT, 5.0, DETECTORS_S + 13)
+    decisions = replay_rollout(site, revise_layout(ALL_SLOTS, **revision), ALL_SLOTS, downtime_s=10)
+    (source,) = decisions[-1].sources
+    assert math.dist((source.x_m, source.y_m), POINT) < 20
+    for batch in find_first_alarm(decisions).batches:
+        assert (batch.slot in ALL_SLOTS) == (batch.first_s < DETECTORS_S)
+
+
+@pytest.mark.parametrize("revision", [{"offset_m": 0, "height_m": 8.0}, {"offset_m": 3.0}])
+def test_a_source_that_arrives_as_detectors_relearn_is_located(revision):
+    site = SyntheticSite(600, layout=LAYOUT)
+    site.add_source(POINT, 3.5, DETECTORS_S + 13)
+    decisions = replay_rollout(site, revise_layout(ALL_SLOTS, **revision), ALL_SLOTS, downtime_s=10)
+    (item,) = decisions[-1].unverified
+    assert math.dist((item.x_m, item.y_m), POINT) < item.radius_m
+
+
+@pytest.mark.parametrize(
+    ("revision", "expected"),
+    [
+        ({"offset_m": 0.2}, Verdict.CLEAR),
+        ({"offset_m": 3.0}, Verdict.UNDECIDED),
+        ({"offset_m": 0, "height_m": 8.0}, Verdict.UNDECIDED),
+    ],
+)
+def test_a_source_that_leaves_as_revised_detectors_restart_leaves_the_alarm(revision, expected):
+    site, slots = SyntheticSite(1100, layout=LAYOUT), list_nearest_slots(12)
+    site.add_source(POINT, 10.0, START_S + 150, DETECTORS_S + 5)
+    decisions = replay_rollout(site, revise_layout(slots, **revision), slots, downtime_s=10)
+    assert get_standing_decision(decisions, DETECTORS_S).sources
+    assert not get_standing_decision(decisions, DETECTORS_S + 150).sources
+    assert decisions[-1].verdict is expected
+    assert bool(decisions[-1].unverified) == (expected is Verdict.UNDECIDED)
+
+
+def test_a_region_is_clear_soon_after_a_staggered_resurvey():
+    site, restarts_s = SyntheticSite(700, layout=LAYOUT), DETECTORS_S + 2 * np.array(ALL_SLOTS)
+    decisions = replay_rollout(site, revise_layout(ALL_SLOTS), ALL_SLOTS, restarts_s, 10)
     assert decisions[-1].verdict is Verdict.CLEAR

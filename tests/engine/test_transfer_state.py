@@ -1,4 +1,5 @@
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
 from gammamesh.engine.monitor import RegionMonitor, calibrate_region, transfer_state
@@ -10,7 +11,8 @@ from tests.planning.sites import build_lattice, build_site
 CONFIG = Config()
 
 
-def test_transferred_backgrounds_reveal_a_source_that_is_there_from_the_start():
+@pytest.mark.parametrize("offset_m", [0.0, 0.2])
+def test_transferred_backgrounds_reveal_a_source_that_is_there_from_the_start(offset_m):
     points = build_lattice(10, 10)
     (parent,) = plan_regions(build_site(points), CONFIG.planner)
     generator = np.random.default_rng(3)
@@ -19,6 +21,7 @@ def test_transferred_backgrounds_reveal_a_source_that_is_there_from_the_start():
     state = calibrate_region(parent, CONFIG.detection, counts)
     rows = generator.permutation(np.flatnonzero(points[:, 0] > 100))
     specs = [replace(parent.detectors[row], index=100 + row, region=1) for row in rows.tolist()]
+    specs = [replace(spec, x_m=spec.x_m + offset_m) for spec in specs]
     child = replace(parent, region=1, bounds_m=(100, *parent.bounds_m[1:]), detectors=tuple(specs))
 
     monitor = RegionMonitor(child, CONFIG.detection, transfer_state(state, parent, child))

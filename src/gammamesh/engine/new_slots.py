@@ -1,26 +1,45 @@
 """Keeps sources out of the first level of a slot that a plan revision has added.
 
-The level is learned net of the accepted changes. A slot's *predecessor* is a retired slot at the
-same position, whose level shows a source that arrived while neither of the two reported.
+The level is learned net of the accepted changes. A slot's *predecessor* is the nearest retired
+slot, whose level shows a source that arrived or left while neither of the two reported.
 """
 
 import math
 
 import numpy as np
 
-from gammamesh.engine.arrays import Floats, Indexes
+from gammamesh.engine.arrays import Floats, Indexes, Point, Span
 from gammamesh.engine.changes import ChangeKind
 from gammamesh.engine.fit import predict_excess
 from gammamesh.engine.geometry import SHARED_POSITION_SPACINGS, Geometry, build_grid
 from gammamesh.engine.parameters import PARAMETERS
-from gammamesh.engine.smoother import EXCESS, FIELD, LEVEL, P_EE, P_LL, REFERENCE, RESPONSE
+from gammamesh.engine.smoother import (
+    EXCESS,
+    FIELD,
+    INFORMATION,
+    LEVEL,
+    P_EE,
+    P_LL,
+    REFERENCE,
+    RESPONSE,
+    SCORE,
+)
 from gammamesh.engine.state import EngineState
+from gammamesh.engine.succession import SAME_MOUNT_SD
+from gammamesh.engine.track import Track, TrackState
 from gammamesh.model.decision import Cause, UnverifiedItem
 
-SAME_MOUNT_SD, OTHER_MOUNT_SD = 0.02, 0.1
-"""[physics] Of a level about its predecessor's: with its height and tube, and with others."""
+PREDECESSOR_SPACINGS = 0.25
+"""[physics] The error of a position from a handheld receiver: 10 m at the design spacing."""
+OTHER_MOUNT_SD = 0.1
+"""[physics] Of a level about that of another height or tube at the same position."""
 SITING_SD = 0.2
 """[physics] Of a level about the region's median."""
+REVISION_SDS = np.array([SAME_MOUNT_SD, OTHER_MOUNT_SD / 2, OTHER_MOUNT_SD, 2**0.5 * SITING_SD])
+"""Equally likely bounds on the scatter of all new levels about their predecessors'. A revision may
+only correct the site file, or record detectors that were really moved or exchanged."""
+DEPARTURE_NATS = 3.5
+"""[tuned] From these log odds on, a source that the new slots lack becomes an unverified item."""
 MIN_COMMON_COUNT = 8
 """The median of this many successors measures the weather since their predecessors."""
 RISE_NATS = 10.0
@@ -32,11 +51,17 @@ class NewSlots:
 
     def __init__(self, geometry: Geometry, state: EngineState, slots: Indexes) -> None:
         self._geometry, self._state, self._slots = geometry, state, slots
-        squares_m2 = geometry.compute_squared_distances_m2(geometry.positions[slots])
-        is_near = squares_m2 < (SHARED_POSITION_SPACINGS * geometry.spacing_m) ** 2
+        positions = geometry.positions
+        distances = np.sqrt(geometry.compute_squared_distances_m2(positions[slots]))
+        distances /= geometry.spacing_m
+        is_near = distances < PREDECESSOR_SPACINGS
         is_near &= ~geometry.active & (state.prior[REFERENCE] > 0)
         self._has_predecessor = is_near.any(axis=1)
-        self._predecessors = (is_near * np.arange(geometry.slot_count)).argmax(axis=1)
+        differences = np.linalg.norm(positions[slots, None] - positions, axis=2)
+        self._predecessors = np.where(is_near, differences, np.inf).argmin(axis=1)
+        is_moved = distances[np.arange(len(slots)), self._predecessors] >= SHARED_POSITION_SPACINGS
+        is_same = np.isclose(positions[slots, 2:], positions[self._predecessors, 2:]).all(axis=1)
+        self._max_sds = np.select([is_moved, is_same], [np.inf, SAME_MOUNT_SD], OTHER_MOUNT_SD)
         self._scales = geometry.efficiency[slots] / geometry.efficiency[self._predecessors]
         self._scales *= self._has_predecessor
         self.is_affected = bool(state.changes or self._has_predecessor.any())
@@ -60,64 +85,125 @@ class NewSlots:
                 state.prior[EXCESS, slots] += change.excess[slots]
                 state.prior[P_EE, slots] += change.variance[slots]
 
+    def record_departures(
+        self, states: Floats, outputs: Floats, rates_cps: Floats
+    ) -> list[tuple[Track, Span]]:
+        """Return each standing source that `rates_cps` lack, and the span in which it left.
+
+        Its position is listed, because the new levels may just be lower than their predecessors'.
+        `states` and `outputs` [bins, rows, slots] are the smoother's after each bin.
+        """
+        state, slots, rows = self._state, self._slots, self._has_predecessor
+        if not rows.any():
+            return []
+        expected_cps = self._predict_backgrounds(states, rates_cps)
+        variances = self._compute_variances(states, rates_cps)
+        first = int(state.sums[1][:, slots].any(axis=1).argmax())
+
+        def integrate_scatter(excess_cps: Floats) -> float:
+            scatter = (PARAMETERS.source_scatter_sd * excess_cps) ** 2
+            nats = self._compare_levels(rates_cps - excess_cps, expected_cps, variances + scatter)[
+                2
+            ]
+            return float(np.logaddexp.reduce(nats))
+
+        departures, total_cps = [], self._average_bins(states[:, EXCESS, slots])
+        for track in state.tracks:
+            if track.state is not TrackState.STANDING:
+                continue
+            change = state.changes[track.change_id]
+            excess = change.excess
+            nats = integrate_scatter(total_cps - excess[slots]) - integrate_scatter(total_cps)
+            # The learned slots can only refute it: a drop that they show has its own test.
+            indexes = slice(max(first - 1, 0), first + 2)
+            drops = outputs[indexes, SCORE] @ excess + outputs[indexes, INFORMATION] @ excess**2 / 2
+            nats -= max(drops.min(), 0)
+            if nats > DEPARTURE_NATS and change.start[1] <= state.edges_s[first]:
+                first_s = max(int(state.edges_s[indexes.start]), change.start[1])
+                departures.append((track, (first_s, int(state.edges_s[first + 1]))))
+                self._list_point(track.estimate.point)
+        return departures
+
     def estimate_backgrounds(self, states: Floats, rates_cps: Floats) -> Floats:
         """Return the measured `rates_cps` without the excess, and list a rise that is left.
 
         `states` [bins, rows, slots] are the filter's after each bin. Where the excess is too
         uncertain to subtract, the result tends to the predecessor's rate or the region's median.
         """
-        geometry, state, slots = self._geometry, self._state, self._slots
-        exposures_s = state.sums[1][:, slots]
-
-        def average(values: Floats) -> Floats:
-            means: Floats = np.average(values, axis=0, weights=exposures_s)
-            return means
-
-        net_cps = rates_cps - average(states[:, EXCESS, slots])
-        variances = average(states[:, P_EE, slots])
-        variances += state.dispersion * rates_cps / exposures_s.sum(axis=0)
-        known_cps = states[:, LEVEL] + states[:, FIELD] * states[:, RESPONSE]
-        nominal_cps = (known_cps[-1] / geometry.efficiency)[state.prior[REFERENCE] > 0]
-        expected_cps = np.where(
-            self._has_predecessor,
-            self._scales * average(known_cps[:, self._predecessors]),
-            np.median(nominal_cps) * geometry.efficiency[slots] if len(nominal_cps) else rates_cps,
-        )
+        net_cps = rates_cps - self._average_bins(states[:, EXCESS, self._slots])
+        excess_variances = self._average_bins(states[:, P_EE, self._slots])
+        expected_cps = self._predict_backgrounds(states, rates_cps)
         if self._has_predecessor.any():
-            variances += self._scales**2 * states[-1, P_LL, self._predecessors]
+            variances = excess_variances + self._compute_variances(states, rates_cps)
             self._list_rise(net_cps, expected_cps, variances)
-        excess_variances = average(states[:, P_EE, slots])
         shares = excess_variances / (excess_variances + (SITING_SD * expected_cps) ** 2 + 1e-9)
         backgrounds_cps: Floats = np.maximum(
             net_cps + shares * (expected_cps - net_cps), np.minimum(rates_cps, expected_cps) / 2
         )
         return backgrounds_cps
 
+    def _average_bins(self, values: Floats) -> Floats:
+        means: Floats = np.average(values, axis=0, weights=self._state.sums[1][:, self._slots])
+        return means
+
+    def _predict_backgrounds(self, states: Floats, rates_cps: Floats) -> Floats:
+        """Return the predecessors' rates without any excess, or else the region's median."""
+        efficiency = self._geometry.efficiency
+        known_cps = states[:, LEVEL] + states[:, FIELD] * states[:, RESPONSE]
+        nominal_cps = (known_cps[-1] / efficiency)[self._state.prior[REFERENCE] > 0]
+        return np.where(
+            self._has_predecessor,
+            self._scales * self._average_bins(known_cps[:, self._predecessors]),
+            np.median(nominal_cps) * efficiency[self._slots] if len(nominal_cps) else rates_cps,
+        )
+
+    def _compute_variances(self, states: Floats, rates_cps: Floats) -> Floats:
+        """Return the counting variance of `rates_cps`, plus that of the predecessors' levels."""
+        state = self._state
+        variances: Floats = state.dispersion * rates_cps / state.sums[1][:, self._slots].sum(axis=0)
+        variances += self._scales**2 * states[-1, P_LL, self._predecessors]
+        return variances
+
+    def _compare_levels(
+        self, net_cps: Floats, expected_cps: Floats, variances: Floats
+    ) -> tuple[Floats, Floats, Floats]:
+        """Return the steps from the predecessors, and their weights and log likelihood.
+
+        The last two have a row for each of REVISION_SDS.
+        """
+        rows = self._has_predecessor
+        expected_cps = expected_cps[rows]
+        steps_cps = net_cps[rows] - expected_cps
+        if len(steps_cps) >= MIN_COMMON_COUNT:
+            steps_cps -= np.median(steps_cps / expected_cps) * expected_cps
+        sds_cps = np.minimum(REVISION_SDS[:, None], self._max_sds[rows]) * expected_cps
+        weights = 1 / (variances[rows] + sds_cps**2)
+        return steps_cps, weights, (np.log(weights) - weights * steps_cps**2).sum(axis=1) / 2
+
     def _list_rise(self, net_cps: Floats, expected_cps: Floats, variances: Floats) -> None:
         """List a source-shaped rise over the predecessors, which a survey must then accept."""
-        geometry, state, rows = self._geometry, self._state, self._has_predecessor
-        slots, expected_cps = self._slots[rows], expected_cps[rows]
-        steps_cps = net_cps[rows] - expected_cps
-        if len(slots) >= MIN_COMMON_COUNT:
-            steps_cps -= np.median(steps_cps / expected_cps) * expected_cps
-        mounts = geometry.positions[:, 2:]
-        is_same = np.isclose(mounts[slots], mounts[self._predecessors[rows]]).all(axis=1)
-        sds_cps = np.where(is_same, SAME_MOUNT_SD, OTHER_MOUNT_SD) * expected_cps
+        geometry, slots = self._geometry, self._slots[self._has_predecessor]
+        steps_cps, weights, log_shares = self._compare_levels(net_cps, expected_cps, variances)
+        log_shares -= np.logaddexp.reduce(log_shares)
         points = build_grid(*geometry.build_axes(geometry.cell_m))
         responses = geometry.compute_responses(points, slots)
-        weighted = responses / (variances[rows] + sds_cps**2)
-        scores = np.maximum(weighted @ steps_cps, 0)
-        nats = scores**2 / (2 * (weighted * responses).sum(axis=1) + 1e-30)
+        scores = np.maximum(responses @ (weights * steps_cps).T, 0)
+        ratios = scores**2 / (2 * responses**2 @ weights.T + 1e-30)
+        nats = np.logaddexp.reduce(ratios + log_shares, axis=1)
         nearest_m2 = geometry.compute_squared_distances_m2(points)[:, slots].min(axis=1)
         nats *= nearest_m2 <= geometry.spacing_m**2
-        x_m, y_m = points[nats.argmax()].round(1).tolist()
+        if nats.max() > RISE_NATS:
+            self._list_point(tuple(points[nats.argmax()].tolist()))
+
+    def _list_point(self, point: Point) -> None:
+        state, (x_m, y_m) = self._state, np.round(point, 1).tolist()
         items = state.site_memory.calibration_peaks
-        if nats.max() > RISE_NATS and all(
-            math.dist((x_m, y_m), (item.x_m, item.y_m)) > item.radius_m
+        if all(
+            math.dist(point, (item.x_m, item.y_m)) > item.radius_m
             or item.since_s < state.edges_s[0]
             for item in items
         ):
-            radius_m, cause = round(geometry.spacing_m, 1), Cause.POSSIBLE_SOURCE
+            radius_m, cause = round(self._geometry.spacing_m, 1), Cause.POSSIBLE_SOURCE
             items.append(
                 UnverifiedItem(
                     x_m=x_m, y_m=y_m, radius_m=radius_m, since_s=state.time_s, cause=cause
