@@ -12,9 +12,11 @@ without a test that the source still stood. Any change of height had a scatter o
 move. After a larger one, `engine/new_slots.py` marginalizes the scatter, and ends a source that the new slots lack.
 
 **What failed.** With all detectors relearning, the test of a wrong ending reopened the departed source after 64 s.
+With a threshold of 10 nats, 7 of 80 target sources that arrived during a move of 3 m were not listed; the weakest had 6.5.
 
-**Cost.** In 6 seeds for each case, from 3370000 on: after a real move of 12 detectors by 2 m that changes their levels
-by 5%, 1 run is `clear` after 1,100 s, against 6 before. A shower that rises during a small move gives a false alarm in 7
-of 36 runs, against 5 before.
+**Cost.** Sites of 49 detectors, seeds from 3400000 on. A real move of 2 m that changes each level by 5% can look like a
+source. An hour later, 6 of 8 sites are `clear` if 12 detectors moved (7 before), and 1 of 8 if all did (3 before).
+None alarmed. After a move of 3 m, noise lists an item at 0 of 80 sites with unchanged levels, and at 2 of 80 with 5%.
+A first shower that rises during a small move gave a false alarm at 1 of 36 sites, against 0 before.
 
 **Tests.** `tests/engine/test_rollout.py` and `tests/engine/test_transfer_state.py`.

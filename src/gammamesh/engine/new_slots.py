@@ -41,9 +41,10 @@ only correct the site file, or record detectors that were really moved or exchan
 DEPARTURE_NATS = 3.5
 """[tuned] From these log odds on, a source that the new slots lack becomes an unverified item."""
 MIN_COMMON_COUNT = 8
-"""The median of this many successors measures the weather since their predecessors."""
-RISE_NATS = 10.0
-"""[spec] Noise reaches this somewhere in a region in under 1% of the moves of all its detectors."""
+"""The median of this many successors measures the weather since their predecessors, unless the
+learned slots are more. The median of a few adjacent ones would hold a part of a source."""
+RISE_NATS = 6.0
+"""[tuned] A target source exceeds this. Noise does in a few percent of the real moves."""
 
 
 class NewSlots:
@@ -101,10 +102,8 @@ class NewSlots:
         first = int(state.sums[1][:, slots].any(axis=1).argmax())
 
         def integrate_scatter(excess_cps: Floats) -> float:
-            scatter = (PARAMETERS.source_scatter_sd * excess_cps) ** 2
-            nats = self._compare_levels(rates_cps - excess_cps, expected_cps, variances + scatter)[
-                2
-            ]
+            total_variances = variances + (PARAMETERS.source_scatter_sd * excess_cps) ** 2
+            *_, nats = self._compare_levels(rates_cps - excess_cps, expected_cps, total_variances)
             return float(np.logaddexp.reduce(nats))
 
         departures, total_cps = [], self._average_bins(states[:, EXCESS, slots])
@@ -174,7 +173,8 @@ class NewSlots:
         rows = self._has_predecessor
         expected_cps = expected_cps[rows]
         steps_cps = net_cps[rows] - expected_cps
-        if len(steps_cps) >= MIN_COMMON_COUNT:
+        learned_count = int(np.count_nonzero(self._state.prior[REFERENCE, self._geometry.active]))
+        if len(steps_cps) >= max(MIN_COMMON_COUNT, learned_count):
             steps_cps -= np.median(steps_cps / expected_cps) * expected_cps
         sds_cps = np.minimum(REVISION_SDS[:, None], self._max_sds[rows]) * expected_cps
         weights = 1 / (variances[rows] + sds_cps**2)
