@@ -151,6 +151,28 @@ def test_an_accepted_slow_excess_is_clear_until_it_grows_or_is_revoked(sequel):
     assert_located(decisions[-1], POINT)
 
 
+@pytest.mark.parametrize("final_cps", [3.5, 8])
+def test_an_acceptance_in_rain_covers_no_later_growth(final_cps):
+    site = build_site(32)
+    add_course(site, (0, 18, 20, 26), (0, 3.5, 3.5, final_cps))
+    for start_s in range(19 * HOUR_S, 26 * HOUR_S, 1800):
+        site.add_shower(ONSET_S + start_s, peak_fraction=0.15, edge_m=1e9)
+    counts = site.draw_counts()
+    monitor = site.create_monitor(counts)
+    (item,) = run_until(monitor, counts, ONSET_S + 19 * HOUR_S)[-1].unverified
+    run_until(monitor, counts, ONSET_S + 19 * HOUR_S + 600)
+    acceptance = Acceptance(
+        key=1,
+        x_m=item.x_m,
+        y_m=item.y_m,
+        radius_m=item.radius_m,
+        time_s=monitor.time_s,
+        max_strength_cps=0,
+    )
+    decisions = [monitor.accept_background(acceptance), *run_until(monitor, counts, site.end_s)]
+    assert (decisions[-1].verdict is Verdict.CLEAR) == (final_cps == 3.5)
+
+
 def compute_slow_change(site, kind):
     """Return the relative change [slots] of the backgrounds."""
     distances_m = np.hypot(*(site.points - POINT).T)

@@ -1,19 +1,16 @@
-"""Sources that grow without a step beside each other, under a stack, or during rain."""
+"""Sources that grow without a step beside each other, or under a stack."""
 
 import math
 
 import numpy as np
 import pytest
 
-from gammamesh.model.decision import Acceptance, Verdict
 from tests.engine.test_gradual_sources import (
-    HOUR_S,
     ONSET_S,
     POINT,
     add_course,
     assert_estimate,
     build_site,
-    run_until,
 )
 
 pytestmark = pytest.mark.xfail(
@@ -57,24 +54,3 @@ def test_sources_that_grow_together_each_get_an_estimate(point_count, radius_m, 
 @pytest.mark.parametrize("seed", range(2))
 def test_a_source_that_grows_under_a_stack_alarms_at_its_strength(seed):
     assert_estimate(replay_growth_under_stack(2.5, 14, seed)[-1], 14)
-
-
-def test_an_acceptance_in_rain_covers_no_later_growth():
-    site = build_site(32)
-    add_course(site, (0, 18, 20, 26), (0, 3.5, 3.5, 8))
-    for start_s in range(19 * HOUR_S, 26 * HOUR_S, 1800):
-        site.add_shower(ONSET_S + start_s, peak_fraction=0.15, edge_m=1e9)
-    counts = site.draw_counts()
-    monitor = site.create_monitor(counts)
-    (item,) = run_until(monitor, counts, ONSET_S + 19 * HOUR_S)[-1].unverified
-    run_until(monitor, counts, ONSET_S + 19 * HOUR_S + 600)
-    acceptance = Acceptance(
-        key=1,
-        x_m=item.x_m,
-        y_m=item.y_m,
-        radius_m=item.radius_m,
-        time_s=monitor.time_s,
-        max_strength_cps=0,
-    )
-    decisions = [monitor.accept_background(acceptance), *run_until(monitor, counts, site.end_s)]
-    assert decisions[-1].verdict is not Verdict.CLEAR

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from gammamesh.engine import baselines, smoother
-from gammamesh.engine.arrays import Flags, Floats, Indexes, Point
+from gammamesh.engine.arrays import Flags, Floats, Indexes
 from gammamesh.engine.changes import ChangeKind
 from gammamesh.engine.contrast import Contrast
 from gammamesh.engine.field import FieldModel
@@ -23,6 +23,7 @@ from gammamesh.engine.site_memory import LongTermExcess
 from gammamesh.engine.source_meter import MIN_NOISE_CPS, UNKNOWN_VARIANCE
 from gammamesh.engine.state import EngineState, LongTermRates
 from gammamesh.engine.unverified import find_accepted
+from gammamesh.model.decision import Acceptance
 from gammamesh.model.status import DetectorFault
 
 WINDOW_S, MIN_READING_COUNT = 256, 32
@@ -46,6 +47,9 @@ FRINGE_REACH = 3.0
 
 OUTLIER_SIGMAS = 3.0
 """A detector this far from its baseline has changed by more than drift."""
+
+CEILING_SIGMAS = 2.0
+"""An accepted excess is at most this far above each of its measurements in rain."""
 
 EXCESS_SCATTER_SD = 0.15
 """[physics] Of a detector's excess about its model, from shielding and undeclared efficiency."""
@@ -79,8 +83,12 @@ class Residual(NamedTuple):
         shifts_cps = self.backgrounds_cps * _measure_common_change(
             self.steps - excess_cps, self.backgrounds_cps, is_quiet
         )
+        return self.shift_backgrounds(shifts_cps)
+
+    def shift_backgrounds(self, offsets_cps: Floats) -> "Residual":
+        """Return the residual in which `offsets_cps` [slots] of the steps are background."""
         return self._replace(
-            steps=self.steps - shifts_cps, backgrounds_cps=self.backgrounds_cps + shifts_cps
+            steps=self.steps - offsets_cps, backgrounds_cps=self.backgrounds_cps + offsets_cps
         )
 
     def build_measurement(self) -> Measurement:
@@ -128,7 +136,11 @@ class LongTermBaseline:
             is_new &= residual.change_variances < means_cps / WINDOW_S
             rates.rates_cps[is_new] = means_cps[is_new] / (1 + common)
         self._record_acceptances(rates, residual)
-        residual = residual._replace(steps=residual.steps - sum(rates.accepted_cps.values()))
+        steps = residual.steps - sum(rates.accepted_cps.values())
+        for key, item in state.acceptances.items():
+            if key in rates.ceilings_cps:
+                steps -= np.minimum(steps, rates.ceilings_cps[key]) * self._find_near_slots(item)
+        residual = residual._replace(steps=steps)
         if residual.is_dry:
             self._follow_rates(rates, residual, common)
         self.newest = residual
@@ -141,13 +153,6 @@ class LongTermBaseline:
             for item in self._state.site_memory.long_term_excesses
             if not find_accepted(self._geometry, acceptances, np.array([item.point]), item.since_s)
         ]
-
-    def is_being_accepted(self, point: Point) -> bool:
-        """Return whether an acceptance of `point` awaits the dry counts that measure its excess."""
-        rates = self._state.long_term_rates
-        assert rates is not None
-        waiting = (a for a in self._state.acceptances.values() if a.key not in rates.accepted_cps)
-        return bool(find_accepted(self._geometry, waiting, np.array([point]), 0)[0])
 
     def find_rise_times(self, latest_s: int) -> Indexes:
         """Return since when each slot has exceeded its baseline, and at most `latest_s`."""
@@ -218,21 +223,37 @@ class LongTermBaseline:
         return sums
 
     def _record_acceptances(self, rates: LongTermRates, residual: Residual) -> None:
-        """Keep the steps around each acceptance as they first were, until they fall again."""
-        geometry, accepted_cps = self._geometry, rates.accepted_cps
+        """Keep the steps around each acceptance as they first were, until they fall again.
+
+        Counts in rain only bound them, so that growth before the first dry ones is not accepted.
+        """
+        accepted_cps = rates.accepted_cps
         max_cps = residual.steps + OUTLIER_SIGMAS * np.sqrt(residual.variances)
         for key, item in self._state.acceptances.items():
             if item.is_revoked:
                 accepted_cps.pop(key, None)
+                rates.ceilings_cps.pop(key, None)
             elif residual.is_dry and key in accepted_cps:
                 accepted_cps[key] = np.minimum(accepted_cps[key], max_cps.clip(0))
             elif residual.is_dry:
-                distances_m = geometry.compute_distances_m((item.x_m, item.y_m))
-                is_near = distances_m < item.radius_m + FRINGE_REACH * geometry.spacing_m
-                for other in self.list_open_excesses():
-                    is_near &= distances_m < geometry.compute_distances_m(other.point)
-                steps = residual.steps - sum(accepted_cps.values())
-                accepted_cps[key] = np.where(is_near & residual.is_quiet, steps, 0.0)
+                steps = np.minimum(residual.steps, rates.ceilings_cps.pop(key, np.inf))
+                steps -= sum(accepted_cps.values())
+                accepted_cps[key] = steps * (self._find_near_slots(item) & residual.is_quiet)
+            elif key not in accepted_cps:
+                sds = np.sqrt(residual.variances + residual.change_variances)
+                ceilings_cps = (residual.steps + CEILING_SIGMAS * sds).clip(0)
+                rates.ceilings_cps[key] = np.minimum(
+                    rates.ceilings_cps.get(key, np.inf), ceilings_cps
+                )
+
+    def _find_near_slots(self, acceptance: Acceptance) -> Flags:
+        """Return the slots in the fringe of `acceptance` that no open excess is closer to."""
+        geometry = self._geometry
+        distances_m = geometry.compute_distances_m((acceptance.x_m, acceptance.y_m))
+        is_near = distances_m < acceptance.radius_m + FRINGE_REACH * geometry.spacing_m
+        for item in self.list_open_excesses():
+            is_near &= distances_m < geometry.compute_distances_m(item.point)
+        return is_near
 
     def _follow_rates(self, rates: LongTermRates, residual: Residual, common: float) -> None:
         """Move `rates` towards the dry counts, by no more than drift explains."""

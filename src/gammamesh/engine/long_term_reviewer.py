@@ -96,7 +96,6 @@ class LongTermReviewer:
         self._end_excesses(residual, known + refuted)
         for peak in peaks:
             is_known = any(self._is_near(peak.point, point) for point in known)
-            is_known |= self._baseline.is_being_accepted(peak.point)
             if not is_known and self._is_plausible(peak, residual):
                 if self._is_source(peak, residual) and self._add_source(peak, residual, fit):
                     return True
