@@ -2,8 +2,14 @@
 
 import math
 
+import numpy as np
+from msgspec.structs import replace
+
+from gammamesh.engine.association import SETTLING_S
+from gammamesh.engine.changes import find_bins
 from gammamesh.engine.evidence import NORMAL_95
-from gammamesh.engine.lifecycle import Incident
+from gammamesh.engine.geometry import Geometry
+from gammamesh.engine.lifecycle import Event, Incident, State, apply_event
 from gammamesh.engine.state import EngineState
 from gammamesh.engine.track import Track, TrackState
 from gammamesh.model.decision import Acceptance
@@ -17,6 +23,51 @@ def find_acceptance(state: EngineState, incident: Incident) -> Acceptance | None
         if not item.is_revoked and is_unchanged(track, item) and _is_subject(state, incident, item):
             return item
     return None
+
+
+def adopt_acceptances(state: EngineState, geometry: Geometry) -> None:
+    """Take over each accepted source that only the parent of a split had the readings of.
+
+    The parent has watched it since, so the acceptance extends through the first SETTLING_S here.
+    A source that arrived in that time is in the estimate, which must therefore be within the limit.
+    """
+    for key, item in state.acceptances.items():
+        if item.is_revoked or not item.incidents or item.max_strength_cps is None:
+            continue
+        for incident in [i for i in state.incidents if _is_bound(i, item)] or state.incidents:
+            if not (track := incident.live_track):
+                continue
+            if incident.acceptance_key == key and incident.state is State.ACCEPTED:
+                is_above = track.estimate.strength_cps > item.max_strength_cps
+                if is_above and incident.source is None and track.last_s > item.time_s:
+                    track.changed_s = track.last_s
+            elif (
+                incident.state in (State.SUSPECT, State.ENDED)
+                and _is_subject(state, incident, item)
+                and is_unchanged(track, replace(item, time_s=max(item.time_s, track.first_s)))
+                and _was_unobserved(state, geometry, track, item.time_s)
+            ):
+                state.acceptances[key] = replace(item, time_s=state.time_s + SETTLING_S)
+                track.changed_s = min(track.changed_s, item.time_s)
+                incident.id, incident.acceptance_key = incident.id or item.incidents[0], key
+                for event in (Event.CONFIRMED, Event.ACCEPTED):
+                    apply_event(incident, event, state.time_s)
+                break
+
+
+def _was_unobserved(state: EngineState, geometry: Geometry, track: Track, time_s: int) -> bool:
+    """Return whether `track` may have stood at `time_s`, before its nearest detector reported."""
+    distances_m = geometry.compute_distances_m(track.estimate.point)
+    slot = int(np.where(geometry.active, distances_m, np.inf).argmin())
+    start_s = state.changes[track.change_id].start[0]
+    bins = find_bins(state.edges_s, (time_s, max(time_s + 1, start_s)))
+    return bool(
+        geometry.own[slot]
+        and track.citation is not None
+        and slot in track.citation.slots
+        and state.edges_s[0] <= time_s < state.edges_s[-1]
+        and not state.sums[1, bins, slot].any()
+    )
 
 
 def is_unchanged(track: Track, acceptance: Acceptance) -> bool:

@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterable
 
 from gammamesh.engine.arrays import NEVER_S, Point
-from gammamesh.engine.association import OWNER_TIMEOUT_S
+from gammamesh.engine.association import HALO_REACH, OWNER_TIMEOUT_S
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.lifecycle import State
 from gammamesh.engine.parameters import PARAMETERS
@@ -120,9 +120,17 @@ class Neighbors:
         for region in {*self._layout.neighbors, *self._contexts}:
             context = self._contexts.get(region)
             items = logged.values() if context is None else context.acceptances
-            if is_any_near(items) and self._is_live(region, has_context=context is not None):
+            watched = (item for item in items if self._can_watch(region, (item.x_m, item.y_m)))
+            if is_any_near(watched) and self._is_live(region, has_context=context is not None):
                 return True
         return False
+
+    def _can_watch(self, region: int, point: Point) -> bool:
+        """Return whether `region` would alarm at `point`, which a split may have taken from it."""
+        geometry, slots = self._geometry, self._layout.list_owned_slots(region)
+        distance_m = geometry.compute_distances_m(point)[slots].min(initial=math.inf)
+        is_outside = geometry.get_distance_outside_m(point) > 0
+        return bool(is_outside or distance_m < HALO_REACH * geometry.spacing_m)
 
     def _is_live(self, region: int, *, has_context: bool) -> bool:
         state, heard_s = self._state, self._leading_s

@@ -86,7 +86,7 @@ class TrackReviewer:
         refined_s = max(track.last_s, self._refined_s.get(track, 0))
         is_due = fit.end_s - refined_s > min(1 + age_s * REFINE_SHARE, WINDOW_S)
         is_due |= refined_s < track.found_s + REVISION_S < fit.end_s
-        is_due &= not (incidents.is_accepted(track) or tracker.is_fading(track))
+        is_due &= not (incidents.is_frozen(track) or tracker.is_fading(track))
         is_withdrawn = incidents.is_withdrawn(track)
         # Late readings and the rain field revise the background while the onset is in the history.
         is_open = is_withdrawn or age_s < PARAMETERS.history_s or not tracker.is_final(track)
