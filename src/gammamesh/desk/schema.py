@@ -143,7 +143,7 @@ class Incident(Struct, frozen=True, kw_only=True):
     `track` holds (time_s, x_m, y_m, radius_m). `related_records` are its known sources' versions
     and all revocations. `void_records` says by id why a disposition or acceptance does not stand.
     `displacement_m` is its longest significant displacement, or 0. `changed_s` is the time of its
-    last return, step up or displacement.
+    last return, step up or displacement. `last_seen_s` is its last evidence, once it has ended.
     """
 
     incident: str
@@ -176,6 +176,7 @@ class Incident(Struct, frozen=True, kw_only=True):
     statistic: float
     first_s: int
     last_s: int
+    last_seen_s: int | None = None
     opened_at: float
     updated_at: float
     track: list[TrackPoint]

@@ -159,10 +159,20 @@ class Publisher:
                 incident=item.record.incident,
                 reason=END_REASONS.get(item.state, EndReason.SIGNAL_LOST),
                 acceptance_key=item.acceptance_key,
+                unseen_s=self._compute_unseen_s(item),
             )
             for item in self._state.incidents
             if item.record and item not in listed
         )
+
+    def _compute_unseen_s(self, incident: Incident) -> int:
+        """Return the time since the earliest second in which a lost source may have left."""
+        state, track = self._state, incident.track
+        if track is None or track.state is not TrackState.ENDED or incident.state in END_REASONS:
+            return 0
+        changes = (state.changes[key] for key in state.changes.keys() & track.earlier_change_ids)
+        last_s = max([track.last_s, *(change.end[0] for change in changes if change.end)])
+        return max(int(state.time_s - last_s), 0)
 
     def publish_alarm(self, assessment: Assessment, reason: Reason | None) -> Decision | None:
         """Return the decision that lists the incidents, for `reason` or a material change."""

@@ -101,11 +101,13 @@ class EndedIncident(Struct, frozen=True, kw_only=True):
     """An incident that the previous decision listed, and this one does not.
 
     `acceptance_key` is that of the acceptance which covers it, for the reason `accepted`.
+    For `signal_lost`, `unseen_s` is the age of its last evidence, or 0 if that is unknown.
     """
 
     incident: str
     reason: EndReason
     acceptance_key: int | None = None
+    unseen_s: int = 0
 
 
 class BatchReference(Struct, frozen=True, array_like=True, gc=False):

@@ -5,6 +5,7 @@ import time
 import pytest
 from playwright.sync_api import expect
 
+from gammamesh.model.decision import EndedIncident, EndReason
 from tests.desk.chromium import expect_sound
 from tests.desk.console.screen import build_alarm_source
 
@@ -50,8 +51,9 @@ def test_a_live_alarm_leads_the_banner_before_lost_signals(screen):
 def test_not_seen_since_is_the_time_of_the_last_evidence(screen, delay_s):
     clock = screen.desk.clock
     now_s = int(clock.read_site_time())
-    screen.publish(build_alarm_source(first_s=now_s - 100, last_s=now_s - delay_s))
-    screen.publish(time_s=now_s)
+    screen.publish(build_alarm_source(first_s=now_s - 1000, last_s=now_s - 900))
+    ended = EndedIncident(incident="0-2", reason=EndReason.SIGNAL_LOST, unseen_s=delay_s)
+    screen.publish(time_s=now_s, ended=(ended,))
     screen.open_view("incident/0-2")
     notice = screen.panel.get_by_text("Not seen since")
     expect(notice).to_be_visible()

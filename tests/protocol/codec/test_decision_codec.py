@@ -53,7 +53,10 @@ SOURCES = st.builds(
     prior_duration_s=st.just(0) | TIMES,
 ).map(lambda source: source if source.is_moving else replace(source, velocity_m_s=(0.0, 0.0)))
 ENDED_INCIDENTS = st.builds(
-    EndedIncident, incident=INCIDENTS, acceptance_key=st.none() | st.integers(0, 2**32 - 1)
+    EndedIncident,
+    incident=INCIDENTS,
+    unseen_s=st.sampled_from([0, 62, 10**6]),
+    acceptance_key=st.none() | st.integers(0, 2**32 - 1),
 )
 BATCHES = st.lists(st.tuples(st.integers(0, 8) | st.integers(0, 400), TIMES, TIMES), max_size=12)
 CIRCLES = {"x_m": COORDINATES, "y_m": COORDINATES, "radius_m": st.floats(0.05, 500)}

@@ -252,6 +252,9 @@ class IncidentBoard:
             statistic=source.statistic,
             first_s=min(item.first_s for item in sightings),
             last_s=source.last_s,
+            last_seen_s=max(
+                (int(item.end_s) - item.unseen_s for item in _list_endings(sightings)), default=None
+            ),
             opened_at=opened_at,
             updated_at=max(item.updated_at for item in sightings),
             track=_build_track(sightings),

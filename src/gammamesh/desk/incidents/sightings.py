@@ -64,7 +64,7 @@ class Sighting(Struct, frozen=True, kw_only=True):
     """`source` is from decision `last_sequence`, and is the last of `estimates`.
 
     `announced` is the last estimate that differed enough from its predecessor for a notice.
-    `acceptance_key` names the acceptance that ended the sighting.
+    `acceptance_key` names the acceptance that ended the sighting, and `unseen_s` is its ending's.
     `epoch` is that of the newest decision that listed it, and `epoch_sequence` is the first such
     decision of that epoch: from there on, an earlier epoch may have used the same sequences.
     """
@@ -82,6 +82,7 @@ class Sighting(Struct, frozen=True, kw_only=True):
     acceptance_key: int | None = None
     epoch: int = 0
     epoch_sequence: int = 0
+    unseen_s: int = 0
 
     @property
     def key(self) -> str:
@@ -173,6 +174,7 @@ def _end_sighting(sighting: Sighting, receipt: Receipt) -> Iterator[Sighting]:
         updated_at=receipt.received_at,
         presences=(*sighting.presences[:-1], presence),
         acceptance_key=acceptance_key,
+        unseen_s=ended.unseen_s if ended else 0,
     )
 
 

@@ -9,7 +9,7 @@ trailing extension. A decision without them ends before it, so it keeps the byte
 The epoch, the ended incidents, the sources' motion and prior duration, and the acceptance's scope
 each follow a flag after that extension, and a message that ends earlier reads as having none. So do
 the citations, which replace the batches. One that an earlier decision encodes is only a reference.
-The times of the sources' further rises follow the citations, after another flag.
+The sources' `risen_s` and the ended incidents' `unseen_s` come last, each after another flag.
 """
 
 import re
@@ -201,17 +201,25 @@ def _write_extension(writer: BitWriter, decision: Decision) -> None:
     if has_incident_details or has_scope:
         _write_ended_incidents(writer, decision.ended)
         _write_source_details(writer, decision.sources)
-    if (has_scope or decision.citations) and not _has_source_details(decision.sources):
+    has_unseen_times = any(item.unseen_s for item in decision.ended)
+    has_tail = decision.citations or has_unseen_times
+    if (has_scope or has_tail) and not _has_source_details(decision.sources):
         writer.write_bits(0, 1)
     if acceptance is not None and has_scope:
         _write_scope(writer, acceptance)
-    elif acceptance is not None and decision.citations:
+    elif acceptance is not None and has_tail:
         writer.write_bits(0, 1)
     if decision.citations:
         writer.write_bits(1, 1)
         for source, citation in zip(decision.sources, decision.citations, strict=True):
             _write_citation(writer, citation, decision.sequence, source.last_s)
         _write_rise_times(writer, decision.sources)
+    if has_unseen_times:
+        if not (decision.citations and any(source.risen_s for source in decision.sources)):
+            writer.write_bits(0, 1)  # The flag of the citations, or else that of the rises.
+        writer.write_bits(1, 1)
+        for ended in decision.ended:
+            writer.write_unsigned(ended.unseen_s)
 
 
 def _read_extension(reader: BitReader, decision: Decision) -> Decision:
@@ -232,6 +240,14 @@ def _read_extension(reader: BitReader, decision: Decision) -> Decision:
     )
     acceptance = decision.acceptance
     decision = replace(decision, acceptance=acceptance and _read_scope(reader, acceptance))
+    decision = _read_citations(reader, decision)
+    if not reader.read_extension_flag():
+        return decision
+    ended = tuple(replace(item, unseen_s=reader.read_unsigned()) for item in decision.ended)
+    return replace(decision, ended=ended)
+
+
+def _read_citations(reader: BitReader, decision: Decision) -> Decision:
     if not reader.read_extension_flag():
         return decision
     citations = [

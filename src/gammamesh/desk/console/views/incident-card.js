@@ -64,7 +64,7 @@ export function renderIncidentNotices(incident) {
     ...incident.changes,
     incident.violation,
     incident.state === "signal_lost" &&
-      `Not seen since ${formatTime(convertSiteTime(incident.last_s))}. This is the last known position`,
+      `Not seen since ${formatTime(convertSiteTime(incident.last_seen_s))}. This is the last known position`,
     incident.state === "active" &&
       (region.verdict === "undecided" || region.is_unwatched) &&
       `Not being updated. ${describeRegion(region)} (${formatEvidenceAge(region.evidence_age_s)})`,
