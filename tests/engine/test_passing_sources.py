@@ -54,3 +54,16 @@ def test_a_restart_just_after_a_moving_source_passed_keeps_the_standing_estimate
             restarted.add_counts(OUTAGE_S, counts[OUTAGE_S:RESUMED_S])
         decisions += restarted.advance(time_s)
     assert_incident_stands(decisions, point)
+
+
+def test_a_moving_incident_is_updated_while_the_newest_second_has_no_readings():
+    site, first_s = SyntheticSite(90), START_S + 10
+    for time_s in range(first_s, site.end_s):
+        site.add_source((30 + 4 * (time_s - first_s), 195), 2000.0, time_s, time_s + 1)
+    counts = site.draw_counts()
+    monitor, decisions = site.create_monitor(counts), []
+    for time_s in range(START_S, site.end_s):
+        monitor.add_counts(time_s, counts[time_s : time_s + 1])
+        decisions += monitor.advance(time_s + 1)
+        if time_s > first_s + 30:
+            assert max(source.last_s for source in decisions[-1].sources) > time_s - 12

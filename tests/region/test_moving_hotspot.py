@@ -2,8 +2,6 @@
 
 import math
 
-import pytest
-
 from gammamesh.evaluation.simulation.measurements import start_cluster
 from gammamesh.simulator.ground_truth.scenario import SourceTruth
 
@@ -11,7 +9,6 @@ SPEED_M_S = 4.0
 MAX_ERROR_M = 25 + 20 * SPEED_M_S
 
 
-@pytest.mark.xfail(reason="its evidence age reaches 10.5 s", raises=AssertionError)
 def test_the_incident_follows_a_source_that_overloads_the_link():
     cluster = start_cluster(0)
     min_x_m, min_y_m, max_x_m, max_y_m = cluster.layouts[0].bounds_m

@@ -1,7 +1,9 @@
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
 from gammamesh.protocol.codec.packed import join_readings, pack_readings, unpack_readings
+from gammamesh.region.budget import INITIAL_BYTES_PER_READING, ReadingBudget
 from gammamesh.region.ledger import Ledger
 from gammamesh.region.pending import MAX_BACKFILL_COUNT, PendingReadings
 
@@ -73,3 +75,12 @@ def test_an_overloaded_link_takes_the_newest_whole_second_and_completes_started_
     add_second(NOW_S, range(4))
     assert take_keys(NOW_S) == sorted([(3, NOW_S - 1), *((slot, NOW_S) for slot in range(4))])
     assert len(drain(pending)) == 16
+
+
+@pytest.mark.parametrize(("limit", "expected_s"), [(103, NOW_S), (200, NOW_S - 4)])
+def test_a_backlog_goes_oldest_first_only_if_the_link_can_clear_it(limit, expected_s):
+    pending = PendingReadings()
+    readings = [(slot, NOW_S - age_s, 30) for slot in range(100) for age_s in range(5)]
+    pending.add_readings(pack_readings(readings), Ledger(), NOW_S)
+    budget = ReadingBudget(pending, limit * INITIAL_BYTES_PER_READING, 100)
+    assert unpack_readings(budget.take_fresh(NOW_S, 1.0))[0][1] == expected_s

@@ -1,7 +1,7 @@
 """Turns a share of a link's second into a number of pending readings."""
 
 from gammamesh.protocol.codec.packed import PackedReadings
-from gammamesh.region.pending import PendingReadings
+from gammamesh.region.pending import FRESH_AGE_S, PendingReadings
 
 INITIAL_BYTES_PER_READING = 0.7
 MAX_READING_COUNT = 1500
@@ -25,7 +25,9 @@ class ReadingBudget:
     def take_fresh(self, time_s: int, link_fraction: float) -> PackedReadings:
         """Never take less than a second: part of one shows a strong source at a wrong position."""
         limit = self._get_limit(link_fraction)
-        is_overloaded = limit < self._detector_count
+        # The backlog shrinks by what an entry holds beyond one second.
+        spare_count = limit - self._detector_count
+        is_overloaded = self.pending.count_fresh(time_s) - limit > FRESH_AGE_S * spare_count
         return self.pending.take_fresh(
             time_s, max(limit, self._detector_count), is_overloaded=is_overloaded
         )

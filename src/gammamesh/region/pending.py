@@ -93,6 +93,9 @@ class PendingReadings:
         }
         self._queued_floor_slots = set(self._floors)
 
+    def count_fresh(self, time_s: int) -> int:
+        return sum(time_s - FRESH_AGE_S <= key & TIME_MASK <= time_s for key in self._queued_keys)
+
     def take_fresh(self, time_s: int, limit: int, *, is_overloaded: bool = False) -> PackedReadings:
         """Take up to `limit` fresh readings through second `time_s`.
 
