@@ -44,7 +44,7 @@ def test_a_step_and_a_ramp_each_win_their_own_counts(rise_s, age_s, sign):
     for seed in range(8):
         site = SyntheticSite(ONSET_S - START_S + age_s, seed)
         site.rates += np.outer(np.clip((np.arange(site.end_s) - ONSET_S) / rise_s, 0, 1), template)
-        odds = compare_time_courses(fit_without_review(site, site.draw_counts()), template)
+        odds = compare_time_courses(fit_without_review(site, site.draw_counts()), template, 0)
         nats.append(sign * odds.rain_nats)
     assert min(nats) > 0
     assert np.mean(nats) > 3

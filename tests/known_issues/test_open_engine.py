@@ -1,4 +1,4 @@
-"""Known issues of the engine whose tests replay long inputs."""
+"""Open and fixed issues of the engine whose tests replay long inputs."""
 
 import dataclasses
 from pathlib import Path
@@ -41,7 +41,6 @@ def replay_interval_log(directory, site, is_logged):
     return replay_counts(directory, "counts.csv")
 
 
-@pytest.mark.xfail(reason="their decaying excess fits a source", raises=AssertionError)
 def test_four_adjacent_loggers_that_restart_with_high_counts_raise_no_alarm(tmp_path):
     site = SyntheticSite(7500)
     is_logged = np.ones((site.end_s // INTERVAL_S, len(site.points)), bool)
@@ -60,9 +59,11 @@ def test_four_adjacent_loggers_that_restart_with_high_counts_raise_no_alarm(tmp_
     assert alarms == []
 
 
-@pytest.mark.xfail(reason="unequal rain responses fit a source", raises=AssertionError)
 def test_a_first_shower_with_unequal_rain_responses_raises_no_alarm(tmp_path):
-    """The input has 95 detectors of a site of 5,000 and no source. Responses differ by 18%."""
+    """The input has 95 detectors of a site of 5,000 and no source. Responses differ by 18%.
+
+    Detector 48 reads 25% low for 110 s as the rain rises.
+    """
     data = np.load(Path(__file__).with_name("data") / "first-shower.npz")
     rows = [f"d{slot},{x},{y},{z}" for slot, (x, y, z) in enumerate(data["positions_m"])]
     (tmp_path / "site.csv").write_text("\n".join(["id,x_m,y_m,height_m", *rows]))

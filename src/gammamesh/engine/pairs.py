@@ -14,7 +14,7 @@ import math
 import numpy as np
 
 from gammamesh.engine.arrays import Floats, compile_kernel
-from gammamesh.engine.classifier import PATCH_SIZE, Candidate, Hypothesis
+from gammamesh.engine.classifier import PATCH_SIZE, Candidate
 from gammamesh.engine.geometry import Geometry, build_grid
 from gammamesh.engine.hypotheses import IMPOSSIBLE, integrate_faults, sum_logs
 from gammamesh.engine.parameters import PARAMETERS
@@ -51,8 +51,7 @@ def compute_pair_nats(geometry: Geometry, candidate: Candidate, typical_cps: flo
     cell_share = (STEP_SPACINGS * geometry.spacing_m) ** 2 / geometry.area_m2
     log_weight = math.log(cell_share / len(points) * max(int(geometry.own.sum()), 1))
     log_weight -= PARAMETERS.further_source_nats
-    step_nats = candidate.nats[Hypothesis.FAULT] - np.logaddexp(0, candidate.courses.drift_nats)
-    step_nats -= candidate.group_gain_nats  # `faults` are independent ones
+    step_nats = candidate.get_stepped_fault_nats()
     return float(step_nats + log_weight + sum_logs(np.array(pairs)) - sum_logs(np.array(faults)))
 
 

@@ -13,10 +13,10 @@ from typing import NamedTuple
 import numpy as np
 
 from gammamesh.engine import smoother
-from gammamesh.engine.arrays import Floats, compile_kernel
+from gammamesh.engine.arrays import Floats, Indexes, compile_kernel
 from gammamesh.engine.field import MAX_RISE
 from gammamesh.engine.history import Fit
-from gammamesh.engine.hypotheses import sum_logs
+from gammamesh.engine.hypotheses import IMPOSSIBLE, sum_logs
 from gammamesh.engine.parameters import PARAMETERS
 
 SLOT_COUNT = 12
@@ -24,6 +24,9 @@ SLOT_COUNT = 12
 
 COURSE_ERROR_SD = 0.07
 """[tuned] Of a real course about the nearest of these. It outgrows the noise at z = 1 / this."""
+
+DIP_DURATIONS_S = 4.0, 86_400.0
+"""[physics] How long a vehicle or a stack shades a detector. Its logarithm is uniform."""
 
 _NO_DECAY_S = 1e12
 
@@ -43,10 +46,14 @@ _DRIFT_COURSES = np.array(
 
 
 class CourseOdds(NamedTuple):
-    """The log Bayes factors, against a step, of rain's rise and decay and of a detector's drift."""
+    """The log Bayes factors, against a step, of rain's rise and decay and of a detector's drift.
+
+    `dip_nats` is that of the end of a drop that the fit has taken for a lower level or response.
+    """
 
     rain_nats: float = 0.0
     drift_nats: float = 0.0
+    dip_nats: float = IMPOSSIBLE
 
 
 @compile_kernel
@@ -81,23 +88,50 @@ def _integrate_courses(
     return sum_logs(nats)
 
 
-def compare_time_courses(fit: Fit, template: Floats) -> CourseOdds:
-    """Return the odds of the gradual courses of `template` [slots] in the counts of `fit`.
+def measure_steps(fit: Fit, slots: Indexes, template: Floats) -> tuple[Floats, Floats]:
+    """Return s [bins] and I [bins, bins] of a step of `template` at `slots`, from each bin on."""
+    whitened = smoother.whiten_steps(
+        fit.states, fit.scratches, fit.remaining, fit.inputs, slots, template
+    )
+    return fit.outputs[:, smoother.SCORE, slots] @ template[slots], whitened @ whitened.T
 
-    A source, too, may approach gradually, which bounds both.
+
+def _compare_dips(edges_s: Floats, scores: Floats, information: Floats, index: int) -> float:
+    """Return the odds that the step at edge `index` only ends a drop at an earlier edge.
+
+    A source may also arrive as a drop ends, so a step beyond that drop still counts for it.
+    """
+    if index == 0:
+        return IMPOSSIBLE
+    score, precision = scores[index], information[index, index] + 1e-30
+    crosses = information[index, :index]
+    dip_scores = score - scores[:index]
+    dip_precisions = np.maximum(precision - 2 * crosses + information.diagonal()[:index], 1e-30)
+    dip_nats = np.maximum(dip_scores, 0) ** 2 / (2 * dip_precisions)
+    slopes = (precision - crosses) / dip_precisions
+    rest_precisions = np.maximum(precision - slopes**2 * dip_precisions, 1e-9 * precision)
+    rest_nats = np.maximum(score - slopes * dip_scores, 0) ** 2 / (2 * rest_precisions)
+    durations_s = np.clip(edges_s[index] - edges_s[: index + 1], *DIP_DURATIONS_S)
+    shares = -np.diff(np.log(durations_s)) / math.log(DIP_DURATIONS_S[1] / DIP_DURATIONS_S[0])
+    dip_nats += np.log(shares + 1e-300)
+    both_nats = sum_logs(dip_nats + rest_nats) - PARAMETERS.further_source_nats
+    return sum_logs(dip_nats) - float(np.logaddexp(score**2 / (2 * precision), both_nats))
+
+
+def compare_time_courses(fit: Fit, template: Floats, index: int) -> CourseOdds:
+    """Return the odds of other courses of `template` [slots] than a step at edge `index` of `fit`.
+
+    A source, too, may approach gradually, which bounds those of rain and drift.
     """
     slots = np.argsort(-template)[:SLOT_COUNT]
     template = (
         template * fit.states[-1, smoother.REFERENCE, slots].mean() / (template.max() + 1e-30)
     )
-    scores = fit.outputs[:, smoother.SCORE, slots] @ template[slots]
-    whitened = smoother.whiten_steps(
-        fit.states, fit.scratches, fit.remaining, fit.inputs, slots, template
-    )
-    arguments = fit.edges_s.astype(float), scores, whitened @ whitened.T
+    arguments = fit.edges_s.astype(float), *measure_steps(fit, slots, template)
     step_nats = _integrate_courses(*arguments, _STEP_COURSES)
     shortfalls = step_nats - np.array(
         [_integrate_courses(*arguments, courses) for courses in (_RAIN_COURSES, _DRIFT_COURSES)]
     )
     shortfalls /= 1 + 2 * max(step_nats, 0) * COURSE_ERROR_SD**2
-    return CourseOdds(*(-np.logaddexp(shortfalls, -PARAMETERS.gradual_arrival_nats)).tolist())
+    rain_nats, drift_nats = (-np.logaddexp(shortfalls, -PARAMETERS.gradual_arrival_nats)).tolist()
+    return CourseOdds(rain_nats, drift_nats, _compare_dips(*arguments, index))

@@ -1,0 +1,27 @@
+# Adjacent counters that restart with high counts alarmed
+
+**Found by** a user's case: four loggers lose power for 2 minutes, restart at 3 to 7 times their level, and settle in a minute.
+
+**How it showed.** 3 false alarms in 10 restarts. A weaker or slower excess alarmed more often, in live seconds too.
+
+**Cause.** Each further faulty detector cost 4.4 nats, although these had just shared an outage. Their steps were unequal, so they were no
+group, and a burst lasts only 5 s. The cleaning stage dropped the highest rows, and the tail had a faint source's size.
+
+**Fix.** `engine/restarts.py` adds a rival to the alarm test: any share of the counters that have just returned from over 20 s without readings
+has an excess of its own size, which decays with a time constant of 8 to 120 s. A source refutes it by lasting, or by lifting other counters.
+
+| Counters, time constant, excess over the level (20 sites each) | Alarms before | After |
+|---|---|---|
+| 4, 15 s, 2 to 6 times, rows of 10 s | 5 | 0 |
+| 5, 15 s, 0.3 to 2 times, rows of 10 s | 10 | 0 |
+| 3, 40 s, 0.3 to 1 times | 3 | 0 |
+| 6, 40 s, 0.5 to 2 times | 6 | 0 |
+| 4, 90 s, 0.2 to 1 times | 7 | 0 |
+| 12, 20 s, 0.2 to 0.7 times | 1 | 0 |
+
+**Cost.** A target source that arrives while its 4 nearest detectors are down alarms after a median of 43 s instead of 20 s, and 3 of 20 after over
+90 s. With 12 down it is 36 s instead of 26 s, and with all 28 s instead of 26 s. None was lost, and sources of 20 and 200 cps were not delayed.
+
+**Not covered.** Eight counters that stay doubled for 8 s alarm, as `docs/detection.md` promises.
+
+**Tests.** `tests/engine/test_restarts_and_dips.py`, and the logged case in `tests/known_issues/test_open_engine.py`.
