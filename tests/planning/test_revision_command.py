@@ -6,6 +6,7 @@ import pytest
 from gammamesh.engine.smoother import REFERENCE
 from gammamesh.engine.state_codec import decode_state
 from gammamesh.model.address import get_replica_address, is_detector
+from gammamesh.model.errors import InputError
 from gammamesh.planning.deployment.master import read_master
 from gammamesh.planning.deployment.plan_files import read_calibration
 from gammamesh.planning.files.site_file import write_site
@@ -112,3 +113,11 @@ def test_nodes_keep_their_links_to_moved_detectors_until_those_are_replaced(tmp_
         Radio(address, replica.link_keys, new.config.radio, bytes, replica.retired_addresses)
     run_plan("plan --revise --replace detectors-0")
     check_processes(read_processes(tmp_path).values())
+
+
+def test_a_new_unit_of_strength_needs_force(tmp_path):
+    (tmp_path / "unit.toml").write_text("detection.reference_distance_m = 50")
+    run_plan("plan --local")
+    with pytest.raises(InputError, match="reference_distance_m from 25 to 50"):
+        run_plan("plan --revise --config unit.toml")
+    assert "Wrote revision 1" in run_plan("plan --revise --config unit.toml --force")

@@ -78,7 +78,7 @@ def run_command(
         list[str] | None, typer.Option("--replace", help="Revise: new keys for this process.")
     ] = None,
     force: Annotated[
-        bool, typer.Option("--force", help="Revise: allow retiring or moving many detectors.")
+        bool, typer.Option("--force", help="Revise: allow moving many detectors, or a new unit.")
     ] = False,
     reset_config: Annotated[
         bool,
@@ -136,6 +136,7 @@ def run_command(
             config=_revise_settings(previous.network, config_path, reset_config),
         )
         _check_changes(site_path, changes, len(previous.placement.detector_names), force)
+        _check_unit(previous.network.config, network.config, force)
         _print_lines(describe_changes(previous, network, changes), template)
         hosts = hosts or previous.hosts
         if changes.added_ids:
@@ -193,6 +194,16 @@ def _revise_settings(network: Network, config_path: Path | None, should_reset: b
             f"the plan has {structs.asdict(network.config.planner)}"
         )
     return config
+
+
+def _check_unit(old: Config, new: Config, force: bool) -> None:
+    old_m, new_m = old.detection.reference_distance_m, new.detection.reference_distance_m
+    if old_m != new_m and not force:
+        raise InputError(
+            f"reference_distance_m from {old_m:g} to {new_m:g} changes the unit of every strength. "
+            "The desks do not convert the limits of known sources and of responses, so one could "
+            "cover a stronger source. Pass --force, and then enter those again"
+        )
 
 
 def _check_changes(site_path: Path, changes: Changes, detector_count: int, force: bool) -> None:
