@@ -13,6 +13,8 @@ locks the operator out, as refusing would (unread-responses.md).
 
 **Cost.** More than 800 simultaneous readers displace each other.
 
-**Not covered.** A TLS connection counts only after its handshake, for which it has 60 s.
+**TLS.** At first a connection counted only after its handshake, for which it has 60 s. The desk now accepts TLS
+connections itself. A new one replaces the oldest handshake while those are the majority.
 
-**Tests.** `tests/desk/test_slow_clients.py`: the two `test_connections` tests.
+**Tests.** `tests/desk/test_slow_clients.py`: the two `test_connections` tests. `tests/desk/test_transport.py`:
+`test_unfinished_handshakes_are_bounded_and_displace_no_stream`.

@@ -1,12 +1,13 @@
 """Notices of a desk that lacks decisions or records, or whose receiver hangs."""
 
 import asyncio
+import time
 
 import pytest
 
 from gammamesh.desk.incidents.supervisor import Synchronization
 from gammamesh.desk.mirror.statuses import StatusBoard
-from gammamesh.desk.outputs.webhook import WebhookSender
+from gammamesh.desk.outputs.webhook import HOLD_CHECK_INTERVAL_S, WebhookSender
 from gammamesh.model.config import Config
 from gammamesh.model.config.desk import DeskConfig
 from tests.desk.scripted_desk import build_decision, build_source, wait_until
@@ -109,7 +110,27 @@ def test_a_restart_without_quorum_retries_an_own_all_clear_or_names_it(
     monkeypatch.setattr(StatusBoard, "is_current", lambda *_: False)
     monkeypatch.setattr("gammamesh.desk.incidents.supervisor.HISTORY_AGE_S", 300 * is_recent)
     receiver.choose_status = lambda payload: 204
+    failing_desk.options["peer_urls"] = (receiver.url,)  # a peer that gives no valid answer
     desk = failing_desk.start().desk
     if not is_recent:
-        assert "The all-clear of 1-1 has not" in wait_until(desk.list_problems)[0]
+        wait_until(lambda: "The all-clear of 1-1 has not" in str(desk.list_problems()))
     wait_until(lambda: (("1-1", "disposition") in receiver.list_events()) == is_recent)
+
+
+@pytest.mark.parametrize("peer_sequence", [None, 1, 2])
+def test_an_old_own_all_clear_is_retried_without_quorum_unless_a_peer_is_ahead(
+    failing_desk, create_desk, receiver, monkeypatch, peer_sequence
+):
+    failing_desk.stop()
+    if peer_sequence:
+        peer = create_desk().start()
+        peer.publish(*(build_decision(1, n + 1, build_source("1-1")) for n in range(peer_sequence)))
+        failing_desk.options["peer_urls"] = (peer.url,)
+    monkeypatch.setattr(StatusBoard, "is_current", lambda *_: False)
+    monkeypatch.setattr("gammamesh.desk.incidents.supervisor.HISTORY_AGE_S", 0)
+    receiver.choose_status = lambda payload: 204
+    desk = failing_desk.start().desk
+    if peer_sequence == 2:
+        wait_until(lambda: desk.peers[0].is_checked and desk.webhook.held_ids)
+        time.sleep(2 * HOLD_CHECK_INTERVAL_S)
+    wait_until(lambda: (("1-1", "disposition") in receiver.list_events()) == (peer_sequence != 2))

@@ -1,6 +1,9 @@
 """TLS and proxies between a desk and its webhook receiver or peer, all on loopback."""
 
+import contextlib
 import http.server
+import select
+import socket
 import ssl
 import subprocess
 import threading
@@ -176,3 +179,21 @@ def test_unusable_client_certificate_files_are_named(tls_paths):
     ):
         with pytest.raises(InputError, match=message):
             load_tls_context(*paths)
+
+
+def test_unfinished_handshakes_are_bounded_and_displace_no_stream(
+    create_desk, tls_paths, monkeypatch
+):
+    monkeypatch.setattr("gammamesh.desk.server.MAX_CONNECTION_COUNT", 10)
+    desk = create_desk(tls_paths=tls_paths).start()
+    context, address = load_tls_context(tls_paths[0]), ("127.0.0.1", httpx.URL(desk.url).port)
+    with (
+        httpx.Client(headers=desk.http.headers, verify=context, trust_env=False) as client,
+        client.stream("GET", f"{desk.url}/api/events?start=now", timeout=60) as response,
+        contextlib.ExitStack() as stack,
+    ):
+        sockets = [stack.enter_context(socket.create_connection(address)) for _ in range(40)]
+        wait_until(lambda: len(select.select(sockets, [], [], 0)[0]) >= 30, 30)
+        desk.publish(ALARM)
+        assert "event: decision" in response.iter_lines()
+        assert client.get(f"{desk.url}/api/regions/0", timeout=60).json()["verdict"] == "alarm"

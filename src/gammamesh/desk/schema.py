@@ -400,11 +400,15 @@ class DeskHealth(Struct, kw_only=True):
 
 
 class RecordPage(Struct):
-    """Pass `epoch` and `offset` back to continue after these records."""
+    """Pass `epoch` and `offset` back to continue after these records.
+
+    `sequences` has each region's newest decision at this desk, for a request with `stored_by`.
+    """
 
     epoch: str
     offset: int
     records: list[Record]
+    sequences: list[int] | None = None
 
 
 class DetectorReadings(Struct):

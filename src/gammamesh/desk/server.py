@@ -9,7 +9,9 @@ import ssl
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
+from typing import Any
 
 import uvicorn
 from starlette.responses import JSONResponse
@@ -23,6 +25,7 @@ from gammamesh.runtime.logs import log_event
 
 KEEP_ALIVE_S = 75
 SOCKET_BACKLOG = 2048
+ACCEPT_RETRY_S = 0.1
 MAX_CONNECTION_COUNT = 800
 """Bounds their memory, and leaves files of the usual limit of 1,024 for the desk itself."""
 WRITE_BUFFER_BYTES = 4 << 10
@@ -84,22 +87,61 @@ class UnbufferedProtocol(H11Protocol):
         transport.set_write_buffer_limits(high=WRITE_BUFFER_BYTES)
         self.used_at = time.monotonic()
         if len(self.connections) > MAX_CONNECTION_COUNT:
-            self._drop_oldest_connection()
+            drop_oldest_connection(self.connections, self)
 
     def on_response_complete(self) -> None:
         self.used_at = time.monotonic()
         super().on_response_complete()
 
-    def _drop_oldest_connection(self) -> None:
-        """Drop a blocked one, or else one of the larger group: with or without a request."""
-        others = [item for item in self.connections - {self} if isinstance(item, type(self))]
-        busy = {item for item in others if item.cycle and not item.cycle.response_complete}
-        blocked = {item for item in others if item.flow.write_paused}
-        candidates = blocked or max(set(others) - busy, busy, key=len)
-        oldest = min(candidates, key=lambda item: item.used_at)
-        self.connections.discard(oldest)
-        oldest.transport.abort()
-        log_event("client_dropped", client=oldest.client, connection_count=len(others) + 1)
+
+def drop_oldest_connection(connections: set[Any], kept: object = None) -> None:
+    """Drop a blocked one, or else one of the larger group: with or without a request."""
+    others: set[UnbufferedProtocol] = connections - {kept}
+    busy = {item for item in others if item.cycle and not item.cycle.response_complete}
+    blocked = {item for item in others if item.flow.write_paused}
+    candidates = blocked or max(others - busy, busy, key=len)
+    oldest = min(candidates, key=lambda item: item.used_at)
+    log_event("client_dropped", client=oldest.client, connection_count=len(connections))
+    connections.discard(oldest)
+    oldest.transport.abort()
+
+
+async def accept_tls_connections(server: uvicorn.Server, server_socket: socket.socket) -> None:
+    """Do what uvicorn's listener would, but count handshakes toward MAX_CONNECTION_COUNT.
+
+    A new one replaces the oldest handshake while those are the majority, or else a connection.
+    """
+    loop, state = asyncio.get_running_loop(), server.server_state
+    create_protocol = partial(UnbufferedProtocol, server.config, state, {})
+    handshakes: dict[asyncio.Task[None], str] = {}
+
+    async def perform_handshake(client_socket: socket.socket) -> None:
+        with contextlib.suppress(OSError):
+            await loop.connect_accepted_socket(
+                create_protocol, client_socket, ssl=server.config.ssl
+            )
+
+    server_socket.setblocking(False)
+    async with asyncio.TaskGroup() as tasks:
+        while True:
+            try:
+                client_socket, address = await loop.sock_accept(server_socket)
+            except OSError as error:
+                log_event("http_error", message=f"accept failed: {error}")
+                await asyncio.sleep(ACCEPT_RETRY_S)
+                continue
+            if (count := len(handshakes) + len(state.connections)) >= MAX_CONNECTION_COUNT:
+                if len(handshakes) < len(state.connections):
+                    drop_oldest_connection(state.connections)
+                else:
+                    (oldest := next(iter(handshakes))).cancel()
+                    log_event(
+                        "client_dropped", client=handshakes.pop(oldest), connection_count=count
+                    )
+            task = tasks.create_task(perform_handshake(client_socket))
+            task.add_done_callback(lambda done: handshakes.pop(done, None))
+            handshakes[task] = address
+            await asyncio.sleep(0)  # A task that is cancelled before its start closes no socket.
 
 
 class EmbeddedServer(uvicorn.Server):
@@ -162,14 +204,17 @@ async def serve_http(
     )
     server = EmbeddedServer(config)
     handle_ready()
-    limiter_task = asyncio.create_task(limiter.run())
+    tasks, sockets = [asyncio.create_task(limiter.run())], [listener.socket]
+    if config.is_ssl:
+        config.load()
+        tasks.append(asyncio.create_task(accept_tls_connections(server, sockets.pop())))
+        tasks[-1].add_done_callback(lambda _: listener.socket.close())
     try:
-        await server.serve([listener.socket])
+        await server.serve(sockets)
     finally:
-        limiter_task.cancel()
         for socket_server in getattr(server, "servers", ()):
             socket_server.close()
-        for task in server.server_state.tasks:
+        for task in (*tasks, *server.server_state.tasks):
             task.cancel()
         try:
             await asyncio.sleep(0)  # Lets each cancelled request write its 503.

@@ -223,4 +223,5 @@ async def list_records(
         offset += 1
         if is_admin or not desk.logins.is_login_record(record):
             records.append(record)
-    return build_json_response(RecordPage(log.epoch, offset, records))
+    sequences = None if stored_by is None else desk.list_sequences()
+    return build_json_response(RecordPage(log.epoch, offset, records, sequences))

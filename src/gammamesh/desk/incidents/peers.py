@@ -26,6 +26,7 @@ class _RawPage(msgspec.Struct):
     epoch: str
     offset: int
     records: list[msgspec.Raw]
+    sequences: list[int] | None = None
 
 
 class PeerFollower:
@@ -45,11 +46,17 @@ class PeerFollower:
         self._headers = {"Authorization": f"Bearer {token}"}
         self._client = OutboundClient(tls_context, TIMEOUT_S)
         self._checked_at = -math.inf
+        self._sequences: list[int] = []
 
     @property
     def is_checked(self) -> bool:
         """False after a start or a pause, until the peer has no further records or fails."""
         return time.monotonic() - self._checked_at < CHECK_LIFETIME_S
+
+    def may_be_ahead(self, region: int, sequence: int) -> bool:
+        """Return False only if the peer has just said that it has no decision after `sequence`."""
+        is_known = self.last_error is None and region < len(self._sequences)
+        return not is_known or self._sequences[region] > sequence
 
     async def run(self) -> None:
         page = _RawPage("", 0, [])
@@ -58,7 +65,7 @@ class PeerFollower:
                 started_at = time.monotonic()
                 try:
                     page = await self._copy_next_page(page)
-                    self.last_error = None
+                    self.last_error, self._sequences = None, page.sequences or []
                     if not page.records:
                         self._checked_at = started_at
                 except (

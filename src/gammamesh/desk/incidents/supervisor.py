@@ -37,6 +37,7 @@ class Synchronization(NamedTuple):
     is_region_current: Callable[[int], bool] = lambda region: True
     are_peers_checked: Callable[[], bool] = lambda: True
     get_evidence_time_s: Callable[[int], float] = lambda region: 0
+    may_peer_be_ahead: Callable[[int], bool] = lambda region: True
 
 
 class IncidentSupervisor:
@@ -183,22 +184,24 @@ class IncidentSupervisor:
         """Return whether decisions or records that this desk lacks may make the incident sound.
 
         False if an operator has just answered it at this desk, since no other may announce that.
-        If its notice `is_queued`, that also holds across a restart.
+        If its notice `is_queued`, that also holds across a restart, and later for as long as no
+        peer has a newer decision, which it may have announced.
         """
         if (entry := self._board.find_entry(incident_id)) is None:
             return False
         incident, synchronization = entry.incident, self._synchronization
         records = [item for item in incident.records if item.disposition or item.acceptance]
-        if any(
-            record.desk == self._log.desk_index
-            and (is_queued or record.created_at >= self._started_at)
-            and self._is_recent(record.created_at)
-            for record in records[-1:]
+        own = next((item for item in records[-1:] if item.desk == self._log.desk_index), None)
+        if (
+            own
+            and self._is_recent(own.created_at)
+            and (is_queued or own.created_at >= self._started_at)
         ):
             return False
-        return not (
-            synchronization.are_peers_checked()
-            and all(map(synchronization.is_region_current, incident.regions))
+        return not synchronization.are_peers_checked() or any(
+            not (own and is_queued) or synchronization.may_peer_be_ahead(region)
+            for region in incident.regions
+            if not synchronization.is_region_current(region)
         )
 
     def _may_change_soon(self, entry: Entry) -> bool:
