@@ -14,11 +14,15 @@ from gammamesh.engine.contrast import Contrast
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.hypotheses import integrate_faults, project_templates, sum_logs
 from gammamesh.engine.long_term_baseline import Residual
+from gammamesh.engine.long_term_mixtures import Mixture, MixtureFit
 from gammamesh.engine.uncovering import Uncovering
 
 DEPARTURE_RISE, GROUND_RISE = (0.25, 0.13), (0.15, 0.06)
 """[physics] Of the background, mean and deviation: what a departed obstruction adds, and what
 drying ground, a tide or melting snow adds locally."""
+
+SOURCE_BIAS_NATS, SHADOW_BIAS_NATS = 4.0, 3.0
+"""[tuned] By which each part of a mixture favors the source, because it was fitted with that."""
 
 _OFFSETS = np.outer(np.geomspace(0.03, 1.5, 24), np.exp(2j * np.pi * np.arange(24) / 24))
 _OFFSETS = _OFFSETS.reshape(-1, 1).view(float)
@@ -29,7 +33,7 @@ _GROUND_RADII, _GROUP_RADII = np.geomspace(0.5, 4, 10), np.geomspace(0.7, 2.5, 8
 
 
 class Peak(NamedTuple):
-    """The likeliest source around `slot`, and its excess `template` [slots].
+    """The likeliest source around `slot`, its excess `template` [slots], and what overlaps it.
 
     The log likelihood ratios are those of that source, of single faulty detectors, and of the best
     other shape: a rise of the ground, a departed obstruction, or a faulty group.
@@ -39,6 +43,7 @@ class Peak(NamedTuple):
     point: Point
     strength_cps: float
     template: Floats
+    mixture: Mixture
     source_nats: float
     fault_nats: float
     shape_nats: float
@@ -49,7 +54,8 @@ def classify_peak(
 ) -> Peak:
     """Test a source of at least `min_strength_cps` around `slot`, and its rivals.
 
-    Each may use the likeliest field without a source, and that with one.
+    Each may use the likeliest field without a source, and that with one. Each may also use the
+    further sources and the shadow that were fitted with the source.
     """
     order = geometry.nearest_slots[slot]
     slots = order[residual.reading_counts[order] > 0][:PATCH_SIZE]
@@ -65,8 +71,18 @@ def classify_peak(
         return int(nats.argmax()), strengths_cps.item(nats.argmax()), nats.max()
 
     best, strength_cps, _ = fit_source(weights * contrast.steps[slots], np.diag(weights))
+    empty = Mixture([], 0 * contrast.steps, 0 * contrast.steps, 0.0)
+    models = [(item, empty) for item in contrast.marginalize_each(strength_cps * responses[best])]
+    common = contrast.marginalize_common()
+    fit = MixtureFit(geometry, common, residual.backgrounds_cps, slot, points)
+    if fitted := fit.fit_mixture(min_strength_cps):
+        mixture, own_cps = fitted
+        others_cps = mixture.sources_cps + mixture.shadow_cps
+        marginals = contrast.marginalize_each(own_cps + others_cps)
+        models += [(item.subtract_steps(others_cps), mixture) for item in marginals]
+    null_nats = max(0, *(item.log_weight - mixture.prior_nats for item, mixture in models))
     peaks = []
-    for marginal in contrast.marginalize_each(strength_cps * responses[best]):
+    for marginal, mixture in models:
         scores, information = marginal.select(slots)
         best, strength_cps, source_nats = fit_source(scores, information)
         shadows, rises, groups = (project_templates(item, scores, information) for item in shapes)
@@ -77,9 +93,12 @@ def classify_peak(
         )
         fault_nats = sum_logs(integrate_faults(scores, information, geometry.groups[slots]))
         nats = marginal.log_weight + np.array([source_nats, fault_nats, shape_nats])
+        nats -= mixture.prior_nats + null_nats
+        nats[0] -= SOURCE_BIAS_NATS * len(mixture.points)
+        nats[0] -= SHADOW_BIAS_NATS * mixture.shadow_cps.any()
         point = points.item(best, 0), points.item(best, 1)
         template = strength_cps * responses[best]
-        peaks.append(Peak(slot, point, strength_cps, template, *nats.tolist()))
+        peaks.append(Peak(slot, point, strength_cps, template, mixture, *nats.tolist()))
     return max(peaks, key=lambda peak: peak.source_nats)._replace(
         fault_nats=max(peak.fault_nats for peak in peaks),
         shape_nats=max(peak.shape_nats for peak in peaks),

@@ -9,16 +9,21 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from gammamesh.engine.arrays import NEVER_S, Floats, Point
+from gammamesh.engine.arrays import NEVER_S, Floats, Point, Span
 from gammamesh.engine.changes import ChangeKind, build_correction
-from gammamesh.engine.contrast import Marginal
+from gammamesh.engine.contrast import Contrast, Marginal
 from gammamesh.engine.coverage import CONTAINED_SHARE
 from gammamesh.engine.excesses import LOWER_NATS
-from gammamesh.engine.fit import Estimate, predict_excess
+from gammamesh.engine.fit import Estimate, Measurement, predict_excess
 from gammamesh.engine.history import Fit
 from gammamesh.engine.hypotheses import add_scatter, project_templates
 from gammamesh.engine.incidents import Incidents
-from gammamesh.engine.long_term_baseline import RISING_FAULTS, LongTermBaseline, Residual
+from gammamesh.engine.long_term_baseline import (
+    EXCESS_SCATTER_SD,
+    RISING_FAULTS,
+    LongTermBaseline,
+    Residual,
+)
 from gammamesh.engine.long_term_peaks import Peak, classify_peak
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.site_memory import LongTermExcess
@@ -78,7 +83,9 @@ class LongTermReviewer:
             own = self._isolate_source(track, residual, fit)
             if own and self._incidents.has_incident(track) and self._incidents.is_remote(track):
                 is_corrected = is_corrected or self._correct_levels(track, own, fit)
-            elif own and self._follow_source(track, own, fit):
+            elif own and (
+                self._resolve_mixture(track, own, fit) or self._follow_source(track, own, fit)
+            ):
                 return True
         return self._review_peaks(standing, residual, fit) or is_corrected
 
@@ -95,8 +102,15 @@ class LongTermReviewer:
         ]
         self._end_excesses(residual, known + refuted)
         for peak in peaks:
-            is_known = any(self._is_near(peak.point, point) for point in known)
-            if not is_known and self._is_plausible(peak, residual):
+            if not self._is_plausible(peak, residual):
+                continue
+            tracks = [item for item in standing if self._is_near(peak.point, item.estimate.point)]
+            for track in tracks:  # a rise with a source's shape is no offset of the background
+                if track.offsets_cps is not None:
+                    track.offsets_cps = track.offsets_cps.clip(max=0)
+            if len(tracks) == 1 and self._relocate_source(tracks[0], peak, residual, fit):
+                return True
+            if not tracks:
                 if self._is_source(peak, residual) and self._add_source(peak, residual, fit):
                     return True
                 self._add_excess(peak, residual)
@@ -105,7 +119,7 @@ class LongTermReviewer:
     def _list_peaks(self, residual: Residual) -> Iterator[Peak]:
         """Yield the highest peaks. A mast that stands out alone is left out of the later ones."""
         geometry, table = self._geometry, self._cells
-        min_cps, is_tested = MIN_TARGET_SHARE * table.target_cps, table.is_land.copy()
+        is_tested = table.is_land.copy()
         for _ in range(MAX_PEAK_COUNT):
             contrast = residual.build_contrast(self._field, residual.steps)
             marginal = contrast.marginalize_likeliest()
@@ -114,7 +128,7 @@ class LongTermReviewer:
                 return
             slots = table.slots[cell]
             slot = int(slots[(table.responses[cell] * marginal.scores[slots]).argmax()])
-            peak = classify_peak(geometry, residual, contrast, slot, min_cps)
+            peak = self._classify_peak(residual, contrast, slot)
             rival_nats = peak.fault_nats + self._thresholds.corroboration
             if max(peak.source_nats, peak.shape_nats - MARGIN_NATS) < rival_nats:
                 is_faulty = geometry.groups == geometry.groups[slot]
@@ -123,6 +137,19 @@ class LongTermReviewer:
             else:
                 is_tested &= np.hypot(*(table.points - table.points[cell]).T) > self._get_reach_m()
                 yield peak
+
+    def _classify_peak(self, residual: Residual, contrast: Contrast, slot: int) -> Peak:
+        min_cps = MIN_TARGET_SHARE * self._cells.target_cps
+        return classify_peak(self._geometry, residual, contrast, slot, min_cps)
+
+    def _find_source(self, residual: Residual, point: Point) -> Peak | None:
+        """Return the peak at the read detector nearest to `point`, if it alarms."""
+        distances_m = self._geometry.compute_distances_m(point)
+        slot = int(np.where(residual.reading_counts > 0, distances_m, np.inf).argmin())
+        contrast = residual.build_contrast(self._field, residual.steps)
+        peak = self._classify_peak(residual, contrast, slot)
+        is_source = self._is_plausible(peak, residual) and self._is_source(peak, residual)
+        return peak if is_source and self._is_near(peak.point, point) else None
 
     def _is_plausible(self, peak: Peak, residual: Residual) -> bool:
         """Return whether a source of about the target explains `peak` as well as anything does."""
@@ -142,16 +169,27 @@ class LongTermReviewer:
 
     def _add_source(self, peak: Peak, residual: Residual, fit: Fit) -> bool:
         """Add a track for `peak`. Return whether its readings locate one."""
-        residual, first_s = residual.recenter(peak.template), residual.first_s
-        window = residual.build_measurement()
+        if (located := self._locate_peak(peak, residual)) is None:
+            return False
+        track = self._add_track(peak, *located, (residual.first_s, fit.end_s))
+        self._separate_source(track, track.signal, _fit_backgrounds(residual, peak), fit)
+        return True
+
+    def _locate_peak(self, peak: Peak, residual: Residual) -> tuple[Estimate, Measurement] | None:
+        """Return the source of `peak` in `residual` less its mixture, and the window behind it."""
+        residual = _fit_backgrounds(residual, peak).shift_backgrounds(peak.mixture.sources_cps)
+        variances = residual.change_variances + (EXCESS_SCATTER_SD * peak.mixture.sources_cps) ** 2
+        window = residual._replace(change_variances=variances).build_measurement()
         estimate = self._meter.locate_source(window, peak.point, self._geometry.attenuation_per_m)
         if estimate is None or not self._is_near(estimate.point, peak.point):
-            return False
-        onset_s = int(self._baseline.find_rise_times(first_s)[peak.slot])
-        track = self._tracker.add_grown_track(estimate, window, onset_s, (first_s, fit.end_s))
-        track.offsets_cps = 0 * track.signal
-        self._separate_source(track, track.signal, residual, fit)
-        return True
+            return None
+        return estimate, window
+
+    def _add_track(self, peak: Peak, estimate: Estimate, window: Measurement, span: Span) -> Track:
+        onset_s = int(self._baseline.find_rise_times(span[0])[peak.slot])
+        track = self._tracker.add_grown_track(estimate, window, onset_s, span)
+        track.offsets_cps = peak.mixture.shadow_cps
+        return track
 
     def _add_excess(self, peak: Peak, residual: Residual) -> None:
         geometry, items = self._geometry, self._baseline.list_open_excesses()
@@ -186,10 +224,9 @@ class LongTermReviewer:
         if change.start[1] > residual.first_s or self._tracker.is_fading(track):
             return None
         return residual._replace(
-            steps=residual.steps + change.excess - track.offsets_cps,
-            backgrounds_cps=residual.backgrounds_cps + track.offsets_cps,
+            steps=residual.steps + change.excess,
             change_variances=np.maximum(residual.change_variances - change.variance, 0),
-        )
+        ).shift_backgrounds(track.offsets_cps)
 
     def _correct_levels(self, track: Track, residual: Residual, fit: Fit) -> bool:
         """Take a neighbor's source out of the levels, if they have absorbed a change of it."""
@@ -199,6 +236,77 @@ class LongTermReviewer:
         if is_absorbed := is_absorbed and residual.is_dry:
             self._separate_source(track, track.signal, residual, fit)
         return is_absorbed
+
+    def _resolve_mixture(self, track: Track, residual: Residual, fit: Fit) -> bool:
+        """Separate a source that has just grown from a second one, or from a shadow that hid it.
+
+        Return whether its estimate has changed.
+        """
+        assert track.offsets_cps is not None
+        if not (residual.is_dry and self._is_growing(track, fit)):
+            return False
+        residual, previous = residual.shift_backgrounds(-track.offsets_cps), track.estimate
+        peak = self._find_source(residual, previous.point)
+        if peak is None or (located := self._locate_peak(peak, residual)) is None:
+            return False
+        span = residual.first_s, fit.end_s
+        known = [t.estimate.point for t in self._state.tracks if t is not track and not t.ended_s]
+        known.append(located[0].point)
+        separation_m = PARAMETERS.separation_spacings * self._geometry.spacing_m
+        added: list[Track] = []
+        for point in peak.mixture.points:
+            other = self._find_source(residual, point)
+            if other is None or (second := self._locate_peak(other, residual)) is None:
+                continue
+            if all(math.dist(second[0].point, item) >= separation_m for item in known):
+                added.append(self._add_track(other, *second, span))
+                known.append(second[0].point)
+        is_grown = located[0].strength_cps > MIN_STRENGTH_RATIO * previous.strength_cps
+        if not (added or (is_grown and peak.mixture.shadow_cps.any())):
+            return False
+        self._refit_peak(track, peak, located, residual, fit, added)
+        return True
+
+    def _relocate_source(self, track: Track, peak: Peak, residual: Residual, fit: Fit) -> bool:
+        """Give `track` the source of `peak`, if it explains little of that. Return whether so.
+
+        A step test that has seen only one increment of a growth may locate it far from the source.
+        """
+        is_remote = self._incidents.has_incident(track) and self._incidents.is_remote(track)
+        is_stronger = peak.strength_cps > MAX_MISFIT_RATIO * track.estimate.strength_cps
+        if is_remote or not (is_stronger and self._is_source(peak, residual)):
+            return False
+        own = self._isolate_source(track, residual, fit)
+        if own is None or track.offsets_cps is None:
+            return False
+        own = own.shift_backgrounds(-track.offsets_cps)
+        if (located := self._locate_peak(peak, own)) is None:
+            return False
+        self._refit_peak(track, peak, located, own, fit, [])
+        return True
+
+    def _refit_peak(
+        self,
+        track: Track,
+        peak: Peak,
+        located: tuple[Estimate, Measurement],
+        residual: Residual,
+        fit: Fit,
+        added: list[Track],
+    ) -> None:
+        """Give `track` the estimate `located` of `peak`. Take it and `added` out of the levels."""
+        excess_cps, span = track.signal, (residual.first_s, fit.end_s)
+        is_grown = located[0].strength_cps > MIN_STRENGTH_RATIO * track.estimate.strength_cps
+        self._tracker.refit(track, *located, span, is_grown=is_grown)
+        track.offsets_cps = peak.mixture.shadow_cps
+        excess_cps = np.maximum(excess_cps, sum(item.signal for item in (track, *added)))
+        self._separate_source(track, excess_cps, _fit_backgrounds(residual, peak), fit)
+
+    def _is_growing(self, track: Track, fit: Fit) -> bool:
+        """Return whether `track` grew, or was found after a slow rise, within `history_s`."""
+        rise_s = self._baseline.find_rise_times(track.found_s).item(track.signal.argmax())
+        has_grown = track.changed_s > track.found_s or rise_s < track.found_s - 2 * PERIOD_S
+        return has_grown and max(track.changed_s, track.found_s) > fit.end_s - PARAMETERS.history_s
 
     def _follow_source(self, track: Track, residual: Residual, fit: Fit) -> bool:
         """Locate a source whose excess has changed again, or end it. Return whether it has."""
@@ -304,6 +412,12 @@ class LongTermReviewer:
 
 def _get_factor(residual: Residual) -> float:
     return 1.0 if residual.is_dry else WET_FACTOR
+
+
+def _fit_backgrounds(residual: Residual, peak: Peak) -> Residual:
+    """Return `residual` less the shadow of `peak`, and the common change given its sources."""
+    residual = residual.shift_backgrounds(peak.mixture.shadow_cps)
+    return residual.recenter(peak.template + peak.mixture.sources_cps)
 
 
 def _measure_absorbed(residual: Residual, fit: Fit) -> Floats:
