@@ -142,14 +142,14 @@ class LongTermReviewer:
         min_cps = MIN_TARGET_SHARE * self._cells.target_cps
         return classify_peak(self._geometry, residual, contrast, slot, min_cps)
 
-    def _find_source(self, residual: Residual, point: Point) -> Peak | None:
-        """Return the peak at the read detector nearest to `point`, if it alarms."""
+    def _find_peak(self, residual: Residual, point: Point) -> Peak | None:
+        """Return the peak at the read detector nearest to `point`, if a source is plausible."""
         distances_m = self._geometry.compute_distances_m(point)
         slot = int(np.where(residual.reading_counts > 0, distances_m, np.inf).argmin())
         contrast = residual.build_contrast(self._field, residual.steps)
         peak = self._classify_peak(residual, contrast, slot)
-        is_source = self._is_plausible(peak, residual) and self._is_source(peak, residual)
-        return peak if is_source and self._is_near(peak.point, point) else None
+        is_found = self._is_plausible(peak, residual) and self._is_near(peak.point, point)
+        return peak if is_found else None
 
     def _is_plausible(self, peak: Peak, residual: Residual) -> bool:
         """Return whether a source of about the target explains `peak` as well as anything does."""
@@ -160,11 +160,13 @@ class LongTermReviewer:
             peak.shape_nats - MAX_LEAD_NATS,
         )
 
-    def _is_source(self, peak: Peak, residual: Residual) -> bool:
+    def _is_source(self, peak: Peak, residual: Residual, lead_nats: float = MARGIN_NATS) -> bool:
+        """Return whether `peak` alarms. It must lead the other shapes by `lead_nats`."""
         factor, thresholds = _get_factor(residual), self._thresholds
-        rival_nats = max(peak.fault_nats + thresholds.corroboration, peak.shape_nats)
         return peak.source_nats >= max(
-            factor * thresholds.alarm, rival_nats + factor * MARGIN_NATS + thresholds.offset
+            factor * thresholds.alarm,
+            peak.fault_nats + thresholds.corroboration + factor * MARGIN_NATS + thresholds.offset,
+            peak.shape_nats + factor * lead_nats + thresholds.offset,
         )
 
     def _add_source(self, peak: Peak, residual: Residual, fit: Fit) -> bool:
@@ -246,7 +248,7 @@ class LongTermReviewer:
         if not (residual.is_dry and self._is_growing(track, fit)):
             return False
         residual, previous = residual.shift_backgrounds(-track.offsets_cps), track.estimate
-        peak = self._find_source(residual, previous.point)
+        peak = self._find_peak(residual, previous.point)
         if peak is None or (located := self._locate_peak(peak, residual)) is None:
             return False
         span = residual.first_s, fit.end_s
@@ -255,10 +257,12 @@ class LongTermReviewer:
         separation_m = PARAMETERS.separation_spacings * self._geometry.spacing_m
         added: list[Track] = []
         for point in peak.mixture.points:
-            other = self._find_source(residual, point)
-            if other is None or (second := self._locate_peak(other, residual)) is None:
+            other = self._find_peak(residual, point)
+            # A second source is likelier than another shape that has grown beside the first.
+            if other is None or not self._is_source(other, residual, MAX_LEAD_NATS):
                 continue
-            if all(math.dist(second[0].point, item) >= separation_m for item in known):
+            second = self._locate_peak(other, residual)
+            if second and all(math.dist(second[0].point, item) >= separation_m for item in known):
                 added.append(self._add_track(other, *second, span))
                 known.append(second[0].point)
         is_grown = located[0].strength_cps > MIN_STRENGTH_RATIO * previous.strength_cps
