@@ -11,7 +11,7 @@ import numpy as np
 
 from gammamesh.engine import baselines, smoother
 from gammamesh.engine.arrays import Flags, Floats, Indexes
-from gammamesh.engine.changes import ChangeKind
+from gammamesh.engine.changes import Change, ChangeKind
 from gammamesh.engine.contrast import Contrast
 from gammamesh.engine.field import FieldModel
 from gammamesh.engine.fit import Measurement
@@ -96,6 +96,11 @@ class Residual(NamedTuple):
         is_obstructed = self.steps < -OUTLIER_SIGMAS * np.sqrt(variances)
         variances += is_obstructed * baselines.OBSTRUCTED_VARIANCE_RATIO * self.steps**2
         return Measurement(self.steps, variances, self.reading_counts, self.backgrounds_cps)
+
+
+def bound_variances(change: Change) -> Floats:
+    """Return the variance [slots] that `change` adds to a residual that lacks its mean."""
+    return baselines.UNCERTAIN_CHANGE_SDS**2 * change.excess**2 + change.variance
 
 
 def _measure_common_change(steps: Floats, rates_cps: Floats, is_quiet: Flags) -> float:
@@ -219,7 +224,7 @@ class LongTermBaseline:
             if change.kind is ChangeKind.SOURCE and is_steady:
                 sums += change.excess, change.variance
             else:
-                sums[1] += baselines.UNCERTAIN_CHANGE_SDS**2 * change.excess**2 + change.variance
+                sums[1] += bound_variances(change)
         return sums
 
     def _record_acceptances(self, rates: LongTermRates, residual: Residual) -> None:

@@ -20,9 +20,11 @@ from gammamesh.engine.hypotheses import add_scatter, project_templates
 from gammamesh.engine.incidents import Incidents
 from gammamesh.engine.long_term_baseline import (
     EXCESS_SCATTER_SD,
+    OUTLIER_SIGMAS,
     RISING_FAULTS,
     LongTermBaseline,
     Residual,
+    bound_variances,
 )
 from gammamesh.engine.long_term_peaks import Peak, classify_peak
 from gammamesh.engine.parameters import PARAMETERS
@@ -84,7 +86,8 @@ class LongTermReviewer:
             if own and self._incidents.has_incident(track) and self._incidents.is_remote(track):
                 is_corrected = is_corrected or self._correct_levels(track, own, fit)
             elif own and (
-                self._resolve_mixture(track, own, fit) or self._follow_source(track, own, fit)
+                self._resolve_mixture(track, own, fit)
+                or self._follow_source(track, self._retract_obstructions(track, own), fit)
             ):
                 return True
         return self._review_peaks(standing, residual, fit) or is_corrected
@@ -311,6 +314,34 @@ class LongTermReviewer:
         rise_s = self._baseline.find_rise_times(track.found_s).item(track.signal.argmax())
         has_grown = track.changed_s > track.found_s or rise_s < track.found_s - 2 * PERIOD_S
         return has_grown and max(track.changed_s, track.found_s) > fit.end_s - PARAMETERS.history_s
+
+    def _retract_obstructions(self, track: Track, residual: Residual) -> Residual:
+        """Make disturbances of the obstructions over `track`, if the counts show neither any more.
+
+        A decay can pass for an obstruction, whose variance would then hide the rest of that decay.
+        Return `residual` without the variance of those.
+        """
+        obstructions = [
+            change
+            for change in self._state.changes.values()
+            if change.kind is ChangeKind.OBSTRUCTION
+            and change.end is None
+            and track.first_s < change.start[1] <= residual.first_s
+            and self._is_near(change.point, track.estimate.point)
+        ]
+        if not (obstructions and residual.is_dry):
+            return residual
+        variances = residual.change_variances - sum(map(bound_variances, obstructions))
+        bare = residual._replace(change_variances=variances.clip(0))
+        net_cps = track.signal + sum(change.excess for change in obstructions)
+        score, information = _project_template(self._marginalize(bare, net_cps), net_cps)
+        is_changed = bare.steps**2 > OUTLIER_SIGMAS**2 * (bare.variances + bare.change_variances)
+        is_shaded = residual.change_variances > bare.change_variances + bare.variances
+        if is_changed[is_shaded].any() or information / 2 - score < PARAMETERS.support_nats:
+            return residual
+        for change in obstructions:
+            change.kind = ChangeKind.DISTURBANCE
+        return bare
 
     def _follow_source(self, track: Track, residual: Residual, fit: Fit) -> bool:
         """Locate a source whose excess has changed again, or end it. Return whether it has."""
