@@ -193,7 +193,7 @@ class LongTermReviewer:
     def _add_track(self, peak: Peak, estimate: Estimate, window: Measurement, span: Span) -> Track:
         onset_s = int(self._baseline.find_rise_times(span[0])[peak.slot])
         track = self._tracker.add_grown_track(estimate, window, onset_s, span)
-        track.offsets_cps = peak.mixture.shadow_cps
+        track.offsets_cps, track.compared_s = peak.mixture.shadow_cps, span[0]
         return track
 
     def _add_excess(self, peak: Peak, residual: Residual) -> None:
@@ -305,7 +305,7 @@ class LongTermReviewer:
         excess_cps, span = track.signal, (residual.first_s, fit.end_s)
         is_grown = located[0].strength_cps > MIN_STRENGTH_RATIO * track.estimate.strength_cps
         self._tracker.refit(track, *located, span, is_grown=is_grown)
-        track.offsets_cps = peak.mixture.shadow_cps
+        track.offsets_cps, track.compared_s = peak.mixture.shadow_cps, span[0]
         excess_cps = np.maximum(excess_cps, sum(item.signal for item in (track, *added)))
         self._separate_source(track, excess_cps, _fit_backgrounds(residual, peak), fit)
 
@@ -370,6 +370,7 @@ class LongTermReviewer:
         if is_confirmed := is_confirmed and self._is_near(estimate.point, previous.point):
             span = residual.first_s, fit.end_s
             self._tracker.refit(track, estimate, window, span, is_grown=is_grown)
+            track.compared_s = span[0]
             self._separate_source(track, np.maximum(track.signal, signal_cps), residual, fit)
         return is_confirmed
 

@@ -84,7 +84,7 @@ class StepTest:
     def gather_evidence(self, track: Track, change: Change, fit: Fit) -> StepEvidence | None:
         """Return the evidence at the likeliest onsets, or None if none shows a drop."""
         squares = _screen_onsets(fit, track.signal, smoother.SCORE)
-        is_later = fit.edges_s[:-1] >= change.start[1]
+        is_later = (fit.edges_s[:-1] >= change.start[1]) & (fit.edges_s[1:] > track.compared_s)
         if (squares * is_later).max() < SCREEN_SQUARES:
             return None
         inside_squares = _screen_onsets(fit, track.signal, smoother.INSIDE_SCORE) * is_later

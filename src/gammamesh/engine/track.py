@@ -29,6 +29,7 @@ class Track(Struct, eq=False, kw_only=True):
     `is_companion`: it was tested against the scatter of a strong source that arrived with it.
     `is_external`: it was taken from a neighbor's report or the log, not found in these counts.
     `offsets_cps` [slots] is how far its detectors were from their long-term rates as it arrived.
+    The long-term comparison located it in the counts from `compared_s` on, after any earlier drop.
     """
 
     state: TrackState
@@ -50,6 +51,7 @@ class Track(Struct, eq=False, kw_only=True):
     citation: CitedReadings | None = None
     offsets_cps: Floats | None = None
     risen_s: int = 0
+    compared_s: int = 0
 
     def get_possible_stay(self, changes: dict[int, Change]) -> Span:
         """Return the earliest second in which it may have arrived, and the latest it may have left.
