@@ -1,17 +1,32 @@
-# Sources that grow together, under a stack or in rain are missed (open)
+# Sources that grew together or under a stack were missed or misstated (partly fixed)
 
 **Found by** the independent tester of the engine, with `replay`.
 
 **How it showed.** Three sources that grew to 15 cps raised no alarm on 2 of 6 sites. Two at 60 m got one wrong estimate, or none, on 6 of 6.
-One of 14 cps under a stack was missed or listed at 3 to 4 cps. An item that is accepted in rain and grows before dry counts ends as `clear`.
+One of 14 cps under a stack was missed or listed at 3 to 4 cps.
 
-**Cause.** `classify_peak` fits one source, which misfits a sum of sources or a source in a shadow. `_record_acceptances` accepts the first dry
-residual, whatever has grown since. In a region of 64 detectors, the fringes of three sources also pass for rain.
+**Cause.** `classify_peak` fitted one source, which misfits a sum of sources or a source in a shadow.
 
-**Attempt.** `experiments/gradual_mixtures.patch` fits further sources or a shadow jointly, and bounds an acceptance by the counts in rain.
-It helps in part, and no campaign has measured it, so it is not applied.
+**Fix.** `long_term_mixtures` fits further sources or a shadow jointly with the source, and every rival may use them too. A source that has
+just grown is fitted again in that way. The change test then looks for no drop before that fit: the stack's arrival ended 2 of 30 new alarms.
+
+| Sites on which each source is listed within 25 m and a factor of 2 | Before | After |
+|---|---|---|
+| Two sources 60 m apart, 64 detectors | 0 of 10 | 15 of 16 |
+| Three 113 m apart, 64 detectors | 1 of 10 | 10 of 16 |
+| The same, 144 detectors | not run | 10 of 10 |
+| One under a stack, within 20 m of the middle of four detectors | 0 of 10 | 16 of 30 |
 
 **What failed.** Without a charge for the joint fit's bias, 3 of 160 faulty groups and 5 of 160 yards alarmed. Subtracting the measured
-obstruction would not do: in both traces it had ended during the growth. A source midway between four detectors under a stack mostly stays an item.
+obstruction would not do: it had ended during the growth. With a lead of 6.9 nats for the second source, 2 of 10 pairs stayed one incident.
 
-**Tests.** `tests/known_issues/test_open_gradual.py`, expected to fail.
+**Cost.** 200 single comparisons each of snow, melting, tides, one or three local rises, faults, groups, yards and ships gave no alarm
+(before: 1, in a yard). A growing source whose one side is shielded by 40 to 90% passes for two in 8 of 200 comparisons, and one with
+25% scatter in none. A comparison with a peak takes up to 0.2 s instead of 0.03 s.
+
+**Open.** Both cases stay `undecided` with located items.
+- On 64 detectors, the fringes of three sources can pass for rain, which doubles the thresholds for as long as they stand.
+- A stack takes about 7 cps from a source midway between four detectors. Until the source exceeds that by the target, the region can be `clear`.
+  At 14 cps, what is left fits a rise of the ground as well.
+
+**Tests.** `tests/engine/test_gradual_mixtures.py`. `tests/known_issues/test_open_gradual.py` is expected to fail.

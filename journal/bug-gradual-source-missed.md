@@ -23,8 +23,6 @@ known source is taken as its growth, so its detectors are no longer quarantined 
 An item came from 3% of tides, 5% of rises of 40 to 120 m radius, 36% of those of 20 to 40 m, and 17% of yards that had no record of their stacks.
 Three `false-alarm` weeks (`fixed`, `harbor`, 3130000 to 3130002) had no alarm, and 1.00, 0.56 and 2.02% of dry time without `clear`, against 0.84, 0.54 and 1.83% at 2287582.
 
-**Open.** In `gradual` 3130010 (`composed`, `grid`), a source that decayed from 91 cps to 0 in 9 hours was still in alarm 30 minutes later. The cause is not known.
-
 **Tests.** `tests/engine/test_gradual_sources.py`, and the `gradual` campaign.
 
 **Cost, together with the other engine fixes.** Part of a `campaign scorecard --first-seed 3200000`, 1a657a5 against 2287582, on a loaded machine:
