@@ -6,6 +6,7 @@ import pytest
 
 from tests.engine.misreporting import find_nearest
 from tests.engine.synthetic import START_S, SyntheticSite, list_incidents
+from tests.engine.test_simultaneous_sources import draw_points
 
 ONSET_S = START_S + 200
 
@@ -39,3 +40,12 @@ def test_five_adjacent_counters_that_step_up_by_15_percent_raise_no_alarm():
         site = SyntheticSite(400, seed)
         site.rates[ONSET_S:, find_nearest(site, (180, 200), 5)] *= 1.15
         assert list_incidents(site.replay()[1]) == []
+
+
+@pytest.mark.xfail(reason="their sum is fitted as one distant source", raises=AssertionError)
+def test_six_sources_of_1000_cps_that_arrive_together_are_listed():
+    site = SyntheticSite(300, 3430001)
+    points = draw_points(site, 6, 85)
+    for point in points:
+        site.add_source(point, 1000.0, ONSET_S)
+    assert count_unlisted(site, points) == 0

@@ -96,3 +96,14 @@ def test_a_group_is_connected_and_contains_its_first_detector():
     rises[near], rises[far] = 0.5, 0.6
     members, _ = select_group(rises, np.full(100, 1e4), positions, near[0])
     assert sorted(members) == near
+
+
+@pytest.mark.parametrize("seed", [3430000, 3430002, 3430005])
+def test_a_ring_of_strong_sources_is_not_taken_for_one_among_wrapped_counters(seed):
+    site = SyntheticSite(300, seed)
+    points = draw_points(site, 6, 85)
+    for point in points:
+        site.add_source(point, 100.0, ONSET_S)
+    monitor, decisions = site.replay()
+    assert_each_is_listed(get_standing_decision(decisions, ONSET_S + 90), points)
+    assert not monitor.get_health().detector_faults

@@ -1,11 +1,12 @@
 """Keeps faulty detectors' readings out until they recover, and lists their faults."""
 
 import math
+from collections import defaultdict
 
 import numpy as np
 
 from gammamesh.engine import smoother
-from gammamesh.engine.arrays import NEVER_S, Counts, Floats
+from gammamesh.engine.arrays import NEVER_S, Counts, Floats, Indexes, Span
 from gammamesh.engine.changes import ChangeKind
 from gammamesh.engine.counters.cleaner import LOOKBACK_S, RUN_FAULTS
 from gammamesh.engine.counters.diagnosis import (
@@ -15,7 +16,7 @@ from gammamesh.engine.counters.diagnosis import (
     list_findings,
     measure_dispersion,
 )
-from gammamesh.engine.counters.overload import find_overloaded
+from gammamesh.engine.counters.overload import find_overloaded, may_be_overloaded
 from gammamesh.engine.counters.replays import ReplayMemory
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.history import FINE_PAGE_COUNT, Fit, History
@@ -37,6 +38,8 @@ RESIDUAL_STEP_FRACTION = 1 / 3
 """[tuned] A detector that keeps more of its upward step has not recovered."""
 SOURCE_LEVEL_FRACTION = 0.5
 """[physics] A known source that adds more than this to a level can make a counter misreport."""
+ARRIVAL_S = 4
+"""[tuned] A source's counts may still rise for this long after its earliest onset."""
 LISTED_S, SINGLE_LISTED_S = 600, 3600
 """How long a fault stays listed after it has ended, and after a single bad reading."""
 DISPERSION_MEMORY = 1e5
@@ -90,6 +93,13 @@ class Quarantines:
         quarantine.normal_excess = quarantine.normal_s = 0.0
         self._state.quarantines[slot] = quarantine
         self._history.discard_readings(slot, first_s)
+
+    def add_overloaded(self, slots: Indexes, start: Span, end_s: int) -> None:
+        """Quarantine `slots` for a source of `start`, if their counts before `end_s` allow it."""
+        first_s = min(max(start[1], end_s - PAGE_S), end_s - 1)
+        if len(slots) and may_be_overloaded(self._history.read_counts(first_s, end_s), slots):
+            for slot in slots.tolist():
+                self.add(slot, DetectorFault.OVERLOADED, start[0])
 
     def withdraw(self, slot: int) -> None:
         """Undo the newest quarantine of `slot`, which then does not count as a failure.
@@ -151,6 +161,7 @@ class Quarantines:
         for slot in find_low_slots(self._page_sums, levels_cps, efficiencies).tolist():
             if not (is_lifted[slot] or self.is_quarantined(slot)):
                 self.add(slot, DetectorFault.LOW, end_s - 2 * PAGE_S)
+        self._withdraw_overloads(values, first_s)
         if excess_cps.max() > OVERLOAD_CPS:
             self._check_overloads(self._history.read_counts(end_s - PAGE_S, end_s), end_s)
         for slot, quarantine in state.quarantines.items():
@@ -159,6 +170,21 @@ class Quarantines:
                 resumed_s = end_s - int(self._page_sums[1, slot])
                 quarantine.end_s = max(resumed_s, quarantine.first_s)
         self._history.cleaner.update_known_faults()
+
+    def _withdraw_overloads(self, values: Counts, first_s: int) -> None:
+        """Undo the overloads of a source that the raw `values` from `first_s` on refute.
+
+        They are quarantined at its first estimate, before their dispersion can be measured.
+        """
+        slots_by_onset = defaultdict(list)
+        for slot, quarantine in self._state.quarantines.items():
+            if quarantine.fault is DetectorFault.OVERLOADED and quarantine.end_s == NEVER_S:
+                slots_by_onset[quarantine.first_s].append(slot)
+        for onset_s, slots in slots_by_onset.items():
+            row = onset_s + ARRIVAL_S - first_s
+            if row >= 0 and not may_be_overloaded(values[row:], np.array(slots)):
+                for slot in slots:
+                    self.withdraw(slot)
 
     def _check_overloads(self, counts: Counts, end_s: int) -> None:
         """Compare the page `counts` with the standing sources, those of neighbors too."""
@@ -175,7 +201,8 @@ class Quarantines:
         model_cps = np.sum([change.excess for change in sources], axis=0) * (exposures > 0)
         levels_cps = state.prior[smoother.REFERENCE]
         excess_cps = totals / np.maximum(exposures, 1) - levels_cps
-        for slot in find_overloaded(model_cps, excess_cps, levels_cps).tolist():
+        slots = find_overloaded(model_cps, excess_cps, levels_cps)
+        for slot in slots.tolist() if may_be_overloaded(counts[row:], slots) else ():
             first_s = max(sources, key=lambda change: change.excess[slot]).start[0]
             self.add(slot, DetectorFault.OVERLOADED, max(first_s, end_s - CHECKED_S))
 

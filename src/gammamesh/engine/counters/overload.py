@@ -1,8 +1,10 @@
 """Finds the counters that a known source has driven past their range."""
 
+import math
+
 import numpy as np
 
-from gammamesh.engine.arrays import Floats, Indexes
+from gammamesh.engine.arrays import Counts, Floats, Indexes
 from gammamesh.engine.counters.diagnosis import OVERLOAD_CPS, OVERLOAD_RATIO
 
 LINEAR_FRACTION = 0.7
@@ -15,6 +17,12 @@ MIN_WRAPPED_COUNT, WRAPPED_PEAK_RATIO = 24, 3.0
 """[physics] The highest of wrapped counts is within this factor of their median."""
 MIN_FITTING_COUNT, MIN_FITTING_SHARE = 2, 0.5
 """[physics] Of the counters in range, a source's scatter leaves this many near its model."""
+MIN_FOLD_BACK_CPS = 1500.0
+"""[physics] The lowest peak of a counter with dead time: that of a paralyzable one of 250 us."""
+MIN_LINEAR_S = 8
+"""[tuned] Fewer seconds of one counter may not show that it wraps."""
+DISPERSION_RATIO, DISPERSION_NATS = 1.6, 7.0
+"""[tuned] Wrapped and clipped counts differ from the Poisson dispersion by this factor and evidence."""
 
 
 def find_overloaded(
@@ -37,6 +45,22 @@ def find_overloaded(
         is_lost |= rates_cps > LINEAR_FRACTION * max(ceiling_cps, OVERLOAD_CPS)
     is_everywhere = is_lost[model_cps > 0].all()
     return np.flatnonzero(is_lost & ~is_everywhere)
+
+
+def may_be_overloaded(counts: Counts, slots: Indexes) -> bool:
+    """Return whether `counts` [seconds, slots] under a source allow that `slots` are overloaded.
+
+    A ring of several sources also reads below one source's model, but as Poisson counts. Wrapped
+    counts have the variance of a higher rate, and clipped ones none. Only a fold-back has neither.
+    """
+    before, after = counts[:-1, slots].astype(float), counts[1:, slots].astype(float)
+    is_pair = (before >= 0) & (after >= 0)
+    if counts.max(initial=0) >= MIN_FOLD_BACK_CPS or is_pair.any(axis=1).sum() < MIN_LINEAR_S:
+        return True
+    ratios = (after - before)[is_pair] ** 2 / np.maximum(after + before, 1)[is_pair]
+    dispersion = float(ratios.mean()) + 1e-9
+    nats = len(ratios) * (dispersion - 1 - math.log(dispersion)) / 2
+    return nats > DISPERSION_NATS and max(dispersion, 1 / dispersion) > DISPERSION_RATIO
 
 
 def is_wrapped_everywhere(model_cps: Floats, excess_cps: Floats, background_cps: Floats) -> bool:
