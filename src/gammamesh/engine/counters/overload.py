@@ -22,7 +22,7 @@ MIN_FOLD_BACK_CPS = 1500.0
 MIN_LINEAR_S = 8
 """[tuned] Fewer seconds of one counter may not show that it wraps."""
 DISPERSION_RATIO, DISPERSION_NATS = 1.6, 7.0
-"""[tuned] Wrapped and clipped counts differ from the Poisson dispersion by this factor and evidence."""
+"""[tuned] Wrapped and clipped counts differ from the Poisson dispersion by both limits."""
 
 
 def find_overloaded(
