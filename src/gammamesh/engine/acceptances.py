@@ -1,18 +1,24 @@
 """Decides which source an operator's acceptance covers: the one that she saw, as she saw it."""
 
 import math
+from collections.abc import Callable
+from operator import itemgetter
 
 import numpy as np
 from msgspec.structs import replace
 
-from gammamesh.engine.association import SETTLING_S
+from gammamesh.engine.association import NEAREST_SLOT_COUNT, SETTLING_S
 from gammamesh.engine.changes import find_bins
 from gammamesh.engine.evidence import NORMAL_95
+from gammamesh.engine.fit import Estimate
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.lifecycle import Event, Incident, State, apply_event
 from gammamesh.engine.state import EngineState
 from gammamesh.engine.track import Track, TrackState
 from gammamesh.model.decision import Acceptance
+
+LIMIT_RATIO = 1.3
+"""[spec] The usual `max_strength_cps` of an acceptance, over the strength that its author saw."""
 
 
 def find_acceptance(state: EngineState, incident: Incident) -> Acceptance | None:
@@ -53,6 +59,45 @@ def adopt_acceptances(state: EngineState, geometry: Geometry) -> None:
                 for event in (Event.CONFIRMED, Event.ACCEPTED):
                     apply_event(incident, event, state.time_s)
                 break
+
+
+def restore_estimates(
+    state: EngineState, geometry: Geometry, assume_estimate: Callable[[Track, Estimate], None]
+) -> None:
+    """Give an accepted source the accepted estimate, while its own lacks the nearest detectors.
+
+    A restart replays the log without the halo. What a fit from one side leaves of the halo's excess
+    would then pass for a second source.
+    """
+    for key, item in state.acceptances.items():
+        if item.is_revoked or not item.incidents or item.max_strength_cps is None:
+            continue
+        point = item.x_m, item.y_m
+        slots = geometry.compute_distances_m(point).argsort()
+        slots = slots[geometry.active[slots]][:NEAREST_SLOT_COUNT]
+        slots = slots[~geometry.own[slots]]
+        unnamed = [i for i in state.incidents if i.id is None and i.acceptance_key is None]
+        subjects = [
+            (math.dist(track.estimate.point, point), incident, track)
+            for incident in [i for i in state.incidents if i.track and _is_bound(i, item)]
+            or unnamed
+            if (track := incident.live_track) and track.citation and is_unchanged(track, item)
+            if not np.isin(
+                slots, track.citation.slots[(track.citation.counts >= 0).any(axis=0)]
+            ).all()
+        ]
+        distance_m, incident, track = min(
+            subjects, key=itemgetter(0), default=(math.inf, None, None)
+        )
+        if incident and track and 0 < distance_m < item.radius_m + geometry.spacing_m:
+            incident.acceptance_key = key
+            strength_cps = item.max_strength_cps / LIMIT_RATIO
+            assume_estimate(
+                track,
+                track.estimate._replace(
+                    point=point, radius_m=item.radius_m, strength_cps=strength_cps, mode=None
+                ),
+            )
 
 
 def _was_unobserved(state: EngineState, geometry: Geometry, track: Track, time_s: int) -> bool:
