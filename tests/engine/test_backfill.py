@@ -1,7 +1,11 @@
 """Sources that are only in the late readings of an outage."""
 
-import numpy as np
+import math
 
+import numpy as np
+import pytest
+
+from gammamesh.engine.readings import PAGE_S
 from tests.engine.synthetic import START_S, SyntheticSite, list_incidents
 
 RUN_S = 45
@@ -46,3 +50,25 @@ def test_successive_distant_sources_of_an_outage_have_distinct_incidents():
     for index, point in enumerate([(80, 80), (310, 80)]):
         site.add_source(point, 20.0, START_S + 110 + 80 * index, START_S + 170 + 80 * index)
     assert len(list_incidents(replay_with_outage(site, START_S + 100, START_S + 280))) == 2
+
+
+PARTIAL_FIT = pytest.mark.xfail(raises=AssertionError, reason="estimated from a part of its pages")
+
+
+@pytest.mark.parametrize(
+    ("strength_cps", "duration_s", "offset_s"),
+    [
+        *((*source, offset_s) for source in [(40.0, 5), (300.0, 12)] for offset_s in (1, 4, 20)),
+        (40.0, 25, 1),
+        (40.0, 25, 4),
+        pytest.param(40.0, 25, 20, marks=PARTIAL_FIT),
+    ],
+)
+def test_a_brief_source_in_an_outage_is_located_at_any_phase(strength_cps, duration_s, offset_s):
+    site, point, first_s = SyntheticSite(330, offset_s), (195, 190), 30 * PAGE_S + offset_s
+    site.add_source(point, strength_cps, first_s, first_s + duration_s)
+    decisions = replay_with_outage(site, START_S + 56, START_S + 131)
+    assert len(list_incidents(decisions)) == 1
+    for source in (source for decision in decisions for source in decision.sources):
+        assert math.dist(point, (source.x_m, source.y_m)) < 15
+        assert source.strength_cps == pytest.approx(strength_cps, rel=0.4)

@@ -34,10 +34,18 @@ OUTLIER_VARIANCE = 1e4
 
 SCALE_SD, TREND_SD, TREND_SPACINGS = 0.7, 0.5, 10.0
 """[physics] Of f: its constant part, its trend, and the trend's correlation length."""
-PATCH_SPACINGS, RAY_RADIANS, BEAM_RADIANS = 2.5, 0.06, 0.25
-"""[physics] The correlation lengths of f in a district, along a street and across a beam."""
-STRUCTURE_SDS = np.array([[0.03, 0.03, 0.08], [0.3, 0.03, 0.08], [0.05, 0.3, 0.5], [0.3, 0.7, 1.0]])
-"""[tuned] Each row is a prior of f: its standard deviation at each of those three lengths."""
+PATCH_SPACINGS, RAY_RADIANS, BEAM_RADIANS, LOBE_RADIANS = 2.5, 0.06, 0.25, 0.6
+"""[physics] The correlation lengths of f: in a district, a street, a beam and an uneven shield."""
+STRUCTURE_SDS = np.array(
+    [
+        [0.03, 0.03, 0.08, 0.0],
+        [0.3, 0.03, 0.08, 0.0],
+        [0.03, 0.03, 0.08, 0.6],
+        [0.05, 0.3, 0.5, 0.0],
+        [0.3, 0.7, 1.0, 0.0],
+    ]
+)
+"""[tuned] Each row is a prior of f: its standard deviation at each of those four lengths."""
 OFFSET_SD, OFFSET_SPACINGS = PARAMETERS.dry_field, 4.0
 """[tuned] Of g, relative to the background, and its correlation length."""
 DISTANT_SPACINGS = 12.0
@@ -181,7 +189,8 @@ def _build_kernels(geometry: Geometry, origin: Point, slots: Indexes, squares: F
     x_m, y_m = (geometry.positions[:, :2] - origin).T
     bearings = np.arctan2(y_m, x_m)
     angles = 2 - 2 * np.cos(bearings[:, None] - bearings[slots])
-    scaled = [squares / PATCH_SPACINGS**2, angles / RAY_RADIANS**2, angles / BEAM_RADIANS**2]
+    scaled = [squares / PATCH_SPACINGS**2]
+    scaled += [angles / radians**2 for radians in (RAY_RADIANS, BEAM_RADIANS, LOBE_RADIANS)]
     kernels: Floats = np.tensordot(STRUCTURE_SDS**2, np.exp(np.array(scaled) / -2), 1)
     kernels += SCALE_SD**2 + TREND_SD**2 * np.exp(squares / (-2 * TREND_SPACINGS**2))
     return kernels

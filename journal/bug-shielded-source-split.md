@@ -1,0 +1,13 @@
+# An unevenly shielded source was split into two misplaced incidents
+
+**Found by** an independent tester of the tools. The fit of [a sum of sources](bug-many-sources-taken-for-a-fringe.md) caused it.
+
+**How it showed.** A source that shone several times more along one axis was located within 2 m, and minutes later became two, 28 and 50 m off.
+
+**Cause.** The sum's rival, one source's fringe, had priors for narrow beams and for districts, but none for broad lobes. As the counts grew,
+two isotropic sources beat it.
+
+**Fix.** The fringe has a prior that is smooth over 0.6 radians. The tester's five cases pass. At a ratio of 7 between the axes, 2 of 24 sources
+are still split; 7 were.
+
+**Test.** `test_an_unevenly_shielded_source_stays_one_incident` in `tests/engine/test_kept_estimates.py`.
