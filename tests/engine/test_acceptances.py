@@ -83,6 +83,17 @@ def test_a_source_that_has_outgrown_the_seen_estimate_stays_listed_whatever_the_
     assert (source.incident, source.strength_cps > 20) == (seen.incident, True)
 
 
+def test_a_further_rise_since_the_acceptances_evidence_keeps_the_incident_listed():
+    site = SyntheticSite(500)
+    site.add_source(POINT, 100, ONSET_S)
+    site.add_source((POINT[0] + 5, POINT[1]), 15, ONSET_S + 220)
+    monitor = start_monitor(site)
+    acceptance = accept_source(*monitor.advance(ONSET_S + 200)[-1].sources, monitor.time_s)
+    monitor.advance(ONSET_S + 280)
+    (source,) = monitor.accept_background(acceptance).sources
+    assert source.risen_s > acceptance.time_s
+
+
 def test_the_acceptance_of_an_unverified_circle_ends_no_incident():
     site = SyntheticSite(300)
     site.add_source(POINT, 40, ONSET_S)

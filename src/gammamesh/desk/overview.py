@@ -16,6 +16,7 @@ from gammamesh.desk.schema import (
     InspectionItem,
     KnownSource,
     Peer,
+    RegionStatusRecord,
     SiteAttention,
     UnverifiedRecord,
 )
@@ -39,9 +40,11 @@ class RegionRow(msgspec.Struct, array_like=True, gc=False):
     cause: Cause | None
     excluded_strength_cps: float | None
     is_unwatched: bool
+    is_lagging: bool = False
+    """The desk has restarted without decisions that it had published, so it may lack incidents."""
 
 
-get_row_fields = operator.attrgetter(*RegionRow.__struct_fields__)
+get_row_fields = operator.attrgetter(*RegionRow.__struct_fields__[:-1])
 
 
 class HealthSummary(msgspec.Struct):
@@ -103,7 +106,7 @@ class OverviewCache:
                 site_time_s=desk.clock.read_site_time(),
                 unix_time=time.time(),
                 attention=desk.build_attention(snapshot.statuses),
-                regions=[RegionRow(*get_row_fields(status)) for status in snapshot.statuses],
+                regions=[self._build_row(status) for status in snapshot.statuses],
                 incidents=desk.incidents.list_by_danger(),
                 conflicts=desk.list_conflicts(),
                 inspections=desk.inspections.list_items(),
@@ -118,6 +121,11 @@ class OverviewCache:
             )
             self._data = msgspec.json.encode(overview)
         return self._data
+
+    def _build_row(self, status: RegionStatusRecord) -> RegionRow:
+        row = RegionRow(*get_row_fields(status))
+        row.is_lagging = self._desk.statuses.is_lagging(status.region)
+        return row
 
     def _summarize_health(self, snapshot: StatusSnapshot) -> HealthSummary:
         blind_regions = [item.region for item in snapshot.statuses if item.blind_fraction == 1]

@@ -121,7 +121,7 @@ def is_unchanged(track: Track, acceptance: Acceptance) -> bool:
     low_cps = estimate.strength_cps * math.exp(-NORMAL_95 * estimate.log_sd)
     return (
         track.state is TrackState.STANDING
-        and track.changed_s <= acceptance.time_s
+        and max(track.changed_s, track.risen_s) <= acceptance.time_s
         and (limit_cps is None or low_cps <= limit_cps)
     )
 

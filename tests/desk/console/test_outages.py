@@ -166,6 +166,20 @@ def test_desk_that_returns_with_an_empty_disk_does_not_erase_an_alarm(screen):
     expect_sound(screen.page, "alarm")
 
 
+def test_desk_that_returns_with_only_its_published_position_does_not_erase_an_alarm(screen):
+    desk = screen.desk
+    screen.publish(build_alarm_source())
+    expect_sound(screen.page, "alarm")
+    desk.stop()
+    expect(screen.headline).to_have_text("No connection to the desk")
+    for path in desk.directory.glob("desk.sqlite*"):
+        path.unlink()
+    desk.start().link.lost_regions.add(0)
+    desk.publish(*(build_decision(region, 1) for region in range(1, 4)))
+    expect(screen.get_counter("clear")).to_have_text("3")
+    expect(screen.get_counter("alarm")).to_have_text("1")
+
+
 def test_desk_with_a_full_disk_shows_and_sounds_a_new_alarm(screen):
     with fill_disk(screen.desk):
         screen.desk.publish(*(build_decision(1, sequence) for sequence in range(2, 300)))

@@ -19,6 +19,7 @@ const REGION_FIELDS = [
   "cause",
   "excluded_strength_cps",
   "is_unwatched",
+  "is_lagging",
 ];
 
 export const state = {
@@ -90,12 +91,13 @@ async function reloadIfSiteChanged() {
 }
 
 function adoptOverview(overview) {
-  // A desk that restarts with an empty disk must not take this screen back in time.
+  // A desk that restarts without its newest decisions must not take this screen back in time.
   const laggingRegions = new Set();
   state.regions = overview.regions.map((row, index) => {
     const region = Object.fromEntries(REGION_FIELDS.map((name, column) => [name, row[column]]));
     const seen = state.regions[index];
-    if (!seen || region.sequence >= seen.sequence) return { ...region, index };
+    const isBehind = seen && (region.is_lagging || region.sequence < seen.sequence);
+    if (!isBehind) return { ...region, index };
     laggingRegions.add(index);
     return withdrawVerdict(seen, "catching_up");
   });

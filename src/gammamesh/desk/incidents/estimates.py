@@ -64,6 +64,11 @@ def is_displaced(before: Estimate, after: Estimate) -> bool:
     return compute_distance_m(before, after) > tolerance_m
 
 
+def has_risen(before: Estimate, after: Estimate) -> bool:
+    """Return whether the counts rose between them by enough for the alarm of a further source."""
+    return after.risen_s > before.risen_s + RISE_TOLERANCE_S
+
+
 def is_stronger(before: Estimate, after: Estimate, is_moving: bool) -> bool:
     """Return true for new saturation, a doubling, or a rise that intervals or counts support.
 
@@ -76,7 +81,7 @@ def is_stronger(before: Estimate, after: Estimate, is_moving: bool) -> bool:
     is_outside = after.strength_cps > before.strength_high_cps
     if is_moving:
         return is_doubled and is_outside
-    if after.risen_s > before.risen_s + RISE_TOLERANCE_S:
+    if has_risen(before, after):
         return True
     factor = MIN_STRENGTH_FACTOR if is_outside else LIKELY_STRENGTH_FACTOR
     return is_doubled or (
@@ -86,11 +91,12 @@ def is_stronger(before: Estimate, after: Estimate, is_moving: bool) -> bool:
 
 
 def is_compatible(before: Estimate, after: Estimate) -> bool:
-    """Return whether the strength has not doubled or saturated, and the 95% intervals overlap."""
+    """Return whether the 95% intervals overlap, without a doubling, saturation or further rise."""
     return (
         after.strength_low_cps <= before.strength_high_cps
         and after.strength_cps <= CERTAIN_STRENGTH_FACTOR * before.strength_cps
         and after.saturated <= before.saturated
+        and not has_risen(before, after)
     )
 
 

@@ -1,5 +1,6 @@
 """Registered sources, and the test of whether an incident stays within one's limits."""
 
+import itertools
 import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -8,7 +9,7 @@ from typing import NamedTuple
 from msgspec import structs
 
 from gammamesh.desk.incidents.conflicts import build_conflict
-from gammamesh.desk.incidents.estimates import Estimate
+from gammamesh.desk.incidents.estimates import Estimate, has_risen, is_displaced
 from gammamesh.desk.incidents.limits import KnownSourceLimits
 from gammamesh.desk.incidents.records import (
     Record,
@@ -18,12 +19,14 @@ from gammamesh.desk.incidents.records import (
 )
 from gammamesh.desk.incidents.revisions import Change, Revision, list_unseen_estimates
 from gammamesh.desk.incidents.sighting_index import SightingIndex
-from gammamesh.desk.incidents.sightings import Sighting
+from gammamesh.desk.incidents.sightings import Sighting, are_distinct
 from gammamesh.desk.schema import Conflict, KnownSource, VoidCause
 from gammamesh.runtime.clock import SiteClock
 
 MAX_ALARM_DELAY_S = 90
 """A visit starts with its alarm, or this long after its onset if the readings came late."""
+MIN_REST_S = 10
+"""A rise sooner after a source was first seen at its position is a part of its arrival."""
 
 
 class Registration(NamedTuple):
@@ -170,6 +173,7 @@ class KnownSourceRegistry:
                     *self._test_hours(registration, opened_at, present_at),
                     *_test_estimates(registration.limits, estimates),
                     *_test_count(registration, sightings, index),
+                    *_test_rises(registration, sightings),
                 )
             }
             if ended_at <= present_at or _has_outlasted(registration, sightings):
@@ -301,6 +305,41 @@ def _test_estimates(
             yield name, Change(first.time_s, first.received_at, text)
 
 
+def _test_rises(
+    registration: Registration, sightings: Sequence[Sighting]
+) -> Iterator[tuple[str, Change]]:
+    """Count each further rise at a source that had stood as one more source."""
+    limits, rises = registration.limits, list[Estimate]()
+    for sighting in sightings:
+        for before, after in itertools.pairwise(_list_tested_estimates(registration, [sighting])):
+            is_new = all(has_risen(item, after) for item in (before, *rises))
+            if is_new and any(
+                item.time_s + MIN_REST_S <= after.risen_s and not is_displaced(item, before)
+                for item in sighting.estimates
+            ):
+                rises.append(after)
+    if len(rises) >= limits.source_count:
+        first = rises[limits.source_count - 1]
+        text = f"The counts have risen again, which may be a further source at {limits.name}"
+        yield "rise", Change(first.time_s, first.received_at, text)
+
+
+def _split_sources(sightings: Sequence[Sighting]) -> list[list[Sighting]]:
+    """Return the sightings of each source that has merged into one incident."""
+    by_id: defaultdict[str, list[Sighting]] = defaultdict(list)
+    for item in sightings:
+        by_id[item.source.incident].append(item)
+    sources: list[list[Sighting]] = []
+    for members in by_id.values():
+        for source in sources:
+            if not any(itertools.starmap(are_distinct, itertools.product(source, members))):
+                source += members
+                break
+        else:
+            sources.append(members)
+    return sources
+
+
 def _test_count(
     registration: Registration, sightings: Sequence[Sighting], index: SightingIndex
 ) -> Iterator[tuple[str, Change]]:
@@ -310,7 +349,8 @@ def _test_count(
     if registration.seen is not None and _was_seen(registration, sightings):
         start_s = max(start_s, registration.seen.estimate.time_s)
     visits = []
-    for other in map(index.list_sightings, index.list_nearby_in_time(start_s, end_s)):
+    incidents = map(index.list_sightings, index.list_nearby_in_time(start_s, end_s))
+    for other in (part for item in incidents for part in _split_sources(item)):
         other_start_s, other_end_s = _get_interval_s(other)
         if other_start_s < end_s and start_s < other_end_s:
             estimates = _list_tested_estimates(registration, other)

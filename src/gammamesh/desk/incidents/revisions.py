@@ -18,7 +18,7 @@ from gammamesh.desk.incidents.estimates import (
     is_stronger,
 )
 from gammamesh.desk.incidents.sighting_index import select_best_sighting
-from gammamesh.desk.incidents.sightings import Presence, Sighting
+from gammamesh.desk.incidents.sightings import Presence, Sighting, are_distinct
 from gammamesh.desk.wording import format_strength
 
 REGION_HANDOVER_S = 5.0
@@ -114,6 +114,7 @@ def list_changes(
     else:
         displacements = _list_displacements(revision.estimate, estimates)
     kinds = (
+        _list_other_sources(revision, sighting, sightings),
         _list_returns(revision, presences, sightings),
         _list_strength_rises(revision, estimates),
         _list_rises_at_rest(revision, sighting, estimates),
@@ -163,6 +164,17 @@ def _build_displacement(before: Estimate, after: Estimate) -> Change:
 
 def _build_change(estimate: Estimate, text: str) -> Change:
     return Change(estimate.time_s, estimate.received_at, text)
+
+
+def _list_other_sources(
+    revision: Revision, sighting: Sighting, sightings: Sequence[Sighting]
+) -> Iterator[Change]:
+    """Yield the opening of `sighting`, if a merge has joined it to another source that was seen."""
+    seen_ids = {item.source.incident for item in sightings if item.key in revision.sequences}
+    if sighting.source.incident not in seen_ids and any(
+        are_distinct(sighting, item) for item in sightings if item.source.incident in seen_ids
+    ):
+        yield _build_change(sighting.opening, "It includes another source, which was listed apart")
 
 
 def _list_returns(

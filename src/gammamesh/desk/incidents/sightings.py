@@ -4,6 +4,7 @@ A sighting depends only on its own region's log, so desks that receive the regio
 different orders still reach the same sightings.
 """
 
+import itertools
 import math
 from collections.abc import Iterator, Mapping
 
@@ -21,6 +22,7 @@ from gammamesh.desk.incidents.released_logs import infer_acceptance_key
 from gammamesh.model.decision import Decision, Source, Verdict
 
 MAX_ESTIMATE_COUNT = 128
+SIMULTANEOUS_S = 10
 UPDATE_DISTANCE_M = 25.0
 UPDATE_STRENGTH_FACTOR = 2.0
 ANCHOR_REFINEMENT_FACTOR = 0.7
@@ -119,6 +121,20 @@ class Sighting(Struct, frozen=True, kw_only=True):
             ):
                 change = item
         return change
+
+
+def are_distinct(first: Sighting, second: Sighting) -> bool:
+    """Return whether one region has seen them under two ids, at two positions at the same time.
+
+    They are then two sources, even after one has come so near to the other that their ids merged.
+    """
+    if first.region != second.region or first.source.incident == second.source.incident:
+        return False
+    return any(
+        is_displaced(one, other) and not is_reachable(one, other)
+        for one, other in itertools.product(first.estimates, second.estimates)
+        if abs(one.time_s - other.time_s) <= SIMULTANEOUS_S
+    )
 
 
 def update_sightings(sightings: Mapping[str, Sighting], receipt: Receipt) -> Iterator[Sighting]:

@@ -247,8 +247,12 @@ class Outbox:
             events.add("escalated")
         merged = self._list_merged_histories(announcement)
         notices = sorted(itertools.chain(*merged), key=lambda item: item.created_at) + history
-        is_withdrawal = not announcement.summary.is_all_clear and _has_standing_all_clear(notices)
         config = self._config
+        may_stand = _has_standing_all_clear(notices) or (
+            "disposition" in config.webhook_events
+            and _has_unannounced_all_clear(announcement.incident, notices)
+        )
+        is_withdrawal = may_stand and not announcement.summary.is_all_clear
         return config.webhook_url is not None and (
             is_withdrawal or not events.isdisjoint(config.webhook_events)
         )
@@ -284,6 +288,21 @@ def _has_standing_all_clear(notices: Iterable[Notice]) -> bool:
             ids = notice.incident, *summary.merged_incidents
             is_all_clear |= dict.fromkeys(ids, summary.is_all_clear)
     return any(is_all_clear.values())
+
+
+def _has_unannounced_all_clear(incident: Incident, notices: Iterable[Notice]) -> bool:
+    """Return whether no sent notice follows an all-clear record, which a peer may have sent."""
+    sent = [(item.created_at, item.summary) for item in notices if item.is_sent and item.summary]
+    return any(
+        not any(
+            record.id in summary.dispositions
+            if record.disposition
+            else created_at > record.created_at
+            for created_at, summary in sent
+        )
+        for record in incident.records
+        if record.acceptance or record.disposition not in (None, "threat")
+    )
 
 
 def _list_references(notices: list[Notice]) -> list[str]:
