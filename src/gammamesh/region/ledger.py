@@ -125,6 +125,12 @@ class Ledger:
         slots = firsts[lasts - firsts + 1 >= min_length_s] >> TIME_BITS
         return bool((self._heads[slots] >= min_head_s).any())
 
+    def list_oldest_awaited(self, min_head_s: int) -> Integers:
+        """Return the oldest awaited second of each slot with a head from `min_head_s` on."""
+        oldest_s, firsts = self._heads + 1, self._holes[:, 0]
+        np.minimum.at(oldest_s, firsts >> TIME_BITS, firsts & TIME_MASK)
+        return oldest_s[self._heads >= max(min_head_s, 0)]
+
     def select_awaited(self, readings: PackedReadings, newest_s: int = TIME_MASK) -> PackedReadings:
         """Return the `readings` through `newest_s` that are neither held nor declared lost."""
         return ledger_kernels.select_awaited(readings, self._heads, self._holes, newest_s)
