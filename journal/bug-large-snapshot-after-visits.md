@@ -1,0 +1,21 @@
+# An empty disk needed 10 minutes to catch up after many recent sources
+
+**Found by** an independent tester of the core: 605 s after 45 visits in 15 minutes, where 300 s are promised.
+
+**Cause.** The snapshot held each track's and change's arrays unrounded, at 0.5 to 1.3 kB each. A follower gains
+about 90 B/s on its leader.
+
+**Fix.** The compact state rounds those arrays to the step of the prior's own excess, which makes most far slots 0.
+The format and the full checkpoint are unchanged. The tester's case now takes 215 s.
+
+| State | Before | After |
+|---|---|---|
+| 45 visits | 44 kB | 19 kB |
+| Two regions after a load run with outages | 49 and 55 kB | 14 and 15 kB |
+| 16 episodes of extreme counts | 70 kB | 34 kB |
+
+**Still open.** The size is not bounded: about 65 sources within 30 minutes exceed 300 s, by extrapolation. So do the
+41 kB that 9,000 holes added to the ledger of the last case. Dropping ended tracks would bound the first, but late
+readings would then raise their alarms again.
+
+**Test.** `tests/engine/test_compact_state.py`.
