@@ -287,3 +287,20 @@ def test_a_restart_of_nodes_and_detectors_with_plausible_clocks_does_not_hide_th
     gaps_s = [decision.gap_s for _, decision in cluster.desks[0].decisions[0] if decision.gap_s]
     assert any(last_s - first_s > 110 for first_s, last_s in gaps_s)
     assert all(abs(node.get_time_error_s()) < 2 for node in cluster.nodes[0])
+
+
+def test_a_report_that_waits_in_a_paused_desk_does_not_hide_the_downtime():
+    cluster = start_cluster()
+    desk = cluster.desks[0]
+    cluster.run_for(20)
+    cluster.desks[1].kill()
+    desk.request_confirmation(0)
+    cluster.run_for(0.7)
+    desk.pause()
+    cluster.run_for(3)
+    cluster.schedule(90, desk.resume)
+    lose_power_with_clocks_behind(cluster, 3, -110, are_detectors_restarted=True)
+    cluster.run_for(55)
+    gaps_s = [decision.gap_s for _, decision in desk.decisions[0] if decision.gap_s]
+    assert any(last_s - first_s > 110 for first_s, last_s in gaps_s)
+    assert all(abs(node.get_time_error_s()) < 2 for node in cluster.nodes[0])
