@@ -103,6 +103,20 @@ def test_repair_uses_the_leader_slowly_while_the_other_follower_is_down():
     assert count_bytes_from(network, 0) / (times[-1] - times[0]) < 100
 
 
+def test_cited_segments_come_from_a_follower_once_it_has_applied_the_current_term():
+    databases = create_databases()
+    history = History(*databases[:2], slot_count=40, segment_entry_count=64)
+    history.append_seconds(640)
+    history.append_decision(cited_s=(1, 640))
+    history.install_snapshot(databases[2])
+    network, stations = start_stations(databases)
+    stations[0].repair.applied_term = stations[2].repair.applied_term = 1
+    network.run_for(30)
+    stations[1].repair.applied_term = 1
+    network.run_for(290)
+    assert databases[2].get_store(0).get_gaps() == ArchiveGaps()
+
+
 def test_expired_ranges_are_not_missing_and_a_neighbors_pins_are_copied():
     databases = create_databases(retention_s=100)
     history = History(*databases[:2])
