@@ -38,7 +38,12 @@ from gammamesh.planning.files.config_file import read_config
 from gammamesh.planning.files.counts.count_log import CountLog
 from gammamesh.planning.files.counts.format import MAX_INTERVAL_S
 from gammamesh.planning.files.hosts_file import read_hosts
-from gammamesh.planning.topology.network import SECRET_BYTES, Network, list_active_specs
+from gammamesh.planning.topology.network import (
+    SECRET_BYTES,
+    DetectorKeys,
+    Network,
+    list_active_specs,
+)
 from gammamesh.planning.topology.revision import Changes, revise_network
 from gammamesh.runtime.inheritance import inherit_states
 from gammamesh.runtime.preparation import SiteInputs, calibrate_cluster
@@ -99,6 +104,9 @@ def run_command(
     relink: Annotated[
         bool, typer.Option("--relink", help="Revise: let added detectors relay for earlier ones.")
     ] = False,
+    detector_keys: Annotated[
+        DetectorKeys | None, typer.Option(help="End-to-end keys. Revise: the next stage.")
+    ] = None,
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Report; write nothing.")] = False,
     crs: inputs.CrsOption = None,
     columns: inputs.ColumnsOption = None,
@@ -135,6 +143,7 @@ def run_command(
             should_relink=relink,
             config=_revise_settings(previous.network, config_path, reset_config),
         )
+        network = _revise_detector_keys(network, detector_keys or network.detector_keys)
         _check_changes(site_path, changes, len(previous.placement.detector_names), force)
         _check_unit(previous.network.config, network.config, force)
         _print_lines(describe_changes(previous, network, changes), template)
@@ -149,6 +158,7 @@ def run_command(
             check_unplanned(directory)
         site, secret = inputs.load_site(site_path, crs, columns), secrets.token_bytes(SECRET_BYTES)
         network = plan_network(site, read_config(config_path), secret, count_cores())
+        network = structs.replace(network, detector_keys=detector_keys or network.detector_keys)
         hosts = list_local_hosts(network, allocate_port) if local else hosts
     master = None
     if template:
@@ -204,6 +214,17 @@ def _check_unit(old: Config, new: Config, force: bool) -> None:
             "The desks do not convert the limits of known sources and of responses, so one could "
             "cover a stronger source. Pass --force, and then enter those again"
         )
+
+
+def _revise_detector_keys(network: Network, stage: DetectorKeys) -> Network:
+    """Nodes restart before detectors, so any other step would cut the detectors off meanwhile."""
+    current = network.detector_keys
+    if stage not in (current, current.next_stage):
+        raise InputError(
+            f"--detector-keys {stage}: the plan is at the stage {current}, and the stages follow "
+            f"in the order {', '.join(DetectorKeys)}"
+        )
+    return structs.replace(network, detector_keys=stage)
 
 
 def _check_changes(site_path: Path, changes: Changes, detector_count: int, force: bool) -> None:

@@ -18,7 +18,8 @@ class DetectorPlan(Struct, frozen=True, kw_only=True):
 
     `depth` is the planned hop count to a replica, and `height` that of the deepest descendant
     to this detector. A detector of a later revision can link through `join_key`,
-    unless it is in `revoked_addresses`.
+    unless it is in `revoked_addresses`. It shares `tag_key` with its region's replicas only, and
+    without one it trusts its relays.
     """
 
     address: int
@@ -31,6 +32,7 @@ class DetectorPlan(Struct, frozen=True, kw_only=True):
     height: int
     join_key: bytes = b""
     revoked_addresses: tuple[int, ...] = ()
+    tag_key: bytes = b""
 
 
 class ReplicaPlan(Struct, frozen=True, kw_only=True):
@@ -53,6 +55,10 @@ class ReplicaPlan(Struct, frozen=True, kw_only=True):
     generations: tuple[int, ...] = ()
     retired_addresses: tuple[int, ...] = ()
     """Those of `link_keys` that a linked detector has until it restarts with its new plan."""
+    region_key: bytes = b""
+    """With `slot_generations`, which omits zeros, it yields each own detector's `tag_key`."""
+    slot_generations: dict[int, int] = {}
+    requires_tags: bool = False
 
 
 class DeskPlan(Struct, frozen=True, kw_only=True):

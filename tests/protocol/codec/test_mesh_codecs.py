@@ -17,6 +17,11 @@ counts = st.integers(NO_READING, 60) | st.integers(NO_READING, MAX_COUNT)
 time_codes = st.integers(0, uplink.TIME_CODE_MASK)
 times_s = st.integers(0, 2**33)
 positions = st.builds(LogPosition, st.integers(0, 2**40), st.integers(0, 2**40))
+tags = st.integers(0, 2**uplink.TAG_BITS - 1)
+witness_tags = st.integers(0, 2**uplink.WITNESS_TAG_BITS - 1)
+witnesses = st.builds(uplink.Witness, positions, witness_tags)
+epochs = st.none() | st.integers(0, control.EPOCH_MASK)
+proofs = st.builds(control.AckProof, witnesses, times_s, epochs, tags.filter(bool))
 intervals = st.builds(
     lambda first_s, span_s: (first_s, first_s + span_s), times_s, st.integers(0, 255)
 )
@@ -44,17 +49,17 @@ def test_late_readings_round_trip(readings):
     assert [reading for part in parts for reading in part.readings] == readings
 
 
-@given(st.builds(uplink.Run, slots, times_s, st.lists(counts, min_size=1, max_size=256)))
+@given(st.builds(uplink.Run, slots, times_s, st.lists(counts, min_size=1, max_size=256), tags))
 def test_run_round_trip(run):
     parts = decode_all(uplink.encode_run_records(run))
-    assert {part.slot for part in parts} == {run.slot}
+    assert {(part.slot, part.tag) for part in parts} == {(run.slot, run.tag)}
     decoded = [item for part in parts for item in enumerate(part.counts, part.first_s)]
     assert decoded == list(enumerate(run.counts, run.first_s))
 
 
-@given(st.builds(uplink.Status, slots, st.booleans(), st.none() | times_s), positions)
+@given(st.builds(uplink.Status, slots, st.booleans(), st.none() | times_s, tags, tags), witnesses)
 def test_status_and_witness_round_trip(status, witness):
-    records = [uplink.encode_status_record(status), uplink.encode_witness_record(witness)]
+    records = [uplink.encode_status_record(status), uplink.encode_witness_record(*witness)]
     assert decode_all(records) == [status, witness]
 
 
@@ -69,14 +74,16 @@ def test_status_and_witness_round_trip(status, witness):
             st.just(-1) | times_s,
             st.none() | intervals,
             st.just(()) | st.lists(intervals, min_size=1, max_size=control.MAX_REQUEST_COUNT),
+            st.none() | proofs,
         ),
         max_size=40,
         unique_by=lambda slot_ack: slot_ack.slot,
     ).map(sorted),
     st.sampled_from([0, 3, 2**32]),
+    witness_tags,
 )
-def test_ack_round_trip(epoch, age, route, slot_acks, correction_s):
-    ack = control.Ack(epoch + age, epoch, *route, slot_acks, correction_s)
+def test_ack_round_trip(epoch, age, route, slot_acks, correction_s, witness_tag):
+    ack = control.Ack(epoch + age, epoch, *route, slot_acks, correction_s, witness_tag)
     messages = control.encode_ack(ack)
     assert all(len(message) <= MAX_FRAME_PAYLOAD_BYTES for message in messages)
     parts = [control.decode_ack(message) for message in messages]
@@ -86,7 +93,12 @@ def test_ack_round_trip(epoch, age, route, slot_acks, correction_s):
 
 @given(
     st.builds(
-        control.Solicit, st.integers(-1, control.EPOCH_MASK), positions, st.none(), st.just(0)
+        control.Solicit,
+        st.integers(-1, control.EPOCH_MASK),
+        positions,
+        st.none(),
+        st.just(0),
+        witness_tags,
     )
 )
 def test_solicit_round_trip(solicit):

@@ -12,7 +12,12 @@ from gammamesh.model.site import DetectorSpec, Site
 from gammamesh.planning.deployment.processes import Deployment as Deployment
 from gammamesh.planning.deployment.processes import Placement, build_deployment
 from gammamesh.planning.topology.geometry import get_points
-from gammamesh.planning.topology.network import SECRET_BYTES, Network, list_active_specs
+from gammamesh.planning.topology.network import (
+    SECRET_BYTES,
+    DetectorKeys,
+    Network,
+    list_active_specs,
+)
 from gammamesh.planning.topology.region_topology import plan_topology
 from gammamesh.planning.topology.regions import list_unreachable_ids, plan_regions
 
@@ -78,6 +83,7 @@ def plan_network(site: Site, config: Config, secret: bytes, worker_count: int = 
         unreachable_ids=list_unreachable_ids(site, layouts),
         index_count=len(site.ids),
         region_revisions=(0,) * len(layouts),
+        detector_keys=DetectorKeys.REQUIRED,
     )
 
 

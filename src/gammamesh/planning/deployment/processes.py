@@ -12,8 +12,9 @@ from gammamesh.model.address import get_desk_address, get_replica_address
 from gammamesh.model.config.desk import DeskConfig
 from gammamesh.model.plan import DeskPlan, DetectorPlan, LinkKeys, ProcessPlan, ReplicaPlan, Role
 from gammamesh.model.site import RegionLayout
-from gammamesh.planning.topology.network import Network, list_active_specs
+from gammamesh.planning.topology.network import DetectorKeys, Network, list_active_specs
 from gammamesh.planning.topology.routes import measure_tree
+from gammamesh.protocol.mesh.tags import derive_detector_key
 
 
 @dataclass(frozen=True)
@@ -166,6 +167,12 @@ def _build_replica_plans(
         network.fenced_generations.get(get_replica_address(layout.region, rank), 0)
         for rank in range(network.config.planner.replica_count)
     )
+    slot_generations = {
+        slot: generation
+        for slot in layout.list_owned_slots(layout.region)
+        if (generation := network.get_tag_generation(layout.detectors[slot]))
+    }
+    region_key = network.derive_region_key(layout.region)
     return [
         ReplicaPlan(
             layout=layout,
@@ -181,6 +188,9 @@ def _build_replica_plans(
                 link.address
                 for link in network.retired_links.get(get_replica_address(layout.region, rank), ())
             ),
+            region_key=region_key,
+            slot_generations=slot_generations if region_key else {},
+            requires_tags=network.detector_keys is DetectorKeys.REQUIRED,
         )
         for rank, position_m in enumerate(network.topologies[layout.region].node_positions)
     ]
@@ -193,6 +203,7 @@ def _build_detector_plans(
     addresses = _list_addresses(network, layout)
     parents = network.topologies[layout.region].parents
     depths, heights = measure_tree(parents)
+    region_key = network.derive_region_key(layout.region)
     return [
         DetectorPlan(
             address=spec.index,
@@ -208,6 +219,10 @@ def _build_detector_plans(
                 address
                 for address in network.joined_addresses.get(spec.index, ())
                 if address in network.key_generations or spec.index not in links.get(address, ())
+            ),
+            tag_key=region_key
+            and derive_detector_key(
+                region_key, slots[spec.index], network.get_tag_generation(spec)
             ),
         )
         for detector, spec in enumerate(list_active_specs(layout))

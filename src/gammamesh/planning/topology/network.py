@@ -1,6 +1,8 @@
 """The planned radio network, independent of the processes that run it."""
 
+from enum import StrEnum
 from hashlib import blake2b
+from itertools import pairwise
 
 from msgspec import Struct
 
@@ -10,6 +12,18 @@ from gammamesh.planning.topology.region_topology import Topology
 from gammamesh.protocol.link.joining import KEY_BYTES, derive_joined_key
 
 SECRET_BYTES = 32
+
+
+class DetectorKeys(StrEnum):
+    """The stages in which a running deployment adopts end-to-end tags, in order."""
+
+    NONE = "none"
+    ISSUED = "issued"
+    REQUIRED = "required"
+
+    @property
+    def next_stage(self) -> "DetectorKeys | None":
+        return dict(pairwise(DetectorKeys)).get(self)
 
 
 class RetiredLink(Struct, frozen=True, array_like=True):
@@ -47,12 +61,21 @@ class Network(Struct, frozen=True, kw_only=True):
     """By the node's address."""
     fenced_generations: dict[int, int] = {}
     """As `key_generations`, without replacements before 0.4.0, which no node's disk records."""
+    detector_keys: DetectorKeys = DetectorKeys.NONE
 
     def derive_deployment_id(self) -> str:
         return blake2b(self.secret + b"deployment", digest_size=8).hexdigest()
 
     def derive_join_key(self, address: int) -> bytes:
         return self._derive_secret(b"join %d %d" % (address, self.key_generations.get(address, 0)))
+
+    def derive_region_key(self, region: int) -> bytes:
+        has_keys = self.detector_keys is not DetectorKeys.NONE
+        return self._derive_secret(b"region %d" % region) if has_keys else b""
+
+    def get_tag_generation(self, spec: DetectorSpec) -> int:
+        """Retirement keeps the key: a moved detector uses its old slot until it restarts."""
+        return max(self.key_generations.get(spec.index, 0) - spec.retired, 0)
 
     def has_joined_key(self, relay: int, address: int) -> bool:
         """Return whether the key of that link derives from the join key of `relay`."""

@@ -15,16 +15,24 @@ from gammamesh.protocol.codec.mesh_uplink import (
     NACK,
     SEQUENCE_MASK,
     SOLICIT,
+    TAG_BITS,
+    WITNESS_TAG_BITS,
+    Witness,
     encode_in_parts,
     get_gap_order,
+    read_optional,
     read_position,
+    read_trailer,
+    write_optional,
     write_position,
+    write_trailer,
 )
 from gammamesh.protocol.codec.numbers import read_count, read_integer, write_integer
 
 TICKS_PER_S = 16
 EPOCH_BITS = 39
 EPOCH_MASK = (1 << EPOCH_BITS) - 1
+EPOCH_STEP_ORDER = 6
 AGE_BITS = 10
 AGE_MASK = (1 << AGE_BITS) - 1
 ACK_HEADER_BITS = 9 + EPOCH_BITS + AGE_BITS
@@ -37,16 +45,31 @@ MAX_REQUEST_COUNT = 4
 MAX_REQUEST_S = 256
 
 
+class AckProof(NamedTuple):
+    """The `tag` of a `SlotAck`, and the values that it covers besides the entry's own.
+
+    They are those of the replica's `Ack`, since a relay may send the entry in a later one. An
+    entry has an `epoch` only if it answers a nonce.
+    """
+
+    witness: Witness
+    time_correction_s: int
+    epoch: int | None = None
+    tag: int = 0
+
+
 class SlotAck(NamedTuple):
     """The region has committed, or given up on, each second through `head_s` outside `awaited`.
 
-    `requests` lists the seconds that the detector should send again now.
+    `requests` lists the seconds that the detector should send again now. A relay can forge them,
+    and all of an entry that has no `proof`.
     """
 
     slot: int
     head_s: int
     awaited: Interval | None = None
     requests: Sequence[Interval] = ()
+    proof: AckProof | None = None
 
 
 class Ack(NamedTuple):
@@ -56,7 +79,8 @@ class Ack(NamedTuple):
     issued this route, both in ticks. `hop_count` is the sender's distance from that replica, at
     most 14, or `NO_ROUTE`. A busy route acknowledges only every second period.
     `witness` is the highest commit that the sender knows. `time_correction_s` is the region's log
-    time less site time. Every other time in the mesh is log time.
+    time less site time. Every other time in the mesh is log time. Only a replica sends a
+    `witness_tag`.
     """
 
     beacon: int
@@ -67,6 +91,7 @@ class Ack(NamedTuple):
     witness: LogPosition
     slot_acks: Sequence[SlotAck]
     time_correction_s: int = 0
+    witness_tag: int = 0
 
 
 class Solicit(NamedTuple):
@@ -79,10 +104,63 @@ class Solicit(NamedTuple):
     witness: LogPosition
     time_s: int | None = None
     time_correction_s: int = 0
+    witness_tag: int = 0
+
+
+def _write_correction(writer: BitWriter, correction_s: int) -> None:
+    writer.write_bits(correction_s != 0, 1)
+    if correction_s:
+        write_integer(writer, correction_s)
+
+
+def _read_correction(reader: BitReader) -> int:
+    correction_s = read_integer(reader) if reader.read_extension_flag() else 0
+    if not 0 <= correction_s <= MAX_TIME_S:
+        raise ProtocolError(f"time correction {correction_s} is outside 0 to {MAX_TIME_S}")
+    return correction_s
+
+
+def _write_proofs(writer: BitWriter, ack: Ack, slot_acks: Sequence[SlotAck]) -> None:
+    """A proof omits its witness and correction if the previous one, or `ack`, has the same."""
+    write_optional(writer, ack.witness_tag, WITNESS_TAG_BITS)
+    previous = Witness(ack.witness, ack.witness_tag), ack.time_correction_s
+    for slot_ack in slot_acks:
+        write_optional(writer, slot_ack.proof.tag if slot_ack.proof else 0, TAG_BITS)
+        if slot_ack.proof is None:
+            continue
+        witness, correction_s, epoch, _ = slot_ack.proof
+        writer.write_bits((witness, correction_s) != previous, 1)
+        if (witness, correction_s) != previous:
+            writer.write_bits(witness.position != ack.witness, 1)
+            if witness.position != ack.witness:
+                write_position(writer, witness.position)
+            writer.write_bits(witness.tag, WITNESS_TAG_BITS)
+            _write_correction(writer, correction_s)
+        writer.write_bits(epoch is not None, 1)
+        if epoch is not None:
+            writer.write_signed(ack.epoch - epoch, EPOCH_STEP_ORDER)
+        previous = witness, correction_s
+
+
+def _read_proofs(reader: BitReader, ack: Ack) -> Ack:
+    witness_tag = read_optional(reader, WITNESS_TAG_BITS)
+    witness, correction_s, slot_acks = Witness(ack.witness, witness_tag), ack.time_correction_s, []
+    for slot_ack in ack.slot_acks:
+        proof = epoch = None
+        if tag := read_optional(reader, TAG_BITS):
+            if reader.read_bits(1):
+                position = read_position(reader) if reader.read_bits(1) else ack.witness
+                witness = Witness(position, reader.read_bits(WITNESS_TAG_BITS))
+                correction_s = _read_correction(reader)
+            if reader.read_bits(1):
+                epoch = ack.epoch - reader.read_signed(EPOCH_STEP_ORDER) & EPOCH_MASK
+            proof = AckProof(witness, correction_s, epoch, tag)
+        slot_acks.append(SlotAck(*slot_ack[:4], proof))
+    return ack._replace(slot_acks=slot_acks, witness_tag=witness_tag)
 
 
 def _encode_ack_part(ack: Ack, slot_acks: Sequence[SlotAck]) -> bytes:
-    beacon, epoch, hop_count, is_serving, is_busy, witness, _, correction_s = ack
+    beacon, epoch, hop_count, is_serving, is_busy, witness, _, correction_s, witness_tag = ack
     age = min(max(beacon - epoch, 0), AGE_MASK)
     flags = (ACK | hop_count << 1 | is_serving) << 1 | is_busy
     writer = BitWriter()
@@ -90,7 +168,7 @@ def _encode_ack_part(ack: Ack, slot_acks: Sequence[SlotAck]) -> bytes:
     write_position(writer, witness)
     writer.write_unsigned(len(slot_acks), 1)
     order, next_slot, previous_head_s = get_gap_order(len(slot_acks)), 0, epoch // TICKS_PER_S
-    for slot, head_s, awaited, requests in slot_acks:
+    for slot, head_s, awaited, requests, _ in slot_acks:
         has_details = awaited is not None or bool(requests)
         writer.write_unsigned(slot - next_slot, order)
         writer.write_unsigned(encode_zigzag(previous_head_s - head_s) << 1 | has_details, 1)
@@ -100,9 +178,11 @@ def _encode_ack_part(ack: Ack, slot_acks: Sequence[SlotAck]) -> bytes:
             for first_s, last_s in requests if awaited is None else (awaited, *requests):
                 writer.write_signed(head_s - last_s, 4)
                 writer.write_unsigned(last_s - first_s, 3)
-    if correction_s:
-        writer.write_bits(1, 1)
-        write_integer(writer, correction_s)
+    has_tags = witness_tag or any(slot_ack.proof for slot_ack in slot_acks)
+    if correction_s or has_tags:
+        _write_correction(writer, correction_s)
+    if has_tags:
+        _write_proofs(writer, ack, slot_acks)
     return writer.to_bytes()
 
 
@@ -138,11 +218,10 @@ def decode_ack(payload: bytes) -> Ack:
             raise ProtocolError(f"slot {slot} or its head {head_s} is out of range")
         slot_acks.append(_read_details(reader, slot, head_s) if code & 1 else SlotAck(slot, head_s))
     beacon, hop_count = epoch + (header & AGE_MASK), flags >> 2 & NO_ROUTE
-    correction_s = read_integer(reader) if reader.read_extension_flag() else 0
-    if not 0 <= correction_s <= MAX_TIME_S:
-        raise ProtocolError(f"time correction {correction_s} is outside 0 to {MAX_TIME_S}")
+    correction_s = _read_correction(reader)
     is_serving, is_busy = flags & 2 > 0, flags & 1 > 0
-    return Ack(beacon, epoch, hop_count, is_serving, is_busy, witness, slot_acks, correction_s)
+    ack = Ack(beacon, epoch, hop_count, is_serving, is_busy, witness, slot_acks, correction_s)
+    return _read_proofs(reader, ack) if reader.remaining_bit_count >= TAG_BITS else ack
 
 
 def encode_solicit(solicit: Solicit) -> bytes:
@@ -150,19 +229,22 @@ def encode_solicit(solicit: Solicit) -> bytes:
     writer.write_bits(SOLICIT, 8)
     write_integer(writer, solicit.epoch)
     write_position(writer, solicit.witness)
+    if solicit.time_s is not None or solicit.witness_tag:
+        writer.write_bits(solicit.time_s is not None, 1)
     if solicit.time_s is not None:
-        writer.write_bits(1, 1)
         write_integer(writer, solicit.time_s)
         write_integer(writer, solicit.time_correction_s)
+    write_trailer(writer, solicit.witness_tag, WITNESS_TAG_BITS)
     return writer.to_bytes()
 
 
 def decode_solicit(payload: bytes) -> Solicit:
     reader = BitReader(payload[1:])
     epoch, witness = read_integer(reader), read_position(reader)
-    if not reader.read_extension_flag():
-        return Solicit(epoch, witness)
-    return Solicit(epoch, witness, read_integer(reader), read_integer(reader))
+    time_s, correction_s = None, 0
+    if reader.read_extension_flag():
+        time_s, correction_s = read_integer(reader), read_integer(reader)
+    return Solicit(epoch, witness, time_s, correction_s, read_trailer(reader, WITNESS_TAG_BITS))
 
 
 def encode_nack(newest_sequence: int, missing_mask: int) -> bytes:

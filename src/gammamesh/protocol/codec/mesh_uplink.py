@@ -5,6 +5,7 @@ the hop's sequence number.
 """
 
 from collections.abc import Callable, Sequence
+from operator import attrgetter
 from typing import NamedTuple, TypeVar
 
 from gammamesh.model.errors import ProtocolError
@@ -28,6 +29,8 @@ MAX_SLOT = 0xFFFF
 SLOT_ORDER = 6
 BASE_ORDER = 5
 ORDER_BITS = 5
+TAG_BITS = NONCE_BITS = 32
+WITNESS_TAG_BITS = 40
 
 Item = TypeVar("Item")
 
@@ -48,17 +51,30 @@ class Run(NamedTuple):
     slot: int
     first_s: int
     counts: list[int]
+    tag: int = 0
 
 
 class Status(NamedTuple):
-    """A detector's presence. It will never send a second below `floor_s`."""
+    """A detector's presence. It will never send a second below `floor_s`, which `tag` covers.
+
+    A `nonce` other than 0 requests an acknowledgement whose tag covers it.
+    """
 
     slot: int
     has_bad_clock: bool
     floor_s: int | None
+    tag: int = 0
+    nonce: int = 0
 
 
-Record = Late | Run | Status | LogPosition
+class Witness(NamedTuple):
+    """A commit, with the tag by which replicas recognize that one of them announced it."""
+
+    position: LogPosition
+    tag: int = 0
+
+
+Record = Late | Run | Status | Witness
 
 
 def subtract_time_codes(time_code: int, reference: int) -> int:
@@ -133,14 +149,15 @@ def _encode_counts(counts: Sequence[int]) -> tuple[int, int]:
     return bits, total_width
 
 
-def _decode_counts(bits: int, width: int, length: int) -> list[int]:
+def _decode_counts(bits: int, width: int, length: int) -> tuple[list[int], int, int]:
+    """Return the counts, and the bits and width that follow them."""
     try:
         width = 2 * bits.bit_length() - width - BASE_ORDER - 1
         code = bits >> width
         base = code - 1 - (1 << BASE_ORDER)
-        if length == 1 and base <= MAX_COUNT:
-            return [base]
         bits ^= code << width
+        if length == 1 and base <= MAX_COUNT:
+            return [base], bits, width
         width -= ORDER_BITS
         order = bits >> width
         bits ^= order << width
@@ -154,7 +171,7 @@ def _decode_counts(bits: int, width: int, length: int) -> list[int]:
         raise ProtocolError(f"message ends within its {length} counts") from None
     if max(counts) > MAX_COUNT:
         raise ProtocolError(f"count {max(counts)} exceeds {MAX_COUNT}")
-    return counts
+    return counts, bits, width
 
 
 def encode_block(time_code: int, readings: dict[int, int]) -> bytes:
@@ -178,13 +195,35 @@ def decode_block(data: bytes) -> Block:
     except ValueError:  # A negative shift.
         raise ProtocolError(f"block of {len(data)} bytes ends within its header") from None
     slots, bits, width = _decode_slots(bits ^ length << width, width, length)
-    return time_code, slots, _decode_counts(bits, width, length)
+    return time_code, slots, _decode_counts(bits, width, length)[0]
 
 
-def _read_counts(reader: BitReader, length: int) -> list[int]:
-    """Read the counts that end a record."""
+def _read_remainder(reader: BitReader) -> tuple[int, int]:
+    """Return the bits and width that end a record."""
     width = reader.remaining_bit_count
-    return _decode_counts(reader.read_bits(width), width, length)
+    return reader.read_bits(width), width
+
+
+def write_optional(writer: BitWriter, value: int, width: int) -> None:
+    """Write a 1 bit and `value`, or only a 0 bit if `value` is 0."""
+    writer.write_bits(value != 0, 1)
+    if value:
+        writer.write_bits(value, width)
+
+
+def read_optional(reader: BitReader, width: int) -> int:
+    """Invert `write_optional`. A message that ends before the field yields 0."""
+    return reader.read_bits(width) if reader.read_extension_flag() else 0
+
+
+def write_trailer(writer: BitWriter, value: int, width: int) -> None:
+    """Write the last field of a message, unless `value` is 0. `width` exceeds the padding."""
+    if value:
+        writer.write_bits(value, width)
+
+
+def read_trailer(reader: BitReader, width: int) -> int:
+    return reader.read_bits(width) if reader.remaining_bit_count >= width else 0
 
 
 def write_position(writer: BitWriter, position: LogPosition) -> None:
@@ -229,21 +268,34 @@ def _read_late(reader: BitReader) -> Late:
         slot, order = slot + read_count(reader, MAX_SLOT - slot, order), 1
         time_code = time_code + reader.read_signed() & TIME_CODE_MASK
         keys.append((slot, time_code))
-    counts = _read_counts(reader, len(keys))
+    counts, _, _ = _decode_counts(*_read_remainder(reader), len(keys))
     return Late([(*key, count) for key, count in zip(keys, counts, strict=True)])
 
 
-def encode_run_records(run: Run) -> list[bytes]:
+def encode_run_records(
+    run: Run, compute_tag: Callable[[Run], int] = attrgetter("tag")
+) -> list[bytes]:
+    """Each record is a part of `run`, with the result of `compute_tag` for that part."""
+
     def encode_part(offsets: Sequence[int]) -> bytes:
+        counts = run.counts[offsets[0] : offsets[-1] + 1]
+        part = run._replace(first_s=run.first_s + offsets[0], counts=counts)
         writer = BitWriter()
         writer.write_unsigned(run.slot, SLOT_ORDER)
-        write_integer(writer, run.first_s + offsets[0])
+        write_integer(writer, part.first_s)
         writer.write_unsigned(len(offsets) - 1, 2)
-        writer.write_bits(*_encode_counts(run.counts[offsets[0] : offsets[-1] + 1]))
+        writer.write_bits(*_encode_counts(counts))
+        write_trailer(writer, compute_tag(part), TAG_BITS)
         return writer.to_bytes()
 
     bodies = encode_in_parts(range(len(run.counts)), encode_part, MAX_RECORD_BODY_BYTES)
     return [_frame_record(RUN_RECORD, body) for body in bodies]
+
+
+def _read_run(reader: BitReader, slot: int) -> Run:
+    first_s, length = read_integer(reader), reader.read_unsigned(2) + 1
+    counts, bits, width = _decode_counts(*_read_remainder(reader), length)
+    return Run(slot, first_s, counts, bits >> width - TAG_BITS if width >= TAG_BITS else 0)
 
 
 def encode_status_record(status: Status) -> bytes:
@@ -253,12 +305,16 @@ def encode_status_record(status: Status) -> bytes:
     writer.write_bits(status.floor_s is not None, 1)
     if status.floor_s is not None:
         write_integer(writer, status.floor_s)
+    if status.tag or status.nonce:
+        write_optional(writer, status.tag, TAG_BITS)
+        write_trailer(writer, status.nonce, NONCE_BITS)
     return _frame_record(STATUS_RECORD, writer.to_bytes())
 
 
-def encode_witness_record(witness: LogPosition) -> bytes:
+def encode_witness_record(position: LogPosition, tag: int = 0) -> bytes:
     writer = BitWriter()
-    write_position(writer, witness)
+    write_position(writer, position)
+    write_trailer(writer, tag, WITNESS_TAG_BITS)
     return _frame_record(WITNESS_RECORD, writer.to_bytes())
 
 
@@ -267,12 +323,14 @@ def _decode_record(record_type: int, body: bytes) -> Record:
     if record_type == LATE_RECORD:
         return _read_late(reader)
     if record_type == WITNESS_RECORD:
-        return read_position(reader)
+        return Witness(read_position(reader), read_trailer(reader, WITNESS_TAG_BITS))
     slot = read_count(reader, MAX_SLOT, SLOT_ORDER)
     if record_type == RUN_RECORD:
-        return Run(slot, read_integer(reader), _read_counts(reader, reader.read_unsigned(2) + 1))
+        return _read_run(reader, slot)
     has_bad_clock = bool(reader.read_bits(1))
-    return Status(slot, has_bad_clock, read_integer(reader) if reader.read_bits(1) else None)
+    floor_s = read_integer(reader) if reader.read_bits(1) else None
+    tag = read_optional(reader, TAG_BITS)
+    return Status(slot, has_bad_clock, floor_s, tag, read_trailer(reader, NONCE_BITS))
 
 
 def decode_records(data: bytes) -> list[tuple[Record, bytes]]:

@@ -67,7 +67,7 @@ class Radio:
         self.join_filter: JoinFilter | None = None
         """Without one, the station has no links but those of its plan."""
         self.bytes_per_s = config.bytes_per_s
-        self._nonce_source = nonce_source
+        self.nonce_source = nonce_source
         self._links: dict[int, Link] = {}
         self._busy_until = -INFINITY
         self._load_measured_at = -INFINITY
@@ -188,7 +188,7 @@ class Radio:
     def _create_link(self, peer: int) -> Link:
         if peer not in self.link_keys:
             raise ValueError(f"station {self.address} has no link to {peer}")
-        handshake = Handshake(self.address, peer, self.link_keys[peer], self._nonce_source)
+        handshake = Handshake(self.address, peer, self.link_keys[peer], self.nonce_source)
         link = self._links[peer] = Link(self.address, peer, handshake, self.bytes_per_s)
         return link
 

@@ -44,14 +44,14 @@ class BeaconClock:
         current_s = self.offset_s
         if current_s is not None and abs(offset_s - current_s) <= BEACON_TOLERANCE_S:
             offset_s = max(offset_s, current_s - MAX_SLEW_S)
-        elif abs(now + offset_s - self._read_own_time(now)) > BEACON_TOLERANCE_S:
+        elif abs(now + offset_s - self.read_own_time(now)) > BEACON_TOLERANCE_S:
             step_s = self._step_offset_s
             if step_s is None or abs(offset_s - step_s) > STEP_TOLERANCE_S:
                 self._step_offset_s, self._step_seen_at = offset_s, now
                 return
             if current_s is None:
                 # A queue can explain a beacon that is a little behind the wall clock, but no more.
-                is_backward = 0 < self._read_own_time(now) - now - offset_s < MAX_BEACON_DELAY_S
+                is_backward = 0 < self.read_own_time(now) - now - offset_s < MAX_BEACON_DELAY_S
             else:
                 is_backward = offset_s < current_s
             required_s = BACKWARD_CONFIRMATION_S if is_backward else FORWARD_CONFIRMATION_S
@@ -69,12 +69,13 @@ class BeaconClock:
     def read_time(self, now: float) -> float:
         """Return the wall clock plus a whole-second correction. Requires `offset_s`."""
         assert self.offset_s is not None
-        own_time = self._read_own_time(now)
+        own_time = self.read_own_time(now)
         error_s = now + self.offset_s - own_time
         tolerance_s = MAX_CORRECTED_ERROR_S if self.correction_s else MAX_CLOCK_ERROR_S
         if abs(error_s - self.correction_s) > tolerance_s:
             self.correction_s = round(error_s)
         return own_time + self.correction_s
 
-    def _read_own_time(self, now: float) -> float:
+    def read_own_time(self, now: float) -> float:
+        """Return the log time according to the wall clock alone."""
         return self._read_clock(now) + self.time_correction_s

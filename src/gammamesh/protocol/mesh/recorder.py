@@ -94,9 +94,12 @@ class Recorder:
         if not self.is_stamping:
             self._start_stamping(head_s, now)
         elif head_s > self.last_s:
-            # Another incarnation owns these seconds, so the ack says nothing about our counts.
-            self.discarded_count += len(self.counts)
-            del self.times_s[:], self.counts[:]
+            # Another sender had these seconds, so the ack says nothing about our counts. Only
+            # those that the log still awaits can enter it.
+            first_s, last_s = slot_ack.awaited or (0, -1)
+            kept = slice(bisect_left(self.times_s, first_s), bisect_left(self.times_s, last_s + 1))
+            self.discarded_count += len(self.counts) - len(self.counts[kept])
+            self.times_s, self.counts = self.times_s[kept], self.counts[kept]
             self.last_s = head_s
         elif slot_ack.awaited is None:
             self._release(0, head_s)

@@ -1,0 +1,101 @@
+"""The keys of one detector speak for no other detector, and not for the region."""
+
+from itertools import count
+
+import pytest
+from msgspec.structs import replace
+
+from gammamesh.model.address import is_detector
+from gammamesh.model.reading import LOG_START
+from gammamesh.protocol.codec.mesh_control import NO_EPOCH, SlotAck, Solicit, encode_solicit
+from gammamesh.protocol.mesh.beacon_filter import BeaconFilter
+from tests.protocol.mesh import forgers
+from tests.protocol.mesh.region import LOSSLESS, SITE_ORIGIN_S, Region, plan_region
+from tests.protocol.mesh.test_parts import start_recorder
+
+
+@pytest.mark.parametrize(
+    "relay_class",
+    [forgers.AckForgingRelay, forgers.ProofStrippingRelay, forgers.LossForgingRelay],
+)
+def test_a_relay_cannot_make_its_child_lose_an_uncommitted_reading(relay_class):
+    region, relay, child = forgers.start_region(relay_class)
+    region.detectors[relay].target_slot = child
+    region.run_for(30)
+    assert region.detectors[child].unacknowledged_count >= 15
+    region.detectors[relay].target_slot = None
+    region.run_for(5)
+    region.drain()
+    assert region.list_lost_readings() == []
+    assert sum(slot == child for slot, _ in region.stamped) == 55
+
+
+def test_a_head_beyond_the_last_stamp_discards_no_awaited_reading():
+    recorder = start_recorder(range(101, 111))
+    recorder.apply_ack(SlotAck(0, 111, (102, 110)), 110)
+    assert list(recorder.times_s) == list(range(102, 110))
+
+
+@pytest.mark.parametrize("clock_error_s", [0, 600])
+@pytest.mark.parametrize("shift_s", [-3600, -5, 4, 3600])
+def test_a_relay_cannot_change_the_time_of_its_child(shift_s, clock_error_s):
+    region, relay, child = forgers.start_region(forgers.TimeForgingRelay)
+    region.clock_errors_s[child] = clock_error_s
+    region.detectors[relay].target_slot, region.detectors[relay].shift_s = child, shift_s
+    region.run_for(50)
+    stamps = {time_s for slot, time_s in region.stamped if slot == child}
+    assert stamps == set(range(SITE_ORIGIN_S, SITE_ORIGIN_S + 70))
+
+
+@pytest.mark.parametrize("issued_s", [1010.1, 1035.0])
+def test_a_delayed_nonce_or_answer_does_not_move_a_verified_time(issued_s):
+    """The region's time is `now` + 1000. The nonce leaves at 10, and its answer arrives at 35.1."""
+    nonces = count(1)
+    beacons = BeaconFilter(lambda size: next(nonces).to_bytes(size))
+    assert beacons.select_beacons(999.2, 1000.0, 0.0)
+    for false_offset_s in (980.0, 1020.0):
+        assert not beacons.select_beacons(false_offset_s, 1000.0, 10.0)
+        beacons.take_nonce(10.0)
+        beacons.receive_answer(1, issued_s, false_offset_s, 35.1)
+        assert not beacons.select_beacons(false_offset_s, 1000.0, 35.1)
+
+
+@pytest.mark.parametrize("is_relay", [False, True])
+def test_a_false_commit_reaches_no_replica_and_stops_only_the_forgers_subtree(is_relay):
+    region, relay, child = forgers.start_region(forgers.CommitForger)
+    forger = relay if is_relay else child
+    region.detectors[forger].target_slot = child
+    region.run_for(40)
+    assert all(item.gateway.witness <= region.ledger.position for item in region.replicas.values())
+    others = {slot for slot, item in region.detectors.items() if item.router.parent != forger}
+    assert all((slot, SITE_ORIGIN_S + 30) in region.acknowledged for slot in others - {forger})
+    region.stop_detector(forger)
+    region.drain()
+
+
+def test_one_linked_detector_cannot_advance_the_time_of_restarted_replicas():
+    region = Region(plan_region(), LOSSLESS)
+    gateway = region.replicas[0].gateway
+    forger, first, second, *_ = filter(is_detector, region.replica_plans[0].link_keys)
+
+    def report_time(peer, *time_s):
+        gateway.receive(peer, encode_solicit(Solicit(NO_EPOCH, LOG_START, *time_s)), 0.0, None)
+        return gateway.get_mesh_time(0.0)
+
+    assert report_time(forger, 9000, 0) is None
+    assert report_time(first, 100, 0) == (100, 0)
+    report_time(second, 102, 0)
+    assert report_time(forger, 101, 90) == (101, 0)
+
+
+@pytest.mark.parametrize("keyless_step", [1, 2])
+def test_detectors_with_and_without_keys_relay_for_each_other_until_tags_are_required(keyless_step):
+    replicas, detectors = plan_region(8, 8, 100.0)
+    replicas = [replace(plan, requires_tags=False) for plan in replicas]
+    detectors = [
+        plan if plan.slot % keyless_step else replace(plan, tag_key=b"") for plan in detectors
+    ]
+    region = Region((replicas, detectors))
+    region.run_for(30)
+    region.drain()
+    assert len(region.acknowledged) == 30 * len(detectors)
