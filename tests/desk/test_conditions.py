@@ -158,6 +158,15 @@ def test_region_that_has_not_answered_since_the_start_is_no_interruption(desk):
     assert (condition["cause"], condition["sound"]) == ("startup", None)
 
 
+def test_forged_readings_sound_at_once_and_name_their_link(desk):
+    desk.link.status_changes[1] = {"reason": Reason.FORGED_READINGS, "forging_slots": (0,)}
+    status = desk.get_json("/api/regions/1")
+    (link,) = status["forging_links"]
+    assert (status["is_unwatched"], status["cause"]) == (True, "detector")
+    (condition,) = (item for item in get_attention(desk)["conditions"] if item["sound"])
+    assert f"Forged readings arrive through {link}" in condition["detail"]
+
+
 def test_reason_of_an_outage_that_has_ended_goes(desk):
     time_s = int(desk.clock.read_site_time())
     desk.publish(

@@ -133,6 +133,8 @@ def _describe_unwatched(
     )
     if node_names := sorted({name for item in statuses for name in item.awaited_nodes}):
         causes[f"Waiting for {', '.join(node_names[:MAX_NAMED_NODE_COUNT])}"] = None
+    if links := sorted(name for item in statuses for name in item.forging_links):
+        causes[f"Forged readings arrive through {', '.join(links[:MAX_NAMED_NODE_COUNT])}"] = None
     yield Condition(
         kind="unwatched",
         title=f"{_name_regions(statuses)} unwatched",

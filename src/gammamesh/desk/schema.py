@@ -58,7 +58,8 @@ class RegionStatusRecord(Struct, frozen=True, kw_only=True, gc=False):
     """A region's status now. `open_incidents` stays listed while the region is undecided.
 
     `cause` is set exactly if it is undecided. `is_unwatched` marks an outage that has outlasted a
-    start or a failover. `awaited_nodes` are those without which it cannot start.
+    start or a failover. `awaited_nodes` are those without which it cannot start. Forged readings
+    have lately reached a node over its link to each of `forging_links`, which are detector ids.
     """
 
     region: int
@@ -78,6 +79,7 @@ class RegionStatusRecord(Struct, frozen=True, kw_only=True, gc=False):
     excluded_strength_cps: float | None
     is_unwatched: bool
     awaited_nodes: tuple[str, ...] = ()
+    forging_links: tuple[str, ...] = ()
 
 
 class SourceRecord(Source, frozen=True, kw_only=True):

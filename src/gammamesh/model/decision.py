@@ -36,6 +36,7 @@ class Reason(StrEnum):
     SCORING_FAULT = "scoring_fault"
     LOG_GAP = "log_gap"
     AWAITING_NODES = "awaiting_nodes"
+    FORGED_READINGS = "forged_readings"
 
 
 class Cause(StrEnum):

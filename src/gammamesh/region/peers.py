@@ -7,6 +7,7 @@ import msgspec
 from gammamesh.model.plan import ReplicaPlan
 from gammamesh.protocol.codec.msgpack import decode_message
 from gammamesh.protocol.link.port import Priority, Radio
+from gammamesh.protocol.mesh.authenticator import FORGERY_TIMEOUT_S
 from gammamesh.protocol.mesh.gateway import MeshGateway
 from gammamesh.region import messages
 
@@ -20,6 +21,7 @@ class PeerReport(msgspec.Struct, frozen=True, array_like=True):
     busiest_link_bytes_per_s: int = 0
     rejected_frame_count: int = 0
     plan_revision: int = 0
+    forging_slots: tuple[int, ...] = ()
 
 
 REPORT_DECODER = msgspec.msgpack.Decoder(PeerReport)
@@ -37,10 +39,12 @@ class PeerExchange:
         self._radio = radio
         self._gateway = gateway
         self._due_at = dict.fromkeys(peer_addresses, -math.inf)
+        self._reported_at: dict[int, float] = {}
         self.reports = dict.fromkeys([rank, *peer_addresses], PeerReport())
 
-    def receive(self, rank: int, payload: bytes) -> None:
+    def receive(self, rank: int, payload: bytes, now: float) -> None:
         self.reports[rank] = decode_message(REPORT_DECODER, payload)
+        self._reported_at[rank] = now
 
     def request_report(self, rank: int) -> None:
         """Make the next `poll` send a report to `rank`."""
@@ -54,11 +58,18 @@ class PeerExchange:
         reports = self.reports.items()
         return [rank for rank, report in reports if report.plan_revision > self._plan_revision]
 
+    def list_forging_slots(self, now: float) -> tuple[int, ...]:
+        """Return the linked detectors through which forgeries reach any replica that reports."""
+        ranks = (rank for rank, at in self._reported_at.items() if now - at < FORGERY_TIMEOUT_S)
+        return tuple(sorted({slot for rank in ranks for slot in self.reports[rank].forging_slots}))
+
     def poll(self, has_bad_clock: bool, now: float) -> None:
-        """Send the reports that are due, and any that changes a clock finding."""
+        """Send the reports that are due, and any that changes a finding on clocks or forgeries."""
         slots = tuple(self._gateway.list_bad_clock_slots(now)[:MAX_REPORTED_SLOT_COUNT])
-        previous = self.reports[self._rank]
-        if (previous.has_bad_clock, previous.bad_clock_slots) != (has_bad_clock, slots):
+        forging_slots = tuple(self._gateway.authenticator.list_forging_slots(now))
+        previous, self._reported_at[self._rank] = self.reports[self._rank], now
+        findings = previous.has_bad_clock, previous.bad_clock_slots, previous.forging_slots
+        if findings != (has_bad_clock, slots, forging_slots):
             self._due_at = dict.fromkeys(self._due_at, now)
         report = self.reports[self._rank] = PeerReport(
             has_bad_clock,
@@ -66,6 +77,7 @@ class PeerExchange:
             round(self._radio.get_busiest_link_bytes_per_s(now)),
             self._radio.rejected_frame_count,
             self._plan_revision,
+            forging_slots,
         )
         for rank, address in self._peer_addresses.items():
             if now >= self._due_at[rank] and not self._radio.get_backlog_bytes(

@@ -18,6 +18,8 @@ time_codes = st.integers(0, uplink.TIME_CODE_MASK)
 times_s = st.integers(0, 2**33)
 positions = st.builds(LogPosition, st.integers(0, 2**40), st.integers(0, 2**40))
 tags = st.integers(0, 2**uplink.TAG_BITS - 1)
+count_tags = st.integers(0, uplink.COUNT_TAG_MASK)
+tagged_counts = counts | st.builds(uplink.join_tagged_count, counts, count_tags)
 witness_tags = st.integers(0, 2**uplink.WITNESS_TAG_BITS - 1)
 witnesses = st.builds(uplink.Witness, positions, witness_tags)
 epochs = st.none() | st.integers(0, control.EPOCH_MASK)
@@ -34,7 +36,7 @@ def decode_all(records):
     return [record for record, _ in decoded]
 
 
-@given(time_codes, st.dictionaries(slots, counts, min_size=1, max_size=80))
+@given(time_codes, st.dictionaries(slots, tagged_counts, min_size=1, max_size=80))
 def test_block_round_trip(time_code, readings):
     decoded_code, decoded_slots, decoded_counts = uplink.decode_block(
         uplink.encode_block(time_code, readings)
@@ -43,7 +45,7 @@ def test_block_round_trip(time_code, readings):
     assert list(zip(decoded_slots, decoded_counts, strict=True)) == sorted(readings.items())
 
 
-@given(st.lists(st.tuples(slots, time_codes, counts), min_size=1, max_size=80).map(sorted))
+@given(st.lists(st.tuples(slots, time_codes, tagged_counts), min_size=1, max_size=80).map(sorted))
 def test_late_readings_round_trip(readings):
     parts = decode_all(uplink.encode_late_records(uplink.Late(readings)))
     assert [reading for part in parts for reading in part.readings] == readings
@@ -118,10 +120,14 @@ def test_decoders_return_valid_values_or_reject(data):
     with contextlib.suppress(ProtocolError):
         _, decoded_slots, decoded_counts = uplink.decode_block(data)
         assert decoded_slots == sorted(set(decoded_slots))
-        assert all(NO_READING <= count <= MAX_COUNT for count in decoded_counts)
+        for count, tag in map(uplink.split_tagged_count, decoded_counts):
+            assert NO_READING <= count <= MAX_COUNT
+            assert 0 <= tag <= uplink.COUNT_TAG_MASK
     with contextlib.suppress(ProtocolError):
         ack = control.decode_ack(data)
-        assert control.decode_ack(control.encode_ack(ack)[0])[:-1] == ack[:-1]
+        parts = [control.decode_ack(message) for message in control.encode_ack(ack)]
+        assert parts[0]._replace(slot_acks=()) == ack._replace(slot_acks=())
+        assert [item for part in parts for item in part.slot_acks] == ack.slot_acks
 
 
 @given(st.dictionaries(slots, counts, min_size=1, max_size=20), st.data())

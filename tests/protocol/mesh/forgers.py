@@ -14,7 +14,7 @@ def start_region(forger_class):
     """Return (region, relay, child). Its observer asserts that the log holds each acked reading."""
 
     class ForgingRegion(Region):
-        detector_class = forger_class
+        detector_class, has_forger = forger_class, True
 
     region = ForgingRegion(plan_region(), LOSSLESS)
     region.run_for(20)
@@ -30,13 +30,36 @@ class Forger(DetectorStation):
 class CountForgingRelay(Forger):
     """Replaces each count of `target_slot` that it forwards with `FORGED_COUNT`."""
 
+    def forge_count(self, tagged_count):
+        return uplink.join_tagged_count(FORGED_COUNT, uplink.split_tagged_count(tagged_count)[1])
+
     def _receive_round(self, peer, sequence, block, now):
         time_code, slots, counts = block
         counts = [
-            FORGED_COUNT if slot == self.target_slot else count
+            self.forge_count(count) if slot == self.target_slot else count
             for slot, count in zip(slots, counts, strict=True)
         ]
         super()._receive_round(peer, sequence, (time_code, slots, counts), now)
+
+
+class TagStrippingRelay(CountForgingRelay):
+    def forge_count(self, tagged_count):
+        return FORGED_COUNT
+
+
+class CountInjector(Forger):
+    """Adds a count of `target_slot` to each of its rounds, and sends it with each of `tags`."""
+
+    tags = (1,)
+
+    def record_count(self, count, now, age_s=0.0):
+        super().record_count(count, now, age_s)
+        merger = self._merger
+        if self.target_slot is not None and merger.readings:
+            first, *others = (uplink.join_tagged_count(FORGED_COUNT, tag) for tag in self.tags)
+            merger.readings[self.target_slot] = first
+            for other in others:
+                self._transmitter.late.add_second(merger.time_code + 2, {self.target_slot: other})
 
 
 class DiscardingRelay(Forger):

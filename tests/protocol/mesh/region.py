@@ -146,6 +146,7 @@ class Region:
 
     detector_class = DetectorStation
     gateway_class = MeshGateway
+    has_forger = False
 
     def __init__(self, plans, config=DEFAULT, seed=0, *, is_checked=True):
         self.is_checked = is_checked
@@ -208,7 +209,7 @@ class Region:
         self.host.is_link_cut = lambda source, target: (source in inside) != (target in inside)
 
     def run_for(self, second_count):
-        """Run whole seconds, and check after each that the routes have no loop."""
+        """Run whole seconds, and check after each that no route loops and no honest link is named."""
         for _ in range(second_count):
             start = round(self.now)
             self.run_until(start + COMMIT_PHASE_S)
@@ -218,6 +219,7 @@ class Region:
                 self._record_counts()
             if self.is_checked:
                 self.list_route_ends()
+                assert self.has_forger or not self.list_forging_slots(), f"at {self.now} s"
 
     def run_until(self, end):
         host = self.host
@@ -272,6 +274,12 @@ class Region:
     def list_relays(self):
         parents = {plan.parents[0] for plan in self.detector_plans.values()}
         return sorted(filter(is_detector, parents))
+
+    def list_forging_slots(self):
+        gateways = [replica.gateway for replica in self.replicas.values()]
+        return [
+            slot for item in gateways for slot in item.authenticator.list_forging_slots(self.now)
+        ]
 
     def list_lost_readings(self):
         return [key for key, count in self.stamped.items() if self.ledger.counts.get(key) != count]

@@ -8,10 +8,71 @@ from msgspec.structs import replace
 from gammamesh.model.address import is_detector
 from gammamesh.model.reading import LOG_START
 from gammamesh.protocol.codec.mesh_control import NO_EPOCH, SlotAck, Solicit, encode_solicit
+from gammamesh.protocol.codec.mesh_uplink import COUNT_TAG_MASK, TIME_CODE_MASK
+from gammamesh.protocol.mesh.authenticator import FORGERY_TIMEOUT_S
 from gammamesh.protocol.mesh.beacon_filter import BeaconFilter
+from gammamesh.protocol.mesh.tags import derive_detector_key
 from tests.protocol.mesh import forgers
 from tests.protocol.mesh.region import LOSSLESS, SITE_ORIGIN_S, Region, plan_region
 from tests.protocol.mesh.test_parts import start_recorder
+
+
+def count_forged_readings(region):
+    return list(region.ledger.counts.values()).count(forgers.FORGED_COUNT)
+
+
+def test_a_relay_that_alters_counts_is_named_at_once_and_costs_no_reading():
+    region, relay, child = forgers.start_region(forgers.CountForgingRelay)
+    region.detectors[relay].target_slot = child
+    region.run_for(2)
+    assert region.list_forging_slots() == [relay]
+    region.run_for(60)
+    region.detectors[relay].target_slot = None
+    region.run_for(round(FORGERY_TIMEOUT_S) + 5)
+    assert region.list_forging_slots() == []
+    region.drain()
+    assert region.list_lost_readings() == []
+
+
+def test_counts_without_tags_read_as_a_silent_detector():
+    region, relay, child = forgers.start_region(forgers.TagStrippingRelay)
+    region.detectors[relay].target_slot = child
+    region.run_for(20)
+    assert region.ledger.get_head(child) < SITE_ORIGIN_S + 20
+    assert region.list_forging_slots() == []
+
+
+@pytest.mark.parametrize("tags", [(0,), (1,), range(1, COUNT_TAG_MASK + 1)])
+def test_injected_counts_displace_no_true_count(tags):
+    region, relay, child = forgers.start_region(forgers.CountInjector)
+    region.detectors[child].target_slot, region.detectors[child].tags = relay, tags
+    region.run_for(60)
+    assert region.list_forging_slots() == ([relay] if any(tags) else [])
+    assert count_forged_readings(region) == 0
+    assert region.measure_delays(20, 65).max() < 10
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="1 first guess in 15 is right")
+def test_a_single_forged_count_with_a_rightly_guessed_tag_is_noticed():
+    region, relay, child = forgers.start_region(forgers.Forger)
+    time_s = SITE_ORIGIN_S + 21
+    forged = region.detectors[child]._tag_count(time_s, forgers.FORGED_COUNT)
+    region.detectors[relay]._transmitter.late.add_second(time_s & TIME_CODE_MASK, {child: forged})
+    region.run_for(3)
+    assert region.list_forging_slots() or count_forged_readings(region) == 0
+
+
+@pytest.mark.parametrize("generation", [None, 0, 2])
+def test_a_detector_with_another_revision_of_its_plan_is_no_forger(generation):
+    replicas, (first, *others) = plan_region(3, 3, 100.0)
+    replicas = [replace(plan, slot_generations={first.slot: 1}) for plan in replicas]
+    key = b""
+    if generation is not None:
+        key = derive_detector_key(replicas[0].region_key, first.slot, generation)
+    region = Region((replicas, [replace(first, tag_key=key), *others]), LOSSLESS)
+    region.run_for(20)
+    assert all(region.ledger.get_head(plan.slot) > SITE_ORIGIN_S + 15 for plan in others)
+    assert region.list_forging_slots() == []
 
 
 @pytest.mark.parametrize(

@@ -24,6 +24,7 @@ DEFAULT_CAUSES = {
     Reason.ACCEPTANCE_REVOKED: Cause.POSSIBLE_SOURCE,
     Reason.COVERAGE_LOST: Cause.DETECTOR,
     Reason.DETECTORS_SILENT: Cause.DETECTOR,
+    Reason.FORGED_READINGS: Cause.DETECTOR,
     Reason.NEIGHBOR_SOURCE: Cause.STRONG_NEIGHBOR,
 }
 """For a region that names no cause. All other reasons are outages."""
@@ -114,6 +115,7 @@ class OutageTracker:
             (is_unconfirmed and is_overdue(status.confirmed_age_s, UNCONFIRMED_TIMEOUT_S))
             or (has_contact and is_overdue(status.evidence_age_s, EVIDENCE_TIMEOUT_S))
             or reason is Reason.SCORING_FAULT
+            or bool(status.forging_slots)
             or (reason is Reason.LOG_GAP and (not is_logged or status.leader_rank is None))
             or (silence_s is not None and silence_s > UNCONFIRMED_TIMEOUT_S)
             or (lag_s is not None and lag_s > START_TIMEOUT_S)

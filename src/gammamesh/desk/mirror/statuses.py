@@ -243,6 +243,9 @@ class StatusBoard:
             excluded_strength_cps=round_limit(limit_cps),
             is_unwatched=is_unwatched,
             awaited_nodes=tuple(node_names[rank] for rank in status.awaited_ranks),
+            forging_links=tuple(
+                self._plan.layouts[region].detectors[slot].id for slot in status.forging_slots
+            ),
         )
         if self.is_lagging(region):
             sequence = int(self._mirror.previous_position.sequences[region])

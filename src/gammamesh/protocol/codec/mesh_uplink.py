@@ -31,16 +31,19 @@ BASE_ORDER = 5
 ORDER_BITS = 5
 TAG_BITS = NONCE_BITS = 32
 WITNESS_TAG_BITS = 40
+COUNT_TAG_BITS = 4
+COUNT_TAG_MASK = (1 << COUNT_TAG_BITS) - 1
+COUNT_TAG_SHIFT = 32
 
 Item = TypeVar("Item")
 
 
 Block = tuple[int, list[int], list[int]]
-"""(time_code, ascending slots, counts): one second of several detectors."""
+"""(time_code, ascending slots, tagged counts): one second of several detectors."""
 
 
 class Late(NamedTuple):
-    """Readings that missed their round, as (slot, time_code, count)."""
+    """Readings that missed their round, as (slot, time_code, tagged count)."""
 
     readings: list[tuple[int, int, int]]
 
@@ -75,6 +78,17 @@ class Witness(NamedTuple):
 
 
 Record = Late | Run | Status | Witness
+
+
+def join_tagged_count(count: int, tag: int) -> int:
+    """Return the one integer as which relays pass both on. With the tag 0 it equals `count`."""
+    return count + (tag << COUNT_TAG_SHIFT)
+
+
+def split_tagged_count(tagged_count: int) -> tuple[int, int]:
+    """Return (count, tag)."""
+    tag = tagged_count + 1 >> COUNT_TAG_SHIFT
+    return tagged_count - (tag << COUNT_TAG_SHIFT), tag
 
 
 def subtract_time_codes(time_code: int, reference: int) -> int:
@@ -174,11 +188,31 @@ def _decode_counts(bits: int, width: int, length: int) -> tuple[list[int], int, 
     return counts, bits, width
 
 
+def _encode_tagged_counts(tagged_counts: Sequence[int]) -> tuple[int, int]:
+    """Code the counts, then their tags unless all are 0."""
+    counts, tag_bits = [], 0
+    for count, tag in map(split_tagged_count, tagged_counts):
+        counts.append(count)
+        tag_bits = tag_bits << COUNT_TAG_BITS | tag
+    bits, width = _encode_counts(counts)
+    tag_width = COUNT_TAG_BITS * len(counts) if tag_bits else 0
+    return bits << tag_width | tag_bits, width + tag_width
+
+
+def _decode_tagged_counts(bits: int, width: int, length: int) -> list[int]:
+    counts, bits, width = _decode_counts(bits, width, length)
+    if width >= COUNT_TAG_BITS * length:
+        for index, count in enumerate(counts):
+            width -= COUNT_TAG_BITS
+            counts[index] = join_tagged_count(count, bits >> width & COUNT_TAG_MASK)
+    return counts
+
+
 def encode_block(time_code: int, readings: dict[int, int]) -> bytes:
-    """`readings` maps at least one slot to its count."""
+    """`readings` maps at least one slot to its tagged count."""
     slots = sorted(readings)
     slot_bits, slot_width = _encode_slots(slots)
-    count_bits, count_width = _encode_counts([readings[slot] for slot in slots])
+    count_bits, count_width = _encode_tagged_counts([readings[slot] for slot in slots])
     length_width = 2 * len(slots).bit_length() - 1
     bits = ((time_code << length_width | len(slots)) << slot_width | slot_bits) << count_width
     width = TIME_CODE_BITS + length_width + slot_width + count_width
@@ -195,7 +229,7 @@ def decode_block(data: bytes) -> Block:
     except ValueError:  # A negative shift.
         raise ProtocolError(f"block of {len(data)} bytes ends within its header") from None
     slots, bits, width = _decode_slots(bits ^ length << width, width, length)
-    return time_code, slots, _decode_counts(bits, width, length)[0]
+    return time_code, slots, _decode_tagged_counts(bits, width, length)
 
 
 def _read_remainder(reader: BitReader) -> tuple[int, int]:
@@ -252,7 +286,7 @@ def _encode_late_part(readings: Sequence[tuple[int, int, int]]) -> bytes:
         writer.write_unsigned(slot - previous_slot, order)
         writer.write_signed(subtract_time_codes(time_code, previous_code))
         previous_slot, previous_code, order = slot, time_code, 1
-    writer.write_bits(*_encode_counts([count for _, _, count in readings]))
+    writer.write_bits(*_encode_tagged_counts([count for _, _, count in readings]))
     return writer.to_bytes()
 
 
@@ -268,7 +302,7 @@ def _read_late(reader: BitReader) -> Late:
         slot, order = slot + read_count(reader, MAX_SLOT - slot, order), 1
         time_code = time_code + reader.read_signed() & TIME_CODE_MASK
         keys.append((slot, time_code))
-    counts, _, _ = _decode_counts(*_read_remainder(reader), len(keys))
+    counts = _decode_tagged_counts(*_read_remainder(reader), len(keys))
     return Late([(*key, count) for key, count in zip(keys, counts, strict=True)])
 
 

@@ -1,15 +1,25 @@
 """A replica's use of the end-to-end tags: it checks what detectors send, and tags its answers."""
 
+import math
+from collections.abc import Callable
+from operator import methodcaller
+
 from gammamesh.model.plan import ReplicaPlan
-from gammamesh.model.reading import LogPosition
+from gammamesh.model.reading import LogPosition, Reading
 from gammamesh.protocol.codec.mesh_control import Ack, AckProof, SlotAck
-from gammamesh.protocol.codec.mesh_uplink import Run, Witness
+from gammamesh.protocol.codec.mesh_uplink import Run, Status, Witness, split_tagged_count
 from gammamesh.protocol.link.port import Radio
 from gammamesh.protocol.mesh.tags import Tagger, derive_detector_key
 
+FORGERY_TIMEOUT_S = 180.0
+"""A link is reported, and its short tags are not trusted, for this long after a wrong tag."""
+
 
 class RegionAuthenticator:
-    """Every slot passed to it must be the region's own. Wrong tags count as rejected frames."""
+    """Every slot passed to it must be the region's own. `peer` is the link that a message took.
+
+    Each missing or wrong tag counts as a rejected frame.
+    """
 
     def __init__(self, plan: ReplicaPlan, radio: Radio) -> None:
         self._plan = plan
@@ -17,15 +27,43 @@ class RegionAuthenticator:
         self._region_tagger = Tagger(plan.region_key)
         slots = plan.layout.list_owned_slots(plan.layout.region)
         self._taggers = {slot: self._create_tagger(slot) for slot in slots}
+        self._slots = {plan.layout.detectors[slot].index: slot for slot in slots}
+        self._forgery_timeouts: dict[int, float] = {}
 
-    def verify_run(self, run: Run) -> bool:
-        return self._verify_tag(run.tag, self._taggers[run.slot].compute_run_tag(run))
+    def is_forging(self, peer: int, now: float) -> bool:
+        return now < self._forgery_timeouts.get(peer, -math.inf)
 
-    def verify_floor(self, slot: int, floor_s: int, tag: int) -> bool:
-        return self._verify_tag(tag, self._taggers[slot].compute_floor_tag(floor_s))
+    def list_forging_slots(self, now: float) -> list[int]:
+        """Return the slots of the linked detectors through which forgeries have lately arrived."""
+        peers = self._forgery_timeouts
+        return sorted(self._slots[peer] for peer in peers if self.is_forging(peer, now))
+
+    def select_readings(
+        self, peer: int, time_s: int, tagged_counts: dict[int, int], now: float
+    ) -> list[Reading]:
+        """Return the authentic readings of one second. A forging link may have guessed any tag."""
+        readings = []
+        for slot, tagged_count in tagged_counts.items():
+            count, tag = split_tagged_count(tagged_count)
+            compute_tag = methodcaller("compute_count_tag", time_s, count)
+            if self._verify_tag(peer, slot, tag, compute_tag, now):
+                readings.append((slot, time_s, count))
+        return [] if self.is_forging(peer, now) else readings
+
+    def verify_run(self, peer: int, run: Run, now: float) -> bool:
+        return self._verify_tag(peer, run.slot, run.tag, methodcaller("compute_run_tag", run), now)
+
+    def verify_floor(self, peer: int, status: Status, now: float) -> bool:
+        compute_tag = methodcaller("compute_floor_tag", status.floor_s)
+        return self._verify_tag(peer, status.slot, status.tag, compute_tag, now)
 
     def verify_witness(self, witness: Witness) -> bool:
-        return self._verify_tag(witness.tag, self.compute_witness_tag(witness.position))
+        """A false witness names no link, since detectors pass witnesses on across subtrees."""
+        is_valid = witness.tag == self.compute_witness_tag(witness.position)
+        if is_valid or not self._plan.requires_tags:
+            return True
+        self._radio.rejected_frame_count += 1
+        return False
 
     def compute_witness_tag(self, position: LogPosition) -> int:
         return self._region_tagger.compute_witness_tag(position)
@@ -37,11 +75,18 @@ class RegionAuthenticator:
         tag = self._taggers[slot_ack.slot].compute_ack_tag(slot_ack, proof, nonce)
         return slot_ack._replace(proof=proof._replace(tag=tag)) if tag else slot_ack
 
-    def _verify_tag(self, tag: int, expected_tag: int) -> bool:
-        is_valid = tag == expected_tag or not self._plan.requires_tags
-        self._radio.rejected_frame_count += not is_valid
-        return is_valid
+    def _verify_tag(
+        self, peer: int, slot: int, tag: int, compute_tag: Callable[[Tagger], int], now: float
+    ) -> bool:
+        """A detector without a key, or with that of an adjacent generation, is not forging."""
+        if not self._plan.requires_tags or tag == compute_tag(self._taggers[slot]):
+            return True
+        self._radio.rejected_frame_count += 1
+        steps = (-1, 1) if slot in self._plan.slot_generations else (1,)
+        if tag and all(tag != compute_tag(self._create_tagger(slot, step)) for step in steps):
+            self._forgery_timeouts[peer] = now + FORGERY_TIMEOUT_S
+        return False
 
-    def _create_tagger(self, slot: int) -> Tagger:
+    def _create_tagger(self, slot: int, generation_step: int = 0) -> Tagger:
         key, generation = self._plan.region_key, self._plan.slot_generations.get(slot, 0)
-        return Tagger(key and derive_detector_key(key, slot, generation))
+        return Tagger(key and derive_detector_key(key, slot, generation + generation_step))

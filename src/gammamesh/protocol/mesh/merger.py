@@ -13,7 +13,7 @@ class RoundMerger:
     """A round opens with the relay's own reading, and is due once each timely child's is in.
 
     A lost frame holds it back only until that child's usual delay has passed. `deadline` is when
-    to call `close_round`; it is inf between rounds. `readings` maps slots to counts.
+    to call `close_round`; it is inf between rounds. `readings` holds tagged counts by slot.
     """
 
     __slots__ = (
@@ -57,22 +57,25 @@ class RoundMerger:
         self._update_deadline()
 
     def merge_block(self, child: ChildLink, block: Block, is_newest: bool, now: float) -> bool:
-        """Return False if `block` belongs to neither the open round nor the next."""
+        """Return False if `block` belongs to neither the open round nor the next, or conflicts.
+
+        Only a replica can tell which of two counts of a slot is authentic, so both must reach it.
+        """
         time_code, slots, counts = block
         distance = time_code - self.time_code & TIME_CODE_MASK
         elapsed_s = now - self._opened_at
         if is_newest and distance <= 1:
             child.record_round(time_code, elapsed_s - distance)
         if distance == 0 and self.readings:
-            self.readings.update(zip(slots, counts, strict=False))
+            readings = self.readings
             if child in self._awaited:
                 self._awaited.remove(child)
                 self._update_deadline()
         elif distance == 1 and elapsed_s < 1 + MAX_ROUND_LATENESS_S:
-            self.early_readings.update(zip(slots, counts, strict=False))
+            readings = self.early_readings
         else:
             return False
-        return True
+        return list(map(readings.setdefault, slots, counts)) == counts
 
     def close_round(self, now: float) -> dict[int, int]:
         wait_s = now - self._opened_at

@@ -7,7 +7,7 @@ from hashlib import blake2s
 
 from gammamesh.model.reading import LogPosition
 from gammamesh.protocol.codec.mesh_control import AckProof, SlotAck
-from gammamesh.protocol.codec.mesh_uplink import TAG_BITS, WITNESS_TAG_BITS, Run
+from gammamesh.protocol.codec.mesh_uplink import COUNT_TAG_BITS, TAG_BITS, WITNESS_TAG_BITS, Run
 from gammamesh.protocol.link.joining import KEY_BYTES
 
 
@@ -24,6 +24,10 @@ class Tagger:
 
     def __init__(self, key: bytes) -> None:
         self._state = blake2s(key=key, person=b"gmshtags", digest_size=8) if key else None
+
+    def compute_count_tag(self, time_s: int, count: int) -> int:
+        """It is short, because one wrong guess is enough to report a link and stop trusting it."""
+        return self._compute_tag(b"count %d %d" % (time_s, count), COUNT_TAG_BITS)
 
     def compute_run_tag(self, run: Run) -> int:
         return self._compute_tag(_join_fields(b"run", run.first_s, *run.counts))
