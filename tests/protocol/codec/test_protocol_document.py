@@ -9,11 +9,13 @@ from gammamesh.model.reading import NO_READING, LogPosition
 from gammamesh.protocol.codec import frame
 from gammamesh.protocol.codec import mesh_control as control
 from gammamesh.protocol.codec import mesh_uplink as uplink
+from gammamesh.protocol.mesh.tags import Tagger
 
 DOCUMENT = (Path(__file__).parents[3] / "docs" / "protocol.md").read_text()
 T = 1_800_000_000
 CODE = T & uplink.TIME_CODE_MASK
 WITNESS = LogPosition(4, 9000)
+TAGGER = Tagger(bytes(range(16)))
 
 
 def build_round(sequence, readings):
@@ -29,6 +31,12 @@ def build_ack(*slot_acks):
         control.Ack(16 * T + 6, 16 * T, 1, True, False, WITNESS, slot_acks)
     )
     return message
+
+
+def build_tagged_ack(slot_ack, nonce):
+    proof = control.AckProof(uplink.Witness(WITNESS, 5), 0, 16 * T)
+    tag = TAGGER.compute_ack_tag(slot_ack, proof, nonce)
+    return build_ack(slot_ack._replace(proof=proof._replace(tag=tag)))
 
 
 def build_frame(payload):
@@ -51,6 +59,16 @@ VECTORS = {
     "ack-holes": build_ack(
         control.SlotAck(7, T - 3, (T - 60, T - 20), [(T - 60, T - 50)]), control.SlotAck(9, T - 2)
     ),
+    "tagged-round": build_round(
+        1, {7: uplink.join_tagged_count(31, TAGGER.compute_count_tag(T, 31))}
+    ),
+    "tagged-run": build_records(
+        4, *uplink.encode_run_records(uplink.Run(7, T, [31, 28, 40, 25]), TAGGER.compute_run_tag)
+    ),
+    "tagged-status": build_records(
+        5, uplink.encode_status_record(uplink.Status(7, True, T, TAGGER.compute_floor_tag(T), 9))
+    ),
+    "tagged-ack": build_tagged_ack(control.SlotAck(7, T - 3), 9),
     "frame": build_frame(build_round(1, {7: 31})),
 }
 

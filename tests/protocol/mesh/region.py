@@ -209,7 +209,7 @@ class Region:
         self.host.is_link_cut = lambda source, target: (source in inside) != (target in inside)
 
     def run_for(self, second_count):
-        """Run whole seconds, and check after each that no route loops and no honest link is named."""
+        """Run whole seconds. After each, no route may loop and no honest link be named."""
         for _ in range(second_count):
             start = round(self.now)
             self.run_until(start + COMMIT_PHASE_S)

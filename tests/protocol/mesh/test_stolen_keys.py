@@ -91,6 +91,12 @@ def test_a_relay_cannot_make_its_child_lose_an_uncommitted_reading(relay_class):
     assert sum(slot == child for slot, _ in region.stamped) == 55
 
 
+def test_detectors_that_stop_counting_are_confirmed_without_waiting_for_their_turn():
+    region = Region(plan_region(60, 1, 39.0), LOSSLESS)
+    region.run_for(60)
+    region.drain(timeout_s=18)
+
+
 def test_a_head_beyond_the_last_stamp_discards_no_awaited_reading():
     recorder = start_recorder(range(101, 111))
     recorder.apply_ack(SlotAck(0, 111, (102, 110)), 110)

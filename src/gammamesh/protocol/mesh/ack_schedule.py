@@ -9,7 +9,7 @@ MAX_IDLE_COUNT = 16
 
 
 class AckSchedule:
-    """The schedule of one link. Idle detectors go first, since they may wait to start stamping."""
+    """The schedule of one link. Idle detectors go first, since they wait to start or to exit."""
 
     __slots__ = ("_ack_count", "_confirmed_counts", "_idle_slots", "_nonces", "_time_correction_s")
 
@@ -20,8 +20,8 @@ class AckSchedule:
         self._idle_slots: set[int] = set()
         self._nonces: dict[int, int] = {}
 
-    def record_presence(self, slot: int, nonce: int) -> None:
-        """Note a status without a floor."""
+    def record_idle(self, slot: int, nonce: int = 0) -> None:
+        """Note that `slot` waits for an entry, which has to answer `nonce` unless that is 0."""
         self._idle_slots.add(slot)
         if nonce:
             self._nonces[slot] = nonce
