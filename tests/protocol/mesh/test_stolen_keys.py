@@ -151,8 +151,8 @@ def test_one_linked_detector_cannot_advance_the_time_of_restarted_replicas():
 
     assert report_time(forger, 9000, 0) is None
     assert report_time(first, 100, 0) == (100, 0)
-    report_time(second, 102, 0)
-    assert report_time(forger, 101, 90) == (101, 0)
+    report_time(second, 104, 0)
+    assert report_time(forger, 102, 90) == (102, 0)
 
 
 @pytest.mark.parametrize("keyless_step", [1, 2])
