@@ -159,6 +159,7 @@ def test_region_that_has_not_answered_since_the_start_is_no_interruption(desk):
 
 
 def test_forged_readings_sound_at_once_and_name_their_link(desk):
+    desk.publish(build_undecided(1, Reason.GATHERING_EVIDENCE))
     desk.link.status_changes[1] = {"reason": Reason.FORGED_READINGS, "forging_slots": (0,)}
     status = desk.get_json("/api/regions/1")
     (link,) = status["forging_links"]

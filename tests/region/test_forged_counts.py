@@ -5,8 +5,13 @@ from random import Random
 from gammamesh.evaluation.simulation.measurements import plant_source, start_cluster
 from gammamesh.model.address import is_detector
 from gammamesh.model.decision import Reason, Verdict
+from gammamesh.protocol.codec.mesh_uplink import (
+    COUNT_TAG_MASK,
+    join_tagged_count,
+    split_tagged_count,
+)
 from gammamesh.protocol.mesh.authenticator import FORGERY_TIMEOUT_S
-from tests.protocol.mesh.forgers import CountForgingRelay
+from tests.protocol.mesh.forgers import FORGED_COUNT, CountForgingRelay
 
 
 def start_forgery(cluster):
@@ -21,6 +26,14 @@ def start_forgery(cluster):
     )
     cluster.checker.has_forger = True
     relay.__class__, relay.target_slot = CountForgingRelay, cluster.detectors.plans[child].slot
+    tag_count = stations[child]._tag_count
+
+    def forge_count(_):
+        """A right first guess would enter the log, which the cluster's checker does not allow."""
+        _, tag = split_tagged_count(tag_count(stations[child].recorder.last_s, FORGED_COUNT))
+        return join_tagged_count(FORGED_COUNT, tag % COUNT_TAG_MASK + 1)
+
+    relay.forge_count = forge_count
     return relay
 
 

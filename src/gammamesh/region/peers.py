@@ -15,7 +15,7 @@ REPORT_INTERVAL_S = 60.0
 MAX_REPORTED_SLOT_COUNT = 64
 
 
-class PeerReport(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
+class PeerReport(msgspec.Struct, frozen=True, array_like=True):
     has_bad_clock: bool = False
     bad_clock_slots: tuple[int, ...] = ()
     busiest_link_bytes_per_s: int = 0

@@ -15,6 +15,7 @@ from gammamesh.protocol.mesh.child import ChildLink
 from gammamesh.protocol.mesh.clock import BeaconClock
 from gammamesh.protocol.mesh.queues import SendHistory
 from gammamesh.protocol.mesh.recorder import Recorder
+from gammamesh.protocol.mesh.tags import Tagger
 from tests.protocol.mesh.region import HARSH, LOSSLESS, SITE_ORIGIN_S, Region, plan_region
 
 
@@ -126,11 +127,14 @@ def test_gateway_drops_future_seconds_and_foreign_slots():
     region = Region(plan_region(2, 2), LOSSLESS)
     gateway, time_s = region.replicas[0].gateway, SITE_ORIGIN_S
     peer = min(region.replica_plans[0].link_keys)
-    block = uplink.encode_block(time_s & uplink.TIME_CODE_MASK, {1: 7, 500: 8})
+    tagger = Tagger(region.detector_plans[1].tag_key)
+    count = uplink.join_tagged_count(7, tagger.compute_count_tag(time_s, 7))
+    block = uplink.encode_block(time_s & uplink.TIME_CODE_MASK, {1: count, 500: 8})
     assert gateway.receive(peer, b"\x01" + block, 0.0, time_s + 1.2) == ([(1, time_s, 7)], [])
     assert gateway.receive(peer, b"\x02" + block, 0.0, time_s - 3) == ([], [])
-    records = uplink.encode_run_records(uplink.Run(1, time_s, [5] * 9))
-    records.append(uplink.encode_status_record(uplink.Status(1, False, time_s + 9)))
+    records = uplink.encode_run_records(uplink.Run(1, time_s, [5] * 9), tagger.compute_run_tag)
+    status = uplink.Status(1, False, time_s + 9, tagger.compute_floor_tag(time_s + 9))
+    records.append(uplink.encode_status_record(status))
     assert gateway.receive(peer, b"\x23" + b"".join(records), 0.0, time_s) == ([], [])
 
 

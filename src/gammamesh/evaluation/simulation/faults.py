@@ -255,8 +255,9 @@ class FaultInjector:
     def replace_node(self, random: Random) -> Fault | None:
         """Revise some peers, separate them from the others, and let the old node run again."""
         cluster = self._cluster
-        replaced = random.choice(random.choice(cluster.nodes))
-        if not self._can_lose_disk(replaced):
+        nodes = random.choice(cluster.nodes)
+        replaced = next(filter(self._can_lose_disk, [random.choice(nodes), *nodes]), None)
+        if replaced is None:
             return None
         replacement = NodeReplacement(cluster, replaced)
         self._lost_disks.append(replacement.successor)
