@@ -64,6 +64,15 @@ def test_delayed_beacon_that_matches_a_slow_clock_does_not_shorten_the_guard(off
     assert recorder.get_floor() == 93
 
 
+def test_a_clock_that_returns_to_within_2_s_is_used_without_a_correction():
+    wall = [4000.0]
+    clock = BeaconClock(lambda _: wall[0])
+    clock.offset_s = 999.1
+    assert clock.read_time(0.0) == 999.0
+    wall[0] = 1000.0
+    assert (clock.read_time(0.0), clock.correction_s) == (1000.0, 0)
+
+
 def test_delayed_beacons_do_not_move_the_clock():
     clock = BeaconClock(lambda _: 1000.0)
     clock.observe_beacon(1000.0, 0.0)

@@ -73,7 +73,7 @@ class BeaconClock:
         error_s = now + self.offset_s - own_time
         tolerance_s = MAX_CORRECTED_ERROR_S if self.correction_s else MAX_CLOCK_ERROR_S
         if abs(error_s - self.correction_s) > tolerance_s:
-            self.correction_s = round(error_s)
+            self.correction_s = round(error_s) if abs(error_s) > MAX_CLOCK_ERROR_S else 0
         return own_time + self.correction_s
 
     def read_own_time(self, now: float) -> float:

@@ -101,9 +101,10 @@ class Transmitter:
         max_size = math.inf if is_first else gap_size
         has_urgent = (self.urgent.records or self.late.readings) and not self._has_sent_records
         if self.messages:
-            messages = self._take_messages(gap_size, max_size)
+            if messages := self._take_messages(gap_size, max_size):
+                messages += self._fill_frame(messages, parent, gap_size, now)
         elif self._downlink.due_peers and (is_first or not has_urgent):
-            messages = self._downlink.take_ack(max_size, now)
+            messages = self._downlink.take_ack(next(iter(self._downlink.due_peers)), max_size, now)
         else:
             messages = self._take_records(parent, gap_size, max_size)
         size = FRAME_OVERHEAD_BYTES
@@ -111,6 +112,18 @@ class Transmitter:
             self._radio.send(peer, message, FRESH, now)
             size += len(message)
         return now + size / self._radio.bytes_per_s if messages and self.has_work() else math.inf
+
+    def _fill_frame(
+        self, messages: list[tuple[int, bytes]], parent: int, gap_size: float, now: float
+    ) -> list[tuple[int, bytes]]:
+        """Take what else waits for the peer of `messages`, which saves it a frame of its own."""
+        peer = messages[0][0]
+        free_size = gap_size - sum(len(message) + CHUNK_OVERHEAD_BYTES for _, message in messages)
+        if peer in self._downlink.due_peers:
+            return self._downlink.take_ack(peer, free_size, now)
+        if peer == parent and (self.urgent.records or self.late.readings):
+            return self._take_records(parent, free_size, free_size)
+        return []
 
     def _take_messages(self, gap_size: float, max_size: float) -> list[tuple[int, bytes]]:
         """Take the first queued message, and those behind it that can share its frame."""
