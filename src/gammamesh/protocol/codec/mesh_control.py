@@ -32,6 +32,7 @@ from gammamesh.protocol.codec.numbers import read_count, read_integer, write_int
 TICKS_PER_S = 16
 EPOCH_BITS = 39
 EPOCH_MASK = (1 << EPOCH_BITS) - 1
+FRACTION_BITS = 4
 EPOCH_STEP_ORDER = 6
 AGE_BITS = 10
 AGE_MASK = (1 << AGE_BITS) - 1
@@ -97,12 +98,12 @@ class Ack(NamedTuple):
 class Solicit(NamedTuple):
     """A request for a route newer than `epoch`.
 
-    A detector that has a log time tells it to replicas, in seconds, with its `time_correction_s`.
+    A detector that has a log time tells it to replicas, to about a tick, with its `time_correction_s`.
     """
 
     epoch: int
     witness: LogPosition
-    time_s: int | None = None
+    time_s: float | None = None
     time_correction_s: int = 0
     witness_tag: int = 0
 
@@ -232,8 +233,11 @@ def encode_solicit(solicit: Solicit) -> bytes:
     if solicit.time_s is not None or solicit.witness_tag:
         writer.write_bits(solicit.time_s is not None, 1)
     if solicit.time_s is not None:
-        write_integer(writer, solicit.time_s)
+        whole_s = round(solicit.time_s)
+        write_integer(writer, whole_s)
         write_integer(writer, solicit.time_correction_s)
+        code = round((solicit.time_s - whole_s + 0.5) * TICKS_PER_S)
+        write_optional(writer, min(max(code, 1), TICKS_PER_S - 1), FRACTION_BITS)
     write_trailer(writer, solicit.witness_tag, WITNESS_TAG_BITS)
     return writer.to_bytes()
 
@@ -241,9 +245,12 @@ def encode_solicit(solicit: Solicit) -> bytes:
 def decode_solicit(payload: bytes) -> Solicit:
     reader = BitReader(payload[1:])
     epoch, witness = read_integer(reader), read_position(reader)
-    time_s, correction_s = None, 0
+    time_s: float | None = None
+    correction_s = 0
     if reader.read_extension_flag():
         time_s, correction_s = read_integer(reader), read_integer(reader)
+        if code := read_optional(reader, FRACTION_BITS):
+            time_s += code / TICKS_PER_S - 0.5
     return Solicit(epoch, witness, time_s, correction_s, read_trailer(reader, WITNESS_TAG_BITS))
 
 

@@ -29,6 +29,7 @@ MAX_RELIABLE_BACKLOG_BYTES = 20 * 1024
 MAX_UNRELIABLE_BACKLOG_BYTES = 2 * 1024
 MAX_DETECTOR_LINK_COUNT = 8
 LOAD_WINDOW_S = 10.0
+PROPAGATION_DELAY_S = 0.035
 
 
 class Priority(IntEnum):
@@ -113,6 +114,10 @@ class Radio:
         """Return when the last authentic frame from `peer` arrived, or -inf."""
         link = self._links.get(peer)
         return -INFINITY if link is None else link.last_heard
+
+    def estimate_transit_s(self, payload_size: int) -> float:
+        """Return the usual time from the start of a frame with one message to its arrival."""
+        return (payload_size + FRAME_OVERHEAD_BYTES) / self.bytes_per_s + PROPAGATION_DELAY_S
 
     def get_max_transit_s(self, peer: int) -> float:
         """Return a bound on the delay of the frame from `peer` that is being received, or inf."""

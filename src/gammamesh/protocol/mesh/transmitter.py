@@ -10,6 +10,7 @@ import math
 from collections import deque
 
 from gammamesh.protocol.codec.frame import CHUNK_OVERHEAD_BYTES
+from gammamesh.protocol.codec.mesh_control import Solicit, encode_solicit
 from gammamesh.protocol.codec.mesh_uplink import MAX_BODY_BYTES, RECORDS, ROUND, encode_block
 from gammamesh.protocol.link.port import FRAME_OVERHEAD_BYTES, Priority, Radio
 from gammamesh.protocol.mesh.downlink import Downlink
@@ -22,6 +23,13 @@ MAX_QUEUED_MESSAGES = 32
 OVERRUN_WINDOW_S = 0.08
 """A frame that starts this soon after a round may overrun the gap. Otherwise a relay whose rounds
 fill half of its budget could never send an acknowledgement."""
+
+
+def _encode_message(message: bytes | Solicit, now: float) -> bytes:
+    if isinstance(message, bytes):
+        return message
+    time_s = None if message.time_s is None else now + message.time_s
+    return encode_solicit(message._replace(time_s=time_s))
 
 
 class Transmitter:
@@ -41,7 +49,7 @@ class Transmitter:
     )
 
     def __init__(self, radio: Radio, downlink: Downlink) -> None:
-        self.messages: deque[tuple[int, bytes]] = deque(maxlen=MAX_QUEUED_MESSAGES)
+        self.messages: deque[tuple[int, bytes | Solicit]] = deque(maxlen=MAX_QUEUED_MESSAGES)
         self.late = LateReadings()
         self.urgent = RecordQueue()
         self.backfill = RecordQueue()
@@ -61,7 +69,8 @@ class Transmitter:
             or self.backfill.records
         )
 
-    def add_message(self, peer: int, message: bytes) -> None:
+    def add_message(self, peer: int, message: bytes | Solicit) -> None:
+        """A solicitation's `time_s` is less `now`, so that its wait here does not make it early."""
         if (peer, message) not in self.messages:
             self.messages.append((peer, message))
 
@@ -101,7 +110,7 @@ class Transmitter:
         max_size = math.inf if is_first else gap_size
         has_urgent = (self.urgent.records or self.late.readings) and not self._has_sent_records
         if self.messages:
-            if messages := self._take_messages(gap_size, max_size):
+            if messages := self._take_messages(gap_size, max_size, now):
                 messages += self._fill_frame(messages, parent, gap_size, now)
         elif self._downlink.due_peers and (is_first or not has_urgent):
             messages = self._downlink.take_ack(next(iter(self._downlink.due_peers)), max_size, now)
@@ -125,13 +134,19 @@ class Transmitter:
             return self._take_records(parent, free_size, free_size)
         return []
 
-    def _take_messages(self, gap_size: float, max_size: float) -> list[tuple[int, bytes]]:
+    def _take_messages(
+        self, gap_size: float, max_size: float, now: float
+    ) -> list[tuple[int, bytes]]:
         """Take the first queued message, and those behind it that can share its frame."""
         queued, taken = self.messages, []
         peer, size = queued[0][0], 0
-        while queued and queued[0][0] == peer and size + len(queued[0][1]) <= max_size:
-            taken.append(queued.popleft())
-            size, max_size = size + len(taken[-1][1]) + CHUNK_OVERHEAD_BYTES, gap_size
+        while queued and queued[0][0] == peer:
+            message = _encode_message(queued[0][1], now)
+            if size + len(message) > max_size:
+                break
+            queued.popleft()
+            taken.append((peer, message))
+            size, max_size = size + len(message) + CHUNK_OVERHEAD_BYTES, gap_size
         return taken
 
     def _take_records(
