@@ -1,77 +1,74 @@
-# One detector's keys speak for its whole region
-
-**Not fixed.** The attempt is `experiments/end_to_end_tags.patch`; apply it with `git apply`.
+# One detector's keys spoke for its whole region
 
 **Found by** the project's own review of the protocol.
 
-**Symptom.** A relay with only its own link keys commits counts for other detectors, declares their readings lost, has them drop
-readings on false acknowledgements, moves their time, and makes replicas believe a commit that does not exist.
+**Symptom.** A relay with only its own link keys committed counts for other detectors, declared their readings lost, had them drop
+readings on false acknowledgements, moved their time, and made replicas believe a commit that does not exist.
 
-**Cause.** Frames are authenticated hop by hop, and relays re-encode what they carry.
+**Cause.** Frames were authenticated hop by hop only, and relays re-encode what they carry.
 
-**Tests.** Five expected failures, each beside its passing control, in `tests/protocol/mesh/test_open_keys.py` and
-`test_open_key_claims.py`.
+## Fix
 
-## The attempt
-
-Each detector shares one key with its region's replicas.
+Each detector shares one key with its region's replicas. `docs/protocol.md` has the rules.
 
 | Claim | Protection |
 |---|---|
-| A count | An 8-bit tag on each. A wrong tag drops the count, and for 180 s withholds `clear`, names the link and marks the region unwatched. One guess in 255 passes. |
+| An acknowledgement | A 32-bit tag. An ACK confirms two slots of a link in turn, not 16, and requests need no tag. |
 | A run, a floor | A 32-bit tag on the record |
-| An acknowledgement | A 32-bit tag on each entry, which covers the epoch, commit and time correction that it was issued with |
-| A commit | A 48-bit tag under a key that only replicas hold. Detectors repeat it. |
-| The time | A nonce, whose tagged answer bounds the region's time by the round trip. Beacons over 1 s from that time are withheld. |
-| The mesh's time after a restart of all nodes | Two detectors must report it. |
+| A commit | A 40-bit tag under a key that only replicas hold. A detector keeps a commit for good only from its own tagged entry. |
+| The time | The own clock vouches for a beacon. Only if they differ does a nonce bound the region's time by the round trip. |
+| The mesh's time after a restart of all nodes | Two linked detectors must report it, where a node has two. |
+| A count | A 4-bit tag on each. One wrong tag names the link, withholds `clear` and pages. That link then delivers by runs only. |
 
-Earlier masters adopt it in two revisions, `--detector-keys issued` and then `required`, because nodes restart before detectors.
+The count tags are a minute's tag spread over its counts. One tag record a minute would be about a quarter of the bits, but a minute of
+forged counts for every detector would be in the log before it arrives. A forger can also discard it, so replicas would have to track
+unverified seconds across restarts, failovers and holes, and tell a discarded tag from a lost one. A tag on each count needs no
+state, so no loss can look like forgery.
 
-It stops each forgery in its 18 mesh tests. In one simulated cluster, the desk went from `clear` to `undecided` 5.6 s after the
-first forged count, and named the right link. It has not run on real processes, and the two revisions have no test.
+**Tests.** `tests/protocol/mesh/test_stolen_keys.py` and `tests/region/test_forged_counts.py`; 20 of them fail with a plan without keys.
+The fault tests of the mesh and `gammamesh simulate` fail if an honest link is named.
 
-## Why it is not in the product
+On real processes, a site of 64 detectors that release 2287582 had planned and run went through the three steps of the upgrade. One relay
+then tried seven kinds of forgery with its own plan. A forged count was reported after 5 s, and none entered the archive. Of 74,465
+readings, none that was acknowledged was lost. The archive lacked 37 from the last 5 s before a restart of their detector, and 61 of the
+forger itself.
 
-It degrades honest regions whose relays are already loaded. `python -m benchmarks.mesh`, seeds 3330000 to 3330002, grid, 2% loss:
+## What remains
 
-| | Without | With |
-|---|---|---|
-| Bytes a reading | 44.4 | 52.1 |
-| Busiest detector, B/s; on a fence | 95; 99 | 118; 139 |
-| Delay to a replica, p50 / p99, s | 0.38 / 2.9 | 0.40 / 3.2 |
-| Simulation CPU a reading, µs (one run each, on a loaded machine) | 90 | 158 |
-| Re-routing on a fence after a replica dies, s | 14 to 16 | 20 to 24 |
+- **A first guess of a count's tag is right 1 time in 15.** A forger that stops then has replaced one reading unnoticed. That is an
+  expected failure in `test_stolen_keys.py`. The 8 bits of the first attempt made it 1 in 255, and overloaded relays.
+- A relay can discard frames, and attract routes with a false epoch. Its victims read as silent and keep their readings.
+- A relay can shift the time of a detector that starts behind it by up to 30 s, by delaying the nonce or its answer.
+- The report names the node's link, not the device. A forger that changes parents gets several links named.
 
-The share of readings that are over 15 s late in the 80 s after a replica dies, on seeds 3330000 to 3330005:
+## Cost
 
-| | Without | With | With 4 periodic entries an ACK, not 16 |
+One region's mesh on the virtual clock, seeds 3440000 to 3440011, before and after:
+
+| | Bytes a reading | Busiest detector, B/s | Delay p50 / p99, s |
 |---|---|---|---|
-| Grid, 10% loss | 0.7% | 2.8% | 3.0% |
-| The same in a hotspot | 1.3% | 7.7% | 7.7% |
-| Harbor, 2% loss | 0.1% | 3.9% | 2.8% |
-| Fence, 2% loss | 18% | 29% | 29% |
+| `grid`, 2% loss | 44.6, 47.5 | 95, 101 | 0.38 / 3.1, 0.40 / 3.3 |
+| `harbor`, 2% | 44.5, 47.5 | 97, 104 | 0.38 / 3.1, 0.40 / 3.1 |
+| `grid`, 10% | 61.2, 64.1 | 137, 141 | 0.46 / 9.0, 0.46 / 9.8 |
+| `harbor`, 10% | 61.9, 64.2 | 140, 145 | 0.46 / 9.2, 0.47 / 10.0 |
 
-Both tables predate the untagged keepalives below. These fault tests fail with the patch:
+| In the 80 s after a replica dies | Busiest detector, B/s | Readings over 15 s late | The same in the first attempt, on other seeds |
+|---|---|---|---|
+| `grid`, 10% loss | 156, 160 | 0.8%, 0.9% | 0.7%, 2.8% |
+| The same in a hotspot | 160, 163 | 1.5%, 2.8% | 1.3%, 7.7% |
+| `harbor`, 2% | 132, 140 | 0.1%, 0.4% | 0.1%, 3.9% |
+| `harbor`, 10% | 157, 159 | 1.4%, 3.4% | |
+| Fence, 2% | 145, 153 | 20%, 23% | 18%, 29% |
 
-| Test | Cause |
-|---|---|
-| `test_hotspot_with_burst_loss_and_a_dead_replica` | The buffers do not drain in 120 s. |
-| `test_the_incident_follows_a_source_that_overloads_the_link` | The incident is 112 m behind, against 105 m. |
-| `test_a_wrong_time_ends_after_the_clocks_are_corrected[restart--3000]` | The nodes step by 2,999 s, and detectors keep a correction of 1 s. |
-| `test_a_source_that_comes_and_goes_during_a_fault_alarms_before_any_clear[empty disk]`, `test_real_code_keeps_the_promises` (2 cases), `test_a_node_replacement_never_forks_the_log[3100015]` | Not diagnosed. Any change of a frame's size gives a seed other losses. |
+A detector holds 5.4 unacknowledged readings on average, not 3.5. On a loaded machine, a region's gateways take 1.7 ms of CPU a second,
+not 0.75, and a detector 64 µs, not 48.
 
-`ScriptedReplica` in `tests/desk/test_link.py` also lacks `list_forging_slots`, and the manual is not updated.
+## Attempts and wrong guesses
 
-## Wrong guesses
-
-- One byte a count looked negligible beside 22 B a frame. But after a replica dies, the busiest relay already sends 135 to 160 B/s.
-- The acknowledgements' tags looked like the larger cost. Sending a quarter of the periodic entries gained almost nothing.
-- Tagging every status filled a relay's queue when its detectors had no counts, since each sends one a second. A status
-  that shows only presence now has no tag.
-
-## What is left to try
-
-- **One tag for each minute of counts.** It takes about a sixth of the bytes. It was passed over because a forged count is committed before
-  its tag arrives, and a forger can discard the tag, so replicas must track each slot's unverified seconds across failovers.
-- **One tag a round, the XOR of its counts' tags.** One wrong key then voids the counts of a whole subtree.
-- **The other tags without those of the counts.** Their cost alone was not measured.
+- The first attempt had 8 bits a count, a tag on every entry and ACK header, and a nonce at every start. It took 52 B a reading.
+- Tagging every status filled a relay's queue when its detectors had no counts. Only a floor has a tag.
+- With four tagged entries an ACK and a tagged witness in every solicitation, a reading took 49.3 B before any count had a tag.
+  Two entries, and a witness only once the route is lost, made that 46.7 B.
+- A loaded relay spends half its bytes on frame headers. Sending late readings in the round's frame gained nothing. Sharing the frame of a
+  NACK or a resend did: the 95th percentile of the delay in a hotspot with 10% loss and a dead replica went from 13.9 s to 11.5 s. It is
+  9.8 s without tags, and was 11.9 s with 2 bits a count and no sharing.

@@ -92,9 +92,10 @@ def test_a_relay_cannot_make_its_child_lose_an_uncommitted_reading(relay_class):
 
 
 def test_detectors_that_stop_counting_are_confirmed_without_waiting_for_their_turn():
-    region = Region(plan_region(60, 1, 39.0), LOSSLESS)
+    region = Region(plan_region(), LOSSLESS)
+    region.stop_replica(0)
     region.run_for(60)
-    region.drain(timeout_s=18)
+    region.drain(timeout_s=16)
 
 
 def test_a_head_beyond_the_last_stamp_discards_no_awaited_reading():

@@ -98,7 +98,7 @@ class Ack(NamedTuple):
 class Solicit(NamedTuple):
     """A request for a route newer than `epoch`.
 
-    A detector that has a log time tells it to replicas, to about a tick, with its `time_correction_s`.
+    A detector that has a log time tells it to replicas, to a tick, with its `time_correction_s`.
     """
 
     epoch: int
