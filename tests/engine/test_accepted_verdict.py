@@ -1,7 +1,10 @@
 """A region stays clear beside an accepted source."""
 
+import pytest
+
 from gammamesh.model.decision import Acceptance, Verdict
 from tests.engine.synthetic import START_S, SyntheticSite
+from tests.engine.test_acceptances import accept_source, start_monitor
 
 
 def test_the_verdict_does_not_alternate_after_an_acceptance():
@@ -16,3 +19,31 @@ def test_the_verdict_does_not_alternate_after_an_acceptance():
     )
     verdicts = [decision.verdict for decision in monitor.advance(site.end_s - 1)]
     assert verdicts[-1] is Verdict.CLEAR and verdicts.count(Verdict.CLEAR) == 1
+
+
+def accept_source_and_items(strength_cps):
+    """Return the decisions of a minute after the acceptance, and those after that of its items."""
+    site = SyntheticSite(700)
+    site.add_source((180, 200), strength_cps, START_S + 100)
+    monitor = start_monitor(site)
+    (source,) = monitor.advance(START_S + 400)[-1].sources
+    monitor.accept_background(accept_source(source, monitor.time_s))
+    decisions = monitor.advance(START_S + 460)
+    for key, item in enumerate(decisions[-1].unverified, 10):
+        circle = {"x_m": item.x_m, "y_m": item.y_m, "radius_m": item.radius_m}
+        monitor.accept_background(
+            Acceptance(key=key, **circle, time_s=monitor.time_s, max_strength_cps=0.0)
+        )
+    return decisions, monitor.advance(site.end_s - 1)
+
+
+def test_what_a_strong_accepted_source_hides_is_listed_at_once_and_can_be_accepted():
+    before, after = accept_source_and_items(60.0)
+    assert Verdict.CLEAR not in {item.verdict for item in before}
+    assert before[-1].unverified
+    assert Verdict.CLEAR in {item.verdict for item in after}
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-strong-accepted-source.md")
+def test_a_region_is_clear_beside_an_accepted_source_of_300_cps():
+    assert accept_source_and_items(300.0)[1][-1].verdict is Verdict.CLEAR
