@@ -13,3 +13,7 @@
 lose that record. Each desk keeps its own then.
 
 **Tests.** `tests/desk/test_conflicts.py`: `test_a_request_that_two_desks_complete_differently_becomes_one_record`.
+
+**Open.** One key for different requests at cut-off desks. The key is the record's id, which clients rely on, so one record
+would have to be renamed at the merge. Records that refer to it, such as a revocation, would then refer to the other one.
+The test is `test_one_key_for_different_requests_leaves_both_desks_with_both_records`.

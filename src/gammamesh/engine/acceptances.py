@@ -31,6 +31,25 @@ def find_acceptance(state: EngineState, incident: Incident) -> Acceptance | None
     return None
 
 
+def name_subject(state: EngineState, geometry: Geometry, acceptance: Acceptance) -> None:
+    """Before a revocation, give its id to a covered track that has none.
+
+    A neighbor that found the source again after a restart would otherwise open a second incident.
+    It leaves a source outside its bounds to the owner, whose estimate is not one-sided.
+    """
+    unnamed = (i for i in state.incidents if i.id is None and i.acceptance_key == acceptance.key)
+    if not acceptance.incidents or (incident := next(unnamed, None)) is None:
+        return
+    known = next((i for i in state.incidents if i.id == acceptance.incidents[0]), None)
+    if known is not None:
+        if known.track or known.state is not State.ENDED:
+            return
+        state.incidents.remove(known)
+    incident.id = acceptance.incidents[0]
+    if geometry.get_distance_outside_m((acceptance.x_m, acceptance.y_m)) > 0:
+        apply_event(incident, Event.VANISHED, state.time_s)
+
+
 def adopt_acceptances(state: EngineState, geometry: Geometry) -> None:
     """Take over each accepted source that only the parent of a split had the readings of.
 
