@@ -27,3 +27,9 @@ rain no relief. Seed 3000186 then passes, and standing sources are only delayed.
 **Eight doubled counters** alarm by design: `docs/detection.md` promises it, because overloaded counters need not have a source's shape.
 
 **Tests.** Expected failures in `tests/engine/test_open_misses.py`, `test_open_verdicts.py` and `tests/known_issues/test_campaign_seeds.py`.
+
+## After restarts, across a border
+
+83 single detectors within 40 m of a border stepped up before or during a shower, on 14 sites whose regions each restarted three times. Five alarmed,
+and the same five did without the restarts, within a second. So no effect of a restart was reproduced. The two that were traced to their alarm had passed
+the corroboration threshold by under 1 nat.

@@ -12,6 +12,7 @@ from gammamesh.engine.counters.codes import CORRUPT, NOISY, WITHHELD, Codes, is_
 from gammamesh.engine.counters.runs import (
     CONTEXT_COUNT,
     EARLY_NOISY_NATS,
+    MIN_VALLEY_COUNT,
     SIGMAS,
     compute_noise_nats,
     mark_valleys,
@@ -98,6 +99,7 @@ def share_noise(
                     codes[first:end, slot], is_shared[:] = HEALTHY, False
                 for other in ring[is_shared]:
                     series, marks = values[:, other].copy(), codes[:, other].copy()
-                    mark_valleys(series, marks, levels[other], dispersion, first, end, WITHHELD)
+                    level, weight = levels[other], MIN_VALLEY_COUNT
+                    mark_valleys(series, marks, level, dispersion, first, end, WITHHELD, weight)
                     codes[:, other] = marks
             first = end + 1

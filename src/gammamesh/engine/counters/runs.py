@@ -65,6 +65,8 @@ NOISY_END_NATS = 5.0
 NOISY_SLOPE, NOISY_OFFSET = 0.5 * (1 - 1 / NOISY_RATIO), 0.5 * math.log(NOISY_RATIO)
 VALLEY_SIGMAS, MIN_VALLEY_SHARE, MIN_VALLEY_COUNT = 2.0, 0.04, 2
 """[tuned] At a dispersion of 5, a tenth of the readings dip this far below the level."""
+DEEP_VALLEY_SIGMAS = 3.0
+"""[spec] One such dip in ten Poisson rows is rarer than two of VALLEY_SIGMAS."""
 
 
 @compile_kernel
@@ -237,21 +239,34 @@ def share_stalls(values: Counts, codes: Codes) -> None:
 
 @compile_kernel
 def mark_valleys(
-    values: Counts, codes: Codes, level: float, dispersion: float, first: int, end: int, code: int
+    values: Counts,
+    codes: Codes,
+    level: float,
+    dispersion: float,
+    first: int,
+    end: int,
+    code: int,
+    deep_weight: int = 1,
 ) -> None:
-    """Mark the rows from `first` up to `end` if enough readings dip alone below the background."""
+    """Mark the rows from `first` up to `end` if enough readings dip alone below the background.
+
+    A dip of DEEP_VALLEY_SIGMAS counts `deep_weight` times.
+    """
     before_rate = _measure_side(values, codes, first - 1, -1)[1]
     after_rate = _measure_side(values, codes, end, 1)[1]
     rate = max(before_rate, after_rate)
     rate = rate if min(before_rate, after_rate) < 0 else min(before_rate, after_rate)
     rate = min(max(rate, level), (1 + RAIN_FRACTION) * level)
     floor = rate - VALLEY_SIGMAS * math.sqrt(dispersion * rate)
+    deep_floor = rate - DEEP_VALLEY_SIGMAS * math.sqrt(dispersion * rate)
     valley_count, before, value = 0, -1, -1
     for row in range(max(first - 1, 0), min(end + 1, len(values))):
         if is_usable(values[row], codes[row]):
             after = int(values[row])
             if 0 <= value < min(floor, before, after):
-                valley_count += compute_ratio(max(before, after), value) > VALLEY_SIGMAS**2
+                weight = deep_weight if value < deep_floor else 1
+                is_valley = compute_ratio(max(before, after), value) > VALLEY_SIGMAS**2
+                valley_count += weight * is_valley
             before, value = value, after
     if valley_count >= max(MIN_VALLEY_COUNT, MIN_VALLEY_SHARE * (end - first)):
         for row in range(first, end):
