@@ -2,7 +2,8 @@
 
 A detector's step is d = sum(sources) * exp(e) + g + noise, with the e and g of `fringe`. So
 asinh(d / c) is normal with a fixed covariance, and the fit is nonlinear least squares. Sources are
-added at the highest residuals, and all are fitted again together after each.
+added at the highest residuals, and all are fitted again together after each. A second search
+starts with a source at every peak.
 """
 
 import functools
@@ -12,12 +13,18 @@ from typing import NamedTuple
 import numpy as np
 from scipy import linalg, optimize
 
-from gammamesh.engine.arrays import Floats, Point
+from gammamesh.engine.arrays import Floats, Indexes, Point
+from gammamesh.engine.counters.diagnosis import OVERLOAD_CPS
 from gammamesh.engine.fit import ATTENUATIONS_PER_M, SCATTERS, Measurement
 from gammamesh.engine.fringe import build_offset_kernel
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.parameters import PARAMETERS
-from gammamesh.engine.simultaneous import MAX_SOURCE_COUNT, MISFIT_SIGMAS, SEPARATION_SPACINGS
+from gammamesh.engine.simultaneous import (
+    MAX_SOURCE_COUNT,
+    MIN_SIGMAS,
+    MISFIT_SIGMAS,
+    SEPARATION_SPACINGS,
+)
 
 SOURCE_COST_NATS = 8.0
 """[physics] The Occam factor of one position in a region, and of one strength."""
@@ -29,6 +36,8 @@ MIN_MEDIAN_SHARE = 0.5
 """[physics] Of the median step. If sources among the detectors add less, another causes it."""
 INSIDE_SPACINGS = 0.9
 """[physics] A source this close to a detector lies among them."""
+FLOOR_QUANTILE = 0.25
+"""[tuned] The steps below it are the common level of the sources, from which a peak rises."""
 MAX_EVALUATION_COUNT = 12
 """[tuned] Of one least-squares fit, which starts from the previous one."""
 
@@ -122,9 +131,22 @@ class _Likelihood:
 def fit_source_sum(geometry: Geometry, steps: Measurement) -> SourceSum | None:
     """Return two or more sources among the detectors that explain `steps`, if there are any."""
     likelihood = _Likelihood(geometry, steps, PARAMETERS.source_scatter_sd)
-    rows, attenuation_per_m = _search_rows(likelihood, geometry.attenuation_per_m)
+    likelihoods = likelihood, _Likelihood(geometry, steps, SCATTERS[0])
+
+    def compute_total_nats(result: tuple[Floats, float]) -> float:
+        nats = max(item.compute_nats(*result) for item in likelihoods)
+        return nats - SOURCE_COST_NATS * (len(result[0]) - 1)
+
+    rows, attenuation_per_m = max(
+        (
+            _search_rows(likelihood, start, geometry.attenuation_per_m)
+            for start in (np.zeros((0, 3)), _list_peak_rows(geometry, steps))
+        ),
+        key=compute_total_nats,
+    )
     slots, excesses = likelihood.slots, _predict_excesses(geometry, rows, attenuation_per_m)
-    squares_m2 = geometry.compute_squared_distances_m2(rows[:, :2].copy())[:, slots]
+    lifted = _list_read_slots(steps)
+    squares_m2 = geometry.compute_squared_distances_m2(rows[:, :2].copy())[:, lifted]
     is_inside = squares_m2.min(axis=1) < (INSIDE_SPACINGS * geometry.spacing_m) ** 2
     misfit = np.mean(likelihood.compute_residuals(rows, attenuation_per_m) ** 2)
     inside_cps = np.median(excesses[is_inside].sum(axis=0)[slots])
@@ -136,7 +158,7 @@ def fit_source_sum(geometry: Geometry, steps: Measurement) -> SourceSum | None:
         return None
     sources = []
     for index, (x_m, y_m, log_strength) in enumerate(rows.tolist()):
-        slot = slots[excesses[index, slots].argmax()]
+        slot = lifted[excesses[index, lifted].argmax()]
         separation_m = np.sort(np.hypot(*(rows[:, :2] - (x_m, y_m)).T))[1]
         others = slots[geometry.groups[slots] != geometry.groups[slot]]
         is_certain = (
@@ -150,16 +172,45 @@ def fit_source_sum(geometry: Geometry, steps: Measurement) -> SourceSum | None:
             is_certain = _measure_gain(rest, rows, index, attenuation_per_m) >= CORROBORATION_NATS
         strength_cps = math.exp(min(log_strength, _MAX_LOG_STRENGTH))
         sources.append(SummedSource((x_m, y_m), strength_cps, excesses[index], bool(is_certain)))
-    nats = max(
-        item.compute_nats(rows, attenuation_per_m)
-        for item in (likelihood, _Likelihood(geometry, steps, SCATTERS[0]))
-    )
-    return SourceSum(sources, nats - SOURCE_COST_NATS * (len(rows) - 1))
+    return SourceSum(sources, compute_total_nats((rows, attenuation_per_m)))
 
 
-def _search_rows(likelihood: _Likelihood, attenuation_per_m: float) -> tuple[Floats, float]:
-    """Add sources, and then remove them, while that gains more than they cost."""
-    rows = np.zeros((0, 3))
+def _list_read_slots(steps: Measurement) -> Indexes:
+    """Return the slots that `steps` uses, and those that are too high to be used."""
+    is_overloaded = steps.excess + steps.background >= OVERLOAD_CPS
+    return np.flatnonzero((steps.reading_count > 0) | is_overloaded)
+
+
+def _list_peak_rows(geometry: Geometry, steps: Measurement) -> Floats:
+    """Return a source beside each of the highest local maxima of `steps`.
+
+    From no source, the search can take the common level of many for one distant source.
+    """
+    slots = _list_read_slots(steps)
+    points = geometry.positions[slots, :2]
+    squares_m2 = geometry.compute_squared_distances_m2(points.copy())[:, slots]
+    is_near = squares_m2 < (SEPARATION_SPACINGS * geometry.spacing_m) ** 2
+    rises_cps = steps.excess[slots] - np.quantile(steps.excess[slots], FLOOR_QUANTILE)
+    is_peak = rises_cps >= (is_near * rises_cps).max(axis=1)
+    is_peak &= rises_cps > MIN_SIGMAS * np.sqrt(steps.variance[slots])
+    peaks = np.argsort(-rises_cps * is_peak)[: min(is_peak.sum(), MAX_SOURCE_COUNT)]
+    weights = is_near[peaks] * rises_cps.clip(0) ** 2
+    centers = weights @ points / weights.sum(axis=1, keepdims=True)
+    responses = geometry.compute_responses(centers, slots) * is_near[peaks]
+    strengths_cps = (is_near[peaks] @ rises_cps.clip(0)) / responses.sum(axis=1)
+    return np.column_stack([centers, np.log(strengths_cps)])
+
+
+def _search_rows(
+    likelihood: _Likelihood, rows: Floats, attenuation_per_m: float
+) -> tuple[Floats, float]:
+    """Add sources to `rows`, and then remove them, while that gains more than they cost."""
+    if len(rows):
+        rows = likelihood.fit_rows(rows, attenuation_per_m)
+        attenuation_per_m = max(
+            ATTENUATIONS_PER_M, key=functools.partial(likelihood.compute_nats, rows)
+        )
+        rows = likelihood.fit_rows(rows, attenuation_per_m)
     nats = likelihood.compute_nats(rows, attenuation_per_m)
     while len(rows) < MAX_SOURCE_COUNT:
         extended = np.vstack([rows, likelihood.propose_row(rows, attenuation_per_m)])
