@@ -26,6 +26,14 @@ A lone track two spacings inside the region also counts as an explanation of the
 **What failed.** The last two rows. In the two cases that I read, the faint source is fitted at its position but adds only 10 to 12 nats
 beside the other's scatter, and 18 are required. A lower threshold was not tried, since a few dozen hotspots cannot measure its ghosts.
 
+**Two more causes.** The search for the sum could take the common level of many sources for one distant source, and stop there.
+A second search now starts from every peak. And a source whose nearest detectors were too high for the fit did not count as inside the
+region. On 12 sites with sources anywhere 85 m apart, the unlisted of nine of 5 cps fell from 22 to 5 of 108, and those of six of 100 cps from
+6 to 1 of 72. The engine's CPU time rose by 9% to 27% in the campaigns that have a regional step.
+
+**Still open: a source in a gap between detectors** (`simultaneous` 3310019). Its step lifts too few detectors to start the fit.
+Starting it at every sharp onset found the source, but with 8 to 13 nats, and listed no further source on 60 other sites. That was not kept.
+
 **Still open: a pulsed source.** A 5 cps source that is on for 10 s a minute alarmed on 2 of 6 sites. On three, no pulse came within
 3 nats of the alarm threshold, and the mean is a quarter of the target. On one, the detector under it was quarantined as `bursting`.
 It needs a test that adds up separate pulses, which was not attempted.

@@ -23,6 +23,11 @@ Following a past path with the present fit lost 4 of 24.
 
 **Cost.** A past source alarms up to 64 s later.
 
-**Still open.** The estimate is not revised, so a backfill of one detector after another can misplace a source or misstate its strength.
+**Revised estimates.** A source that was found before its nearest detectors had delivered was misplaced, or listed with a quarter
+of its strength: in 3 of 6 sites with four sources. It now stays listed while those detectors deliver, and is fitted again,
+from the onset that the fuller counts show. The later peaks that were booked to it count as its own excess. Before that, they masked
+its nearest detectors. All 48 sources of 12 sites are now within 25 m and 31%.
+
+**Still open.** A faint source that drove past can be missed.
 
 **Tests.** `tests/engine/test_backfill.py`; `tests/engine/test_open_backfill.py` for what is open.

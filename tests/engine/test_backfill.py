@@ -72,3 +72,15 @@ def test_a_brief_source_in_an_outage_is_located_at_any_phase(strength_cps, durat
     for source in (source for decision in decisions for source in decision.sources):
         assert math.dist(point, (source.x_m, source.y_m)) < 15
         assert source.strength_cps == pytest.approx(strength_cps, rel=0.4)
+
+
+@pytest.mark.parametrize("seed", [0, 1, 2, 8])
+def test_each_source_of_an_outage_has_its_own_incident_and_strength(seed):
+    site, points = SyntheticSite(1100, seed), [(80, 80), (310, 80), (80, 310), (310, 310)]
+    for index, point in enumerate(points):
+        site.add_source(point, 20.0, START_S + 110 + 80 * index, START_S + 170 + 80 * index)
+    decisions = replay_with_outage(site, START_S + 100, START_S + 430)
+    sources = {source.incident: source for item in decisions for source in item.sources}.values()
+    for point in points:
+        (source,) = (item for item in sources if math.dist(point, (item.x_m, item.y_m)) < 25)
+        assert source.strength_cps == pytest.approx(20, rel=0.3)

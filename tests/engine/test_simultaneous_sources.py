@@ -79,6 +79,22 @@ def test_nine_sources_that_arrive_together_in_one_region_are_listed(strength_cps
     assert_each_is_listed(site.replay()[1][-1], points)
 
 
+@pytest.mark.parametrize(
+    ("strength_cps", "seed", "points"),
+    [
+        (5.0, 5, [(255, 46), (299, 133), (76, 262)]),
+        (100.0, 5, []),
+    ],
+    ids=["common level", "overloaded peaks"],
+)
+def test_many_scattered_sources_that_arrive_together_are_listed(strength_cps, seed, points):
+    site = SyntheticSite(190, seed)
+    points = [(299, 300), (200, 122), (43, 155), (164, 40), (42, 365), (173, 356), *points]
+    for point in points:
+        site.add_source(point, strength_cps, START_S + 60)
+    assert_each_is_listed(site.replay()[1][-1], points)
+
+
 @pytest.mark.parametrize("seed", [121, 40])
 def test_a_young_track_is_not_taken_for_the_fringe_of_sources_that_arrived_with_it(seed):
     site = SyntheticSite(240, seed)

@@ -234,10 +234,15 @@ class Publisher:
         )
         return Reason.INCIDENT_UPDATED if is_due else None
 
+    def _is_frozen(self, incident: Incident) -> bool:
+        """Return whether the record of `incident` stands, because its source may have left."""
+        is_revisable = incident.track is not None and self._incidents.is_revisable(incident.track)
+        return not (incident.state is State.OPEN or is_revisable)
+
     def _can_renew(self, incident: Incident) -> bool:
         """Return whether the radio has room for the track's citation in place of the record's."""
         readings = _get_citation(incident)
-        if readings is None or incident.state is not State.OPEN:
+        if readings is None or self._is_frozen(incident):
             return False
         return readings.count_gaps() <= FREE_GAP_COUNT or (
             self._state.time_s >= self._renewal_due_s and self._has_changed(incident)
@@ -271,7 +276,7 @@ class Publisher:
     def _has_changed(self, incident: Incident) -> bool:
         record, track, spacing_m = incident.record, incident.track, self._layout.spacing_m
         citation = _get_citation(incident)
-        if not (record and track and citation and incident.state is State.OPEN):
+        if not (record and track and citation) or self._is_frozen(incident):
             return False
         estimate = widen_estimate(self._geometry, track)
         is_moving = track.state is TrackState.MOVING
@@ -281,6 +286,7 @@ class Publisher:
         is_sharper = estimate.radius_m < record.radius_m / 2 - RADIUS_STEP * spacing_m
         # A new leader may have located the source far better, from about the same seconds.
         is_current = citation.last_s > record.last_s - GRACE_S * is_sharper
+        is_current |= self._incidents.is_revisable(track)
         return is_current and (
             record.last_s < track.found_s + REVISION_S <= citation.last_s
             or is_moving != record.is_moving

@@ -164,6 +164,11 @@ class ReadingStore:
             and _is_partial(self.pages[number][:, is_counted])
         }
 
+    def is_filling(self, span: Interval, now_s: int) -> bool:
+        """Return whether a page of `span` got a late reading within FILL_PAUSE_S."""
+        numbers = range(span[0] // PAGE_S, (span[1] - 1) // PAGE_S + 1)
+        return any(now_s < self._written_s.get(number, 0) + FILL_PAUSE_S for number in numbers)
+
     def take_dropped_spans(self, margin_page_count: int, now_s: int) -> list[Interval]:
         """Return the seconds within `margin_page_count` of a late page that may have been dropped.
 

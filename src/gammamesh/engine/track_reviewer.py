@@ -77,6 +77,8 @@ class TrackReviewer:
     def refine(self, track: Track, fit: Fit) -> None:
         if track.state is TrackState.MOVING:
             self._schedule(STEP_S)
+        if self._incidents.is_revisable(track):
+            self._tracker.revise_past_source(track, fit)
         if track.state is not TrackState.STANDING or self.is_foreign(track):
             return
         incidents, tracker = self._incidents, self._tracker
