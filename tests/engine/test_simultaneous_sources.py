@@ -80,18 +80,14 @@ def test_nine_sources_that_arrive_together_in_one_region_are_listed(strength_cps
 
 
 @pytest.mark.parametrize(
-    ("strength_cps", "seed", "points"),
-    [
-        (5.0, 5, [(255, 46), (299, 133), (76, 262)]),
-        (100.0, 5, []),
-    ],
-    ids=["common level", "overloaded peaks"],
+    ("count", "strength_cps"), [(9, 5.0), (6, 100.0)], ids=["common level", "overloaded peaks"]
 )
-def test_many_scattered_sources_that_arrive_together_are_listed(strength_cps, seed, points):
-    site = SyntheticSite(190, seed)
-    points = [(299, 300), (200, 122), (43, 155), (164, 40), (42, 365), (173, 356), *points]
-    for point in points:
-        site.add_source(point, strength_cps, START_S + 60)
+def test_many_scattered_sources_that_arrive_together_are_listed(count, strength_cps):
+    site, points = SyntheticSite(190, 5), []
+    for point in np.random.default_rng(5).uniform(25, 365, (400, 2)):
+        if len(points) < count and all(math.dist(point, other) > 85 for other in points):
+            points.append(point)
+            site.add_source(point, strength_cps, START_S + 60)
     assert_each_is_listed(site.replay()[1][-1], points)
 
 

@@ -18,6 +18,7 @@ from gammamesh.engine.source_changes import (
     Outcome,
 )
 from gammamesh.engine.state import EngineState
+from gammamesh.engine.step_evidence import MAX_PATH_S
 from gammamesh.engine.track import Track, TrackState
 from gammamesh.engine.tracker import STEP_S, WINDOW_S, Tracker, is_past
 
@@ -143,7 +144,11 @@ class TrackReviewer:
             return False  # its owner has seen it since, so the fringe was overestimated
         outcome: Outcome = result.outcome
         if outcome is Outcome.CHANGED:
-            if not is_foreign and tracker.change(track, result.span, result.point, fit):
+            # Until then, a path may still show that it has driven off.
+            may_end = result.span[0] < fit.end_s - MAX_PATH_S
+            if not is_foreign and tracker.change(
+                track, result.span, result.point, fit, may_end=may_end
+            ):
                 return True
             outcome = result.fallback
         if result.obstruction is not None:
