@@ -1,4 +1,4 @@
-"""Known issues: `replay` of loggers' rows misstates strengths."""
+"""`replay` of loggers' rows states the strength of a source that has left."""
 
 import numpy as np
 import pytest
@@ -27,12 +27,7 @@ def replay_counts(directory, positions_m, counts, interval_s):
     return result.stderr.splitlines()
 
 
-def list_intervals(failing_interval_s, reason):
-    mark = pytest.mark.xfail(reason=reason, raises=AssertionError)
-    return [1, pytest.param(failing_interval_s, marks=mark)]
-
-
-@pytest.mark.parametrize("interval_s", list_intervals(60, "a partial row gives the estimate"))
+@pytest.mark.parametrize("interval_s", [1, 60])
 def test_each_listed_strength_is_within_a_factor_of_2(tmp_path, interval_s):
     source_count, period_s, strength_cps = 8, 1500, 15
     generator = np.random.default_rng(0)
