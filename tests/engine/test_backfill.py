@@ -45,6 +45,14 @@ def test_a_source_that_drives_past_in_an_outage_alarms():
         assert list_incidents(replay_with_outage(site, START_S + 100, START_S + 150))
 
 
+@pytest.mark.parametrize("lead_s", [81, 173])
+def test_a_high_detector_does_not_alarm_when_a_source_arrives_during_a_backfill(lead_s):
+    site, onset_s = SyntheticSite(500, seed=8), START_S + 260
+    site.rates[START_S + 97 :, 44] *= 3
+    site.add_source(site.points[44] + (80, 77), 35, onset_s)
+    assert len(list_incidents(replay_with_outage(site, onset_s - lead_s, onset_s - 13))) == 1
+
+
 def test_successive_distant_sources_of_an_outage_have_distinct_incidents():
     site = SyntheticSite(700)
     for index, point in enumerate([(80, 80), (310, 80)]):

@@ -21,6 +21,7 @@ from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.simultaneous import (
     MAX_SOURCE_COUNT,
+    MAX_STRENGTH_RATIO,
     MIN_SIGMAS,
     MISFIT_SIGMAS,
     SEPARATION_SPACINGS,
@@ -128,7 +129,7 @@ class _Likelihood:
         return jacobian
 
 
-def fit_source_sum(geometry: Geometry, steps: Measurement) -> SourceSum | None:
+def fit_source_sum(geometry: Geometry, steps: Measurement, typical_cps: float) -> SourceSum | None:
     """Return two or more sources among the detectors that explain `steps`, if there are any."""
     likelihood = _Likelihood(geometry, steps, PARAMETERS.source_scatter_sd)
     likelihoods = likelihood, _Likelihood(geometry, steps, SCATTERS[0])
@@ -145,7 +146,9 @@ def fit_source_sum(geometry: Geometry, steps: Measurement) -> SourceSum | None:
         key=compute_total_nats,
     )
     slots, excesses = likelihood.slots, _predict_excesses(geometry, rows, attenuation_per_m)
-    lifted = _list_read_slots(steps)
+    # A hotspot's core must not let the beams of its fringe pass for further sources.
+    is_moderate = rows[:, 2].max(initial=0) < math.log(MAX_STRENGTH_RATIO * typical_cps)
+    lifted = _list_read_slots(steps) if is_moderate else slots
     squares_m2 = geometry.compute_squared_distances_m2(rows[:, :2].copy())[:, lifted]
     is_inside = squares_m2.min(axis=1) < (INSIDE_SPACINGS * geometry.spacing_m) ** 2
     misfit = np.mean(likelihood.compute_residuals(rows, attenuation_per_m) ** 2)

@@ -52,7 +52,6 @@ def test_an_estimate_from_a_part_of_a_backlog_is_corrected():
     assert 3.5 / 1.5 < source.strength_cps < 3.5 * 1.5
 
 
-@pytest.mark.xfail(strict=True, reason="no hypothesis is an ending plus another source")
 def test_a_source_that_arrives_seconds_after_another_has_left_gets_its_own_incident():
     result, _ = run_seed("succession", "fixed", SiteLayout("harbor"), 2_000_211)
     assert result.findings.violations == []
