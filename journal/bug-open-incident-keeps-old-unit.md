@@ -7,7 +7,7 @@
 **Cause.** The engine's state did not record the unit of its strengths.
 
 **Fix.** It does. A region converts its tracks, limits and acceptances when it loads a state of another unit, and publishes
-each incident anew.
+each incident anew. An acceptance that is logged later has the unit of its incident's last citation.
 
 **Not converted.** The desks' known sources and responses hold strengths without a unit, and so do the states of earlier
 releases. `plan --revise` therefore refuses the change without `--force`, and says what to enter again.

@@ -8,7 +8,7 @@ and no fault was shown.
 **Cause.** The hold of bug-stale-all-clear-after-restart.md exempted only answers since the start.
 
 **Fix.** A queued notice keeps its exemption across a restart, for the same 5 minutes. After those it is retried while
-no peer has a newer decision of its regions; each page of records says which the peer has.
+no peer has a newer decision of any region, since a neighbor can take the incident over; each page of records says which the peer has.
 
 **Limit.** If a peer is ahead or does not answer, the retry waits for the region, and the desk names that as a fault. That
 peer may have sent an alarm, which the all-clear would follow. No desk can then keep both the retry interval and the order.

@@ -8,11 +8,12 @@
 the circle to the parent, which still announced the acceptance but no longer read those detectors.
 
 **Fix.** A region leaves a circle inside its rectangle only to a neighbor that has detectors near it. It takes over an
-accepted source whose nearest detector it had not read, and refines that estimate until it is final. If the estimate then
+accepted source that the parent still has and whose nearest detector it had not read, and refines that estimate until it is final. If the estimate then
 exceeds the accepted limit, it alarms.
 
 **What failed.** With the first estimate frozen, 4 of 24 sites were `clear` and 7 alarmed again. With the limit applied to the
 estimate's lower bound, 3 of 21 were `clear` over a 4 cps source that arrived 30 m away as the detectors restarted.
+Without asking the parent, an independent tester had a later source taken for an accepted one that had left.
 
 **Result.** Seeds 3400000 to 3400023, 10 cps, detectors restarting 150 s after the nodes: 24 sites `clear`, with the same id at a
 revocation. Of 40 with a second source, 32 alarm and none is `clear`. With 1,500 s, 21 are `clear`, and 2 alarm again on the

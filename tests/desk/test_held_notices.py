@@ -117,14 +117,15 @@ def test_a_restart_without_quorum_retries_an_own_all_clear_or_names_it(
     wait_until(lambda: (("1-1", "disposition") in receiver.list_events()) == is_recent)
 
 
-@pytest.mark.parametrize("peer_sequence", [None, 1, 2])
+@pytest.mark.parametrize(("region", "peer_sequence"), [(1, None), (1, 1), (1, 2), (0, 2)])
 def test_an_old_own_all_clear_is_retried_without_quorum_unless_a_peer_is_ahead(
-    failing_desk, create_desk, receiver, monkeypatch, peer_sequence
+    failing_desk, create_desk, receiver, monkeypatch, region, peer_sequence
 ):
     failing_desk.stop()
     if peer_sequence:
         peer = create_desk().start()
-        peer.publish(*(build_decision(1, n + 1, build_source("1-1")) for n in range(peer_sequence)))
+        source = build_source(f"{region}-1")
+        peer.publish(*(build_decision(region, n + 1, source) for n in range(peer_sequence)))
         failing_desk.options["peer_urls"] = (peer.url,)
     monkeypatch.setattr(StatusBoard, "is_current", lambda *_: False)
     monkeypatch.setattr("gammamesh.desk.incidents.supervisor.HISTORY_AGE_S", 0)

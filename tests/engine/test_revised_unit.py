@@ -47,3 +47,18 @@ def test_an_accepted_source_stays_background(reference_m):
     _, _, decisions = replay_revision(reference_m, is_accepted=True)
     assert list_incidents(decisions) == []
     assert decisions[-1].verdict is Verdict.CLEAR
+
+
+def test_an_acceptance_that_was_logged_after_the_checkpoint_is_converted():
+    site = SyntheticSite(700, layout=build_layout(7))
+    site.add_source((120.0, 150.0), 10.0, START_S + 100)
+    counts = site.draw_counts()
+    monitor = site.create_monitor(counts)
+    monitor.add_counts(START_S, counts[START_S:])
+    decisions = monitor.advance(START_S + 300)
+    config = replace(CONFIG, reference_distance_m=10.0, target_strength_cps=23.6)
+    restarted = RegionMonitor(site.layout, config, monitor.export_state())
+    restarted.apply_decision(decisions[-1])
+    acceptance = accept_source(*decisions[-1].sources, monitor.time_s)
+    restarted.apply_decision(monitor.accept_background(acceptance))
+    assert list_incidents(restarted.advance(site.end_s - 1)) == []

@@ -187,3 +187,17 @@ def test_a_region_is_clear_soon_after_a_staggered_resurvey():
     site, restarts_s = SyntheticSite(700, layout=LAYOUT), DETECTORS_S + 2 * np.array(ALL_SLOTS)
     decisions = replay_rollout(site, revise_layout(ALL_SLOTS), ALL_SLOTS, restarts_s, 10)
     assert decisions[-1].verdict is Verdict.CLEAR
+
+
+def test_detectors_that_move_to_mounts_with_higher_levels_raise_no_alarm():
+    site, slots = SyntheticSite(800, layout=LAYOUT), list_nearest_slots(4)
+    site.rates[DETECTORS_S:, slots] *= 1.2
+    assert list_incidents(replay_rollout(site, revise_layout(slots, 2.0), slots)) == []
+
+
+def test_a_detector_that_has_long_been_silent_learns_a_new_background():
+    site = SyntheticSite(300, layout=LAYOUT)
+    counts = site.draw_counts()
+    counts[START_S:, 3] = -1
+    state = load_state(revise_layout([3, 4]), site.replay(counts)[0].export_state())
+    assert (state.prior[REFERENCE, -2:] > 0).tolist() == [False, True]

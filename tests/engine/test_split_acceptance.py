@@ -32,7 +32,9 @@ ACCEPTANCE = Acceptance(
 NODES_S = ACCEPTANCE.time_s + 100
 
 
-def replay_child(strength_cps, detectors_s, point=POINT, second_point=None, seed=0):
+def replay_child(
+    strength_cps, detectors_s, point=POINT, second_point=None, seed=0, is_watched=True
+):
     """The new region reads its halo from NODES_S on, and its detectors from `detectors_s` on."""
     site = SyntheticSite(detectors_s + 900 - START_S, seed, PARENT)
     site.add_source(point, strength_cps, ONSET_S)
@@ -42,7 +44,7 @@ def replay_child(strength_cps, detectors_s, point=POINT, second_point=None, seed
     monitor = RegionMonitor(CHILD, CONFIG, calibrate_region(PARENT, CONFIG, counts[:START_S]))
     counts[:detectors_s, np.array(CHILD.list_owned_slots(1))] = NO_READING
     monitor.add_counts(NODES_S, counts[NODES_S:])
-    monitor.observe_context(0, NeighborContext((acceptance,)))
+    monitor.observe_context(0, NeighborContext((acceptance,) * is_watched))
     decisions = [*monitor.advance(NODES_S + 20), monitor.accept_background(acceptance)]
     return monitor, decisions + monitor.advance(site.end_s - 1)
 
@@ -68,4 +70,9 @@ def test_a_source_above_the_accepted_strength_alarms_in_the_new_region(point):
 
 def test_a_source_that_arrives_beside_it_as_the_detectors_restart_alarms():
     _, decisions = replay_child(10.0, NODES_S + 150, second_point=(100.0, 150.0))
+    assert decisions[-1].verdict is Verdict.ALARM
+
+
+def test_a_source_alarms_if_the_parent_has_seen_the_accepted_one_leave():
+    _, decisions = replay_child(10.0, NODES_S + 150, is_watched=False)
     assert decisions[-1].verdict is Verdict.ALARM

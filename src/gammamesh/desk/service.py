@@ -139,7 +139,7 @@ class Desk:
                 lambda region: self.statuses.is_current(region),
                 lambda: all(peer.is_checked for peer in self.peers),
                 lambda region: self.statuses.evidence_times_s.get(region, 0),
-                self._may_peer_be_ahead,
+                lambda: any(peer.may_be_ahead(self.list_sequences()) for peer in self.peers),
             ),
         )
         self.link, wake_link = create_link(self.mirror)
@@ -295,14 +295,8 @@ class Desk:
         return sorted(conflicts, key=lambda item: (item.overruled.created_at, item.id))
 
     def list_sequences(self) -> list[int]:
-        return list(map(self._get_sequence, range(len(self.plan.layouts))))
-
-    def _get_sequence(self, region: int) -> int:
-        decision = self.mirror.get_latest_decision(region)
-        return decision.sequence if decision else 0
-
-    def _may_peer_be_ahead(self, region: int) -> bool:
-        return any(peer.may_be_ahead(region, self._get_sequence(region)) for peer in self.peers)
+        decisions = map(self.mirror.get_latest_decision, range(len(self.plan.layouts)))
+        return [decision.sequence if decision else 0 for decision in decisions]
 
     def list_peers(self) -> list[Peer]:
         return [Peer(peer.url, peer.last_error is None) for peer in self.peers]

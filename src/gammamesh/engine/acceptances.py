@@ -50,10 +50,10 @@ def name_subject(state: EngineState, geometry: Geometry, acceptance: Acceptance)
         apply_event(incident, Event.VANISHED, state.time_s)
 
 
-def adopt_acceptances(state: EngineState, geometry: Geometry) -> None:
+def adopt_acceptances(state: EngineState, geometry: Geometry, watched_keys: set[int]) -> None:
     """Take over each accepted source that only the parent of a split had the readings of.
 
-    The parent has watched it since, so the acceptance extends through the first SETTLING_S here.
+    The parent still has those of `watched_keys`, so each extends through the first SETTLING_S here.
     A source that arrived in that time is in the estimate, which must therefore be within the limit.
     """
     for key, item in state.acceptances.items():
@@ -67,7 +67,8 @@ def adopt_acceptances(state: EngineState, geometry: Geometry) -> None:
                 if is_above and incident.source is None and track.last_s > item.time_s:
                     track.changed_s = track.last_s
             elif (
-                incident.state in (State.SUSPECT, State.ENDED)
+                key in watched_keys
+                and incident.state in (State.SUSPECT, State.ENDED)
                 and _is_subject(state, incident, item)
                 and is_unchanged(track, replace(item, time_s=max(item.time_s, track.first_s)))
                 and _was_unobserved(state, geometry, track, item.time_s)

@@ -125,6 +125,10 @@ class Neighbors:
                 return True
         return False
 
+    def list_watched_keys(self) -> set[int]:
+        """Return the keys of the acceptances whose source a neighbor says is still there."""
+        return {item.key for context in self._contexts.values() for item in context.acceptances}
+
     def _can_watch(self, region: int, point: Point) -> bool:
         """Return whether `region` would alarm at `point`, which a split may have taken from it."""
         geometry, slots = self._geometry, self._layout.list_owned_slots(region)

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from gammamesh.engine.state import EngineState
 from gammamesh.model.config.detection import DetectionConfig
+from gammamesh.model.decision import Acceptance
 
 
 def convert_strengths(state: EngineState, config: DetectionConfig) -> None:
@@ -14,11 +15,7 @@ def convert_strengths(state: EngineState, config: DetectionConfig) -> None:
     old_m, state.reference_m = state.reference_m or new_m, new_m
     if old_m == new_m:
         return
-
-    def compute_factor(attenuation_per_m: float) -> float:
-        return (old_m / new_m) ** 2 * math.exp(attenuation_per_m * (old_m - new_m))
-
-    factor = compute_factor(1 / config.attenuation_length_m)
+    factor = _compute_factor(old_m, new_m, 1 / config.attenuation_length_m)
     state.target_cps *= factor
     state.limits *= factor
     for cell in state.open_cells:
@@ -26,10 +23,10 @@ def convert_strengths(state: EngineState, config: DetectionConfig) -> None:
     for excess in state.site_memory.long_term_excesses:
         excess.strength_cps *= factor
     for key, item in state.acceptances.items():
-        if item.max_strength_cps:
-            state.acceptances[key] = replace(item, max_strength_cps=factor * item.max_strength_cps)
+        state.acceptances[key] = convert_acceptance(item, old_m, config)
     for track in state.tracks:
-        estimate, factor = track.estimate, compute_factor(track.estimate.attenuation_per_m)
+        estimate = track.estimate
+        factor = _compute_factor(old_m, new_m, estimate.attenuation_per_m)
         track.estimate = estimate._replace(
             strength_cps=factor * estimate.strength_cps,
             mode=estimate.mode and (estimate.mode[0], factor * estimate.mode[1]),
@@ -38,3 +35,13 @@ def convert_strengths(state: EngineState, config: DetectionConfig) -> None:
             track.course = course._replace(strength_cps=factor * course.strength_cps)
         track.is_external |= track.citation is not None
         track.citation = None
+
+
+def convert_acceptance(item: Acceptance, old_m: float, config: DetectionConfig) -> Acceptance:
+    """Return `item`, whose limit is for the reference distance `old_m`, in the unit of `config`."""
+    factor = _compute_factor(old_m, config.reference_distance_m, 1 / config.attenuation_length_m)
+    return replace(item, max_strength_cps=item.max_strength_cps and factor * item.max_strength_cps)
+
+
+def _compute_factor(old_m: float, new_m: float, attenuation_per_m: float) -> float:
+    return (old_m / new_m) ** 2 * math.exp(attenuation_per_m * (old_m - new_m))

@@ -18,8 +18,8 @@ from gammamesh.model.site import DetectorSpec, RegionLayout
 
 SAME_MOUNT_SD = 0.02
 """[physics] The relative change of a level within SHARED_POSITION_SPACINGS of its position."""
-HEIGHT_SD = 0.05
-"""[physics] The relative change of a level for each unit of the logarithm of its height."""
+MAX_CORRECTION_M = 0.5
+"""[physics] A longer move may be to another mount, with another level and excess."""
 EFFICIENCY_TOLERANCE = 0.01
 """[spec] A declared efficiency that differs by more is another tube's."""
 
@@ -30,7 +30,8 @@ def continue_slots(state: EngineState, layout: RegionLayout) -> None:
     The readings stay in their slots, because an alarm must cite them as the archive has them.
     """
     is_learned = state.prior[REFERENCE] > 0
-    sources, sds = _match_slots(layout.detectors, is_learned, layout)
+    is_read = state.sums[1].any(axis=0)  # The background of a long retired slot is stale.
+    sources, sds = _match_slots(layout.detectors, is_learned & (is_read | ~is_read.any()), layout)
     is_continued = (sources >= 0) & ~is_learned & [not spec.retired for spec in layout.detectors]
     if is_continued.any():
         select_backgrounds(state, np.where(is_continued, sources, np.arange(len(sources))))
@@ -74,21 +75,19 @@ def _match_slots(
     for slot, spec in enumerate(layout.detectors):
         if spec.id in newest:
             sd = _estimate_level_sd(known[newest[spec.id]], spec, layout.spacing_m)
-            if sd <= SAME_MOUNT_SD:
+            if sd < math.inf:
                 sources[slot], sds[slot] = newest[spec.id], sd
     return sources, sds
 
 
 def _estimate_level_sd(old: DetectorSpec, new: DetectorSpec, spacing_m: float) -> float:
-    """Return infinity for another tube, and for a detector that was retired and added again."""
-    distance = math.dist((old.x_m, old.y_m), (new.x_m, new.y_m)) / spacing_m
-    sd = max(
-        SAME_MOUNT_SD * distance / SHARED_POSITION_SPACINGS,
-        HEIGHT_SD * abs(math.asinh(new.height_m) - math.asinh(old.height_m)),  # finite at 0 m
-    )
-    is_added_again = sd == 0 and old.index != new.index and old.region == new.region
+    """Return infinity for another mount or tube, and for a detector that was added again."""
+    distance_m = math.dist((old.x_m, old.y_m, old.height_m), (new.x_m, new.y_m, new.height_m))
+    is_added_again = distance_m == 0 and old.index != new.index and old.region == new.region
     is_same_tube = math.isclose(old.efficiency, new.efficiency, rel_tol=EFFICIENCY_TOLERANCE)
-    return sd if is_same_tube and not is_added_again else math.inf
+    if distance_m > MAX_CORRECTION_M or is_added_again or not is_same_tube:
+        return math.inf
+    return SAME_MOUNT_SD * distance_m / (SHARED_POSITION_SPACINGS * spacing_m)
 
 
 def _widen_levels(state: EngineState, relative_sds: Floats) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import operator
 import ssl
 import time
 
@@ -53,10 +54,10 @@ class PeerFollower:
         """False after a start or a pause, until the peer has no further records or fails."""
         return time.monotonic() - self._checked_at < CHECK_LIFETIME_S
 
-    def may_be_ahead(self, region: int, sequence: int) -> bool:
-        """Return False only if the peer has just said that it has no decision after `sequence`."""
-        is_known = self.last_error is None and region < len(self._sequences)
-        return not is_known or self._sequences[region] > sequence
+    def may_be_ahead(self, sequences: list[int]) -> bool:
+        """Return False only if the peer has just said that it has no decision after `sequences`."""
+        is_known = self.last_error is None and len(self._sequences) == len(sequences)
+        return not is_known or any(map(operator.gt, self._sequences, sequences))
 
     async def run(self) -> None:
         page = _RawPage("", 0, [])

@@ -37,7 +37,7 @@ class Synchronization(NamedTuple):
     is_region_current: Callable[[int], bool] = lambda region: True
     are_peers_checked: Callable[[], bool] = lambda: True
     get_evidence_time_s: Callable[[int], float] = lambda region: 0
-    may_peer_be_ahead: Callable[[int], bool] = lambda region: True
+    may_peer_be_ahead: Callable[[], bool] = lambda: True
 
 
 class IncidentSupervisor:
@@ -198,11 +198,9 @@ class IncidentSupervisor:
             and (is_queued or own.created_at >= self._started_at)
         ):
             return False
-        return not synchronization.are_peers_checked() or any(
-            not (own and is_queued) or synchronization.may_peer_be_ahead(region)
-            for region in incident.regions
-            if not synchronization.is_region_current(region)
-        )
+        is_newest = bool(own and is_queued and not synchronization.may_peer_be_ahead())
+        is_current = is_newest or all(map(synchronization.is_region_current, incident.regions))
+        return not (is_current and synchronization.are_peers_checked())
 
     def _may_change_soon(self, entry: Entry) -> bool:
         """Return true during a possible handover between regions, or the replay of an old log.
