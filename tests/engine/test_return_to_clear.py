@@ -120,3 +120,14 @@ def test_a_cell_that_clear_does_not_need_holds_the_verified_time_for_an_hour_at_
     monitor.advance(site.end_s - 1)
     assert site.end_s - 1.5 * 3600 < state.edges_s[0] <= site.end_s - 3600
     assert len(state.open_cells) == 1
+
+
+@pytest.mark.parametrize("seed", [2, 7, 15])
+def test_a_source_that_left_a_dead_detector_leaves_no_lasting_item(seed):
+    site = SyntheticSite(4000, seed, build_layout(8, seed=seed))
+    site.add_source(np.add(site.points[27], (14, 10)), 5, ONSET_S, ONSET_S + 1200)
+    counts = site.draw_counts()
+    counts[START_S + 100 :, 27] = NO_READING
+    _, decisions = site.replay(counts)
+    assert any(decision.sources for decision in decisions)
+    assert decisions[-1].verdict is Verdict.CLEAR
