@@ -82,12 +82,16 @@ class LongTermReviewer:
         standing.sort(key=lambda track: -track.signal.max())
         is_corrected = False
         for track in standing:
-            own = self._isolate_source(track, residual, fit)
-            if own and self._incidents.has_incident(track) and self._incidents.is_remote(track):
-                is_corrected = is_corrected or self._correct_levels(track, own, fit)
-            elif own and (
-                self._resolve_mixture(track, own, fit)
-                or self._follow_source(track, self._retract_obstructions(track, own), fit)
+            if (own := self._isolate_source(track, residual, fit)) is None:
+                continue
+            is_steady = not self._tracker.is_fading(track)
+            if self._incidents.has_incident(track) and self._incidents.is_remote(track):
+                is_corrected = is_corrected or (is_steady and self._correct_levels(track, own, fit))
+            elif bare := self._retract_obstructions(track, own):
+                if self._follow_source(track, bare, fit):
+                    return True
+            elif is_steady and (
+                self._resolve_mixture(track, own, fit) or self._follow_source(track, own, fit)
             ):
                 return True
         return self._review_peaks(standing, residual, fit) or is_corrected
@@ -226,7 +230,7 @@ class LongTermReviewer:
         change = self._state.changes[track.change_id]
         if track.offsets_cps is None:
             track.offsets_cps = self._measure_offsets(track, residual, fit)
-        if change.start[1] > residual.first_s or self._tracker.is_fading(track):
+        if change.start[1] > residual.first_s:
             return None
         return residual._replace(
             steps=residual.steps + change.excess,
@@ -284,7 +288,7 @@ class LongTermReviewer:
         if is_remote or not (is_stronger and self._is_source(peak, residual)):
             return False
         own = self._isolate_source(track, residual, fit)
-        if own is None or track.offsets_cps is None:
+        if own is None or track.offsets_cps is None or self._tracker.is_fading(track):
             return False
         own = own.shift_backgrounds(-track.offsets_cps)
         if (located := self._locate_peak(peak, own)) is None:
@@ -315,11 +319,11 @@ class LongTermReviewer:
         has_grown = track.changed_s > track.found_s or rise_s < track.found_s - 2 * PERIOD_S
         return has_grown and max(track.changed_s, track.found_s) > fit.end_s - PARAMETERS.history_s
 
-    def _retract_obstructions(self, track: Track, residual: Residual) -> Residual:
+    def _retract_obstructions(self, track: Track, residual: Residual) -> Residual | None:
         """Make disturbances of the obstructions over `track`, if the counts show neither any more.
 
         A decay can pass for an obstruction, whose variance would then hide the rest of that decay.
-        Return `residual` without the variance of those.
+        Return `residual` without the variance of those, or None if there are none.
         """
         obstructions = [
             change
@@ -330,7 +334,7 @@ class LongTermReviewer:
             and self._is_near(change.point, track.estimate.point)
         ]
         if not (obstructions and residual.is_dry):
-            return residual
+            return None
         variances = residual.change_variances - sum(map(bound_variances, obstructions))
         bare = residual._replace(change_variances=variances.clip(0))
         net_cps = track.signal + sum(change.excess for change in obstructions)
@@ -338,7 +342,7 @@ class LongTermReviewer:
         is_changed = bare.steps**2 > OUTLIER_SIGMAS**2 * (bare.variances + bare.change_variances)
         is_shaded = residual.change_variances > bare.change_variances + bare.variances
         if is_changed[is_shaded].any() or information / 2 - score < PARAMETERS.support_nats:
-            return residual
+            return None
         for change in obstructions:
             change.kind = ChangeKind.DISTURBANCE
         return bare
