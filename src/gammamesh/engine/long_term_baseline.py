@@ -5,6 +5,7 @@ baseline follows nothing that may be a source, and it includes the detectors tha
 for a rise. Its error is the detectors' drift, which the scatter of the whole region measures.
 """
 
+from collections import deque
 from typing import NamedTuple
 
 import numpy as np
@@ -28,6 +29,9 @@ from gammamesh.model.status import DetectorFault
 
 WINDOW_S, MIN_READING_COUNT = 256, 32
 """The newest seconds that are compared, and the readings that a detector needs in them."""
+
+RECENT_COUNT = 3
+"""[tuned] The successive comparisons that refute a source. One in ten does so by chance."""
 
 RISING_FAULTS = DetectorFault.HIGH, DetectorFault.BURSTING
 """A detector beside a growing source passes for these, by one step or by several."""
@@ -110,11 +114,11 @@ def _measure_common_change(steps: Floats, rates_cps: Floats, is_quiet: Flags) ->
 
 
 class LongTermBaseline:
-    """`newest` is the residual of the last comparison."""
+    """`recent` holds the residuals of the last RECENT_COUNT comparisons, the newest last."""
 
     def __init__(self, geometry: Geometry, state: EngineState, history: History) -> None:
         self._geometry, self._state, self._history = geometry, state, history
-        self.newest: Residual | None = None
+        self.recent: deque[Residual] = deque(maxlen=RECENT_COUNT)
 
     def update(self, fit: Fit) -> Residual | None:
         """Return the residual of the newest WINDOW_S, if they have readings, and learn from it."""
@@ -148,7 +152,7 @@ class LongTermBaseline:
         residual = residual._replace(steps=steps)
         if residual.is_dry:
             self._follow_rates(rates, residual, common)
-        self.newest = residual
+        self.recent.append(residual)
         return residual
 
     def list_open_excesses(self) -> list[LongTermExcess]:
