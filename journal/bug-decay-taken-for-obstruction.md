@@ -10,4 +10,6 @@ variance, so counts at the long-term rates were only 5 nats against the source, 
 **Fix.** An obstruction that arrived over a source becomes a disturbance once dry counts show neither, and refute their sum by 10 nats.
 A stack that cancels a source has a sum near 0, so it stays.
 
-**Test.** That seed in `tests/known_issues/test_campaign_seeds.py`.
+In the fresh seed 3410009 the change test also stayed pending, which kept the source out of the comparison. This rule now applies then too.
+
+**Test.** Both seeds in `tests/known_issues/test_campaign_seeds.py`.

@@ -57,3 +57,9 @@ def test_seed_has_no_violation(kind, seed):
     assert [violation.metric for violation in findings.violations] == []
     not_clear_s, dry_s = findings.tallies.get("dry time not clear", (0, 0))
     assert kind != "false-alarm" or not_clear_s <= MAX_NOT_CLEAR_SHARE * dry_s
+
+
+@pytest.mark.timeout(3000)
+def test_a_standing_source_without_an_alarm_is_never_cleared():
+    findings = run_seed("standing", "composed", SiteLayout("harbor"), 2000017)[0].findings
+    assert "clear over a standing source" not in [item.metric for item in findings.violations]
