@@ -5,7 +5,7 @@ import numpy as np
 from gammamesh.engine import baselines
 from gammamesh.engine.arrays import Flags, Singles
 from gammamesh.engine.changes import ChangeKind
-from gammamesh.engine.coverage import NO_LIMIT_CPS, CellTable
+from gammamesh.engine.coverage import CONTAINED_SHARE, NO_LIMIT_CPS, CellTable
 from gammamesh.engine.field import FieldModel
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.history import Fit, History
@@ -79,7 +79,8 @@ class BaselineTests:
 
     def _compute_limits(self, fit: Fit, baseline: Baseline, first: int) -> Singles:
         """Return each cell's limit for a source that arrived between `baseline` and bin `first`."""
-        if fit.get_peak_wetness(first) <= baselines.MAX_WETNESS:
+        is_dry = fit.get_peak_wetness(first) <= baselines.MAX_WETNESS
+        if is_dry:
             self._retract_changes(fit, baseline, first)
         limits = np.full(len(self._cells.points), NO_LIMIT_CPS, np.float32)
         shares = compute_shares(
@@ -89,6 +90,8 @@ class BaselineTests:
                 self._state, (baseline.time_s - PARAMETERS.history_s, int(fit.edges_s[first]))
             ),
         )
+        if not is_dry:  # the errors of rain hide the excess that a container leaves
+            shares = shares.clip(max=CONTAINED_SHARE)
         self._cells.lower_limits(
             self._compare(fit, baseline, first).marginalize(self._field), limits, shares
         )
