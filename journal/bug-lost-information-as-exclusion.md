@@ -12,4 +12,4 @@ tested only its assumed onset. And the last page's `clear` stood while a new cha
 `clear` rose from 1.1% to 14.5% in three `false-alarm` weeks (`fixed`, `harbor`, 3130000 to 3130002). Runs of two days had not shown it.
 The long-term comparison now ends such an excess, which gives 1.2%.
 
-**Tests.** `tests/known_issues/test_campaign_seeds.py` replays the seeds above. The two `standing` seeds still fail.
+**Tests.** `tests/known_issues/test_campaign_seeds.py` replays the seeds above. The two `standing` sources are items, and still never alarm.

@@ -36,7 +36,7 @@ Starting it at every sharp onset found the source, but with 8 to 13 nats, and li
 
 **Still open: a pulsed source.** A 5 cps source that is on for 10 s a minute alarmed on 2 of 6 sites. On three, no pulse came within
 3 nats of the alarm threshold, and the mean is a quarter of the target. On one, the detector under it was quarantined as `bursting`.
-It needs a test that adds up separate pulses, which was not attempted.
+See `bug-pulses-taken-for-bursts.md`.
 
 **Cost.** The fit takes 5% of the CPU time of the `hotspot`, `beside-hotspot`, `strong` and `simultaneous` campaigns, and none without a
 regional step. On 32 fresh seeds of each it added two tracks, neither of them a ghost.

@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from gammamesh.engine import baselines, smoother
-from gammamesh.engine.arrays import Flags, Floats, Indexes
+from gammamesh.engine.arrays import Counts, Flags, Floats, Indexes
 from gammamesh.engine.changes import Change, ChangeKind
 from gammamesh.engine.contrast import Contrast
 from gammamesh.engine.field import FieldModel
@@ -130,10 +130,9 @@ class LongTermBaseline:
             rises_s = np.zeros(len(references_cps), np.int64)
             state.long_term_rates = LongTermRates(references_cps.copy(), rises_s, first_s)
         rates = state.long_term_rates
-        counts = self._history.cleaner.read_counts(
-            first_s, fit.end_s, fit.end_s, used_faults=RISING_FAULTS
-        )
-        totals, reading_counts = sum_rows(counts, np.array([0, WINDOW_S]))[:, 0]
+        totals, reading_counts = sum_rows(self.read_counts(fit.end_s), np.array([0, WINDOW_S]))[
+            :, 0
+        ]
         is_read = (reading_counts >= MIN_READING_COUNT) & self._geometry.active
         is_read &= fit.states[-1, smoother.REFERENCE] > 0
         if not (is_read & (rates.rates_cps > 0)).any():
@@ -154,6 +153,11 @@ class LongTermBaseline:
             self._follow_rates(rates, residual, common)
         self.recent.append(residual)
         return residual
+
+    def read_counts(self, end_s: int) -> Counts:
+        """Return the WINDOW_S before `end_s`, with the detectors that have RISING_FAULTS."""
+        cleaner = self._history.cleaner
+        return cleaner.read_counts(end_s - WINDOW_S, end_s, end_s, used_faults=RISING_FAULTS)
 
     def list_open_excesses(self) -> list[LongTermExcess]:
         acceptances = self._state.acceptances.values()

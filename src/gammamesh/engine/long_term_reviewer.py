@@ -28,6 +28,7 @@ from gammamesh.engine.long_term_baseline import (
 )
 from gammamesh.engine.long_term_peaks import Peak, classify_peak
 from gammamesh.engine.parameters import PARAMETERS
+from gammamesh.engine.pulses import compare_pulses
 from gammamesh.engine.site_memory import LongTermExcess
 from gammamesh.engine.source_meter import UNKNOWN_VARIANCE, SourceMeter
 from gammamesh.engine.source_prior import MAX_MISFIT_RATIO
@@ -35,7 +36,8 @@ from gammamesh.engine.state import EngineState
 from gammamesh.engine.tables import Tables
 from gammamesh.engine.track import Track, TrackState
 from gammamesh.engine.tracker import Tracker
-from gammamesh.engine.unverified import ITEM_REACH, MAX_ITEM_COUNT
+from gammamesh.engine.unverified import ITEM_REACH, MAX_ITEM_COUNT, find_accepted
+from gammamesh.model.status import DetectorFault
 
 PERIOD_S = 512
 MAX_PEAK_COUNT = 6
@@ -121,7 +123,26 @@ class LongTermReviewer:
                 if self._is_source(peak, residual) and self._add_source(peak, residual, fit):
                     return True
                 self._add_excess(peak, residual)
+        self._review_pulses(known, residual, fit)
         return False
+
+    def _review_pulses(self, known: list[Point], residual: Residual, fit: Fit) -> None:
+        """Begin an excess at each `bursting` detector whose bursts are the pulses of a source."""
+        state, geometry = self._state, self._geometry
+        for slot, item in state.quarantines.items():
+            if item.fault is not DetectorFault.BURSTING or item.end_s <= residual.first_s:
+                continue
+            point, acceptances = geometry.get_point(slot), state.acceptances.values()
+            is_accepted = find_accepted(geometry, acceptances, np.array([point]), item.first_s)[0]
+            if is_accepted or any(self._is_near(point, other) for other in known):
+                continue
+            counts = self._baseline.read_counts(fit.end_s)
+            if compared := compare_pulses(residual, counts, slot, fit.dispersion):
+                pulses, share = compared
+                peak = self._find_peak(pulses, point)
+                if peak is not None and self._is_source(peak, pulses, -MAX_LEAD_NATS):
+                    # The test that ends an excess sees its mean strength.
+                    self._add_excess(peak._replace(strength_cps=share * peak.strength_cps), pulses)
 
     def _list_peaks(self, residual: Residual) -> Iterator[Peak]:
         """Yield the highest peaks. A mast that stands out alone is left out of the later ones."""
