@@ -189,10 +189,12 @@ def test_a_region_is_clear_soon_after_a_staggered_resurvey():
     assert decisions[-1].verdict is Verdict.CLEAR
 
 
-def test_detectors_that_move_to_mounts_with_higher_levels_raise_no_alarm():
-    site, slots = SyntheticSite(800, layout=LAYOUT), list_nearest_slots(4)
-    site.rates[DETECTORS_S:, slots] *= 1.2
-    assert list_incidents(replay_rollout(site, revise_layout(slots, 2.0), slots)) == []
+@pytest.mark.parametrize(("offset_m", "is_continued"), [(0.4, True), (2.0, False)])
+def test_only_a_correction_of_the_position_keeps_the_background(offset_m, is_continued):
+    state = calibrate_region(LAYOUT, CONFIG, SyntheticSite(0, layout=LAYOUT).draw_counts())
+    assert (
+        load_state(revise_layout([3], offset_m), state).prior[REFERENCE, -1] > 0
+    ) == is_continued
 
 
 def test_a_detector_that_has_long_been_silent_learns_a_new_background():
