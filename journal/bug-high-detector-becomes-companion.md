@@ -21,6 +21,10 @@ detector out was tried first, but then it cannot be a suspect either.
 Cost, for 100 target sources that arrive 5 to 40 s before the strong one: 93 alarm within 90 s of it instead of 94, at a
 median of 12.5 s instead of 8.
 
+During a backfill, which delays the quarantine, it still alarmed in 2 of 48 runs: the fit of a sum of sources lacked that rule.
+A source of the sum is now never certain at such a detector.
+
 ## Test
 
-`test_a_high_detector_does_not_alarm_when_a_source_arrives_elsewhere`.
+`test_a_high_detector_does_not_alarm_when_a_source_arrives_elsewhere`, and
+`test_a_high_detector_does_not_alarm_when_a_source_arrives_during_a_backfill`.

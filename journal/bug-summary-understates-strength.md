@@ -16,9 +16,9 @@ The summary showed the last estimate.
 It shows the estimate with the highest statistic. The decisions still have that last update, which is what the
 dealt seconds show.
 
-This is partial: in the finder's script 1 of 8 sources is still listed at 4.2 cps, against 3 of 8 before. The
-partial row in which that source arrived has the highest statistic.
+That left 1 of 8 sources at 4.2 cps: the partial row in which it arrived had the highest published statistic, because a
+later estimate is published early and then stands. So each statistic is now scaled to the time for which its estimate stood.
 
 ## Test
 
-`test_an_incident_has_its_best_strength_and_both_ends_of_its_path`.
+`test_an_incident_has_its_best_strength_and_both_ends_of_its_path`; `tests/report/test_logged_strengths.py`.

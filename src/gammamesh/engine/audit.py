@@ -192,7 +192,7 @@ def fit_source(
     rows: Indexes,
     background: Background,
 ) -> Recomputation | None:
-    """Fit `rows` near the logged position, less what `others` add according to the log."""
+    """Fit `rows` near the logged position, less what `others` add from their logged onsets on."""
     point = source.x_m, source.y_m
     means_cps, reading_counts = compute_means(rows, geometry.slot_count)
     slots = np.argsort(geometry.compute_distances_m(point))
@@ -210,7 +210,10 @@ def fit_source(
     if np.median(background.variance[slots] * reading_counts[slots] - means_cps[slots]) > 0:
         return None
     signal_cps, *others_cps = (excess_cps[slots] for excess_cps in excesses_cps)
-    other_cps = np.sum([np.zeros(len(slots)), *others_cps], axis=0)
+    other_cps = np.zeros(len(slots))
+    for other, excess_cps in zip(others, others_cps, strict=True):
+        present_counts = compute_means(rows[rows[:, 1] >= other.onset_s], geometry.slot_count)[1]
+        other_cps += excess_cps * present_counts[slots] / reading_counts[slots]
     expected_cps = background.level_cps[slots] + other_cps
     variance = np.maximum(expected_cps, 1) / reading_counts[slots] + background.variance[slots]
     transients = measure_transients(rows, geometry.slot_count)[slots] * (not source.is_moving)
