@@ -13,11 +13,14 @@ Empty cells past the header's width were always taken for trailing delimiters.
 
 ## Fix
 
-`count_cells` keeps them if the row is longer than the shortest complete rows of its block and also fills a later column
-than those do. The row is then skipped and reported, or refused in a site or hosts file. A test for `d,ddd` was rejected,
-since any two counts of a wide table can match it. A block in which every row is shifted still passes: nothing in it
-differs from a writer that ends each row with a delimiter.
+`count_cells` keeps them if the row is longer than the median row of its block and also fills a later column
+than such rows do. The row is then skipped and reported, or refused in a site or hosts file. A test for `d,ddd` was rejected,
+since any two counts of a wide table can match it. The first version compared with the shortest row. An independent tester showed that
+one cut row then discarded its whole block, if the writer ends each row with a delimiter.
+
+A block in which most rows are shifted still passes, and so does a shifted row with an empty last column that most others fill.
+Both have the shape of such a writer's rows.
 
 ## Test
 
-`tests/planning/test_count_damage.py`: the two `test_a_grouped_*` tests, and `test_trailing_delimiters_that_shift_no_cell_lose_no_row`.
+`tests/planning/test_count_damage.py`: the two `test_a_grouped_*` tests, and the two `*_trailing_delimiters_*` tests.

@@ -209,3 +209,9 @@ def test_trailing_delimiters_that_shift_no_cell_lose_no_row(directory, rows):
     reader, readings = read_lines(directory, "time_s,d0,d1", *rows)
     assert len(readings) == 4
     assert reader.notes == []
+
+
+def test_one_cut_row_among_trailing_delimiters_loses_no_other(directory):
+    rows = [f"{row}," for row in list_rows()]
+    rows[4] = f"{FIRST_S + 4},d0,"
+    assert len(read_lines(directory, LONG_HEADER, *rows)[1]) == 9

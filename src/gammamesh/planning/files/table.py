@@ -223,10 +223,10 @@ def open_table(
 def count_cells(rows: list[Row], width: int) -> list[int]:
     """Return each row's number of cells, without mere trailing delimiters past `width`.
 
-    An unquoted "1,523" makes its row longer than the others, and fills a later column than they do.
+    An unquoted "1,523" makes its row longer than most, and fills a later column than they do.
     """
     shapes = [(len(cells), len(_strip_empty_cells(cells))) for _, cells in rows]
-    usual_count = min((count for count, _ in shapes if count >= width), default=width)
+    usual_count = median_low([count for count, _ in shapes if count >= width] or [width])
     filled_counts = [filled for count, filled in shapes if count == usual_count]
     usual_filled = min(median_low(filled_counts or [width]), width)
     return [
