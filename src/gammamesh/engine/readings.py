@@ -136,6 +136,9 @@ class ReadingStore:
         self.pages: dict[int, Counts] = {}
         self.changed_pages: set[int] = set()
         self.late_pages: set[int] = set()
+        self.deferred_pages: set[int] = set()
+        """Those of `late_pages` that await only a deferred test, with no late reading since."""
+        self.has_deferred_tests = False
         self.oldest_write_s = NEVER_S
         self._written_s: dict[int, int] = {}
         """When each page last got a late reading or was restored, even if it stayed empty."""
@@ -250,4 +253,5 @@ class ReadingStore:
             self.oldest_write_s = min(self.oldest_write_s, oldest_s)
         if oldest_s < now_s - LATE_S:
             self.late_pages.add(number)
+            self.deferred_pages.discard(number)
             self._written_s[number] = now_s

@@ -9,7 +9,7 @@ from gammamesh.engine.companions import CompanionTest
 from gammamesh.engine.history import Fit
 from gammamesh.engine.incidents import REVISION_S, Incidents
 from gammamesh.engine.parameters import PARAMETERS
-from gammamesh.engine.readings import PAGE_S
+from gammamesh.engine.readings import PAGE_S, ReadingStore
 from gammamesh.engine.rivals import RivalChanges
 from gammamesh.engine.source_changes import (
     POSSIBLE_ODDS,
@@ -47,7 +47,9 @@ class TrackReviewer:
         rivals: RivalChanges,
         change_test: ChangeTest,
         companions: CompanionTest,
+        store: ReadingStore,
     ) -> None:
+        self._store = store
         self._state = state
         self._tracker = tracker
         self._incidents = incidents
@@ -64,6 +66,7 @@ class TrackReviewer:
             track
             for track in self._state.tracks
             if track.state is TrackState.STANDING
+            and not self._is_deferred(track)
             and (
                 fit.end_s % PAGE_S == 0
                 or not self.is_foreign(track)
@@ -81,6 +84,8 @@ class TrackReviewer:
         if self._incidents.is_revisable(track):
             self._tracker.revise_past_source(track, fit)
         if track.state is not TrackState.STANDING or self.is_foreign(track):
+            return
+        if self._is_deferred(track):
             return
         incidents, tracker = self._incidents, self._tracker
         age_s = self._state.time_s - max(track.found_s, track.changed_s)
@@ -101,6 +106,10 @@ class TrackReviewer:
 
     def is_foreign(self, track: Track) -> bool:
         return self._incidents.has_incident(track) and self._incidents.is_remote(track)
+
+    def _is_deferred(self, track: Track) -> bool:
+        """Another source in the untested late pages would pass for a change of a past one."""
+        return self._store.has_deferred_tests and is_past(track)
 
     def _separate_sources(self, fit: Fit) -> bool:
         """Track each of several sources that arrived together. Return whether one is new."""
