@@ -6,7 +6,7 @@ from tests.engine.synthetic import START_S, SyntheticSite, list_incidents
 from tests.engine.test_backfill import replay_with_outage
 
 
-@pytest.mark.xfail(reason="late paths are tested only every 4 s", raises=AssertionError)
+@pytest.mark.xfail(reason="its late readings raise no alarm", raises=AssertionError)
 @pytest.mark.parametrize("seed", [5, 12])
 def test_a_faint_source_that_alarms_on_time_also_does_from_a_backfill(seed):
     site = SyntheticSite(300, seed)

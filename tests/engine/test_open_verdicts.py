@@ -42,3 +42,10 @@ def test_the_first_estimate_from_wrapped_counters_holds_the_source():
     site.add_source(point, 70_000, ONSET_S)
     (source,) = find_first_alarm(site.replay(site.draw_counts() % 256)[1]).sources
     assert math.dist((source.x_m, source.y_m), point) < source.radius_m
+
+
+@mark_known_issue("its wrapped readings fit faint sources after it has left")
+def test_no_second_incident_follows_a_source_that_wrapped_every_counter():
+    site = SyntheticSite(500)
+    site.add_source((195, 195), 70_000, START_S + 100, START_S + 220)
+    assert len(list_incidents(site.replay(site.draw_counts() % 256)[1])) == 1
