@@ -18,4 +18,4 @@ The format and the full checkpoint are unchanged. The tester's case now takes 21
 41 kB that 9,000 holes added to the ledger of the last case. Dropping ended tracks would bound the first, but late
 readings would then raise their alarms again.
 
-**Test.** `tests/engine/test_compact_state.py`.
+**Tests.** `tests/engine/test_compact_state.py`; `tests/known_issues/test_open_snapshot.py` for what is open.
