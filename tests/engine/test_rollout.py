@@ -203,3 +203,12 @@ def test_a_detector_that_has_long_been_silent_learns_a_new_background():
     counts[START_S:, 3] = -1
     state = load_state(revise_layout([3, 4]), site.replay(counts)[0].export_state())
     assert (state.prior[REFERENCE, -2:] > 0).tolist() == [False, True]
+
+
+def test_a_source_that_leaves_as_detectors_relearn_was_last_seen_at_their_restart():
+    site, slots = SyntheticSite(1300, layout=LAYOUT), list_nearest_slots(12)
+    restart_s = START_S + 1100
+    site.add_source(POINT, 10.0, START_S + 20, restart_s + 5)
+    decisions = replay_rollout(site, revise_layout(slots, 3.0), slots, restart_s, downtime_s=10)
+    (last_seen_s,) = (item.time_s - one.unseen_s for item in decisions for one in item.ended)
+    assert abs(last_seen_s - restart_s) < 80
