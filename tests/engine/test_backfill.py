@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from gammamesh.engine.readings import PAGE_S
-from tests.engine.synthetic import START_S, SyntheticSite, list_incidents
+from tests.engine.synthetic import START_S, SyntheticSite, build_layout, list_incidents
 
 RUN_S = 45
 
@@ -92,3 +92,20 @@ def test_each_source_of_an_outage_has_its_own_incident_and_strength(seed):
     for point in points:
         (source,) = (item for item in sources if math.dist(point, (item.x_m, item.y_m)) < 25)
         assert source.strength_cps == pytest.approx(20, rel=0.3)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_source_in_the_last_readings_of_stopped_counters_alarms(seed):
+    site, point = SyntheticSite(270, seed, build_layout(5, seed=seed)), (95, 95)
+    site.add_source(point, 35.0, START_S + 210)
+    counts, times_s = site.draw_counts(), np.arange(START_S + 150, site.end_s)
+    monitor = site.create_monitor(counts)
+    monitor.add_counts(START_S, counts[START_S : times_s[0]])
+    decisions = monitor.advance(START_S + 890)
+    for index, slot in enumerate(np.random.default_rng(seed).permutation(len(site.points))):
+        monitor.add_readings(
+            np.full(len(times_s), slot), times_s, counts[times_s, slot].astype(int)
+        )
+        decisions += monitor.advance(START_S + 891 + index // 3)
+    (source,) = (decisions + monitor.advance(START_S + 1150))[-1].sources
+    assert math.dist(point, (source.x_m, source.y_m)) < 25
