@@ -9,6 +9,7 @@ group, and a burst lasts only 5 s. The cleaning stage dropped the highest rows, 
 
 **Fix.** `engine/restarts.py` adds a rival to the alarm test: any share of the counters that have just returned from over 20 s without readings
 has an excess of its own size, which decays with a time constant of 8 to 120 s. A source refutes it by lasting, or by lifting other counters.
+A path must beat it too: without that, the decay passed for a source that drives off in 2 of 10 restarts.
 
 | Counters, time constant, excess over the level (20 sites each) | Alarms before | After |
 |---|---|---|
