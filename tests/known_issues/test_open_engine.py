@@ -72,6 +72,16 @@ def test_a_first_shower_with_unequal_rain_responses_raises_no_alarm(tmp_path):
     assert replay_counts(tmp_path, "counts.npy", "--config", "config.toml") == []
 
 
+BELOW_THRESHOLD = pytest.mark.xfail(reason="it adds 1.6 cps at most", raises=AssertionError)
+
+
+@pytest.mark.parametrize("seed", [3_430_020, pytest.param(3_430_036, marks=BELOW_THRESHOLD)])
+def test_a_source_that_a_first_shower_hides_alarms_within_four_hours(seed):
+    scenario = compose_scenario("weather-delay", SiteLayout("harbor"), seed)
+    timeline = Timeline(scenario, run_scenario(scenario, GROUND_TRUTHS["composed"]))
+    assert [emitter for emitter in timeline.emitters if not timeline.list_reports(emitter)] == []
+
+
 @pytest.mark.xfail(reason="the rain field absorbs a recent faint source", raises=AssertionError)
 def test_a_standing_source_that_arrives_around_a_first_shower_stays_in_alarm():
     scenario = compose_scenario("removal", SiteLayout("grid"), 1_130_242)

@@ -41,7 +41,7 @@ EFFICIENCY_SD = 0.08
 SHOWERS_PER_S = 1 / 86_400
 """[physics] A shower a day."""
 
-DECAYED_NATS = 12.0
+DECAYED_NATS = 6.0
 """[tuned] Added to the alarm threshold after rain: drift and runoff have heavy tails over hours."""
 
 GAP_RELIEF_NATS = 2.0
