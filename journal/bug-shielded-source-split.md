@@ -7,7 +7,9 @@
 **Cause.** The sum's rival, one source's fringe, had priors for narrow beams and for districts, but none for broad lobes. As the counts grew,
 two isotropic sources beat it.
 
-**Fix.** The fringe has a prior that is smooth over 0.6 radians. The tester's five cases pass. At a ratio of 7 between the axes, 2 of 24 sources
+**Fix.** As that rival, the fringe has a prior that is smooth over 0.6 radians. The tester's five cases pass. At a ratio of 7 between the axes, 2 of 24 sources
 are still split; 7 were.
+
+**What failed.** With that prior in the search for companions too, an independent tester of the engine lost one of five strong sources.
 
 **Test.** `test_an_unevenly_shielded_source_stays_one_incident` in `tests/engine/test_kept_estimates.py`.

@@ -37,15 +37,11 @@ SCALE_SD, TREND_SD, TREND_SPACINGS = 0.7, 0.5, 10.0
 PATCH_SPACINGS, RAY_RADIANS, BEAM_RADIANS, LOBE_RADIANS = 2.5, 0.06, 0.25, 0.6
 """[physics] The correlation lengths of f: in a district, a street, a beam and an uneven shield."""
 STRUCTURE_SDS = np.array(
-    [
-        [0.03, 0.03, 0.08, 0.0],
-        [0.3, 0.03, 0.08, 0.0],
-        [0.03, 0.03, 0.08, 0.6],
-        [0.05, 0.3, 0.5, 0.0],
-        [0.3, 0.7, 1.0, 0.0],
-    ]
+    [[0.03, 0.03, 0.08, 0], [0.3, 0.03, 0.08, 0], [0.05, 0.3, 0.5, 0], [0.3, 0.7, 1.0, 0]]
 )
 """[tuned] Each row is a prior of f: its standard deviation at each of those four lengths."""
+LOBED_SDS = np.vstack([[0.03, 0.03, 0.08, 0.6], STRUCTURE_SDS])
+"""[tuned] With broad lobes. Those would hide a second source, so they only rival a whole sum."""
 OFFSET_SD, OFFSET_SPACINGS = PARAMETERS.dry_field, 4.0
 """[tuned] Of g, relative to the background, and its correlation length."""
 DISTANT_SPACINGS = 12.0
@@ -99,7 +95,9 @@ class Fringe(NamedTuple):
         return log_ratios
 
 
-def fit_fringe(geometry: Geometry, steps: Measurement, source: Estimate) -> Fringe | None:
+def fit_fringe(
+    geometry: Geometry, steps: Measurement, source: Estimate, priors: Floats = STRUCTURE_SDS
+) -> Fringe | None:
     """Fit the fringe of `source` to the slots of `steps` that have readings, if enough do."""
     slots = np.flatnonzero(steps.reading_count)
     if len(slots) < MIN_SLOT_COUNT:
@@ -107,7 +105,7 @@ def fit_fringe(geometry: Geometry, steps: Measurement, source: Estimate) -> Frin
     steps_cps, variances = steps.excess[slots], steps.variance[slots]
     squares = geometry.compute_squared_distances_m2(geometry.positions)[:, slots]
     squares /= geometry.spacing_m**2
-    kernels = _build_kernels(geometry, source.point, slots, squares)
+    kernels = _build_kernels(geometry, source.point, slots, squares, priors)
     model_cps = predict_excess(geometry, source)
     is_near = squares[slots] < LIFTED_SPACINGS**2
     offset_kernel = build_offset_kernel(geometry, steps.background, slots)
@@ -184,14 +182,16 @@ def build_offset_kernel(geometry: Geometry, backgrounds_cps: Floats, slots: Inde
     return kernel * OFFSET_SD**2 * np.outer(backgrounds_cps, backgrounds_cps[slots])
 
 
-def _build_kernels(geometry: Geometry, origin: Point, slots: Indexes, squares: Floats) -> Floats:
+def _build_kernels(
+    geometry: Geometry, origin: Point, slots: Indexes, squares: Floats, priors: Floats
+) -> Floats:
     """Return the covariances of f [priors, all slots, `slots`], at `squares` in spacings."""
     x_m, y_m = (geometry.positions[:, :2] - origin).T
     bearings = np.arctan2(y_m, x_m)
     angles = 2 - 2 * np.cos(bearings[:, None] - bearings[slots])
     scaled = [squares / PATCH_SPACINGS**2]
     scaled += [angles / radians**2 for radians in (RAY_RADIANS, BEAM_RADIANS, LOBE_RADIANS)]
-    kernels: Floats = np.tensordot(STRUCTURE_SDS**2, np.exp(np.array(scaled) / -2), 1)
+    kernels: Floats = np.tensordot(priors**2, np.exp(np.array(scaled) / -2), 1)
     kernels += SCALE_SD**2 + TREND_SD**2 * np.exp(squares / (-2 * TREND_SPACINGS**2))
     return kernels
 
