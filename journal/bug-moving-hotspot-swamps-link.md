@@ -20,7 +20,10 @@ in 3.8% of the seconds, and the incident up to 129 m behind. That looked like a 
 A link that cannot clear its backlog in 15 s completes the seconds that it has started, and then takes the newest whole one.
 Skipped seconds follow as backfill. At most 3 s of entries wait. The estimate ends with the newest second that has readings.
 
-In 10 seeds, the incident is at most 59 m behind, and the evidence is over 10 s old in 0.3% of the seconds, after lost frames.
+In 32 seeds, the incident is at most 69 m behind. The evidence is over 10 s old in about 0.3% of the seconds, and at most 11.1 s.
+
+**Seen once, and not fixed.** With a queue of 4 s, one seed took the source's first metres for a second source. The first incident then
+stayed at the start for the 100 s that were watched. None of the 32 seeds shows it now, so it has no test.
 
 **What failed.** A shorter queue alone left the evidence 16 s old, because of cause 2. Below 3 s it gains nothing.
 
