@@ -109,3 +109,13 @@ def test_a_source_in_the_last_readings_of_stopped_counters_alarms(seed):
         decisions += monitor.advance(START_S + 891 + index // 3)
     (source,) = (decisions + monitor.advance(START_S + 1150))[-1].sources
     assert math.dist(point, (source.x_m, source.y_m)) < 25
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-past-passage-second-id.md")
+def test_a_source_that_drives_slowly_past_in_an_outage_has_one_incident():
+    for seed in (3, 4):
+        site, first_s = SyntheticSite(400, seed), START_S + 100 + 4 * seed
+        for step in range(60):
+            time_s = first_s + 5 + step
+            site.add_source((50 + 5 * step, 150 + 9 * seed), 20.0, time_s, time_s + 1)
+        assert len(list_incidents(replay_with_outage(site, first_s, first_s + 80))) == 1
