@@ -33,12 +33,19 @@ then tried seven kinds of forgery with its own plan. A forged count was reported
 readings, none that was acknowledged was lost. The archive lacked 37 from the last 5 s before a restart of their detector, and 61 of the
 forger itself.
 
+An independent tester then found two regressions, both fixed and in `test_stolen_keys.py`:
+
+| Find | Cause | Fix |
+|---|---|---|
+| A relayed detector with a wrong, drifting clock stopped following its region. | Its nonce always waited a whole ACK period, and the verified time stayed at that loose bound. | The verified time follows the beacons by up to 1% within the bounds, and nonces also go with counts. |
+| `--replace` twice before a rollout reported an honest link. | Only the previous key was excused. | The last three are. |
+
 ## What remains
 
 - **A first guess of a count's tag is right 1 time in 15.** A forger that stops then has replaced one reading unnoticed. That is an
   expected failure in `test_stolen_keys.py`. The 8 bits of the first attempt made it 1 in 255, and overloaded relays.
 - A relay can discard frames, and attract routes with a false epoch. Its victims read as silent and keep their readings.
-- A relay can shift the time of a detector that starts behind it by up to 30 s, by delaying the nonce or its answer.
+- A relay can shift the time of a detector that starts behind it, or has a wrong clock, by up to 30 s, by delaying the nonce or its answer.
 - The report names the node's link, not the device. A forger that changes parents gets several links named.
 
 ## Cost

@@ -62,10 +62,10 @@ def test_a_single_forged_count_with_a_rightly_guessed_tag_is_noticed():
     assert region.list_forging_slots() or count_forged_readings(region) == 0
 
 
-@pytest.mark.parametrize("generation", [None, 0, 2])
+@pytest.mark.parametrize("generation", [None, 0, 1, 2, 4])
 def test_a_detector_with_another_revision_of_its_plan_is_no_forger(generation):
     replicas, (first, *others) = plan_region(3, 3, 100.0)
-    replicas = [replace(plan, slot_generations={first.slot: 1}) for plan in replicas]
+    replicas = [replace(plan, slot_generations={first.slot: 3}) for plan in replicas]
     key = b""
     if generation is not None:
         key = derive_detector_key(replicas[0].region_key, first.slot, generation)
@@ -115,6 +115,20 @@ def test_a_relay_cannot_change_the_time_of_its_child(shift_s, clock_error_s):
     assert stamps == set(range(SITE_ORIGIN_S, SITE_ORIGIN_S + 70))
 
 
+@pytest.mark.parametrize("clock_error_s", [0, 240])
+@pytest.mark.parametrize("drift", [0.003, -0.003])
+def test_relayed_detectors_with_drifting_clocks_follow_the_regions_time(drift, clock_error_s):
+    region = Region(plan_region(12, 1, 80.0), LOSSLESS)
+    assert max(plan.depth for plan in region.detector_plans.values()) > 1
+    region.clock_errors_s.update(dict.fromkeys(region.detectors, clock_error_s))
+    region.get_log_time = lambda: SITE_ORIGIN_S + region.now * (1 - drift)
+    region.run_for(30)
+    for _ in range(180):
+        region.run_for(10)
+        for station in region.detectors.values():
+            assert abs(station.recorder.clock.read_time(region.now) - region.get_log_time()) < 2.5
+
+
 @pytest.mark.parametrize("issued_s", [1010.1, 1035.0])
 def test_a_delayed_nonce_or_answer_does_not_move_a_verified_time(issued_s):
     """The region's time is `now` + 1000. The nonce leaves at 10, and its answer arrives at 35.1."""
@@ -124,7 +138,7 @@ def test_a_delayed_nonce_or_answer_does_not_move_a_verified_time(issued_s):
     for false_offset_s in (980.0, 1020.0):
         assert not beacons.select_beacons(false_offset_s, 1000.0, 10.0)
         beacons.take_nonce(10.0)
-        beacons.receive_answer(1, issued_s, false_offset_s, 35.1)
+        beacons.receive_answer(1, issued_s, false_offset_s, 1000.0, 35.1)
         assert not beacons.select_beacons(false_offset_s, 1000.0, 35.1)
 
 

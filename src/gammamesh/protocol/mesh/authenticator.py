@@ -14,6 +14,9 @@ from gammamesh.protocol.mesh.tags import Tagger, derive_detector_key
 FORGERY_TIMEOUT_S = 180.0
 """A link is reported, and its short tags are not trusted, for this long after a wrong tag."""
 
+MAX_EARLIER_KEY_COUNT = 3
+"""Revoked keys of a slot that cause no report. Each also excuses 1 in 15 wrong guesses."""
+
 
 class RegionAuthenticator:
     """Every slot passed to it must be the region's own. `peer` is the link that a message took.
@@ -78,11 +81,12 @@ class RegionAuthenticator:
     def _verify_tag(
         self, peer: int, slot: int, tag: int, compute_tag: Callable[[Tagger], int], now: float
     ) -> bool:
-        """A detector without a key, or with that of an adjacent generation, is not forging."""
+        """A detector without a key, or with that of a nearby generation, is not forging."""
         if not self._plan.requires_tags or tag == compute_tag(self._taggers[slot]):
             return True
         self._radio.rejected_frame_count += 1
-        steps = (-1, 1) if slot in self._plan.slot_generations else (1,)
+        earlier_count = min(self._plan.slot_generations.get(slot, 0), MAX_EARLIER_KEY_COUNT)
+        steps = (*range(-earlier_count, 0), 1)
         if tag and all(tag != compute_tag(self._create_tagger(slot, step)) for step in steps):
             self._forgery_timeouts[peer] = now + FORGERY_TIMEOUT_S
         return False

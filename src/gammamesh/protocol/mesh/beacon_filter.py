@@ -14,6 +14,8 @@ from gammamesh.protocol.mesh.clock import BEACON_TOLERANCE_S, MAX_CLOCK_ERROR_S
 MAX_ROUND_TRIP_S = 30.0
 """A second for each hop of the longest route, in both directions."""
 MIN_NONCE_INTERVAL_S = 2.0
+MAX_DRIFT_RATE = 0.01
+"""Covers a detector's oscillator and the slew of its region's time."""
 
 Beacon = tuple[float, float]
 """(the region's time less `now`, `now` at its arrival)."""
@@ -22,10 +24,11 @@ Beacon = tuple[float, float]
 class BeaconFilter:
     """Every offset is a time less `now`. `offset_s` is that of the verified time, if any."""
 
-    __slots__ = ("_nonce_source", "_sent_times", "_withheld", "offset_s")
+    __slots__ = ("_drifted_at", "_nonce_source", "_sent_times", "_withheld", "offset_s")
 
     def __init__(self, nonce_source: Callable[[int], bytes]) -> None:
         self.offset_s: float | None = None
+        self._drifted_at = -math.inf
         self._nonce_source = nonce_source
         self._sent_times: dict[int, float] = {}
         self._withheld: list[Beacon] = []
@@ -44,18 +47,25 @@ class BeaconFilter:
         self._sent_times[nonce] = now
         return nonce
 
-    def receive_answer(self, nonce: int, issued_s: float, offset_s: float, now: float) -> None:
+    def receive_answer(
+        self, nonce: int, issued_s: float, offset_s: float, own_offset_s: float, now: float
+    ) -> None:
         """A replica had `nonce` at its time `issued_s`. `offset_s` is from the answer's beacon.
 
-        A relay can widen either bound by a delay. So a verified time that is near the bounds moves
-        no further than they require, whatever the beacon says.
+        A relay can widen either bound by a delay. So a verified time that is near the bounds
+        follows the beacon only as fast as a drift can, and not while the own clock supports it.
         """
         sent_at = self._sent_times[nonce]
+        if now - sent_at >= MAX_ROUND_TRIP_S:
+            return
         min_s, max_s, known_s = issued_s - now, issued_s - sent_at, self.offset_s
         if known_s is None or not min_s - MAX_CLOCK_ERROR_S < known_s < max_s + MAX_CLOCK_ERROR_S:
             known_s = offset_s
-        if now - sent_at < MAX_ROUND_TRIP_S:
-            self.offset_s = min(max(known_s, min_s), max_s)
+        elif abs(known_s - own_offset_s) > MAX_CLOCK_ERROR_S or not min_s <= own_offset_s <= max_s:
+            limit_s = min(MAX_DRIFT_RATE * (now - self._drifted_at), MAX_CLOCK_ERROR_S)
+            known_s += min(max(offset_s - known_s, -limit_s), limit_s)
+            self._drifted_at = now
+        self.offset_s = min(max(known_s, min_s), max_s)
 
     def select_beacons(self, offset_s: float, own_offset_s: float, now: float) -> list[Beacon]:
         """Return this beacon if it passes, after the last withheld one if that now passes too."""
