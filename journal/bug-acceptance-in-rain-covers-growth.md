@@ -11,4 +11,4 @@
 **Limit.** While it rains, the errors of the rain responses hide a growth of about the target. In ten hours of rain, growth to 12 cps
 ended `clear` within 2.2 hours of its start on 3 of 3 sites. Growth to 8 cps ended it only with the rain.
 
-**Test.** `test_an_acceptance_in_rain_covers_no_later_growth` in `tests/engine/test_gradual_sources.py`.
+**Test.** `test_an_acceptance_in_rain_covers_no_later_growth` in `tests/engine/test_gradual_sources.py`. The limit is in `tests/known_issues/test_open_gradual.py`.

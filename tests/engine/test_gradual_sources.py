@@ -151,8 +151,8 @@ def test_an_accepted_slow_excess_is_clear_until_it_grows_or_is_revoked(sequel):
     assert_located(decisions[-1], POINT)
 
 
-@pytest.mark.parametrize("final_cps", [3.5, 8])
-def test_an_acceptance_in_rain_covers_no_later_growth(final_cps):
+def replay_acceptance_in_rain(final_cps):
+    """Return the decisions after the acceptance of 3.5 cps, which then grow to `final_cps`."""
     site = build_site(32)
     add_course(site, (0, 18, 20, 26), (0, 3.5, 3.5, final_cps))
     for start_s in range(19 * HOUR_S, 26 * HOUR_S, 1800):
@@ -169,7 +169,12 @@ def test_an_acceptance_in_rain_covers_no_later_growth(final_cps):
         time_s=monitor.time_s,
         max_strength_cps=0,
     )
-    decisions = [monitor.accept_background(acceptance), *run_until(monitor, counts, site.end_s)]
+    return [monitor.accept_background(acceptance), *run_until(monitor, counts, site.end_s)]
+
+
+@pytest.mark.parametrize("final_cps", [3.5, 8])
+def test_an_acceptance_in_rain_covers_no_later_growth(final_cps):
+    decisions = replay_acceptance_in_rain(final_cps)
     assert (decisions[-1].verdict is Verdict.CLEAR) == (final_cps == 3.5)
 
 
