@@ -1,4 +1,4 @@
-# Adjacent counters that restart with high counts alarmed
+# Adjacent counters that restart with high counts alarm (open)
 
 **Found by** a user's case: four loggers lose power for 2 minutes, restart at 3 to 7 times their level, and settle in a minute.
 
@@ -7,7 +7,7 @@
 **Cause.** Each further faulty detector cost 4.4 nats, although these had just shared an outage. Their steps were unequal, so they were no
 group, and a burst lasts only 5 s. The cleaning stage dropped the highest rows, and the tail had a faint source's size.
 
-**Fix.** `engine/restarts.py` adds a rival to the alarm test: any share of the counters that have just returned from over 20 s without readings
+**Attempt.** `experiments/settling_counters.patch` adds a rival to the alarm test: any share of the counters that have just returned from over 20 s without readings
 has an excess of its own size, which decays with a time constant of 8 to 120 s. A source refutes it by lasting, or by lifting other counters.
 A path must beat it too: without that, the decay passed for a source that drives off in 2 of 10 restarts.
 
@@ -21,8 +21,12 @@ A path must beat it too: without that, the decay passed for a source that drives
 | 12, 20 s, 0.2 to 0.7 times | 1 | 0 |
 
 **Cost.** A target source that arrives while its 4 nearest detectors are down alarms after a median of 43 s instead of 20 s, and 3 of 20 after over
-90 s. With 12 down it is 36 s instead of 26 s, and with all 28 s instead of 26 s. None was lost, and sources of 20 and 200 cps were not delayed.
+90 s. With 12 down it is 36 s instead of 26 s, and with all 28 s instead of 26 s. Sources of 20 and 200 cps were not delayed.
+
+**Why it was undone.** An independent tester of the engine showed that it loses sources which arrive as 4 to 9 detectors return: 7 of 60 steady ones
+in rain, 9 of 60 that leave within a minute, and 3 of 60 that halve. The slowest decay ties with a steady source for 40 s, and any later fall counts
+for it. A miss is worse than this false alarm. Not tried: no rival in rain or for steps of a source's shape, and a source that may fall too.
 
 **Not covered.** Eight counters that stay doubled for 8 s alarm, as `docs/detection.md` promises.
 
-**Tests.** `tests/engine/test_restarts_and_dips.py`, and the logged case in `tests/known_issues/test_open_engine.py`.
+**Tests.** `tests/engine/test_restarts_and_dips.py`, and the logged case in `tests/known_issues/test_open_engine.py`. Both false alarms are expected failures.

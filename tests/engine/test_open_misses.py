@@ -16,7 +16,9 @@ def count_unlisted(site, points):
     return sum(all(math.dist(point, (s.x_m, s.y_m)) > 25 for s in sources) for point in points)
 
 
-@pytest.mark.xfail(strict=True, reason="the stronger source's prior absorbs the other's step")
+@pytest.mark.xfail(
+    raises=AssertionError, reason="the stronger source's prior absorbs the other's step"
+)
 def test_a_faint_source_that_arrives_with_a_stronger_one_nearby_is_listed():
     site, points = SyntheticSite(400), [(156, 195), (234, 195)]
     for point, strength_cps in zip(points, (35.0, 4.0), strict=True):
@@ -24,7 +26,9 @@ def test_a_faint_source_that_arrives_with_a_stronger_one_nearby_is_listed():
     assert count_unlisted(site, points) == 0
 
 
-@pytest.mark.xfail(strict=True, reason="each pulse is taken for a burst of its nearest detector")
+@pytest.mark.xfail(
+    raises=AssertionError, reason="each pulse is taken for a burst of its nearest detector"
+)
 def test_a_source_that_is_on_for_ten_seconds_of_each_minute_alarms():
     for seed in range(6):
         site = SyntheticSite(1400, seed)
@@ -34,7 +38,9 @@ def test_a_source_that_is_on_for_ten_seconds_of_each_minute_alarms():
         assert list_incidents(site.replay()[1])
 
 
-@pytest.mark.xfail(strict=True, reason="a source among them alarms before the ring refutes it")
+@pytest.mark.xfail(
+    raises=AssertionError, reason="a source among them alarms before the ring refutes it"
+)
 def test_five_adjacent_counters_that_step_up_by_15_percent_raise_no_alarm():
     for seed in range(12):
         site = SyntheticSite(400, seed)

@@ -16,6 +16,7 @@ def replay_restart(site, slots):
     return site.replay(counts)[1]
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-restarted-counters-alarm.md")
 @pytest.mark.parametrize(
     ("count", "settling_s", "ratios", "seed"),
     [
@@ -42,6 +43,13 @@ def test_a_source_among_restarted_counters_alarms(count, strength_cps, deadline_
     site.add_source(point, strength_cps, ONSET_S - 1)
     decisions = replay_restart(site, find_nearest(site, point, count))
     assert find_first_alarm(decisions).time_s < ONSET_S + deadline_s
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_source_that_leaves_soon_after_its_counters_restart_alarms(seed):
+    site, point = SyntheticSite(400, seed), (180, 200)
+    site.add_source(point, 10.0, ONSET_S - 1, ONSET_S + 25)
+    assert list_incidents(replay_restart(site, find_nearest(site, point, 9)))
 
 
 def build_shaded_site(seed):

@@ -57,13 +57,15 @@ def test_a_source_that_arrives_seconds_after_another_has_left_gets_its_own_incid
     assert result.findings.violations == []
 
 
-@pytest.mark.xfail(strict=True, reason="the rise of a first shower passes for a source")
+@pytest.mark.xfail(raises=AssertionError, reason="the rise of a first shower passes for a source")
 def test_a_first_shower_before_a_hotspot_raises_no_alarm():
     result, _ = run_seed("hotspot", "composed", SiteLayout("harbor"), 2_000_139)
     assert result.findings.tallies["ghost incident"][0] == 0
 
 
-@pytest.mark.xfail(strict=True, reason="the edge of its fringe fits several simultaneous sources")
+@pytest.mark.xfail(
+    raises=AssertionError, reason="the edge of its fringe fits several simultaneous sources"
+)
 def test_a_neighbors_hotspot_gives_no_brief_ghost():
     result, _ = run_seed("hotspot", "fixed", SiteLayout("harbor"), 3_120_035)
     assert result.findings.violations == []
