@@ -8,7 +8,7 @@ still quarantined.
 **Cause.** The table dropped all text from before the last disposition, lest it contradict that. Only open items were
 listed.
 
-**Fix.** The handover shows every note of an open incident, and History the newest. Void dispositions stay out.
+**Fix.** The handover shows every note of an open incident, and History the newest. Void dispositions stayed out (bug-handover-omits-void-records.md).
 `closed_inspections` lists the closed items whose detectors have not recovered.
 
 **Tests.** `tests/desk/console/test_records.py`.

@@ -1,4 +1,4 @@
-"""Edits, the handover and the search show every record that stands, and no other."""
+"""Edits, the handover and the search show every record that stands, and mark any other."""
 
 import pytest
 from playwright.sync_api import expect
@@ -39,6 +39,18 @@ def test_the_handover_keeps_the_notes_from_before_a_threat(screen):
     screen.desk.post_action(f"{INCIDENT}/disposition", disposition="threat")
     screen.open_view("handover")
     expect(screen.page.locator("#page .record p")).to_have_text(notes)
+
+
+def test_the_handover_keeps_and_marks_dispositions_that_do_not_stand(screen):
+    screen.publish(SOURCE)
+    texts = {"threat": "Police have closed gate 3", "innocent": "A truck of fertilizer"}
+    for disposition, text in texts.items():
+        screen.desk.post_action(f"{INCIDENT}/disposition", disposition=disposition, text=text)
+    screen.publish(build_alarm_source("0-2", 5000))
+    screen.open_view("handover")
+    expect(screen.page.locator("#page .record.void p")).to_have_text(list(texts.values()))
+    causes = screen.page.locator("#page .void-cause")
+    expect(causes).to_have_text(["(Replaced)", "(No longer applies)"])
 
 
 def test_the_handover_lists_an_inspected_detector_until_it_recovers(screen):

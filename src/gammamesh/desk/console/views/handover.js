@@ -49,7 +49,7 @@ export function renderHandover() {
       { class: "muted" },
       `${state.site.name}, desk ${state.site.desk}. As of ${formatDateTime(unix_time)}.`,
     ),
-    renderSection("Open incidents", renderIncidentTable(state.incidents, Infinity)),
+    renderSection("Open incidents", renderIncidentTable(state.incidents, listHandoverRecords)),
     conflicts.length > 0 && renderSection("Overruled records", conflicts.map(renderConflict)),
     renderSection("Regions unwatched or not yet decided", renderRegionConditions()),
     renderSection("Unverified", renderTable(["Location", "Cause"], unverifiedRows)),
@@ -74,6 +74,14 @@ export function renderHandover() {
     ),
     renderUnsentText(),
     renderSection("Signatures", renderSignatures()),
+  );
+}
+
+/** Return every disposition and every record with a text, but those under "Overruled records". */
+function listHandoverRecords({ records }) {
+  const overruledIds = listConflicts().map((conflict) => conflict.overruled.id);
+  return records.filter(
+    (record) => (record.text || record.disposition) && !overruledIds.includes(record.id),
   );
 }
 

@@ -17,19 +17,19 @@ import {
   renderSection,
   renderTable,
 } from "./parts.js";
-import { renderRecord } from "./records.js";
+import { renderRecord, renderRecords } from "./records.js";
 
 const { div, form, h1, input, p } = html;
 const MAX_ROW_COUNT = 200;
 
-/** Return the dispositions that stand, and the newest `noteCount` other records with a text. */
-function listStandingRecords({ records, void_records }, noteCount) {
+/** Return the dispositions that stand, and the newest other record with a text. */
+function listStandingRecords({ records, void_records }) {
   const standing = records.filter((record) => !Object.hasOwn(void_records, record.id));
-  const notes = standing.filter((record) => record.text && !record.disposition).slice(-noteCount);
-  return standing.filter((record) => record.disposition || notes.includes(record));
+  const note = standing.findLast((record) => record.text && !record.disposition);
+  return standing.filter((record) => record.disposition || record === note);
 }
 
-export function renderIncidentTable(incidents, noteCount = 1) {
+export function renderIncidentTable(incidents, listRecords = listStandingRecords) {
   const renderRow = (incident) => [
     renderIncidentLink(incident.incident),
     [
@@ -40,7 +40,7 @@ export function renderIncidentTable(incidents, noteCount = 1) {
     [incident.location_text, renderIncidentNotices(incident)],
     formatStrength(incident),
     describeHandling(incident),
-    listStandingRecords(incident, noteCount).map((record) => renderRecord(record)),
+    renderRecords({ records: listRecords(incident), void_records: incident.void_records }),
   ];
   return renderTable(
     ["Incident", "State", "Opened", "Location", "Strength", "Response", "Latest records"],
