@@ -45,7 +45,7 @@ def test_any_bad_page_leaves_the_records_of_all_others(tmp_path):
         filler = random.Random(offset).randbytes(PAGE_SIZE) if offset % 3 else bytes(PAGE_SIZE)
         damaged = data[:offset] + filler + data[offset + PAGE_SIZE :]
         (tmp_path / f"{FILE_NAME}.corrupt-1").write_bytes(damaged)
-        salvaged = _salvage_records(tmp_path / FILE_NAME)
+        salvaged = _salvage_records(tmp_path / FILE_NAME, "test")
         expected = list_intact_records(data[offset : offset + PAGE_SIZE])
         assert set(expected) <= set(salvaged) <= set(RECORDS), offset
 

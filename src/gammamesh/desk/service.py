@@ -140,6 +140,7 @@ class Desk:
                 lambda: all(peer.is_checked for peer in self.peers),
                 lambda region: self.statuses.evidence_times_s.get(region, 0),
                 lambda: any(peer.may_be_ahead(self.list_sequences()) for peer in self.peers),
+                lambda regions: self.statuses.is_refetching(regions),
             ),
         )
         self.link, wake_link = create_link(self.mirror)

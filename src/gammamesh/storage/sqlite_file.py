@@ -50,6 +50,14 @@ def compute_checksum(*values: object) -> int:
     return zlib.crc32(msgspec.msgpack.encode(values))
 
 
+def check_identity(path: Path | None, identity: str, expected_identity: str) -> None:
+    if identity != expected_identity:
+        raise InputError(
+            f"{path}: the file belongs to {identity!r}, not to {expected_identity!r}; "
+            "use the matching plan or an empty data directory"
+        )
+
+
 def get_error_code(error: Exception) -> int:
     """Return the primary result code. Undecodable text has none, and counts as corruption."""
     is_decoding = isinstance(error, UnicodeDecodeError | sqlite3.OperationalError)
@@ -292,11 +300,8 @@ class SqliteFile:
                 f"{self.path}: the file has format version {version}, "
                 f"but this release reads version {file_format.version}"
             )
-        if identity not in (None, self.identity):
-            raise InputError(
-                f"{self.path}: the file belongs to {self.identity!r}, not to {identity!r}; "
-                "use the matching plan or an empty data directory"
-            )
+        if identity is not None:
+            check_identity(self.path, self.identity, identity)
         if version == file_format.version:
             self._expected_schema = FORMAT_SCHEMA + file_format.schema
         return int(version)

@@ -21,6 +21,7 @@ from gammamesh.desk.incidents.sightings import Sighting
 from gammamesh.desk.incidents.simulation import has_only_simulated_evidence, record_simulation_end
 from gammamesh.desk.outputs.notices import Outbox
 from gammamesh.desk.places import Places
+from gammamesh.desk.schema import Incident
 from gammamesh.model.decision import Acceptance
 from gammamesh.runtime.clock import SiteClock
 
@@ -38,6 +39,7 @@ class Synchronization(NamedTuple):
     are_peers_checked: Callable[[], bool] = lambda: True
     get_evidence_time_s: Callable[[int], float] = lambda region: 0
     may_peer_be_ahead: Callable[[], bool] = lambda: True
+    is_refetching: Callable[[list[int]], bool] = lambda regions: False
 
 
 class IncidentSupervisor:
@@ -65,6 +67,7 @@ class IncidentSupervisor:
         self._synchronization = synchronization
         self._started_at = time.time()
         self._escalation_s = outbox.escalation_s
+        self._refetch_deadline = time.monotonic() + self._escalation_s
         self._unannounced_ids: set[str] = set()
         self._simulated_ids: set[str] = set()
         notices = () if outbox.is_simulated else outbox.notices.values()
@@ -217,7 +220,21 @@ class IncidentSupervisor:
         return (
             not entry.evidence.is_active
             and self._outbox.is_only_loss_due(entry, self._was_simulated(entry))
-            and 0 <= time.time() - incident.updated_at < REGION_HANDOVER_S / self._clock.speed
+            and (
+                0 <= time.time() - incident.updated_at < REGION_HANDOVER_S / self._clock.speed
+                or self._is_awaiting_refetch(incident, incident.updated_at)
+            )
+        )
+
+    def _is_awaiting_refetch(self, incident: Incident, changed_at: float) -> bool:
+        """Return whether a decision that the restart lost may undo the change at `changed_at`.
+
+        A region can stay unreachable, so the wait ends one escalation timeout after the start.
+        """
+        return (
+            changed_at < self._started_at
+            and time.monotonic() < self._refetch_deadline
+            and self._synchronization.is_refetching(incident.regions)
         )
 
     def _is_closed_history(self, entry: Entry) -> bool:
@@ -248,6 +265,7 @@ class IncidentSupervisor:
             alarm: self._deadlines.get(alarm, now + self._escalation_s - (time.time() - alarm[1]))
             for alarm in alarms
         }
-        for (incident_id, _), deadline in self._deadlines.items():
-            if deadline <= now:
+        for (incident_id, attention_at), deadline in self._deadlines.items():
+            incident = self._board.open_incidents[incident_id]
+            if deadline <= now and not self._is_awaiting_refetch(incident, attention_at):
                 self._board.mark_escalated(incident_id)

@@ -114,7 +114,7 @@ class Mirror:
         if not receipts and not witnesses:
             return
         changes: dict[int, dict[str, Sighting]] = {}
-        for receipt in receipts:
+        for receipt in map(self._restore_arrival_time, receipts):
             region = receipt.decision.region
             changed = changes.setdefault(region, {})
             for sighting in update_sightings(self._sightings[region] | changed, receipt):
@@ -135,6 +135,17 @@ class Mirror:
             self._index(receipts, lost, sightings)
             self._handle_sightings(sightings)
             self.changed.notify()
+
+    def _restore_arrival_time(self, receipt: Receipt) -> Receipt:
+        """Date a decision that was published before this start by its earliest possible arrival.
+
+        Its first receipt is lost, and its alarm must not get a new escalation timeout.
+        """
+        decision = receipt.decision
+        sequence, epoch = (int(numbers[decision.region]) for numbers in self.previous_position)
+        if (decision.epoch, decision.sequence) > (epoch, sequence) or receipt.decided_at is None:
+            return receipt
+        return msgspec.structs.replace(receipt, received_at=receipt.decided_at)
 
     def _index(
         self, receipts: list[Receipt], lost: list[Receipt], sightings: list[Sighting]

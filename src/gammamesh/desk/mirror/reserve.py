@@ -18,14 +18,14 @@ class ReserveFile:
     """
 
     def __init__(self, path: Path) -> None:
-        self._path = path
+        self.path = path
         self._end_offset = 0
         self.rows: list[bytes] = []
 
     def load_rows(self) -> None:
         """Read `rows`, and allocate whatever the file lacks of RESERVE_BYTES."""
-        self._path.touch(mode=0o600)
-        data = self._path.read_bytes()
+        self.path.touch(mode=0o600)
+        data = self.path.read_bytes()
         while (start := self._end_offset + ROW_HEADER.size) < len(data):
             (size,) = ROW_HEADER.unpack_from(data, self._end_offset)
             if not 0 < size <= len(data) - start:
@@ -34,7 +34,7 @@ class ReserveFile:
             self.rows.append(data[start : self._end_offset])
         if len(data) < RESERVE_BYTES:
             self._write_bytes(len(data), bytes(RESERVE_BYTES - len(data)))
-            sync_directory(self._path.parent)
+            sync_directory(self.path.parent)
 
     def append_rows(self, rows: Iterable[bytes]) -> None:
         """Durably add those of `rows` that the file lacks."""
@@ -50,7 +50,7 @@ class ReserveFile:
         self._write_bytes(0, bytes(size))
 
     def _write_bytes(self, offset: int, data: bytes) -> None:
-        with self._path.open("r+b") as file:
+        with self.path.open("r+b") as file:
             file.seek(offset)
             file.write(data)
             file.flush()

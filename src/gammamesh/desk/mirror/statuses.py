@@ -99,6 +99,7 @@ class StatusBoard:
         self._started_at = clock.get_now()
         self.evidence_times_s = dict(evidence_times_s)
         self._lagging_regions = set(mirror.previous_position.find_regions_after(mirror.position))
+        self._refetched_regions = frozenset(self._lagging_regions)
         self.outages = OutageTracker(self._started_at)
         self._snapshot = StatusSnapshot([], mirror.sequences.copy(), -math.inf)
 
@@ -116,6 +117,11 @@ class StatusBoard:
         ):
             self._lagging_regions.remove(region)
         return region in self._lagging_regions
+
+    def is_refetching(self, regions: Iterable[int]) -> bool:
+        """Return whether one of `regions` was lagging at the start, and any region still is."""
+        refetched = self._refetched_regions
+        return not refetched.isdisjoint(regions) and any(map(self.is_lagging, refetched))
 
     def build_published_cursor(self) -> Cursor:
         """Return the cursor of a reader who has seen everything, also before this desk's start."""

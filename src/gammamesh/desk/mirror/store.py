@@ -19,11 +19,12 @@ from gammamesh.desk.mirror.position_file import PositionFile
 from gammamesh.desk.mirror.reserve import ReserveFile
 from gammamesh.desk.outputs.summary import Notice
 from gammamesh.model.decision import Acceptance
+from gammamesh.model.errors import InputError
 from gammamesh.model.reading import LogPosition
 from gammamesh.runtime.logs import log_event
 from gammamesh.storage.errors import CorruptStorageError, StorageError
 from gammamesh.storage.salvage import salvage_blobs
-from gammamesh.storage.sqlite_file import FileFormat, SqliteFile
+from gammamesh.storage.sqlite_file import FileFormat, SqliteFile, check_identity
 
 FILE_NAME = "desk.sqlite"
 VERSION_2_TABLES = (
@@ -143,7 +144,8 @@ class DeskStore:
         self.write_error: str | None = None
         with file.close_on_error():
             if file.path is not None:
-                self._commit(_build_record_rows(PUT_RECORD, _salvage_records(file.path)))
+                records = _salvage_records(file.path, file.identity)
+                self._commit(_build_record_rows(PUT_RECORD, records))
             self.initial = self._load_state(region_count)
             self._restore_reserved_records()
 
@@ -154,8 +156,10 @@ class DeskStore:
             log_event("reserve_incomplete", error=str(error))
         if not self._reserve.rows:
             return
+        for identity in _decode_intact_rows(self._reserve.rows[:1], str):
+            check_identity(self._reserve.path, identity, self._file.identity)
         stored_ids = {record.id for record in self.initial.records}
-        records = _decode_intact_records(self._reserve.rows)
+        records = _decode_intact_rows(self._reserve.rows, Record)
         records = [record for record in records if record.id not in stored_ids]
         self.initial.records.extend(records)
         self._reserved_ids.update(record.id for record in records)
@@ -294,7 +298,8 @@ class DeskStore:
         }
         if not rows or (self._overdue_reserve_write and not self._overdue_reserve_write.done()):
             return
-        write = self._reserve_executor.submit(self._reserve.append_rows, rows.values())
+        bodies = [_encode_row(self._file.identity), *rows.values()]
+        write = self._reserve_executor.submit(self._reserve.append_rows, bodies)
         try:
             await asyncio.wait_for(asyncio.wrap_future(write), RESERVE_TIMEOUT_S)
             self._reserved_ids.update(rows)
@@ -396,25 +401,36 @@ def _build_record_rows(statement: str, records: Iterable[Record]) -> Rows:
     return {(statement, record.id): (_encode_row(record),) for record in records}
 
 
-def _salvage_records(path: Path) -> list[Record]:
+def _salvage_records(path: Path, identity: str) -> list[Record]:
     """Return the intact operator records of corrupt predecessors; no region has a copy of them."""
     records = []
     for corrupt_path in sorted(path.parent.glob(f"{path.name}.corrupt-*[0-9]")):
+        if _read_identity(corrupt_path) not in (None, identity):
+            continue
         try:
             rows = salvage_blobs(corrupt_path, RECORD_MARKER)
         except OSError as error:
             log_event("salvage_incomplete", error=str(error))
             continue
-        records += _decode_intact_records(body for _, body in rows)
+        records += _decode_intact_rows((body for _, body in rows), Record)
     return records
 
 
-def _decode_intact_records(bodies: Iterable[bytes]) -> list[Record]:
-    records = []
+def _read_identity(path: Path) -> str | None:
+    """Return None if the file is too damaged to tell."""
+    try:
+        with contextlib.closing(SqliteFile.open_read_only(path, FILE_FORMAT)) as file:
+            return file.identity
+    except (StorageError, InputError):
+        return None
+
+
+def _decode_intact_rows(bodies: Iterable[bytes], value_type: type[Value]) -> list[Value]:
+    values = []
     for body in bodies:
         with contextlib.suppress(CorruptStorageError, msgspec.DecodeError):
-            records.append(_decode_row(body, Record))
-    return records
+            values.append(_decode_row(body, value_type))
+    return values
 
 
 def open_store(data_directory: Path, identity: str, region_count: int) -> DeskStore:
@@ -423,7 +439,7 @@ def open_store(data_directory: Path, identity: str, region_count: int) -> DeskSt
 
     def open_files() -> DeskStore:
         file = SqliteFile.open(path, FILE_FORMAT, identity)
-        return DeskStore(file, PositionFile(data_directory, region_count), region_count)
+        return DeskStore(file, PositionFile(data_directory, identity, region_count), region_count)
 
     try:
         return open_files()
