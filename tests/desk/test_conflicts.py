@@ -185,7 +185,6 @@ def test_an_acceptance_without_its_record_is_not_revoked_for_an_old_threat(
     assert len(desk.log.by_kind["revocation"]) == (0 if is_resolved else 1)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-retried-request-splits-desks.md")
 def test_one_key_for_different_requests_leaves_both_desks_with_both_records(desks, isolated_pair):
     for desk, text in zip(desks, "ab", strict=True):
         body, headers = {"operator": "A", "text": text}, {"Idempotency-Key": "request-1"}

@@ -72,7 +72,7 @@ class Author:
         repeat_id = f"repeat.{key}"
         reuse = HTTPException(409, f"Idempotency-Key {key} was used for another request.")
         async with log.lock:
-            if key is not None and (record := log.by_id.get(key)):
+            if key is not None and (record := log.by_id.get(log.resolve_id(key))):
                 if any(getattr(record, field) != value for field, value in expected.items()):
                     raise reuse
                 return record

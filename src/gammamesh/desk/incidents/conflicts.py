@@ -7,16 +7,12 @@ from gammamesh.desk.incidents.records import (
     SYSTEM_OPERATOR,
     Record,
     find_most_severe,
+    format_conflict_id,
     list_concurrent_records,
     list_current_records,
 )
 from gammamesh.desk.schema import Conflict, Incident, VoidCause
 from gammamesh.desk.wording import DISPOSITION_LABELS
-
-
-def format_conflict_id(record_id: str) -> str:
-    """Return the subject of the acknowledgements of the overruled record's conflict."""
-    return f"conflict.{record_id}"
 
 
 def build_conflict(

@@ -8,10 +8,17 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable
 from typing import Any
 
-from msgspec import NODEFAULT, Struct, structs
+from msgspec import structs
 
 from gammamesh.desk.change_signal import ChangeSignal
-from gammamesh.desk.incidents.records import SYSTEM_OPERATOR, Record, RecordKind, sort_records
+from gammamesh.desk.incidents.records import (
+    SYSTEM_OPERATOR,
+    Record,
+    RecordKind,
+    is_projection,
+    sort_records,
+)
+from gammamesh.desk.incidents.reused_keys import find_reused_keys, qualify_id, qualify_record
 from gammamesh.desk.mirror.store import DeskStore
 from gammamesh.runtime.logs import log_event
 
@@ -42,7 +49,6 @@ class OperatorLog:
         self.epoch = uuid.uuid4().hex
         self.records: list[Record] = []
         self._offsets: dict[str, int] = {}
-        self.replicated_count = store.initial.replicated_count
         self._confirmed_at = -math.inf
         self.lock = asyncio.Lock()
         self.by_id: dict[str, Record] = {}
@@ -50,7 +56,12 @@ class OperatorLog:
         self.by_kind: defaultdict[RecordKind, list[Record]] = defaultdict(list)
         self.changed = ChangeSignal()
         self.listeners: list[Callable[[list[Record]], None]] = []
+        records = list(records)
+        self._reused_keys = find_reused_keys(records, {})
         self._index_records(records)
+        # An earlier release stores a record again when its peer returns it under a qualified id.
+        duplicate_count = len(records) - len(self.records)
+        self.replicated_count = max(0, store.initial.replicated_count - duplicate_count)
 
     async def append(
         self, kind: RecordKind, subject: str, operator: str, record_id: str | None, **fields: Any
@@ -58,7 +69,11 @@ class OperatorLog:
         """Store a record by `operator`. If `record_id` exists, return that record instead."""
         record = self.build_record(kind, subject, operator, record_id, **fields)
         await self.merge([record])
-        return self.by_id[record.id]
+        return self.by_id[self.resolve_id(record.id)]
+
+    def resolve_id(self, record_id: str) -> str:
+        """Return the current id of the record that this desk stored as `record_id`."""
+        return qualify_id(record_id, self.desk_index, self._reused_keys)
 
     def build_record(
         self, kind: RecordKind, subject: str, operator: str, record_id: str | None, **fields: Any
@@ -88,7 +103,10 @@ class OperatorLog:
         return time.monotonic() - self._confirmed_at < READER_TIMEOUT_S
 
     def is_replicated(self, record: Record) -> bool:
-        return record.desk != self.desk_index or self._offsets[record.id] < self.replicated_count
+        return (
+            record.desk != self.desk_index
+            or self._offsets[self.resolve_id(record.id)] < self.replicated_count
+        )
 
     def list_unreplicated_ids(self, max_count: int) -> list[str]:
         """Return the newest operators' records that only this desk holds."""
@@ -119,6 +137,9 @@ class OperatorLog:
         lacks fields, because an earlier release made it, is completed.
         """
         records = list(records)
+        if keys := find_reused_keys(records, self.by_id) - self._reused_keys:
+            self._separate_records(keys)
+        records = [qualify_record(record, self._reused_keys) for record in records]
         copies = [item for item in records if _is_better_copy(item, self.by_id.get(item.id))]
         new_records = [record for record in records if record.id not in self.by_id]
         if not (new_records or copies):
@@ -133,18 +154,32 @@ class OperatorLog:
                 "record_stored", kind=record.kind, subject=record.subject, operator=record.operator
             )
         self._index_records(new_records)
+        self._notify_listeners(new_records + copies)
+        await self.merge(new_records)  # Another merge may have taken an id during the write.
+
+    def _separate_records(self, reused_keys: set[str]) -> None:
+        """Index all records anew. They keep their offsets, and their stored form."""
+        self._reused_keys |= reused_keys
+        records = list(self.records)
+        for index in self.records, self._offsets, self.by_id, self.by_subject, self.by_kind:
+            index.clear()
+        self._index_records(records)
+        pairs = zip(records, self.records, strict=True)
+        self._notify_listeners([new for old, new in pairs if new != old])
+
+    def _notify_listeners(self, records: list[Record]) -> None:
         for listener in self.listeners:
-            listener(new_records + copies)
+            listener(records)
         self.changed.notify()
 
     def _replace_copies(self, copies: Iterable[Record]) -> None:
-        for record in copies:
+        for record in (qualify_record(item, self._reused_keys) for item in copies):
             stored, self.by_id[record.id] = self.by_id[record.id], record
             for records in self.records, self.by_subject[record.subject], self.by_kind[record.kind]:
                 records[records.index(stored)] = record
 
     def _index_records(self, records: Iterable[Record]) -> None:
-        for record in records:
+        for record in (qualify_record(item, self._reused_keys) for item in records):
             if record.id not in self.by_id:
                 self.by_id[record.id] = record
                 self._offsets[record.id] = len(self.records)
@@ -156,19 +191,7 @@ class OperatorLog:
 def _is_better_copy(record: Record, stored: Record | None) -> bool:
     if stored is None or stored == record:
         return False
-    return _is_earlier_copy(record, stored) or _is_projection(stored, record)
-
-
-def _is_projection(part: object, whole: object) -> bool:
-    """Return whether `part` equals `whole`, except in nested fields that have their defaults."""
-    if not (isinstance(part, Struct) and isinstance(whole, Struct)):
-        return part == whole
-    for field in structs.fields(part):
-        value = getattr(part, field.name)
-        default = field.default if field.default_factory is NODEFAULT else field.default_factory()
-        if value != default and not _is_projection(value, getattr(whole, field.name)):
-            return False
-    return True
+    return _is_earlier_copy(record, stored) or is_projection(stored, record)
 
 
 def _is_earlier_copy(record: Record, stored: Record) -> bool:

@@ -1,0 +1,120 @@
+"""Two programs number their Idempotency-Keys alike, each at its own desk."""
+
+import asyncio
+import random
+
+import pytest
+
+from tests.desk.scripted_desk import build_decision, build_source
+from tests.desk.test_conflicts import INCIDENT, KNOWN_SOURCES
+from tests.desk.test_known_sources import build_limits
+
+pytestmark = pytest.mark.usefixtures("alarm")
+
+
+@pytest.fixture
+def alarm(isolated_pair):
+    for desk in isolated_pair.desks:
+        desk.publish(build_decision(0, 1, build_source("0-1")))
+
+
+def post_with_key(desk, path, number=0, **fields):
+    headers = {"Idempotency-Key": f"request-{number}"}
+    return desk.http.post(path, json={"operator": "A", **fields}, headers=headers)
+
+
+def read_state(desk):
+    incident = desk.get_json(INCIDENT)
+    return (
+        sorted(desk.get_json("/api/records")["records"], key=lambda item: item["id"]),
+        [incident[name] for name in ("attention", "disposition", "void_records")],
+        desk.get_json(KNOWN_SOURCES, all=True),
+        desk.get_json("/api/conflicts"),
+    )
+
+
+def test_replacing_an_all_clear_does_not_replace_the_threat_with_its_key(isolated_pair):
+    first, second = isolated_pair.desks
+    path = f"{INCIDENT}/disposition"
+    post_with_key(first, path, disposition="threat")
+    post_with_key(second, path, disposition="innocent")
+    post_with_key(second, path, 1, disposition="false")
+    isolated_pair.exchange_records()
+    for desk, own, other in (first, "threat", "innocent"), (second, "innocent", "threat"):
+        assert desk.get_json(INCIDENT)["disposition"] == "threat"
+        assert post_with_key(desk, path, disposition=own).status_code == 202
+        assert post_with_key(desk, path, disposition=other).status_code == 409
+        assert len(desk.get_json(INCIDENT)["records"]) == 3
+
+
+@pytest.mark.parametrize("revoked_index", [0, 1])
+def test_a_revocation_ends_only_its_own_desks_registration(isolated_pair, revoked_index):
+    for index, desk in enumerate(isolated_pair.desks):
+        post_with_key(desk, KNOWN_SOURCES, limits=build_limits() | {"name": f"Crane {index}"})
+    isolated_pair.desks[revoked_index].post_action(f"{KNOWN_SOURCES}/request-0/revoke")
+    isolated_pair.exchange_records()
+    for desk in isolated_pair.desks:
+        names = [item["limits"]["name"] for item in desk.get_json(KNOWN_SOURCES)]
+        assert names == [f"Crane {1 - revoked_index}"]
+
+
+def test_one_revocation_ends_an_incidents_two_acceptances_with_one_key(isolated_pair):
+    for desk, text in zip(isolated_pair.desks, "ab", strict=True):
+        post_with_key(desk, f"{INCIDENT}/accept", text=text).raise_for_status()
+    isolated_pair.exchange_records()
+    (acceptance,) = desk.get_json("/api/acceptances")
+    desk.post_action(f"/api/acceptances/{acceptance['id']}/revoke")
+    isolated_pair.exchange_records()
+    for desk in isolated_pair.desks:
+        assert list(desk.get_json(INCIDENT)["void_records"].values()) == ["revoked"] * 2
+
+
+def test_a_peers_record_that_arrives_during_the_write_is_kept(isolated_pair):
+    first, second = isolated_pair.desks
+    post_with_key(second, f"{INCIDENT}/notes", text="b")
+
+    async def write_both():
+        log = first.desk.log
+        append = log.append("note", "0-1", "A", "request-0", text="a")
+        return await asyncio.gather(log.merge(second.desk.log.records), append)
+
+    assert asyncio.run_coroutine_threadsafe(write_both(), first._loop).result()[1].text == "a"
+    first.restart()
+    assert sorted(item["text"] for item in first.get_json(INCIDENT)["records"]) == ["a", "b"]
+
+
+def post_random_action(desk, generator, number, text):
+    limits = build_limits() | {"name": text}
+    disposition = generator.choice(["threat", "innocent", "resolved"])
+    actions = [
+        (f"{INCIDENT}/acknowledge", {}),
+        (f"{INCIDENT}/disposition", {"disposition": disposition}),
+        (KNOWN_SOURCES, {"limits": limits}),
+    ]
+    for item in desk.get_json(KNOWN_SOURCES):
+        path = f"{KNOWN_SOURCES}/{item['id']}"
+        actions += [(path, {"limits": limits}), (f"{path}/revoke", {})]
+    path, fields = generator.choice(actions)
+    post_with_key(desk, path, number, text=text, **fields).raise_for_status()
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_desks_agree_and_keep_every_request_once(isolated_pair, seed):
+    generator, desks, texts = random.Random(seed), isolated_pair.desks, []
+    for number in range(12):
+        for desk in desks:
+            texts.append(f"Text {len(texts)}")
+            post_random_action(desk, generator, number, texts[-1])
+        reader, writer = generator.sample(desks, 2)
+        if generator.random() < 0.4:
+            records = writer.desk.log.records
+            reader.merge_records(records[: generator.randint(1, len(records))])
+        if generator.random() < 0.15:
+            reader.restart()
+    isolated_pair.exchange_records()
+    expected = read_state(desks[0])
+    assert sorted(item["text"] for item in expected[0]) == sorted(texts)
+    assert read_state(desks[1]) == expected
+    for desk in desks:
+        desk.restart()
+        assert read_state(desk) == expected
