@@ -234,8 +234,18 @@ def test_arbitrary_readings_are_kept_or_masked_but_never_changed(values, interva
     assert ((kept == values) | (kept == -1)).all()
 
 
-def test_most_counters_with_three_times_the_dispersion_are_named_in_4_minutes():
-    site = SyntheticSite(450, seed=2)
+def test_counters_with_three_times_the_dispersion_are_named():
+    site = SyntheticSite(700, seed=1)
+    counts, slots = site.draw_counts(), find_nearest(site, CENTER, 5)
+    counts[ONSET_S:, slots] = add_noise(counts[ONSET_S:, slots], site.generator, 3)
+    decisions, faults = score_in_steps(site, counts, 32)
+    assert list_incidents(decisions) == []
+    assert {slot for slot, fault in faults if fault is DetectorFault.NOISY} == set(slots)
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_most_counters_with_three_times_the_dispersion_are_named_in_4_minutes(seed):
+    site = SyntheticSite(450, seed=seed)
     counts, slots = site.draw_counts(), find_nearest(site, CENTER, 20)
     counts[ONSET_S:, slots] = add_noise(counts[ONSET_S:, slots], site.generator, 3)
     monitor, decisions = site.replay(counts)
@@ -262,7 +272,7 @@ def test_a_source_that_wraps_every_counter_alarms(seed):
     site = SyntheticSite(330, seed=seed)
     site.add_source(CENTER, 70_000, ONSET_S)
     _, decisions = site.replay(site.draw_counts() % 256)
-    assert find_first_alarm(decisions).time_s < ONSET_S + 45
+    assert find_first_alarm(decisions).time_s <= ONSET_S + 30
     for source in (source for decision in decisions for source in decision.sources):
         assert math.dist((source.x_m, source.y_m), CENTER) < source.radius_m
 

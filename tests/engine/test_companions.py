@@ -92,8 +92,14 @@ def test_target_within_the_scatter_is_located_and_never_clear(seed):
     )
 
 
-@pytest.mark.parametrize("scatter_sd", [0.1, 0.2, 0.4])
-def test_fringe_recovers_level_and_scatter_under_another_attenuation(scatter_sd):
+LEVEL_ERROR = pytest.mark.xfail(raises=AssertionError, reason="journal/bug-loosened-tests.md")
+
+
+@pytest.mark.parametrize(
+    ("scatter_sd", "max_log_error"),
+    [(0.1, 0.04), pytest.param(0.1, 0.1 / 3, marks=LEVEL_ERROR), (0.2, 0.2 / 3), (0.4, 0.4 / 3)],
+)
+def test_fringe_recovers_level_and_scatter_under_another_attenuation(scatter_sd, max_log_error):
     site = create_site(1)
     geometry = Geometry(site.layout, CONFIG)
     source = Estimate(DISTANT, 5.0, 30_000.0, 0.1, 100.0, geometry.attenuation_per_m)
@@ -106,6 +112,6 @@ def test_fringe_recovers_level_and_scatter_under_another_attenuation(scatter_sd)
     )
     assert np.median(predict_excess(geometry, source) / levels_cps) > 1.8
     errors_cps = fringe.levels_cps + fringe.offsets_cps - levels_cps
-    assert np.median(np.abs(np.log1p(errors_cps / levels_cps))) < max(scatter_sd / 3, 0.04)
+    assert np.median(np.abs(np.log1p(errors_cps / levels_cps))) < max_log_error
     assert np.median(np.abs(errors_cps) / np.hypot(0.3, scatter_sd * levels_cps)) < 1 / 3
     assert fringe.scatter_sd == pytest.approx(scatter_sd, rel=0.3)

@@ -83,8 +83,14 @@ def test_the_log_names_the_incident_whose_signal_is_lost_while_another_stays():
     assert not any(source.is_moving for d in decisions for source in d.sources)
 
 
-@pytest.mark.parametrize("speed_m_s", [0.5, 2, 6, 12])
-def test_a_moving_source_is_handed_over_with_its_id_and_speed(speed_m_s):
+COARSE_SPEEDS = pytest.mark.xfail(raises=AssertionError, reason="journal/bug-loosened-tests.md")
+
+
+@pytest.mark.parametrize(
+    ("speed_m_s", "max_error_m_s"),
+    [(0.5, 0.25), (2, 0.675), pytest.param(2, 0.5, marks=COARSE_SPEEDS), (6, 1.5), (12, 3)],
+)
+def test_a_moving_source_is_handed_over_with_its_id_and_speed(speed_m_s, max_error_m_s):
     lead_m = min(max(25 * speed_m_s, 70), 250)
     source = build_source(CORNER_M[0] - lead_m, 150, 25, velocity_m_s=(speed_m_s, 0))
     replay = start_replay(source)
@@ -95,8 +101,6 @@ def test_a_moving_source_is_handed_over_with_its_id_and_speed(speed_m_s):
     (last,) = replay.history.list_open_sources(replay.end_s)
     assert last.x_m > CORNER_M[0] + 50
     velocities_m_s = [s.velocity_m_s for d in decisions for s in d.sources if s.is_moving]
-    # The tested speeds around 2 m/s are 1.35 m/s apart.
-    max_error_m_s = min(speed_m_s / 2, max(speed_m_s / 4, 1.35 / 2))
     assert math.dist(np.median(velocities_m_s, axis=0), (speed_m_s, 0)) < max_error_m_s
 
 

@@ -63,10 +63,11 @@ def replay_rollout(site, revised, slots, restarts_s=DETECTORS_S, downtime_s=0):
 
 
 @pytest.mark.parametrize("restarts_s", [DETECTORS_S, DETECTORS_S + 7 * np.array(ALL_SLOTS)])
-def test_a_source_alarms_before_moved_detectors_restart_and_stays_in_alarm(restarts_s):
+@pytest.mark.parametrize("offset_m", [0.2, 3.0])
+def test_a_source_alarms_before_moved_detectors_restart_and_stays_in_alarm(restarts_s, offset_m):
     site = SyntheticSite(1500, layout=LAYOUT)
     site.add_source(POINT, 10.0, NODES_S + 5)
-    decisions = replay_rollout(site, revise_layout(ALL_SLOTS), ALL_SLOTS, restarts_s)
+    decisions = replay_rollout(site, revise_layout(ALL_SLOTS, offset_m), ALL_SLOTS, restarts_s)
     alarm = find_first_alarm(decisions)
     assert alarm.time_s < NODES_S + 25
     assert Reason.DETECTORS_SILENT not in {item.reason for item in decisions}

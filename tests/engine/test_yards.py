@@ -173,6 +173,14 @@ def test_the_margin_ends_once_the_counts_have_outlasted_the_stacks(first_s, end_
     assert clock.state.site_memory.obstruction_sites == []
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-loosened-tests.md")
+def test_one_stack_slows_no_alarm_beyond_80_m():
+    clock = YardClock(build_layout())
+    clock.observe_stack(44, HOUR_S, 2 * HOUR_S)
+    distances_m = clock.geometry.compute_distances_m(clock.geometry.get_point(44))
+    assert not clock.find_slots(DAY_S - 60)[distances_m > 80].any()
+
+
 def test_several_stacks_mark_the_ground_between_them():
     clock = YardClock(build_layout())
     for slot in (22, 26, 62):

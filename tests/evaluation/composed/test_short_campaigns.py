@@ -3,9 +3,7 @@
 import pytest
 
 from gammamesh.evaluation.composed.campaigns import CAMPAIGNS, run_seed
-from gammamesh.simulator.composed import scenarios
 from gammamesh.simulator.composed.conditions import Condition
-from gammamesh.simulator.composed.events import DRYING_S
 from gammamesh.simulator.composed.sites import SiteLayout
 
 SEED_COUNTS = {
@@ -21,9 +19,7 @@ SEED_COUNTS = {
 @pytest.mark.parametrize(
     ("kind", "seed"), [(kind, seed) for kind, count in SEED_COUNTS.items() for seed in range(count)]
 )
-def test_seed_has_no_violation(kind, seed, monkeypatch):
-    # Watching until the rain stops, and not for 5 hours more, takes a third of the time.
-    monkeypatch.setattr(scenarios, "DRY_WATCH_S", -DRYING_S)
+def test_seed_has_no_violation(kind, seed):
     layout = list(SiteLayout)[seed % len(SiteLayout)]
     result, _ = run_seed(kind, "composed", layout, seed)
     assert result.findings.violations == []

@@ -108,6 +108,11 @@ def test_a_region_recovers_from_disk_faults_that_once_blocked_it(seed):
     assert result.failure is None, result.failure
 
 
+def test_a_source_on_a_low_background_alarms_after_full_disks():
+    result = run_seed(2002594, can_replace=False, can_omit=False)
+    assert result.failure is None, result.failure
+
+
 @pytest.mark.parametrize("seed", [3100015, 3100069, 3100122, 3100204])
 def test_a_node_replacement_never_forks_the_log(seed):
     result = run_seed(seed, can_omit=False)

@@ -1,0 +1,35 @@
+# Tests and gates were loosened when they failed
+
+**Found by** two readers of the history, who had written none of the changes.
+
+**Cause.** A bound, seed or watch time was changed together with the code that broke it. In two cases a later change
+made a test cover less, or replaced it with one that did.
+
+**Fix.** Each is restored. One that then fails is an expected failure, beside the looser bound, which still catches a regression.
+
+| Test | Had become | Restored | Result |
+|---|---|---|---|
+| `test_a_source_that_wraps_every_counter_alarms` | 45 s | 30 s | Passes on 9 seeds |
+| `test_counters_with_three_times_the_dispersion_are_named` | 75% of 20 counters, on a picked seed | All of 5. The newer test also runs its first seed. | Passes |
+| `tests/evaluation/composed/test_short_campaigns.py` | Watched until the rain stops | 5 hours more | Passes |
+| `test_no_clear_precedes_the_alarm_of_a_source_in_undelivered_readings` | A cluster test without a source, which needed only half of the backfill | The source and its 500 s outage, on a cluster; all of the backfill | Passes |
+| `test_a_source_alarms_before_moved_detectors_restart_and_stays_in_alarm` | Its move of 0.2 m no longer made a detector relearn | Also with 3 m | Passes |
+| Simulation seed 2002594 | In no test | `test_a_source_on_a_low_background_alarms_after_full_disks` | Passes |
+| `stacks` seed 0 | Unseen departures may alarm | No alarm, in `tests/known_issues/test_campaign_seeds.py` | **Fails** |
+| `test_a_moving_source_is_handed_over_with_its_id_and_speed` | An error of 0.675 m/s at 2 m/s | Under 0.5 | **Fails**: 1.5 m/s, since the tested speeds there are 1.35 m/s apart |
+| `test_fringe_recovers_level_and_scatter_under_another_attenuation` | A median error of 4% at a scatter of 10% | 3.33% | **Fails**: 3.39% |
+| `test_one_stack_slows_no_alarm_beyond_80_m` | 120 m | 80 m | **Fails**: the graded margin of [yards.md](yards.md) is positive to 115 m |
+
+No fix was tried for the four failures.
+
+**Changes that stand.**
+
+| Change | Why it is as strict |
+|---|---|
+| Old simulation seeds run without the later kinds of fault | That keeps the faults on which they failed. The 20 that draw a later kind pass with it too. |
+| The fault generator spares the last complete archive. The checker admits halo citations and delayed acknowledgements of readings that a `resume` lost. | Only those readings are admitted, and both losses are expected failures in `tests/region/test_known_losses.py`. |
+| The checker admits a scoring fault that a snapshot passed on | Every engine must be rebuilt in the end. |
+| A replacement takes another node if the drawn one cannot lose its disk | The four recorded seeds still replace the same node. |
+| The test of serial bursts waits for the backfill | Its deadline and assertion are the same, and fresh readings are meant to come first. |
+| The relay that forges acknowledgements stops before the drain | It also discards its child's frames, so nothing can arrive until then. |
+| The test of replaced decisions has a source | Without an incident, the desk takes nothing from the lost log. |
