@@ -1,0 +1,31 @@
+"""Known issues: limits in the manual that break a promise."""
+
+import pytest
+
+from gammamesh.evaluation.simulation.records import InvariantError
+from tests.engine.synthetic import START_S, SyntheticSite
+from tests.engine.test_simultaneous_sources import assert_each_is_listed
+from tests.protocol.link import test_radio
+from tests.region import test_region_time
+
+pytestmark = pytest.mark.xfail(
+    raises=(AssertionError, InvariantError), reason="journal/bug-limits-that-break-promises.md"
+)
+
+
+@pytest.mark.parametrize("strength_cps", [3.5, 2000])
+def test_two_sources_that_arrive_together_100_m_apart_are_listed(strength_cps):
+    site, points = SyntheticSite(660), [(145, 195), (245, 195)]
+    for point in points:
+        site.add_source(point, strength_cps, START_S + 60)
+    assert_each_is_listed(site.replay()[1][-1], points)
+
+
+def test_an_oscillator_that_gains_20_percent_moves_no_stamp():
+    test_region_time.test_one_fast_drifting_oscillator_moves_no_stamp_and_is_the_one_reported(
+        is_leader=True, rate=0.2
+    )
+
+
+def test_replayed_hellos_of_20_sessions_block_no_session():
+    test_radio.test_replayed_hellos_do_not_keep_a_restarted_station_from_a_session(20)
