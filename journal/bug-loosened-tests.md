@@ -1,6 +1,6 @@
 # Tests and gates were loosened when they failed
 
-**Found by** two readers of the history, who had written none of the changes.
+**Found by** an independent check of the tests' history.
 
 **Cause.** A bound, seed or watch time was changed together with the code that broke it. In two cases a later change
 made a test cover less, or replaced it with one that did.

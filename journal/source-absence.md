@@ -32,7 +32,7 @@ until the counts exclude a source there. The test goes on, and at odds of -7.6 t
 
 The price is paid by sources that arrive within about 8 minutes before a first shower rises, and stay. In the campaigns' first showers, 3 of about 175 sources
 of 3.5 cps lapsed in this way (`removal` scenarios 1130227, 1130242 and 1130263 with the sources kept), against none on those seeds at 93ee892. One regained its id
-after 28 minutes, and the runs of the others ended first. An ended incident is remembered for 30 minutes, so a later return gets a new id.
+after 28 minutes, and the runs of the others ended first. An ended incident was then remembered for 30 minutes, and now is for a day.
 
 `removed_source.py` now leaves 0 to 3 in alarm after 5 minutes and none after 26, on seed 0 and on 18 others (on 13 of them only its rain half was run).
 
