@@ -44,8 +44,11 @@ def test_the_first_estimate_from_wrapped_counters_holds_the_source():
     assert math.dist((source.x_m, source.y_m), point) < source.radius_m
 
 
-@mark_known_issue("its wrapped readings fit faint sources after it has left")
-def test_no_second_incident_follows_a_source_that_wrapped_every_counter():
-    site = SyntheticSite(500)
+GHOSTS = mark_known_issue("its wrapped readings fit faint sources after it has left")
+
+
+@pytest.mark.parametrize("seed", [0, pytest.param(3, marks=GHOSTS)])
+def test_no_second_incident_follows_a_source_that_wrapped_every_counter(seed):
+    site = SyntheticSite(500, seed)
     site.add_source((195, 195), 70_000, START_S + 100, START_S + 220)
     assert len(list_incidents(site.replay(site.draw_counts() % 256)[1])) == 1
