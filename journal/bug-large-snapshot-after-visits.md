@@ -18,4 +18,16 @@ The format and the full checkpoint are unchanged. The tester's case now takes 21
 41 kB that 9,000 holes added to the ledger of the last case. Dropping ended tracks would bound the first, but late
 readings would then raise their alarms again.
 
+**A second attempt**, on the state after 90 visits, which must be under 24 kB:
+
+| Encoding | Size |
+|---|---|
+| As it is | 34.2 kB |
+| The scalars of incidents and changes rounded to 20 bits, or to 12 | 29.9 kB, 28.2 kB |
+| LZMA in place of zlib | 25.0 kB |
+| LZMA and 20 bits | 20.9 kB |
+
+Only the last fits, and it was not adopted. A node of release 2287582 could not read such a snapshot during a rolling upgrade,
+and the size would still grow with each source.
+
 **Tests.** `tests/engine/test_compact_state.py`; `tests/known_issues/test_open_snapshot.py` for what is open.

@@ -10,8 +10,9 @@ the batches under it. That fails for halo readings, which are in site time, and 
 
 **Fix.** A citation names the decision that first made it, and the audit reads it under that decision's correction.
 
-**Not fixed.** The restated `batches` and `first_s` still show log time less the new correction. A correction for each time would
-change the stored decision and every reader that adds `time_correction_s`.
+**Not fixed.** The restated `batches` and `first_s` still show log time less the new correction. These fields admit no fix:
+release 2287582 documents that adding `time_correction_s` to any time of a decision gives log time, which determines their values.
+The incident that a desk derives from them is fixed (bug-correction-backdates-incident.md).
 
 **Cost.** The audit reads each cited earlier decision.
 

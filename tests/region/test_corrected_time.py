@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from gammamesh.desk.audit.collection import collect_readings
 from gammamesh.desk.audit.evidence import Evidence
 from gammamesh.desk.audit.verification import verify_readings
+from gammamesh.desk.incidents.sightings import Receipt, update_sightings
 from gammamesh.evaluation.simulation.cluster import Cluster
 from gammamesh.evaluation.simulation.measurements import plant_source
 from gammamesh.evaluation.simulation.site import START_S
@@ -178,6 +179,16 @@ def test_an_alarm_that_is_restated_after_a_correction_passes_its_audit(restated_
     cluster, _, restated = restated_alarm
     assert any(cluster.layouts[0].detectors[batch.slot].region == 1 for batch in restated.batches)
     assert not audit_alarm(cluster, restated)
+
+
+def test_an_incident_keeps_its_times_when_its_alarm_is_restated_after_a_correction(restated_alarm):
+    cluster, original, _ = restated_alarm
+    sightings = {}
+    for _, decision in cluster.desks[0].decisions[0]:
+        changed = update_sightings(sightings, Receipt(decision, 0, 0))
+        sightings |= {item.source.incident: item for item in changed}
+    (sighting,), (source,) = sightings.values(), original.sources
+    assert (sighting.first_s, sighting.source) == (source.onset_s, source)
 
 
 @pytest.mark.xfail(strict=True, reason="a decision has one time_correction_s for all its times")

@@ -18,6 +18,7 @@ from gammamesh.desk.incidents.estimates import (
     is_stronger,
     remove_least_detour,
 )
+from gammamesh.desk.incidents.redating import Gap, add_gap, redate_source
 from gammamesh.desk.incidents.released_logs import infer_acceptance_key
 from gammamesh.model.decision import Decision, Source, Verdict
 
@@ -69,6 +70,8 @@ class Sighting(Struct, frozen=True, kw_only=True):
     `acceptance_key` names the acceptance that ended the sighting, and `unseen_s` is its ending's.
     `epoch` is that of the newest decision that listed it, and `epoch_sequence` is the first such
     decision of that epoch: from there on, an earlier epoch may have used the same sequences.
+    `gaps` are the longest evidence gaps since it opened. `time_correction_s` is that of decision
+    `last_sequence`.
     """
 
     region: int
@@ -85,6 +88,8 @@ class Sighting(Struct, frozen=True, kw_only=True):
     epoch: int = 0
     epoch_sequence: int = 0
     unseen_s: int = 0
+    gaps: tuple[Gap, ...] = ()
+    time_correction_s: int = 0
 
     @property
     def key(self) -> str:
@@ -154,11 +159,25 @@ def update_sightings(sightings: Mapping[str, Sighting], receipt: Receipt) -> Ite
             epoch_sequence = previous.epoch_sequence
         elif previous and all(item.source.merged_into != source.incident for item in ended):
             previous = _undo_lost_acceptance(previous, decision)
+        previous = previous and _undo_correction(previous, decision)
+        gaps = add_gap(previous.gaps if previous else (), decision)
+        source = redate_source(source, decision.time_correction_s, gaps)
         yield structs.replace(
             _extend_sighting(previous, source, receipt),
+            gaps=gaps,
+            time_correction_s=decision.time_correction_s,
             epoch=decision.epoch,
             epoch_sequence=epoch_sequence,
         )
+
+
+def _undo_correction(sighting: Sighting, decision: Decision) -> Sighting:
+    """Restore a `first_s` that was lowered by a correction which `decision` no longer has."""
+    undone_s = sighting.time_correction_s - decision.time_correction_s
+    if undone_s <= 0 or sighting.first_s < sighting.source.onset_s:
+        return sighting
+    first_s = min(sighting.first_s + undone_s, sighting.opening.time_s)
+    return structs.replace(sighting, first_s=first_s)
 
 
 def _undo_lost_acceptance(sighting: Sighting, decision: Decision) -> Sighting:
