@@ -1,7 +1,8 @@
-"""A source that drove in and stands keeps its incident when another appears elsewhere."""
+"""Each source that drove in and stands has a standing incident at its position."""
 
 import math
 
+import numpy as np
 import pytest
 
 from tests.engine.synthetic import START_S, SyntheticSite
@@ -32,3 +33,45 @@ def test_a_past_source_does_not_take_the_incident_of_a_parked_one(seed, strength
     for decision in decisions:
         (source,) = (item for item in decision.sources if item.incident == parked.incident)
         assert math.dist((source.x_m, source.y_m), POINT) < 20
+
+
+def add_parking_source(site, point, strength_cps, velocity_m_s, parked_s):
+    for offset_s in range(-40, 0):
+        position = np.add(point, np.multiply(velocity_m_s, offset_s))
+        site.add_source(position, strength_cps, parked_s + offset_s, parked_s + offset_s + 1)
+    site.add_source(point, strength_cps, parked_s)
+
+
+def assert_sources_stand(decision, expected):
+    assert len(decision.sources) == len(expected)
+    for point, strength_cps, *_ in expected:
+        (source,) = (s for s in decision.sources if math.dist((s.x_m, s.y_m), point) < 20)
+        assert not source.is_moving
+        assert source.strength_cps == pytest.approx(strength_cps, rel=0.4)
+
+
+@pytest.mark.parametrize(
+    "vehicles",
+    [
+        [((118, 168), 39, (1.2, 4.1), PARKED_S), ((251, 195), 42, (4.6, 2.8), PARKED_S + 60)],
+        [((177, 264), 82, (-1.6, 5.8), PARKED_S), ((194, 95), 111, (-0.9, -2.7), PARKED_S + 40)],
+        [((184, 162), 33, (5.3, -3.0), PARKED_S), ((217, 246), 54, (-1.6, 3.8), PARKED_S + 40)],
+        [((268, 181), 140, (2.0, 1.2), PARKED_S), ((132, 182), 305, (-3.8, -2.1), PARKED_S + 40)],
+    ],
+)
+def test_two_sources_that_park_in_turn_are_listed_and_mask_no_later_one(vehicles):
+    site, later = SyntheticSite(450), ((320, 320), 20, START_S + 350)
+    for vehicle in vehicles:
+        add_parking_source(site, *vehicle)
+    site.add_source(*later)
+    assert_sources_stand(site.replay()[1][-1], [*vehicles, later])
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("strength_cps", [270, 3000])
+def test_a_source_that_parks_beyond_the_site_stops_moving(seed, strength_cps):
+    site = SyntheticSite(400, seed)
+    add_parking_source(site, (611, 34), strength_cps, (7.3, 1.9), PARKED_S)
+    decisions = site.replay()[1]
+    assert any(source.is_moving for decision in decisions for source in decision.sources)
+    assert not any(source.is_moving for source in decisions[-1].sources)

@@ -82,9 +82,15 @@ class SourceMeter:
         self, track: Track, fit: Fit, first_s: int, end_s: int, known_s: int
     ) -> Measurement:
         """Return the mean excess from `first_s` up to `end_s`. See `_predict_background`."""
+        return self.measure_total([track], fit, first_s, end_s, known_s)
+
+    def measure_total(
+        self, tracks: list[Track], fit: Fit, first_s: int, end_s: int, known_s: int
+    ) -> Measurement:
+        """Return `measure_mean` for the sum of `tracks`."""
         counts = self._history.read_counts(first_s, end_s)
         totals, exposures = sum_rows(counts, np.array([0, len(counts)]))[:, 0]
-        rates_cps, variances = self._predict_background(track, fit, first_s, end_s, known_s)
+        rates_cps, variances = self._predict_background(tracks, fit, first_s, end_s, known_s)
         exposures *= variances < UNKNOWN_VARIANCE
         shares = 1 / np.maximum(exposures, 1)
         variances += fit.dispersion * (rates_cps + MIN_NOISE_CPS) * shares
@@ -95,7 +101,8 @@ class SourceMeter:
     def measure_seconds(self, track: Track | None, fit: Fit, first_s: int, end_s: int) -> Seconds:
         """Return each second's excess. Without `track`, over everything that is known."""
         counts = self._history.read_counts(first_s, end_s)
-        rates_cps, variances = self._predict_background(track, fit, first_s, end_s, first_s)
+        tracks = [track] if track else []
+        rates_cps, variances = self._predict_background(tracks, fit, first_s, end_s, first_s)
         index = min(fit.find_bin(first_s), len(fit.outputs) - 1)
         edges = fit.edges_s.searchsorted(np.arange(first_s, end_s), "right").clip(1)
         rises = fit.states[edges, smoother.FIELD] - fit.outputs[index, smoother.MEAN_FIELD]
@@ -132,9 +139,9 @@ class SourceMeter:
         return estimate if estimate and estimate.statistic >= min_nats else None
 
     def _predict_background(
-        self, track: Track | None, fit: Fit, first_s: int, end_s: int, known_s: int
+        self, tracks: list[Track], fit: Fit, first_s: int, end_s: int, known_s: int
     ) -> tuple[Floats, Floats]:
-        """Return the mean rates without `track`, and their variance.
+        """Return the mean rates without `tracks`, and their variance.
 
         Only the counts before `known_s` are used: later ones may hold an unknown part of it.
         """
@@ -142,7 +149,7 @@ class SourceMeter:
             list(self._state.changes.values()),
             int(fit.edges_s[fit.find_bin(known_s)]),
         )
-        keys = [track.change_id, *track.earlier_change_ids] if track else []
+        keys = [key for track in tracks for key in (track.change_id, *track.earlier_change_ids)]
         own = [self._state.changes[key] for key in keys if key in self._state.changes]
         absent = [c for c in changes if c.start[0] >= end_s or (c.end and c.end[1] <= first_s)]
         rates_cps, variances, _ = predict_without(

@@ -20,7 +20,7 @@ from gammamesh.engine.source_changes import (
 from gammamesh.engine.state import EngineState
 from gammamesh.engine.step_evidence import MAX_PATH_S
 from gammamesh.engine.track import Track, TrackState
-from gammamesh.engine.tracker import STEP_S, WINDOW_S, Tracker, is_past
+from gammamesh.engine.tracker import SETTLING_S, STEP_S, WINDOW_S, Tracker, is_past
 
 MIN_INTERVAL_S, MAX_INTERVAL_S = 4, 16
 """[spec] Between the reviews of an own standing source. The interval grows with its age."""
@@ -57,6 +57,7 @@ class TrackReviewer:
         self._change_test = change_test
         self._companions = companions
         self._refined_s: dict[Track, int] = {}
+        self._parking_tested_s = 0
         self.delay_s = math.inf
         self.unsettled_point: Point | None = None
 
@@ -76,7 +77,10 @@ class TrackReviewer:
         standing.sort(key=lambda track: -track.signal.max())
         if self._separate_sources(fit) or any(self._review_track(t, fit) for t in standing):
             return True
-        return fit.end_s % PAGE_S == 0 and any(self._resume(t, fit) for t in self._state.tracks)
+        return fit.end_s % PAGE_S == 0 and (
+            self._settle_parked_sources(fit)
+            or any(self._resume(track, fit) for track in self._state.tracks)
+        )
 
     def refine(self, track: Track, fit: Fit) -> None:
         if track.state is TrackState.MOVING:
@@ -120,6 +124,14 @@ class TrackReviewer:
             if not self._incidents.has_incident(track):
                 self._tracker.discard(track)
         return True
+
+    def _settle_parked_sources(self, fit: Fit) -> bool:
+        """Test the tracks that have moved lately, once for `fit.end_s`."""
+        if fit.end_s == self._parking_tested_s:
+            return False
+        self._parking_tested_s, first_s = fit.end_s, fit.end_s - 2 * SETTLING_S
+        tracks = [t for t in self._state.tracks if self._tracker.has_moved_since(t, first_s)]
+        return self._tracker.settle_parked_sources(tracks, fit)
 
     def _resume(self, track: Track, fit: Fit) -> bool:
         """Withdraw the end of an own source that later counts refute. Return whether they do."""

@@ -1,0 +1,20 @@
+# Two parked sources shared one frozen, moving incident between them
+
+**Found by** an independent tester of the operator's tools, with `replay`: 17 of 110 pairs that parked 40 s and 136 m apart. The release has it too.
+
+**Cause.** A course is one source's path. A second source's counts pulled it between both, at up to five times the strength, and the passages of that
+course hid the second step from the background model. No fit agreed with the course, and a track settled only with a new estimate.
+Where it did settle, its standing excess absorbed the other source. Two moving tracks also blinded each other, and the weaker one ended.
+
+A single source stayed `is_moving` too: beyond the site's edge, where no fit succeeds, and if it was so strong that its course had no variance and
+alternated between two cells.
+
+**Fix.** `parked_sources.py` tests the last 45 s at each page's end, until 90 s after the last passage. If both halves have the same counts, it fits
+them as a sum of sources, and each gets a standing track. A course that rests for 90 s settles without a fit, and its error is at least a cell's.
+
+**What failed.** A shower that begins under the passages is not in the rain field. Its peaks became four ghosts at 1 of 80 sites, and an allowance
+in proportion to the field changed nothing. A fixed 3% of the background left one ghost, and 10% lost a source; it is 5%.
+
+**Wrong guess.** That settling the track would do: it then stands between the sources.
+
+**Tests.** `tests/engine/test_parked_source.py`.
