@@ -13,14 +13,21 @@ Empty cells past the header's width were always taken for trailing delimiters.
 
 ## Fix
 
-`count_cells` keeps them if the row is longer than the median row of its block and also fills a later column
-than such rows do. The row is then skipped and reported, or refused in a site or hosts file. A test for `d,ddd` was rejected,
-since any two counts of a wide table can match it. The first version compared with the shortest row. An independent tester showed that
-one cut row then discarded its whole block, if the writer ends each row with a delimiter.
+`count_cells` keeps them if the row is longer than the first decile of its block, fills a later column than such rows do,
+and holds `d,ddd`. The row is then skipped and reported, or refused in a site or hosts file.
 
-A block in which most rows are shifted still passes, and so does a shifted row with an empty last column that most others fill.
-Both have the shape of such a writer's rows.
+If nine tenths of a block's rows are shifted, it still passes, and so does a shifted row with an empty last column that most
+others fill. The same bytes are a valid file from a writer that ends each row with a delimiter.
+
+## What failed
+
+- `d,ddd` alone: any two counts of a wide table can match it.
+- Comparing with the shortest row: one cut row then discarded its whole block, if the writer ends each row with a delimiter.
+- Comparing with the median row: a site with x over 1,000 m in most rows was still misread.
+- The shape alone: a logger's `512,HIGH,` among `301,` was skipped, which hid a strong source that the release found.
+
+Independent testers of the operator's tools showed the last three.
 
 ## Test
 
-`tests/planning/test_count_damage.py`: the two `test_a_grouped_*` tests, and the two `*_trailing_delimiters_*` tests.
+`tests/planning/test_count_damage.py`: the tests of grouped numbers and of trailing delimiters.

@@ -215,3 +215,22 @@ def test_one_cut_row_among_trailing_delimiters_loses_no_other(directory):
     rows = [f"{row}," for row in list_rows()]
     rows[4] = f"{FIRST_S + 4},d0,"
     assert len(read_lines(directory, LONG_HEADER, *rows)[1]) == 9
+
+
+def test_an_optional_last_field_before_a_trailing_delimiter_loses_no_row(directory):
+    rows = [f"{row}," for row in list_rows()]
+    rows[4] = f"{FIRST_S + 4},d0,512,HIGH,"
+    reader, readings = read_lines(directory, f"{LONG_HEADER},note", *rows)
+    assert (readings[4].value, reader.notes) == (512, [])
+
+
+ALL_GROUPED = pytest.mark.xfail(strict=True, reason="journal/bug-grouped-number-shifts-row.md")
+
+
+@pytest.mark.parametrize("first_x_m", [920, pytest.param(1100, marks=ALL_GROUPED)])
+def test_grouped_coordinates_in_most_rows_are_refused(directory, first_x_m):
+    path = directory / "site.csv"
+    rows = [f"d{index},{first_x_m + 40 * index:,.1f},70," for index in range(10)]
+    path.write_text("\n".join(["id,x_m,y_m,note", *rows]))
+    with pytest.raises(InputError, match="5 cells, but the header has 4"):
+        read_site(path)

@@ -26,6 +26,7 @@ MAX_BLANK_LINE_COUNT = 1 << 21
 """In excess of the data rows. A spreadsheet can save up to 2**20 empty rows."""
 NAME_PUNCTUATION_PATTERN = re.compile(r"[\W_]+")
 FORMULA_PATTERN = re.compile(r"'*[=+\-@]")
+GROUPED_NUMBER_PATTERN = re.compile(r"(^|,)[+-]?[1-9]\d{0,2},\d{3}(?!\d)")
 
 Row = tuple[int, list[str]]
 """(line number, cells without surrounding whitespace)."""
@@ -223,16 +224,20 @@ def open_table(
 def count_cells(rows: list[Row], width: int) -> list[int]:
     """Return each row's number of cells, without mere trailing delimiters past `width`.
 
-    An unquoted "1,523" makes its row longer than most, and fills a later column than they do.
+    An unquoted "1,523" makes its row longer than others, and fills a later column than they do.
+    The shortest tenth may be cut rows.
     """
     shapes = [(len(cells), len(_strip_empty_cells(cells))) for _, cells in rows]
-    usual_count = median_low([count for count, _ in shapes if count >= width] or [width])
+    counts = sorted(count for count, _ in shapes if count >= width) or [width]
+    usual_count = counts[len(counts) // 10]
     filled_counts = [filled for count, filled in shapes if count == usual_count]
     usual_filled = min(median_low(filled_counts or [width]), width)
-    return [
-        count if filled > (usual_filled if count > usual_count else width) else min(count, width)
-        for count, filled in shapes
-    ]
+    cell_counts = []
+    for (_, cells), (count, filled) in zip(rows, shapes, strict=True):
+        is_longer = count > usual_count and filled > usual_filled
+        is_shifted = is_longer and GROUPED_NUMBER_PATTERN.search(",".join(cells))
+        cell_counts.append(count if is_shifted or filled > width else min(count, width))
+    return cell_counts
 
 
 def _strip_empty_cells(cells: list[str]) -> list[str]:
