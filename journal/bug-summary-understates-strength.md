@@ -13,11 +13,15 @@ The summary showed the last estimate.
 
 ## Fix
 
-It shows the estimate with the highest statistic. The decisions still have that last update, which is what the
+It shows the estimate with the highest lower bound. The decisions still have that last update, which is what the
 dealt seconds show.
 
-That left 1 of 8 sources at 4.2 cps: the partial row in which it arrived had the highest published statistic, because a
-later estimate is published early and then stands. So each statistic is now scaled to the time for which its estimate stood.
+## What failed
+
+- The highest statistic left 1 of 8 sources at 4.2 cps: the partial row in which it arrived had the highest published one,
+  because a later estimate is published early and then stands.
+- Scaling each statistic to the time for which its estimate stood. An independent tester of the clients showed that three
+  hours at 10 cps then hid a rise to 60 cps in the last five minutes.
 
 ## Test
 

@@ -1,4 +1,4 @@
-"""`replay` of loggers' rows states the strength of a source that has left."""
+"""`replay` of loggers' rows states the strength that a source has had."""
 
 import numpy as np
 import pytest
@@ -12,6 +12,15 @@ def create_site(generator):
     """Return (positions_m, levels_cps) of 100 detectors."""
     grid_m = 39.0 * np.indices((10, 10)).reshape(2, -1).T
     return grid_m + generator.uniform(-8, 8, grid_m.shape), 30 * generator.lognormal(0, 0.1, 100)
+
+
+def compute_responses(offsets_m):
+    distances_m = np.sqrt((offsets_m**2).sum(axis=1) + 16)
+    return (25 / distances_m) ** 2 * np.exp((25 - distances_m) / 200)
+
+
+def parse_strength_cps(line):
+    return float(line.split(" cps")[0].split()[-1])
 
 
 def replay_counts(directory, positions_m, counts, interval_s):
@@ -35,13 +44,24 @@ def test_each_listed_strength_is_within_a_factor_of_2(tmp_path, interval_s):
     rates_cps = np.tile(levels_cps, (2400 + source_count * period_s, 1))
     onsets_s = 2400 + period_s * np.arange(source_count) + generator.integers(0, 60, source_count)
     for onset_s in onsets_s:
-        offsets_m = positions_m - generator.uniform(40, 310, 2)
-        distances_m = np.sqrt((offsets_m**2).sum(axis=1) + 16)
-        responses = (25 / distances_m) ** 2 * np.exp((25 - distances_m) / 200)
+        responses = compute_responses(positions_m - generator.uniform(40, 310, 2))
         rates_cps[onset_s : onset_s + 600] += strength_cps * responses
     lines = replay_counts(tmp_path, positions_m, generator.poisson(rates_cps), interval_s)
     incident_lines = [line for line in lines if line.startswith("Incident")]
     if len(incident_lines) != source_count:
         pytest.fail(f"expected {source_count} incidents: {incident_lines}")
-    strengths_cps = [float(line.split(" cps")[0].split()[-1]) for line in incident_lines]
+    strengths_cps = [parse_strength_cps(line) for line in incident_lines]
     assert [item for item in strengths_cps if not 0.5 < item / strength_cps < 2] == []
+
+
+@pytest.mark.parametrize("later_s", [0, 1200])
+def test_a_brief_rise_outranks_hours_of_a_weaker_source(tmp_path, later_s):
+    generator = np.random.default_rng(1)
+    positions_m, levels_cps = create_site(generator)
+    rates_cps = np.tile(levels_cps, (13_500 + later_s, 1))
+    responses = compute_responses(positions_m - (170, 180))
+    rates_cps[2400:] += 10 * responses
+    rates_cps[13_200:13_500] += 50 * responses
+    lines = replay_counts(tmp_path, positions_m, generator.poisson(rates_cps), 1)
+    (line,) = (line for line in lines if line.startswith("Incident"))
+    assert parse_strength_cps(line) == pytest.approx(60, rel=0.25)

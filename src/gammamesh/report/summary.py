@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from datetime import UTC, tzinfo
+from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -38,8 +39,8 @@ class TrackPoint(NamedTuple):
 class Incident:
     """`end_s` is None while a region lists it. `points` is thinned, and ends with the newest.
 
-    `best` is the estimate with the most evidence, `best_nats`. The first and the last may be of a
-    row that held the source for a part of its seconds.
+    `best` is the estimate with the highest lower bound of the strength. The first and the last may
+    be of a row that held the source for a part of its seconds.
     """
 
     alarm_s: int
@@ -50,7 +51,6 @@ class Incident:
     end_s: int | None = None
     regions: set[int] = field(default_factory=set)
     min_step_s: int = 1
-    best_nats: float = 0.0
 
     @property
     def source(self) -> Source:
@@ -62,14 +62,8 @@ class Incident:
         distance_m = math.hypot(first.x_m - last.x_m, first.y_m - last.y_m)
         return distance_m > max(first.radius_m + last.radius_m, MIN_MOVE_M)
 
-    def update_best(self, source: Source, time_s: int) -> None:
-        """Weigh `source`, listed through `time_s`. Each second without an update supports it."""
-        cited_s = source.last_s + 1 - source.first_s
-        later_s = 0 if source.is_moving else max(time_s - source.last_s, 0)
-        if (nats := source.statistic * (1 + later_s / cited_s)) >= self.best_nats:
-            self.best, self.best_nats = source, nats
-
     def add_point(self, point: TrackPoint) -> None:
+        self.best = max(point.source, self.best, key=attrgetter("strength_low_cps", "statistic"))
         points = self.points
         if len(points) > 1 and points[-1].time_s - points[-2].time_s < self.min_step_s:
             points.pop()
@@ -121,7 +115,6 @@ class ReplaySummary:
                 source.incident, Incident(time_s, region, region, [], source)
             )
             incident.add_point(TrackPoint(time_s, source))
-            incident.update_best(source, source.last_s)
             incident.regions.add(region)
             incident.region, incident.end_s = region, None
         listed = {source.incident for source in decision.sources}
@@ -203,8 +196,6 @@ class ReplaySummary:
         verdict = last.verdict if last else Verdict.UNDECIDED
         self.verdict_seconds[verdict] += duration_s
         span = Span(first_s, first_s + duration_s - 1)
-        for source in last.sources if last else ():
-            self.incidents[source.incident].update_best(source, span.last_s)
         if verdict in self._spans:
             self._spans[verdict].append(span)
         if last is not None and last.suspect_m is not None:
