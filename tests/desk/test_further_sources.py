@@ -57,6 +57,21 @@ def test_each_further_rise_at_a_known_source_counts_as_a_source(virtual_desk, so
         assert virtual_desk["a"].needs_attention == (count > source_count)
 
 
+@pytest.mark.parametrize("is_third_source", [False, True])
+def test_rises_and_incidents_count_together(virtual_desk, is_third_source):
+    virtual_desk.append_record("known_source", limits=replace(CLINIC, radius_m=150, source_count=2))
+    virtual_desk.report()
+    virtual_desk.clock.time_s += 300
+    first = build_estimate("a", virtual_desk.clock.time_s)
+    second = replace(first, incident="b", x_m=first.x_m + 80)
+    virtual_desk.publish(0, first, second)
+    virtual_desk.clock.time_s += 60
+    time_s = virtual_desk.clock.time_s
+    risen_s = time_s - 5 if is_third_source else second.first_s
+    virtual_desk.publish(0, replace(build_estimate("a", time_s), risen_s=risen_s), second)
+    assert virtual_desk["a"].needs_attention == is_third_source
+
+
 def test_the_rise_of_an_arriving_known_source_is_quiet(virtual_desk):
     virtual_desk.append_record("known_source", limits=CLINIC)
     virtual_desk.report()

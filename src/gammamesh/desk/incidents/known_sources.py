@@ -173,7 +173,6 @@ class KnownSourceRegistry:
                     *self._test_hours(registration, opened_at, present_at),
                     *_test_estimates(registration.limits, estimates),
                     *_test_count(registration, sightings, index),
-                    *_test_rises(registration, sightings),
                 )
             }
             if ended_at <= present_at or _has_outlasted(registration, sightings):
@@ -305,11 +304,9 @@ def _test_estimates(
             yield name, Change(first.time_s, first.received_at, text)
 
 
-def _test_rises(
-    registration: Registration, sightings: Sequence[Sighting]
-) -> Iterator[tuple[str, Change]]:
-    """Count each further rise at a source that had stood as one more source."""
-    limits, rises = registration.limits, list[Estimate]()
+def _list_rises(registration: Registration, sightings: Sequence[Sighting]) -> list[Estimate]:
+    """Return the first estimate of each further rise at a source that had stood."""
+    rises: list[Estimate] = []
     for sighting in sightings:
         for before, after in itertools.pairwise(_list_tested_estimates(registration, [sighting])):
             is_new = all(has_risen(item, after) for item in (before, *rises))
@@ -318,10 +315,7 @@ def _test_rises(
                 for item in sighting.estimates
             ):
                 rises.append(after)
-    if len(rises) >= limits.source_count:
-        first = rises[limits.source_count - 1]
-        text = f"The counts have risen again, which may be a further source at {limits.name}"
-        yield "rise", Change(first.time_s, first.received_at, text)
+    return rises
 
 
 def _split_sources(sightings: Sequence[Sighting]) -> list[list[Sighting]]:
@@ -343,12 +337,12 @@ def _split_sources(sightings: Sequence[Sighting]) -> list[list[Sighting]]:
 def _test_count(
     registration: Registration, sightings: Sequence[Sighting], index: SightingIndex
 ) -> Iterator[tuple[str, Change]]:
-    """Count the incidents in the area at each moment at which one of them opened."""
+    """Count the incidents in the area at each arrival, then with each further rise as one more."""
     limits = registration.limits
     start_s, end_s = _get_interval_s(sightings)
     if registration.seen is not None and _was_seen(registration, sightings):
         start_s = max(start_s, registration.seen.estimate.time_s)
-    visits = []
+    visits, rises, onsets_s = [], [], []
     incidents = map(index.list_sightings, index.list_nearby_in_time(start_s, end_s))
     for other in (part for item in incidents for part in _split_sources(item)):
         other_start_s, other_end_s = _get_interval_s(other)
@@ -357,12 +351,31 @@ def _test_count(
             if any(_test_area(limits, estimates)):
                 received_at = min(item.opening.received_at for item in other)
                 visits.append((max(other_start_s, start_s), other_end_s, received_at))
+                rises += [(item, other_end_s) for item in _list_rises(registration, other)]
+                onsets_s.append(min(item.first_s for item in other))
+    if excess := _find_excess(visits, limits.source_count):
+        count, time_s, received_at = excess
+        text = f"{count} sources where {limits.name} has {limits.source_count}"
+        yield "count", Change(time_s, received_at, text)
+        return
+    for rise, last_s in rises:
+        # One arrival can be a rise at several incidents, and become an incident of its own.
+        if all(abs(rise.risen_s - onset_s) >= MIN_REST_S for onset_s in onsets_s):
+            visits.append((max(rise.time_s, start_s), last_s, rise.received_at))
+            onsets_s.append(rise.risen_s)
+    if excess := _find_excess([item for item in visits if item[0] < end_s], limits.source_count):
+        text = f"The counts have risen again, which may be a further source at {limits.name}"
+        yield "rise", Change(*excess[1:], text)
+
+
+def _find_excess(
+    visits: Sequence[tuple[float, float, float]], max_count: int
+) -> tuple[int, float, float] | None:
+    """Return (count, time_s, received_at) of the first arrival that exceeds `max_count`."""
     for time_s, _, received_at in sorted(visits):
-        count = sum(first_s <= time_s < last_s for first_s, last_s, _ in visits)
-        if count > limits.source_count:
-            text = f"{count} sources where {limits.name} has {limits.source_count}"
-            yield "count", Change(time_s, received_at, text)
-            return
+        if (count := sum(first_s <= time_s < last_s for first_s, last_s, _ in visits)) > max_count:
+            return count, time_s, received_at
+    return None
 
 
 def find_mismatch(limits: KnownSourceLimits, estimate: Estimate) -> str | None:

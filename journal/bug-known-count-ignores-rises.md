@@ -1,0 +1,19 @@
+# Three sources stayed quiet under a `source_count` of 2
+
+Found by an independent tester of the clients. The release has it too.
+
+## How it showed
+
+Two known sources of 40 cps stood apart. A third arrived 10 m from one, whose estimate rose to 77 cps, with no sound.
+
+## Cause
+
+Incidents and further rises were each compared with the count, but never added.
+
+## Fix
+
+`_test_count` counts both, over all incidents in the area. A rise that shares its onset with another rise or incident counts once.
+
+## Test
+
+`test_rises_and_incidents_count_together` in `tests/desk/test_further_sources.py`.
