@@ -180,6 +180,40 @@ def test_desk_that_returns_with_only_its_published_position_does_not_erase_an_al
     expect(screen.get_counter("alarm")).to_have_text("1")
 
 
+def restart_without_update(screen, source):
+    """Show a decision with `source`, which the desk then loses and cannot fetch."""
+    desk = screen.desk
+    desk.stop()
+    backup = {path: path.read_bytes() for path in desk.directory.glob("desk.sqlite*")}
+    desk.start()
+    screen.publish(source)
+    expect(screen.get_card("0-2")).to_contain_text(f"{source.strength_cps:g} cps")
+    desk.stop()
+    expect(screen.headline).to_have_text("No connection to the desk")
+    for path, content in backup.items():
+        path.write_bytes(content)
+    desk.start().link.lost_regions.add(0)
+    expect(screen.headline).not_to_have_text("No connection to the desk")
+
+
+def test_a_lagging_desk_still_shows_a_threat_and_an_outage(screen, monkeypatch):
+    screen.publish(build_alarm_source(strength_cps=20))
+    screen.desk.post_action("/api/incidents/0-2/acknowledge")
+    restart_without_update(screen, build_alarm_source(strength_cps=21))
+    screen.desk.post_action("/api/incidents/0-2/disposition", disposition="threat", text="Cesium")
+    expect(screen.banner).to_contain_text("Threat")
+    expect(screen.get_card("0-2")).to_contain_text("21 cps")
+    monkeypatch.setattr("gammamesh.desk.mirror.outages.START_TIMEOUT_S", 0)
+    expect(screen.get_counter("unwatched")).to_have_text("1")
+
+
+def test_a_lagging_desk_does_not_silence_the_rise_that_it_lacks(screen):
+    screen.publish(build_alarm_source(strength_cps=20))
+    screen.desk.post_action("/api/incidents/0-2/acknowledge")
+    restart_without_update(screen, build_alarm_source(strength_cps=90))
+    expect_sound(screen.page, "alarm")
+
+
 def test_desk_with_a_full_disk_shows_and_sounds_a_new_alarm(screen):
     with fill_disk(screen.desk):
         screen.desk.publish(*(build_decision(1, sequence) for sequence in range(2, 300)))

@@ -76,3 +76,11 @@ def test_report_of_a_source_that_moved_and_grew_is_consistent(screen):
     distance_m = math.dist((item["x_m"], item["y_m"]), (129, 120))
     legend = report.locator(".chart-legend").first
     expect(legend).to_contain_text(f"{item['detector']} · {distance_m:.0f} m")
+
+
+@pytest.mark.parametrize("view", ["report/0-2", "handover"])
+def test_no_control_opens_a_print_dialog_that_blocks_the_page(screen, view):
+    screen.publish(build_alarm_source())
+    screen.open_view(view)
+    expect(screen.page.locator("#page")).to_contain_text("Ctrl+P")
+    expect(screen.page.get_by_role("button", name="Print")).to_have_count(0)

@@ -211,7 +211,6 @@ export const actions = {
     await navigator.clipboard.writeText(text);
     showToast(`Copied ${text}`);
   },
-  print: () => window.print(),
   silenceDisconnection() {
     state.isDisconnectionSilenced = true;
   },

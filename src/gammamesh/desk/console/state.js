@@ -21,6 +21,25 @@ const REGION_FIELDS = [
   "is_unwatched",
   "is_lagging",
 ];
+/** The fields of an incident that operators' records and time can change without a decision. */
+const RESPONSE_FIELDS = [
+  "revision",
+  "attention",
+  "needs_attention",
+  "attention_at",
+  "headline",
+  "changes",
+  "known_source",
+  "violation",
+  "acknowledged_by",
+  "escalated",
+  "disposition",
+  "disposition_by",
+  "acceptance",
+  "records",
+  "related_records",
+  "void_records",
+];
 
 export const state = {
   site: null,
@@ -99,16 +118,18 @@ function adoptOverview(overview) {
     const isBehind = seen && (region.is_lagging || region.sequence < seen.sequence);
     if (!isBehind) return { ...region, index };
     laggingRegions.add(index);
-    return withdrawVerdict(seen, "catching_up");
+    const { is_unwatched, evidence_age_s } = region;
+    return withdrawVerdict({ ...seen, is_unwatched, evidence_age_s }, "catching_up");
   });
-  const kept = state.incidents.filter((incident) => laggingRegions.has(incident.region));
-  const isKept = (item) => kept.some((incident) => incident.incident === item.incident);
-  const merge = (earlier, current) => [
-    ...earlier.filter(isKept),
-    ...current.filter((item) => !isKept(item)),
-  ];
-  state.conditions = merge(state.conditions, overview.attention.conditions);
-  state.incidents = merge(state.incidents, overview.incidents);
+  const lagging = state.incidents.filter((incident) => laggingRegions.has(incident.region));
+  const updated = lagging.map((seen) => updateResponses(seen, overview.incidents));
+  const unchanged = lagging.filter((seen) => updated.includes(seen));
+  const merge = (kept, earlier, current) => {
+    const isKept = (item) => kept.some((incident) => incident.incident === item.incident);
+    return [...earlier.filter(isKept), ...current.filter((item) => !isKept(item))];
+  };
+  state.conditions = merge(unchanged, state.conditions, overview.attention.conditions);
+  state.incidents = merge(updated, updated, overview.incidents);
   screens.push({ time: performance.now(), incidents: state.incidents });
   discardOldScreens();
   Object.assign(state, {
@@ -117,6 +138,17 @@ function adoptOverview(overview) {
     isConnected: true,
     isDisconnectionSilenced: false,
   });
+}
+
+const getUrgency = (incident) => Number(!isExplained(incident)) + Number(incident.needs_attention);
+
+/** A lagging desk cannot make an incident quieter than the decisions that it lacks had made it. */
+function updateResponses(seen, incidents) {
+  const current = incidents.find((item) => item.incident === seen.incident);
+  const floor = seen.minUrgency ?? getUrgency(seen);
+  if (!current || getUrgency(current) < floor) return seen;
+  const responses = Object.fromEntries(RESPONSE_FIELDS.map((name) => [name, current[name]]));
+  return { ...seen, ...responses, minUrgency: floor };
 }
 
 function withdrawVerdict(region, reason) {

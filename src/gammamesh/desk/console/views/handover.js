@@ -18,6 +18,7 @@ import {
   renderBadge,
   renderFacts,
   renderOperatorButton,
+  renderPrintHint,
   renderResource,
   renderSection,
   renderTable,
@@ -25,7 +26,7 @@ import {
 import { getOldestEvidenceAge } from "./queue.js";
 import { listConflicts, renderConflict, renderRecord } from "./records.js";
 
-const { a, article, button, div, form, h1, p, textarea } = html;
+const { a, article, div, form, h1, p, textarea } = html;
 const MAX_ID_COUNT = 60;
 const DRAFT_VIEWS = { respond: "incident", register: "register", edit: "edit" };
 
@@ -43,7 +44,7 @@ export function renderHandover() {
     div(
       { class: "buttons" },
       h1(state.site.is_exercise && "EXERCISE: ", "Shift handover"),
-      button({ class: "push", "data-action": "print" }, "Print"),
+      renderPrintHint(),
     ),
     p(
       { class: "muted" },

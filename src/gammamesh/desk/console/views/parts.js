@@ -208,3 +208,7 @@ export function renderResource({ value, error }, renderValue, loadingText = "Loa
     ];
   return p({ class: "muted" }, error ? `Not available: ${error}` : loadingText);
 }
+
+/** window.print() would stop updates and sound for as long as its dialog is open. */
+export const renderPrintHint = () =>
+  span({ class: "muted push print-hint" }, "Print with Ctrl+P (⌘P on a Mac)");

@@ -15,10 +15,16 @@ import {
   renderDecisionTable,
   renderIncidentFacts,
 } from "./incident.js";
-import { describeIncidentStatus, renderBadge, renderResource, renderSection } from "./parts.js";
+import {
+  describeIncidentStatus,
+  renderBadge,
+  renderPrintHint,
+  renderResource,
+  renderSection,
+} from "./parts.js";
 import { renderRecords } from "./records.js";
 
-const { a, article, button, div, h1, h3, p } = html;
+const { a, article, div, h1, h3, p } = html;
 const MAX_DECISION_COUNT = 4;
 
 /** Return the first item and the newest ones, `count` in all. */
@@ -32,7 +38,7 @@ export function renderReport(id) {
       div(
         { class: "buttons" },
         a({ href: `#/incident/${id}`, class: "back" }, "← Incident"),
-        button({ class: "push", "data-action": "print" }, "Print"),
+        renderPrintHint(),
       ),
       h1(state.site.is_exercise && "EXERCISE: ", `Incident report ${incident.incident}`),
       p(
