@@ -18,7 +18,7 @@ MIN_LATE_SHARE = 0.03
 """[tuned] Late readings below this share of an explanation's window hardly change its odds."""
 
 _CLASSIFIED_FAULTS = DetectorFault.HIGH, DetectorFault.LOW, DetectorFault.BURSTING
-"""These rest on the neighbors' readings. The other faults show in a counter's own series."""
+"""These can rest on the neighbors' readings. The other faults show in a counter's own series."""
 
 
 @dataclass
@@ -49,6 +49,8 @@ class ProvisionalChanges:
 
     def withdraw_outdated(self) -> None:
         """Call before each review, when the history's bins are up to date."""
+        if self._history.store.late_pages:
+            self._quarantines.backdate_low_faults()
         explanations, history = self._list_explanations(), self._history
         accepted_s, late_shares = self._accepted_s, self._late_shares
         self._accepted_s, self._late_shares = {}, {}
@@ -103,4 +105,5 @@ class ProvisionalChanges:
         for key in explanation.started_ids:
             self._history.reopen(changes.pop(key).start)
         for slot in explanation.slots:
-            self._quarantines.withdraw(slot)
+            if not self._quarantines.has_low_readings(slot):
+                self._quarantines.withdraw(slot)

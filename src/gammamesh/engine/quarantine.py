@@ -18,6 +18,7 @@ from gammamesh.engine.counters.diagnosis import (
 )
 from gammamesh.engine.counters.overload import find_overloaded, may_be_overloaded
 from gammamesh.engine.counters.replays import ReplayMemory
+from gammamesh.engine.counters.runs import MIN_RATE_FRACTION
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.history import FINE_PAGE_COUNT, Fit, History
 from gammamesh.engine.readings import PAGE_S, sum_rows
@@ -38,6 +39,8 @@ RESIDUAL_STEP_FRACTION = 1 / 3
 """[tuned] A detector that keeps more of its upward step has not recovered."""
 SOURCE_LEVEL_FRACTION = 0.5
 """[physics] A known source that adds more than this to a level can make a counter misreport."""
+LOW_START_FRACTION = (1 + MIN_RATE_FRACTION) / 2
+"""Of a slot's level: the reference rate of the CUSUM that dates the start of a `low` fault."""
 ARRIVAL_S = 4
 """[tuned] A source's counts may still rise for this long after its earliest onset."""
 LISTED_S, SINGLE_LISTED_S = 600, 3600
@@ -115,6 +118,30 @@ class Quarantines:
             del state.quarantines[slot]
         store.changed_pages |= {number for number in store.pages if number >= first_s // PAGE_S}
         self._history.reopen((first_s, state.time_s + 1))
+
+    def has_low_readings(self, slot: int) -> bool:
+        """Return whether `slot` is quarantined as `low`, and a stored page of it confirms that."""
+        state, quarantine = self._state, self._state.quarantines[slot]
+        levels_cps, efficiencies = state.prior[smoother.REFERENCE], self._geometry.efficiency
+        rows = np.array([0, PAGE_S])
+        return quarantine.fault is DetectorFault.LOW and any(
+            slot in find_low_slots(sum_rows(page, rows)[:, 0], levels_cps, efficiencies)
+            for number, page in self._history.store.pages.items()
+            if quarantine.first_s < (number + 1) * PAGE_S <= state.time_s + 1
+        )
+
+    def backdate_low_faults(self) -> None:
+        """Start each open `low` quarantine where its counts fell, which late readings may show."""
+        state, store = self._state, self._history.store
+        first_s = max(min(store.late_pages) * PAGE_S, int(state.edges_s[0]))
+        for slot, quarantine in state.quarantines.items():
+            is_low = quarantine.fault is DetectorFault.LOW and self.is_quarantined(slot)
+            if is_low and first_s < (end_s := quarantine.first_s):
+                counts = store.read(first_s + 1, end_s - 1, end_s)[::-1, slot]
+                reference_cps = LOW_START_FRACTION * state.prior[smoother.REFERENCE, slot]
+                deficits = np.append(0, (reference_cps - counts) * (counts >= 0)).cumsum()
+                if duration_s := int(deficits.argmax()):
+                    self.add(slot, DetectorFault.LOW, end_s - duration_s)
 
     def is_quarantined(self, slot: int) -> bool:
         return slot in self._state.quarantines and self._state.quarantines[slot].end_s == NEVER_S

@@ -96,7 +96,9 @@ def list_findings(
 
 
 @compile_kernel
-def find_low_slots(sums: Floats, levels_cps: Floats, efficiencies: Floats) -> Indexes:
+def find_low_slots(
+    sums: Floats, levels_cps: Floats, efficiencies: Floats, min_sigmas: float = LOW_SIGMAS
+) -> Indexes:
     """Return the slots whose `sums` [2, slots], counts and seconds, no obstruction explains.
 
     They must also be low for the site, because a level may have been learned beside a source.
@@ -106,7 +108,7 @@ def find_low_slots(sums: Floats, levels_cps: Floats, efficiencies: Floats) -> In
         return slots
     limits_cps = MAX_TYPICAL_RATIO * find_median(levels_cps / efficiencies) * efficiencies
     expected = np.minimum(levels_cps, limits_cps) * sums[1]
-    is_certain = expected - sums[0] > LOW_SIGMAS * np.sqrt(expected)
+    is_certain = expected - sums[0] > min_sigmas * np.sqrt(expected)
     return np.flatnonzero(is_certain & (sums[0] < MIN_RATE_FRACTION * expected))
 
 

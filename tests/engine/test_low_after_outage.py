@@ -1,0 +1,26 @@
+"""A counter that starts to read low in an outage is quarantined for all of its low readings."""
+
+import pytest
+
+from tests.engine.synthetic import START_S, SyntheticSite, list_incidents
+from tests.engine.test_backfill import replay_with_outage
+
+OUTAGE_S = START_S + 200, START_S + 400
+ABOVE_HALF_LEVEL = pytest.mark.xfail(
+    reason="journal/bug-low-counter-alarms-after-outage.md", raises=AssertionError, strict=False
+)
+
+
+def build_site(seed):
+    site = SyntheticSite(750, seed)
+    site.add_shower(OUTAGE_S[0] - 100, 0.5)
+    for slot in site.generator.choice(100, 15, replace=False):
+        site.rates[site.generator.integers(*OUTAGE_S) :, slot] *= 0.3
+    return site
+
+
+@pytest.mark.parametrize(
+    "seed", [0, 21, 23, 29, 2, 5, 25, 30, pytest.param(35, marks=ABOVE_HALF_LEVEL)]
+)
+def test_low_counters_raise_no_alarm_after_an_outage_in_rain(seed):
+    assert list_incidents(replay_with_outage(build_site(seed), *OUTAGE_S)) == []
