@@ -1,4 +1,4 @@
-# Rain excluded a source in a container (partly fixed)
+# Rain excluded a source in a container
 
 **Found by** the `container` campaign, seeds 2000148, 2000199 and 2000203: `clear` came 1 to 3 hours after the arrival, as the rain decayed.
 
@@ -11,15 +11,15 @@ the open, and reached limits of 3.3 to 3.4 cps against the target of 3.5. The te
 
 **What failed.** A share of 0.75 in the step test too passes all three seeds, but leaves 30.9 and 8.4%.
 
-**Open.** The oracle here knows the position, the onset, the net excess and the true rain field, but not the drift or the detectors' rain responses.
+**A second cause, in 2000199.** The source held its cell's limit at 3.8 cps. Rain had made that covered cell slow, and a slow cell whose limit is
+near the target after an hour counted as blind. Now a cell that its detectors cover in dry weather is never waived. In 16 `rain-clear` seeds from 3520000,
+the time that is `clear` fell from 38.9 to 38.7% in a learned shower, and from 30.0 to 29.9% in a first one.
 
-| Seed | What is left | Oracle, in standard deviations |
-|---|---|---|
-| `container` 2000199 | `clear` while rain has made the source's cell blind | 8.0 |
-| `false-clear` 2000445 | A ship arrives over the container, and cancels the rest. `clear` lasts 214 s. | 10.3, if it also knows the ship's shadow |
-| `false-clear` 2000049 | The source is in a blind cell. The suspicion that the check counts began with the fault of its only detector, 33 s later. | 3.9 before that fault |
-| `false-clear` 2000559 | The container cancels the nearest detectors' excess. `clear` lasts 64 s, and the alarm comes after 13 minutes. | 19, without drift |
+**Two `false-clear` seeds that still fail have other causes.**
 
-So only 2000049 is shown to have no fix.
+| Seed | Cause |
+|---|---|
+| 2000049 | The source is in a blind cell. The suspicion that the check counts began with the fault of its only detector, 33 s later. An oracle has z = 3.9 before that fault, so no test can find it. |
+| 2000511 | No `clear` is false, and the source has one id. The other is the alarm of a departing stack (`bug-departing-stacks-alarm.md`), 56 m away and 81 s before the source arrives. |
 
-**Tests.** `tests/known_issues/test_campaign_seeds.py`.
+**Tests.** `tests/engine/test_contained_sources.py` and `tests/known_issues/test_campaign_seeds.py`.

@@ -56,7 +56,7 @@ EXCLUSION_SIGMAS = max(
 )
 """[spec] A target source of this many standard deviations is excluded with probability 0.99."""
 
-_COVERED, _SLOW, _PLANNED, _USUAL, _DRY_SLOW, _ROW_COUNT = range(6)
+_COVERED, _SLOW, _PLANNED, _USUAL, _DRY_COVERED, _DRY_SLOW, _ROW_COUNT = range(7)
 _DEADLINES_S = np.array([np.inf, PARAMETERS.slow_deadline_s, PARAMETERS.covered_deadline_s])
 
 
@@ -91,7 +91,9 @@ def _scale_weights(
             weights[row, slot] = current[row, slot] * shares[row, slot] * is_usable[slot]
         weights[_PLANNED, slot] = usual[_COVERED, slot] * is_own[slot]
         weights[_USUAL, slot] = usual[_COVERED, slot] * is_active[slot]
-        weights[_DRY_SLOW, slot] = dry[_SLOW, slot] * (is_counted[slot] and not is_missing[slot])
+        is_available = is_counted[slot] and not is_missing[slot]
+        weights[_DRY_COVERED, slot] = dry[_COVERED, slot] * is_available
+        weights[_DRY_SLOW, slot] = dry[_SLOW, slot] * is_available
     return weights
 
 
@@ -128,6 +130,7 @@ class CellClasses:
         self._history = history
         self._weights = np.zeros((_ROW_COUNT, geometry.slot_count))
         self._is_planned = self._has_margin = self.is_required = np.zeros(len(cells.points), bool)
+        self._is_dry_covered = np.zeros(len(cells.points), bool)
         self._usual_count, self._is_undemoted = 0, False
         self._yards = Yards(geometry, state)
         self._is_yard = geometry.is_yard
@@ -181,6 +184,7 @@ class CellClasses:
             )
             self._usual_count = int(cells.find_detectable(weights[_USUAL]).sum())
             self._has_margin = cells.find_detectable(MARGINAL_RATIO**2 * weights[_DRY_SLOW])
+            self._is_dry_covered = cells.find_detectable(weights[_DRY_COVERED])
 
     def _measure_delivery(self, fit: Fit) -> tuple[Floats, Flags]:
         """Return the share [2, slots] that counts as covered and as slow, and the missing slots."""
@@ -218,10 +222,11 @@ class CellClasses:
     def demote(self, is_unverified: Flags, is_marginal: Flags) -> None:
         """Class the marginal slow cells among `is_unverified` as blind, and judge what is left.
 
-        `is_marginal` adds to the cells that are marginal by their detectors.
+        `is_marginal` adds to the cells that are marginal by their detectors. It does not apply to
+        a cell that they cover in dry weather.
         """
         is_covered, self._is_undemoted = self.predicted == CellClass.COVERED.value, False
-        has_margin = self._has_margin & ~(is_marginal & is_unverified)
+        has_margin = self._is_dry_covered | (self._has_margin & ~(is_marginal & is_unverified))
         self.is_required = (is_covered | self._is_planned | has_margin) & (self.predicted > 0)
         self._classes = self.predicted * (self.is_required | ~is_unverified)
         is_blind, is_land, count = self._classes == 0, self._cells.is_land, np.count_nonzero
