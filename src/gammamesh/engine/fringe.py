@@ -7,12 +7,14 @@ c = sd(noise) / sd(e), asinh(d / c) is close to normal at any level (Johnson, Bi
 so f and g are a Gaussian process regression, linearized about their last estimates.
 """
 
+import math
 from typing import NamedTuple
 
 import numpy as np
 from scipy import linalg
 
 from gammamesh.engine.arrays import Flags, Floats, Indexes, Point
+from gammamesh.engine.counters.overload import MIN_FOLD_BACK_CPS, MISREAD_RATIO
 from gammamesh.engine.fit import Estimate, Measurement, predict_excess
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.parameters import PARAMETERS
@@ -154,6 +156,22 @@ def fit_fringe(
         sigmas,
         is_outlier,
     )
+
+
+def score_single_source(geometry: Geometry, steps: Measurement, source: Estimate) -> float:
+    """Return the log likelihood of `steps` if `source`, with any shielding, causes them all.
+
+    Where it adds MIN_FOLD_BACK_CPS, counters may fold back, so any lower step is equally likely.
+    """
+    model_cps, is_read = predict_excess(geometry, source), steps.reading_count > 0
+    is_folded = is_read & (model_cps > np.maximum(MIN_FOLD_BACK_CPS, MISREAD_RATIO * steps.excess))
+    ranges_cps = model_cps.clip(max=max(steps.excess.max(), MIN_FOLD_BACK_CPS))
+    nats = [-math.inf]
+    for is_omitted in np.unique([is_folded, np.zeros_like(is_folded)], axis=0):
+        linear = steps.restrict(np.flatnonzero(~is_omitted))
+        if fringe := fit_fringe(geometry, linear, source, LOBED_SDS):
+            nats.append(fringe.compute_log_likelihood() - np.log(ranges_cps[is_omitted]).sum())
+    return float(max(nats))
 
 
 def estimate_distant_source(geometry: Geometry, steps: Measurement) -> Estimate:

@@ -1,10 +1,8 @@
 """Finds the counters that a known source has driven past their range."""
 
-import math
-
 import numpy as np
 
-from gammamesh.engine.arrays import Counts, Floats, Indexes
+from gammamesh.engine.arrays import Counts, Flags, Floats, Indexes
 from gammamesh.engine.counters.diagnosis import OVERLOAD_CPS, OVERLOAD_RATIO
 
 LINEAR_FRACTION = 0.7
@@ -53,14 +51,34 @@ def may_be_overloaded(counts: Counts, slots: Indexes) -> bool:
     A ring of several sources also reads below one source's model, but as Poisson counts. Wrapped
     counts have the variance of a higher rate, and clipped ones none. Only a fold-back has neither.
     """
-    before, after = counts[:-1, slots].astype(float), counts[1:, slots].astype(float)
-    is_pair = (before >= 0) & (after >= 0)
+    ratios, is_pair = _measure_differences(counts[:, slots])
     if counts.max(initial=0) >= MIN_FOLD_BACK_CPS or is_pair.any(axis=1).sum() < MIN_LINEAR_S:
         return True
-    ratios = (after - before)[is_pair] ** 2 / np.maximum(after + before, 1)[is_pair]
-    dispersion = float(ratios.mean()) + 1e-9
-    nats = len(ratios) * (dispersion - 1 - math.log(dispersion)) / 2
-    return nats > DISPERSION_NATS and max(dispersion, 1 / dispersion) > DISPERSION_RATIO
+    return bool(_is_misdispersed(ratios.reshape(-1, 1), is_pair.reshape(-1, 1))[0])
+
+
+def find_poisson_counters(counts: Counts) -> Flags:
+    """Return the slots whose `counts` [seconds, slots] show that they neither wrap nor clip."""
+    ratios, is_pair = _measure_differences(counts)
+    is_poisson: Flags = (is_pair.sum(axis=0) >= MIN_LINEAR_S) & ~_is_misdispersed(ratios, is_pair)
+    return is_poisson
+
+
+def _measure_differences(counts: Counts) -> tuple[Floats, Flags]:
+    """Return each squared successive difference over its Poisson variance, and if it exists."""
+    before, after = counts[:-1].astype(float), counts[1:].astype(float)
+    is_pair = (before >= 0) & (after >= 0)
+    return is_pair * (after - before) ** 2 / np.maximum(after + before, 1), is_pair
+
+
+def _is_misdispersed(ratios: Floats, is_pair: Flags) -> Flags:
+    """Return whether the mean of each column of `ratios` differs from 1 by both limits."""
+    pair_counts = is_pair.sum(axis=0)
+    dispersions = ratios.sum(axis=0) / pair_counts.clip(1) + 1e-9
+    nats = pair_counts * (dispersions - 1 - np.log(dispersions)) / 2
+    is_distant = np.maximum(dispersions, 1 / dispersions) > DISPERSION_RATIO
+    is_misdispersed: Flags = (nats > DISPERSION_NATS) & is_distant
+    return is_misdispersed
 
 
 def is_wrapped_everywhere(model_cps: Floats, excess_cps: Floats, background_cps: Floats) -> bool:
