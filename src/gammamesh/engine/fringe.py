@@ -98,7 +98,11 @@ class Fringe(NamedTuple):
 
 
 def fit_fringe(
-    geometry: Geometry, steps: Measurement, source: Estimate, priors: Floats = STRUCTURE_SDS
+    geometry: Geometry,
+    steps: Measurement,
+    source: Estimate,
+    priors: Floats = STRUCTURE_SDS,
+    outlier_sigmas: float = OUTLIER_SIGMAS,
 ) -> Fringe | None:
     """Fit the fringe of `source` to the slots of `steps` that have readings, if enough do."""
     slots = np.flatnonzero(steps.reading_count)
@@ -137,9 +141,9 @@ def fit_fringe(
         errors = weights / precision.diagonal()
         error_variances = 1 / precision.diagonal() - OUTLIER_VARIANCE * is_outlier
         sigmas = errors / np.sqrt(error_variances)
-        is_peak = sigmas > OUTLIER_SIGMAS
+        is_peak = sigmas > outlier_sigmas
         is_lifted = is_near[is_peak].any(axis=0)
-        is_outlier = is_lifted | (sigmas < -OUTLIER_SIGMAS)
+        is_outlier = is_lifted | (sigmas < -outlier_sigmas)
         if iteration < ITERATION_COUNT - 1:
             scatter_sd = _choose_scatter(
                 errors[~is_lifted], (error_variances - scatter_sd**2 + noises)[:, ~is_lifted]
@@ -169,7 +173,7 @@ def score_single_source(geometry: Geometry, steps: Measurement, source: Estimate
     nats = [-math.inf]
     for is_omitted in np.unique([is_folded, np.zeros_like(is_folded)], axis=0):
         linear = steps.restrict(np.flatnonzero(~is_omitted))
-        if fringe := fit_fringe(geometry, linear, source, LOBED_SDS):
+        if fringe := fit_fringe(geometry, linear, source, LOBED_SDS, math.inf):
             nats.append(fringe.compute_log_likelihood() - np.log(ranges_cps[is_omitted]).sum())
     return float(max(nats))
 

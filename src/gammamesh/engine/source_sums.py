@@ -15,7 +15,7 @@ from scipy import linalg, optimize
 
 from gammamesh.engine.arrays import Floats, Indexes, Point
 from gammamesh.engine.counters.diagnosis import OVERLOAD_CPS
-from gammamesh.engine.fit import ATTENUATIONS_PER_M, SCATTERS, Measurement
+from gammamesh.engine.fit import ATTENUATIONS_PER_M, SCATTERS, Estimate, Measurement
 from gammamesh.engine.fringe import build_offset_kernel
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.parameters import PARAMETERS
@@ -33,6 +33,8 @@ CERTAIN_NATS = SOURCE_COST_NATS + PARAMETERS.support_nats
 """[spec] What a source must add to the likelihood of the others to get a track."""
 CORROBORATION_NATS = 3.0
 """[tuned] What it must add without its highest mast, which may be faulty."""
+NARROW_SCATTER_SD = 0.15
+"""[tuned] The sd(e) against which each source is tested where the residuals show open ground."""
 MIN_MEDIAN_SHARE = 0.5
 """[physics] Of the median step. If sources among the detectors add less, another causes it."""
 INSIDE_SPACINGS = 0.9
@@ -60,6 +62,7 @@ class SourceSum(NamedTuple):
 
     sources: list[SummedSource]
     log_likelihood: float
+    strongest: Estimate
 
 
 class _Likelihood:
@@ -145,13 +148,19 @@ def fit_source_sum(geometry: Geometry, steps: Measurement, typical_cps: float) -
         ),
         key=compute_total_nats,
     )
+    scatter_sd = PARAMETERS.source_scatter_sd
+    wide_nats, narrow_nats = (item.compute_nats(rows, attenuation_per_m) for item in likelihoods)
+    if narrow_nats > wide_nats:
+        scatter_sd = NARROW_SCATTER_SD
+        likelihood = _Likelihood(geometry, steps, scatter_sd)
+        rows, attenuation_per_m = _search_rows(likelihood, rows, attenuation_per_m)
     slots, excesses = likelihood.slots, _predict_excesses(geometry, rows, attenuation_per_m)
     # A hotspot's core must not let the beams of its fringe pass for further sources.
     is_moderate = rows[:, 2].max(initial=0) < math.log(MAX_STRENGTH_RATIO * typical_cps)
     lifted = _list_read_slots(steps) if is_moderate else slots
     squares_m2 = geometry.compute_squared_distances_m2(rows[:, :2].copy())[:, lifted]
     is_inside = squares_m2.min(axis=1) < (INSIDE_SPACINGS * geometry.spacing_m) ** 2
-    misfit = np.mean(likelihood.compute_residuals(rows, attenuation_per_m) ** 2)
+    misfit = np.mean(likelihoods[0].compute_residuals(rows, attenuation_per_m) ** 2)
     inside_cps = np.median(excesses[is_inside].sum(axis=0)[slots])
     if (
         is_inside.sum() < 2
@@ -171,11 +180,13 @@ def fit_source_sum(geometry: Geometry, steps: Measurement, typical_cps: float) -
             and _measure_gain(likelihood, rows, index, attenuation_per_m) >= CERTAIN_NATS
         )
         if is_certain:
-            rest = _Likelihood(geometry, steps.restrict(others), PARAMETERS.source_scatter_sd)
+            rest = _Likelihood(geometry, steps.restrict(others), scatter_sd)
             is_certain = _measure_gain(rest, rows, index, attenuation_per_m) >= CORROBORATION_NATS
         strength_cps = math.exp(min(log_strength, _MAX_LOG_STRENGTH))
         sources.append(SummedSource((x_m, y_m), strength_cps, excesses[index], bool(is_certain)))
-    return SourceSum(sources, compute_total_nats((rows, attenuation_per_m)))
+    point, strength_cps, *_ = max(sources, key=lambda source: source.excess.max())
+    strongest = Estimate(point, 0.0, strength_cps, 0.0, 0.0, attenuation_per_m)
+    return SourceSum(sources, compute_total_nats((rows, attenuation_per_m)), strongest)
 
 
 def _list_read_slots(steps: Measurement) -> Indexes:
