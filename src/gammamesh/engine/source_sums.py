@@ -16,7 +16,7 @@ from scipy import linalg, optimize
 from gammamesh.engine.arrays import Floats, Indexes, Point
 from gammamesh.engine.counters.diagnosis import OVERLOAD_CPS
 from gammamesh.engine.fit import ATTENUATIONS_PER_M, SCATTERS, Estimate, Measurement
-from gammamesh.engine.fringe import build_offset_kernel
+from gammamesh.engine.fringe import OFFSET_SD, build_offset_kernel
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.simultaneous import (
@@ -37,8 +37,8 @@ NARROW_SCATTER_SD = 0.15
 """[tuned] The sd(e) against which each source is tested where the residuals show open ground."""
 MIN_MEDIAN_SHARE = 0.5
 """[physics] Of the median step. If sources among the detectors add less, another causes it."""
-INSIDE_SPACINGS = 0.9
-"""[physics] A source this close to a detector lies among them."""
+INSIDE_SPACINGS, SPARSE_SPACINGS = 0.9, 1.5
+"""[physics] A source this close to a detector lies among them: anywhere, and within the bounds."""
 FLOOR_QUANTILE = 0.25
 """[tuned] The steps below it are the common level of the sources, from which a peak rises."""
 MAX_EVALUATION_COUNT = 12
@@ -158,14 +158,13 @@ def fit_source_sum(geometry: Geometry, steps: Measurement, typical_cps: float) -
     # A hotspot's core must not let the beams of its fringe pass for further sources.
     is_moderate = rows[:, 2].max(initial=0) < math.log(MAX_STRENGTH_RATIO * typical_cps)
     lifted = _list_read_slots(steps) if is_moderate else slots
-    squares_m2 = geometry.compute_squared_distances_m2(rows[:, :2].copy())[:, lifted]
-    is_inside = squares_m2.min(axis=1) < (INSIDE_SPACINGS * geometry.spacing_m) ** 2
+    is_inside = np.array([is_among(geometry, (x_m, y_m), lifted) for x_m, y_m, _ in rows], bool)
     misfit = np.mean(likelihoods[0].compute_residuals(rows, attenuation_per_m) ** 2)
     inside_cps = np.median(excesses[is_inside].sum(axis=0)[slots])
     if (
         is_inside.sum() < 2
         or misfit > 1 + MISFIT_SIGMAS * math.sqrt(2 / len(slots))
-        or inside_cps < MIN_MEDIAN_SHARE * np.median(steps.excess[slots])
+        or inside_cps < MIN_MEDIAN_SHARE * np.median((steps.excess - OFFSET_SD * steps.background)[slots])
     ):
         return None
     sources = []
@@ -187,6 +186,12 @@ def fit_source_sum(geometry: Geometry, steps: Measurement, typical_cps: float) -
     point, strength_cps, *_ = max(sources, key=lambda source: source.excess.max())
     strongest = Estimate(point, 0.0, strength_cps, 0.0, 0.0, attenuation_per_m)
     return SourceSum(sources, compute_total_nats((rows, attenuation_per_m)), strongest)
+
+
+def is_among(geometry: Geometry, point: Point, slots: Indexes) -> bool:
+    """Return whether `point` lies among the detectors of `slots`."""
+    reach = SPARSE_SPACINGS if geometry.get_distance_outside_m(point) < 0 else INSIDE_SPACINGS
+    return bool(geometry.compute_distances_m(point)[slots].min() < reach * geometry.spacing_m)
 
 
 def _list_read_slots(steps: Measurement) -> Indexes:

@@ -119,6 +119,7 @@ class TrackReviewer:
         """Track each of several sources that arrived together. Return whether one is new."""
         if (separation := self._companions.separate_sources(fit)) is None:
             return False
+        self._rivals.withdraw_overloads(separation.is_linear)
         self._tracker.apply_separation(separation, fit)
         for track in separation.misplaced:
             if not self._incidents.has_incident(track):
