@@ -54,12 +54,3 @@ def test_one_detector_that_steps_up_in_rising_rain_raises_no_alarm():
     site.add_shower(ONSET_S - 100)
     site.rates[ONSET_S:, find_nearest(site, site.generator.uniform(70, 320, 2), 1)] *= 1.3
     assert list_incidents(site.replay()[1]) == []
-
-
-@pytest.mark.xfail(reason="their sum is fitted as one distant source", raises=AssertionError)
-def test_six_sources_of_1000_cps_that_arrive_together_are_listed():
-    site = SyntheticSite(300, 3430001)
-    points = draw_points(site, 6, 85)
-    for point in points:
-        site.add_source(point, 1000.0, ONSET_S)
-    assert count_unlisted(site, points) == 0

@@ -7,7 +7,8 @@ import pytest
 
 from gammamesh.engine.groups import select_group
 from gammamesh.model.reading import NO_READING
-from tests.engine.synthetic import START_S, SyntheticSite, get_standing_decision
+from tests.engine.misreporting import find_nearest
+from tests.engine.synthetic import START_S, SyntheticSite, get_standing_decision, list_incidents
 
 ONSET_S = START_S + 200
 
@@ -119,3 +120,57 @@ def test_a_ring_of_strong_sources_is_not_taken_for_one_among_wrapped_counters(se
     monitor, decisions = site.replay()
     assert_each_is_listed(get_standing_decision(decisions, ONSET_S + 90), points)
     assert not monitor.get_health().detector_faults
+
+
+@pytest.mark.parametrize(
+    ("count", "strength_cps", "seed"),
+    [(2, 1000.0, 3500000), (4, 200.0, 3500007), (6, 1000.0, 3430001), (6, 1000.0, 3500011)],
+)
+def test_strong_sources_are_located_by_their_high_counters(count, strength_cps, seed):
+    site = SyntheticSite(300, seed)
+    points = draw_points(site, count, 85)
+    for point in points:
+        site.add_source(point, strength_cps, ONSET_S)
+    monitor, decisions = site.replay()
+    for decision in (get_standing_decision(decisions, ONSET_S + 30), decisions[-1]):
+        assert_each_is_listed(decision, points)
+        assert all(0.5 < source.strength_cps / strength_cps < 2 for source in decision.sources)
+    assert not monitor.get_health().detector_faults
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("fault", ["wrap", "fold back"])
+def test_the_ring_around_overloaded_counters_stays_one_incident(fault, seed):
+    site = SyntheticSite(300, seed)
+    site.add_source((190, 200), 7000.0 if fault == "wrap" else 30_000.0, ONSET_S)
+    if fault == "fold back":
+        site.rates *= np.exp(-site.rates * 200e-6)
+    counts = site.draw_counts()
+    assert len(list_incidents(site.replay(counts % 256 if fault == "wrap" else counts)[1])) == 1
+
+
+@pytest.mark.parametrize("seed", [1, 5])
+def test_a_faint_source_stands_out_from_the_scatter_of_open_ground(seed):
+    site, points = SyntheticSite(400, seed), [(156, 195), (234, 195)]
+    for point, strength_cps in zip(points, (35.0, 4.0), strict=True):
+        site.add_source(point, strength_cps, ONSET_S)
+    assert_each_is_listed(site.replay()[1][-1], points)
+
+
+@pytest.mark.parametrize("seed", [3, 5, 7])
+def test_a_group_that_steps_after_a_source_is_no_part_of_its_sum(seed):
+    site = SyntheticSite(600, seed)
+    site.add_source((90, 90), 15.0, ONSET_S)
+    site.rates[ONSET_S + 40 :, find_nearest(site, (280, 280), 5)] *= 1.2
+    assert len(list_incidents(site.replay()[1])) == 1
+
+
+def assert_a_pair_is_listed(strength_cps):
+    site, points = SyntheticSite(660), [(145, 195), (245, 195)]
+    for point in points:
+        site.add_source(point, strength_cps, START_S + 60)
+    assert_each_is_listed(site.replay()[1][-1], points)
+
+
+def test_two_strong_sources_that_arrive_together_100_m_apart_are_listed():
+    assert_a_pair_is_listed(2000)

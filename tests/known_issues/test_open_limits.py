@@ -3,8 +3,7 @@
 import pytest
 
 from gammamesh.evaluation.simulation.records import InvariantError
-from tests.engine.synthetic import START_S, SyntheticSite
-from tests.engine.test_simultaneous_sources import assert_each_is_listed
+from tests.engine.test_simultaneous_sources import assert_a_pair_is_listed
 from tests.protocol.link import test_radio
 from tests.region import test_region_time
 
@@ -13,12 +12,8 @@ pytestmark = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("strength_cps", [3.5, 2000])
-def test_two_sources_that_arrive_together_100_m_apart_are_listed(strength_cps):
-    site, points = SyntheticSite(660), [(145, 195), (245, 195)]
-    for point in points:
-        site.add_source(point, strength_cps, START_S + 60)
-    assert_each_is_listed(site.replay()[1][-1], points)
+def test_two_faint_sources_that_arrive_together_100_m_apart_are_listed():
+    assert_a_pair_is_listed(3.5)
 
 
 def test_an_oscillator_that_gains_20_percent_moves_no_stamp():

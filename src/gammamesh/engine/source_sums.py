@@ -164,7 +164,8 @@ def fit_source_sum(geometry: Geometry, steps: Measurement, typical_cps: float) -
     if (
         is_inside.sum() < 2
         or misfit > 1 + MISFIT_SIGMAS * math.sqrt(2 / len(slots))
-        or inside_cps < MIN_MEDIAN_SHARE * np.median((steps.excess - OFFSET_SD * steps.background)[slots])
+        or inside_cps
+        < MIN_MEDIAN_SHARE * np.median((steps.excess - OFFSET_SD * steps.background)[slots])
     ):
         return None
     sources = []
