@@ -31,7 +31,7 @@ A second search now starts from every peak. And a source whose nearest detectors
 region. On 12 sites with sources anywhere 85 m apart, the unlisted of nine of 5 cps fell from 22 to 5 of 108, and those of six of 100 cps from
 6 to 1 of 72. The engine's CPU time rose by 9% to 27% in the campaigns that have a regional step.
 
-**Still open: a source in a gap between detectors** (`simultaneous` 3310019). Its step lifts too few detectors to start the fit.
+**[Fixed later](bug-strong-sources-fitted-as-one.md): a source in a gap between detectors** (`simultaneous` 3310019). Its step lifts too few detectors to start the fit.
 Starting it at every sharp onset found the source, but with 8 to 13 nats, and listed no further source on 60 other sites. That was not kept.
 
 **Still open: a pulsed source.** A 5 cps source that is on for 10 s a minute alarmed on 2 of 6 sites. On three, no pulse came within

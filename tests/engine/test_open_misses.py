@@ -6,7 +6,6 @@ import pytest
 
 from tests.engine.misreporting import find_nearest
 from tests.engine.synthetic import START_S, SyntheticSite, list_incidents
-from tests.engine.test_simultaneous_sources import draw_points
 
 ONSET_S = START_S + 200
 

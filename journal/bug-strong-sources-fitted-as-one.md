@@ -1,0 +1,38 @@
+# Strong sources that arrived together were one incident between them
+
+**Found by** the independent tester of the engine, and the `simultaneous` campaign (seed 3310019).
+
+**How it showed.** Two sources of 1,000 cps, 108 m apart, were listed as one of 2,700 cps midway. Six were listed as one of 20,000 cps,
+and 32 healthy counters were quarantined as `overloaded`.
+
+**Cause.** The fit of a sum left out every counter above 200 cps, because it might be overloaded. Only those counters separate strong
+sources. The fit also needed a step of the whole region, and took an offset of 1% of the background for a distant source's fringe.
+
+**Fix.**
+
+- The sum uses every counter whose counts are Poisson, and withdraws its quarantine. Its rival, one source, may make counters fold back.
+- It is fitted after every sharp arrival, with a scatter of 0.15 where its residuals are that small, and corrects a misfitted track.
+- A source that is only likely, or whose step lies in a gap, becomes an `unverified` item.
+
+| Sources, 85 m or more apart, on 20 sites that were used in development | Unlisted after 130 s, before | After |
+|---|---|---|
+| 4 of 200 cps | 14 of 80 | 0 |
+| 6 of 1,000 cps | 116 of 120 | 0 |
+| 3 of 3,000 cps, with scatter | 18 of 60 | 0 |
+| 4 of 33 to 1,000 cps, with scatter | 8 of 80 | 0 |
+| 9 of 5 cps, with scatter | 9 of 180 | 2 |
+
+**What failed.** The trials without a second source were 330 hotspots with beams, lobes and nine kinds of overload, and 360 weaker
+sources with a shower, a fault, a group or a stack.
+
+| Attempt | Result |
+|---|---|
+| Leaving out only the counters that wrap | 2 hotspots became 3 and 6 incidents on the ring around them. No high counter is used once two wrap. |
+| A sum at every arrival, without dating each source | A group that stepped minutes later alarmed on 5 more of 30 sites, and most faults made an item. |
+| Tracks for the sources of a step in a gap | Second incidents rose from 25 to 51 of 360: a stack or a group in the same gap has that shape. |
+
+**Open.** 4 cps that arrive 78 m from 35 cps, both between detectors, are listed on 5 of 15 sites (3 before) and an item on 4 more.
+Of 15 such faint sources, each was listed or an item 5 minutes after the stronger one had left. Strong sources that arrive a few
+seconds apart left a ghost on 2 of 20 sites: the search for companions fits at most 110 cps, and runs before the sum has 9 s of counts.
+
+**Tests.** `tests/engine/test_simultaneous_sources.py`. The open case is in `tests/engine/test_open_misses.py`.
