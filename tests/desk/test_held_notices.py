@@ -135,3 +135,25 @@ def test_an_old_own_all_clear_is_retried_without_quorum_unless_a_peer_is_ahead(
         wait_until(lambda: desk.peers[0].is_checked and desk.webhook.held_ids)
         time.sleep(2 * HOLD_CHECK_INTERVAL_S)
     wait_until(lambda: (("1-1", "disposition") in receiver.list_events()) == (peer_sequence != 2))
+
+
+@pytest.mark.parametrize("is_queued", [True, False])
+def test_a_new_own_all_clear_waits_while_a_peer_is_ahead(
+    failing_desk, create_desk, receiver, monkeypatch, is_queued
+):
+    failing_desk.stop()
+    region, peer = int(is_queued), create_desk().start()
+    incident_id = f"{region}-1"
+    decisions = [build_decision(region, n, build_source(incident_id)) for n in (1, 2)]
+    peer.publish(*decisions)
+    failing_desk.options["peer_urls"] = (peer.url,)
+    monkeypatch.setattr(StatusBoard, "is_current", lambda *_: False)
+    desk = failing_desk.start().desk
+    wait_until(lambda: desk.peers[0].is_checked and desk.webhook.held_ids)
+    receiver.choose_status = lambda payload: 204
+    if not is_queued:
+        failing_desk.post_action(f"/api/incidents/{incident_id}/disposition", disposition="false")
+    time.sleep(3 * HOLD_CHECK_INTERVAL_S)
+    assert (incident_id, "disposition") not in receiver.list_events()
+    failing_desk.publish(decisions[1])
+    wait_until(lambda: (incident_id, "disposition") in receiver.list_events())

@@ -22,6 +22,8 @@ class AcceptanceRegistry:
 
     `requests` lists each (region, acceptance) that its region has yet to log. The regions are those
     that can see the circle in the present plan, so one that a split has created is among them.
+    An acceptance of an earlier release covers any source in its circle, so the regions for which it
+    was not made get only its revocation.
     """
 
     def __init__(
@@ -46,14 +48,18 @@ class AcceptanceRegistry:
             acceptances[key] = item.acceptance
             # A peer with a newer plan revision may name regions that this desk lacks.
             regions[key].update(one for one in item.regions if one < len(places.geography.layouts))
+        revoked_keys = {
+            item.key
+            for item in logged.values()
+            if item.is_revoked or _is_widened(acceptances[item.key], item)
+        }
         for key, acceptance in acceptances.items():
-            circle = acceptance.x_m, acceptance.y_m, acceptance.radius_m
-            regions[key].update(places.geography.find_observing_regions(*circle))
             background_id, record = format_acceptance_id(key), records_by_key.get(key)
+            is_revoked = background_id in revokers or key in revoked_keys
+            if is_revoked or acceptance.max_strength_cps is not None:
+                circle = acceptance.x_m, acceptance.y_m, acceptance.radius_m
+                regions[key].update(places.geography.find_observing_regions(*circle))
             states = {region: logged.get((region, key)) for region in sorted(regions[key])}
-            is_revoked = background_id in revokers or any(
-                state and state.is_revoked for state in states.values()
-            )
             requests = [
                 (region, structs.replace(acceptance, is_revoked=is_revoked))
                 for region, state in states.items()
@@ -116,6 +122,11 @@ class AcceptanceRegistry:
                 location_text=places.describe_position(region, item.x_m, item.y_m),
                 acceptance=next(pending_ids, None),
             )
+
+
+def _is_widened(requested: Acceptance, logged: Acceptance) -> bool:
+    """Return whether a node of an earlier release logged one for no source as one for all."""
+    return requested.max_strength_cps == 0 and logged.max_strength_cps is None
 
 
 def _get_state(is_revoked: bool, is_logged: bool) -> AcceptanceState:

@@ -57,7 +57,11 @@ class PeerFollower:
     def may_be_ahead(self, sequences: list[int]) -> bool:
         """Return False only if the peer has just said that it has no decision after `sequences`."""
         is_known = self.last_error is None and len(self._sequences) == len(sequences)
-        return not is_known or any(map(operator.gt, self._sequences, sequences))
+        return not is_known or self.is_ahead(sequences)
+
+    def is_ahead(self, sequences: list[int]) -> bool:
+        """Return whether the peer's last answer named a decision after `sequences`."""
+        return any(map(operator.gt, self._sequences, sequences))
 
     async def run(self) -> None:
         page = _RawPage("", 0, [])

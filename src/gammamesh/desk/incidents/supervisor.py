@@ -40,6 +40,7 @@ class Synchronization(NamedTuple):
     get_evidence_time_s: Callable[[int], float] = lambda region: 0
     may_peer_be_ahead: Callable[[], bool] = lambda: True
     is_refetching: Callable[[list[int]], bool] = lambda regions: False
+    is_peer_ahead: Callable[[], bool] = lambda: False
 
 
 class IncidentSupervisor:
@@ -186,9 +187,9 @@ class IncidentSupervisor:
     def may_be_outdated(self, incident_id: str, *, is_queued: bool = False) -> bool:
         """Return whether decisions or records that this desk lacks may make the incident sound.
 
-        False if an operator has just answered it at this desk, since no other may announce that.
-        If its notice `is_queued`, that also holds across a restart, and later for as long as no
-        peer has a newer decision, which it may have announced.
+        False if an operator has just answered it at this desk, since no other may announce that,
+        unless a peer has reported a newer decision, which it may have announced. If its notice
+        `is_queued`, that also holds across a restart, and later for as long as every peer answers.
         """
         if (entry := self._board.find_entry(incident_id)) is None:
             return False
@@ -199,6 +200,7 @@ class IncidentSupervisor:
             own
             and self._is_recent(own.created_at)
             and (is_queued or own.created_at >= self._started_at)
+            and not synchronization.is_peer_ahead()
         ):
             return False
         is_newest = bool(own and is_queued and not synchronization.may_peer_be_ahead())

@@ -1,0 +1,16 @@
+# A lagging desk's own all-clear followed its peer's alarm
+
+**Found by** an independent tester of the clients.
+
+**How it showed.** Desk 0 lost its radio, the source tripled, and desk 1 escalated. An operator at desk 0 recorded Innocent.
+The receiver refused that notice once, so its retry, an AllClear, was the last.
+
+**Cause.** An own all-clear was exempt from the hold for 5 minutes, even if the peer had reported newer decisions.
+
+**Fix.** Such a report ends the exemption. The peer has the record, and sends the all-clear if it still covers the source.
+
+**Cost.** If the region is down for both desks, and this one is behind, neither sends it until the region returns.
+
+**Limit.** A peer's report can be 5 s old, and there is none just after a start or between cut-off desks.
+
+**Test.** `test_a_new_own_all_clear_waits_while_a_peer_is_ahead` in `tests/desk/test_held_notices.py`.

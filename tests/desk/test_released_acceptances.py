@@ -1,0 +1,33 @@
+"""An acceptance without a limit, as earlier releases stored it, beside a border."""
+
+import pytest
+from msgspec.structs import replace
+
+from gammamesh.model.decision import Acceptance
+from tests.desk.virtual_desk import PLACES
+
+ACCEPTANCE = Acceptance(key=7, x_m=100, y_m=390, radius_m=30, time_s=9000)
+
+
+@pytest.mark.parametrize("has_record", [True, False])
+def test_a_neighbor_gets_only_the_revocation(virtual_desk, has_record):
+    desk, regions = virtual_desk, PLACES.geography.find_observing_regions(100, 390, 30)
+    assert regions == [0, 1]
+    if has_record:
+        desk.append_record("acceptance", "circle", acceptance=ACCEPTANCE, regions=(1,))
+        assert desk.supervisor.acceptances.requests == [(1, ACCEPTANCE)]
+    desk.publish(1, acceptance=ACCEPTANCE)
+    assert desk.supervisor.acceptances.requests == []
+    desk.append_record("revocation", "acceptance-7")
+    revocation = replace(ACCEPTANCE, is_revoked=True)
+    assert desk.supervisor.acceptances.requests == [(region, revocation) for region in regions]
+
+
+def test_a_node_that_ignores_the_limit_of_a_circles_acceptance_closes_no_alarm(virtual_desk):
+    desk, scoped = virtual_desk, replace(ACCEPTANCE, max_strength_cps=0.0)
+    desk.report(y_m=380.0)
+    desk.respond()
+    desk.append_record("acceptance", "circle", acceptance=scoped, regions=(1,))
+    desk.drop_all(acceptance=ACCEPTANCE)
+    assert desk["a"].state == "active"
+    assert desk.supervisor.acceptances.backgrounds["acceptance-7"].state == "revoking"
