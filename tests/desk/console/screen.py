@@ -42,6 +42,8 @@ class Screen:
         return self.banner.locator(f".counters [data-key={status}] strong")
 
     def acknowledge(self) -> None:
+        """A click answers what the screen showed one reaction time, 1 s, before it."""
+        self.page.wait_for_timeout(1050)
         self.banner.get_by_role("button", name="Acknowledge").click()
         expect_silence(self.page)
 

@@ -1,5 +1,6 @@
 """Outages, "not yet" and the health page: nothing broken is hidden, and nothing else is faulted."""
 
+import asyncio
 import shutil
 
 import numpy as np
@@ -212,6 +213,21 @@ def test_a_lagging_desk_does_not_silence_the_rise_that_it_lacks(screen):
     screen.desk.post_action("/api/incidents/0-2/acknowledge")
     restart_without_update(screen, build_alarm_source(strength_cps=90))
     expect_sound(screen.page, "alarm")
+
+
+def test_plots_that_wait_for_a_region_leave_the_overview_a_connection(screen, monkeypatch):
+    async def wait_for_region(*_, **__):
+        await asyncio.sleep(3600)
+
+    monkeypatch.setattr(screen.desk.desk.readings, "fetch_readings", wait_for_region)
+    sources = [build_alarm_source(f"0-2.{index}", x_m=60.0 * index) for index in range(1, 8)]
+    screen.publish(*sources)
+    for source in sources:
+        with screen.page.expect_request(f"**/api/incidents/{source.incident}/counts*"):
+            screen.open_view(f"incident/{source.incident}")
+    for region in (1, 2):  # The first may answer a poll that already has its connection.
+        screen.publish(build_alarm_source(f"{region}-2", x_m=900.0 * region), region=region)
+        expect(screen.get_counter("alarm")).to_have_text(str(region + 1), timeout=60_000)
 
 
 def test_desk_with_a_full_disk_shows_and_sounds_a_new_alarm(screen):

@@ -4,6 +4,10 @@ const REQUEST_TIMEOUT_MS = 10_000;
 const RESOURCE_TIMEOUT_MS = 120_000;
 const RESOURCE_RETRY_MS = 10_000;
 const MAX_RESOURCE_COUNT = 100;
+/** A browser has six connections to a desk. The overview and the operator's actions need theirs. */
+const MAX_LOADING_COUNT = 3;
+/** A view asks for each of its resources at least once a second. */
+const UNUSED_TIMEOUT_MS = 2000;
 
 export class RequestError extends Error {
   constructor(message, status, body) {
@@ -13,7 +17,8 @@ export class RequestError extends Error {
   }
 }
 
-export async function sendRequest(path, { body, timeoutMs = REQUEST_TIMEOUT_MS, key } = {}) {
+export async function sendRequest(path, options = {}) {
+  const { body, timeoutMs = REQUEST_TIMEOUT_MS, key, signal } = options;
   const token = sessionStorage.getItem("token");
   // fetch() rejects some other characters in a header with the same error as a network failure.
   if (!/^[!-~]+$/.test(token ?? ""))
@@ -24,7 +29,7 @@ export async function sendRequest(path, { body, timeoutMs = REQUEST_TIMEOUT_MS, 
     method: body ? "POST" : "GET",
     headers,
     body: body && JSON.stringify(body),
-    signal: AbortSignal.timeout(timeoutMs),
+    signal: AbortSignal.any([AbortSignal.timeout(timeoutMs), signal].filter(Boolean)),
   });
   if (response.ok) return response;
   const error = await response.json().catch(() => ({ detail: response.statusText }));
@@ -38,6 +43,7 @@ export async function requestJson(path, options) {
 
 export class ResourceCache {
   #entries = new Map();
+  #loading = new Map();
 
   constructor(handleChange) {
     this.handleChange = handleChange;
@@ -54,23 +60,35 @@ export class ResourceCache {
     if (this.#entries.size > MAX_RESOURCE_COUNT) {
       this.#entries.delete(this.#entries.keys().next().value);
     }
+    entry.usedTime = performance.now();
     const isRetryDue = entry.error && performance.now() > entry.retryTime;
     if (!entry.isLoading && (entry.version !== version || entry.path !== path || isRetryDue)) {
-      this.#load(path, entry, version);
+      if (this.#loading.size < MAX_LOADING_COUNT) this.#load(path, entry, version);
+      else this.#abortUnusedRequests();
     }
     return entry;
   }
 
+  #abortUnusedRequests() {
+    for (const [entry, controller] of this.#loading) {
+      if (performance.now() > entry.usedTime + UNUSED_TIMEOUT_MS) controller.abort();
+    }
+  }
+
   async #load(path, entry, version) {
     Object.assign(entry, { isLoading: true, path, version });
+    const controller = new AbortController();
+    const { signal } = controller;
+    this.#loading.set(entry, controller);
     try {
-      entry.value = await requestJson(path, { timeoutMs: RESOURCE_TIMEOUT_MS });
+      entry.value = await requestJson(path, { timeoutMs: RESOURCE_TIMEOUT_MS, signal });
       Object.assign(entry, { error: null, loadedPath: path });
     } catch (error) {
       if (entry.loadedPath !== path) entry.value = undefined;
       entry.error = error instanceof RequestError ? error.message : "The desk did not answer.";
-      entry.retryTime = performance.now() + RESOURCE_RETRY_MS;
+      entry.retryTime = signal.aborted ? 0 : performance.now() + RESOURCE_RETRY_MS;
     }
+    this.#loading.delete(entry);
     entry.isLoading = false;
     this.handleChange();
   }
