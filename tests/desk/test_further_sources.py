@@ -32,6 +32,19 @@ def test_a_merge_does_not_undo_the_count_of_a_known_source(virtual_desk):
     assert virtual_desk["a"].needs_attention
 
 
+def test_a_merge_keeps_the_count_of_a_source_whose_estimate_is_old(virtual_desk):
+    virtual_desk.append_record("known_source", limits=replace(CLINIC, radius_m=150))
+    standing = build_estimate("a", virtual_desk.clock.time_s + 5)
+    virtual_desk.clock.time_s += 5
+    virtual_desk.publish(0, standing)
+    virtual_desk.clock.time_s += 360
+    parked = replace(build_estimate("b", virtual_desk.clock.time_s), x_m=standing.x_m + 60)
+    for sources in ([parked], [replace(parked, merged_into="a")], []):
+        virtual_desk.publish(0, standing, *sources)
+        assert virtual_desk["a"].changes == ["2 sources where Clinic has 1"]
+        virtual_desk.clock.time_s += 60
+
+
 @pytest.mark.parametrize(
     ("is_acknowledged", "expected"), [(False, "alarm"), (True, "acknowledged")]
 )

@@ -135,11 +135,24 @@ def are_distinct(first: Sighting, second: Sighting) -> bool:
     """
     if first.region != second.region or first.source.incident == second.source.incident:
         return False
-    return any(
-        is_displaced(one, other) and not is_reachable(one, other)
-        for one, other in itertools.product(first.estimates, second.estimates)
-        if abs(one.time_s - other.time_s) <= SIMULTANEOUS_S
-    )
+    for stays in itertools.product(_list_stays(first), _list_stays(second)):
+        time_s = max(item.time_s for item, _ in stays)
+        if any(last_s < time_s - SIMULTANEOUS_S for _, last_s in stays):
+            continue
+        one, other = (structs.replace(item, time_s=min(time_s, last_s)) for item, last_s in stays)
+        if is_displaced(one, other) and not is_reachable(one, other):
+            return True
+    return False
+
+
+def _list_stays(sighting: Sighting) -> Iterator[tuple[Estimate, float]]:
+    """Yield each estimate with the last time that it holds for. A standing one is not renewed."""
+    for item, later in itertools.pairwise(sighting.estimates):
+        has_returned = any(part.first.sequence == later.sequence for part in sighting.presences)
+        has_left = has_returned or is_displaced(item, later)
+        yield item, item.time_s if has_left else max(item.time_s, later.time_s)
+    last, source = sighting.estimates[-1], sighting.source
+    yield last, last.time_s if source.is_moving or source.merged_into else sighting.end_s
 
 
 def update_sightings(sightings: Mapping[str, Sighting], receipt: Receipt) -> Iterator[Sighting]:
