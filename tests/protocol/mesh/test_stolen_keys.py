@@ -62,14 +62,35 @@ def test_a_single_forged_count_with_a_rightly_guessed_tag_is_noticed():
     assert region.list_forging_slots() or count_forged_readings(region) == 0
 
 
-@pytest.mark.parametrize("generation", [None, 0, 1, 2, 4])
-def test_a_detector_with_another_revision_of_its_plan_is_no_forger(generation):
+def start_replaced_detector(generation):
+    """Return (region, first, others). The replicas expect generation 3 of the first detector."""
     replicas, (first, *others) = plan_region(3, 3, 100.0)
     replicas = [replace(plan, slot_generations={first.slot: 3}) for plan in replicas]
     key = b""
     if generation is not None:
         key = derive_detector_key(replicas[0].region_key, first.slot, generation)
-    region = Region((replicas, [replace(first, tag_key=key), *others]), LOSSLESS)
+    return Region((replicas, [replace(first, tag_key=key), *others]), LOSSLESS), first, others
+
+
+@pytest.mark.parametrize("generation", [0, 1, 2])
+def test_no_count_of_a_revoked_key_enters_the_log(generation):
+    region, first, _ = start_replaced_detector(generation)
+    expected = region.ledger.get_head(first.slot)
+    region.run_for(120)
+    assert region.ledger.get_head(first.slot) == expected
+
+
+def test_a_replaced_detector_delivers_its_last_count_whatever_its_tag():
+    region, _, _ = start_replaced_detector(3)
+    for _ in range(30):
+        region.run_for(3)
+        region.drain()
+        assert region.list_lost_readings() == []
+
+
+@pytest.mark.parametrize("generation", [None, 0, 1, 2, 4])
+def test_a_detector_with_another_revision_of_its_plan_is_no_forger(generation):
+    region, _, others = start_replaced_detector(generation)
     region.run_for(20)
     assert all(region.ledger.get_head(plan.slot) > SITE_ORIGIN_S + 15 for plan in others)
     assert region.list_forging_slots() == []

@@ -30,11 +30,26 @@ class RegionAuthenticator:
         self._region_tagger = Tagger(plan.region_key)
         slots = plan.layout.list_owned_slots(plan.layout.region)
         self._taggers = {slot: self._create_tagger(slot) for slot in slots}
+        self._revoked_taggers = {
+            slot: [
+                self._create_tagger(slot, step)
+                for step in range(-min(generation, MAX_EARLIER_KEY_COUNT), 0)
+            ]
+            for slot, generation in plan.slot_generations.items()
+            if plan.requires_tags
+        }
+        self._ambiguous_times_s: dict[tuple[int, int], int] = {}
         self._slots = {plan.layout.detectors[slot].index: slot for slot in slots}
         self._forgery_timeouts: dict[int, float] = {}
 
     def is_forging(self, peer: int, now: float) -> bool:
         return now < self._forgery_timeouts.get(peer, -math.inf)
+
+    def get_untrusted_time_s(self, peer: int, slot: int, time_s: int, now: float) -> int:
+        """Return the last second before `time_s` whose count only a run can deliver, or -1."""
+        if self.is_forging(peer, now):
+            return time_s - 1
+        return min(self._ambiguous_times_s.get((peer, slot), -1), time_s - 1)
 
     def list_forging_slots(self, now: float) -> list[int]:
         """Return the slots of the linked detectors through which forgeries have lately arrived."""
@@ -44,12 +59,19 @@ class RegionAuthenticator:
     def select_readings(
         self, peer: int, time_s: int, tagged_counts: dict[int, int], now: float
     ) -> list[Reading]:
-        """Return the authentic readings of one second. A forging link may have guessed any tag."""
+        """Return the authentic readings of one second. A forging link may have guessed any tag.
+
+        A tag that is also a revoked key's proves nothing: its holder can try without a report.
+        """
         readings = []
         for slot, tagged_count in tagged_counts.items():
             count, tag = split_tagged_count(tagged_count)
             compute_tag = methodcaller("compute_count_tag", time_s, count)
-            if self._verify_tag(peer, slot, tag, compute_tag, now):
+            if not self._verify_tag(peer, slot, tag, compute_tag, now):
+                continue
+            if tag in map(compute_tag, self._revoked_taggers.get(slot, ())):
+                self._ambiguous_times_s[peer, slot] = time_s
+            else:
                 readings.append((slot, time_s, count))
         return [] if self.is_forging(peer, now) else readings
 
@@ -85,9 +107,8 @@ class RegionAuthenticator:
         if not self._plan.requires_tags or tag == compute_tag(self._taggers[slot]):
             return True
         self._radio.rejected_frame_count += 1
-        earlier_count = min(self._plan.slot_generations.get(slot, 0), MAX_EARLIER_KEY_COUNT)
-        steps = (*range(-earlier_count, 0), 1)
-        if tag and all(tag != compute_tag(self._create_tagger(slot, step)) for step in steps):
+        taggers = [*self._revoked_taggers.get(slot, ()), self._create_tagger(slot, 1)]
+        if tag and tag not in map(compute_tag, taggers):
             self._forgery_timeouts[peer] = now + FORGERY_TIMEOUT_S
         return False
 
