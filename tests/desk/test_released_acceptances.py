@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from gammamesh.model.decision import Acceptance
+from gammamesh.protocol.codec.decision_codec import decode_acceptance, encode_acceptance
 from tests.desk.virtual_desk import PLACES
 
 ACCEPTANCE = Acceptance(key=7, x_m=100, y_m=390, radius_m=30, time_s=9000)
@@ -31,3 +32,15 @@ def test_a_node_that_ignores_the_limit_of_a_circles_acceptance_closes_no_alarm(v
     desk.drop_all(acceptance=ACCEPTANCE)
     assert desk["a"].state == "active"
     assert desk.supervisor.acceptances.backgrounds["acceptance-7"].state == "revoking"
+
+
+def test_a_revocation_names_the_incident_that_its_acceptance_did_not(virtual_desk):
+    desk = virtual_desk
+    desk.report("0-1", y_m=380.0)
+    seen = desk.board.find_entry("0-1").revision
+    desk.append_record("acceptance", "0-1", acceptance=ACCEPTANCE, regions=(0,), seen=seen)
+    desk.drop_all(acceptance=ACCEPTANCE)
+    desk.append_record("revocation", "acceptance-7")
+    requests = desk.supervisor.acceptances.requests
+    received = [decode_acceptance(encode_acceptance(item)) for _, item in requests]
+    assert [(item.is_revoked, item.incidents) for item in received] == [(True, ("0-1",))] * 2

@@ -60,8 +60,9 @@ class AcceptanceRegistry:
                 circle = acceptance.x_m, acceptance.y_m, acceptance.radius_m
                 regions[key].update(places.geography.find_observing_regions(*circle))
             states = {region: logged.get((region, key)) for region in sorted(regions[key])}
+            request = _build_revocation(acceptance, record) if is_revoked else acceptance
             requests = [
-                (region, structs.replace(acceptance, is_revoked=is_revoked))
+                (region, request)
                 for region, state in states.items()
                 if state is None or state.is_revoked != is_revoked
             ]
@@ -122,6 +123,13 @@ class AcceptanceRegistry:
                 location_text=places.describe_position(region, item.x_m, item.y_m),
                 acceptance=next(pending_ids, None),
             )
+
+
+def _build_revocation(acceptance: Acceptance, record: Record | None) -> Acceptance:
+    """It names the incident to reopen, also if an earlier release's acceptance did not."""
+    if acceptance.max_strength_cps is None and record is not None and record.seen is not None:
+        acceptance = structs.replace(acceptance, incidents=(record.subject,), max_strength_cps=0.0)
+    return structs.replace(acceptance, is_revoked=True)
 
 
 def _is_widened(requested: Acceptance, logged: Acceptance) -> bool:
