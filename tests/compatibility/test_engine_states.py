@@ -9,7 +9,8 @@ from msgspec.structs import replace
 
 from gammamesh.engine.lifecycle import State
 from gammamesh.engine.monitor import RegionMonitor
-from gammamesh.engine.state_codec import FORMAT_VERSION, decode_state
+from gammamesh.engine.state_codec import FORMAT_VERSION, decode_state, encode_state
+from gammamesh.model.citations import find_citation
 from gammamesh.model.decision import Verdict
 from gammamesh.protocol.codec.decision_codec import decode_decision
 from tests.compatibility.record_engine_state import (
@@ -67,3 +68,17 @@ def test_version_1_keeps_the_incidents_of_its_log():
     assert all(decision.verdict is Verdict.ALARM for decision in decisions)
     assert all({source.incident for source in d.sources} == expected for d in decisions)
     assert get_states(monitor) == dict.fromkeys(expected, State.OPEN) | {"1-4": State.REMOTE}
+
+
+def test_a_revocation_does_not_repeat_a_citation_that_a_split_may_have_passed_on():
+    monitor, logged, _ = restore_monitor(2, 0)
+    state, site = decode_state(monitor.export_state()), build_site()
+    next(item for item in state.incidents if item.state is State.ACCEPTED).id = "2-1"
+    monitor = RegionMonitor(site.layout, CONFIG, encode_state(replace(state, reference_m=0.0)))
+    monitor.apply_decision(logged[-1])
+    monitor.add_counts(monitor.resume_s, site.draw_counts()[monitor.resume_s :])
+    monitor.advance(state.time_s + 60)
+    acceptance = next(decision.acceptance for decision in logged if decision.acceptance)
+    revocation = monitor.accept_background(replace(acceptance, is_revoked=True))
+    citation = find_citation(revocation, "2-1")
+    assert min(batch.first_s for batch in citation.batches) > acceptance.time_s

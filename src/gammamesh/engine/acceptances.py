@@ -12,7 +12,7 @@ from gammamesh.engine.changes import find_bins
 from gammamesh.engine.evidence import NORMAL_95
 from gammamesh.engine.fit import Estimate
 from gammamesh.engine.geometry import Geometry
-from gammamesh.engine.lifecycle import Event, Incident, State, apply_event
+from gammamesh.engine.lifecycle import Event, Incident, State, apply_event, get_rank
 from gammamesh.engine.state import EngineState
 from gammamesh.engine.track import Track, TrackState
 from gammamesh.model.decision import Acceptance
@@ -167,3 +167,12 @@ def _is_subject(state: EngineState, incident: Incident, acceptance: Acceptance) 
 
 def _is_bound(incident: Incident, acceptance: Acceptance) -> bool:
     return incident.acceptance_key == acceptance.key or incident.id in acceptance.incidents
+
+
+def drop_inherited_citations(state: EngineState, region: int) -> None:
+    """In releases without `reference_m`, a split passed on citations of the parent's archive."""
+    for incident in () if state.reference_m else state.incidents:
+        is_foreign = incident.id is not None and get_rank(incident.id)[0] != region
+        if is_foreign and incident.state is State.ACCEPTED and (track := incident.track):
+            track.is_external |= track.citation is not None
+            track.citation = None
