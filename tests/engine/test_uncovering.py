@@ -70,13 +70,14 @@ def test_a_departure_far_from_the_peak_is_as_likely_as_one_at_it():
     assert far == pytest.approx(near, abs=2.5)
 
 
-def find_levels(levels_cps, changes=(), wetness=0.0):
+def find_levels(levels_cps, changes=(), wetness=0.0, sd_cps=0.0):
     """Return the open-ground levels after an edge at OPEN_CPS, and one at `levels_cps`."""
     states = np.zeros((2, smoother.ROW_COUNT, 100))
     states[:, smoother.REFERENCE], states[:, smoother.LEVEL] = OPEN_CPS, (OPEN_CPS, levels_cps)
     weathers = np.zeros((2, smoother.WEATHER_COUNT))
     weathers[1, smoother.PEAK] = wetness
-    return find_open_levels(list(changes), np.array([0, 600]), states, weathers)
+    states[1, smoother.P_LL], is_provisional = sd_cps**2, np.zeros(100, bool)
+    return find_open_levels(list(changes), np.array([0, 600]), states, weathers, is_provisional)
 
 
 def test_only_a_dry_local_rise_without_a_source_is_a_new_open_level():
@@ -89,6 +90,7 @@ def test_only_a_dry_local_rise_without_a_source_is_a_new_open_level():
     assert find_levels(OPEN_CPS + rise, wetness=0.1) == pytest.approx(OPEN_CPS)
     assert find_levels(OPEN_CPS - rise) == pytest.approx(OPEN_CPS)
     assert find_levels(1.06 * OPEN_CPS) == pytest.approx(OPEN_CPS), "a common drift"
+    assert find_levels(OPEN_CPS + rise, sd_cps=3.0) == pytest.approx(OPEN_CPS), "within its error"
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -9,7 +9,7 @@ import math
 import numpy as np
 
 from gammamesh.engine.arrays import Floats, Indexes, Point, Span
-from gammamesh.engine.changes import ChangeKind
+from gammamesh.engine.changes import ChangeKind, build_inputs
 from gammamesh.engine.fit import predict_excess
 from gammamesh.engine.geometry import SHARED_POSITION_SPACINGS, Geometry, build_grid
 from gammamesh.engine.parameters import PARAMETERS
@@ -23,6 +23,7 @@ from gammamesh.engine.smoother import (
     REFERENCE,
     RESPONSE,
     SCORE,
+    TRANSIENT_VARIANCE,
 )
 from gammamesh.engine.state import EngineState
 from gammamesh.engine.succession import SAME_MOUNT_SD
@@ -47,11 +48,24 @@ RISE_NATS = 6.0
 """[tuned] A target source exceeds this. Noise does in a few percent of the real moves."""
 
 
+def discount_transients(state: EngineState, slots: Indexes) -> Floats:
+    """Return `state.sums` [2, bins, slots], with each bin weighted as the smoother weights it.
+
+    A bin in which a source passed, arrived or left holds an unknown part of its excess.
+    """
+    sums = state.sums[:, :, slots]
+    inputs = build_inputs(list(state.changes.values()), state.edges_s, state.prior.shape[1])
+    count_variances = sums[1] ** 2 * inputs[:, TRANSIENT_VARIANCE, slots]
+    discounted: Floats = sums / (1 + count_variances / np.maximum(sums[0], 1))
+    return discounted
+
+
 class NewSlots:
     """`slots` have no level yet, and enough readings in the bins of `state` to learn one."""
 
     def __init__(self, geometry: Geometry, state: EngineState, slots: Indexes) -> None:
         self._geometry, self._state, self._slots = geometry, state, slots
+        self._exposures_s = discount_transients(state, slots)[1]
         positions = geometry.positions
         distances = np.sqrt(geometry.compute_squared_distances_m2(positions[slots]))
         distances /= geometry.spacing_m
@@ -142,7 +156,7 @@ class NewSlots:
         return backgrounds_cps
 
     def _average_bins(self, values: Floats) -> Floats:
-        means: Floats = np.average(values, axis=0, weights=self._state.sums[1][:, self._slots])
+        means: Floats = np.average(values, axis=0, weights=self._exposures_s)
         return means
 
     def _predict_backgrounds(self, states: Floats, rates_cps: Floats) -> Floats:
@@ -159,7 +173,7 @@ class NewSlots:
     def _compute_variances(self, states: Floats, rates_cps: Floats) -> Floats:
         """Return the counting variance of `rates_cps`, plus that of the predecessors' levels."""
         state = self._state
-        variances: Floats = state.dispersion * rates_cps / state.sums[1][:, self._slots].sum(axis=0)
+        variances: Floats = state.dispersion * rates_cps / self._exposures_s.sum(axis=0)
         variances += self._scales**2 * states[-1, P_LL, self._predecessors]
         return variances
 

@@ -96,6 +96,7 @@ class Yards:
         """Record the detectors that read well below their open-ground level, in dry weather.
 
         An obstruction that arrives slowly, or among others, may never be accepted as one.
+        A deficit against a provisional REFERENCE may be that estimate's error.
         """
         newest, weather = fit.states[-1], fit.weathers[-1]
         slots = np.flatnonzero((newest[smoother.REFERENCE] > 0) & (fit.sums[1, -1] > 0))
@@ -106,7 +107,8 @@ class Yards:
         ratios = rates_cps[slots] / newest[smoother.REFERENCE, slots]
         deficits = np.median(ratios) - ratios
         sd = max(MAD_TO_SD * float(np.median(np.abs(deficits))), PARAMETERS.open_level_sd)
-        for slot in slots[deficits > DEFICIT_SIGMAS * sd].tolist():
+        is_obstructed = (deficits > DEFICIT_SIGMAS * sd) & ~fit.is_provisional[slots]
+        for slot in slots[is_obstructed].tolist():
             self._record_site(self._geometry.get_point(slot), self._get_end_s(0))
 
     def record_departure(self, point: Point) -> None:
