@@ -69,10 +69,10 @@ class History:
         self._commit(RegionWrite(self.region, decisions=[decision]))
         return decision
 
-    def install_snapshot(self, database):
+    def install_snapshot(self, database, **write_fields):
         """Bring `database` up to date as Raft would, and include it in later writes."""
         snapshot = Snapshot(LogPosition(1, self.log_index), b"")
-        write = RegionWrite(self.region, Write(1, snapshot, []))
+        write = RegionWrite(self.region, Write(1, snapshot, []), **write_fields)
         self._add_checkpoint(write, None)
         database.commit([write])
         self.databases.append(database)

@@ -1,10 +1,11 @@
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
 from gammamesh.model.config.storage import StorageConfig
 from gammamesh.model.intervals import subtract_intervals
 from gammamesh.region.archive import read_archived_readings
-from gammamesh.region.store import ArchiveGaps, RegionWrite
+from gammamesh.region.store import ArchiveGaps, Keyframe, RegionWrite
 from gammamesh.storage.database import NodeDatabase
 from tests.storage.history import History
 
@@ -92,6 +93,18 @@ def test_a_snapshot_behind_the_archive_removes_the_decisions_of_the_lost_log():
     history.install_snapshot(database)
     assert store.read_decisions(0, 10) == history.decisions
     assert read_archived_readings(store, 1, 48) == history.list_readings(1, 16)
+
+
+@pytest.mark.parametrize("snapshot_index", [9, 10, 11])
+def test_a_snapshot_keeps_the_shared_part_of_the_lost_logs_open_segment(snapshot_index):
+    lost, database, store = create_history()
+    lost.append_seconds(10)
+    history = History()
+    history.append_seconds(snapshot_index)
+    keyframe = Keyframe(10, 10, lost.ledger.export_state(), (1, 10))
+    history.install_snapshot(database, keyframes=[keyframe], shared_prefix=(6, 0))
+    assert read_archived_readings(store, 1, 11) == lost.list_readings(1, 6)
+    assert store.get_gaps().log_indexes == ((7, snapshot_index),)
 
 
 def test_rows_that_fail_their_checksum_become_gaps():

@@ -50,7 +50,7 @@ class RegionLog(Struct, array_like=True):
         if snapshot:
             if snapshot.position != checkpoint.position:
                 raise ValueError(f"checkpoint {index} is not at snapshot {snapshot.position}")
-            segments = self._cut_segments([k for k in write.keyframes if k.log_index != index])
+            segments = self._cut_segments(write.keyframes[:-1])  # The last is the snapshot's.
             self.checkpoint, self.entries = checkpoint, []
             self.append(term, entries, commit_index)
             return segments
