@@ -13,8 +13,8 @@ Empty cells past the header's width were always taken for trailing delimiters.
 
 ## Fix
 
-`count_cells` keeps them if the row is longer than the first decile of its block, fills a later column than such rows do,
-and holds `d,ddd`. The row is then skipped and reported, or refused in a site or hosts file.
+`count_cells` keeps them if the row is longer than both the header with its trailing delimiters and the first decile of its block,
+and fills a later column than such rows do. The row is then skipped and reported, or refused in a site or hosts file.
 
 If nine tenths of a block's rows are shifted, it still passes, and so does a shifted row with an empty last column that most
 others fill. The same bytes are a valid file from a writer that ends each row with a delimiter.
@@ -24,9 +24,10 @@ others fill. The same bytes are a valid file from a writer that ends each row wi
 - `d,ddd` alone: any two counts of a wide table can match it.
 - Comparing with the shortest row: one cut row then discarded its whole block, if the writer ends each row with a delimiter.
 - Comparing with the median row: a site with x over 1,000 m in most rows was still misread.
-- The shape alone: a logger's `512,HIGH,` among `301,` was skipped, which hid a strong source that the release found.
+- Ignoring the header's own trailing delimiter: a logger's `512,HIGH,` among `301,` was skipped, which hid a strong source that the release found.
+- Requiring `d,ddd` as well: a decimal comma then shifted a row silently, and numeric ids still matched.
 
-Independent testers of the operator's tools showed the last three.
+Independent testers showed the last four.
 
 ## Test
 

@@ -220,8 +220,20 @@ def test_one_cut_row_among_trailing_delimiters_loses_no_other(directory):
 def test_an_optional_last_field_before_a_trailing_delimiter_loses_no_row(directory):
     rows = [f"{row}," for row in list_rows()]
     rows[4] = f"{FIRST_S + 4},d0,512,HIGH,"
-    reader, readings = read_lines(directory, f"{LONG_HEADER},note", *rows)
+    reader, readings = read_lines(directory, f"{LONG_HEADER},note,", *rows)
     assert (readings[4].value, reader.notes) == (512, [])
+
+
+def test_an_unquoted_decimal_comma_before_an_empty_last_column_is_refused(directory):
+    path = directory / "site.csv"
+    path.write_text("id,x_m,y_m,note\na,35,2105,\nb,70,5,2105,\n")
+    with pytest.raises(InputError, match="line 3: 5 cells, but the header has 4"):
+        read_site(path)
+
+
+def test_an_optional_last_field_in_most_rows_loses_none(directory):
+    rows = [f"{row},{'OK,' * (index > 1)}" for index, row in enumerate(list_rows())]
+    assert len(read_lines(directory, f"{LONG_HEADER},note,", *rows)[1]) == len(rows)
 
 
 ALL_GROUPED = pytest.mark.xfail(strict=True, reason="journal/bug-grouped-number-shifts-row.md")

@@ -26,7 +26,6 @@ MAX_BLANK_LINE_COUNT = 1 << 21
 """In excess of the data rows. A spreadsheet can save up to 2**20 empty rows."""
 NAME_PUNCTUATION_PATTERN = re.compile(r"[\W_]+")
 FORMULA_PATTERN = re.compile(r"'*[=+\-@]")
-GROUPED_NUMBER_PATTERN = re.compile(r"(^|,)[+-]?[1-9]\d{0,2},\d{3}(?!\d)")
 
 Row = tuple[int, list[str]]
 """(line number, cells without surrounding whitespace)."""
@@ -123,10 +122,14 @@ class TextBlock(NamedTuple):
 
 @dataclass
 class Table(Header):
-    """An open CSV file, positioned after its header. `title_lines` are those before the header."""
+    """An open CSV file, positioned after its header. `title_lines` are those before the header.
+
+    `header_cell_count` includes the empty cells at the header's end.
+    """
 
     delimiter: str
     title_lines: list[str]
+    header_cell_count: int
     file: TextIO
     max_length: float
     _blank_excess: int = 0
@@ -161,7 +164,7 @@ class Table(Header):
         for block in self.read_blocks(1 << 20):
             rows = list(self.parse_rows(self.close_quotes(block)))
             self.check_blank_lines(block, len(rows))
-            for (line, cells), cell_count in zip(rows, count_cells(rows, width), strict=True):
+            for (line, cells), cell_count in zip(rows, count_cells(self, rows), strict=True):
                 if cell_count > width:
                     raise self.build_error(line, describe_width(self, cell_count))
                 yield line, cells + [""] * (width - len(cells))
@@ -221,23 +224,23 @@ def open_table(
         raise InputError(f"{path}: {error.strerror}") from None
 
 
-def count_cells(rows: list[Row], width: int) -> list[int]:
-    """Return each row's number of cells, without mere trailing delimiters past `width`.
+def count_cells(table: Table, rows: list[Row]) -> list[int]:
+    """Return each row's number of cells, without mere trailing delimiters past the header.
 
-    An unquoted "1,523" makes its row longer than others, and fills a later column than they do.
-    The shortest tenth may be cut rows.
+    An unquoted "1,523" makes its row longer than the header and other rows, and fills a later
+    column than those do. The shortest tenth may be cut rows.
     """
+    width = len(table.header)
     shapes = [(len(cells), len(_strip_empty_cells(cells))) for _, cells in rows]
     counts = sorted(count for count, _ in shapes if count >= width) or [width]
     usual_count = counts[len(counts) // 10]
     filled_counts = [filled for count, filled in shapes if count == usual_count]
     usual_filled = min(median_low(filled_counts or [width]), width)
-    cell_counts = []
-    for (_, cells), (count, filled) in zip(rows, shapes, strict=True):
-        is_longer = count > usual_count and filled > usual_filled
-        is_shifted = is_longer and GROUPED_NUMBER_PATTERN.search(",".join(cells))
-        cell_counts.append(count if is_shifted or filled > width else min(count, width))
-    return cell_counts
+    max_count = max(usual_count, table.header_cell_count)
+    return [
+        count if filled > (usual_filled if count > max_count else width) else min(count, width)
+        for count, filled in shapes
+    ]
 
 
 def _strip_empty_cells(cells: list[str]) -> list[str]:
@@ -272,8 +275,8 @@ def _read_line(path: Path, file: TextIO, line: int) -> str:
 
 def _find_header(
     path: Path, file: TextIO, is_header: Callable[[Header], bool], expected_header: str
-) -> tuple[list[str], int, str, list[str]]:
-    """Return the header's cells, line number and delimiter, and the lines before it."""
+) -> tuple[list[str], int, str, list[str], int]:
+    """Return the fields of a `Table` from `header` through `header_cell_count`."""
     title_lines: list[str] = []
     for line in range(1, MAX_TITLE_LINE_COUNT + 2):
         text = _read_line(path, file, line)
@@ -282,7 +285,8 @@ def _find_header(
         for delimiter in (delimiter for delimiter in DELIMITERS if delimiter in text):
             cells = split_line(text, delimiter)
             if is_header(Header(path, cells, line)):
-                return cells, line, delimiter, title_lines
+                padding = text[len(text.rstrip(f'{delimiter}" \n')) :]
+                return cells, line, delimiter, title_lines, len(cells) + padding.count(delimiter)
         title_lines.append(text.strip()[:MAX_TITLE_LENGTH])
     first_text = next(filter(None, title_lines), "")[:80]
     found = f"found {first_text!r}" if first_text else "the file is empty"

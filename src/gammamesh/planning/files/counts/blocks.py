@@ -108,7 +108,7 @@ def _split_block(table: Table, layout: Layout, lines: TextBlock) -> Block | None
         return None
     padded = [cells + [""] * (width - len(cells)) for _, cells in rows]
     arrays = {column: pa.array([cells[column] for cells in padded]) for column in layout.columns}
-    cell_counts = np.array(count_cells(rows, width))
+    cell_counts = np.array(count_cells(table, rows))
     return Block(
         layout, arrays, len(rows), table.get_decimal_separator(), rows.__getitem__, cell_counts
     )
