@@ -13,6 +13,7 @@ Incidents and further rises were each compared with the count, but never added.
 ## Fix
 
 `_test_count` counts both, over all incidents in the area. A rise that shares its onset with another rise or incident counts once.
+An independent tester showed that a visitor who parked twice then counted twice, so a rise ends when the strength falls back.
 
 ## Test
 

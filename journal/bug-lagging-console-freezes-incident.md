@@ -15,7 +15,11 @@ So as not to go back in time, the console kept its whole copy of the region and 
 
 It keeps the estimate, and takes the responses, `is_unwatched` and the evidence age from the desk. The desk cannot make the
 incident quieter than it was when the lag began, since it may lack the decision that made it sound.
+A new threat always shows.
+
+An independent tester showed that the first version also took the desk's banner, with its older estimate, when no response had
+changed. Now the banner has the desk's wording only after a new response.
 
 ## Test
 
-The two `test_a_lagging_desk_*` tests in `tests/desk/console/test_outages.py`.
+The `test_a_lagging_desk_*` tests in `tests/desk/console/test_outages.py`.

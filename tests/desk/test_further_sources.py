@@ -85,6 +85,17 @@ def test_rises_and_incidents_count_together(virtual_desk, is_third_source):
     assert virtual_desk["a"].needs_attention == is_third_source
 
 
+def test_a_rise_that_has_fallen_back_no_longer_counts(virtual_desk):
+    limits = replace(CLINIC, source_count=2, max_strength_cps=100)
+    virtual_desk.append_record("known_source", limits=limits)
+    virtual_desk.report(strength_cps=20.0)
+    for _ in range(2):
+        risen_s = virtual_desk.clock.time_s + 50
+        virtual_desk.report(after_s=60, strength_cps=60.0, risen_s=risen_s)
+        virtual_desk.report(after_s=60, strength_cps=20.0, risen_s=risen_s)
+    assert virtual_desk["a"].attention == "explained"
+
+
 def test_the_rise_of_an_arriving_known_source_is_quiet(virtual_desk):
     virtual_desk.append_record("known_source", limits=CLINIC)
     virtual_desk.report()

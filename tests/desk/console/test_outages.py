@@ -215,6 +215,14 @@ def test_a_lagging_desk_does_not_silence_the_rise_that_it_lacks(screen):
     expect_sound(screen.page, "alarm")
 
 
+def test_a_lagging_desk_keeps_the_banner_until_it_has_a_threat(screen):
+    screen.publish(build_alarm_source(strength_cps=60))
+    restart_without_update(screen, build_alarm_source(strength_cps=21))
+    expect(screen.banner).to_contain_text("21 cps")
+    screen.desk.post_action("/api/incidents/0-2/disposition", disposition="threat", text="Cesium")
+    expect(screen.banner).to_contain_text("Threat")
+
+
 def test_plots_that_wait_for_a_region_leave_the_overview_a_connection(screen, monkeypatch):
     async def wait_for_region(*_, **__):
         await asyncio.sleep(3600)

@@ -140,13 +140,18 @@ function adoptOverview(overview) {
   });
 }
 
-const getUrgency = (incident) => Number(!isExplained(incident)) + Number(incident.needs_attention);
+const getUrgency = (incident) =>
+  isExplained(incident) ? -2 : ["alarm", "escalated"].indexOf(incident.attention);
 
 /** A lagging desk cannot make an incident quieter than the decisions that it lacks had made it. */
 function updateResponses(seen, incidents) {
   const current = incidents.find((item) => item.incident === seen.incident);
   const floor = seen.minUrgency ?? getUrgency(seen);
-  if (!current || getUrgency(current) < floor) return seen;
+  if (!current) return seen;
+  const hasNewRecords = current.records.length > seen.records.length;
+  const isNewThreat = current.disposition === "threat" && seen.disposition !== "threat";
+  if (getUrgency(current) < floor && !isNewThreat) return seen;
+  if (current.attention === seen.attention && !hasNewRecords) return seen;
   const responses = Object.fromEntries(RESPONSE_FIELDS.map((name) => [name, current[name]]));
   return { ...seen, ...responses, minUrgency: floor };
 }

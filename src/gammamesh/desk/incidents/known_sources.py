@@ -304,9 +304,9 @@ def _test_estimates(
             yield name, Change(first.time_s, first.received_at, text)
 
 
-def _list_rises(registration: Registration, sightings: Sequence[Sighting]) -> list[Estimate]:
-    """Return the first estimate of each further rise at a source that had stood."""
-    rises: list[Estimate] = []
+def _list_rises(registration: Registration, sightings: Sequence[Sighting]) -> dict[Estimate, float]:
+    """Return each further rise at a source that had stood, with the time until which it lasts."""
+    rises: dict[Estimate, float] = {}
     for sighting in sightings:
         for before, after in itertools.pairwise(_list_tested_estimates(registration, [sighting])):
             is_new = all(has_risen(item, after) for item in (before, *rises))
@@ -314,7 +314,14 @@ def _list_rises(registration: Registration, sightings: Sequence[Sighting]) -> li
                 item.time_s + MIN_REST_S <= after.risen_s and not is_displaced(item, before)
                 for item in sighting.estimates
             ):
-                rises.append(after)
+                falls_s = (
+                    item.time_s
+                    for item in sighting.estimates
+                    if item.time_s > after.time_s
+                    and item.strength_high_cps < after.strength_low_cps
+                    and item.strength_low_cps <= before.strength_high_cps
+                )
+                rises[after] = min(falls_s, default=_get_interval_s(sightings)[1])
     return rises
 
 
@@ -342,7 +349,7 @@ def _test_count(
     start_s, end_s = _get_interval_s(sightings)
     if registration.seen is not None and _was_seen(registration, sightings):
         start_s = max(start_s, registration.seen.estimate.time_s)
-    visits, rises, onsets_s = [], [], []
+    visits, rises, onsets_s = [], dict[Estimate, float](), []
     incidents = map(index.list_sightings, index.list_nearby_in_time(start_s, end_s))
     for other in (part for item in incidents for part in _split_sources(item)):
         other_start_s, other_end_s = _get_interval_s(other)
@@ -351,14 +358,14 @@ def _test_count(
             if any(_test_area(limits, estimates)):
                 received_at = min(item.opening.received_at for item in other)
                 visits.append((max(other_start_s, start_s), other_end_s, received_at))
-                rises += [(item, other_end_s) for item in _list_rises(registration, other)]
+                rises |= _list_rises(registration, other)
                 onsets_s.append(min(item.first_s for item in other))
     if excess := _find_excess(visits, limits.source_count):
         count, time_s, received_at = excess
         text = f"{count} sources where {limits.name} has {limits.source_count}"
         yield "count", Change(time_s, received_at, text)
         return
-    for rise, last_s in rises:
+    for rise, last_s in rises.items():
         # One arrival can be a rise at several incidents, and become an incident of its own.
         if all(abs(rise.risen_s - onset_s) >= MIN_REST_S for onset_s in onsets_s):
             visits.append((max(rise.time_s, start_s), last_s, rise.received_at))
