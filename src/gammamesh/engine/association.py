@@ -48,6 +48,8 @@ MAX_SPEED_RATIO, MIN_SPEED_M_S = 1.5, 0.5
 by this factor, and then by this much."""
 MAX_UNTRACKED_S, MAX_UNTRACKED_REACH = 180, 10.0
 """[tuned] The longest interruption after which a track continues an incident, and its distance."""
+MIN_HEADING_COSINE = 0.8
+"""[tuned] Between two fits of one straight path."""
 ONSET_ERROR_S = 8
 """[tuned] Of an estimated onset."""
 MAX_STRENGTH_RATIO = 4.0
@@ -244,13 +246,46 @@ def is_on_course(geometry: Geometry, source: Source, track: Track) -> bool:
         return False
     travel_m = np.multiply(track.velocity_m_s, elapsed_s)
     error_m = math.dist(track.estimate.point - travel_m, (source.x_m, source.y_m))
-    reach_m = geometry.spacing_m + (MAX_SPEED_RATIO - 1) * math.hypot(*travel_m)
+    is_near = _is_near_path(geometry, error_m, math.hypot(*travel_m))
     is_brief = source.last_s - source.onset_s < SETTLING_S
-    return is_brief and error_m < reach_m and _has_similar_strength(source, track)
+    return is_brief and is_near and _has_similar_strength(source.strength_cps, track)
 
 
-def _has_similar_strength(source: Source, track: Track) -> bool:
-    ratio = track.estimate.strength_cps / source.strength_cps
+def is_one_passage(geometry: Geometry, track: Track, other: Track) -> bool:
+    """Return whether late readings showed one of the tracks briefly on the path of the other.
+
+    A backfill delivers the parts of a passage in any order.
+    """
+    if all(item.first_s >= item.found_s - LATE_S for item in (track, other)):
+        return False
+    return _is_on_path(geometry, track, other) or _is_on_path(geometry, other, track)
+
+
+def _is_on_path(geometry: Geometry, track: Track, moving: Track) -> bool:
+    if (course := moving.first_course) is None or track.citation is None:
+        return False
+    if track.first_course is None and track.last_s - track.first_s >= SETTLING_S:
+        return False
+    if (own := track.first_course) and np.dot(own.velocity_m_s, course.velocity_m_s) < (
+        MIN_HEADING_COSINE * own.get_speed_m_s() * course.get_speed_m_s()
+    ):
+        return False
+    if not _has_similar_strength(course.strength_cps, track):
+        return False
+    for time_s in range(track.citation.first_s, track.last_s + 1):
+        travel_m = course.get_speed_m_s() * abs(time_s - course.time_s)
+        error_m = math.dist(course.get_point(time_s), track.estimate.point)
+        if abs(time_s - course.time_s) < MAX_UNTRACKED_S and _is_near_path(geometry, error_m, travel_m):
+            return True
+    return False
+
+
+def _is_near_path(geometry: Geometry, error_m: float, travel_m: float) -> bool:
+    return error_m < geometry.spacing_m + (MAX_SPEED_RATIO - 1) * travel_m
+
+
+def _has_similar_strength(strength_cps: float, track: Track) -> bool:
+    ratio = track.estimate.strength_cps / strength_cps
     return 1 / MAX_STRENGTH_RATIO < ratio < MAX_STRENGTH_RATIO
 
 
@@ -265,7 +300,7 @@ def can_continue(geometry: Geometry, incident: Incident, track: Track) -> bool:
     if is_late and track.first_s <= source.last_s and source.onset_s <= track.last_s:
         # Both are of one stay, and each may have been fitted to a part of a backfill.
         return distance_m < PEAK_REACH * geometry.spacing_m + source.radius_m
-    is_similar = _has_similar_strength(source, track)
+    is_similar = _has_similar_strength(source.strength_cps, track)
     earliest_s = source.onset_s + (-ONSET_ERROR_S if source.is_moving else ONSET_ERROR_S)
     is_later = earliest_s <= track.first_s <= source.last_s + MAX_UNTRACKED_S
     # Unless the source is known to move, a standing track has been in place since its onset.

@@ -7,6 +7,8 @@ from gammamesh.engine.reviewer import Reviewer
 
 MAX_BATCH_PAGE_COUNT = 8
 """[spec] A batch takes no further late page once it has this many pages to test."""
+RECENT_S = LATE_S // 2
+"""[spec] Newer seconds are left to the review of the present."""
 LEADER_FITS_PER_S, FOLLOWER_FITS_PER_S, MAX_FIT_CREDIT = 8, 2, 12
 """[spec] A fit and its tests take up to 30 ms. A follower scores 10 s in one call, and up to 24 s
 once it is elected. Each call has to be well within the election timeout of 3 s."""
@@ -34,7 +36,7 @@ class LateReview:
         self._batch = self._batch or self._take_batch(time_s)
         while self._batch and credit > 0:
             fit_count = history.fit_count
-            self._reviewer.review_past((self._batch.pop(0) + 1) * PAGE_S)
+            self._reviewer.review_past(min((self._batch.pop(0) + 1) * PAGE_S, time_s - RECENT_S))
             credit -= history.fit_count - fit_count - 1
         self._fit_credit, self._credited_s = credit, time_s
         store.has_deferred_tests = bool(self._batch)
@@ -53,5 +55,6 @@ class LateReview:
             if len(numbers) >= MAX_BATCH_PAGE_COUNT:
                 break
             store.late_pages.remove(number)
-            numbers |= store.pages.keys() & range(number, number + FINE_PAGE_COUNT)
-        return sorted(n for n in numbers - filling if (n + 1) * PAGE_S < time_s - LATE_S / 2)
+            end = min(number + FINE_PAGE_COUNT, (time_s - RECENT_S - 1) // PAGE_S)
+            numbers |= {number, *range(number, end)}
+        return sorted(numbers & store.pages.keys() - filling)

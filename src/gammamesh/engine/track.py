@@ -25,6 +25,7 @@ class Track(Struct, eq=False, kw_only=True):
     At `risen_s`, unless that is 0, its counts rose again by enough for the alarm of a new source.
     The counts exclude that it left before `present_s`.
     `course` is set while it moves. `earlier_change_ids` are its past positions and passages.
+    `first_course` is the path on which it, or another part of its passage, was found.
     `is_doubtful`: it may be the fringe of a larger source whose own readings are late.
     `is_companion`: it was tested against the scatter of a strong source that arrived with it.
     `is_external`: it was taken from a neighbor's report or the log, not found in these counts.
@@ -52,6 +53,7 @@ class Track(Struct, eq=False, kw_only=True):
     offsets_cps: Floats | None = None
     risen_s: int = 0
     compared_s: int = 0
+    first_course: Course | None = None
 
     def get_possible_stay(self, changes: dict[int, Change]) -> Span:
         """Return the earliest second in which it may have arrived, and the latest it may have left.
