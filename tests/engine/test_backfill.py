@@ -60,16 +60,13 @@ def test_successive_distant_sources_of_an_outage_have_distinct_incidents():
     assert len(list_incidents(replay_with_outage(site, START_S + 100, START_S + 280))) == 2
 
 
-PARTIAL_FIT = pytest.mark.xfail(raises=AssertionError, reason="estimated from a part of its pages")
-
-
 @pytest.mark.parametrize(
     ("strength_cps", "duration_s", "offset_s"),
     [
         *((*source, offset_s) for source in [(40.0, 5), (300.0, 12)] for offset_s in (1, 4, 20)),
         (40.0, 25, 1),
         (40.0, 25, 4),
-        pytest.param(40.0, 25, 20, marks=PARTIAL_FIT),
+        (40.0, 25, 20),
     ],
 )
 def test_a_brief_source_in_an_outage_is_located_at_any_phase(strength_cps, duration_s, offset_s):
@@ -111,7 +108,6 @@ def test_a_source_in_the_last_readings_of_stopped_counters_alarms(seed):
     assert math.dist(point, (source.x_m, source.y_m)) < 25
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-past-passage-second-id.md")
 def test_a_source_that_drives_slowly_past_in_an_outage_has_one_incident():
     for seed in (3, 4):
         site, first_s = SyntheticSite(400, seed), START_S + 100 + 4 * seed

@@ -264,8 +264,9 @@ def is_one_passage(geometry: Geometry, track: Track, other: Track) -> bool:
 def _is_on_path(geometry: Geometry, track: Track, moving: Track) -> bool:
     if (course := moving.first_course) is None or track.citation is None:
         return False
-    if track.first_course is None and track.last_s - track.first_s >= SETTLING_S:
-        return False
+    extent_m = course.get_speed_m_s() * (track.last_s - track.citation.first_s)
+    if extent_m > 2 * (geometry.spacing_m + track.estimate.radius_m):
+        return False  # it stood for longer than the source takes to pass
     if (own := track.first_course) and np.dot(own.velocity_m_s, course.velocity_m_s) < (
         MIN_HEADING_COSINE * own.get_speed_m_s() * course.get_speed_m_s()
     ):
