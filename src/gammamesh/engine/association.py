@@ -276,7 +276,9 @@ def _is_on_path(geometry: Geometry, track: Track, moving: Track) -> bool:
     for time_s in range(track.citation.first_s, track.last_s + 1):
         travel_m = course.get_speed_m_s() * abs(time_s - course.time_s)
         error_m = math.dist(course.get_point(time_s), track.estimate.point)
-        if abs(time_s - course.time_s) < MAX_UNTRACKED_S and _is_near_path(geometry, error_m, travel_m):
+        if abs(time_s - course.time_s) < MAX_UNTRACKED_S and _is_near_path(
+            geometry, error_m, travel_m
+        ):
             return True
     return False
 

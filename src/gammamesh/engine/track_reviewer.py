@@ -132,7 +132,9 @@ class TrackReviewer:
             return False
         self._parking_tested_s, first_s = fit.end_s, fit.end_s - 2 * SETTLING_S
         tracks = [t for t in self._state.tracks if self._tracker.has_moved_since(t, first_s)]
-        return self._tracker.settle_parked_sources(tracks, fit)
+        if sources := self._tracker.settle_parked_sources(tracks, self._companions, fit):
+            self._rivals.withdraw_overloads(sources[0].window.reading_count > 0)
+        return bool(sources)
 
     def _resume(self, track: Track, fit: Fit) -> bool:
         """Withdraw the end of an own source that later counts refute. Return whether they do."""
