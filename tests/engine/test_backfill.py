@@ -11,8 +11,8 @@ from tests.engine.synthetic import START_S, SyntheticSite, build_layout, list_in
 RUN_S = 45
 
 
-def replay_with_outage(site, first_s, end_s):
-    """After the outage, two detectors a second deliver RUN_S of their readings."""
+def replay_with_outage(site, first_s, end_s, runs_per_s=2):
+    """After the outage, `runs_per_s` detectors a second deliver RUN_S of their readings."""
     counts, decisions = site.draw_counts(), []
     monitor, slots = site.create_monitor(counts), np.arange(len(site.points))
     order = np.random.default_rng(1).permutation(slots)
@@ -20,7 +20,9 @@ def replay_with_outage(site, first_s, end_s):
     for time_s in range(START_S, site.end_s):
         if not first_s <= time_s < end_s:
             monitor.add_counts(time_s, counts[time_s : time_s + 1])
-        for slot, start_s in runs[2 * (time_s - end_s) :][: 2 * (time_s >= end_s)]:
+        for slot, start_s in runs[runs_per_s * (time_s - end_s) :][
+            : runs_per_s * (time_s >= end_s)
+        ]:
             times_s = np.arange(start_s, min(start_s + RUN_S, end_s))
             monitor.add_readings(
                 np.full(len(times_s), slot), times_s, counts[times_s, slot].astype(int)
@@ -115,3 +117,49 @@ def test_a_source_that_drives_slowly_past_in_an_outage_has_one_incident():
             time_s = first_s + 5 + step
             site.add_source((50 + 5 * step, 150 + 9 * seed), 20.0, time_s, time_s + 1)
         assert len(list_incidents(replay_with_outage(site, first_s, first_s + 80))) == 1
+
+
+@pytest.mark.parametrize("seed", [5, 12])
+def test_a_faint_source_that_alarms_on_time_also_does_from_a_backfill(seed):
+    site = SyntheticSite(300, seed)
+    for step in range(30):
+        time_s = START_S + 105 + step
+        site.add_source((50 + 10 * step, 190), 5.0, time_s, time_s + 1)
+    assert list_incidents(replay_with_outage(site, START_S + 100, START_S + 150))
+
+
+def add_passing_source(site, origin, velocity_m_s, strength_cps, first_s, duration_s):
+    for step in range(duration_s):
+        point = np.add(origin, np.multiply(velocity_m_s, step))
+        site.add_source(point, strength_cps, first_s + step, first_s + step + 1)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_source_that_has_driven_off_the_site_alarms_from_a_fast_backfill(seed):
+    site = SyntheticSite(300, seed)
+    add_passing_source(site, (33, 177), (10, 0), 6.0, 1024, 30)
+    assert len(list_incidents(replay_with_outage(site, 1012, 1061, runs_per_s=10))) == 1
+
+
+def test_a_brief_source_alarms_from_late_readings_of_the_newest_page():
+    site = SyntheticSite(250)
+    site.add_source((158, 197), 139.0, 32 * PAGE_S + 1, 32 * PAGE_S + 6)
+    assert list_incidents(replay_with_outage(site, 1007, 1041, runs_per_s=10))
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_source_that_crosses_the_site_in_an_outage_has_one_incident_that_ends(seed):
+    site, first_s = SyntheticSite(500, seed), 1000 + 5 * seed
+    add_passing_source(site, (-60, 100 + 20 * seed), (6, 1), 40.0, first_s + 5, 85)
+    decisions = replay_with_outage(site, first_s, first_s + 100, runs_per_s=4)
+    assert len(list_incidents(decisions)) == 1
+    assert not decisions[-1].sources
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_source_that_stood_where_another_had_passed_in_an_outage_is_located(seed):
+    site, point = SyntheticSite(500, seed), (208, 303)
+    add_passing_source(site, (24, 233), (8.3, 1), 50.0, 1044, 30)
+    site.add_source(point, 50.0, 1097, 1154)
+    decisions = replay_with_outage(site, 1028, 1158)
+    assert any(math.dist(point, (s.x_m, s.y_m)) < 20 for item in decisions for s in item.sources)

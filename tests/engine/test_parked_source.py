@@ -56,6 +56,7 @@ def assert_sources_stand(decision, expected):
         [((118, 168), 39, (1.2, 4.1), PARKED_S), ((251, 195), 42, (4.6, 2.8), PARKED_S + 60)],
         [((177, 264), 82, (-1.6, 5.8), PARKED_S), ((194, 95), 111, (-0.9, -2.7), PARKED_S + 40)],
         [((268, 181), 140, (2.0, 1.2), PARKED_S), ((132, 182), 305, (-3.8, -2.1), PARKED_S + 40)],
+        [((124, 257), 728, (0.3, -3.2), PARKED_S), ((203, 213), 576, (2.5, -2.7), PARKED_S + 40)],
     ],
 )
 def test_two_sources_that_park_in_turn_are_listed_and_mask_no_later_one(vehicles):

@@ -251,6 +251,19 @@ def is_on_course(geometry: Geometry, source: Source, track: Track) -> bool:
     return is_brief and is_near and _has_similar_strength(source.strength_cps, track)
 
 
+def is_separate(geometry: Geometry, track: Track, report: Source) -> bool:
+    """Return whether `track` and `report` stand too far apart to be one source.
+
+    With a higher ratio than two successors of one source can have, one may be the other's fringe.
+    """
+    estimate = widen_estimate(geometry, track)
+    reach_m = MAX_MATCH_REACH * geometry.spacing_m + estimate.radius_m + report.radius_m
+    is_distant = math.dist(estimate.point, (report.x_m, report.y_m)) > reach_m
+    lower_cps, higher_cps = sorted((estimate.strength_cps, report.strength_cps))
+    are_standing = track.state is TrackState.STANDING and not report.is_moving
+    return are_standing and is_distant and higher_cps < MAX_STRENGTH_RATIO**2 * lower_cps
+
+
 def is_one_passage(geometry: Geometry, track: Track, other: Track) -> bool:
     """Return whether late readings showed one of the tracks briefly on the path of the other.
 

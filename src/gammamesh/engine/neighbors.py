@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterable
 
 from gammamesh.engine.arrays import NEVER_S, Point
-from gammamesh.engine.association import HALO_REACH, OWNER_TIMEOUT_S
+from gammamesh.engine.association import HALO_REACH, MAX_UNTRACKED_S, OWNER_TIMEOUT_S
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.lifecycle import State
 from gammamesh.engine.parameters import PARAMETERS
@@ -78,7 +78,16 @@ class Neighbors:
         """Return whether a region that is not adjacent to its owner may see `source`."""
         outside_m = self._geometry.get_distance_outside_m((source.x_m, source.y_m))
         is_near = outside_m < CORNER_REACH * self._layout.spacing_m
-        return is_near or source.strength_cps >= MIN_RELAYED_CPS
+        return is_near or source.strength_cps >= MIN_RELAYED_CPS or self._has_stopped(source)
+
+    def _has_stopped(self, source: Source) -> bool:
+        """Return whether `source` stands, and another region may still continue it as lost."""
+        first_s = self._state.time_s - 2 * MAX_UNTRACKED_S
+        return not source.is_moving and any(
+            item.id == source.incident and item.moving_source.last_s > first_s
+            for item in self._state.incidents
+            if item.moving_source
+        )
 
     def pop_ended_sources(self) -> list[Source]:
         """Return the neighbors' ended sources that have arrived since the last call."""
