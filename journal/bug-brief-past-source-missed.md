@@ -17,10 +17,11 @@ The alarms exposed a second fault. 4 of 8 sources of 300 cps were then restated 
 with their excess still in the model, so it lay 10% low, and the difference passed for a remainder. `Tracker.change` now fits it without a past source.
 
 **What failed.** Starting the change's span at the last sighting: the field was still low. Refitting a known track in the test of
-its past page did not correct the open case below.
+its past page did not correct the case below.
 
 **Cost.** Up to eight more fits for a late page that has a high detector.
 
-**Still open.** The test of the present can accept a diluted rise from the first detectors of a backfill: 3 cps, 38 m from 40 cps.
+**A third fault.** The test of the present accepted a diluted rise from the first detectors of a backfill: 3 cps, 38 m from 40 cps.
+A rise that the last 16 s do not show now waits for the test of its own page.
 
 **Test.** `test_a_brief_source_in_an_outage_is_located_at_any_phase` in `tests/engine/test_backfill.py`.

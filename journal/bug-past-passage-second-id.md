@@ -1,10 +1,20 @@
-# A source that drove past in an outage gets several ids (open)
+# A source that drove past in an outage got several ids
 
 **Found by** an independent tester of the engine.
 
 **How it showed.** On a live cluster at speeds 6 to 8, 6 of 12 passages during a 110 s cut got a second or third id. Some alarms cited an
-earlier visit again, 400 to 840 s later, during another backfill. In the engine, 2 of 8 passages of 20 cps at 5 m/s get two ids.
+earlier visit again, 400 to 840 s later, during another backfill.
 
-**Cause.** Not traced. No fix has been tried.
+**Cause.** A backfill completes the pages of a passage in any order, and each gave its own track. An incident was continued only forward in time, by a live track.
 
-**Test.** `test_a_source_that_drives_slowly_past_in_an_outage_has_one_incident` in `tests/engine/test_backfill.py`, expected to fail.
+**Fix.** A track keeps the path on which it was found. A late one that was briefly on another's path, with a similar strength and heading, joins that incident.
+A passage whose later readings were missing counted as standing, and that incident could stay open for good; readings that refute the stay now end it.
+
+**Result.** Seeds 3514000 to 3514239: 9 of 60 passages of 300 m have several ids, and 20 had. On the seeds of the development, 5 of 50 of 600 m, and 34 had.
+
+**What failed.** Joining any stay of under 45 s on the path left 2 of 50, but took the alarm of a source that had stood beside the path.
+
+**Still open.** Parts that are all fitted as standing, or one that is fitted over too many seconds, are not joined. A last estimate is off by a factor of 2,
+or by more than its radius, for 17 of 120 passages (12 before, and 8 with timely readings).
+
+**Tests.** `tests/engine/test_backfill.py`; `tests/engine/test_open_tracks.py` for what is open.

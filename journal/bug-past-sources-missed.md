@@ -28,6 +28,18 @@ of its strength: in 3 of 6 sites with four sources. It now stays listed while th
 from the onset that the fuller counts show. The later peaks that were booked to it count as its own excess. Before that, they masked
 its nearest detectors. All 48 sources of 12 sites are now within 25 m and 31%.
 
-**Still open.** A faint source that drove past can be missed.
+**Five further causes**, found by a developer on random backfills:
 
-**Tests.** `tests/engine/test_backfill.py`; `tests/engine/test_open_backfill.py` for what is open.
+| Cause | Fix |
+|---|---|
+| Late readings in a page that had not ended were never tested as of their time. 139 cps for 5 s had no alarm. | That page is tested up to 8 s ago. |
+| A path was extrapolated to the present, beyond the site, where no region alarms. | Its first estimate is of its last second among the detectors. |
+| A path just under the threshold was not tested again. | It is, when it would have been on time. |
+| A brief rise was tested up to 3 s after its end, where it fits a burst. | It is tested in its last second. |
+| A past track explained every peak within three spacings, until it was found. | Only around the seconds in which it passed, or within its radius. |
+
+On the fresh seeds 3514000 to 3514239, 10 of 240 sources have no alarm, against 28 before and 9 with timely readings. This costs the fits of the newest late page.
+
+**Still open.** Of two sources in one outage, of which one moves, one is not located at 12 of 80 sites (15 before).
+
+**Tests.** `tests/engine/test_backfill.py`; `tests/engine/test_open_tracks.py` for what is open.

@@ -1,0 +1,41 @@
+"""Known issues: moving sources that are unlisted, or have several incidents."""
+
+import math
+
+import pytest
+
+from tests.engine.synthetic import SyntheticSite, list_incidents
+from tests.engine.test_backfill import add_passing_source, replay_with_outage
+from tests.engine.test_parked_source import PARKED_S, add_parking_source
+
+pytestmark = pytest.mark.xfail(raises=AssertionError, reason="see the README")
+
+
+def test_two_sources_that_park_70_m_apart_have_two_incidents():
+    site = SyntheticSite(300)
+    add_parking_source(site, (313, 281), 87, (6.0, 4.8), PARKED_S)
+    add_parking_source(site, (247, 298), 43, (-6.0, 2.6), PARKED_S)
+    assert len(site.replay()[1][-1].sources) == 2
+
+
+def test_a_strong_source_that_drives_in_from_afar_leaves_no_incident_outside():
+    site = SyntheticSite(300, 3511351)
+    add_parking_source(site, (196, 105), 2346, (7.6, 0.2), PARKED_S)
+    add_passing_source(site, (-374, 90), (7.6, 0.2), 2346, PARKED_S - 75, 35)
+    assert len(list_incidents(site.replay()[1])) == 1
+
+
+def test_every_passage_in_an_outage_has_one_incident():
+    for seed in range(8):
+        site = SyntheticSite(450, seed)
+        add_passing_source(site, (43, 117), (4.1, 1.9), 94.0, 1027, 66)
+        assert len(list_incidents(replay_with_outage(site, 1008, 1111))) == 1
+
+
+def test_a_source_that_another_passes_in_an_outage_is_located():
+    for seed in range(4):
+        site, point = SyntheticSite(450, seed), (166, 306)
+        add_passing_source(site, (-39, 329), (6.6, -2.1), 19.0, 1062, 64)
+        site.add_source(point, 19.0, 1105, 1142)
+        decisions = replay_with_outage(site, 1025, 1155)
+        assert any(math.dist(point, (s.x_m, s.y_m)) < 45 for d in decisions for s in d.sources)
