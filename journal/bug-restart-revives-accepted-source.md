@@ -15,7 +15,10 @@ position and strength.
 **What failed.** Refining the accepted estimate until it is final: 5 of 36 sites still alarmed, because the second source came first.
 
 **Result.** Two regions, seeds 3401000 to 3401047: no site alarms again (3 before), and 39 have both regions `clear` after
-400 s (16 before). Seed 3400026 still alarms: its replay takes the source for one that has left.
+400 s (16 before).
+
+A replay also lacks the neighbor's reports, so a source that had been handed over counted as withdrawn, and weak odds ended it (seed 3400026).
+One at unread halo detectors now needs the usual odds. None of the seeds 3515000 to 3515059 alarms, with or without that.
 
 **Cost.** A further source of 4 cps that arrives 20 to 60 m away around the restart alarms within 400 s at 35 of 40 sites
 (40 before). The other five are `undecided`.

@@ -33,7 +33,6 @@ def test_a_revocation_after_the_restart_reopens_only_the_same_id():
     assert logs[0][-1].sources or logs[1][-1].sources
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-restart-revives-accepted-source.md")
 def test_a_replay_that_takes_the_source_for_one_that_has_left_raises_no_alarm():
     _, logs = replay_restart(create_site(3400026)[0])
     assert [list_incidents(log) for log in logs] == [[], []]

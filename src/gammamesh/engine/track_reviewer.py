@@ -151,6 +151,8 @@ class TrackReviewer:
         """Apply what has happened to a standing source. Return whether the model has changed."""
         tracker, report = self._tracker, self._incidents.get_report(track)
         is_withdrawn, is_foreign = self._incidents.is_withdrawn(track), self.is_foreign(track)
+        # A log's replay lacks the halo, and the reports of the neighbor that took the source over.
+        is_withdrawn = is_withdrawn and not tracker.is_in_unread_halo(track, fit)
         # Another engine has ended it, or no reading since has shown it.
         is_unconfirmed = is_withdrawn or (report is None and is_past(track))
         if is_withdrawn:
