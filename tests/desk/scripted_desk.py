@@ -268,5 +268,5 @@ class IsolatedPair(NamedTuple):
     desks: list[ScriptedDesk]
 
     def exchange_records(self) -> None:
-        for desk, other in itertools.permutations(self.desks):
+        for desk, other in itertools.permutations(self.desks, 2):
             desk.merge_records(list(other.desk.log.records))

@@ -149,7 +149,7 @@ def test_a_new_own_all_clear_waits_while_a_peer_is_ahead(
     failing_desk.options["peer_urls"] = (peer.url,)
     monkeypatch.setattr(StatusBoard, "is_current", lambda *_: False)
     desk = failing_desk.start().desk
-    wait_until(lambda: desk.peers[0].is_checked and desk.webhook.held_ids)
+    wait_until(lambda: desk.peers[0].is_checked and (desk.webhook.held_ids or not is_queued))
     receiver.choose_status = lambda payload: 204
     if not is_queued:
         failing_desk.post_action(f"/api/incidents/{incident_id}/disposition", disposition="false")
@@ -157,3 +157,18 @@ def test_a_new_own_all_clear_waits_while_a_peer_is_ahead(
     assert (incident_id, "disposition") not in receiver.list_events()
     failing_desk.publish(decisions[1])
     wait_until(lambda: (incident_id, "disposition") in receiver.list_events())
+
+
+def test_a_peer_that_is_ahead_in_another_region_holds_no_new_own_all_clear(
+    failing_desk, create_desk, receiver, monkeypatch
+):
+    failing_desk.stop()
+    peer = create_desk().start()
+    peer.publish(build_decision(2, 1))
+    failing_desk.options["peer_urls"] = (peer.url,)
+    monkeypatch.setattr(StatusBoard, "is_current", lambda *_: False)
+    desk = failing_desk.start().desk
+    wait_until(lambda: desk.peers[0].is_checked)
+    receiver.choose_status = lambda payload: 204
+    failing_desk.post_action("/api/incidents/0-1/disposition", disposition="false")
+    wait_until(lambda: ("0-1", "disposition") in receiver.list_events(), 20)

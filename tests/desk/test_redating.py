@@ -42,3 +42,9 @@ def test_the_onset_returns_when_a_jump_back_is_undone(desk, onset_s):
     expected = publish_alarm(desk, 3000, 3030)
     publish_alarm(desk, 2100, 2130, time_s=2300, time_correction_s=900)
     assert publish_alarm(desk, 3000, 3030, time_s=3400) == expected
+
+
+def test_an_outage_that_is_longer_than_the_correction_is_no_jump(desk):
+    publish_alarm(desk, 260, 311)
+    publish_alarm(desk, 260, 311, time_s=500, gap_s=(400, 500))
+    assert publish_alarm(desk, 200, 251, time_s=600, time_correction_s=60) == (200, 251)

@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from tests.desk.scripted_desk import build_decision, build_source
+from tests.desk.scripted_desk import IsolatedPair, build_decision, build_plan, build_source
 from tests.desk.test_conflicts import INCIDENT, KNOWN_SOURCES
 from tests.desk.test_known_sources import build_limits
 
@@ -118,3 +118,23 @@ def test_desks_agree_and_keep_every_request_once(isolated_pair, seed):
     for desk in desks:
         desk.restart()
         assert read_state(desk) == expected
+
+
+@pytest.mark.parametrize("is_edit", [False, True])
+def test_a_third_desks_revocation_or_edit_stays_in_force(isolated_pair, create_desk, is_edit):
+    first, second = isolated_pair.desks
+    third = create_desk(plan=build_plan(desk_index=2)).start()
+    post_with_key(third, "/api/handover")
+    post_with_key(first, KNOWN_SOURCES, limits=build_limits(), incident="0-1").raise_for_status()
+    isolated_pair.exchange_records()
+    path = f"{KNOWN_SOURCES}/request-0"
+    if is_edit:
+        second.post_action(path, limits=build_limits() | {"max_strength_cps": 1})
+    else:
+        second.post_action(f"{path}/revoke")
+    IsolatedPair([first, second, third]).exchange_records()
+    second.restart()
+    for desk in first, second, third:
+        limits_cps = [item["limits"]["max_strength_cps"] for item in desk.get_json(KNOWN_SOURCES)]
+        assert limits_cps == [1] * is_edit
+    assert all(desk.get_json(INCIDENT)["needs_attention"] for desk in isolated_pair.desks)

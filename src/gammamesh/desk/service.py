@@ -141,7 +141,9 @@ class Desk:
                 lambda region: self.statuses.evidence_times_s.get(region, 0),
                 lambda: any(peer.may_be_ahead(self.list_sequences()) for peer in self.peers),
                 lambda regions: self.statuses.is_refetching(regions),
-                lambda: any(peer.is_ahead(self.list_sequences()) for peer in self.peers),
+                lambda regions: any(
+                    peer.is_ahead(self.list_sequences(), regions) for peer in self.peers
+                ),
             ),
         )
         self.link, wake_link = create_link(self.mirror)

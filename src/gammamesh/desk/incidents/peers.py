@@ -2,9 +2,9 @@
 
 import asyncio
 import math
-import operator
 import ssl
 import time
+from collections.abc import Iterable
 
 import msgspec
 
@@ -57,11 +57,12 @@ class PeerFollower:
     def may_be_ahead(self, sequences: list[int]) -> bool:
         """Return False only if the peer has just said that it has no decision after `sequences`."""
         is_known = self.last_error is None and len(self._sequences) == len(sequences)
-        return not is_known or self.is_ahead(sequences)
+        return not is_known or self.is_ahead(sequences, range(len(sequences)))
 
-    def is_ahead(self, sequences: list[int]) -> bool:
-        """Return whether the peer's last answer named a decision after `sequences`."""
-        return any(map(operator.gt, self._sequences, sequences))
+    def is_ahead(self, sequences: list[int], regions: Iterable[int]) -> bool:
+        """Return whether the peer's last answer exceeded `sequences` in one of `regions`."""
+        known = self._sequences
+        return any(known[region] > sequences[region] for region in regions if region < len(known))
 
     async def run(self) -> None:
         page = _RawPage("", 0, [])

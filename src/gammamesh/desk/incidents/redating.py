@@ -1,9 +1,10 @@
 """Restores the times of evidence that precedes a jump of the clocks which was later undone.
 
 A decision subtracts its one `time_correction_s` from all its times, also from those before the
-jump. The jump itself was logged as an `evidence_gap` of at least that length.
+jump. The jump itself was logged as an `evidence_gap` of that length.
 """
 
+from itertools import combinations
 from typing import NamedTuple
 
 from msgspec import structs
@@ -37,8 +38,12 @@ def redate_source(source: Source, correction_s: int, gaps: tuple[Gap, ...]) -> S
         if not later_gaps:
             return time_s
         shift_s = correction_s - later_gaps[0].correction_s
-        max_shift_s = sum(gap.duration_s + 2 * TOLERANCE_S for gap in later_gaps)
-        return time_s + shift_s if 0 < shift_s <= max_shift_s else time_s
+        is_undone = shift_s > 0 and any(
+            abs(sum(gap.duration_s for gap in jumps) - shift_s) <= 2 * TOLERANCE_S * count
+            for count in range(1, len(later_gaps) + 1)
+            for jumps in combinations(later_gaps, count)
+        )
+        return time_s + shift_s * is_undone
 
     onset_s, first_s, last_s = map(redate_time, (source.onset_s, source.first_s, source.last_s))
     first_s = min(first_s, last_s)

@@ -5,7 +5,7 @@ replaces it in every record that desk n made, as an id and as a reference: until
 held only its own record under the key. The result does not depend on the order of arrival.
 """
 
-from collections.abc import Iterable, Mapping, Set
+from collections.abc import Iterable, Mapping, Sequence, Set
 
 from msgspec import structs
 
@@ -66,3 +66,24 @@ def qualify_record(record: Record, reused_keys: Set[str]) -> Record:
             known_sources=qualify_ids(seen.known_sources),
         ),
     )
+
+
+def spread_references(
+    records: Iterable[Record], versions: Sequence[Record], stored: Mapping[str, Record]
+) -> list[Record]:
+    """Apply each of `records` that a third desk made about a reused key to all its registrations.
+
+    Nothing shows which one that desk held. `versions` are all records of known sources.
+    """
+    results = []
+    for record in records:
+        key, separator, _ = record.subject.partition(DESK_SEPARATOR)
+        if not separator or record.subject in stored:
+            results.append(record)
+            continue
+        results += [
+            structs.replace(record, subject=item.id, supersedes=(*record.supersedes, item.id))
+            for item in versions
+            if item.id.startswith(key + separator) and not item.subject
+        ]
+    return results

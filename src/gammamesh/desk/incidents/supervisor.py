@@ -16,6 +16,7 @@ from gammamesh.desk.incidents.corrections import (
 from gammamesh.desk.incidents.known_sources import KnownSourceRegistry
 from gammamesh.desk.incidents.operator_log import OperatorLog
 from gammamesh.desk.incidents.records import Record
+from gammamesh.desk.incidents.reused_keys import spread_references
 from gammamesh.desk.incidents.revisions import REGION_HANDOVER_S
 from gammamesh.desk.incidents.sightings import Sighting
 from gammamesh.desk.incidents.simulation import has_only_simulated_evidence, record_simulation_end
@@ -40,7 +41,7 @@ class Synchronization(NamedTuple):
     get_evidence_time_s: Callable[[int], float] = lambda region: 0
     may_peer_be_ahead: Callable[[], bool] = lambda: True
     is_refetching: Callable[[list[int]], bool] = lambda regions: False
-    is_peer_ahead: Callable[[], bool] = lambda: False
+    is_peer_ahead: Callable[[list[int]], bool] = lambda regions: False
 
 
 class IncidentSupervisor:
@@ -121,7 +122,10 @@ class IncidentSupervisor:
     def _index_known_sources(self) -> None:
         by_kind = self._log.by_kind
         self.known_sources = KnownSourceRegistry(
-            by_kind["known_source"], by_kind["revocation"], self._clock, self._log.by_id.get
+            spread_references(by_kind["known_source"], by_kind["known_source"], self._log.by_id),
+            spread_references(by_kind["revocation"], by_kind["known_source"], self._log.by_id),
+            self._clock,
+            self._log.by_id.get,
         )
 
     def _index_acceptances(self) -> None:
@@ -200,7 +204,7 @@ class IncidentSupervisor:
             own
             and self._is_recent(own.created_at)
             and (is_queued or own.created_at >= self._started_at)
-            and not synchronization.is_peer_ahead()
+            and not synchronization.is_peer_ahead(incident.regions)
         ):
             return False
         is_newest = bool(own and is_queued and not synchronization.may_peer_be_ahead())
