@@ -7,12 +7,14 @@ from msgspec.structs import replace
 
 from gammamesh.desk.audit.collection import collect_readings
 from gammamesh.desk.audit.evidence import Evidence, list_evidence_ranges
+from gammamesh.desk.audit.unlisted_sources import find_unlisted_sources
 from gammamesh.desk.audit.verification import compare_sources, verify_readings
 from gammamesh.engine.audit import LEAD_S
+from gammamesh.model.citations import attach_citations, find_citation
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite
 
 
-def audit_alarm(site, counts, alarm, config=CONFIG):
+def audit_alarm(site, counts, alarm, config=CONFIG, decisions=()):
     async def read_range(reading_range, dating):
         slots, first_s, last_s = reading_range
         seconds = range(first_s, last_s + 1)
@@ -21,7 +23,11 @@ def audit_alarm(site, counts, alarm, config=CONFIG):
     async def read_decision(sequence):
         return replace(alarm, sequence=sequence)  # No clock is corrected.
 
-    evidence = Evidence(alarm, site.layout, config, [])
+    async def read_log(region, sequence):
+        return next((d for d in decisions if (d.region, d.sequence) == (region, sequence)), None)
+
+    evidence = Evidence(alarm, replace(site.layout, neighbors=(1,)), config, [])
+    evidence.unlisted_sources = asyncio.run(find_unlisted_sources(evidence, read_log))
     evidence = asyncio.run(collect_readings(evidence, LEAD_S, read_range, read_decision))
     report = verify_readings(evidence)
     compare_sources(report, evidence, None)
@@ -63,3 +69,24 @@ def test_an_alarm_is_recomputed_under_the_reference_distance_of_its_time():
     counts = site.draw_counts()
     config = replace(CONFIG, reference_distance_m=10.0, target_strength_cps=22.0)
     assert audit_alarm(site, counts, site.replay(counts)[1][-1], config) == []
+
+
+@pytest.mark.parametrize("other_region", [0, 1], ids=["accepted", "neighbor"])
+def test_a_source_that_only_another_decision_lists_is_subtracted(other_region):
+    site = SyntheticSite(200, 7033)
+    site.add_source((165, 134), 12, START_S + 100)
+    site.add_source((163, 10), 25, START_S + 100)
+    counts = site.draw_counts()
+    both = site.replay(counts)[1][-1]
+    listed, other = sorted(both.sources, key=lambda source: source.strength_cps)
+    alarm = attach_citations(
+        replace(both, sources=(listed,)), [find_citation(both, listed.incident)]
+    )
+    older = replace(both, region=other_region, time_s=0, sources=())
+    decisions = [replace(older, sequence=sequence) for sequence in range(1, 12)]
+    duplicate = replace(listed, incident="1-12")
+    decisions.append(replace(both, region=other_region, sequence=12, sources=(other, duplicate)))
+    assert audit_alarm(site, counts, alarm, decisions=decisions) == []
+    wrong = replace(listed, strength_low_cps=30.0, strength_high_cps=40.0)
+    (mismatch,) = audit_alarm(site, counts, replace(alarm, sources=(wrong,)), decisions=decisions)
+    assert "strength" in mismatch

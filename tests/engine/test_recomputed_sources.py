@@ -3,7 +3,6 @@
 import math
 
 import numpy as np
-import pytest
 from msgspec.structs import replace
 
 from gammamesh.desk.audit.verification import list_source_mismatches
@@ -33,14 +32,14 @@ def list_mismatches_without_other_sources(*points, shift_m=0.0):
     alarm = site.replay(counts)[1][-1]
     source = min(alarm.sources, key=lambda item: math.dist((item.x_m, item.y_m), points[0]))
     citation = find_citation(alarm, source.incident)
+    unlisted = [item for item in alarm.sources if item is not source]
     source = replace(source, x_m=source.x_m + shift_m)
     alarm = attach_citations(replace(alarm, sources=(source,)), [citation])
     readings = [(slot, time_s, count) for (time_s, slot), count in np.ndenumerate(counts)]
-    (fit,) = recompute_sources(site.layout, CONFIG, alarm, readings, None)
+    (fit,) = recompute_sources(site.layout, CONFIG, alarm, readings, None, unlisted)
     return list_source_mismatches(source, fit)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-audit-beside-unlisted-source.md")
 def test_a_source_that_a_neighbor_lists_is_not_taken_for_rain():
     assert list_mismatches_without_other_sources((165, 134), (163, 10)) == []
 

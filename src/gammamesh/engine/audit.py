@@ -68,24 +68,26 @@ def recompute_sources(
     decision: Decision,
     readings: Sequence[Reading],
     calibration: bytes | None,
+    unlisted_sources: Sequence[Source] = (),
 ) -> list[Recomputation | None]:
     """Return a fit for each of `decision.sources`, or None where backgrounds or readings lack.
 
     `readings` hold the batches, and the cited slots' counts from before each `find_group_onset_s`.
+    `unlisted_sources` are subtracted like the decision's other sources.
     """
     state = None if calibration is None else load_state(layout, calibration)
     table = np.array([item for item in readings if item[2] != NO_READING], np.int64).reshape(-1, 3)
     times_s, is_any_cited = table[:, 1], select_cited(table, decision.batches)
-    fits = []
+    fits, known_sources = [], (*decision.sources, *unlisted_sources)
     for source, citation in zip(decision.sources, list_citations(decision), strict=True):
         source_config = apply_strength_model(config, citation)
         sized = layout if state is None else infer_sizes(layout, config, state.prior[REFERENCE])
         geometry = Geometry(sized, source_config)
-        onset_s = find_group_onset_s(source, decision.sources)
+        onset_s = find_group_onset_s(source, known_sources)
         is_before = (onset_s - LEAD_S <= times_s) & (times_s < onset_s - ONSET_MARGIN_S)
         others = [
             other
-            for other in decision.sources
+            for other in known_sources
             if other.merged_into is None
             and other.incident not in (source.incident, source.merged_into)
         ]

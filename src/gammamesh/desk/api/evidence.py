@@ -9,6 +9,7 @@ from gammamesh.desk.api.regions import RETRY_HEADERS, check_sequence
 from gammamesh.desk.api.support import build_json_response, describe_route
 from gammamesh.desk.audit.collection import collect_readings
 from gammamesh.desk.audit.evidence import Evidence, ReadingRange
+from gammamesh.desk.audit.unlisted_sources import find_unlisted_sources
 from gammamesh.model.decision import Decision
 from gammamesh.model.reading import NO_READING, Reading
 from gammamesh.region.store import CONTEXT_S
@@ -50,4 +51,9 @@ async def fetch_evidence(
         (earlier,) = await desk.mirror.read_receipts([(region, earlier_sequence, earlier_sequence)])
         return earlier.decision
 
+    async def read_log(log_region: int, log_sequence: int) -> Decision | None:
+        receipts = await desk.mirror.read_receipts([(log_region, log_sequence, log_sequence)])
+        return receipts[0].decision if receipts else None
+
+    evidence.unlisted_sources = await find_unlisted_sources(evidence, read_log)
     return build_json_response(await collect_readings(evidence, lead_s, fetch_range, read_decision))

@@ -33,7 +33,7 @@ async def collect_readings(
         for part in parts:
             dating = Dating(correction_s=part.time_correction_s, is_original=is_original)
             shift_s = part.time_correction_s - evidence.decision.time_correction_s
-            for item in list_evidence_ranges(part, lead_s):
+            for item in list_evidence_ranges(part, lead_s, evidence.unlisted_sources):
                 found = await read_range(item, dating)
                 readings += [(slot, time_s + shift_s, count) for slot, time_s, count in found]
         attempts.append(replace(evidence, readings=readings))

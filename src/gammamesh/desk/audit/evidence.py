@@ -1,6 +1,7 @@
 """An alarm together with everything that is needed to recompute it."""
 
 from collections import defaultdict
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -8,7 +9,7 @@ from msgspec import Struct
 from gammamesh.engine.audit import find_group_onset_s
 from gammamesh.model.citations import list_citations, list_cited_intervals
 from gammamesh.model.config.detection import DetectionConfig
-from gammamesh.model.decision import Decision
+from gammamesh.model.decision import Decision, Source
 from gammamesh.model.intervals import Interval, merge_intervals
 from gammamesh.model.reading import Reading
 from gammamesh.model.site import RegionLayout
@@ -21,6 +22,7 @@ class Evidence(Struct):
     """`readings` are (slot, time_s, count), with slots as in `layout.detectors`.
 
     `lost_decisions` had the sequence of `decision` at this desk, until a resume lost them.
+    `unlisted_sources` are the neighbors' and the accepted sources that add to `readings`.
     """
 
     decision: Decision
@@ -28,6 +30,7 @@ class Evidence(Struct):
     config: DetectionConfig
     readings: list[Reading]
     lost_decisions: list[Decision] = []
+    unlisted_sources: list[Source] = []
 
 
 class ReadingRange(NamedTuple):
@@ -36,13 +39,15 @@ class ReadingRange(NamedTuple):
     last_s: int
 
 
-def list_evidence_ranges(decision: Decision, lead_s: int) -> list[ReadingRange]:
+def list_evidence_ranges(
+    decision: Decision, lead_s: int, unlisted_sources: Sequence[Source] = ()
+) -> list[ReadingRange]:
     """Return disjoint ranges that hold each source's batches, and `lead_s` before its onset."""
     spans: defaultdict[int, list[Interval]] = defaultdict(list)
     for source, citation in zip(decision.sources, list_citations(decision), strict=True):
         # An alarm of an earlier release has the batches of all its sources in each citation.
         cited = list_cited_intervals(citation.batches, MAX_GAP_S)
-        onset_s = find_group_onset_s(source, decision.sources)
+        onset_s = find_group_onset_s(source, (*decision.sources, *unlisted_sources))
         lead = [(max(onset_s - lead_s, 0), onset_s - 1)] if lead_s and onset_s > 0 else []
         for slot in {batch.slot for batch in citation.batches}:
             spans[slot] += cited + lead

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from gammamesh.desk.audit.collection import collect_readings
 from gammamesh.desk.audit.evidence import Evidence, ReadingRange
+from gammamesh.desk.audit.unlisted_sources import find_unlisted_sources
 from gammamesh.model.citations import resolve_citations
 from gammamesh.model.decision import Decision
 from gammamesh.model.errors import InputError
@@ -48,9 +49,15 @@ class NodeFiles:
         async def read_decision(earlier_sequence: int) -> Decision:
             return self._read_decision(region, earlier_sequence)
 
+        evidence.unlisted_sources = asyncio.run(find_unlisted_sources(evidence, self._read_log))
         evidence = asyncio.run(collect_readings(evidence, lead_s, read_range, read_decision))
         self.mismatches = list(dict.fromkeys(self.mismatches + self._nodes.list_errors()))
         return evidence
+
+    async def _read_log(self, region: int, sequence: int) -> Decision | None:
+        stores = self._nodes.open_stores(region)
+        copies = (item for store in stores for item in store.read_decisions(sequence - 1, 1))
+        return next(copies, None)
 
     def _load_decision(self, region: int, sequence: int) -> Decision:
         """Return the decision as most nodes hold it."""

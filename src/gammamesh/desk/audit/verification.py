@@ -74,9 +74,9 @@ def verify_readings(evidence: Evidence) -> AuditReport:
 
 def compare_sources(report: AuditReport, evidence: Evidence, calibration: bytes | None) -> None:
     """Add each source's recomputation, and its mismatches, to `report`."""
-    decision = evidence.decision
+    decision, unlisted = evidence.decision, evidence.unlisted_sources
     fits = recompute_sources(
-        evidence.layout, evidence.config, decision, evidence.readings, calibration
+        evidence.layout, evidence.config, decision, evidence.readings, calibration, unlisted
     )
     for logged, fit in zip(decision.sources, fits, strict=True):
         report.sources.append(SourceComparison(logged, fit.source if fit else None))

@@ -1,0 +1,79 @@
+"""Finds the logged sources that add to an alarm's readings, but that the alarm does not list."""
+
+import itertools
+import math
+from collections.abc import Awaitable, Callable
+
+from gammamesh.desk.audit.evidence import Evidence
+from gammamesh.engine.audit import LEAD_S, find_group_onset_s
+from gammamesh.engine.evidence import ESTIMATE_WINDOW_S
+from gammamesh.model.decision import Decision, EndReason, Source
+
+LogReader = Callable[[int, int], Awaitable[Decision | None]]
+"""Returns the decision of a region and a sequence, or None if it is not available."""
+
+MIN_FLUX_RATIO = 0.002
+"""[tuned] A source is omitted if it adds less than this share of a listed source's strength."""
+
+
+async def find_unlisted_sources(evidence: Evidence, read_log: LogReader) -> list[Source]:
+    """Return the neighbors' and the accepted sources that arrived with those of `evidence`."""
+    alarm, layout = evidence.decision, evidence.layout
+    sources: dict[str, Source] = {}
+    for listed, region in itertools.product(alarm.sources, (*layout.neighbors, alarm.region)):
+        first_s = find_group_onset_s(listed, alarm.sources) - LEAD_S
+        for other in await _read_sources(read_log, region, first_s, listed.last_s):
+            if _is_relevant(evidence, listed, other):
+                sources[other.incident] = other
+    return list(sources.values())
+
+
+def _is_relevant(evidence: Evidence, listed: Source, other: Source) -> bool:
+    """Return whether `other` adds to the readings of `listed`, and is no source of the alarm."""
+    if any(
+        item.incident == other.incident
+        or _compute_distance_m(item, other) < math.hypot(item.radius_m, other.radius_m)
+        for item in evidence.decision.sources
+    ):
+        return False
+    distance_ratio = _compute_distance_m(listed, other) / evidence.config.reference_distance_m
+    return other.strength_cps > MIN_FLUX_RATIO * listed.strength_cps * distance_ratio**2
+
+
+def _compute_distance_m(one: Source, other: Source) -> float:
+    return math.dist((one.x_m, one.y_m), (other.x_m, other.y_m))
+
+
+async def _read_sources(
+    read_log: LogReader, region: int, first_s: int, last_s: int
+) -> list[Source]:
+    """Return the sources of `region` that arrived from `first_s` on, and stood at `last_s`.
+
+    Each has its newest estimate up to ESTIMATE_WINDOW_S after `last_s`.
+    """
+    sources: dict[str, Source] = {}
+    sequence = await _find_first_sequence(read_log, region, first_s)
+    end_s = last_s + ESTIMATE_WINDOW_S
+    while (decision := await read_log(region, sequence)) and decision.time_s < end_s:
+        sources |= {source.incident: source for source in decision.sources}
+        for ended in decision.ended:
+            if ended.reason is EndReason.SIGNAL_LOST and decision.time_s - ended.unseen_s < last_s:
+                sources.pop(ended.incident, None)
+        sequence += 1
+    return [
+        source
+        for source in sources.values()
+        if first_s <= source.onset_s <= last_s and not (source.merged_into or source.is_moving)
+    ]
+
+
+async def _find_first_sequence(read_log: LogReader, region: int, first_s: int) -> int:
+    """Return the sequence after the last decision before `first_s`, by exponential search."""
+    sequence, step = 0, 1
+    while step:
+        decision = await read_log(region, sequence + step)
+        if decision and decision.time_s < first_s:
+            sequence, step = sequence + step, 2 * step
+        else:
+            step //= 2
+    return sequence + 1
