@@ -14,6 +14,8 @@ The test of `bug-merge-spreads-all-clear.md` renewed it in every decision.
 ## Fix
 
 An estimate holds until the next one at the same position. The last one of a source that stands holds until its incident ends.
+One that a displacement or a merge follows holds until a minute before that. The first version gave it no duration, and an
+independent tester showed that the alarm still fell silent when two of the sources drove off together.
 
 ## Test
 

@@ -43,6 +43,8 @@ def test_a_merge_keeps_the_count_of_a_source_whose_estimate_is_old(virtual_desk)
         virtual_desk.publish(0, standing, *sources)
         assert virtual_desk["a"].changes == ["2 sources where Clinic has 1"]
         virtual_desk.clock.time_s += 60
+    virtual_desk.report(x_m=standing.x_m + 90)
+    assert virtual_desk["a"].changes == ["2 sources where Clinic has 1"]
 
 
 @pytest.mark.parametrize(

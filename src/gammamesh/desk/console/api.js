@@ -29,7 +29,7 @@ export async function sendRequest(path, options = {}) {
     method: body ? "POST" : "GET",
     headers,
     body: body && JSON.stringify(body),
-    signal: AbortSignal.any([AbortSignal.timeout(timeoutMs), signal].filter(Boolean)),
+    signal: signal ?? AbortSignal.timeout(timeoutMs),
   });
   if (response.ok) return response;
   const error = await response.json().catch(() => ({ detail: response.statusText }));
@@ -79,15 +79,17 @@ export class ResourceCache {
     Object.assign(entry, { isLoading: true, path, version });
     const controller = new AbortController();
     const { signal } = controller;
+    const timer = setTimeout(() => controller.abort(), RESOURCE_TIMEOUT_MS);
     this.#loading.set(entry, controller);
     try {
-      entry.value = await requestJson(path, { timeoutMs: RESOURCE_TIMEOUT_MS, signal });
+      entry.value = await requestJson(path, { signal });
       Object.assign(entry, { error: null, loadedPath: path });
     } catch (error) {
       if (entry.loadedPath !== path) entry.value = undefined;
       entry.error = error instanceof RequestError ? error.message : "The desk did not answer.";
       entry.retryTime = signal.aborted ? 0 : performance.now() + RESOURCE_RETRY_MS;
     }
+    clearTimeout(timer);
     this.#loading.delete(entry);
     entry.isLoading = false;
     this.handleChange();

@@ -11,6 +11,7 @@ from collections.abc import Iterator, Mapping
 from msgspec import Struct, field, structs
 
 from gammamesh.desk.incidents.estimates import (
+    MOTION_TIMEOUT_S,
     Estimate,
     compute_distance_m,
     is_displaced,
@@ -146,13 +147,17 @@ def are_distinct(first: Sighting, second: Sighting) -> bool:
 
 
 def _list_stays(sighting: Sighting) -> Iterator[tuple[Estimate, float]]:
-    """Yield each estimate with the last time that it holds for. A standing one is not renewed."""
-    for item, later in itertools.pairwise(sighting.estimates):
-        has_returned = any(part.first.sequence == later.sequence for part in sighting.presences)
-        has_left = has_returned or is_displaced(item, later)
-        yield item, item.time_s if has_left else max(item.time_s, later.time_s)
+    """Yield each estimate with the last time that it holds for.
+
+    A standing one is not renewed, and a region reports its departure up to a minute late.
+    """
     last, source = sighting.estimates[-1], sighting.source
-    yield last, last.time_s if source.is_moving or source.merged_into else sighting.end_s
+    for item, later in zip(sighting.estimates, (*sighting.estimates[1:], None), strict=True):
+        ends_s = (part.end_s for part in sighting.presences if part.end_s >= item.time_s)
+        last_s = min(next(ends_s, item.time_s), later.time_s if later else math.inf)
+        if is_displaced(item, later) if later else source.merged_into:
+            last_s -= MOTION_TIMEOUT_S
+        yield item, item.time_s if item is last and source.is_moving else max(item.time_s, last_s)
 
 
 def update_sightings(sightings: Mapping[str, Sighting], receipt: Receipt) -> Iterator[Sighting]:
