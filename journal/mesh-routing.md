@@ -46,3 +46,4 @@ On a 3.9 km fence of 100 detectors in single file, the death of an end replica l
 15 hops that carries 40 detectors. It re-routes in 13 to 22 s, and its relays then have almost no room
 for backfill, so some readings wait minutes in their buffers. Three parallel chains exist, but routes
 converge on the shortest. Choosing parents by load, or shorter regions on such sites, should help.
+[bug-loaded-relay-silences-fence.md](bug-loaded-relay-silences-fence.md) has later attempts.

@@ -1,6 +1,6 @@
 """What waits for a detector's transmitter. What overflows stays in its detector's buffer."""
 
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Iterable
 
 from gammamesh.protocol.codec.mesh_uplink import SEQUENCE_MASK, Late, encode_late_records
@@ -8,6 +8,8 @@ from gammamesh.protocol.codec.mesh_uplink import SEQUENCE_MASK, Late, encode_lat
 MAX_QUEUE_BYTES = 1500
 """About 10 s of spare link time."""
 MAX_LATE_COUNT = 600
+MIN_BATCH_COUNT = 8
+"""A smaller part of the late readings takes fewer bytes than its frame's header."""
 RESEND_WINDOW = 11
 """A resend that arrives 16 behind would pass for a new message, open a gap and cause more NACKs."""
 
@@ -48,10 +50,27 @@ class LateReadings:
     def add_second(self, time_code: int, readings: dict[int, int]) -> None:
         self.readings.extend((slot, time_code, count) for slot, count in readings.items())
 
-    def take_records(self) -> list[bytes]:
-        readings = sorted(set(self.readings))
-        self.readings.clear()
-        return encode_late_records(Late(readings)) if readings else []
+    def take_records(self, max_size: float) -> bytes:
+        """Return records of at most `max_size` bytes, or b"" if only a small part would fit."""
+        readings = self._sort_by_priority()
+        count = len(readings)
+        while count >= min(len(readings), MIN_BATCH_COUNT) > 0:
+            body = b"".join(encode_late_records(Late(sorted(readings[:count]))))
+            if len(body) <= max_size:
+                self.readings.clear()
+                self.readings.extendleft(readings[count:])
+                return body
+            count = int(count * max_size / len(body))
+        return b""
+
+    def _sort_by_priority(self) -> list[tuple[int, int, int]]:
+        """Slots take turns, each with its newest reading, so that an overload silences none."""
+        slot_counts: Counter[int] = Counter()
+        ranks = dict.fromkeys(reversed(self.readings), 0)
+        for reading in ranks:
+            slot_counts[reading[0]] += 1
+            ranks[reading] = slot_counts[reading[0]]
+        return sorted(ranks, key=ranks.__getitem__)
 
 
 class SendHistory:

@@ -143,9 +143,10 @@ class Router:
         if ack.is_serving != self.is_serving:
             return ack.is_serving
         rank = self._ranks[peer]
-        if ack.is_busy and rank > 0:
-            return False
         hop_count = ack.hop_count + 1
+        # A shortcut between busy routes takes load off the relays that it bypasses.
+        if ack.is_busy and rank > 0 and not (self.is_busy and hop_count < self.hop_count):
+            return False
         if rank < self._ranks[self.parent]:
             return hop_count <= max(self.hop_count, self._planned_depth)
         return hop_count < self.hop_count > self._planned_depth

@@ -4,17 +4,26 @@ A frame on the air cannot be interrupted, so the radio's priorities alone would 
 frame delay a round by a second. Other traffic therefore goes one frame at a time, and only if the
 frame ends before the next round. Its order: NACKs, resends and solicitations; one frame of late
 readings and statuses; acknowledgements; further late readings; backfill.
+
+The gaps carry only about 20 late readings a second. A relay that has a backlog of them therefore
+sends no rounds: its own readings join the backlog, and full frames alternate with acknowledgements.
 """
 
 import math
 from collections import deque
 
-from gammamesh.protocol.codec.frame import CHUNK_OVERHEAD_BYTES
+from gammamesh.protocol.codec.frame import CHUNK_OVERHEAD_BYTES, MAX_FRAME_PAYLOAD_BYTES
 from gammamesh.protocol.codec.mesh_control import Solicit, encode_solicit
-from gammamesh.protocol.codec.mesh_uplink import MAX_BODY_BYTES, RECORDS, ROUND, encode_block
+from gammamesh.protocol.codec.mesh_uplink import (
+    MAX_BODY_BYTES,
+    MAX_RECORD_BODY_BYTES,
+    RECORDS,
+    ROUND,
+    encode_block,
+)
 from gammamesh.protocol.link.port import FRAME_OVERHEAD_BYTES, Priority, Radio
 from gammamesh.protocol.mesh.downlink import Downlink
-from gammamesh.protocol.mesh.queues import LateReadings, RecordQueue, SendHistory
+from gammamesh.protocol.mesh.queues import MIN_BATCH_COUNT, LateReadings, RecordQueue, SendHistory
 
 FRESH = Priority.FRESH
 ROUND_COUNT = 12
@@ -37,6 +46,7 @@ class Transmitter:
 
     __slots__ = (
         "_downlink",
+        "_has_backlog",
         "_has_sent_records",
         "_radio",
         "_round_sent_until",
@@ -58,7 +68,7 @@ class Transmitter:
         self._downlink = downlink
         self._rounds: deque[tuple[float, int, dict[int, int]]] = deque(maxlen=ROUND_COUNT)
         self._round_sent_until = -math.inf
-        self._has_sent_records = False
+        self._has_backlog = self._has_sent_records = False
 
     def has_work(self) -> bool:
         return bool(
@@ -77,7 +87,8 @@ class Transmitter:
     def send_round(self, parent: int, time_code: int, readings: dict[int, int], now: float) -> None:
         self._rounds.append((now, time_code, readings))
         body = encode_block(time_code, readings)
-        if len(body) > MAX_BODY_BYTES:
+        self._has_backlog = len(self.late.readings) >= MIN_BATCH_COUNT
+        if self._has_backlog or len(body) > MAX_BODY_BYTES:
             self.late.add_second(time_code, readings)
             return
         radio = self._radio
@@ -106,6 +117,8 @@ class Transmitter:
         if now < free_at:
             return free_at
         gap_size = free_s * self._radio.bytes_per_s - FRAME_OVERHEAD_BYTES
+        if self._has_backlog:
+            gap_size = MAX_FRAME_PAYLOAD_BYTES
         is_first = now - self._round_sent_until < OVERRUN_WINDOW_S
         max_size = math.inf if is_first else gap_size
         has_urgent = (self.urgent.records or self.late.readings) and not self._has_sent_records
@@ -114,6 +127,7 @@ class Transmitter:
                 messages += self._fill_frame(messages, parent, gap_size, now)
         elif self._downlink.due_peers and (is_first or not has_urgent):
             messages = self._downlink.take_ack(next(iter(self._downlink.due_peers)), max_size, now)
+            self._has_sent_records &= not self._has_backlog
         else:
             messages = self._take_records(parent, gap_size, max_size)
         size = FRAME_OVERHEAD_BYTES
@@ -152,13 +166,13 @@ class Transmitter:
     def _take_records(
         self, parent: int, gap_size: float, max_size: float
     ) -> list[tuple[int, bytes]]:
-        if not self.urgent.records:
-            self.urgent.add_records(self.late.take_records())
-        first_size = len((self.urgent.records or self.backfill.records)[0])
-        if first_size >= max_size:
-            return []
-        body_size = min(max(gap_size - 1, first_size), MAX_BODY_BYTES)
+        # A frame that may overrun the gap has room for the longest record.
+        body_size = min(max(gap_size - 1, MAX_RECORD_BODY_BYTES + 1), max_size - 1, MAX_BODY_BYTES)
         body = self.urgent.take_records(body_size)
-        body += self.backfill.take_records(body_size - len(body))
+        body += self.late.take_records(body_size - len(body))
+        if body or not (self.urgent.records or self.late.readings):
+            body += self.backfill.take_records(body_size - len(body))
+        if not body:
+            return []
         self._has_sent_records = True
         return [(parent, self.history.add_message(RECORDS, body))]
