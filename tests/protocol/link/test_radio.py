@@ -265,3 +265,14 @@ def test_replayed_hellos_do_not_keep_a_restarted_station_from_a_session(replayed
         network.run_for(0.02)
     assert b"new" in second.messages
     assert second.radio.rejected_frame_count > 900
+
+
+def test_a_saturated_link_is_reported_at_its_rate():
+    network = Network()
+    first, _ = connect_pair(network)
+    first.radio.get_busiest_link_bytes_per_s(network.now)
+    for _ in range(15):
+        network.send(first, B, bytes(1000), Priority.BACKFILL, reliable=True)
+    for _ in range(5):
+        network.run_for(10.5)
+        assert 195 <= round(first.radio.get_busiest_link_bytes_per_s(network.now)) <= 200

@@ -72,7 +72,7 @@ class Radio:
         self._links: dict[int, Link] = {}
         self._busy_until = -INFINITY
         self._load_measured_at = -INFINITY
-        self._load_marks: dict[int, int] = {}
+        self._load_marks: dict[int, float] = {}
         self._busiest_bytes_per_s = 0.0
 
     def send(
@@ -128,7 +128,10 @@ class Radio:
         """Return the highest transmit rate of a link, over the last window of 10 s or more."""
         elapsed_s = now - self._load_measured_at
         if elapsed_s >= LOAD_WINDOW_S:
-            marks = {peer: link.sent_bytes for peer, link in self._links.items()}
+            marks = {
+                peer: link.sent_bytes - max(link.busy_until - now, 0) * self.bytes_per_s
+                for peer, link in self._links.items()
+            }
             sizes = [size - self._load_marks.get(peer, 0) for peer, size in marks.items()]
             self._busiest_bytes_per_s = max(sizes, default=0) / elapsed_s
             self._load_marks, self._load_measured_at = marks, now
