@@ -22,5 +22,5 @@ def test_an_oscillator_that_gains_20_percent_moves_no_stamp():
     )
 
 
-def test_replayed_hellos_of_20_sessions_block_no_session():
-    test_radio.test_replayed_hellos_do_not_keep_a_restarted_station_from_a_session(20)
+def test_replayed_hellos_of_300_sessions_block_no_session():
+    test_radio.test_replayed_hellos_do_not_keep_a_restarted_station_from_a_session(300)

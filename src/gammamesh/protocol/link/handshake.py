@@ -8,8 +8,8 @@ Each end uses its nonce in at most one session, and accepts a session only on pr
 has seen that nonce: the echo in WELCOME, or a data frame under the candidate key. Replayed frames
 therefore never establish a session. Simultaneous handshakes derive the same key.
 
-A replayed HELLO cannot be told from a new one. So that it cannot displace one either, the distinct
-nonces that exceed the rate limit are answered in turn, and several candidates stay valid.
+A replayed HELLO cannot be told from a new one. So that it cannot displace one either, each WELCOME
+goes to the least recently answered nonce since the last one, and several candidates stay valid.
 """
 
 import math
@@ -35,6 +35,7 @@ MAX_RETRY_INTERVAL_S = 2.0
 RETRY_GROWTH = 1.25
 WELCOME_INTERVAL_S = 0.5
 MAX_NONCE_COUNT = 16
+MAX_ANSWERED_COUNT = 256
 
 
 class Handshake:
@@ -42,13 +43,14 @@ class Handshake:
 
     __slots__ = (
         "_address",
+        "_answer_times",
         "_link_key",
         "_nonce",
         "_nonce_source",
         "_peer",
         "_retry_interval_s",
         "_session_nonces",
-        "_waiting_nonces",
+        "_waiting_nonce",
         "_welcome_allowed_at",
         "candidate_nonces",
         "hello_allowed_at",
@@ -67,7 +69,8 @@ class Handshake:
         self._retry_interval_s = MIN_RETRY_INTERVAL_S
         self._welcome_allowed_at = -math.inf
         self.hello_allowed_at = -math.inf
-        self._waiting_nonces: tuple[bytes, ...] = ()
+        self._waiting_nonce = b""
+        self._answer_times: dict[bytes, float] = {}
         self.candidate_nonces: tuple[bytes, ...] = ()
         self.pending_welcome = b""
 
@@ -109,8 +112,8 @@ class Handshake:
     def accept_candidate(self, peer_nonce: bytes) -> None:
         self._session_nonces = (self._nonce, peer_nonce)
         self._nonce = self._nonce_source(NONCE_BYTES)
-        self.candidate_nonces = self._waiting_nonces = ()
-        self.pending_welcome = b""
+        self.candidate_nonces = ()
+        self.pending_welcome = self._waiting_nonce = b""
         self._retry_interval_s = MIN_RETRY_INTERVAL_S
 
     def forget_session(self) -> None:
@@ -118,22 +121,28 @@ class Handshake:
 
     def _receive_hello(self, peer_nonce: bytes, now: float) -> None:
         is_idle = now >= self._welcome_allowed_at + WELCOME_INTERVAL_S and not self.pending_welcome
-        waiting = () if is_idle else self._waiting_nonces
-        if peer_nonce not in waiting:
-            waiting = (*waiting, peer_nonce)[:MAX_NONCE_COUNT]
-        self._waiting_nonces = waiting
+        if self._waiting_nonce and not is_idle:
+            peer_nonce = min(self._waiting_nonce, peer_nonce, key=self._get_answer_time)
         if now < self._welcome_allowed_at or self.pending_welcome:
+            self._waiting_nonce = peer_nonce
             raise ProtocolError(f"HELLO from {self._peer} exceeds the rate limit")
-        peer_nonce, self._waiting_nonces = waiting[0], waiting[1:]
+        self._waiting_nonce = b""
+        self._answer_times[peer_nonce] = now
+        if len(self._answer_times) > MAX_ANSWERED_COUNT:
+            del self._answer_times[min(self._answer_times, key=self._get_answer_time)]
         own_session_nonce, peer_session_nonce = self._session_nonces
         if peer_nonce == peer_session_nonce:
             self.pending_welcome = own_session_nonce + peer_nonce
             return
         self.pending_welcome = self._nonce + peer_nonce
-        if peer_nonce not in self.candidate_nonces:
-            self.candidate_nonces = (peer_nonce, *self.candidate_nonces)[:MAX_NONCE_COUNT]
+        if is_idle and peer_nonce not in self.candidate_nonces:
             # The peer's first data frame normally makes an own HELLO unnecessary.
             self.hello_allowed_at = max(self.hello_allowed_at, now + MIN_RETRY_INTERVAL_S)
+        candidates = dict.fromkeys((peer_nonce, *self.candidate_nonces))
+        self.candidate_nonces = tuple(candidates)[:MAX_NONCE_COUNT]
+
+    def _get_answer_time(self, peer_nonce: bytes) -> float:
+        return self._answer_times.get(peer_nonce, -math.inf)
 
     def _seal(self, descriptor: int, payload: bytes) -> bytes:
         header = HEADER.pack(self._peer, self._address, 0, 0, 0, descriptor)
