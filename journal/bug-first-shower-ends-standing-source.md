@@ -1,19 +1,31 @@
-# A source that arrives just before a first shower can end as `signal_lost` (open)
+# A source that arrives just before a first shower can end as `signal_lost` (partly fixed)
 
 **Found by** the `removal` campaign with its sources kept, seed 1130242.
 
 **How it showed.** A 3.5 cps source arrived 110 s before the shower. Its incident ended at odds of 2.0 nats, and was listed again 28 minutes later.
 
-**Cause.** In rising rain the threshold for a young source's end falls to even odds (`source-absence.md`).
+**Cause.** In rising rain the threshold for a young source's end fell to even odds (`source-absence.md`). The test is repeated in each page
+of the shower, and the odds of a standing source can stay near 0 for an hour.
 
-**What failed.** A higher floor, on 59 fresh sites of `tests/engine/test_absence.py`. It only trades this error for a far commoner one.
+**Fix.** That floor is 1 nat. This is a trade, not a better statistic: a silenced source is worse than a stale alarm.
 
-| Floor (nats) | Standing sources ended | Removed ones in alarm after 5 minutes | After 20 |
-|---|---|---|---|
-| 0 (kept) | 0 | 24 | 5 |
-| 2.5 | 0 | 40 | 14 |
-| 7.6 | 0 | 50 | 34 |
+All sources below have 3.5 cps and arrive up to 400 s before a first shower. The campaign's rows are computed from the recorded odds of
+the `removal` sites 3522000 to 3522449. The synthetic sites are those of `tests/engine/test_absence.py`.
 
-A fix needs a better statistic. The oracle of `source-absence.md`, which knows the field, gains about 2 nats.
+| Sites | Floor (nats) | Standing sources ended | Removed ones in alarm after 5 minutes | After 20 |
+|---|---|---|---|---|
+| Campaign | 0 | 15 of 424 | 5 of 178 | 3 |
+| | 1 | 10 | 5 | 3 |
+| | 2.5 | 5 | 7 | 4 |
+| | No truncation | 2 | 10 | 8 |
+| Synthetic | 0 | 4 of 40 | 12 of 40 | 1 |
+| | 1 | 2 | 16 | 2 |
 
-**Test.** An expected failure in `tests/known_issues/test_open_engine.py`.
+**What failed.**
+- A floor of 2.5 nats fails the test that a removed source leaves the alarm in 20 minutes. On 59 other synthetic sites it left 14 in alarm then, against 5.
+- Not lowering the threshold while the field still rises: 14 of 424. Most wrong ends come after the rise.
+
+A full fix needs a better statistic. The oracle of `source-absence.md`, which knows the field, gains about 2 nats.
+
+**Tests.** `tests/engine/test_absence.py`, whose seeds 6 and 7 no longer end, so its test of a withdrawn end uses 36 and 38.
+`tests/known_issues/test_open_engine.py` has seed 1130242, and an expected failure.

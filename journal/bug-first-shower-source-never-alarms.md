@@ -19,4 +19,7 @@ remains. These are its nats for the five misses among 48 other sources. An alarm
 | 3430020 | 2.4 | 169 | 113 | Alarms |
 | 3430036 | 1.5 | 49 | 31 | Open: the engine has 21 nats, and its region is `undecided` |
 
+In 3430036 the statistic peaks at 23 nats, 5 below the threshold, and then falls with the drift. Only an allowance of 1 nat or less would alarm.
+A departed obstruction fits the same counts within 2 nats.
+
 **Tests.** `tests/known_issues/test_open_engine.py`, with an expected failure for the last row.

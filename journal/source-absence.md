@@ -27,7 +27,7 @@ with ends inside the wide bins.
 ## Where the oracle cannot decide
 
 After 5 minutes the oracle, which knows the field, gives odds under 2.5 nats for 8 of 95 removed sources. Their evidence grows again only as the rain
-decays. So in rising rain the threshold falls to even odds within 3 minutes. The incident then ends as `signal_lost`, and a suspicion holds the position
+decays. So in rising rain the threshold falls to even odds within 3 minutes (now 1 nat: `bug-first-shower-ends-standing-source.md`). The incident then ends as `signal_lost`, and a suspicion holds the position
 until the counts exclude a source there. The test goes on, and at odds of -7.6 the end is withdrawn and the same incident is listed again.
 
 The price is paid by sources that arrive within about 8 minutes before a first shower rises, and stay. In the campaigns' first showers, 3 of about 175 sources

@@ -39,6 +39,14 @@ def test_a_source_removed_in_the_rise_of_a_first_shower_is_not_in_alarm_after_20
 
 
 @pytest.mark.parametrize("seed", [6, 7])
+def test_even_odds_do_not_end_a_young_source_in_a_first_shower(seed):
+    _, decisions = build_site(seed, None, duration_s=2400).replay()
+    assert get_standing_decision(decisions, REMOVAL_S).sources
+    assert all(d.sources for d in decisions if d.time_s > REMOVAL_S)
+    assert len(list_incidents(decisions)) == 1
+
+
+@pytest.mark.parametrize("seed", [36, 38])
 def test_a_source_whose_end_the_rain_feigns_is_undecided_and_regains_its_incident(seed):
     """On these seeds the odds favor an end for some minutes."""
     _, decisions = build_site(seed, None, duration_s=2400).replay()

@@ -14,6 +14,7 @@ from gammamesh.simulator.composed.events import Emitter
 from gammamesh.simulator.composed.sites import SiteLayout
 from tests.engine.misreporting import find_nearest
 from tests.engine.synthetic import SyntheticSite
+from tests.engine.test_absence import REMOVAL_S, build_site
 from tests.planning.test_import_commands import list_alarms, run_gammamesh
 
 INTERVAL_S = 10
@@ -83,7 +84,14 @@ def test_a_source_that_a_first_shower_hides_alarms_within_four_hours(seed):
     assert [emitter for emitter in timeline.emitters if not timeline.list_reports(emitter)] == []
 
 
-@pytest.mark.xfail(reason="the rain field absorbs a recent faint source", raises=AssertionError)
+@pytest.mark.xfail(
+    reason="journal/bug-first-shower-ends-standing-source.md", raises=AssertionError, strict=False
+)
+def test_low_rain_responses_do_not_end_a_young_standing_source():
+    _, decisions = build_site(36, None, duration_s=2400).replay()
+    assert all(decision.sources for decision in decisions if decision.time_s > REMOVAL_S)
+
+
 def test_a_standing_source_that_arrives_around_a_first_shower_stays_in_alarm():
     scenario = compose_scenario("removal", SiteLayout("grid"), 1_130_242)
     events = tuple(
