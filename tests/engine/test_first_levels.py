@@ -3,10 +3,12 @@
 import numpy as np
 import pytest
 
+from gammamesh.engine.changes import Change, ChangeKind
 from gammamesh.engine.monitor import RegionMonitor
-from gammamesh.engine.smoother import REFERENCE
+from gammamesh.engine.site_memory import ObstructionSite
+from gammamesh.engine.smoother import LEVEL, REFERENCE
 from gammamesh.engine.state import build_empty_state
-from gammamesh.engine.state_codec import decode_state, select_slots
+from gammamesh.engine.state_codec import decode_state, encode_state, select_slots
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite
 
 JOIN_S, RESTART_S, ONSET_S = 1500, 2400, 6000
@@ -78,3 +80,39 @@ def test_a_provisional_reference_stays_provisional_in_another_slot():
     state.pending_exposures_s = {2: 600}
     select_slots(state, np.array([2, -1]))
     assert state.pending_exposures_s == {0: 600}
+
+
+@pytest.mark.parametrize("strength_cps", [20, 100, 1000])
+def test_a_source_that_passes_a_calibrating_region_is_not_in_its_levels(strength_cps):
+    site, point = build_site(strength_cps)
+    add_passing_source(site, point, strength_cps, 40)
+    assert_open_ground(site)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-first-level-becomes-yard.md")
+def test_an_undetected_source_that_outlasts_the_first_minute_is_not_in_the_levels():
+    site, point = build_site(0)
+    site.add_source(point, 30, JOIN_S, JOIN_S + 150)
+    assert_open_ground(site, list_nearest_slots(site, point, 30))
+
+
+@pytest.mark.parametrize(
+    ("reference_m", "has_obstruction", "is_lowered"),
+    [(0.0, False, True), (0.0, True, False), (25.0, False, False)],
+)
+def test_only_an_earlier_release_has_its_inflated_references_lowered(
+    reference_m, has_obstruction, is_lowered
+):
+    state, zeros = build_empty_state(3, 4000), np.zeros(3)
+    state.prior[LEVEL], state.prior[REFERENCE], state.reference_m = 30, (30, 30, 34), reference_m
+    sites = [ObstructionSite(0, 0, 86_400), ObstructionSite(200, 0, 4 * 86_400)]
+    state.site_memory.obstruction_sites = sites
+    if has_obstruction:
+        kind = ChangeKind.OBSTRUCTION
+        state.add_change(
+            Change(kind=kind, point=(0, 0), excess=zeros, variance=zeros, start=(0, 1))
+        )
+    decoded = decode_state(encode_state(state))
+    assert decoded.prior[REFERENCE] == pytest.approx([30, 30, 30 if is_lowered else 34])
+    assert decoded.site_memory.obstruction_sites == sites[is_lowered:]
+    assert decoded.find_provisional_slots().all() == is_lowered

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from gammamesh.engine import smoother
 from gammamesh.engine.arrays import NEVER_S, Counts
-from gammamesh.engine.counters.calibration import clean_calibration
+from gammamesh.engine.counters.calibration import MIN_PERIOD_COUNT, PERIOD_S, clean_calibration
 from gammamesh.engine.field import FieldModel
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.history import History
@@ -21,7 +21,9 @@ CHUNK_S = 64 * PAGE_S
 
 
 def learn_bins(state: EngineState, history: History) -> None:
-    """Take all of the history as background."""
+    """Take the history as background, except for passages if `clean_calibration` needs more."""
+    if state.learned_s + state.sums[1].max(axis=1).sum() < MIN_PERIOD_COUNT * PERIOD_S:
+        history.discard_passages()
     history.initialize_slots(1)
     for _ in range(3):
         fit = history.fit_bins()

@@ -8,8 +8,9 @@ import math
 
 import numpy as np
 
-from gammamesh.engine.arrays import Floats, Indexes, Point, Span
+from gammamesh.engine.arrays import Flags, Floats, Indexes, Point, Span
 from gammamesh.engine.changes import ChangeKind, build_inputs
+from gammamesh.engine.counters.runs import DRIFT_FRACTION
 from gammamesh.engine.fit import predict_excess
 from gammamesh.engine.geometry import SHARED_POSITION_SPACINGS, Geometry, build_grid
 from gammamesh.engine.parameters import PARAMETERS
@@ -46,6 +47,30 @@ MIN_COMMON_COUNT = 8
 learned slots are more. The median of a few adjacent ones would hold a part of a source."""
 RISE_NATS = 6.0
 """[tuned] A target source exceeds this. Noise does in a few percent of the real moves."""
+PASSAGE_SIGMAS, PASSAGE_SLOT_COUNT = 5.0, 12
+"""[tuned] A passage exceeds the newest bin by this much, and its fringe reaches this many slots."""
+
+
+def find_passages(geometry: Geometry, state: EngineState) -> Flags:
+    """Return the sums [bins, slots] at and around each rate that has since fallen to a typical one.
+
+    The newest bin is never among them.
+    """
+    totals, exposures_s = state.sums
+    rates_cps = totals / np.maximum(exposures_s, 1)
+    is_read = (totals > 0) & (totals[-1] > 0)
+    if not is_read.any():
+        return np.zeros(totals.shape, bool)
+    typical_cps = np.median((rates_cps / geometry.efficiency)[is_read]) * geometry.efficiency
+    variances = state.dispersion * rates_cps / np.maximum(exposures_s, 1)
+    margins_cps = PASSAGE_SIGMAS * np.sqrt(variances + variances[-1])
+    is_high = is_read & (rates_cps > (1 + DRIFT_FRACTION) * rates_cps[-1] + margins_cps)
+    is_high &= rates_cps * rates_cps[-1] > typical_cps**2
+    is_near = is_high[:, geometry.nearest_slots[:, :PASSAGE_SLOT_COUNT]].any(axis=2)
+    is_near = np.pad(is_near, ((1, 1), (0, 0)))
+    is_passage: Flags = is_near[:-2] | is_near[1:-1] | is_near[2:]
+    is_passage[-1] = False
+    return is_passage
 
 
 def discount_transients(state: EngineState, slots: Indexes) -> Floats:

@@ -1,4 +1,4 @@
-"""Reads the engine states of earlier releases: version 1 of 0.1.0, and version 2."""
+"""Reads the engine states of earlier releases: versions 1 and 2, and early ones of version 3."""
 
 import struct
 
@@ -7,12 +7,16 @@ import numpy as np
 
 from gammamesh.engine import smoother
 from gammamesh.engine.arrays import NEVER_S
+from gammamesh.engine.changes import ChangeKind
 from gammamesh.engine.lifecycle import Incident, State
 from gammamesh.engine.smoother import FIELD, LEVEL, P_LL, REFERENCE, RESPONSE
 from gammamesh.engine.state import EngineState, Quarantine, build_empty_state
 from gammamesh.engine.track import TrackState
 from gammamesh.model.decision import Source
 from gammamesh.model.status import DetectorFault
+
+_MAX_REFERENCE_RATIO, _DEFICIT_SITE_LIFETIME_S = 1.036, 86_400
+"""Of release 2287582: the least rise of a REFERENCE, and the longest margin for a deficit."""
 
 _MIN_DRY_SHARE = 0.25
 """[physics] No shower raises a rate more than fourfold."""
@@ -86,3 +90,23 @@ def migrate_version_2(state: EngineState, fields: bytes) -> None:
                 source=flags.published or flags.reported,
             )
         )
+
+
+def lower_inflated_references(state: EngineState) -> None:
+    """Drop the obstruction sites of a state without an obstruction, and learn REFERENCE again.
+
+    In the releases without `reference_m`, the error of a first level gave such sites.
+    """
+    memory, prior = state.site_memory, state.prior
+    is_obstructed = any(change.kind is ChangeKind.OBSTRUCTION for change in state.changes.values())
+    levels_cps = prior[LEVEL] + prior[RESPONSE] * state.weather[smoother.DRY_FIELD]
+    slots = np.flatnonzero((prior[REFERENCE] > 0) & (levels_cps > 0))
+    if is_obstructed or not memory.obstruction_sites or not len(slots):
+        return
+    ratios = prior[REFERENCE, slots] / levels_cps[slots]
+    ratios /= np.median(ratios)
+    prior[REFERENCE, slots] /= np.where(ratios > _MAX_REFERENCE_RATIO, ratios, 1)
+    # A first level whose bins are still open equals its REFERENCE, so it was not lowered.
+    state.mark_provisional_slots(slots)
+    end_s = state.time_s + _DEFICIT_SITE_LIFETIME_S
+    memory.obstruction_sites = [site for site in memory.obstruction_sites if site.until_s > end_s]
