@@ -15,6 +15,15 @@ them as a sum of sources, and each gets a standing track. A course that rests fo
 **What failed.** A shower that begins under the passages is not in the rain field. Its peaks became four ghosts at 1 of 80 sites, and an allowance
 in proportion to the field changed nothing. A fixed 3% of the background left one ghost, and 10% lost a source; it is 5%.
 
+An independent tester of the engine found that the first version split a shielded source in two. The sum now has the rivals and the overloaded counters of
+simultaneous sources, and each certain source must also beat one shielded source between it and its stronger neighbor.
+
+**Result.** Of 100 fresh pairs (seeds from 3518000), none has an unlisted source; 17 had. One keeps a third incident where it entered the site, as before.
+No rate changed on 236 paired campaign seeds, which were run before that last rival was added.
+
+**Still open.** Sources that park within 70 m share an incident, and so do a few in a rising shower. A source that is first fitted as standing
+beyond the site's edge can leave that incident behind.
+
 **Wrong guess.** That settling the track would do: it then stands between the sources.
 
-**Tests.** `tests/engine/test_parked_source.py`.
+**Tests.** `tests/engine/test_parked_source.py`; `tests/engine/test_open_tracks.py` for what is open.

@@ -7,8 +7,8 @@
 **Cause.** The sum's rival, one source's fringe, had priors for narrow beams and for districts, but none for broad lobes. As the counts grew,
 two isotropic sources beat it.
 
-**Fix.** As that rival, the fringe has a prior that is smooth over 0.6 radians. The tester's five cases pass. At a ratio of 7 between the axes, 2 of 24 sources
-are still split; 7 were.
+**Fix.** As that rival, the fringe has a prior that is smooth over 0.6 radians. The tester's five cases pass. At a ratio of 7 between the axes, 7 of 24 sources
+were split, then 2, and none since [the later changes of the sum](bug-strong-sources-fitted-as-one.md).
 
 **What failed.** With that prior in the search for companions too, an independent tester of the engine lost one of five strong sources.
 

@@ -25,12 +25,7 @@ def add_attenuated_source(site, point, strength_cps, first_s, factors=1.0):
     site.rates[first_s:] += factors * excess_cps
 
 
-SPLIT = pytest.mark.xfail(raises=AssertionError, reason="two sources fit the lobes better")
-
-
-@pytest.mark.parametrize(
-    "seed", [pytest.param(seed, marks=[SPLIT] * (seed < 2)) for seed in range(24)]
-)
+@pytest.mark.parametrize("seed", range(24))
 def test_an_unevenly_shielded_source_stays_one_incident(seed):
     site, point = SyntheticSite(400, seed), (250, 110)
     bearings = np.arctan2(*(site.points - point).T) + seed

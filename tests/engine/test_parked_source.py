@@ -75,3 +75,13 @@ def test_a_source_that_parks_beyond_the_site_stops_moving(seed, strength_cps):
     decisions = site.replay()[1]
     assert any(source.is_moving for decision in decisions for source in decision.sources)
     assert not any(source.is_moving for source in decisions[-1].sources)
+
+
+@pytest.mark.parametrize("seed", range(16))
+def test_the_lobe_of_a_shielded_source_is_no_source_when_another_parks_too(seed):
+    site, point = SyntheticSite(300, seed), (235, 81)
+    add_parking_source(site, point, 385, (3.0, -2.0), PARKED_S)
+    factors = 1 + 0.75 * np.cos(2 * np.arctan2(*(site.points - point).T) + seed)
+    site.rates = site.background_cps + factors * (site.rates - site.background_cps)
+    add_parking_source(site, (89, 291), 164, (-1.0, 3.0), PARKED_S)
+    assert len(site.replay()[1][-1].sources) == 2
