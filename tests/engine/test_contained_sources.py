@@ -40,3 +40,13 @@ def test_a_cell_that_is_covered_in_dry_weather_is_not_waived_in_rain():
     assert (classes.predicted[was_covered] == CellClass.SLOW).any()
     classes.demote(*np.ones((2, len(was_covered)), bool))
     assert classes.is_required[was_covered].all()
+
+
+def test_a_tide_along_the_edge_rarely_withholds_clear():
+    site = SyntheticSite(5400)
+    phases = 2 * np.pi * np.arange(site.end_s)[:, None] / 44_700
+    site.rates *= 1 + 0.1 * np.exp((20 - site.points[:, 1]) / 40) * np.sin(phases)
+    _, decisions = site.replay()
+    times_s = range(ONSET_S, site.end_s, 10)
+    verdicts = [get_standing_decision(decisions, time_s).verdict for time_s in times_s]
+    assert verdicts.count(Verdict.CLEAR) >= 0.9 * len(verdicts)

@@ -12,14 +12,11 @@ from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.readings import PAGE_S
 from gammamesh.engine.screen import Screen
 
-START_AGES_S, START_NATS = (360, 480), (11.0, 12.0)
-"""[tuned] The log likelihood ratio from which a rise withholds `clear`, by the age of its onset.
+START_NATS, END_NATS = 11.0, 9.0
+"""[tuned] The log likelihood ratios at which a rise starts and ends withholding `clear`."""
 
-Drift dominates the older onsets.
-"""
-
-END_NATS = 9.0
-"""[tuned] The ratio below which it no longer does."""
+MAX_AGE_S = 2 * PARAMETERS.covered_deadline_s
+"""[tuned] Of the oldest onset that is tested. Drift and tides dominate older ones."""
 
 
 class ResidualRiseTest:
@@ -33,13 +30,12 @@ class ResidualRiseTest:
         self.has_rise = False
 
     def update(self, fit: Fit) -> None:
-        """Test the dry onsets whose age is between the two deadlines in the page after `fit`."""
-        first = fit.find_bin(fit.end_s - PARAMETERS.slow_deadline_s)
+        """Test the dry onsets up to MAX_AGE_S that are due within the page after `fit`."""
+        first = fit.find_bin(fit.end_s - MAX_AGE_S)
         last = fit.find_bin(fit.end_s + PAGE_S - PARAMETERS.covered_deadline_s)
         if fit.get_peak_wetness(first) > PARAMETERS.dry_field:
             self.has_rise = False  # the screen's scores omit the errors of the rain field
             return
         squares = self._screen.score_onsets(fit, 1.0)[first : last + 1, self._is_near]
-        ages_s = fit.end_s - fit.edges_s[first : last + 1, None]
-        min_nats = END_NATS if self.has_rise else np.interp(ages_s, START_AGES_S, START_NATS)
-        self.has_rise = bool((squares / 2 > min_nats).any())
+        min_nats = END_NATS if self.has_rise else START_NATS
+        self.has_rise = bool(squares.max(initial=0) / 2 > min_nats)
