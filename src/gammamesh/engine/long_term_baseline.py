@@ -154,10 +154,10 @@ class LongTermBaseline:
         self.recent.append(residual)
         return residual
 
-    def read_counts(self, end_s: int) -> Counts:
-        """Return the WINDOW_S before `end_s`, with the detectors that have RISING_FAULTS."""
+    def read_counts(self, end_s: int, length_s: int = WINDOW_S) -> Counts:
+        """Return the `length_s` before `end_s`, with the detectors that have RISING_FAULTS."""
         cleaner = self._history.cleaner
-        return cleaner.read_counts(end_s - WINDOW_S, end_s, end_s, used_faults=RISING_FAULTS)
+        return cleaner.read_counts(end_s - length_s, end_s, end_s, used_faults=RISING_FAULTS)
 
     def list_open_excesses(self) -> list[LongTermExcess]:
         acceptances = self._state.acceptances.values()

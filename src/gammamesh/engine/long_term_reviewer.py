@@ -9,7 +9,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from gammamesh.engine.arrays import NEVER_S, Floats, Point, Span
+from gammamesh.engine.arrays import NEVER_S, Counts, Flags, Floats, Point, Span
 from gammamesh.engine.changes import ChangeKind, build_correction
 from gammamesh.engine.contrast import Contrast, Marginal
 from gammamesh.engine.coverage import CONTAINED_SHARE
@@ -28,7 +28,7 @@ from gammamesh.engine.long_term_baseline import (
 )
 from gammamesh.engine.long_term_peaks import Peak, classify_peak
 from gammamesh.engine.parameters import PARAMETERS
-from gammamesh.engine.pulses import compare_pulses
+from gammamesh.engine.pulses import PulseSearch, compare_pulses, time_bursts
 from gammamesh.engine.site_memory import LongTermExcess
 from gammamesh.engine.source_meter import UNKNOWN_VARIANCE, SourceMeter
 from gammamesh.engine.source_prior import MAX_MISFIT_RATIO
@@ -75,6 +75,7 @@ class LongTermReviewer:
         self._thresholds = tables.thresholds
         self._state, self._baseline, self._meter = state, baseline, meter
         self._tracker, self._incidents = tracker, incidents
+        self._pulse_search = PulseSearch(self._geometry, self._thresholds.suspicion)
 
     def review(self, fit: Fit) -> bool:
         """Compare the counts of `fit`, if that is due. Return whether the model has changed."""
@@ -127,22 +128,31 @@ class LongTermReviewer:
         return False
 
     def _review_pulses(self, known: list[Point], residual: Residual, fit: Fit) -> None:
-        """Begin an excess at each `bursting` detector whose bursts are the pulses of a source."""
-        state, geometry = self._state, self._geometry
-        for slot, item in state.quarantines.items():
-            if item.fault is not DetectorFault.BURSTING or item.end_s <= residual.first_s:
-                continue
-            point, acceptances = geometry.get_point(slot), state.acceptances.values()
-            is_accepted = find_accepted(geometry, acceptances, np.array([point]), item.first_s)[0]
+        """Begin an excess wherever the sum of several pulses has the shape of a source."""
+        acceptances = self._state.acceptances.values()
+        for point, first_s, counts, phases in self._list_pulses(residual, fit):
+            is_accepted = find_accepted(self._geometry, acceptances, np.array([point]), first_s)[0]
             if is_accepted or any(self._is_near(point, other) for other in known):
                 continue
-            counts = self._baseline.read_counts(fit.end_s)
-            if compared := compare_pulses(residual, counts, slot, fit.dispersion):
-                pulses, share = compared
+            if pulses := compare_pulses(residual, counts, phases, fit.dispersion):
                 peak = self._find_peak(pulses, point)
                 if peak is not None and self._is_source(peak, pulses, -MAX_LEAD_NATS):
                     # The test that ends an excess sees its mean strength.
-                    self._add_excess(peak._replace(strength_cps=share * peak.strength_cps), pulses)
+                    mean_cps = float(phases[0].mean()) * peak.strength_cps
+                    self._add_excess(peak._replace(strength_cps=mean_cps), pulses)
+
+    def _list_pulses(
+        self, residual: Residual, fit: Fit
+    ) -> Iterator[tuple[Point, int, Counts, Flags]]:
+        """Yield the position, earliest onset, counts and phases of each series of pulses."""
+        for slot, item in self._state.quarantines.items():
+            if item.fault is DetectorFault.BURSTING and item.end_s > residual.first_s:
+                counts = self._baseline.read_counts(fit.end_s)
+                phases = time_bursts(residual, counts, slot, fit.dispersion)
+                yield self._geometry.get_point(slot), item.first_s, counts, phases
+        counts = self._baseline.read_counts(fit.end_s, PERIOD_S)
+        for point, phases in self._pulse_search.find_pulses(counts):
+            yield point, 0, counts, phases
 
     def _list_peaks(self, residual: Residual) -> Iterator[Peak]:
         """Yield the highest peaks. A mast that stands out alone is left out of the later ones."""

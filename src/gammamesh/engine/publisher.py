@@ -1,6 +1,7 @@
 """Turns changes of a region's incidents and verdict into its sequence of decisions."""
 
 import math
+from collections.abc import Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -33,6 +34,7 @@ from gammamesh.model.decision import (
     EndReason,
     Reason,
     Source,
+    UnverifiedItem,
     Verdict,
 )
 from gammamesh.model.site import RegionLayout
@@ -177,7 +179,7 @@ class Publisher:
     def publish_alarm(self, assessment: Assessment, reason: Reason | None) -> Decision | None:
         """Return the decision that lists the incidents, for `reason` or a material change."""
         listed = self.list_incidents()
-        if (reason := reason or self._find_alarm_reason(listed)) is None:
+        if (reason := reason or self._find_alarm_reason(listed, assessment)) is None:
             return None
         decision = self._build(Verdict.ALARM, reason, None, assessment)
         renewed = self._select_citations(listed)
@@ -218,7 +220,7 @@ class Publisher:
         self._incidents.apply_decision(decision, None)
         return decision
 
-    def _find_alarm_reason(self, listed: list[Incident]) -> Reason | None:
+    def _find_alarm_reason(self, listed: list[Incident], assessment: Assessment) -> Reason | None:
         time_s, last = self._state.time_s, self.last
         new = [item for item in listed if item.record is None]
         if any(item.state is State.MERGED for item in listed):
@@ -232,6 +234,12 @@ class Publisher:
         is_due = time_s >= last.time_s + interval_s and any(
             self._has_changed(item) and self._can_renew(item) for item in listed
         )
+        old_items, new_items = (
+            [item for item in items if item.cause is Cause.POSSIBLE_SOURCE]
+            for items in (last.unverified, assessment.items)
+        )
+        if time_s >= last.time_s + DETAIL_INTERVAL_S:
+            is_due = is_due or not _are_same_items(old_items, new_items)
         return Reason.INCIDENT_UPDATED if is_due else None
 
     def _is_frozen(self, incident: Incident) -> bool:
@@ -360,17 +368,15 @@ class Publisher:
         return time_s >= last.time_s + DETAIL_INTERVAL_S and (
             (decision.verdict is Verdict.CLEAR and coverage_change >= COVERAGE_CHANGE)
             or decision.cause is not last.cause
-            or not self._are_same_items(last, decision)
+            or not _are_same_items(last.unverified, decision.unverified)
         )
 
-    def _are_same_items(self, last: Decision, decision: Decision) -> bool:
-        return len(last.unverified) == len(decision.unverified) and all(
-            any(
-                math.dist((new.x_m, new.y_m), (old.x_m, old.y_m)) < old.radius_m
-                for old in last.unverified
-            )
-            for new in decision.unverified
-        )
+
+def _are_same_items(before: Sequence[UnverifiedItem], after: Sequence[UnverifiedItem]) -> bool:
+    return len(before) == len(after) and all(
+        any(math.dist((new.x_m, new.y_m), (old.x_m, old.y_m)) < old.radius_m for old in before)
+        for new in after
+    )
 
 
 def _is_past(track: Track) -> bool:

@@ -2,8 +2,10 @@
 
 import numpy as np
 
+from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.monitor import RegionMonitor, calibrate_region
 from gammamesh.engine.pairs import _integrate_pairs
+from gammamesh.engine.pulses import PulseSearch
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.site import DetectorSpec, RegionLayout
 
@@ -23,3 +25,4 @@ def compile_kernels() -> None:
     monitor.add_readings(*np.array([[0], [100], [30]]))
     monitor.advance(len(counts) - 1)
     _integrate_pairs(np.eye(1), np.ones(1))  # only a faint rise in dry weather reaches it
+    list(PulseSearch(Geometry(layout, config), -np.inf).find_pulses(counts))
