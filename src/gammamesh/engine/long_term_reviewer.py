@@ -28,7 +28,8 @@ from gammamesh.engine.long_term_baseline import (
 )
 from gammamesh.engine.long_term_peaks import Peak, classify_peak
 from gammamesh.engine.parameters import PARAMETERS
-from gammamesh.engine.pulses import PulseSearch, compare_pulses, time_bursts
+from gammamesh.engine.pulse_search import PulseSearch
+from gammamesh.engine.pulses import compare_pulses, time_bursts
 from gammamesh.engine.site_memory import LongTermExcess
 from gammamesh.engine.source_meter import UNKNOWN_VARIANCE, SourceMeter
 from gammamesh.engine.source_prior import MAX_MISFIT_RATIO
@@ -75,7 +76,7 @@ class LongTermReviewer:
         self._thresholds = tables.thresholds
         self._state, self._baseline, self._meter = state, baseline, meter
         self._tracker, self._incidents = tracker, incidents
-        self._pulse_search = PulseSearch(self._geometry, self._thresholds.suspicion)
+        self._pulse_search = PulseSearch(self._geometry, self._thresholds)
 
     def review(self, fit: Fit) -> bool:
         """Compare the counts of `fit`, if that is due. Return whether the model has changed."""
@@ -151,8 +152,10 @@ class LongTermReviewer:
                 phases = time_bursts(residual, counts, slot, fit.dispersion)
                 yield self._geometry.get_point(slot), item.first_s, counts, phases
         counts = self._baseline.read_counts(fit.end_s, PERIOD_S)
-        for point, phases in self._pulse_search.find_pulses(counts):
-            yield point, 0, counts, phases
+        for point, is_on in self._pulse_search.find_pulses(counts):
+            items = self._state.site_memory.long_term_excesses
+            onsets_s = [item.since_s for item in items if self._is_near(point, item.point)]
+            yield point, min(onsets_s, default=residual.first_s), counts, np.array([is_on, ~is_on])
 
     def _list_peaks(self, residual: Residual) -> Iterator[Peak]:
         """Yield the highest peaks. A mast that stands out alone is left out of the later ones."""
