@@ -1,13 +1,17 @@
-"""A source whose pulses pass for bursts of the nearest detector, and bursts without a source."""
+"""Sources whose single pulses raise no alarm, and bursts without a source."""
 
 import numpy as np
 import pytest
 
+from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.long_term_reviewer import PERIOD_S
-from gammamesh.model.decision import Verdict
+from gammamesh.engine.pulse_search import PulseSearch
+from gammamesh.engine.thresholds import compute_thresholds
+from gammamesh.model.decision import Acceptance, Verdict
 from tests.engine.misreporting import find_nearest
-from tests.engine.synthetic import START_S, SyntheticSite, get_standing_decision
+from tests.engine.synthetic import CONFIG, START_S, SyntheticSite, get_standing_decision
 from tests.engine.test_false_clears import assert_located
+from tests.engine.test_gradual_sources import run_until
 
 ONSET_S, END_S = START_S + 200, START_S + 2000
 
@@ -33,3 +37,41 @@ def test_bursts_without_a_source_make_no_item(detector_count):
     monitor, decisions = site.replay()
     assert monitor.get_health().quarantined_slots
     assert not any(decision.unverified for decision in decisions)
+
+
+def create_pulsed_site(seed, jitter_s):
+    site, first_s = SyntheticSite(2200, seed), ONSET_S
+    point = site.generator.uniform(100, 290, 2)
+    while first_s < site.end_s:
+        site.add_source(point, 5.0, first_s, first_s + 10)
+        first_s += 60 + int(site.generator.integers(-jitter_s, jitter_s + 1))
+    return site, point
+
+
+@pytest.mark.parametrize(("seed", "jitter_s"), [(1, 0), (5, 0), (5, 30), (14, 30)])
+def test_a_pulsed_source_between_the_detectors_is_located(seed, jitter_s):
+    site, point = create_pulsed_site(seed, jitter_s)
+    _, decisions = site.replay()
+    for time_s in range(ONSET_S + 3 * PERIOD_S, site.end_s, 100):
+        assert_located(get_standing_decision(decisions, time_s), point)
+
+
+@pytest.mark.parametrize("duration_s", [0, 10, 60, 200])
+def test_one_visit_is_no_series_of_pulses(duration_s):
+    site = SyntheticSite(0)
+    site.add_source((180, 200), 30.0, 120, 120 + duration_s)
+    search = PulseSearch(Geometry(site.layout, CONFIG), compute_thresholds(site.layout, CONFIG))
+    assert list(search.find_pulses(site.draw_counts()[:PERIOD_S])) == []
+
+
+@pytest.mark.parametrize("is_earlier", [False, True])
+def test_only_an_acceptance_of_its_item_covers_a_pulsed_source(is_earlier):
+    site, (x_m, y_m) = create_pulsed_site(5, 0)
+    counts = site.draw_counts()
+    monitor = site.create_monitor(counts)
+    decisions = run_until(monitor, counts, ONSET_S + (-50 if is_earlier else 2 * PERIOD_S))
+    acceptance = Acceptance(
+        key=1, x_m=x_m, y_m=y_m, radius_m=50, time_s=monitor.time_s, max_strength_cps=0
+    )
+    decisions += [monitor.accept_background(acceptance), *run_until(monitor, counts, site.end_s)]
+    assert bool(decisions[-1].unverified) == is_earlier

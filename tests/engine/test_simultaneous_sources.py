@@ -9,6 +9,8 @@ from gammamesh.engine.groups import select_group
 from gammamesh.model.reading import NO_READING
 from tests.engine.misreporting import find_nearest
 from tests.engine.synthetic import START_S, SyntheticSite, get_standing_decision, list_incidents
+from tests.engine.test_companions import compute_excess
+from tests.engine.test_false_clears import assert_located
 
 ONSET_S = START_S + 200
 
@@ -174,3 +176,20 @@ def assert_a_pair_is_listed(strength_cps):
 
 def test_two_strong_sources_that_arrive_together_100_m_apart_are_listed():
     assert_a_pair_is_listed(2000)
+
+
+@pytest.mark.parametrize("seed", [2, 11])
+def test_a_likely_second_source_is_published_under_the_alarm_of_the_first(seed):
+    site, faint_point = SyntheticSite(500, seed), (234, 195)
+    site.add_source((156, 195), 35.0, ONSET_S)
+    site.add_source(faint_point, 4.0, ONSET_S)
+    assert_located(site.replay()[1][-1], faint_point)
+
+
+def test_a_faint_source_among_strong_ones_is_not_taken_for_a_lobe_of_their_fringe():
+    site = SyntheticSite(330, 5)
+    points = draw_points(site, 5, 85)
+    strengths_cps = np.exp(site.generator.uniform(math.log(200 / 30), math.log(200), 5))
+    for point, strength_cps in zip(points, strengths_cps, strict=True):
+        site.rates[ONSET_S:] += compute_excess(site, point, strength_cps, 0.12, path_m=150)
+    assert_each_is_listed(site.replay()[1][-1], points)

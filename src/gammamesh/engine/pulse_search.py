@@ -9,7 +9,7 @@ from collections.abc import Iterator
 
 import numpy as np
 from scipy import fft, sparse
-from scipy.ndimage import uniform_filter1d
+from scipy.ndimage import minimum_filter1d, uniform_filter1d
 from scipy.special import logit
 
 from gammamesh.engine.arrays import Counts, Flags, Floats, Point, compile_kernel
@@ -20,6 +20,8 @@ from gammamesh.engine.thresholds import Thresholds
 
 ON_S, OFF_S, PULSE_SIGMAS = 10.0, 50.0, 1.3
 """[tuned] The model's mean durations, and the z of each second of a pulse."""
+MAX_ON_S = 32
+"""[tuned] A longer pulse is what the moving mean leaves of a step."""
 BLOCK_S, MAX_BLOCK_SHARE = 128, 0.4
 """[spec] One block gives at most this share of the evidence, so no single event gives it all."""
 CELL_SPACINGS, TAP_COUNT = 0.5, 12
@@ -46,7 +48,9 @@ class PulseSearch:
         block_nats = _score_blocks(series)
         capped_nats = block_nats.clip(max=MAX_BLOCK_SHARE * self._min_nats).sum(axis=1)
         for cell, point in self._list_peaks(block_nats.sum(axis=1), capped_nats >= self._min_nats):
-            yield point, _decode_pulses(series[cell])
+            is_on = _decode_pulses(series[cell])
+            if not minimum_filter1d(is_on, MAX_ON_S, mode="constant").any():
+                yield point, is_on
         frequencies_hz, powers = _sum_harmonics(series)
         nats = powers.max(axis=1)
         for cell, point in self._list_peaks(nats, nats >= PERIODIC_NATS):
