@@ -12,8 +12,25 @@ them ended `clear`. The item took up to 16 minutes.
 
 **What failed.** With the thresholds of an ordinary excess, 4 of 90 bursting detectors and cables without a source gave an item. Now 1 of 180 does.
 
-**Open.** The item does not alarm. A source between the detectors is neither quarantined nor listed: on the three such sites among the first six, a
-pulse has 4.2 to 6.2 standard deviations for an oracle that knows its time and position, and the mean is a quarter of the target.
-Twenty pulses would give that oracle 19 or more, so a search over periods could find it. That was not attempted.
+## Between the detectors
+
+There no detector is quarantined, and the mean is a quarter of the target. `pulse_search` now times the pulses in each cell's series of 512 s:
+periodic ones by a harmonic sum, and irregular ones by a hidden Markov model. The same test of their shape follows.
+
+| Pulses, on 30 fresh sites | `clear` after 32 minutes, before | After |
+|---|---|---|
+| 5 cps, 10 s a minute | 10 | 1 |
+| 3.5 cps, 10 s a minute | 25 | 10 |
+| 5 cps, 10 s every 30 to 90 s | 13 | 7 |
+| 5 cps, 4 s every 30 s | 23 | 3 |
+| 5 cps, 15 s every 150 s | 16 | 11 |
+
+**What failed.** The Markov model alone left 7 of 30 sites of the first row `clear`, against 9. The harmonic sum alone took 24 of 60 single visits and
+passages for pulses, so it must also hold without its two best blocks of 128 s.
+
+**Cost.** About 8 ms for each comparison of 100 detectors. No item in 23,620 comparisons of `false-alarm` (seeds 3508000 to 3508004). Of 360 sites with bursts,
+cranes, traffic, rain, gaps or one visit, two got an item. An hour after the last pulse, 4 of 30 items of the first row were still open.
+
+**Open.** The item does not alarm, and the sites in the last column are missed.
 
 **Tests.** `tests/engine/test_pulses.py`. The open case is in `tests/engine/test_open_misses.py`.

@@ -11,5 +11,6 @@ two isotropic sources beat it.
 were split, then 2, and none since [the later changes of the sum](bug-strong-sources-fitted-as-one.md).
 
 **What failed.** With that prior in the search for companions too, an independent tester of the engine lost one of five strong sources.
+`test_a_faint_source_among_strong_ones_is_not_taken_for_a_lobe_of_their_fringe` fails with that prior.
 
 **Test.** `test_an_unevenly_shielded_source_stays_one_incident` in `tests/engine/test_kept_estimates.py`.

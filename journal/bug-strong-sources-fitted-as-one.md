@@ -12,7 +12,8 @@ sources. The fit also needed a step of the whole region, and took an offset of 1
 
 - The sum uses every counter whose counts are Poisson, and withdraws its quarantine. Its rival, one source, may make counters fold back.
 - It is fitted after every sharp arrival, with a scatter of 0.15 where its residuals are that small, and corrects a misfitted track.
-- A source that is only likely, or whose step lies in a gap, becomes an `unverified` item.
+- A source that is only likely, or a faint one whose step lies in a gap, becomes an `unverified` item. Under an alarm such an item
+  was never published; now it is.
 
 | Sources, 85 m or more apart, on 20 sites that were used in development | Unlisted after 130 s, before | After |
 |---|---|---|
@@ -22,6 +23,12 @@ sources. The fit also needed a step of the whole region, and took an offset of 1
 | 4 of 33 to 1,000 cps, with scatter | 8 of 80 | 0 |
 | 9 of 5 cps, with scatter | 9 of 180 | 2 |
 
+On 240 fresh sites with 2 to 6 sources of 50 to 3,000 cps, 1 of 1,000 is unlisted; 239 were. In `simultaneous`, 5 of 335 have no alarm, against 9
+(120 seeds from 3502000). With its strengths raised to 150 to 3,000 cps, 4 of 240 are unlisted or over 30 m off, against 34. `hotspot` (100 seeds from
+3504000) has the same one ghost, and `beside-hotspot` (80 seeds) alarms on 143 of 240 targets within 90 s, against 142.
+
+**Cost.** Up to 27% more CPU time in those campaigns and `strong`. Of 330 synthetic hotspots, 15 get a second incident, against 13; all three new ones are beams.
+
 **What failed.** The trials without a second source were 330 hotspots with beams, lobes and nine kinds of overload, and 360 weaker
 sources with a shower, a fault, a group or a stack.
 
@@ -29,7 +36,7 @@ sources with a shower, a fault, a group or a stack.
 |---|---|
 | Leaving out only the counters that wrap | 2 hotspots became 3 and 6 incidents on the ring around them. No high counter is used once two wrap. |
 | A sum at every arrival, without dating each source | A group that stepped minutes later alarmed on 5 more of 30 sites, and most faults made an item. |
-| Tracks for the sources of a step in a gap | Second incidents rose from 25 to 51 of 360: a stack or a group in the same gap has that shape. |
+| Tracks for the sources of a step in a gap | Second incidents rose from 25 to 51 of 360: a stack or a group in the same gap has that shape. Only a source that doubles two detectors gets one. |
 
 **Open.** 4 cps that arrive 78 m from 35 cps, both between detectors, are listed on 5 of 15 sites (3 before) and an item on 4 more.
 Of 15 such faint sources, each was listed or an item 5 minutes after the stronger one had left. Strong sources that arrive a few

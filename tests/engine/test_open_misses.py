@@ -26,7 +26,7 @@ def test_a_faint_source_that_arrives_with_a_stronger_one_nearby_is_listed():
 
 
 @pytest.mark.xfail(
-    raises=AssertionError, reason="each pulse is taken for a burst of its nearest detector"
+    raises=AssertionError, reason="the sum of its pulses is only an `unverified` item"
 )
 def test_a_source_that_is_on_for_ten_seconds_of_each_minute_alarms():
     for seed in range(6):

@@ -3,13 +3,10 @@
 import numpy as np
 import pytest
 
-from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.long_term_reviewer import PERIOD_S
-from gammamesh.engine.pulse_search import PulseSearch
-from gammamesh.engine.thresholds import compute_thresholds
 from gammamesh.model.decision import Acceptance, Verdict
 from tests.engine.misreporting import find_nearest
-from tests.engine.synthetic import CONFIG, START_S, SyntheticSite, get_standing_decision
+from tests.engine.synthetic import START_S, SyntheticSite, get_standing_decision
 from tests.engine.test_false_clears import assert_located
 from tests.engine.test_gradual_sources import run_until
 
@@ -48,7 +45,7 @@ def create_pulsed_site(seed, jitter_s):
     return site, point
 
 
-@pytest.mark.parametrize(("seed", "jitter_s"), [(1, 0), (5, 0), (5, 30), (14, 30)])
+@pytest.mark.parametrize(("seed", "jitter_s"), [(1, 0), (5, 0), (1, 30), (28, 30)])
 def test_a_pulsed_source_between_the_detectors_is_located(seed, jitter_s):
     site, point = create_pulsed_site(seed, jitter_s)
     _, decisions = site.replay()
@@ -56,12 +53,11 @@ def test_a_pulsed_source_between_the_detectors_is_located(seed, jitter_s):
         assert_located(get_standing_decision(decisions, time_s), point)
 
 
-@pytest.mark.parametrize("duration_s", [0, 10, 60, 200])
+@pytest.mark.parametrize("duration_s", [10, 20, 60, 200])
 def test_one_visit_is_no_series_of_pulses(duration_s):
-    site = SyntheticSite(0)
-    site.add_source((180, 200), 30.0, 120, 120 + duration_s)
-    search = PulseSearch(Geometry(site.layout, CONFIG), compute_thresholds(site.layout, CONFIG))
-    assert list(search.find_pulses(site.draw_counts()[:PERIOD_S])) == []
+    site, first_s = SyntheticSite(1200), 2 * PERIOD_S + 120
+    site.add_source((180, 200), 30.0, first_s, first_s + duration_s)
+    assert not any(decision.unverified for decision in site.replay()[1])
 
 
 @pytest.mark.parametrize("is_earlier", [False, True])

@@ -52,11 +52,12 @@ def test_sources_that_arrive_together_are_listed_without_a_quarantine(count, str
 
 
 @pytest.mark.parametrize("seed", range(6))
-def test_four_sources_that_arrive_during_one_outage_are_listed(seed):
+@pytest.mark.parametrize("strength_cps", [20.0, 1000.0])
+def test_four_sources_that_arrive_during_one_outage_are_listed(strength_cps, seed):
     site = SyntheticSite(800, seed)
     points = draw_points(site, 4, 90)
     for index, point in enumerate(points):
-        site.add_source(point, 20.0, ONSET_S + 120 * index)
+        site.add_source(point, strength_cps, ONSET_S + 120 * index)
     counts = site.draw_counts()
     counts[ONSET_S - 20 : ONSET_S + 480] = NO_READING
     monitor, decisions = site.replay(counts)
