@@ -48,14 +48,13 @@ class PulseSearch:
         block_nats = _score_blocks(series)
         capped_nats = block_nats.clip(max=MAX_BLOCK_SHARE * self._min_nats).sum(axis=1)
         for cell, point in self._list_peaks(block_nats.sum(axis=1), capped_nats >= self._min_nats):
-            is_on = _decode_pulses(series[cell])
-            if not minimum_filter1d(is_on, MAX_ON_S, mode="constant").any():
-                yield point, is_on
+            if not _has_step(series[cell]):
+                yield point, _decode_pulses(series[cell])
         frequencies_hz, powers = _sum_harmonics(series)
         nats = powers.max(axis=1)
         for cell, point in self._list_peaks(nats, nats >= PERIODIC_NATS):
             is_on = _fold_pulses(series[cell], frequencies_hz[powers[cell].argmax()])
-            if _is_recurrent(series[cell], is_on):
+            if _is_recurrent(series[cell], is_on) and not _has_step(series[cell]):
                 yield point, is_on
 
     def _sum_cells(self, counts: Counts) -> Floats:
@@ -121,6 +120,10 @@ def _decode_pulses(sigmas: Floats) -> Flags:
     log_odds = logit(forward) + logit(backward[::-1]) - math.log(ON_S / OFF_S)
     is_on: Flags = log_odds + PULSE_SIGMAS * (sigmas - PULSE_SIGMAS / 2) > 0
     return is_on
+
+
+def _has_step(sigmas: Floats) -> bool:
+    return bool(minimum_filter1d(_decode_pulses(sigmas), MAX_ON_S, mode="constant").any())
 
 
 def _sum_harmonics(series: Floats) -> tuple[Floats, Floats]:
