@@ -57,7 +57,7 @@ def test_a_pulsed_source_between_the_detectors_is_located(seed, jitter_s):
 def test_one_visit_is_no_series_of_pulses(duration_s):
     site, first_s = SyntheticSite(1200), 2 * PERIOD_S + 120
     site.add_source((180, 200), 30.0, first_s, first_s + duration_s)
-    assert not any(decision.unverified for decision in site.replay()[1])
+    assert not site.replay()[0]._state.site_memory.long_term_excesses
 
 
 @pytest.mark.parametrize("is_earlier", [False, True])

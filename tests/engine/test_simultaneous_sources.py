@@ -8,7 +8,13 @@ import pytest
 from gammamesh.engine.groups import select_group
 from gammamesh.model.reading import NO_READING
 from tests.engine.misreporting import find_nearest
-from tests.engine.synthetic import START_S, SyntheticSite, get_standing_decision, list_incidents
+from tests.engine.synthetic import (
+    START_S,
+    SyntheticSite,
+    build_layout,
+    get_standing_decision,
+    list_incidents,
+)
 from tests.engine.test_companions import compute_excess
 from tests.engine.test_false_clears import assert_located
 
@@ -194,3 +200,19 @@ def test_a_faint_source_among_strong_ones_is_not_taken_for_a_lobe_of_their_fring
     for point, strength_cps in zip(points, strengths_cps, strict=True):
         site.rates[ONSET_S:] += compute_excess(site, point, strength_cps, 0.12, path_m=150)
     assert_each_is_listed(site.replay()[1][-1], points)
+
+
+def assert_simultaneous_rises_are_published(seed, lag_s, share):
+    site = SyntheticSite(400 + lag_s, seed, build_layout(12, seed=seed))
+    corners = [(x_m, y_m) for x_m in (100, 360) for y_m in (100, 360)]
+    points = corners + site.generator.uniform(-20, 20, (4, 2))
+    for (x_m, y_m), strength_cps in zip(points, (40.0, 100.0, 15.0, 40.0), strict=True):
+        site.add_source((x_m, y_m), strength_cps, ONSET_S)
+        site.add_source((x_m + 8, y_m), share * strength_cps, ONSET_S + lag_s)
+    sources = site.replay()[1][-1].sources
+    assert [source.risen_s >= ONSET_S + lag_s - 10 for source in sources] == [True] * 4
+
+
+@pytest.mark.parametrize(("seed", "lag_s"), [(5, 200), (2, 600), (5, 600)])
+def test_each_of_several_known_sources_that_rise_together_is_updated(seed, lag_s):
+    assert_simultaneous_rises_are_published(seed, lag_s, 0.6)

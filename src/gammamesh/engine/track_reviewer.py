@@ -121,6 +121,11 @@ class TrackReviewer:
             return False
         self._rivals.withdraw_overloads(separation.is_linear)
         self._tracker.apply_separation(separation, fit)
+        for track in separation.risen:
+            if self.is_foreign(track):
+                self._tracker.remeasure(track, separation.start)
+            elif self._tracker.change(track, separation.start, track.estimate.point, fit):
+                track.risen_s = max(track.risen_s, separation.start[1] - 1)
         for track in separation.misplaced:
             if not self._incidents.has_incident(track):
                 self._tracker.discard(track)
