@@ -6,6 +6,7 @@ import pytest
 
 from tests.engine.misreporting import find_nearest
 from tests.engine.synthetic import START_S, SyntheticSite, list_incidents
+from tests.engine.test_simultaneous_sources import assert_simultaneous_rises_are_published
 
 ONSET_S = START_S + 200
 
@@ -53,3 +54,8 @@ def test_one_detector_that_steps_up_in_rising_rain_raises_no_alarm():
     site.add_shower(ONSET_S - 100)
     site.rates[ONSET_S:, find_nearest(site, site.generator.uniform(70, 320, 2), 1)] *= 1.3
     assert list_incidents(site.replay()[1]) == []
+
+
+@pytest.mark.xfail(reason="journal/bug-simultaneous-rises-missed.md", raises=AssertionError)
+def test_four_known_sources_that_rise_together_by_30_percent_are_updated():
+    assert_simultaneous_rises_are_published(9, 600, 0.3)
