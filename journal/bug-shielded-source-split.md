@@ -11,6 +11,7 @@ two isotropic sources beat it.
 were split, then 2, and none since [the later changes of the sum](bug-strong-sources-fitted-as-one.md).
 
 **What failed.** With that prior in the search for companions too, an independent tester of the engine lost one of five strong sources.
-`test_a_faint_source_among_strong_ones_is_not_taken_for_a_lobe_of_their_fringe` fails with that prior.
+`test_one_of_five_sources_is_not_fitted_as_a_lobe_of_the_fringe` fails with that prior: 34 nats against 80. Of 24 other sites, 23 are unchanged
+and one gains. Since the sum uses high counters, it lists such sources with either prior.
 
 **Test.** `test_an_unevenly_shielded_source_stays_one_incident` in `tests/engine/test_kept_estimates.py`.

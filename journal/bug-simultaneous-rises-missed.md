@@ -8,7 +8,7 @@
 separate them, but it looked for no second step within 400 s of the first, needed a step of most detectors, and ignored a source that had a track.
 
 **Fix.** Among known sources, every sharp step is fitted as a sum. A certain source at a track that has stood for a minute is its rise.
-Unless most detectors stepped, such a sum adds no track, because no rival has been tested.
+Unless most detectors stepped, such a sum adds no faint source, because no rival has been tested.
 
 In the tester's scenario, seeds 4 to 13, 3 of 160 rises are unreported after 280 s; 9 were.
 

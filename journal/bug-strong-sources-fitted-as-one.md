@@ -36,7 +36,9 @@ sources with a shower, a fault, a group or a stack.
 |---|---|
 | Leaving out only the counters that wrap | 2 hotspots became 3 and 6 incidents on the ring around them. No high counter is used once two wrap. |
 | A sum at every arrival, without dating each source | A group that stepped minutes later alarmed on 5 more of 30 sites, and most faults made an item. |
-| Tracks for the sources of a step in a gap | Second incidents rose from 25 to 51 of 360: a stack or a group in the same gap has that shape. Only a source that doubles two detectors gets one. |
+| Tracks for the sources of a step in a gap | Second incidents rose from 25 to 51 of 360: a stack or a group in the same gap has that shape. Only a source that doubles four detectors gets one. |
+| Tracks for the faint sources of a local step | An independent tester got a ghost in 8 of 25 cases in which a truck left within 10 s of a source's arrival. They are now items too. |
+| Items that end only by exclusion | A shielded source's scatter withheld `clear` for 12 minutes after it had left. They now end with it, unless the node restarted. While it stands, they remain. |
 
 **Open.** 4 cps that arrive 78 m from 35 cps, both between detectors, are listed on 5 of 15 sites (3 before) and an item on 4 more.
 Of 15 such faint sources, each was listed or an item 5 minutes after the stronger one had left. Strong sources that arrive a few

@@ -71,3 +71,20 @@ def test_only_an_acceptance_of_its_item_covers_a_pulsed_source(is_earlier):
     )
     decisions += [monitor.accept_background(acceptance), *run_until(monitor, counts, site.end_s)]
     assert bool(decisions[-1].unverified) == is_earlier
+
+
+def assert_periodic_shadows_make_no_item(first_s):
+    site = SyntheticSite(2200)
+    times_s = np.arange(site.end_s)
+    depths = 0.25 * np.exp(-((site.points - (180, 200)) ** 2).sum(axis=1) / (2 * 20**2))
+    site.rates[(times_s % 46 > 12) & (times_s >= first_s)] *= 1 - depths
+    assert not site.replay()[0]._state.site_memory.long_term_excesses
+
+
+def test_the_seconds_between_periodic_shadows_are_no_pulses():
+    assert_periodic_shadows_make_no_item(ONSET_S)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the calibration holds the mean shadow")
+def test_periodic_shadows_that_the_calibration_includes_are_no_pulses():
+    assert_periodic_shadows_make_no_item(0)

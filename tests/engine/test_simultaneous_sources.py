@@ -5,10 +5,14 @@ import math
 import numpy as np
 import pytest
 
+from gammamesh.engine.fit import Estimate, Measurement
+from gammamesh.engine.fringe import fit_fringe
+from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.groups import select_group
 from gammamesh.model.reading import NO_READING
 from tests.engine.misreporting import find_nearest
 from tests.engine.synthetic import (
+    CONFIG,
     START_S,
     SyntheticSite,
     build_layout,
@@ -193,13 +197,32 @@ def test_a_likely_second_source_is_published_under_the_alarm_of_the_first(seed):
     assert_located(site.replay()[1][-1], faint_point)
 
 
-def test_a_faint_source_among_strong_ones_is_not_taken_for_a_lobe_of_their_fringe():
-    site = SyntheticSite(330, 5)
-    points = draw_points(site, 5, 85)
-    strengths_cps = np.exp(site.generator.uniform(math.log(200 / 30), math.log(200), 5))
-    for point, strength_cps in zip(points, strengths_cps, strict=True):
-        site.rates[ONSET_S:] += compute_excess(site, point, strength_cps, 0.12, path_m=150)
-    assert_each_is_listed(site.replay()[1][-1], points)
+def test_one_of_five_sources_is_not_fitted_as_a_lobe_of_the_fringe():
+    site, ones = SyntheticSite(0, 10), np.ones(100)
+    geometry, points = Geometry(site.layout, CONFIG), draw_points(site, 5, 85)
+    excesses = np.array([compute_excess(site, point, 100, 0.1) for point in points])
+    variances = 0.5 + (excesses[1:4] ** 2).sum(axis=0)
+    steps = Measurement(excesses.sum(axis=0), variances, 60 * ones, 30 * ones)
+    cause = Estimate(tuple(points[0]), 5.0, 100.0, 0.1, 100.0, geometry.attenuation_per_m)
+    slots = excesses[4].argsort()[-20:]
+    assert fit_fringe(geometry, steps, cause).compute_log_ratios(slots, excesses[4, slots]) > 60
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_vehicle_that_leaves_as_a_source_arrives_is_no_second_incident(seed):
+    site = SyntheticSite(400, seed)
+    site.add_source((90, 90), 10.0, ONSET_S)
+    site.rates[ONSET_S - 60 : ONSET_S, find_nearest(site, (280, 280), 2)] *= 0.72
+    assert len(list_incidents(site.replay()[1])) == 1
+
+
+def test_the_item_of_a_likely_second_source_ends_with_the_first():
+    site = SyntheticSite(600, 2)
+    site.add_source((156, 195), 35.0, ONSET_S, ONSET_S + 300)
+    site.add_source((234, 195), 4.0, ONSET_S, ONSET_S + 300)
+    monitor, decisions = site.replay()
+    assert get_standing_decision(decisions, ONSET_S + 300).unverified
+    assert not monitor._state.site_memory.long_term_excesses
 
 
 def assert_simultaneous_rises_are_published(seed, lag_s, share):
