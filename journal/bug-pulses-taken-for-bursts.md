@@ -31,7 +31,8 @@ passages for pulses, so it must also hold without its two best blocks of 128 s.
 **Cost.** About 8 ms for each comparison of 100 detectors. No item in 23,620 comparisons of `false-alarm` (seeds 3508000 to 3508004). Of 360 sites with bursts,
 cranes, traffic, rain, gaps or one visit, two got an item. An hour after the last pulse, 4 of 30 items of the first row were still open.
 
-An independent tester of the engine made items with trucks that shade a gate periodically. Pulses must now also exceed the long-term rates.
+An independent tester of the engine made items with trucks that shade a gate periodically. Requiring pulses to exceed the long-term rates
+did not remove them, since the calibration included those shadows, and was not kept. Shadows that began after it made no item on 66 sites.
 
 **Open.** The item does not alarm, and the sites in the last column are missed. Periodic shadows that the calibration includes, and periodic
 interference in up to four adjacent counters, can still make an item.

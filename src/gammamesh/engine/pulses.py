@@ -34,12 +34,8 @@ def compare_pulses(
         return None
     on_cps, off_cps = rates_cps = totals / exposures_s.clip(1)
     variances = dispersion * ((rates_cps + MIN_NOISE_CPS) / exposures_s.clip(1)).sum(axis=0)
-    # Between periodic shadows, the counts only return to their long-term rates.
-    rises_cps = on_cps - off_cps
-    surpluses_cps = residual.steps + rises_cps * (1 - masks[0].mean())
-    max_cps = (surpluses_cps + np.sqrt(residual.variances + residual.change_variances)).clip(0)
     return residual._replace(
-        steps=np.minimum(rises_cps, max_cps) * is_read,
+        steps=(on_cps - off_cps) * is_read,
         variances=np.where(is_read, variances, UNKNOWN_VARIANCE),
         reading_counts=exposures_s[0] * is_read,
     )
