@@ -18,6 +18,7 @@ Detectors that joined after the calibration did the same, above all if a source 
    against it is no obstruction. Moved and replaced detectors take the same path. The state has the new field `pending_exposures_s`.
 3. The first level weights each bin as the smoother does, so a slot learns after a tracked source has passed.
 4. A region's first 3 minutes have no tracks. A bin that is far above the newest one is dropped, with its neighbors in space and time.
+   That needs the last three bins to be normal. Without this condition a tester's truck, which shaded the last bin, gave 7 false alarms in 12.
 5. A checkpoint of the release that has obstruction sites, but no accepted obstruction, loses the sites that end within a day, and its REFERENCE
    is provisional again.
 
@@ -30,15 +31,19 @@ Regions of 12 with an obstruction site, and target sources of 12 without an alar
 | 30% of the detectors join | 12 | 0 | 1 | 0 |
 | The same, in rain | 12 | 0 | 2 | 0 |
 | 4 to 30 join as 20 to 1,000 cps pass | 12 | 0 | 7 | 0 |
-| No calibration, and 20 to 1,000 cps pass | 12 | 0 | 8 | 0 |
 
 **Cost.** An obstruction that grows too slowly to be accepted is not remembered if it does so in a detector's first dry hour.
-A stack that arrives in a region's first 3 minutes alarmed as it left in 2 of 12 runs; the false sites had prevented that.
 On 12 seeds each, `yard`, `stacks` and `container` have the same failures as before (measured with fixes 1 to 3).
 A checkpoint cannot tell a false site from a real one. An undeclared yard without a standing, accepted obstruction at the upgrade loses its margin
 until the next one is seen.
 
-**Open.** An undetected source that stays through the whole first minute, or the first 3, is a source in the calibration. Its departure passes for an
+**Regression.** Two testers found that a stack which arrived within the first readings now alarmed as it left: 8 of 19 cases, against none.
+`measure_open_ratios` makes the rate before a significant drop the final REFERENCE. That fixed 4 of the 5 cases that they named.
+A drop of about 10% after a joining detector's first 50 s still alarms as it ends (4 of 8, against none), because it is within the error of that level.
+A 5-sigma test of later rates against the first level fixed none of those, and gave false sites again. Missed sources are worse, so the fix stays.
+
+**Open.** An undetected source that stays through the whole first minute, or into the second half of the first 3, is a source in the calibration. Its departure passes for an
 obstruction, and a later target source there can be missed: 5 of 12 beside joining detectors, all under `undecided`. Not tried: learning such slots again.
+After an uncalibrated start at a shower's peak, the decay counts as dry, so REFERENCE is final too early: 5 of 18 target sources had no alarm, as before.
 
 **Tests.** `tests/engine/test_first_levels.py`.

@@ -9,9 +9,13 @@ from gammamesh.engine.site_memory import ObstructionSite
 from gammamesh.engine.smoother import LEVEL, REFERENCE
 from gammamesh.engine.state import build_empty_state
 from gammamesh.engine.state_codec import decode_state, encode_state, select_slots
-from tests.engine.synthetic import CONFIG, START_S, SyntheticSite
+from tests.engine.synthetic import CONFIG, START_S, SyntheticSite, list_incidents
+from tests.engine.test_yards import add_stack
 
 JOIN_S, RESTART_S, ONSET_S = 1500, 2400, 6000
+OPEN_BUG = pytest.mark.xfail(
+    raises=AssertionError, reason="journal/bug-first-level-becomes-yard.md"
+)
 
 
 def build_site(seed, onset_s=ONSET_S):
@@ -89,7 +93,7 @@ def test_a_source_that_passes_a_calibrating_region_is_not_in_its_levels(strength
     assert_open_ground(site)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-first-level-becomes-yard.md")
+@OPEN_BUG
 def test_an_undetected_source_that_outlasts_the_first_minute_is_not_in_the_levels():
     site, point = build_site(0)
     site.add_source(point, 30, JOIN_S, JOIN_S + 150)
@@ -116,3 +120,28 @@ def test_only_an_earlier_release_has_its_inflated_references_lowered(
     assert decoded.prior[REFERENCE] == pytest.approx([30, 30, 30 if is_lowered else 34])
     assert decoded.site_memory.obstruction_sites == sites[is_lowered:]
     assert decoded.find_provisional_slots().all() == is_lowered
+
+
+@pytest.mark.parametrize("is_calibrated", [False, True])
+@pytest.mark.parametrize("depth", [0.4, pytest.param(0.25, marks=OPEN_BUG)])
+def test_a_stack_that_arrives_in_the_first_readings_leaves_without_an_alarm(is_calibrated, depth):
+    for seed in range(12):
+        site = SyntheticSite(3000, seed)
+        point = site.points[44] + (10, 10)
+        add_stack(site, point, JOIN_S + 50 if is_calibrated else 100, 3000, depth)
+        counts, monitor = site.draw_counts(), RegionMonitor(site.layout, CONFIG, None)
+        if is_calibrated:
+            counts[:JOIN_S, list_nearest_slots(site, point, 9)] = -1
+            monitor = site.create_monitor(counts)
+        monitor.add_counts(monitor.time_s + 1, counts[monitor.time_s + 1 :])
+        assert list_incidents(monitor.advance(site.end_s - 1)) == [], f"seed {seed}"
+
+
+@OPEN_BUG
+def test_a_region_that_calibrates_in_a_shower_is_open_ground():
+    site = SyntheticSite(13_100, 3530009)
+    site.add_shower(-200)
+    monitor = RegionMonitor(site.layout, CONFIG, None)
+    monitor.add_counts(0, site.draw_counts())
+    monitor.advance(site.end_s - 1)
+    assert decode_state(monitor.export_state()).site_memory.obstruction_sites == []

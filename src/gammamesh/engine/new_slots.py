@@ -10,6 +10,7 @@ import numpy as np
 
 from gammamesh.engine.arrays import Flags, Floats, Indexes, Point, Span
 from gammamesh.engine.changes import ChangeKind, build_inputs
+from gammamesh.engine.counters.calibration import MIN_PERIOD_COUNT, PERIOD_S
 from gammamesh.engine.counters.runs import DRIFT_FRACTION
 from gammamesh.engine.fit import predict_excess
 from gammamesh.engine.geometry import SHARED_POSITION_SPACINGS, Geometry, build_grid
@@ -29,6 +30,7 @@ from gammamesh.engine.smoother import (
 from gammamesh.engine.state import EngineState
 from gammamesh.engine.succession import SAME_MOUNT_SD
 from gammamesh.engine.track import Track, TrackState
+from gammamesh.engine.uncovering import MAX_OPEN_RATIO
 from gammamesh.model.decision import Cause, UnverifiedItem
 
 PREDECESSOR_SPACINGS = 0.25
@@ -49,6 +51,8 @@ RISE_NATS = 6.0
 """[tuned] A target source exceeds this. Noise does in a few percent of the real moves."""
 PASSAGE_SIGMAS, PASSAGE_SLOT_COUNT = 5.0, 12
 """[tuned] A passage exceeds the newest bin by this much, and its fringe reaches this many slots."""
+ARRIVAL_SIGMAS, ARRIVAL_SLOT_COUNT = 4.5, 4
+"""[tuned] An obstruction has arrived if a slot, or up to this many adjacent ones, fall this far."""
 
 
 def find_passages(geometry: Geometry, state: EngineState) -> Flags:
@@ -65,12 +69,34 @@ def find_passages(geometry: Geometry, state: EngineState) -> Flags:
     variances = state.dispersion * rates_cps / np.maximum(exposures_s, 1)
     margins_cps = PASSAGE_SIGMAS * np.sqrt(variances + variances[-1])
     is_high = is_read & (rates_cps > (1 + DRIFT_FRACTION) * rates_cps[-1] + margins_cps)
-    is_high &= rates_cps * rates_cps[-1] > typical_cps**2
+    products = is_high * rates_cps * rates_cps[-1] / typical_cps**2
+    # An obstruction that arrives at a high background also gives products a little above 1.
+    is_high = (products > 1) & (products.max() > MAX_OPEN_RATIO)
     is_near = is_high[:, geometry.nearest_slots[:, :PASSAGE_SLOT_COUNT]].any(axis=2)
     is_near = np.pad(is_near, ((1, 1), (0, 0)))
     is_passage: Flags = is_near[:-2] | is_near[1:-1] | is_near[2:]
     is_passage[-1] = False
     return is_passage
+
+
+def measure_open_ratios(geometry: Geometry, state: EngineState, slots: Indexes) -> Floats:
+    """Return each of `slots`' rate before an obstruction arrived, over its mean rate, or else 1."""
+    sums = state.sums * np.isin(np.arange(geometry.slot_count), slots)
+    totals, exposures_s = sums.cumsum(axis=1)
+    has_source = any(change.kind is ChangeKind.SOURCE for change in state.changes.values())
+    has_source |= bool(find_passages(geometry, state).any())
+    if has_source or not 0 < exposures_s.max(initial=0) < MIN_PERIOD_COUNT * PERIOD_S:
+        return np.ones(len(slots))
+    shares = exposures_s / np.maximum(exposures_s[-1], 1)
+    ratios = (totals + 1e-9) / (shares * totals[-1] + 1e-9)
+    if len(slots) >= MIN_COMMON_COUNT:  # rain decays at all slots
+        ratios /= np.maximum(np.median(ratios[:, slots], axis=1, keepdims=True), 1)
+    sigmas = (ratios - 1) * np.sqrt(shares * totals[-1] / (state.dispersion * (1 - shares) + 1e-9))
+    pooled = sigmas[:, geometry.nearest_slots[:, :ARRIVAL_SLOT_COUNT]].cumsum(axis=2)
+    pooled = (pooled / np.sqrt(np.arange(pooled.shape[2]) + 1)).max(axis=2)
+    is_obstructed = pooled.max(axis=0) > ARRIVAL_SIGMAS
+    open_ratios = ratios[pooled.argmax(axis=0)[slots], slots].clip(1, MAX_OPEN_RATIO)
+    return np.where(is_obstructed[slots], open_ratios, 1)
 
 
 def discount_transients(state: EngineState, slots: Indexes) -> Floats:
