@@ -10,11 +10,11 @@ separate them, but it looked for no second step within 400 s of the first, neede
 **Fix.** Among known sources, every sharp step is fitted as a sum. A certain source at a track that has stood for a minute is its rise.
 Unless most detectors stepped, such a sum adds no faint source, because no rival has been tested.
 
-In the tester's scenario, seeds 4 to 13, 3 of 160 rises are unreported after 280 s; 9 were.
+In the tester's scenario, seeds 4 to 13, 4 of 160 rises are unreported after 280 s; 9 were.
 
 **What failed.** Without that minute, 2 of 120 sites whose sources arrived 15 s apart got a false rise.
 
-**Open.** Those 3. In the two that were traced, their region never searched for the step. A moving track suspends that search, which is the
+**Open.** Those 4. In the two that were traced, their region never searched for the step. A moving track suspends that search, which is the
 likely reason. Of 10 sites whose four sources rose by only 30%, one misses a rise; it was not traced.
 
 **Tests.** `test_each_of_several_known_sources_that_rise_together_is_updated`. The open case is in `tests/engine/test_open_misses.py`.
