@@ -140,3 +140,27 @@ def test_cache_that_becomes_unwritable_is_ignored(import_kernel, tmp_path):
     (tmp_path / "cache").rename(tmp_path / "moved")
     (tmp_path / "cache").touch()
     assert kernel(21) == 42
+
+
+SORT_SOURCE = """
+from gammamesh.model.kernel import compile_cached
+
+@compile_cached
+def sort_values(values):
+    values.sort()
+    return values
+
+@compile_cached
+def sort_indexes(values):
+    return values.argsort()
+
+compute_value = sort_values, sort_indexes
+"""
+
+
+def test_kernels_of_different_processes_share_no_symbol(run_package, tmp_path):
+    """Numba's two quicksorts differ only in a serial number."""
+    (tmp_path / "package" / "caller.py").write_text(SORT_SOURCE)
+    calls = [f"compute_value[{n}](__import__('numpy').array([9.0, 7.0])).tolist()" for n in (0, 1)]
+    assert [run_package(call) for call in calls] == ["[7.0, 9.0]", "[1, 0]"]
+    assert run_package(", ".join(calls)) == "[7.0, 9.0] [1, 0]"

@@ -1,12 +1,14 @@
 """Numba's disk cache, such that no state of the disk prevents a start or runs old code."""
 
 import contextlib
+import hashlib
+import itertools
 import pickle
 import zlib
 from collections.abc import Callable, Mapping
 from typing import Any
 
-from numba.core import caching, config, serialize
+from numba.core import bytecode, caching, config, serialize
 
 from gammamesh.model.source_digest import compute_source_digest
 
@@ -45,6 +47,19 @@ class _KernelCache(caching.FunctionCache):
         settings = sorted(options.items()), [vars(config)[name] for name in ("BOUNDSCHECK", "OPT")]
         stamp = compute_source_digest(function.__module__), repr(settings)
         self._cache_file = _CheckedFiles(self.cache_path, self._impl.filename_base, stamp)
+        self._identity = function.__module__, function.__qualname__, stamp
+
+    def load_overload(self, signature: object, context: object) -> Any:
+        """Before a compilation, move Numba's serial numbers to a range of its own.
+
+        They start at 1 in each process, so cached kernels of two processes could have one symbol
+        for different code, such as `sort` and `argsort`. The linker keeps only the first.
+        """
+        if (overload := super().load_overload(signature, context)) is None:
+            key = next(bytecode.FunctionIdentity._unique_ids), self._identity, signature
+            first_id = int.from_bytes(hashlib.sha256(repr(key).encode()).digest()[:7])
+            bytecode.FunctionIdentity._unique_ids = itertools.count(first_id)
+        return overload
 
     def save_overload(self, signature: object, data: object) -> None:
         with contextlib.suppress(OSError):
