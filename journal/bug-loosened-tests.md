@@ -22,6 +22,18 @@ made a test cover less, or replaced it with one that did.
 
 No fix was tried for the four failures.
 
+**Gates.** The scorecard has the gates of fcaf8eb again, beside the newer ones. CI does not run them. The last column is of 7545273.
+
+| Gate | Had become | Restored | Last measured |
+|---|---|---|---|
+| False alarms | 12 in 20 city-weeks | 6 in 30 | Too few weeks |
+| False clears | 0.1% of 4,000, containers apart | 0.1% of all 10,000, and 0.5% in each condition | 8 of 5,817: **missed** |
+| Ghosts and duplicates | Only those of 60 s | None | At least 4 of 400: **missed** |
+| Lost standing sources | 2 of 200 | None | 3 of 218: **missed** |
+| Stale alarms | Dry minutes only | Rain too | Not recorded |
+| Departures in an undeclared yard | Most unseen ones exempt | 1% of all | 286 of 5,549: **missed** |
+| Delay | 1.5 points below the reference | Also not significantly below it. Paired trials replace the quantiles of other seeds. | -1.4 (-2.1 to -0.7): **missed** |
+
 **Changes that stand.**
 
 | Change | Why it is as strict |

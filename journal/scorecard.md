@@ -48,6 +48,8 @@ to `undecided` and back within one second. The CPU time rose by up to 38%, and b
 
 ## Reading the gates
 
+The two rates that had no gate have one again ([bug-loosened-tests.md](bug-loosened-tests.md)).
+
 - "30 dry minutes" start when the shower has decayed, as everywhere else that dry time is counted.
   The stricter count from the removal stays as `stale alarm`, without a gate.
 - In an undeclared yard, the first departure of a stack that stood during the calibration has the

@@ -45,8 +45,10 @@ def write_results(path, *results):
         ("false clear in the open", (0, 100), "0.00% (0.00% to 3.62%)", "too few"),
         ("false clear in a container", (5, 1000), "0.50% (0.16% to 1.16%)", "pass"),
         ("false clear in a container", (3, 500), "0.60% (0.12% to 1.74%)", "FAIL"),
-        ("false alarms a city-week", (12, 20), "0.6 (0.31 to 1.05)", "pass"),
-        ("false alarms a city-week", (13, 20), "0.65 (0.346 to 1.11)", "FAIL"),
+        ("false clear", (4, 4000), "0.10% (0.03% to 0.26%)", "too few"),
+        ("false clear: first_shower", (3, 500), "0.60% (0.12% to 1.74%)", "FAIL"),
+        ("false alarms a city-week", (6, 30), "0.2 (0.0734 to 0.435)", "pass"),
+        ("false alarms a city-week", (7, 30), "0.233 (0.0938 to 0.481)", "FAIL"),
     ],
 )
 def test_rate_is_bounded_and_gated(metric, tally, bounds, status):

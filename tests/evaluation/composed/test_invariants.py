@@ -225,7 +225,7 @@ def test_blind_cell_excuses_no_clear_over_a_standing_source_that_has_alarmed():
 def test_container_source_has_its_own_rate():
     timeline = build_timeline([replace(EMITTER, kind="container")], [(2000, CLEAR)])
     tallies = run_check(invariants.check_false_clears, timeline).tallies
-    assert tallies["false clear in a container"] == (1, 1)
+    assert tallies["false clear in a container"] == tallies["false clear"] == (1, 1)
     assert "false clear in the open" not in tallies
 
 
@@ -335,6 +335,7 @@ def test_false_alarm_counts_against_the_departure_before_it(
     ]
     timeline = build_timeline(stacks, [(time_s, [build_source("0-1", position_m)])])
     assert run_check(false_alarms.check_stack_departures, timeline).tallies == {
+        "alarms a departure: any, undeclared yard": (1, 2),
         "alarms a departure: seen, undeclared yard": (seen_count, 1),
         "alarms a departure: unseen, undeclared yard": (unseen_count, 1),
         "alarms a departure: unseen beside a seen stack, undeclared yard": (unseen_count, 1),

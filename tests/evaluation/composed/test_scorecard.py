@@ -64,12 +64,19 @@ def test_shards_are_balanced_and_hold_each_job_once():
 
 
 @pytest.mark.parametrize(
-    ("seed_count", "lost_count", "status"),
-    [(500, 30, "pass"), (500, 31, "FAIL"), (40, 3, "too few"), (40, 20, "FAIL")],
+    ("seed_count", "lost_count", "gained_count", "status"),
+    [
+        (500, 230, 200, "pass"),
+        (500, 231, 200, "FAIL"),
+        (500, 30, 0, "FAIL"),
+        (40, 3, 0, "too few"),
+        (40, 20, 0, "FAIL"),
+    ],
 )
-def test_share_is_gated_against_the_reference(seed_count, lost_count, status):
+def test_share_is_gated_against_the_reference(seed_count, lost_count, gained_count, status):
     results = build_results(TIMELY, [(3, 4)] * lost_count + [(4, 4)] * (seed_count - lost_count))
-    results += build_results(TIMELY, [(4, 4)] * seed_count, is_reference=True)
+    tallies = [(4, 4)] * (seed_count - gained_count) + [(3, 4)] * gained_count
+    results += build_results(TIMELY, tallies, is_reference=True)
     assert Comparison(results).judge_gates()[TIMELY] == ("-1.50%", status)
     assert format_report(results)[1] == (status == "FAIL")
 

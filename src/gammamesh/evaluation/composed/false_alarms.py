@@ -57,6 +57,7 @@ def check_stack_departures(timeline: Timeline, findings: Findings) -> None:
         metric = f"alarms a departure: {name}, {yard}"
         _add_false_alarms(timeline, findings, metric, incidents, departure_count)
     if not scenario.is_yard:
+        findings.add_tally(f"alarms a departure: any, {yard}", len(causes), len(departures))
         warned = [e for e in departures if not _is_seen(e) and _follows_arrival(scenario, e)]
         metric = f"alarms a departure: unseen beside a seen stack, {yard}"
         findings.add_tally(metric, sum(cause in warned for _, cause in causes), len(warned))

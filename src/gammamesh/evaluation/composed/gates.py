@@ -4,6 +4,7 @@ from enum import StrEnum
 from typing import NamedTuple
 
 from gammamesh.evaluation.composed.summary import Estimate
+from gammamesh.simulator.composed.conditions import Condition
 
 ROUNDING_ERROR = 1e-12
 
@@ -26,22 +27,29 @@ class Gate(NamedTuple):
         return Status.PASS if rate.exposure >= self.required_exposure else Status.TOO_FEW
 
     def judge_difference(self, difference: Estimate) -> Status:
-        """Pass at `limit` or above. On too few trials, fail only if the upper bound is below it."""
+        """Fail if the upper bound is below 0, or if the value of enough trials is below `limit`."""
+        if difference.high < -ROUNDING_ERROR:
+            return Status.FAIL
         if difference.exposure < self.required_exposure:
-            return Status.FAIL if difference.high < self.limit else Status.TOO_FEW
+            return Status.TOO_FEW
         return Status.FAIL if difference.value < self.limit - ROUNDING_ERROR else Status.PASS
 
 
 GATES = {
-    "false alarms a city-week": Gate(12 / 20, 20),
+    "false alarms a city-week": Gate(6 / 30, 30),
+    "false clear": Gate(0.001, 10_000),
     "false clear in the open": Gate(0.001, 4000),
     "false clear in a container": Gate(0.005, 1000),
+    **{f"false clear: {condition}": Gate(0.005, 200) for condition in Condition},
     "plain source not in alarm": Gate(0.01, 1000),
     "hotspot not in alarm": Gate(0, 400),
     "ghost or duplicate for 60 s": Gate(0, 400),
+    "ghost incident": Gate(0, 100),
+    "duplicate incident": Gate(0, 100),
+    "stale alarm": Gate(0),
     "alarm after 30 dry minutes": Gate(0, 400),
     "clear over a standing source": Gate(0, 200),
-    "standing source lost": Gate(2 / 200, 200),
+    "standing source lost": Gate(0, 200),
     "clear over a gradual source": Gate(2 / 200, 200),
     "gradual source not in alarm": Gate(0.01, 50),
     "gradual source misestimated": Gate(0.01, 100),
@@ -50,6 +58,7 @@ GATES = {
     "alarms a departure: unseen, declared yard": Gate(0.02, 1000),
     "alarms a departure: seen, undeclared yard": Gate(0.001, 3000),
     "alarms a departure: unseen beside a seen stack, undeclared yard": Gate(0.02),
+    "alarms a departure: any, undeclared yard": Gate(0.01, 100),
     "dry time not clear": Gate(0.02),
     "dry time not clear: after a day": Gate(0.02),
 }
