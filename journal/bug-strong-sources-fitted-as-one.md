@@ -24,7 +24,8 @@ sources. The fit also needed a step of the whole region, and took an offset of 1
 | 9 of 5 cps, with scatter | 9 of 180 | 2 |
 
 On 240 fresh sites with 2 to 6 sources of 50 to 3,000 cps, 1 of 1,000 is unlisted; 239 were. In `simultaneous`, 8 of 335 have no alarm, against 9
-(120 seeds from 3502000). The two of seed 3502043 are new, and were not traced. With its strengths raised to 150 to 3,000 cps, 6 of 240 are unlisted or over 30 m off, against 34. `hotspot` (100 seeds from
+(120 seeds from 3502000). The two of seed 3502043 are new, and an expected failure: the sum corrects a track while it leaves other sources
+to the classifier, which then loses them. Omitting that correction, or delaying it by 90 s, fixes that seed and loses 3310019 again. With its strengths raised to 150 to 3,000 cps, 6 of 240 are unlisted or over 30 m off, against 34. `hotspot` (100 seeds from
 3504000) has the same one ghost, and `beside-hotspot` (80 seeds) alarms on 143 of 240 targets within 90 s, against 142.
 
 **Cost.** Up to 27% more CPU time in those campaigns and `strong`. Of 330 synthetic hotspots, 15 get a second incident, against 13; all three new ones are beams.
