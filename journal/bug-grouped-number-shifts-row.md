@@ -17,7 +17,7 @@ Empty cells past the header's width were always taken for trailing delimiters.
 and fills a later column than such rows do. The row is then skipped and reported, or refused in a site or hosts file.
 
 If nine tenths of a block's rows are shifted, it still passes, and so does a shifted row with an empty last column that most
-others fill. The same bytes are a valid file from a writer that ends each row with a delimiter.
+others fill, or under a header that ends with a delimiter. The same bytes are a valid file from a writer that ends each row with a delimiter.
 
 ## What failed
 

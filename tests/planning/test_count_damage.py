@@ -246,3 +246,10 @@ def test_grouped_coordinates_in_most_rows_are_refused(directory, first_x_m):
     path.write_text("\n".join(["id,x_m,y_m,note", *rows]))
     with pytest.raises(InputError, match="5 cells, but the header has 4"):
         read_site(path)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-grouped-number-shifts-row.md")
+def test_a_grouped_count_under_a_header_with_a_trailing_delimiter_is_reported(directory):
+    rows = [f"{row}," for row in list_rows()]
+    rows[4] = f"{FIRST_S + 4},d0,1,523,"
+    assert read_lines(directory, f"{LONG_HEADER},note,", *rows)[0].notes
