@@ -26,15 +26,17 @@ def wait_until_clear(run):
 
 
 def lose_power_with_slow_disks(run):
+    """Once for each second of a write: at some, no acknowledgement is ahead of the disks."""
     run.run_for(15)
-    for node in run.nodes:
-        node.fsync_ticks = 6 * TICKS_PER_S
-    run.run_for(23)
-    with run.kill_nodes(*run.nodes):
-        run.run_for(5)
+    for duration_s in range(23, 29):
         for node in run.nodes:
-            node.fsync_ticks = 1
-    run.run_for(60)
+            node.fsync_ticks = 6 * TICKS_PER_S
+        run.run_for(duration_s)
+        with run.kill_nodes(*run.nodes):
+            run.run_for(5)
+            for node in run.nodes:
+                node.fsync_ticks = 1
+        run.run_for(60)
 
 
 def acknowledge_before_fsync(monkeypatch):
