@@ -14,10 +14,11 @@ Empty cells past the header's width were always taken for trailing delimiters.
 ## Fix
 
 `count_cells` keeps them if the row is longer than both the header with its trailing delimiters and the first decile of its block,
-and fills a later column than such rows do. The row is then skipped and reported, or refused in a site or hosts file.
+fills a later column than such rows do, and has two adjacent numbers. The row is then skipped and reported, or refused in a site or hosts file.
 
 If nine tenths of a block's rows are shifted, it still passes, and so does a shifted row with an empty last column that most
 others fill, or under a header that ends with a delimiter. The same bytes are a valid file from a writer that ends each row with a delimiter.
+With a numeric id, `7,512,HIGH,` among `7,301,` may be a shifted row, so it is skipped and reported.
 
 ## What failed
 
@@ -26,8 +27,10 @@ others fill, or under a header that ends with a delimiter. The same bytes are a 
 - Comparing with the median row: a site with x over 1,000 m in most rows was still misread.
 - Ignoring the header's own trailing delimiter: a logger's `512,HIGH,` among `301,` was skipped, which hid a strong source that the release found.
 - Requiring `d,ddd` as well: a decimal comma then shifted a row silently, and numeric ids still matched.
+- Requiring no number at all: `d0,512,HIGH,` was again skipped under a header without a trailing delimiter. The test's header was
+  changed along with that attempt, which hid it; the test now has both headers.
 
-Independent testers showed the last four.
+Independent testers and a second reader showed the last five.
 
 ## Test
 

@@ -217,10 +217,11 @@ def test_one_cut_row_among_trailing_delimiters_loses_no_other(directory):
     assert len(read_lines(directory, LONG_HEADER, *rows)[1]) == 9
 
 
-def test_an_optional_last_field_before_a_trailing_delimiter_loses_no_row(directory):
+@pytest.mark.parametrize("header_end", ["note", "note,"])
+def test_an_optional_last_field_before_a_trailing_delimiter_loses_no_row(directory, header_end):
     rows = [f"{row}," for row in list_rows()]
     rows[4] = f"{FIRST_S + 4},d0,512,HIGH,"
-    reader, readings = read_lines(directory, f"{LONG_HEADER},note,", *rows)
+    reader, readings = read_lines(directory, f"{LONG_HEADER},{header_end}", *rows)
     assert (readings[4].value, reader.notes) == (512, [])
 
 

@@ -26,6 +26,7 @@ MAX_BLANK_LINE_COUNT = 1 << 21
 """In excess of the data rows. A spreadsheet can save up to 2**20 empty rows."""
 NAME_PUNCTUATION_PATTERN = re.compile(r"[\W_]+")
 FORMULA_PATTERN = re.compile(r"'*[=+\-@]")
+ADJACENT_NUMBERS_PATTERN = re.compile(r"(^|,)[-+.\d]+,[-+.\d]")
 
 Row = tuple[int, list[str]]
 """(line number, cells without surrounding whitespace)."""
@@ -227,8 +228,8 @@ def open_table(
 def count_cells(table: Table, rows: list[Row]) -> list[int]:
     """Return each row's number of cells, without mere trailing delimiters past the header.
 
-    An unquoted "1,523" makes its row longer than the header and other rows, and fills a later
-    column than those do. The shortest tenth may be cut rows.
+    An unquoted "1,523" leaves two adjacent numbers, makes its row longer than the header and other
+    rows, and fills a later column than those do. The shortest tenth may be cut rows.
     """
     width = len(table.header)
     shapes = [(len(cells), len(_strip_empty_cells(cells))) for _, cells in rows]
@@ -237,10 +238,12 @@ def count_cells(table: Table, rows: list[Row]) -> list[int]:
     filled_counts = [filled for count, filled in shapes if count == usual_count]
     usual_filled = min(median_low(filled_counts or [width]), width)
     max_count = max(usual_count, table.header_cell_count)
-    return [
-        count if filled > (usual_filled if count > max_count else width) else min(count, width)
-        for count, filled in shapes
-    ]
+    cell_counts = []
+    for (_, cells), (count, filled) in zip(rows, shapes, strict=True):
+        is_longer = count > max_count and filled > usual_filled
+        is_shifted = is_longer and ADJACENT_NUMBERS_PATTERN.search(",".join(cells))
+        cell_counts.append(count if is_shifted or filled > width else min(count, width))
+    return cell_counts
 
 
 def _strip_empty_cells(cells: list[str]) -> list[str]:
