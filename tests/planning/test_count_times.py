@@ -137,6 +137,26 @@ def test_ambiguous_time_is_refused_with_its_cause(directory, texts, options, exp
         read_times(directory, *texts, **options)
 
 
+@pytest.mark.parametrize("time_zone", [None, AMSTERDAM])
+@pytest.mark.parametrize("step_s", [1, 60, -60])
+@pytest.mark.parametrize("pattern", ["%Y-%m-%d %I:%M:%S", "%m/%d/%Y %I:%M:%S"])
+def test_12_hour_clock_without_am_or_pm_is_refused(directory, pattern, step_s, time_zone):
+    times = (datetime.fromtimestamp(TIME_S - 300 + step_s * index, UTC) for index in range(-3, 4))
+    with pytest.raises(InputError, match=r"line [56]: .*AM or PM"):
+        read_times(directory, *(f"{time:{pattern}}" for time in times), time_zone=time_zone)
+
+
+@pytest.mark.parametrize("direction", [1, -1])
+@pytest.mark.parametrize("minutes", [range(60, 780), [58, 59, 60, 779, 780, 781]])
+def test_log_or_outage_from_hour_1_to_hour_12_is_read(directory, minutes, direction):
+    rows = [
+        f"2026-03-24 {minute // 60:02}:{minute % 60:02}:00,{detector_id},30"
+        for detector_id in ("d0", "d1")
+        for minute in minutes[::direction]
+    ]
+    assert len(read_lines(directory, LONG_HEADER, *rows)[1]) == len(rows)
+
+
 def test_rows_may_go_back_an_hour_on_an_ordinary_night(directory):
     later_s, earlier_s = read_times(directory, "2026-10-20 02:59", "2026-10-20 02:00")
     assert later_s - earlier_s == 3540
