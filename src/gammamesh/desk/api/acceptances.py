@@ -89,7 +89,7 @@ async def has_logged_estimate(desk: Desk, incident_id: str, revision_text: str |
         return revision_text is None
     estimate = parse_revision(revision_text).estimate
     sightings, sequence = entry.evidence.sightings, estimate.sequence
-    kept = (item for sighting in sightings for item in sighting.estimates)
+    kept = [item for sighting in sightings for item in sighting.estimates]
     if any(structs.replace(item, received_at=0.0) == estimate for item in kept):
         return True
     ids = {item.source.incident for item in sightings}
@@ -98,10 +98,19 @@ async def has_logged_estimate(desk: Desk, incident_id: str, revision_text: str |
         for item in sightings
         if item.opening.sequence <= sequence <= item.last_sequence
     ]
-    return any(
-        source.incident in ids and Estimate.from_source(source, sequence, 0.0) == estimate
+    logged = [
+        Estimate.from_source(source, sequence, 0.0, receipt.decision.time_correction_s)
         for receipt in await desk.mirror.read_receipts(ranges)
         for source in receipt.decision.sources
+        if source.incident in ids
+    ]
+    # A rise keeps the site time of its first decision, whose correction may have been another.
+    rise_times_s = {item.risen_s for item in kept}
+    return estimate in logged or any(
+        structs.replace(item, risen_s=risen_s) == estimate
+        for item in logged
+        if item.risen_s
+        for risen_s in rise_times_s
     )
 
 

@@ -23,7 +23,10 @@ METRES_PER_LOG_STRENGTH = 40.0
 
 
 class Estimate(Struct, frozen=True, kw_only=True, gc=False):
-    """A source as decision `sequence` gave it. `time_s` is the end of its evidence."""
+    """A source as decision `sequence` gave it. `time_s` is the end of its evidence.
+
+    `time_s` and `risen_s` are site time, whereas `Source.risen_s` is log time.
+    """
 
     sequence: int
     time_s: int
@@ -38,7 +41,10 @@ class Estimate(Struct, frozen=True, kw_only=True, gc=False):
     risen_s: int = 0
 
     @classmethod
-    def from_source(cls, source: Source, sequence: int, received_at: float) -> "Estimate":
+    def from_source(
+        cls, source: Source, sequence: int, received_at: float, correction_s: int = 0
+    ) -> "Estimate":
+        """`correction_s` is the `time_correction_s` of decision `sequence`."""
         return cls(
             sequence=sequence,
             time_s=source.last_s,
@@ -50,7 +56,7 @@ class Estimate(Struct, frozen=True, kw_only=True, gc=False):
             strength_low_cps=source.strength_low_cps,
             strength_high_cps=source.strength_high_cps,
             saturated=source.saturated,
-            risen_s=source.risen_s,
+            risen_s=source.risen_s and source.risen_s - correction_s,
         )
 
 

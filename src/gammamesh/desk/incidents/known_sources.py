@@ -262,11 +262,19 @@ def _list_overruled_edits(
             yield record, newest
 
 
+def _get_start_s(sighting: Sighting) -> int:
+    """Return when it opened, or the time of a later estimate if site time has stepped back."""
+    times_s = (item.time_s for item in sighting.estimates if _is_backdated(sighting.opening, item))
+    return min([sighting.presences[0].start_s, *times_s])
+
+
+def _is_backdated(before: Estimate, after: Estimate) -> bool:
+    """Return whether `after` follows `before` in their region's log, but not in site time."""
+    return before.sequence < after.sequence and after.time_s < before.time_s
+
+
 def _get_interval_s(sightings: Sequence[Sighting]) -> tuple[float, float]:
-    return (
-        min(item.presences[0].start_s for item in sightings),
-        max(item.end_s for item in sightings),
-    )
+    return min(map(_get_start_s, sightings)), max(item.end_s for item in sightings)
 
 
 def _was_seen(registration: Registration, sightings: Sequence[Sighting]) -> bool:
@@ -311,13 +319,15 @@ def _list_rises(registration: Registration, sightings: Sequence[Sighting]) -> di
         for before, after in itertools.pairwise(_list_tested_estimates(registration, [sighting])):
             is_new = all(has_risen(item, after) for item in (before, *rises))
             if is_new and any(
-                item.time_s + MIN_REST_S <= after.risen_s and not is_displaced(item, before)
+                (item.time_s + MIN_REST_S <= after.risen_s or _is_backdated(item, after))
+                and not is_displaced(item, before)
                 for item in sighting.estimates
             ):
                 falls_s = (
                     item.time_s
                     for item in sighting.estimates
-                    if item.time_s > after.time_s
+                    if item.sequence > after.sequence
+                    and item.time_s > after.time_s
                     and item.strength_high_cps < after.strength_low_cps
                     and item.strength_low_cps <= before.strength_high_cps
                 )

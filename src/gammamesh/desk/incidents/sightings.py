@@ -21,13 +21,15 @@ from gammamesh.desk.incidents.estimates import (
 )
 from gammamesh.desk.incidents.redating import Gap, add_gap, redate_source
 from gammamesh.desk.incidents.released_logs import infer_acceptance_key
-from gammamesh.model.decision import Decision, Source, Verdict
+from gammamesh.model.decision import RISE_TOLERANCE_S, Decision, Source, Verdict
 
 MAX_ESTIMATE_COUNT = 128
 SIMULTANEOUS_S = 10
 UPDATE_DISTANCE_M = 25.0
 UPDATE_STRENGTH_FACTOR = 2.0
 ANCHOR_REFINEMENT_FACTOR = 0.7
+RISE_SEPARATION_S = 2 * RISE_TOLERANCE_S + 1
+"""A rise this long after another is distinct from it, whichever region dated the other."""
 
 
 class Receipt(Struct, frozen=True, array_like=True):
@@ -241,9 +243,28 @@ def _find_successor(sighting: Sighting, receipt: Receipt) -> Source | None:
     return None
 
 
+def _compute_rise_time_s(previous: Sighting, log_s: int, correction_s: int) -> int:
+    """Return the site time of the rise at `log_s`. A rise that `previous` has keeps its time.
+
+    Site time can step back, so a new rise is kept after the last rise and estimate of `previous`.
+    """
+    source, estimate = previous.source, previous.estimates[-1]
+    if log_s == source.risen_s:
+        return estimate.risen_s
+    estimate_log_s = source.last_s + previous.time_correction_s
+    return max(
+        log_s - correction_s,
+        estimate.risen_s + min(log_s - source.risen_s, RISE_SEPARATION_S),
+        estimate.time_s + min(log_s - estimate_log_s, RISE_SEPARATION_S),
+    )
+
+
 def _extend_sighting(previous: Sighting | None, source: Source, receipt: Receipt) -> Sighting:
-    decision = receipt.decision
-    estimate = Estimate.from_source(source, decision.sequence, receipt.received_at)
+    decision, correction_s = receipt.decision, receipt.decision.time_correction_s
+    estimate = Estimate.from_source(source, decision.sequence, receipt.received_at, correction_s)
+    if previous is not None and source.risen_s:
+        risen_s = _compute_rise_time_s(previous, source.risen_s, correction_s)
+        estimate = structs.replace(estimate, risen_s=risen_s)
     sighting = Sighting(
         region=decision.region,
         source=source,
