@@ -12,6 +12,6 @@ independent tester had an unrelated one hold an all-clear. The peer has the reco
 
 **Cost.** If the region is down for both desks, and this one is behind, neither sends it until the region returns.
 
-**Limit.** A peer's report can be 5 s old, and there is none just after a start or between cut-off desks. A neighbor's takeover is not seen.
+**Limit.** There is no report between cut-off desks (bug-stale-peer-report-releases-all-clear.md). A neighbor's takeover is not seen.
 
 **Test.** `test_a_new_own_all_clear_waits_while_a_peer_is_ahead` in `tests/desk/test_held_notices.py`.

@@ -10,9 +10,11 @@ from gammamesh.desk.mirror.statuses import StatusBoard
 from gammamesh.desk.outputs.webhook import HOLD_CHECK_INTERVAL_S, WebhookSender
 from gammamesh.model.config import Config
 from gammamesh.model.config.desk import DeskConfig
-from tests.desk.scripted_desk import build_decision, build_source, wait_until
+from tests.desk.scripted_desk import build_decision, build_plan, build_source, wait_until
 from tests.desk.test_notices import deliver_all
 from tests.desk.virtual_desk import VirtualDesk
+
+RISE = build_decision(0, 2, build_source("0-1", strength_cps=80.0))
 
 
 @pytest.fixture
@@ -172,3 +174,74 @@ def test_a_peer_that_is_ahead_in_another_region_holds_no_new_own_all_clear(
     receiver.choose_status = lambda payload: 204
     failing_desk.post_action("/api/incidents/0-1/disposition", disposition="false")
     wait_until(lambda: ("0-1", "disposition") in receiver.list_events(), 20)
+
+
+@pytest.fixture
+def webhook_pair(create_desk, receiver, monkeypatch):
+    """Two desks with the alarm 0-1. The first has a report of the second, and awaits the next."""
+    monkeypatch.setattr("gammamesh.desk.incidents.peers.WAIT_S", 30)
+    monkeypatch.setattr("gammamesh.desk.incidents.peers.TIMEOUT_S", 60)
+    monkeypatch.setattr("gammamesh.desk.incidents.peers.CHECK_LIFETIME_S", 122)
+    config = Config(desk=DeskConfig(webhook_url=receiver.url, escalation_s=1e6))
+    second = create_desk(plan=build_plan(desk_index=1), config=config).start()
+    decision = build_decision(0, 1, build_source("0-1"))
+    second.publish(decision)
+    first = create_desk(config=config, peer_urls=(second.url,)).start()
+    first.publish(decision)
+    wait_until(lambda: first.desk.peers[0].is_checked and len(receiver.list_events()) == 2)
+    return first, second
+
+
+def announce_rise(desk, receiver):
+    desk.publish(RISE)
+    wait_until(lambda: ("0-1", "updated") in receiver.list_events())
+
+
+def record_all_clear(desk, receiver):
+    """Return once its notice is delivered or held."""
+    desk.post_action("/api/incidents/0-1/disposition", disposition="innocent")
+    wait_until(
+        lambda: desk.desk.webhook.held_ids or ("0-1", "disposition") in receiver.list_events()
+    )
+
+
+@pytest.mark.parametrize("is_region_lost", [True, False])
+def test_an_all_clear_does_not_follow_an_alarm_since_the_peers_last_report(
+    webhook_pair, receiver, is_region_lost
+):
+    first, second = webhook_pair
+    if is_region_lost:
+        first.link.lost_regions.add(0)
+    announce_rise(second, receiver)
+    record_all_clear(first, receiver)
+    time.sleep(3 * HOLD_CHECK_INTERVAL_S)
+    assert "AllClear" not in receiver.list_kept_payloads()[-1]["cap"]
+    first.publish(RISE)
+    wait_until(lambda: len(first.desk.outbox.notices) == 3 and not first.desk.outbox.pending_keys)
+    assert "AllClear" not in receiver.list_kept_payloads()[-1]["cap"]
+    assert not first.desk.webhook.held_ids
+
+
+def test_a_peer_that_hangs_does_not_hold_an_own_all_clear(webhook_pair, receiver, monkeypatch):
+    first, second = webhook_pair
+    monkeypatch.setattr(second.desk.log, "confirm_replication", lambda _: asyncio.sleep(20))
+    started_at = time.monotonic()
+    record_all_clear(first, receiver)
+    assert ("0-1", "disposition") in receiver.list_events()
+    assert time.monotonic() - started_at < 20
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="desks do not order their requests")
+def test_an_all_clear_in_transit_does_not_follow_the_peers_alarm(
+    webhook_pair, receiver, monkeypatch
+):
+    first, second = webhook_pair
+    deliver = first.desk.webhook._deliver
+
+    async def deliver_after_rise(client, key):
+        await asyncio.to_thread(announce_rise, second, receiver)
+        await deliver(client, key)
+
+    monkeypatch.setattr(first.desk.webhook, "_deliver", deliver_after_rise)
+    record_all_clear(first, receiver)
+    assert "AllClear" not in receiver.list_kept_payloads()[-1]["cap"]

@@ -167,6 +167,7 @@ class Desk:
                 credentials.webhook_secret,
                 options.webhook_tls_context,
                 lambda incident_id: self.supervisor.may_be_outdated(incident_id, is_queued=True),
+                self._detect_newer_decisions,
             )
 
     async def run(self) -> None:
@@ -301,6 +302,15 @@ class Desk:
     def list_sequences(self) -> list[int]:
         decisions = map(self.mirror.get_latest_decision, range(len(self.plan.layouts)))
         return [decision.sequence if decision else 0 for decision in decisions]
+
+    async def _detect_newer_decisions(self, incident_id: str) -> bool:
+        """Ask each peer, and return whether one is ahead in the regions of `incident_id`."""
+        has_answered = await asyncio.gather(*(peer.refresh_sequences() for peer in self.peers))
+        entry = self.incidents.find_entry(incident_id)
+        return entry is not None and any(
+            peer.is_ahead(self.list_sequences(), entry.incident.regions)
+            for peer in itertools.compress(self.peers, has_answered)
+        )
 
     def list_peers(self) -> list[Peer]:
         return [Peer(peer.url, peer.last_error is None) for peer in self.peers]

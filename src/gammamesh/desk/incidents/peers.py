@@ -16,6 +16,7 @@ from gammamesh.storage.errors import StorageError
 
 WAIT_S = 5
 TIMEOUT_S = 2 * WAIT_S
+SEQUENCES_TIMEOUT_S = 2.0
 RETRY_INTERVAL_S = 1.0
 CHECK_LIFETIME_S = 2 * (TIMEOUT_S + RETRY_INTERVAL_S)
 """A running desk ends the next request within this time of starting the previous one."""
@@ -48,6 +49,7 @@ class PeerFollower:
         self._client = OutboundClient(tls_context, TIMEOUT_S)
         self._checked_at = -math.inf
         self._sequences: list[int] = []
+        self._page = _RawPage("", 0, [])
 
     @property
     def is_checked(self) -> bool:
@@ -64,13 +66,22 @@ class PeerFollower:
         known = self._sequences
         return any(known[region] > sequences[region] for region in regions if region < len(known))
 
+    async def refresh_sequences(self) -> bool:
+        """Return whether the peer answered. A long poll's sequences can be WAIT_S old."""
+        try:
+            async with asyncio.timeout(SEQUENCES_TIMEOUT_S):
+                page = await self._fetch_page(self._page, wait_s=0)
+        except (RequestError, msgspec.DecodeError, UnicodeDecodeError, TimeoutError):
+            return False
+        self._sequences = page.sequences or []
+        return True
+
     async def run(self) -> None:
-        page = _RawPage("", 0, [])
         async with self._client:
             while True:
                 started_at = time.monotonic()
                 try:
-                    page = await self._copy_next_page(page)
+                    page = self._page = await self._copy_next_page(self._page)
                     self.last_error, self._sequences = None, page.sequences or []
                     if not page.records:
                         self._checked_at = started_at
@@ -83,11 +94,10 @@ class PeerFollower:
                     if self.last_error is None:
                         log_event("peer_failed", url=self.url, error=str(error))
                     self.last_error, self._checked_at = str(error), started_at
-                    page = _RawPage("", 0, [])
+                    self._page = _RawPage("", 0, [])
                     await asyncio.sleep(RETRY_INTERVAL_S)
 
-    async def _copy_next_page(self, previous: _RawPage) -> _RawPage:
-        wait_s = WAIT_S if self.is_checked else 0
+    async def _fetch_page(self, previous: _RawPage, wait_s: int) -> _RawPage:
         parameters = {"epoch": previous.epoch, "offset": previous.offset, "wait_s": wait_s}
         if self._log.is_durable and not self.unreadable_count:
             parameters["stored_by"] = self._log.epoch
@@ -97,7 +107,10 @@ class PeerFollower:
             headers=self._headers,
             params=parameters,
         )
-        page = msgspec.json.decode(body, type=_RawPage)
+        return msgspec.json.decode(body, type=_RawPage)
+
+    async def _copy_next_page(self, previous: _RawPage) -> _RawPage:
+        page = await self._fetch_page(previous, WAIT_S if self.is_checked else 0)
         if page.epoch != previous.epoch:
             self.unreadable_count = 0
         records = []

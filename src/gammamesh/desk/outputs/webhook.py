@@ -6,7 +6,7 @@ import hmac
 import itertools
 import ssl
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from urllib.parse import urlsplit
 
 from gammamesh.desk.mirror.store import DeskStore
@@ -33,7 +33,8 @@ def sign_payload(secret: str, key: str, timestamp: int, payload: bytes) -> str:
 class WebhookSender:
     """Retries without limit. The notices of an incident and its merged ids go in order.
 
-    They wait for no other's. An all-clear with no withdrawal queued waits while `may_be_outdated`.
+    They wait for no other's. An all-clear with no withdrawal queued waits while `may_be_outdated`,
+    or while `detect_newer_decisions`, which asks the peers before each attempt, returns True.
     """
 
     def __init__(
@@ -44,6 +45,7 @@ class WebhookSender:
         secret: str,
         tls_context: ssl.SSLContext | None,
         may_be_outdated: Callable[[str], bool],
+        detect_newer_decisions: Callable[[str], Awaitable[bool]],
     ) -> None:
         self._store = store
         self._outbox = outbox
@@ -51,6 +53,7 @@ class WebhookSender:
         self._secret = secret
         self._tls_context = tls_context
         self._may_be_outdated = may_be_outdated
+        self._detect_newer_decisions = detect_newer_decisions
         self._errors: dict[str, str] = {}
         self.held_ids: set[str] = set()
         self._served_ids: set[str] = set()
@@ -78,14 +81,10 @@ class WebhookSender:
         outbox, retry_s = self._outbox, FIRST_RETRY_S
         while notices := outbox.list_pending_notices(incident_id):
             revision, started_at = outbox.changed.revision, time.monotonic()
-            is_held = self._is_held(notices[0])
-            (self.held_ids.add if is_held else self.held_ids.discard)(incident_id)
-            if is_held or self._follows_merged_notices(notices[0]):
-                await outbox.changed.wait_for_change(revision, HOLD_CHECK_INTERVAL_S)
-                continue
             try:
-                async with self._requests:
-                    await self._deliver(client, notices[0].key)
+                if not await self._deliver_unless_held(client, notices[0]):
+                    await outbox.changed.wait_for_change(revision, HOLD_CHECK_INTERVAL_S)
+                    continue
             except (RequestError, StorageError) as error:
                 self._errors[incident_id] = str(error)
                 log_event("webhook_failed", key=notices[0].key, error=str(error))
@@ -98,12 +97,29 @@ class WebhookSender:
                 retry_s = FIRST_RETRY_S
         self._served_ids.remove(incident_id)
 
-    def _is_held(self, notice: Notice) -> bool:
+    async def _deliver_unless_held(self, client: OutboundClient, notice: Notice) -> bool:
+        """Return whether `notice` was delivered. No wait separates its tests from its request."""
+        async with self._requests:
+            is_held = await self._is_held(notice)
+            (self.held_ids.add if is_held else self.held_ids.discard)(notice.incident)
+            if is_held or self._follows_merged_notices(notice):
+                return False
+            await self._deliver(client, notice.key)
+            return True
+
+    async def _is_held(self, notice: Notice) -> bool:
         """Return whether `notice` may be outdated, and only all-clears are queued from it on."""
+        return self._is_final_all_clear(notice) and (
+            self._may_be_outdated(notice.incident)
+            or await self._detect_newer_decisions(notice.incident)
+            or self._may_be_outdated(notice.incident)  # It now has the peers' new sequences.
+        )
+
+    def _is_final_all_clear(self, notice: Notice) -> bool:
         if notice.summary is None or not notice.summary.is_all_clear:
             return False
         later = itertools.dropwhile(lambda item: item is not notice, self._iterate_pending())
-        return self._may_be_outdated(notice.incident) and all(
+        return all(
             item.summary.is_all_clear
             for item in later
             if item.summary and notice.incident in (item.incident, *item.summary.merged_incidents)
