@@ -24,7 +24,7 @@ from gammamesh.engine.background import redate_state
 from gammamesh.engine.monitor import RegionMonitor
 from gammamesh.engine.publisher import mark_outage, restate_decision
 from gammamesh.model.config.detection import DetectionConfig
-from gammamesh.model.decision import Acceptance, Decision, Reason, Source, Verdict
+from gammamesh.model.decision import Acceptance, Cause, Decision, Reason, Source, Verdict
 from gammamesh.model.neighbor_context import NeighborContext
 from gammamesh.model.reading import MAX_FUTURE_S, Reading
 from gammamesh.model.site import RegionLayout
@@ -107,6 +107,8 @@ class Scorer:
         self._replayed_index: int | None = None
         """The log index that a rebuild has reached, or None if there is no rebuild."""
         self._has_readings = False
+        self._may_inherit_backlog = False
+        """The previous leader may have withheld `clear` for a backfill, whose end is not logged."""
         self._log_time_s = self._engine_time_s = -1
         self._first_unscored_s = self._fault_time_s = self._retry_delay_s = 0
         self._retry_time_s = -1
@@ -225,6 +227,7 @@ class Scorer:
     def take_over(self, unapplied: Sequence[PackedReadings], time_s: int) -> None:
         """Catch up with a log that ends at `time_s`, after `follow_decision` for its decisions."""
         self._log_time_s, self._first_unscored_s = time_s, time_s + 1
+        self._may_inherit_backlog = any(item.cause is Cause.OUTAGE for item in self._decisions[-1:])
         if self._is_log_unscored():
             self._monitor, self._first_unscored_s = None, self._decisions[-1].time_s
         elif monitor := self._get_current_monitor():
@@ -445,6 +448,9 @@ class Scorer:
         """Score through `time_s`. `is_last` if that is the end of the log."""
         self._flush_readings(monitor)
         self._adopt_remaining(monitor)
+        if self._may_inherit_backlog:
+            self._may_inherit_backlog = False
+            monitor.mark_unscored_readings()
         decisions = monitor.advance(time_s)
         self._engine_time_s, self._first_unscored_s = time_s, time_s + 1
         if self._replayed_index is None:
