@@ -12,7 +12,7 @@ from gammamesh.evaluation.simulation.measurements import (
 )
 from gammamesh.model.decision import BatchReference, Cause, Reason, Verdict
 from gammamesh.model.status import EngineHealth
-from gammamesh.region.scoring import MAX_REPLAY_SEGMENT_COUNT
+from gammamesh.region.scoring import MAX_REPLAY_SEGMENT_COUNT, MAX_RETRY_DELAY_S, Scorer
 from gammamesh.region.state import AppliedState
 from gammamesh.simulator.ground_truth.scenario import SourceTruth
 
@@ -231,3 +231,50 @@ def test_a_source_whose_alarm_always_raises_is_never_cleared(cluster, monkeypatc
     assert not wait_for_verdict(cluster, Verdict.CLEAR, 900)
     monkeypatch.undo()
     assert wait_for_verdict(cluster, Verdict.ALARM, 200)
+
+
+def make_stored_checkpoints_fail(cluster, monkeypatch):
+    """Run until each node has a new checkpoint. Make only engines that load its states raise."""
+    checkpoints, export_checkpoint = {}, Scorer.export_checkpoint
+
+    def record_checkpoint(scorer, *arguments):
+        checkpoints[scorer] = export_checkpoint(scorer, *arguments)
+        return checkpoints[scorer]
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Scorer, "export_checkpoint", record_checkpoint)
+        cluster.run_until(lambda: len(checkpoints) == len(cluster.nodes[0]), 600, 1)
+        cluster.run_for(5)
+    failing_states = {s for item in checkpoints.values() for s in (item.state, item.compact_state)}
+    initialize_monitor = RegionMonitor.__init__
+
+    def initialize_or_raise(monitor, layout, config, state):
+        if state and state in failing_states:
+            raise ZeroDivisionError("injected")
+        initialize_monitor(monitor, layout, config, state)
+
+    monkeypatch.setattr(RegionMonitor, "__init__", initialize_or_raise)
+
+
+def test_a_checkpoint_that_always_raises_withholds_clear_and_loses_no_source(cluster, monkeypatch):
+    make_stored_checkpoints_fail(cluster, monkeypatch)
+    restart_nodes(cluster.nodes[0])
+    assert cluster.run_until(lambda: get_status(cluster).reason is Reason.SCORING_FAULT, 60)
+    add_source(cluster, 60)
+    assert not wait_for_verdict(cluster, Verdict.CLEAR, 300)
+    monkeypatch.undo()
+    decisions = cluster.checker.regions[0].decisions
+    assert cluster.run_until(lambda: any(decision.sources for decision in decisions), 300, 1)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-checkpoint-fault-stops-scoring.md"
+)
+def test_a_source_alarms_although_the_stored_checkpoint_always_raises(cluster, monkeypatch):
+    make_stored_checkpoints_fail(cluster, monkeypatch)
+    restart_nodes(cluster.nodes[0])
+    cluster.run_for(150)
+    if not all(node.scoring_faults for node in cluster.nodes[0]):
+        pytest.fail("precondition not satisfied: each node's checkpoint raises")
+    add_source(cluster)
+    assert wait_for_verdict(cluster, Verdict.ALARM, 2 * MAX_RETRY_DELAY_S)
