@@ -35,6 +35,6 @@ An independent tester of the engine made items with trucks that shade a gate per
 did not remove them, since the calibration included those shadows, and was not kept. Shadows that began after it made no item on 66 sites.
 
 **Open.** The item does not alarm, and the sites in the last column are missed. Periodic shadows that the calibration includes, and periodic
-interference in up to four adjacent counters, can still make an item.
+[interference in up to four adjacent counters](bug-periodic-interference.md), can still make an item.
 
 **Tests.** `tests/engine/test_pulses.py`. The open case is in `tests/engine/test_open_misses.py`.

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from gammamesh.engine.long_term_reviewer import PERIOD_S
-from gammamesh.model.decision import Acceptance, Verdict
+from gammamesh.model.decision import Acceptance, Cause, Verdict
 from tests.engine.misreporting import find_nearest
 from tests.engine.synthetic import START_S, SyntheticSite, get_standing_decision
 from tests.engine.test_false_clears import assert_located
@@ -88,3 +88,35 @@ def test_the_seconds_between_periodic_shadows_are_no_pulses():
 @pytest.mark.xfail(raises=AssertionError, reason="the calibration holds the mean shadow")
 def test_periodic_shadows_that_the_calibration_includes_are_no_pulses():
     assert_periodic_shadows_make_no_item(0)
+
+
+def replay_interference(seed, detector_count, excess_cps, duration_s):
+    """Return the decisions if adjacent counters gain `excess_cps` each for 10 s a minute."""
+    site = SyntheticSite(duration_s, seed)
+    times_s, slots = np.arange(site.end_s), find_nearest(site, (180, 200), detector_count)
+    site.rates[np.ix_((times_s % 60 < 10) & (times_s >= ONSET_S), slots)] += excess_cps
+    return site.replay()[1]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-periodic-interference.md"
+)
+@pytest.mark.parametrize(
+    ("field_name", "seeds", "detector_count", "excess_cps", "duration_s"),
+    [
+        pytest.param("unverified", (1, 5), 3, 5, 800, id="item of the pulse search"),
+        pytest.param("unverified", (1, 5), 3, 10, 1400, id="item of open cells"),
+        pytest.param("sources", (0, 8), 4, 10, 1000, id="alarm"),
+    ],
+)
+def test_periodic_interference_in_adjacent_counters_is_no_source(
+    field_name, seeds, detector_count, excess_cps, duration_s
+):
+    def has_report(seed, excess_cps):
+        decisions = replay_interference(seed, detector_count, excess_cps, duration_s)
+        items = [item for decision in decisions for item in getattr(decision, field_name)]
+        return any(field_name == "sources" or item.cause is Cause.POSSIBLE_SOURCE for item in items)
+
+    if any(has_report(seed, 0) for seed in seeds):
+        pytest.fail(f"the control, with excess_cps=0, has an entry in `{field_name}`")
+    assert [seed for seed in seeds if has_report(seed, excess_cps)] == []
