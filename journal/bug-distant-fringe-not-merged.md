@@ -1,0 +1,16 @@
+# An alarm three borders from a very strong source is never merged (open)
+
+**Found by** the developer of [the relayed reports](fringe-attribution.md), as a limit of their design.
+
+**How it showed.** Four regions of 234 m form a row. A source of 100,000 cps arrives in the first while the third has no readings for 120 s.
+On 2 of 4 sites the fourth alarms on the fringe, and ends that incident as `handed_over` after 163 s. The desk then shows a second incident,
+as `signal_lost`. At 1,000,000 cps it alarms on all 4, and on 2 still lists the ghost after 300 s. With regions of 390 m it takes 10,000,000 cps.
+
+The fourth region does not alarm without the outage (64 sites), or if the source is two borders away (8 sites).
+
+**Cause.** `Neighbors.build_context` relays only the reports of adjacent regions, so the fourth never learns the id to merge into.
+
+**Tried.** Relaying every known report passes the test. It was not kept: a report has no hop count or version, so two regions
+could return an ended source to each other indefinitely. A fix needs one of those in the halo context.
+
+**Test.** `tests/desk/test_distant_fringe.py`. Three borders are an expected failure, and two are the control.
