@@ -9,6 +9,7 @@ from gammamesh.engine.fit import Estimate, Measurement
 from gammamesh.engine.fringe import fit_fringe
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.groups import select_group
+from gammamesh.model.decision import EndReason
 from gammamesh.model.reading import NO_READING
 from tests.engine.misreporting import find_nearest
 from tests.engine.synthetic import (
@@ -239,3 +240,65 @@ def assert_simultaneous_rises_are_published(seed, lag_s, share):
 @pytest.mark.parametrize(("seed", "lag_s"), [(5, 200), (2, 600), (5, 600)])
 def test_each_of_several_known_sources_that_rise_together_is_updated(seed, lag_s):
     assert_simultaneous_rises_are_published(seed, lag_s, 0.6)
+
+
+def replay_staggered_arrivals(seed, *, is_simultaneous=False):
+    """Return the positions of five sources of 50 to 3,000 cps, and the decisions.
+
+    They arrive within 8 s, or in one second if `is_simultaneous`. Their excess has an attenuation
+    length of 100 m and a linear buildup factor.
+    """
+    site, points = SyntheticSite(350, seed), []
+    while len(points) < 5:
+        point = site.generator.uniform(20, 370, 2)
+        if all(math.dist(point, other) > 85 for other in points):
+            points.append(point)
+    for point in points:
+        strength_cps = np.exp(site.generator.uniform(np.log(50), np.log(3000)))
+        excess_cps = compute_excess(site, point, strength_cps, scatter_sd=0.15, path_m=100)
+        buildup_factors = (100 + np.hypot(*(site.points - point).T)) / 125
+        lag_s = site.generator.integers(9) * (not is_simultaneous)
+        site.rates[ONSET_S + lag_s :] += excess_cps * buildup_factors
+    return points, site.replay()[1]
+
+
+def count_displaced_sources(points, decisions):
+    return sum(
+        min(math.dist(point, (source.x_m, source.y_m)) for point in points) > 25
+        for source in decisions[-1].sources
+    )
+
+
+def count_lost_signals(_points, decisions):
+    return sum(item.reason is EndReason.SIGNAL_LOST for d in decisions for item in d.ended)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-staggered-strong-sources.md"
+)
+@pytest.mark.parametrize("count_errors", [count_displaced_sources, count_lost_signals])
+def test_strong_sources_that_arrive_seconds_apart_stay_listed_at_their_positions(count_errors):
+    seeds = 61, 68
+    if any(count_errors(*replay_staggered_arrivals(seed, is_simultaneous=True)) for seed in seeds):
+        pytest.fail("the control, with is_simultaneous=True, has the same error")
+    assert [count_errors(*replay_staggered_arrivals(seed)) for seed in seeds] == [0, 0]
+
+
+def list_items_beside_shielded_source(seed, transmission):
+    """Return the items around 500 cps, of which one half-plane gets the share `transmission`."""
+    site = SyntheticSite(700, seed)
+    point = site.generator.uniform(100, 290, 2)
+    bearings = np.arctan2(*(site.points - point).T) + seed
+    factors = np.where(np.cos(bearings) > 0, 1, transmission)
+    site.rates[ONSET_S:] += factors * compute_excess(site, point, 500, scatter_sd=0.1)
+    return [item for decision in site.replay()[1] for item in decision.unverified]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-shielded-source-makes-item.md"
+)
+def test_the_scatter_of_a_shielded_source_makes_no_item():
+    seeds = 2, 4, 7, 8
+    if any(list_items_beside_shielded_source(seed, transmission=1.0) for seed in seeds):
+        pytest.fail("the control, with transmission=1.0, has an `unverified` item")
+    assert [seed for seed in seeds if list_items_beside_shielded_source(seed, 0.2)] == []
