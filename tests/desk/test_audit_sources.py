@@ -11,6 +11,7 @@ from gammamesh.desk.audit.unlisted_sources import find_unlisted_sources
 from gammamesh.desk.audit.verification import compare_sources, verify_readings
 from gammamesh.engine.audit import LEAD_S
 from gammamesh.model.citations import attach_citations, find_citation
+from gammamesh.model.decision import EndReason
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite
 
 
@@ -90,3 +91,21 @@ def test_a_source_that_only_another_decision_lists_is_subtracted(other_region):
     wrong = replace(listed, strength_low_cps=30.0, strength_high_cps=40.0)
     (mismatch,) = audit_alarm(site, counts, replace(alarm, sources=(wrong,)), decisions=decisions)
     assert "strength" in mismatch
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+@pytest.mark.parametrize("reason", [EndReason.SIGNAL_LOST, EndReason.ACCEPTED])
+def test_a_source_that_has_left_is_not_subtracted(reason, seed):
+    site = SyntheticSite(640, seed)
+    site.add_source((150, 200), 100, START_S + 20, START_S + 90)
+    site.add_source((230, 200), 12, START_S + 560)
+    counts = site.draw_counts()
+    decisions = [
+        replace(decision, ended=tuple(replace(item, reason=reason) for item in decision.ended))
+        for decision in site.replay(counts)[1]
+    ]
+    (source,) = decisions[-1].sources
+    assert source.strength_low_cps < 12 < source.strength_high_cps
+    assert audit_alarm(site, counts, decisions[-1], decisions=decisions) == []
+    wrong = replace(source, strength_low_cps=30.0, strength_high_cps=42.0)
+    assert audit_alarm(site, counts, replace(decisions[-1], sources=(wrong,)), decisions=decisions)

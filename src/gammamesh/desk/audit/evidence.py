@@ -23,6 +23,7 @@ class Evidence(Struct):
 
     `lost_decisions` had the sequence of `decision` at this desk, until a resume lost them.
     `unlisted_sources` are the neighbors' and the accepted sources that add to `readings`.
+    An accepted one has a `strength_low_cps` of 0, since it may have left.
     """
 
     decision: Decision

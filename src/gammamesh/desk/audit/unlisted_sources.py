@@ -4,6 +4,8 @@ import itertools
 import math
 from collections.abc import Awaitable, Callable
 
+from msgspec.structs import replace
+
 from gammamesh.desk.audit.evidence import Evidence
 from gammamesh.engine.audit import LEAD_S, find_group_onset_s
 from gammamesh.engine.evidence import ESTIMATE_WINDOW_S
@@ -59,6 +61,9 @@ async def _read_sources(
         for ended in decision.ended:
             if ended.reason is EndReason.SIGNAL_LOST and decision.time_s - ended.unseen_s < last_s:
                 sources.pop(ended.incident, None)
+            elif ended.reason is EndReason.ACCEPTED and (source := sources.get(ended.incident)):
+                # No decision logs the departure of an accepted source.
+                sources[ended.incident] = replace(source, strength_low_cps=0.0)
         sequence += 1
     return [
         source
