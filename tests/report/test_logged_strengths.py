@@ -65,3 +65,17 @@ def test_a_brief_rise_outranks_hours_of_a_weaker_source(tmp_path, later_s):
     lines = replay_counts(tmp_path, positions_m, generator.poisson(rates_cps), 1)
     (line,) = (line for line in lines if line.startswith("Incident"))
     assert parse_strength_cps(line) == pytest.approx(60, rel=0.25)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_each_of_two_sources_has_its_own_strength(tmp_path, seed):
+    strength_cps = 2000
+    generator = np.random.default_rng(seed)
+    positions_m, levels_cps = create_site(generator)
+    rates_cps = np.tile(levels_cps, (3300, 1))
+    rates_cps[2400:] += strength_cps * compute_responses(positions_m - (125, 180))
+    rates_cps[2400:] += strength_cps * compute_responses(positions_m - (225, 180))
+    lines = replay_counts(tmp_path, positions_m, generator.poisson(rates_cps), 1)
+    incident_lines = [line.replace(",", "") for line in lines if line.startswith("Incident")]
+    strengths_cps = [parse_strength_cps(line) for line in incident_lines]
+    assert strengths_cps == pytest.approx([strength_cps] * 2, rel=0.5)

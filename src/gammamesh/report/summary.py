@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from gammamesh.model.decision import Decision, Source, UnverifiedItem, Verdict
+from gammamesh.model.decision import RISE_TOLERANCE_S, Decision, Source, UnverifiedItem, Verdict
 from gammamesh.model.site import RegionLayout
 from gammamesh.model.status import EngineHealth
 from gammamesh.report.conditions import ConditionLog, Span, merge_spans
@@ -110,10 +110,13 @@ class ReplaySummary:
         self.last_decisions[region] = decision
         if decision.sources:  # An alarm that is superseded within its second still shows.
             self.severities[region, self._get_bin(time_s)] = SEVERITIES.index(Verdict.ALARM)
+        opened = [item for item in decision.sources if item.incident not in self.incidents]
         for source in decision.sources:
             incident = self.incidents.setdefault(
                 source.incident, Incident(time_s, region, region, [], source)
             )
+            if any(item.onset_s <= incident.best.last_s + RISE_TOLERANCE_S for item in opened):
+                incident.best = source  # `best` was fitted to the new incident's counts too.
             incident.add_point(TrackPoint(time_s, source))
             incident.regions.add(region)
             incident.region, incident.end_s = region, None
