@@ -119,6 +119,9 @@ class ScriptedReplica:
     def is_fringe(self, track, excess, onset):
         return False
 
+    def is_halo_silent(self, point):
+        return False
+
     def review(self):
         self.incidents.dequeue_due_reports(self)
         if self.incidents.has_pending_reports:

@@ -1,0 +1,99 @@
+"""Incident identity after a change of leader, and beside a region without a majority."""
+
+import pytest
+
+from gammamesh.engine.monitor import RegionMonitor, calibrate_region
+from gammamesh.engine.state import build_empty_state
+from gammamesh.engine.track import TrackState
+from gammamesh.model.reading import NO_READING
+from gammamesh.region.halo_subscriber import DROP_TIMEOUT_S
+from tests.engine.border_restart import BORDER_X_M, COLUMNS, LAYOUTS, SITE_LAYOUT, advance_regions
+from tests.engine.synthetic import CONFIG, START_S, SyntheticSite
+from tests.engine.test_lifecycle import (
+    GEOMETRY,
+    ScriptedReplica,
+    add_cited_track,
+    build_estimate,
+    run_reviews,
+)
+
+
+class BackfilledReplica(ScriptedReplica):
+    def is_awaiting_readings(self, track):
+        return False
+
+
+def replicate_reviews(leader, follower, duration_s):
+    for _ in range(duration_s // 2):
+        decisions = run_reviews(leader, 2)
+        follower.state.time_s = leader.state.time_s
+        follower.review()
+        for decision in decisions:
+            follower.apply_decision(decision)
+
+
+def add_past_track(replica, estimate, first_s, last_s):
+    track = add_cited_track(replica, estimate, first_s)
+    track.citation = track.citation._replace(first_s=last_s)
+    track.state, track.last_s, track.ended_s = TrackState.ENDED, last_s, replica.state.time_s
+
+
+def replicate_first_visit(estimate):
+    states = [build_empty_state(GEOMETRY.slot_count, 1020) for _ in range(2)]
+    leader, follower = replicas = list(map(BackfilledReplica, states))
+    tracks = [add_cited_track(replica, estimate, 1010) for replica in replicas]
+    replicate_reviews(leader, follower, 10)
+    for track in tracks:
+        track.state, track.ended_s = TrackState.ENDED, leader.state.time_s
+    replicate_reviews(leader, follower, 60)
+    return leader, follower
+
+
+def test_a_new_leader_lists_a_backfilled_visit_that_the_log_lacks():
+    estimate = build_estimate((200.0, 200.0))
+    leader, follower = replicate_first_visit(estimate)
+    add_past_track(follower, estimate, 770, 800)
+    for replica in (leader, follower):
+        add_past_track(replica, estimate, 870, 900)
+    replicate_reviews(leader, follower, 100)
+    decisions = run_reviews(follower, 30)
+    assert {source.last_s for decision in decisions for source in decision.sources} == {800}
+
+
+@pytest.mark.parametrize(("has_failover", "follower_delay_s"), [(False, 0), (True, 0), (True, 6)])
+def test_a_new_leader_does_not_list_a_backfilled_visit_again(has_failover, follower_delay_s):
+    estimate = build_estimate((200.0, 200.0))
+    leader, follower = replicate_first_visit(estimate)
+    sequence = leader.publisher.last.sequence
+    add_past_track(leader, estimate, 870, 900)
+    replicate_reviews(leader, follower, follower_delay_s)
+    add_past_track(follower, estimate, 870, 900)
+    replicate_reviews(leader, follower, 100)
+    assert leader.publisher.last.sequence > sequence
+    decisions = run_reviews(follower if has_failover else leader, 30)
+    assert [source.incident for decision in decisions for source in decision.sources] == []
+
+
+@pytest.mark.parametrize("is_neighbor_stopped", [False, True])
+def test_a_new_source_does_not_take_the_id_of_a_stopped_neighbor(is_neighbor_stopped):
+    site, stop_s = SyntheticSite(120, 0, SITE_LAYOUT), START_S + 28
+    site.add_source((90.0, 165.0), 15.0, START_S + 20)
+    site.add_source((240.0, 165.0), 15.0, START_S + 54)
+    counts, logs = site.draw_counts(), [[], []]
+    monitors = [
+        RegionMonitor(layout, CONFIG, calibrate_region(layout, CONFIG, counts[:START_S, columns]))
+        for layout, columns in zip(LAYOUTS, COLUMNS, strict=True)
+    ]
+    advance_regions(monitors, logs, counts, START_S, stop_s)
+    (first,) = logs[0][-1].sources
+    if is_neighbor_stopped:
+        counts[stop_s:, site.points[:, 0] < BORDER_X_M] = NO_READING
+        for time_s in range(stop_s, site.end_s):
+            if time_s == stop_s + DROP_TIMEOUT_S:
+                monitors[1].observe_neighbor(0, ())  # As `HaloSubscriber.poll` does.
+            monitors[1].add_counts(time_s, counts[time_s : time_s + 1, COLUMNS[1]])
+            logs[1] += monitors[1].advance(time_s)
+    else:
+        advance_regions(monitors, logs, counts, stop_s, site.end_s)
+    (second,) = logs[1][-1].sources
+    assert second.incident != first.incident
