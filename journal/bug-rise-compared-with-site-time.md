@@ -14,6 +14,9 @@ site time for the order of a region's estimates.
 rise and estimate, since site time can step back. The count orders estimates by sequence, and a visit starts no later than a backdated estimate.
 The desk's other uses of log time, in the audit and the link, already convert it.
 
+**What failed.** After a step back, rises at two sources got nearly the same date and counted as one arrival, as an independent tester showed
+on a cluster. The count now dates a rise no later than its estimate.
+
 **Rejected.** Subtracting the sighting's newest correction in the count: that misdates the rises from before it.
 
 **Cost.** No stored field is added. An estimate's `risen_s` differs only under a correction, and release 2287582 did not store it.
@@ -23,4 +26,4 @@ that rise sounds only by its strength. Log time ordered these two if both region
 Ordering both cases needs the correction in the stored revision. The count also still misses a visit that ends before the wrong date of a source
 whose region has made no decision since the step.
 
-**Tests.** `tests/desk/test_corrected_rises.py`. The last two are expected to fail.
+**Tests.** `tests/desk/test_corrected_rises.py`. The two cases that are not fixed are expected to fail.

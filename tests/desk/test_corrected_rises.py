@@ -127,3 +127,27 @@ def test_a_visit_in_another_region_counts_after_a_step_back(virtual_desk):
     virtual_desk.publish(1, build_estimate("b", 10_600, x_m=180.0), time_s=10_600)
     virtual_desk.publish(1, time_s=10_700)
     assert virtual_desk["b"].needs_attention
+
+
+@pytest.mark.parametrize("correction_s", [0, 3600])
+@pytest.mark.parametrize("is_restated", [False, True])
+def test_rises_at_two_sources_after_a_step_back_both_count(virtual_desk, correction_s, is_restated):
+    """Two sources, one arrival that both saw, and one more at each: five under a count of 4."""
+    desk = virtual_desk
+    limits = replace(CLINIC, radius_m=150, source_count=4, max_strength_cps=100)
+    desk.append_record("known_source", limits=limits)
+
+    def publish_rises(log_s, correction_s, first_risen_s, second_risen_s):
+        time_s = log_s - correction_s
+        desk.clock.time_s = max(desk.clock.time_s, time_s)
+        first = build_estimate("a", time_s, risen_s=first_risen_s)
+        second = build_estimate("b", time_s, x_m=180.0, risen_s=second_risen_s)
+        desk.publish(0, first, second, time_s=time_s, time_correction_s=correction_s)
+
+    publish_rises(13_800, 0, 0, 0)
+    publish_rises(14_005, 0, 14_000, 14_000)
+    if is_restated:
+        publish_rises(14_100, correction_s, 14_000, 14_000)
+    publish_rises(14_205, correction_s, 14_200, 14_000)
+    publish_rises(14_505, correction_s, 14_200, 14_500)
+    assert desk["a"].needs_attention

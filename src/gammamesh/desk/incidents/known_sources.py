@@ -377,9 +377,10 @@ def _test_count(
         return
     for rise, last_s in rises.items():
         # One arrival can be a rise at several incidents, and become an incident of its own.
-        if all(abs(rise.risen_s - onset_s) >= MIN_REST_S for onset_s in onsets_s):
+        risen_s = min(rise.risen_s, rise.time_s)  # After a step back, `risen_s` only keeps order.
+        if all(abs(risen_s - onset_s) >= MIN_REST_S for onset_s in onsets_s):
             visits.append((max(rise.time_s, start_s), last_s, rise.received_at))
-            onsets_s.append(rise.risen_s)
+            onsets_s.append(risen_s)
     if excess := _find_excess([item for item in visits if item[0] < end_s], limits.source_count):
         text = f"The counts have risen again, which may be a further source at {limits.name}"
         yield "rise", Change(*excess[1:], text)
