@@ -19,6 +19,12 @@ block of the file starts in mid-span. It is then refused, and the message says t
 
 A log that crosses midnight and ends before 01:00 still reads as a gap of 12 hours: the same bytes are a valid 24-hour log.
 
+## What failed
+
+The step alone refused valid files: unordered rows, a table by detector that lacks one row, and loggers 1 s apart. An independent tester
+showed these. The block must now have only the hours 1 to 12, and that day's times before and after the step must not overlap.
+A 12-hour log of over 12 hours overlaps, and is refused only if it repeats a timestamp. `tests/planning/test_count_order.py` has the valid files.
+
 ## Test
 
 `tests/planning/test_count_times.py`: `test_12_hour_clock_without_am_or_pm_is_refused`, and its control
