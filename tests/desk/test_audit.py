@@ -181,3 +181,18 @@ def test_an_audit_through_the_desk_fetches_the_readings(create_desk, run):
     assert report["sources"][0]["recomputed"] and not report["mismatches"]
     counts[run.cited_cell] += 1
     assert audit_alarm(run, "--no-recompute", *options)["mismatches"]
+
+
+@pytest.mark.parametrize("has_backup", [False, True])
+def test_an_audit_without_a_current_copy_of_a_cited_neighbor_is_bad_input(
+    tmp_path, monkeypatch, run, has_backup
+):
+    write_nodes(tmp_path, run, run.counts)
+    own_directory = tmp_path / run.desk_plan.desk.node_names[run.alarm.region][0]
+    options = ["--plan", tmp_path / "plan", "--nodes", own_directory]
+    if has_backup:
+        monkeypatch.setattr("tests.desk.test_audit.END_S", CALIBRATION_S + 100)
+        write_nodes(tmp_path / "backup", run, run.counts)
+        options += ["--nodes", tmp_path / "backup"]
+    with pytest.raises(InputError, match="--nodes"):
+        invoke_audit(run.alarm.region, run.alarm.sequence, *options)

@@ -22,6 +22,8 @@ from gammamesh.desk.audit.verification import AuditReport, compare_sources, veri
 from gammamesh.engine.audit import LEAD_S
 from gammamesh.model.errors import InputError
 from gammamesh.planning.deployment.plan_files import read_calibration, read_desk_plan
+from gammamesh.region.archive import read_last_time_s
+from gammamesh.storage.node_directories import NodeDirectories
 
 FETCH_TIMEOUT_S = 3600.0
 
@@ -57,10 +59,14 @@ def run_command(
     lead_s = LEAD_S if recompute else 0
     if node_directories:
         plan_directory = plan_directory or node_directories[0] / "plan"
-        plan, _ = read_desk_plan(plan_directory)
+        plan, desk = read_desk_plan(plan_directory)
         with closing(NodeFiles(plan, node_directories)) as files:
             evidence = files.read_evidence(region, sequence, lead_s)
         file_mismatches, notes = files.mismatches, files.list_notes()
+        if not file_mismatches:
+            nodes = NodeDirectories(plan.deployment_id, desk.node_names, node_directories)
+            with closing(nodes):
+                _check_cited_regions(evidence, nodes)
     else:
         plan_directory = plan_directory or (data_directory and data_directory / "plan")
         client = connect_desk(data_directory, url, token)
@@ -88,6 +94,27 @@ def run_command(
     print(msgspec.json.encode(report).decode() if as_json else format_report(report))
     if report.mismatches:
         raise typer.Exit(1)
+
+
+def _check_cited_regions(evidence: Evidence, nodes: NodeDirectories) -> None:
+    """Raise InputError if batches are incomplete only for lack of a neighbor's current copy."""
+    keys = {(slot, time_s) for slot, time_s, _ in evidence.readings}
+    missing_s = {
+        evidence.layout.detectors[batch.slot].region: batch.last_s
+        for batch in sorted(evidence.decision.batches, key=lambda batch: batch.last_s)
+        if (batch.slot, batch.last_s) not in keys
+    }
+    if not missing_s or evidence.decision.region in missing_s:
+        return
+    for region, time_s in missing_s.items():
+        if any(read_last_time_s(store) >= time_s for store in nodes.open_stores(region)):
+            return
+    region, time_s = min(missing_s.items())
+    notes = "".join(f"; {text}" for text in nodes.list_errors() + nodes.list_outdated_copies())
+    raise InputError(
+        f"--nodes: no copy of region {region} reaches second {time_s}, which the alarm cites; "
+        f"add one of its nodes{notes}"
+    )
 
 
 def format_report(report: AuditReport) -> str:
