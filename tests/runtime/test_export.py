@@ -304,3 +304,13 @@ def test_an_older_copy_supplies_what_the_newest_has_expired(nodes, tmp_path):
         ArchiveWriter(nodes.databases["node-0"].file.writer, region).expire_segments(130, math.inf)
     run_gammamesh("export all --nodes .")
     assert np.array_equal(read_export(tmp_path / "all")[2], counts)
+
+
+def test_an_export_refuses_a_plan_that_lacks_an_archived_slot(nodes, tmp_path):
+    shutil.copytree(tmp_path / "plan", tmp_path / "earlier-plan")
+    site = edit_site(SITE, d0=(5, 5), gate=(20, 20))
+    write_site(tmp_path / "site.csv", site)
+    run_gammamesh("plan site.csv plan --revise")
+    nodes.append_counts(FIRST_S, draw_counts(30, site), site)
+    with pytest.raises(InputError, match="--plan"):
+        run_gammamesh("export output --nodes . --plan earlier-plan")

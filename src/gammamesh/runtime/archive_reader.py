@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from gammamesh.model.citations import resolve_citations
 from gammamesh.model.decision import Decision
+from gammamesh.model.errors import InputError
 from gammamesh.model.intervals import Interval
 from gammamesh.model.reading import NO_READING
 from gammamesh.model.site import DetectorSpec, RegionLayout
@@ -55,6 +56,7 @@ class ArchiveReader:
         self.specs = list(latest.values())
         self.stores: dict[int, list[SqliteRegionStore]] = {}
         self._columns: dict[int, NDArray[np.int64]] = {}
+        self._slot_counts = [len(layout.detectors) for layout in layouts]
         for layout in layouts:
             slot_columns = np.full(MAX_SLOT, -1)
             for slot in layout.list_owned_slots(layout.region):
@@ -119,6 +121,11 @@ class ArchiveReader:
         for region, stores in self.stores.items():
             for store in stores:
                 readings = read_stored_readings(store, first_s, last_s, dating)
+                if (readings[0] >> TIME_BITS >= self._slot_counts[region]).any():
+                    raise InputError(
+                        f"--plan lacks detectors that region {region} has archived in that "
+                        "period; pass the current revision"
+                    )
                 keys, values = map_slots(readings, self._columns[region], TIME_MASK)
                 has_count = values >= 0
                 keys = keys[has_count]
