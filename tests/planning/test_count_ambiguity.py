@@ -4,8 +4,10 @@ import numpy as np
 import pytest
 
 from gammamesh.cli.coverage import _measure_backgrounds
+from gammamesh.model.config import Config
 from gammamesh.model.errors import InputError
 from gammamesh.planning.files.count_file import CountFormat, open_counts
+from gammamesh.planning.topology.regions import plan_regions
 from tests.planning.readings import Reading, read_lines
 from tests.planning.sites import build_lattice, build_site
 from tests.planning.test_count_import import (
@@ -213,7 +215,11 @@ def test_the_head_of_unordered_files_is_that_of_the_earliest(tmp_path):
 def test_coverage_measures_loggers_that_start_late(tmp_path):
     rows = [row for row in list_rows(draw_sums(10), 10) if row[1] == "d0" or row[0] > FIRST_S + 900]
     log = open_counts([write_rows(tmp_path / "counts.csv", rows)], SITE, CountFormat(head_s=600))
-    assert _measure_backgrounds(log) == pytest.approx([30] * 6, rel=0.05)
+    config = Config()
+    backgrounds_cps = _measure_backgrounds(
+        log, plan_regions(SITE, config.planner), config.detection
+    )
+    assert backgrounds_cps == pytest.approx([30] * 6, rel=0.05)
 
 
 @pytest.mark.parametrize(

@@ -15,7 +15,11 @@ from gammamesh.cli import inputs
 from gammamesh.desk.geography import Geography
 from gammamesh.desk.site_map import Outline, read_outlines
 from gammamesh.engine.calibration_peaks import CalibrationPeak
+from gammamesh.engine.counters.calibration import clean_calibration
+from gammamesh.engine.geometry import Geometry
+from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.errors import InputError
+from gammamesh.model.site import RegionLayout
 from gammamesh.planning.deployment.summary import describe_calibration_peaks
 from gammamesh.planning.files.config_file import read_config
 from gammamesh.planning.files.counts.count_log import CountLog
@@ -69,6 +73,7 @@ def run_command(
     if math.isnan(background_cps + rain_fraction):
         raise InputError("--background-cps and --rain-fraction must be numbers")
     site, config = inputs.load_site(site_path, crs, columns), read_config(config_path)
+    layouts = plan_regions(site, config.planner)
     backgrounds_cps = np.full(len(site.ids), background_cps)
     if counts_paths:
         log = inputs.load_counts(
@@ -81,8 +86,7 @@ def run_command(
             date_order,
             MAX_BACKGROUND_S,
         )
-        backgrounds_cps = _measure_backgrounds(log)
-    layouts = plan_regions(site, config.planner)
+        backgrounds_cps = _measure_backgrounds(log, layouts, config.detection)
     geography = Geography(layouts, site.crs)
     outlines = read_outlines(outlines_path, geography) if outlines_path else []
     detectors = get_points([spec for layout in layouts for spec in list_active_specs(layout)])
@@ -127,20 +131,31 @@ def run_command(
     typer.echo(f"Wrote {output_path}", err=True)
 
 
-def _measure_backgrounds(log: CountLog) -> NDArray[np.float64]:
-    """Return each detector's mean count, or NaN if it counted nothing.
+def _measure_backgrounds(
+    log: CountLog, layouts: Sequence[RegionLayout], config: DetectionConfig
+) -> NDArray[np.float64]:
+    """Return each detector's mean of the counts that a calibration keeps, or NaN if that is 0.
 
     A detector whose readings start later than the log's is measured in the periods that follow.
     """
-    totals, reading_counts = np.zeros((2, log.detector_count))
-    for first_s in range(log.first_s, min(log.end_s, log.first_s + MAX_HEAD_S), MAX_BACKGROUND_S):
-        columns = np.flatnonzero(reading_counts < MIN_READING_COUNT)
-        if not len(columns):
-            break
-        counts = log.read_seconds(first_s, first_s + MAX_BACKGROUND_S, columns)
-        totals[columns] += counts.sum(axis=0, where=counts >= 0, dtype=np.float64)
-        reading_counts[columns] += (counts >= 0).sum(axis=0)
-    return np.where(totals > 0, totals / np.maximum(reading_counts, 1), np.nan)
+    totals, reading_counts, kept_counts = np.zeros((3, log.detector_count))
+    end_s = min(log.end_s, log.first_s + MAX_HEAD_S)
+    for layout in layouts:
+        geometry = Geometry(layout, config)
+        indexes = np.array([spec.index for spec in layout.detectors])
+        slots = np.array(layout.list_owned_slots(layout.region))
+        for first_s in range(log.first_s, end_s, MAX_BACKGROUND_S):
+            slots = slots[reading_counts[indexes[slots]] < MIN_READING_COUNT]
+            if not len(slots):
+                break
+            columns = indexes[slots]
+            counts = log.read_seconds(first_s, first_s + MAX_BACKGROUND_S, indexes)
+            if (has_reading := counts[:, slots] >= 0).any():
+                kept = clean_calibration(geometry, counts).counts[:, slots]
+                totals[columns] += kept.sum(axis=0, where=kept >= 0, dtype=np.float64)
+                reading_counts[columns] += has_reading.sum(axis=0)
+                kept_counts[columns] += (kept >= 0).sum(axis=0)
+    return np.where(totals > 0, totals / np.maximum(kept_counts, 1), np.nan)
 
 
 def _list_areas(outlines: Sequence[Outline]) -> list[Area]:

@@ -21,10 +21,16 @@ from gammamesh.model.site import Site
 from gammamesh.planning.deployment.master import (
     check_unplanned,
     create_master,
+    list_relinked_regions,
     read_master,
     write_plan_directory,
 )
-from gammamesh.planning.deployment.placement import extend_local_hosts, list_local_hosts
+from gammamesh.planning.deployment.placement import (
+    extend_local_hosts,
+    list_displaced_nodes,
+    list_local_hosts,
+    sort_pinned_nodes,
+)
 from gammamesh.planning.deployment.planner import pause_garbage_collection, plan_network
 from gammamesh.planning.deployment.restarts import clear_restarts, list_stored_splits, record_splits
 from gammamesh.planning.deployment.summary import (
@@ -130,11 +136,13 @@ def run_command(
     is_written = not (template or dry_run)
     if directory is None and (revise or is_written):
         raise InputError("missing DIR, the directory of the plan")
-    hosts = read_hosts(hosts_path) if hosts_path else None
+    hosts, positions_m = read_hosts(hosts_path) if hosts_path else (None, {})
     allocate_port = partial(PortAllocator().allocate_port, socket.SOCK_DGRAM)
     previous = read_master(directory) if directory and revise else None
     if directory and previous:
         site = inputs.load_site(site_path, crs, columns, previous.network.crs)
+        if not site.has_heights:
+            inputs.print_note("Detectors that are already planned keep their heights")
         stored_splits = list_stored_splits(directory, len(previous.network.layouts))
         network, changes = revise_network(
             structs.replace(previous.network, crs=site.crs),
@@ -162,10 +170,13 @@ def run_command(
         hosts = list_local_hosts(network, allocate_port) if local else hosts
     master = None
     if template:
-        first_region = len(previous.network.layouts) if previous else 0
-        write_hosts_template(sys.stdout, network, hosts or (), first_region)
+        node_names = previous.placement.node_names if previous else []
+        write_hosts_template(sys.stdout, network, hosts or (), node_names)
     elif hosts:
+        hosts = sort_pinned_nodes(network, hosts, positions_m)
         master = create_master(network, hosts, previous, set(replaced_names or ()))
+        names = list_displaced_nodes(network, master.placement, positions_m)
+        _print_lines(format_names("Nodes whose x_m,y_m differ from survey/nodes.csv", names), True)
     calibration = None
     if counts_paths:
         log = inputs.load_counts(
@@ -188,6 +199,13 @@ def run_command(
     if calibration:
         peaks = calibrate_cluster(directory, calibration, network.layouts)
         _print_lines(describe_calibration_peaks(peaks))
+    if previous:
+        if calibration:
+            typer.echo("Regions that have already run keep their backgrounds, despite --counts")
+        regions = [str(region) for region in list_relinked_regions(previous, master)]
+        _print_lines(
+            format_names("Run status --wait-s only after the last node of regions", regions)
+        )
     typer.echo(f"Wrote revision {network.revision} to {directory}")
     _print_lines(format_names("Copy the plan and restart", restarts.changed_names))
     _print_lines(format_names("Of these, new", restarts.added_names))

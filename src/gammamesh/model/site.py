@@ -15,6 +15,7 @@ class Site:
     """Detectors in site file order. `crs` is the PROJ definition of (x_m, y_m), if known.
 
     `efficiency`, `masts`, `places` and `yards` are None if the site file lacks those columns.
+    If it lacks a height column, `has_heights` is False and `height_m` holds the default.
     """
 
     ids: tuple[str, ...]
@@ -26,6 +27,7 @@ class Site:
     masts: tuple[str, ...] | None = None
     places: tuple[str, ...] | None = None
     yards: tuple[bool, ...] | None = None
+    has_heights: bool = True
 
     def build_spec(self, row: int, index: int, region: int) -> "DetectorSpec":
         """Return the detector in site file row `row`."""

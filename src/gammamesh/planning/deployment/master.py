@@ -4,7 +4,7 @@ from pathlib import Path
 
 from msgspec import Struct, structs
 
-from gammamesh.model.address import is_desk, is_detector
+from gammamesh.model.address import get_replica_address, is_desk, is_detector
 from gammamesh.model.errors import InputError
 from gammamesh.planning.deployment.exercise import has_simulated_detectors
 from gammamesh.planning.deployment.placement import place_stations, replace_keys
@@ -66,6 +66,26 @@ def sort_restarts(previous: MasterPlan, master: MasterPlan, names: list[str]) ->
         )
         priorities[name] = min(priority, priorities.get(name, priority))
     return sorted(names, key=priorities.__getitem__)
+
+
+def list_relinked_regions(previous: MasterPlan, master: MasterPlan) -> list[int]:
+    """Return the regions with a node that peers with the `previous` plan cannot reach."""
+
+    def list_endpoints(plan: MasterPlan) -> list[list[tuple[str, int, int]]]:
+        hosts = {host.name: (host.host, host.udp_port) for host in plan.hosts}
+        generations = plan.network.key_generations
+        return [
+            [
+                (*hosts[name], generations.get(get_replica_address(region, rank), 0))
+                for rank, name in enumerate(names)
+            ]
+            for region, names in enumerate(plan.placement.node_names)
+        ]
+
+    endpoints = list_endpoints(master)
+    return [
+        region for region, old in enumerate(list_endpoints(previous)) if old != endpoints[region]
+    ]
 
 
 def read_master(directory: Path) -> MasterPlan:

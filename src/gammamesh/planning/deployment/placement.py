@@ -1,20 +1,23 @@
 """Assignment of stations to the processes of a hosts file, across failure domains."""
 
+import math
 from collections import Counter
 from collections.abc import Callable
 
 import numpy as np
 from msgspec import structs
+from scipy.optimize import linear_sum_assignment
 
 from gammamesh.model.address import get_replica_address
 from gammamesh.model.errors import InputError
 from gammamesh.planning.deployment.planner import pack_detectors
 from gammamesh.planning.deployment.processes import Placement
-from gammamesh.planning.files.hosts_file import Host
+from gammamesh.planning.files.hosts_file import Host, NodePositions
 from gammamesh.planning.topology.network import Network, list_active_specs
 
 LOCAL_DETECTOR_HOST_SIZE = 2000
 LOCAL_LOCATION = "--local"
+NODE_POSITION_TOLERANCE_M = 1.0
 
 
 def list_local_hosts(network: Network, allocate_port: Callable[[], int]) -> list[Host]:
@@ -39,6 +42,43 @@ def extend_local_hosts(hosts: list[Host], allocate_port: Callable[[], int]) -> l
     port = next(port for port in iter(allocate_port, None) if port not in used_ports)
     index = sum(host.role == "detectors" for host in hosts)
     return [*hosts, structs.replace(hosts[-1], name=f"detectors-{index}", udp_port=port)]
+
+
+def sort_pinned_nodes(
+    network: Network, hosts: list[Host], positions_m: NodePositions
+) -> list[Host]:
+    """Return `hosts` with each region's nodes in the order of the ranks nearest to `positions_m`.
+
+    A new region's ranks follow that order. Nodes without a position take the remaining ranks.
+    """
+    replica_count = network.config.planner.replica_count
+    pinned = _group_pinned_nodes(hosts, len(network.layouts), replica_count)
+    substitutes: dict[Host, Host] = {}
+    for nodes, topology in zip(pinned, network.topologies, strict=True):
+        located = [node for node in nodes if node.name in positions_m]
+        if located and len(nodes) == replica_count:
+            distances_m = [
+                [math.dist(positions_m[node.name], point) for point in topology.node_positions]
+                for node in located
+            ]
+            ranked = dict(zip(linear_sum_assignment(distances_m)[1].tolist(), located, strict=True))
+            others = (node for node in nodes if node.name not in positions_m)
+            substitutes |= {
+                node: ranked.get(rank) or next(others) for rank, node in enumerate(nodes)
+            }
+    return [substitutes.get(host, host) for host in hosts]
+
+
+def list_displaced_nodes(
+    network: Network, placement: Placement, positions_m: NodePositions
+) -> list[str]:
+    """Return the nodes whose planned position is not the one in `positions_m`."""
+    return [
+        name
+        for names, topology in zip(placement.node_names, network.topologies, strict=True)
+        for name, point in zip(names, topology.node_positions, strict=True)
+        if math.dist(positions_m.get(name, point), point) > NODE_POSITION_TOLERANCE_M
+    ]
 
 
 def place_stations(network: Network, hosts: list[Host], previous: Placement | None) -> Placement:

@@ -9,6 +9,7 @@ from msgspec import structs
 
 from gammamesh.planning.deployment.processes import Placement
 from gammamesh.planning.files.hosts_file import Host
+from gammamesh.planning.files.site_columns import SURVEY_HEADER
 from gammamesh.planning.files.table import escape_formula
 from gammamesh.planning.topology.network import Network, list_active_specs
 
@@ -16,11 +17,14 @@ DEFAULT_UDP_PORT = 8610
 
 
 def write_hosts_template(
-    file: TextIO, network: Network, hosts: Sequence[Host] = (), first_region: int = 0
+    file: TextIO,
+    network: Network,
+    hosts: Sequence[Host] = (),
+    node_names: Sequence[Sequence[str]] = (),
 ) -> None:
     """Write `hosts`, and a row that lacks its host and failure domain for each further device.
 
-    The regions before `first_region` have their nodes. Retired detectors' rows are omitted.
+    `node_names` are the planned nodes, by region and rank. Retired detectors' rows are omitted.
     """
     specs = {spec.id: spec for layout in network.layouts for spec in list_active_specs(layout)}
     known_ids = {"", *specs, *network.unreachable_ids}
@@ -32,7 +36,7 @@ def write_hosts_template(
         pinned_regions = {host.region for host in hosts}
         rows += [
             Host(f"node-{region * replica_count + rank}", "node", "", DEFAULT_UDP_PORT, "", region)
-            for region in range(first_region, len(network.layouts))
+            for region in range(len(node_names), len(network.layouts))
             if region not in pinned_regions
             for rank in range(replica_count)
         ]
@@ -43,20 +47,38 @@ def write_hosts_template(
             for spec in specs.values()
             if spec.id not in listed_ids
         ]
-    node_positions = {
-        region: iter(topology.node_positions) for region, topology in enumerate(network.topologies)
-    }
+    positions_m = _assign_node_positions(network, rows, node_names)
 
     def build_row(host: Host) -> Sequence[object]:
-        position_m: Sequence[object] = ("", "")
+        position_m: Sequence[object] = positions_m.get(host, ("", ""))
         if spec := specs.get(host.detector_id):
             position_m = spec.x_m, spec.y_m
-        elif host.region in node_positions:
-            position_m = next(node_positions[host.region], position_m)
         return (*structs.astuple(host)[:-1], *position_m)
 
     header = "name,role,host,udp_port,failure_domain,region,detector_id,x_m,y_m"
     _write_table(file, header, map(build_row, rows))
+
+
+def _assign_node_positions(
+    network: Network, hosts: Sequence[Host], node_names: Sequence[Sequence[str]]
+) -> dict[Host, tuple[float, float]]:
+    """A node with a `region` keeps its rank in `node_names`, or else takes the first free one."""
+    free = {
+        region: dict(enumerate(topology.node_positions))
+        for region, topology in enumerate(network.topologies)
+    }
+    nodes = {(host.name, host.region): host for host in hosts if host.role == "node"}
+    positions_m = {}
+    for region, names in enumerate(node_names):
+        for rank, name in enumerate(names):
+            if node := nodes.get((name, region)):
+                positions_m[node] = free[region].pop(rank)
+            elif (name, None) in nodes:
+                del free[region][rank]
+    for node in nodes.values():
+        if node not in positions_m and node.region in free and (ranks := free[node.region]):
+            positions_m[node] = ranks.pop(min(ranks))
+    return positions_m
 
 
 def write_survey(
@@ -93,7 +115,7 @@ def write_survey(
     tables: dict[str, tuple[str, Sequence[Sequence[object]]]] = {
         "regions.csv": ("region,min_x_m,min_y_m,max_x_m,max_y_m,detector_count", regions),
         "nodes.csv": ("name,host,failure_domain,region,rank,x_m,y_m", nodes),
-        "detectors.csv": ("id,x_m,y_m,height_m,region,name,efficiency,mast,place,yard", detectors),
+        "detectors.csv": (SURVEY_HEADER, detectors),
     }
     directory.mkdir(exist_ok=True)
     for file_name, (header, rows) in tables.items():

@@ -8,16 +8,19 @@ from typing import Literal, get_args
 from msgspec import Struct
 
 from gammamesh.model.errors import InputError
-from gammamesh.planning.files.table import Header, Table, open_table
+from gammamesh.planning.files.numbers import NumberParser
+from gammamesh.planning.files.table import MISSING_MARKERS, Header, Table, open_table
 
 MAX_SIZE_BYTES = 64 << 20
 REQUIRED_COLUMNS = ("name", "role", "host", "udp_port")
-OPTIONAL_COLUMNS = ("failure_domain", "region", "detector_id")
+OPTIONAL_COLUMNS = ("failure_domain", "region", "detector_id", "x_m", "y_m")
 # Names become file names and systemd unit names.
 NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")
 HOST_NAME_PATTERN = re.compile(r"(?=.*[a-z])[a-z0-9]([a-z0-9.-]{0,251}[a-z0-9])?")
 
 HostRole = Literal["node", "desk", "detector", "detectors"]
+NodePositions = dict[str, tuple[float, float]]
+"""(x_m, y_m) by process name."""
 
 
 class Host(Struct, frozen=True):
@@ -37,23 +40,25 @@ class Host(Struct, frozen=True):
     location: str = ""
 
 
-def read_hosts(path: Path) -> list[Host]:
+def read_hosts(path: Path) -> tuple[list[Host], NodePositions]:
+    """Return the rows, and the positions that the rows of nodes with a `region` state."""
     expected_header = ",".join((*REQUIRED_COLUMNS, "failure_domain"))
     with open_table(path, _is_hosts_header, expected_header, MAX_SIZE_BYTES) as table:
         columns = {name: table.find_column(name) for name in REQUIRED_COLUMNS + OPTIONAL_COLUMNS}
-        hosts = [
-            _parse_host(
-                table,
-                line,
-                {name: "" if column is None else cells[column] for name, column in columns.items()},
-            )
-            for line, cells in table.read_rows()
-        ]
+        hosts, positions_m, parser = [], {}, NumberParser(table)
+        for line, row in table.read_rows():
+            cells = {name: "" if index is None else row[index] for name, index in columns.items()}
+            host = _parse_host(table, line, cells)
+            hosts.append(host)
+            axes = [axis for axis in ("x_m", "y_m") if cells[axis].lower() not in MISSING_MARKERS]
+            if host.region is not None and len(axes) == 2:
+                x_m, y_m = (parser.parse_number(line, axis, cells[axis]) for axis in axes)
+                positions_m[host.name] = x_m, y_m
     for role in ("node", "desk"):
         if not any(host.role == role for host in hosts):
             raise InputError(f"{path}: no row has the role {role}")
     _check_conflicts(hosts)
-    return hosts
+    return hosts, positions_m
 
 
 def is_loopback(host: str) -> bool:

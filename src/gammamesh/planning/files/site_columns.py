@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from gammamesh.planning.files.angles import HEMISPHERES, parse_angle
 from gammamesh.planning.files.numbers import PLAIN_PATTERN, NumberParser
 from gammamesh.planning.files.table import (
+    MISSING_MARKERS,
     ColumnNames,
     Header,
     Table,
@@ -75,6 +76,9 @@ BOOLEAN_BY_TEXT = {
     **dict.fromkeys(("nee", "nein", "onwaar", "falsch", "non", "faux", "falso"), False),
 }
 """Spreadsheets translate TRUE and FALSE, and Access exports true as -1."""
+MISSING_MASTS = frozenset({*MISSING_MARKERS, "<null>", "(null)", "<na>", "--", "?", "unknown"})
+SURVEY_HEADER = "id,x_m,y_m,height_m,region,name,efficiency,mast,place,yard"
+"""Of a plan's survey/detectors.csv, whose `name` is that of a process."""
 SUMMARY_IDS = frozenset({"total", "totals", "sum", "average", "mean"})
 CONTROL_PATTERN = re.compile(r"[\x00-\x1f\x7f-\x9f]")
 ROUNDED_PATTERN = re.compile(r"-?\d[.,]\d\d?E\+0[4-7]")
@@ -104,6 +108,10 @@ def is_site_header(names: ColumnNames, header: Header) -> bool:
     return "id" in present and any(map(present.issuperset, POSITION_FIELDS))
 
 
+def is_survey_header(header: Header) -> bool:
+    return header.normalized_names == list(map(normalize_name, SURVEY_HEADER.split(",")))
+
+
 def read_columns(table: Table, names: ColumnNames, mapping: Mapping[str, str]) -> SiteColumns:
     """Read the rows of `table`. A position that `mapping` names has priority over others."""
     present = [name for name, aliases in names.items() if table.has_column(*aliases)]
@@ -125,6 +133,9 @@ def read_columns(table: Table, names: ColumnNames, mapping: Mapping[str, str]) -
     result = SiteColumns(axes, {name: [] for name in (*axes, *optional)}, {n: [] for n in texts})
     parser, has_unit_row = NumberParser(table), False
     yard_cells: dict[int, str] = {}
+    alternative_ids: dict[int, list[str]] = {
+        column: [] for column in _list_id_columns(table, names) if column != columns["id"]
+    }
     for line, row in table.read_rows():
         cells = {name: row[column] for name, column in columns.items()}
         if not (result.id_lines or has_unit_row) and (
@@ -133,6 +144,8 @@ def read_columns(table: Table, names: ColumnNames, mapping: Mapping[str, str]) -
             factors, has_unit_row = factors | units, True
             continue
         _add_id(table, line, clean_id(cells["id"]), result.id_lines)
+        for column, ids in alternative_ids.items():
+            ids.append(clean_id(row[column]))
         if "wkt" in cells:
             if not (point := POINT_PATTERN.fullmatch(cells["wkt"])):
                 raise table.build_error(line, f"wkt {cells['wkt'][:40]!r} is not one POINT (x y)")
@@ -154,6 +167,8 @@ def read_columns(table: Table, names: ColumnNames, mapping: Mapping[str, str]) -
             yard_cells[line] = cells["yard"]
     if not result.id_lines:
         raise table.build_error(table.header_line, "no detectors follow the header")
+    for column, ids in alternative_ids.items():
+        _check_alternative_ids(table, columns["id"], result.id_lines, column, ids)
     if position in (("x_m", "y_m"), ("x", "y")):
         parser.check_unambiguous()
     if "yard" not in mapping and _has_mostly_names(yard_cells.values()):
@@ -164,6 +179,31 @@ def read_columns(table: Table, names: ColumnNames, mapping: Mapping[str, str]) -
     else:
         result.yards = [_parse_boolean(table, n, "yard", cell) for n, cell in yard_cells.items()]
     return result
+
+
+def _list_id_columns(table: Table, names: ColumnNames) -> list[int]:
+    aliases = set(map(normalize_name, names["id"][:1] if is_survey_header(table) else names["id"]))
+    return [column for column, name in enumerate(table.normalized_names) if name in aliases]
+
+
+def _check_alternative_ids(
+    table: Table, id_column: int, id_lines: Mapping[str, int], column: int, ids: list[str]
+) -> None:
+    """Raise InputError if counts keyed by `ids`, the cells of `column`, would match other rows.
+
+    A column whose values mostly repeat, such as a shared logger's number, holds no ids.
+    """
+    stated_ids = [text for text in ids if text.casefold() not in MISSING_MARKERS]
+    if 2 * len(set(stated_ids)) <= len(stated_ids):
+        return
+    for line, text in zip(id_lines.values(), ids, strict=True):
+        if id_lines.get(text, line) != line:
+            raise table.build_error(
+                line,
+                f"{text!r} is this detector in column {table.header[column]!r}, and that of line "
+                f"{id_lines[text]} in column {table.header[id_column]!r}; pass --column id=NAME "
+                "with the column whose ids the counts use",
+            )
 
 
 def _has_mostly_names(cells: Iterable[str]) -> bool:
@@ -206,6 +246,8 @@ def _parse_boolean(table: Table, line: int, name: str, cell: str) -> bool:
 
 def _parse_text(table: Table, line: int, name: str, cell: str) -> str:
     text = unescape_formula(" ".join(cell.split()))
+    if name == "mast" and text.casefold() in MISSING_MASTS:
+        return ""
     if len(text) > MAX_TEXT_LENGTH:
         raise table.build_error(line, f"{name} is longer than {MAX_TEXT_LENGTH} characters")
     if "\N{REPLACEMENT CHARACTER}" in text:

@@ -1,6 +1,7 @@
 """Site files: one detector a row, placed in meters east and north on the ground."""
 
 import csv
+from collections import Counter
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from functools import partial
@@ -17,6 +18,7 @@ from gammamesh.planning.files.site_columns import (
     DEFAULT_HEIGHT_M,
     SiteColumns,
     is_site_header,
+    is_survey_header,
     read_columns,
 )
 from gammamesh.planning.files.table import Table, apply_mapping, escape_formula, open_table
@@ -29,6 +31,11 @@ MIN_EXTENT_M = 0.5
 """Coordinates that span less are degrees."""
 MAX_ROUNDED_DIGITS, MAX_ROUNDED_SHARE = 3, 0.75
 """Degrees with so few decimals, and so few positions a detector, were rounded."""
+MAX_MAST_DETECTOR_COUNT, MAX_MAST_EXTENT_M = 7, 100.0
+"""A mast value that exceeds both may be a placeholder, such as 0, or a type of mounting."""
+MAX_CHECKED_MAST_COUNT = 10
+MIN_PERCENT_MEDIAN, MAX_PERCENT_MEDIAN = 50.0, 150.0
+"""Efficiencies with such a median may be percentages without their unit."""
 EXPECTED_HEADER = (
     "id and either x_m,y_m or latitude,longitude or X,Y or WKT "
     "(--column FIELD=NAME names another column)"
@@ -82,8 +89,12 @@ def read_site(
         masts=texts.get("mast"),
         places=texts.get("place"),
         yards=tuple(parsed.yards) or None,
+        has_heights="height_m" in numbers,
     )
     _check_extent(table, site, parsed.id_lines)
+    if not ("efficiency" in (columns or {}) or is_survey_header(table)):
+        _check_efficiency(table, site)
+    parsed.notes += _check_masts(table, site, parsed, is_mapped="mast" in (columns or {}))
     if report_note:
         report_note(
             f"Site: {len(x):,} detectors over {np.ptp(x):,.0f} x {np.ptp(y):,.0f} m, {location}"
@@ -120,6 +131,38 @@ def write_site(path: Path, site: Site) -> None:
         writer = csv.writer(file, lineterminator="\n")
         writer.writerow(columns)
         writer.writerows(zip(*columns.values(), strict=True))
+
+
+def _check_efficiency(table: Table, site: Site) -> None:
+    median = 1.0 if site.efficiency is None else float(np.median(site.efficiency))
+    if MIN_PERCENT_MEDIAN <= median <= MAX_PERCENT_MEDIAN:
+        raise table.build_error(
+            0,
+            f"the median efficiency is {median:g} times a nominal detector's; name the column "
+            "'Efficiency (%)' if it holds percentages, or confirm it with --column efficiency=NAME",
+        )
+
+
+def _check_masts(table: Table, site: Site, parsed: SiteColumns, *, is_mapped: bool) -> list[str]:
+    """Return a note on the largest implausible mast.
+
+    Raise InputError if it holds most detectors, unless `is_mapped` confirms the column.
+    """
+    masts = np.array(site.masts or (), object)
+    for mast, count in Counter(filter(None, site.masts or ())).most_common(MAX_CHECKED_MAST_COUNT):
+        rows = np.flatnonzero(masts == mast)
+        extent_m = np.hypot(np.ptp(site.x_m[rows]), np.ptp(site.y_m[rows]))
+        if count <= MAX_MAST_DETECTOR_COUNT or extent_m <= MAX_MAST_EXTENT_M:
+            continue
+        message = (
+            f"{count:,} detectors over {extent_m:,.0f} m share the mast {mast[:40]!r}, so a source "
+            "that only they see raises no alarm; --column mast= ignores the column"
+        )
+        if 2 * count > len(site.ids) and not (is_mapped or is_survey_header(table)):
+            line = parsed.id_lines[site.ids[rows[0]]]
+            raise table.build_error(line, f"{message}, and --column mast=NAME confirms it")
+        return [message]
+    return []
 
 
 def _find_source_crs(

@@ -25,6 +25,7 @@ MAX_LINE_LENGTH = 16 << 20
 MAX_BLANK_LINE_COUNT = 1 << 21
 """In excess of the data rows. A spreadsheet can save up to 2**20 empty rows."""
 NAME_PUNCTUATION_PATTERN = re.compile(r"[\W_]+")
+MISSING_MARKERS = ("", "-", "na", "n/a", "#n/a", "nan", "null", "none", "\\n")
 FORMULA_PATTERN = re.compile(r"'*[=+\-@]")
 ADJACENT_NUMBERS_PATTERN = re.compile(r"(^|,)[-+.\d]+,[-+.\d]")
 

@@ -129,6 +129,7 @@ def _match_detectors(site: Site, previous: dict[str, DetectorSpec]) -> list[Dete
     An optional column that `site` lacks keeps its `previous` values.
     """
     columns = {
+        "height_m": site.height_m if site.has_heights else None,
         "efficiency": site.efficiency,
         "mast": site.masts,
         "place": site.places,

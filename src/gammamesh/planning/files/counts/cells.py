@@ -11,10 +11,10 @@ from numpy.typing import NDArray
 from gammamesh.model.reading import MAX_COUNT, NO_READING
 from gammamesh.planning.files.counts.quantities import SECONDS_BY_UNIT, parse_duration
 from gammamesh.planning.files.numbers import AMBIGUOUS_PATTERN, GROUPED_PATTERN
+from gammamesh.planning.files.table import MISSING_MARKERS
 
 UNREADABLE = -2
 """In place of a count or a duration: its cell is neither empty nor valid."""
-MISSING_MARKERS = ("", "-", "na", "n/a", "#n/a", "nan", "null", "none", "\\n")
 NUMBER_PATTERN = r"^[+-]?(\d{1,19}([.,]\d{0,30})?|[.,]\d{1,30})([eE][+-]?\d{1,2})?$"
 MAX_PLAIN_TEXT_COUNT = 1000
 """So many distinct whole numbers parse sooner in Python than Arrow compiles its patterns."""

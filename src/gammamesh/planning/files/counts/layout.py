@@ -279,7 +279,10 @@ class Layout:
         find_row = self.vocabulary.ids.find_row
         if (stated := find_row(self.metadata.detector_id)) != UNKNOWN_DETECTOR:
             return stated
-        name = stem if find_row(stem) != UNKNOWN_DETECTOR else DATED_NAME_PATTERN.sub("", stem)
+        # A serial number can match the pattern too, so the longest prefix that is an id is used.
+        prefixes = [stem[:end] for end in range(len(stem)) if DATED_NAME_PATTERN.match(stem, end)]
+        known_names = [item for item in (*prefixes, stem) if find_row(item) != UNKNOWN_DETECTOR]
+        name = max(known_names, key=len, default=stem)
         rows = {find_row(name), find_row(path.parent.name)} - {UNKNOWN_DETECTOR}
         if len(rows) > 1 and not self._labels["detector_id"]:
             raise self._build_error(

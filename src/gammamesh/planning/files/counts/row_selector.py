@@ -23,7 +23,7 @@ from gammamesh.planning.files.counts.metadata import parse_metadata
 from gammamesh.planning.files.counts.omissions import Omission, Omissions
 from gammamesh.planning.files.counts.quantities import StatedUnit, is_dose_unit, parse_unit
 from gammamesh.planning.files.counts.timestamps import Instants
-from gammamesh.planning.files.table import Header, describe_width, normalize_name
+from gammamesh.planning.files.table import MISSING_MARKERS, Header, describe_width, normalize_name
 
 MAX_INSPECTED_ROW_COUNT = 200
 """Of a block's rows without a time that hold text, so many are checked for a new header."""
@@ -139,7 +139,7 @@ class RowSelector:
 
         def encode_unit(text: str) -> int:
             unit = parse_unit(text)
-            is_unstated = text.lower() in cells.MISSING_MARKERS or is_device_name(text)
+            is_unstated = text.lower() in MISSING_MARKERS or is_device_name(text)
             is_other = unit is None and (is_dose_unit(text) or not is_unstated)
             return UNREADABLE if is_other else codes.setdefault(unit, len(codes))
 
