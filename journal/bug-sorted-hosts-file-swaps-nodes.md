@@ -4,7 +4,7 @@ Found by an independent tester of the operator's tools.
 
 ## How it showed
 
-Sorted by name, three nodes were planned over 200 m from their rows' `x_m,y_m`, from where 13 of their 24 links were out of range.
+Sorted by name, three nodes were planned over 200 m from their rows' `x_m,y_m`, from where 14 of their 24 links were out of range.
 After a replacement's row was appended, `--revise --template` printed wrong positions.
 
 ## Cause
