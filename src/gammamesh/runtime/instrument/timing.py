@@ -39,6 +39,8 @@ class BurstAssembler:
         expected_at = self._last_ended_at + len(self._counts)
         if now - expected_at > MAX_LATENESS_S:
             return []
+        if self._counts == [NO_READING]:
+            return []  # A count may follow it within the same second, before `deadline`.
         if len(self._counts) > 1:
             # The burst fills the silence before it, so it continues the earlier lines' phase.
             self._arrived_at = min(now, expected_at)
