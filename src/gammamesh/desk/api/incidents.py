@@ -1,6 +1,7 @@
 """Incidents, their history and counts, and their exports."""
 
 import itertools
+import math
 import time
 from typing import Annotated, Any, Literal
 
@@ -16,6 +17,7 @@ from gammamesh.desk.api.support import (
     filter_by_words,
 )
 from gammamesh.desk.incidents.board import Entry
+from gammamesh.desk.incidents.estimates import Estimate
 from gammamesh.desk.incidents.sighting_index import select_best_sighting
 from gammamesh.desk.outputs.cap import CAP_MEDIA_TYPE, build_atom_feed
 from gammamesh.desk.outputs.exports import build_csv, build_geojson
@@ -139,16 +141,31 @@ async def fetch_incident_counts(
     first_s = max(0, min(onset_s, point.time_s) - PLOT_LEAD_S)
     settled_s = int(desk.clock.read_site_time() - PLOT_DELAY_S) // PLOT_STEP_S * PLOT_STEP_S
     last_s = max(point.time_s, min(first_s + PLOT_DURATION_S, settled_s))
-    nearest = desk.geography.find_nearest_detectors(
-        sighting.region, point.x_m, point.y_m, PLOT_DETECTOR_COUNT
-    )
-    slots = [desk.plan.layouts[sighting.region].detectors.index(item) for item in nearest]
+    slots = await _select_plot_slots(desk, sighting.region, point)
     series = await desk.readings.fetch_readings(
         sighting.region, slots, first_s, last_s, keep_result=True
     )
     if series is None:
         raise HTTPException(503, f"region {sighting.region} did not send the readings")
     return build_json_response(series)
+
+
+async def _select_plot_slots(desk: Desk, region: int, point: Estimate) -> list[int]:
+    """Return the slots nearest to `point`, including retired ones that its decision cites.
+
+    A plan revision gives a moved detector a new slot, which has no earlier readings.
+    """
+    detectors = dict(enumerate(desk.plan.layouts[region].detectors))
+    receipts = await desk.mirror.read_receipts([(region, point.sequence, point.sequence)])
+    cited_slots = {batch.slot for item in receipts for batch in item.decision.batches}
+    cited_ids = {item.id for slot, item in detectors.items() if slot in cited_slots}
+
+    def rank_slot(slot: int) -> tuple[bool, float]:
+        detector = detectors[slot]
+        is_unused = slot not in cited_slots and (detector.retired or detector.id in cited_ids)
+        return is_unused, math.hypot(detector.x_m - point.x_m, detector.y_m - point.y_m)
+
+    return sorted(detectors, key=rank_slot)[:PLOT_DETECTOR_COUNT]
 
 
 @router.get("/incidents/{incident_id}/cap", **describe_route(str, media_type=CAP_MEDIA_TYPE))

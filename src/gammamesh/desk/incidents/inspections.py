@@ -20,6 +20,7 @@ CAUSE_DESCRIPTIONS: dict[InspectionCause, str] = {
     "fault": "is faulty",
 }
 RECOVERY_FINDING = "It sends readings again."
+RETIREMENT_FINDING = "A plan revision has retired, moved or replaced it."
 LEVEL_FAULTS = (
     DetectorFault.LOW,
     DetectorFault.HIGH,
@@ -72,7 +73,10 @@ class InspectionBoard:
         ]
         for item_id in sorted(self._rearmable_ids.get(region, set()) - flags.keys()):
             if self._items[item_id].closed_by is None:
-                records.append(self._build_record("inspection_closed", item_id, RECOVERY_FINDING))
+                slot = int(item_id.split(".")[2])
+                is_retired = self._places.geography.layouts[region].detectors[slot].retired
+                finding = RETIREMENT_FINDING if is_retired else RECOVERY_FINDING
+                records.append(self._build_record("inspection_closed", item_id, finding))
             records.append(self._build_record("inspection_rearmed", item_id, ""))
         await self._log.merge(records)
 

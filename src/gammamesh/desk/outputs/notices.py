@@ -343,7 +343,14 @@ def _build_announcement(entry: Entry, clock: SiteClock, is_exercise: bool) -> An
     alarm_id = None
     if incident.needs_attention:
         response_ids = [record.id for record in incident.records if record.seen is not None]
-        alarm_id = _compute_digest(response_ids, revision.violations)
+        # An edited known source or a late decision can end an alarm without a new response.
+        version_ids = [record.id for record in incident.related_records if record.limits]
+        # The times of violations differ between desks, so only their keys count.
+        violations = evidence.match.violations.values()
+        change_times_s = [item.time_s for item in assessment.changes if item not in violations]
+        alarm_id = _compute_digest(
+            response_ids + version_ids, revision.violations, *change_times_s[:1]
+        )
     alarm_s = min((change.time_s for change in assessment.changes), default=min(start_times_s))
     alarm_time = clock.convert_site_time(alarm_s)
     return Announcement(incident, summary, alarm_id, fact_time, alarm_time, is_exercise)
