@@ -6,11 +6,12 @@ import pytest
 
 from tests.desk.scripted_desk import build_decision, build_source
 
-
-@pytest.mark.parametrize("is_database_lost", [False, True])
-@pytest.mark.xfail(
+OPEN_BUG = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-refilling-desk-omits-incidents.md"
 )
+
+
+@pytest.mark.parametrize("is_database_lost", [False, pytest.param(True, marks=OPEN_BUG)])
 def test_a_refilling_desk_does_not_deny_an_open_incident(desk, monkeypatch, is_database_lost):
     monkeypatch.setattr("gammamesh.desk.mirror.statuses.START_WAIT_S", 0.0)
     desk.publish(build_decision(0, 1, build_source("0-1")))
