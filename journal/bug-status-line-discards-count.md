@@ -7,3 +7,5 @@
 - **Fix:** A single `NO_READING` waits until the burst deadline, which delays it by 0.6 s. Holding every
   trailing one would never release a continuous stream of invalid lines.
 - **Test:** `tests/runtime/test_status_lines.py`.
+- **Changed test:** `test_a_status_line_does_not_displace_a_count` asserted the immediate release. It now asserts
+  the same reading and time, released at the deadline.

@@ -82,7 +82,9 @@ def test_a_status_line_does_not_displace_a_count():
     assembler.release_counts()
     assert assembler.add_counts([31, NO_READING], 2.0) == [(31, 2.0)]
     assert assembler.add_counts([NO_READING], 2.1) == []
-    assert assembler.add_counts([NO_READING], 3.0) == [(NO_READING, 3.0)]
+    assert assembler.add_counts([NO_READING], 3.0) == []
+    assert assembler.deadline == 3.6
+    assert assembler.release_counts() == [(NO_READING, 3.0)]
 
 
 @pytest.mark.parametrize("strength_cps", [30, 300, 3000, 30_000])
