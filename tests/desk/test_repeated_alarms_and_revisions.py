@@ -1,5 +1,6 @@
 """Repeated alarms of an incident, and the desk after a plan revision."""
 
+import pytest
 from msgspec.structs import replace
 
 from gammamesh.desk.geography import Geography
@@ -72,12 +73,18 @@ def test_retired_detector_is_not_recorded_as_recovered(virtual_desk):
     assert item.finding == RETIREMENT_FINDING
 
 
-def test_incident_counts_are_read_from_the_slot_before_a_move(create_desk):
+NOT_CITED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-incident-counts-absent-after-move.md"
+)
+
+
+@pytest.mark.parametrize("is_cited", [True, pytest.param(False, marks=NOT_CITED)])
+def test_incident_counts_are_read_from_the_slot_before_a_move(create_desk, is_cited):
     source = build_source("0-1")
     (nearest,) = PLACES.geography.find_nearest_detectors(0, source.x_m, source.y_m, 1)
     slot = build_plan().layouts[0].detectors.index(nearest)
     desk = create_desk(plan=build_revised_plan(slot, is_moved=True)).start()
-    batches = (BatchReference(slot, source.first_s, source.last_s),)
+    batches = (BatchReference(slot, source.first_s, source.last_s),) if is_cited else ()
     desk.publish(build_decision(0, 1, source, batches=batches))
 
     def request_readings(region, slots, first_s, last_s, now, callback, dating):
