@@ -95,3 +95,16 @@ def test_a_passing_source_is_no_wrapping_total(strength_cps, speed_m_s, distance
         rates_cps = 30 + strength_cps * 625 / (distance_m**2 + (offsets_m + seed / 7) ** 2)
         counts = np.random.default_rng(seed).poisson(rates_cps)
         assert convert(counts) == dict(enumerate(counts.tolist())), seed
+
+
+@pytest.mark.parametrize("line", [b"CPS: 1 523", b"cps=12 000, OK", b"CPS: 1 523 CPM: 91 380"])
+def test_a_count_with_a_space_between_its_groups_is_not_read_as_its_thousands(line):
+    with pytest.raises(ValueError, match="thousands"):
+        parse_line(line)
+
+
+@pytest.mark.parametrize(
+    "suffix", [b"300 CPM", b"300cpm", b"400 V", b"1800", b"120.5", b"CPM: 300"]
+)
+def test_a_further_field_is_no_group_of_the_count(suffix):
+    assert parse_line(b"CPS: 5 " + suffix) == 5

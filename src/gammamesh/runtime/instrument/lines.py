@@ -14,6 +14,8 @@ LINE_END = re.compile(rb"[\r\n]")
 NUMBER = re.compile(rb"[-+]?\d+(?:\.\d*)?(?:e[-+]?\d+)?")
 UNIT = re.compile(rb"cp[sm]|\S{0,2}(?:sv|r|gy)/hr?")
 ASSIGNMENT = re.compile(rb'(?<![a-z_])cps"?\s*[:=]\s*"?(\S*?)(?:["};\s]|,(?!\d)|$)')
+GROUPED_COUNT = re.compile(rb"[1-9]\d{0,2} \d{3}(?![\w.])(?! [a-z/]+(?:[\s,;]|$))")
+"""A second number with a unit of its own is a further field."""
 LABELLED_COUNT = re.compile(rb'(?<![a-z_])cps"?\s*[:=]|\d\s*cps')
 FIELD_SEPARATOR = re.compile(rb'[\s,;:="{}]+|(?<=\d)(?=cp[sm])')
 TIME_OF_DAY = re.compile(rb"\d\d:\d\d:\d\d\S*?(?=[\s,;])")
@@ -31,6 +33,8 @@ def parse_line(line: bytes) -> int:
     assignment = ASSIGNMENT.search(line)
     if assignment and LABELLED_COUNT.search(ASSIGNMENT.sub(b" ", line, count=1)):
         raise ValueError("more than one number is labelled CPS")
+    if assignment and GROUPED_COUNT.match(line, assignment.start(1)):
+        raise ValueError("the number after the count may be its group of thousands")
     text = assignment[1] if assignment else line if NUMBER.fullmatch(line) else _find_field(line)
     if not NUMBER.fullmatch(text) or not NO_READING <= (value := float(text)) <= MAX_COUNT:
         raise ValueError(f"expected a count from 0 to {MAX_COUNT}, or {NO_READING}")
