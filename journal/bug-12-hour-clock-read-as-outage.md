@@ -13,17 +13,19 @@ Rows may be in any order, and only the hour that repeats in autumn was checked f
 
 ## Fix
 
-`_check_12_hour_clock` refuses a step between the hours 12 and 1 that runs against the order of the other rows, and that would be one
-interval on a 12-hour clock. It sees each distinct text once, so a table by detector that really spans 01:00 to 12:59 is read, unless a
-block of the file starts in mid-span. It is then refused, and the message says to sort it.
+`check_clock_wraps` refuses a step of one detector's rows between the hours 12 and 1 that runs against the adjacent steps, and that
+would be one interval on a 12-hour clock.
 
 A log that crosses midnight and ends before 01:00 still reads as a gap of 12 hours: the same bytes are a valid 24-hour log.
+A wrap that falls between two files or blocks for every detector is not seen.
 
 ## What failed
 
-The step alone refused valid files: unordered rows, a table by detector that lacks one row, and loggers 1 s apart. An independent tester
-showed these. The block must now have only the hours 1 to 12, and that day's times before and after the step must not overlap.
-A 12-hour log of over 12 hours overlaps, and is refused only if it repeats a timestamp. `tests/planning/test_count_order.py` has the valid files.
+- Testing a block's distinct times refused valid files: unordered rows, a table by detector that lacks one row, and loggers 1 s apart.
+- Also requiring that the times before and after the step do not overlap missed a 12-hour table by detector, and still refused a valid
+  one of several blocks.
+
+Independent testers showed both. `tests/planning/test_count_order.py` has their files.
 
 ## Test
 

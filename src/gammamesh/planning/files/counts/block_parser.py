@@ -14,6 +14,7 @@ from gammamesh.planning.files.counts import cells, time_columns
 from gammamesh.planning.files.counts.blocks import Block
 from gammamesh.planning.files.counts.cell_grid import CellGrid
 from gammamesh.planning.files.counts.cells import UNREADABLE, CellError, Times, Values, quote_cell
+from gammamesh.planning.files.counts.clock_wraps import check_clock_wraps
 from gammamesh.planning.files.counts.format import CountUnit
 from gammamesh.planning.files.counts.layout import (
     DurationColumn,
@@ -49,6 +50,7 @@ class BlockParser:
         """Yield one batch for each unit. Raise CellError with the row of an ambiguous cell."""
         self._rows.skip_untimed_rows(self._instants, self._times_s)
         detectors = self._rows.parse_detectors()
+        check_clock_wraps(self._block, self._times_s, detectors, self._rows.is_kept)
         row_units = self._rows.split_by_unit()
         self._omissions.row_count += int(np.count_nonzero(self._rows.is_kept))
         values = self._parse_values()

@@ -196,8 +196,6 @@ class TimeParser:
         self._record_zone(bool(zones), instants[0], texts)
         if not zones:
             _check_clock_change(wall_s, texts)
-        if cells.is_text(texts):
-            _check_12_hour_clock(wall_s, texts)
         return instants
 
     def _record_zone(self, has_zone: bool, times_s: Times, texts: pa.Array) -> None:
@@ -252,32 +250,6 @@ def _check_clock_change(wall_s: Times, texts: pa.Array) -> None:
                 f"night when daylight saving time ends; pass --time-zone, {ZONE_EXAMPLES}"
             )
             raise CellError(index, cause)
-
-
-def _check_12_hour_clock(wall_s: Times, texts: pa.Array) -> None:
-    """Refuse distinct times that wrap between 12:59 and 01:00, against the order of the others.
-
-    Sorting them would put the later rows first, and an outage of hours between the two parts.
-    """
-    rows = np.flatnonzero(np.abs(wall_s) < MAX_TIME_S)
-    steps_s = np.diff(wall_s[rows])
-    direction = np.sign(np.sign(steps_s).sum()) or 1
-    hours = wall_s[rows] // HOUR_S
-    if ((hours - 1) % 24 >= 12).any():
-        return  # A 12-hour clock without AM or PM has only the hours 1 to 12.
-    is_wrap = (direction * np.diff(hours) == -11) & (np.minimum(hours[:-1], hours[1:]) % 24 == 1)
-    is_wrap &= direction * steps_s + 12 * HOUR_S <= MAX_INTERVAL_S
-    if not is_wrap.any():
-        return
-    index = int(rows[1:][is_wrap][0])
-    day_rows = rows[hours // 24 == wall_s[index] // (24 * HOUR_S)]
-    before_s, after_s = np.split(direction * wall_s[day_rows], day_rows.searchsorted([index]))
-    if after_s.max() < before_s.min():  # The rows of successive detectors overlap.
-        cause = (
-            f"timestamp {quote_cell(texts, index)} wraps between the hours 12 and 1; write AM or "
-            "PM, or hours from 0 to 23, or sort the rows by time if they have those"
-        )
-        raise CellError(index, cause)
 
 
 def _remove_invalid_times(instants: Instants) -> Instants:
