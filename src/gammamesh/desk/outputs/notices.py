@@ -139,7 +139,9 @@ class Outbox:
         """On a real site, an incident that has been announced as real stays so."""
         is_announced = bool(self._list_history(entry.incident.incident, is_exercise=False))
         is_exercise = self._is_exercise or (was_simulated and not is_announced)
-        return _build_announcement(entry, self._clock, is_exercise)
+        announcement = _build_announcement(entry, self._clock, is_exercise)
+        history = self._list_history(entry.incident.incident, is_exercise)
+        return announcement._replace(alarm_id=_select_alarm_id(announcement, history))
 
     def _list_merged_histories(self, announcement: Announcement) -> list[list[Notice]]:
         ids = announcement.incident.merged_incidents
@@ -266,6 +268,17 @@ def _compute_digest(*values: object) -> str:
     return hashlib.sha256(msgspec.json.encode(values)).hexdigest()[:DIGEST_LENGTH]
 
 
+def _select_alarm_id(announcement: Announcement, history: list[Notice]) -> str | None:
+    """Return the last notice's `alarm_id` if that alarm has continued since its first notice."""
+    alarm_id, attention_at = announcement.alarm_id, announcement.incident.attention_at
+    previous_id = history[-1].alarm_id if history else None
+    if alarm_id is None or previous_id is None or attention_at is None:
+        return alarm_id
+    announced_at = next(item.created_at for item in history if item.alarm_id == previous_id)
+    has_same_cause = alarm_id[:DIGEST_LENGTH] == previous_id[:DIGEST_LENGTH]
+    return previous_id if has_same_cause and attention_at <= announced_at else alarm_id
+
+
 def _is_false_escalation(notice: Notice, incident: Incident) -> bool:
     """Return whether `notice` escalated an alarm that another desk had seen acknowledged."""
     return (
@@ -347,10 +360,11 @@ def _build_announcement(entry: Entry, clock: SiteClock, is_exercise: bool) -> An
         version_ids = [record.id for record in incident.related_records if record.limits]
         # The times of violations differ between desks, so only their keys count.
         violations = evidence.match.violations.values()
-        change_times_s = [item.time_s for item in assessment.changes if item not in violations]
-        alarm_id = _compute_digest(
-            response_ids + version_ids, revision.violations, *change_times_s[:1]
-        )
+        # A stored `end_s` is decoded as a float, whose JSON differs from that of an int.
+        change_times_s = [int(item.time_s) for item in assessment.changes if item not in violations]
+        alarm_id = _compute_digest(response_ids, revision.violations)
+        if version_ids or change_times_s:
+            alarm_id += _compute_digest(version_ids, change_times_s[:1])
     alarm_s = min((change.time_s for change in assessment.changes), default=min(start_times_s))
     alarm_time = clock.convert_site_time(alarm_s)
     return Announcement(incident, summary, alarm_id, fact_time, alarm_time, is_exercise)
