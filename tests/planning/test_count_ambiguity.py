@@ -216,7 +216,7 @@ def test_coverage_measures_loggers_that_start_late(tmp_path):
     rows = [row for row in list_rows(draw_sums(10), 10) if row[1] == "d0" or row[0] > FIRST_S + 900]
     log = open_counts([write_rows(tmp_path / "counts.csv", rows)], SITE, CountFormat(head_s=600))
     config = Config()
-    backgrounds_cps = _measure_backgrounds(
+    backgrounds_cps, _ = _measure_backgrounds(
         log, plan_regions(SITE, config.planner), config.detection
     )
     assert backgrounds_cps == pytest.approx([30] * 6, rel=0.05)

@@ -121,3 +121,12 @@ def test_detectors_stand_on_land_and_far_points_do_not(name):
     land = LandMask(points, 150.0)
     assert land.find_land(points).all()
     assert not land.find_land(points - (0, 50_000)).any()
+
+
+def test_coverage_lists_a_source_that_arrives_during_the_counts(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    write_site(tmp_path / "site.csv", site := build_site(build_lattice(10, 10, 35.0)))
+    rates_cps = np.full((600, 100), 30.0)
+    rates_cps[200:] += 60 * 625 / ((site.x_m - 150) ** 2 + (site.y_m - 150) ** 2 + 9)
+    np.save("counts.npy", np.random.default_rng(1).poisson(rates_cps))
+    assert run_coverage("--counts counts.npy")["possible_sources"]

@@ -74,7 +74,7 @@ def run_command(
         raise InputError("--background-cps and --rain-fraction must be numbers")
     site, config = inputs.load_site(site_path, crs, columns), read_config(config_path)
     layouts = plan_regions(site, config.planner)
-    backgrounds_cps = np.full(len(site.ids), background_cps)
+    backgrounds_cps = means_cps = np.full(len(site.ids), background_cps)
     if counts_paths:
         log = inputs.load_counts(
             counts_paths,
@@ -86,7 +86,7 @@ def run_command(
             date_order,
             MAX_BACKGROUND_S,
         )
-        backgrounds_cps = _measure_backgrounds(log, layouts, config.detection)
+        backgrounds_cps, means_cps = _measure_backgrounds(log, layouts, config.detection)
     geography = Geography(layouts, site.crs)
     outlines = read_outlines(outlines_path, geography) if outlines_path else []
     detectors = get_points([spec for layout in layouts for spec in list_active_specs(layout)])
@@ -102,7 +102,10 @@ def run_command(
     ]
     fractions = _format_fractions(survey)
     open_m2, yard_m2 = survey.measure_yard_cost()
-    peaks = survey.list_calibration_peaks() if counts_paths else []
+    raw_survey = survey  # A calibration also masks a source that arrives during the counts.
+    if not np.array_equal(means_cps, backgrounds_cps, equal_nan=True):
+        raw_survey = CoverageSurvey(layouts, config, means_cps, rain_fraction, land)
+    peaks = raw_survey.list_calibration_peaks() if counts_paths else []
     suggestions = survey.add_detectors(added_count)
     lines = [points for outline in outlines for points in outline.paths]
     target_strength_cps = config.detection.target_strength_cps
@@ -133,12 +136,12 @@ def run_command(
 
 def _measure_backgrounds(
     log: CountLog, layouts: Sequence[RegionLayout], config: DetectionConfig
-) -> NDArray[np.float64]:
-    """Return each detector's mean of the counts that a calibration keeps, or NaN if that is 0.
+) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+    """Return each detector's mean of the counts that a calibration keeps, and of all; NaN for 0.
 
     A detector whose readings start later than the log's is measured in the periods that follow.
     """
-    totals, reading_counts, kept_counts = np.zeros((3, log.detector_count))
+    totals, raw_totals, reading_counts, kept_counts = np.zeros((4, log.detector_count))
     end_s = min(log.end_s, log.first_s + MAX_HEAD_S)
     for layout in layouts:
         geometry = Geometry(layout, config)
@@ -153,9 +156,13 @@ def _measure_backgrounds(
             if (has_reading := counts[:, slots] >= 0).any():
                 kept = clean_calibration(geometry, counts).counts[:, slots]
                 totals[columns] += kept.sum(axis=0, where=kept >= 0, dtype=np.float64)
+                raw_totals[columns] += counts[:, slots].sum(0, np.float64, where=has_reading)
                 reading_counts[columns] += has_reading.sum(axis=0)
                 kept_counts[columns] += (kept >= 0).sum(axis=0)
-    return np.where(totals > 0, totals / np.maximum(kept_counts, 1), np.nan)
+    return (
+        np.where(totals > 0, totals / np.maximum(kept_counts, 1), np.nan),
+        np.where(raw_totals > 0, raw_totals / np.maximum(reading_counts, 1), np.nan),
+    )
 
 
 def _list_areas(outlines: Sequence[Outline]) -> list[Area]:
