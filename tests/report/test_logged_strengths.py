@@ -79,3 +79,17 @@ def test_each_of_two_sources_has_its_own_strength(tmp_path, seed):
     incident_lines = [line.replace(",", "") for line in lines if line.startswith("Incident")]
     strengths_cps = [parse_strength_cps(line) for line in incident_lines]
     assert strengths_cps == pytest.approx([strength_cps] * 2, rel=0.5)
+
+
+@pytest.mark.parametrize("distant_cps", [0, 3.5])
+def test_a_distant_source_does_not_discard_the_peak_strength(tmp_path, distant_cps):
+    generator = np.random.default_rng(0)
+    positions_m, levels_cps = create_site(generator)
+    rates_cps = np.tile(levels_cps, (2700, 1))
+    responses = compute_responses(positions_m - (60, 60))
+    rates_cps[2400:2420] += 200 * responses
+    rates_cps[2420:] += 15 * responses
+    rates_cps[2400:] += distant_cps * compute_responses(positions_m - (293, 293))
+    lines = replay_counts(tmp_path, positions_m, generator.poisson(rates_cps), 1)
+    line = next(line for line in lines if line.startswith("Incident"))
+    assert parse_strength_cps(line) == pytest.approx(200, rel=0.25)

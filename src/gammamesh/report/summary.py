@@ -18,6 +18,8 @@ from gammamesh.report.conditions import ConditionLog, Span, merge_spans
 MAX_BIN_COUNT = 900
 MAX_TRACK_POINT_COUNT = 256
 SEVERITIES = (Verdict.CLEAR, Verdict.UNDECIDED, Verdict.ALARM)
+MIN_INCLUDED_SHARE = 0.15
+"""A fainter source changes another's strength too little to discard that estimate."""
 MIN_MOVE_M = 25.0
 MIN_SUSPECT_S = 60
 """A suspicion that ends sooner is chance, or the start of an alarm."""
@@ -73,6 +75,12 @@ class Incident:
             self.min_step_s = (point.time_s - self.alarm_s) // len(points)
 
 
+def _may_include(estimate: Source, other: Source) -> bool:
+    """Return whether `other` can have added MIN_INCLUDED_SHARE of the strength of `estimate`."""
+    is_concurrent = other.onset_s <= estimate.last_s + RISE_TOLERANCE_S
+    return is_concurrent and other.strength_cps >= MIN_INCLUDED_SHARE * estimate.strength_cps
+
+
 class ReplaySummary:
     """Covers the seconds [`start_s`, `end_s`). Call `finish` after the last decision.
 
@@ -115,7 +123,7 @@ class ReplaySummary:
             incident = self.incidents.setdefault(
                 source.incident, Incident(time_s, region, region, [], source)
             )
-            if any(item.onset_s <= incident.best.last_s + RISE_TOLERANCE_S for item in opened):
+            if any(_may_include(incident.best, item) for item in opened):
                 incident.best = source  # `best` was fitted to the new incident's counts too.
             incident.add_point(TrackPoint(time_s, source))
             incident.regions.add(region)
