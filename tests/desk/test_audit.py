@@ -7,6 +7,7 @@ from random import Random
 from types import SimpleNamespace
 
 import pytest
+from msgspec import structs
 from msgspec.structs import replace
 from typer.testing import CliRunner
 
@@ -196,3 +197,16 @@ def test_an_audit_without_a_current_copy_of_a_cited_neighbor_is_bad_input(
         options += ["--nodes", tmp_path / "backup"]
     with pytest.raises(InputError, match="--nodes"):
         invoke_audit(run.alarm.region, run.alarm.sequence, *options)
+
+
+def test_an_audit_refuses_a_plan_that_lacks_a_cited_slot(tmp_path, run):
+    slot_count = len(run.deployment.layouts[run.alarm.region].detectors)
+    batches = (*run.alarm.batches, structs.replace(run.alarm.batches[0], slot=slot_count))
+    write_nodes(
+        tmp_path,
+        run,
+        run.counts,
+        alarm=structs.replace(run.alarm, batches=batches, citations=(), evidence_checksum=0),
+    )
+    with pytest.raises(InputError, match="--plan"):
+        invoke_audit(run.alarm.region, run.alarm.sequence, "--nodes", tmp_path)

@@ -7,6 +7,7 @@ import shlex
 import shutil
 import sqlite3
 from contextlib import ExitStack, closing
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -309,6 +310,24 @@ def test_an_older_copy_supplies_what_the_newest_has_expired(nodes, tmp_path):
 def test_an_export_refuses_a_plan_that_lacks_an_archived_slot(nodes, tmp_path):
     shutil.copytree(tmp_path / "plan", tmp_path / "earlier-plan")
     site = edit_site(SITE, d0=(5, 5), gate=(20, 20))
+    write_site(tmp_path / "site.csv", site)
+    run_gammamesh("plan site.csv plan --revise")
+    nodes.append_counts(FIRST_S, draw_counts(30, site), site)
+    with pytest.raises(InputError, match="--plan"):
+        run_gammamesh("export output --nodes . --plan earlier-plan")
+
+
+def test_the_export_of_a_confirmed_mast_can_be_replayed(nodes, tmp_path):
+    write_site(tmp_path / "site.csv", replace(SITE, masts=("feeder-1",) * 30 + ("",) * 18))
+    run_gammamesh("plan site.csv plan --revise --column mast=mast")
+    nodes.append_counts(FIRST_S, np.random.default_rng(0).poisson(30, (100, 48)))
+    output = run_gammamesh("export output --nodes .").stdout
+    assert run_gammamesh(output.partition("Replay: gammamesh ")[2]).exit_code == 0
+
+
+def test_an_export_refuses_a_plan_that_lacks_an_archived_region(nodes, tmp_path):
+    shutil.copytree(tmp_path / "plan", tmp_path / "earlier-plan")
+    site = build_site(np.vstack([build_lattice(12, 4), np.add(build_lattice(4, 4), (3000, 0))]))
     write_site(tmp_path / "site.csv", site)
     run_gammamesh("plan site.csv plan --revise")
     nodes.append_counts(FIRST_S, draw_counts(30, site), site)

@@ -11,6 +11,7 @@ import typer
 from gammamesh.model.errors import InputError
 from gammamesh.planning.deployment.plan_files import read_desk_plan
 from gammamesh.planning.deployment.summary import format_names
+from gammamesh.planning.files.site_file import read_site
 from gammamesh.protocol.codec.packed import TIME_MASK
 from gammamesh.runtime.archive_reader import ArchiveReader
 from gammamesh.runtime.export import ExportSummary, ReplayPeriod, write_export
@@ -95,6 +96,10 @@ def _parse_time(option: str, text: str) -> int:
 
 def _select_regions(nodes: NodeDirectories, regions: list[int], region_count: int) -> list[int]:
     """Return `regions`, or by default all that `nodes` hold."""
+    if not regions and (unplanned := nodes.list_unplanned_regions()):
+        raise InputError(
+            f"--plan lacks region {unplanned[0]} of --nodes; pass the current revision"
+        )
     for region in regions:
         if region >= region_count:
             raise InputError(f"--region {region}: regions are 0 to {region_count - 1}")
@@ -125,6 +130,16 @@ def _print_summary(directory: Path, summary: ExportSummary) -> None:
         _print_period(directory, period)
 
 
+def _list_column_options(site_path: Path) -> list[str]:
+    """Return the options that confirm the plan's masts and efficiencies, if `replay` needs them."""
+    try:
+        read_site(site_path)
+    except InputError:
+        header = site_path.read_text(encoding="utf-8").splitlines()[0].split(",")
+        return [f"--column={name}={name}" for name in ("mast", "efficiency") if name in header]
+    return []
+
+
 def _print_period(directory: Path, period: ReplayPeriod) -> None:
     if period.incident_ids and not period.quiet_s:
         typer.echo("A source was present from the start. To replay it, export from earlier on.")
@@ -133,4 +148,5 @@ def _print_period(directory: Path, period: ReplayPeriod) -> None:
         str(directory / name) for name in ("site.csv", period.file_name, "config.toml")
     )
     options = ["--config", config, "--calibration-s", str(period.quiet_s)]
+    options += _list_column_options(Path(site))
     typer.echo(f"Replay: {shlex.join(['gammamesh', 'replay', site, counts, *options])}")

@@ -72,6 +72,9 @@ def run_command(
     played_paths = log.list_array_paths() or [played_site_path.with_name("counts.npy")]
     file_arguments = ["--site", str(played_site_path), "--first-s", str(log.first_s)]
     file_arguments += [f"--counts={path.resolve()}" for path in played_paths]
+    for field, values in (("mast", site.masts), ("efficiency", site.efficiency)):
+        if values is not None:  # load_site has accepted these values.
+            file_arguments.append(f"--column={field}={field}")
     options = LaunchOptions(
         directory=directory,
         node_count=node_count,

@@ -240,5 +240,9 @@ def _select_decisions(log: list[DatedDecision], period_s: Interval) -> list[Date
 def _build_record(decision: DatedDecision, layout: RegionLayout) -> dict[str, Any]:
     """Adding `time_shift_s` to the record's times gives the seconds of the exported counts."""
     published, corrected = decision
+    if published.split_count > len(layout.earlier_bounds_m):
+        raise InputError(
+            f"--plan predates a split of region {layout.region}; pass the current revision"
+        )
     record = build_decision_record(published, layout)
     return record | {"time_shift_s": corrected.time_s - published.time_s}

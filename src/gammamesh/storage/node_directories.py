@@ -1,7 +1,7 @@
 """Read-only access to the databases of several fusion nodes, which may be running."""
 
 from collections.abc import Iterable, Sequence
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 from gammamesh.model.errors import InputError
@@ -47,6 +47,19 @@ class NodeDirectories:
         self._outdated |= {(region, path) for path in stores if epochs[path] < newest_epoch}
         return [store for path, store in stores.items() if epochs[path] == newest_epoch]
 
+    def list_unplanned_regions(self) -> list[int]:
+        """Return the regions that only a later revision has, on nodes of any name."""
+        regions: set[int] = set()
+        for root in self._directories:
+            for path in (*root.glob(FILE_NAME), *root.glob(f"*/{FILE_NAME}")):
+                with (
+                    suppress(StorageError),
+                    closing(NodeDatabase.open_read_only(path.parent)) as database,
+                ):
+                    if self._is_of_deployment(database):
+                        regions.update(database.list_regions())
+        return sorted(region for region in regions if region >= len(self._node_names))
+
     def list_outdated_copies(self) -> list[str]:
         """Describe the copies that `open_stores` has left out."""
         return [
@@ -67,6 +80,9 @@ class NodeDirectories:
                 errors.append(f"{directory}: an archived row fails its checksum")
         return errors
 
+    def _is_of_deployment(self, database: NodeDatabase) -> bool:
+        return database.file.identity.startswith(f"{self._deployment_id}/")
+
     def _open_database(self, directory: Path) -> NodeDatabase | None:
         if not (directory / FILE_NAME).exists():
             return None
@@ -77,6 +93,6 @@ class NodeDirectories:
         except StorageError as error:
             self._open_errors.append(str(error))
             return None
-        if not database.file.identity.startswith(f"{self._deployment_id}/"):
+        if not self._is_of_deployment(database):
             raise InputError(f"{directory}: the data belongs to another deployment than the plan")
         return database

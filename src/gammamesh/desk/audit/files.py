@@ -41,6 +41,11 @@ class NodeFiles:
         if region >= len(self._desk.layouts):
             raise InputError(f"no region {region}: regions are 0 to {len(self._desk.layouts) - 1}")
         decision = self._read_decision(region, sequence)
+        slot_count = len(self._desk.layouts[region].detectors)
+        if any(batch.slot >= slot_count for batch in decision.batches):
+            raise InputError(
+                f"--plan lacks detectors that decision {sequence} cites; pass the current revision"
+            )
         evidence = Evidence(decision, self._desk.layouts[region], self._plan.config.detection, [])
 
         async def read_range(reading_range: ReadingRange, dating: Dating) -> list[Reading]:

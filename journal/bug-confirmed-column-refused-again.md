@@ -1,0 +1,7 @@
+# A confirmed mast or efficiency column was refused again
+
+- **Found by:** an independent tester of the checks of site files, which caused it.
+- **Symptom:** `up --column mast=NAME` could not start, and the `replay` command that `export` prints was refused.
+- **Cause:** Both write a site file, which was read again without the confirmation.
+- **Fix:** Both pass `--column` for it.
+- **Test:** `test_the_export_of_a_confirmed_mast_can_be_replayed` in `tests/runtime/test_export.py`. `up` was checked only on a cluster.
