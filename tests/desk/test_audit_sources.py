@@ -109,3 +109,21 @@ def test_a_source_that_has_left_is_not_subtracted(reason, seed):
     assert audit_alarm(site, counts, decisions[-1], decisions=decisions) == []
     wrong = replace(source, strength_low_cps=30.0, strength_high_cps=42.0)
     assert audit_alarm(site, counts, replace(decisions[-1], sources=(wrong,)), decisions=decisions)
+
+
+OPEN_BUG = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-audit-learns-departed-source.md"
+)
+
+
+@pytest.mark.parametrize("has_earlier_source", [False, pytest.param(True, marks=OPEN_BUG)])
+def test_a_departed_source_is_not_in_the_backgrounds(has_earlier_source):
+    site = SyntheticSite(890, 2)
+    if has_earlier_source:
+        site.add_source((150, 200), 100, START_S + 20, START_S + 700)
+    site.add_source((230, 200), 12, START_S + 800)
+    counts = site.draw_counts()
+    decisions = site.replay(counts)[1]
+    (source,) = decisions[-1].sources
+    assert source.strength_low_cps < 12 < source.strength_high_cps
+    assert audit_alarm(site, counts, decisions[-1], decisions=decisions) == []
