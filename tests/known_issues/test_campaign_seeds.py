@@ -49,8 +49,9 @@ def list_cases():
             yield pytest.param(kind, int(seed), marks=mark)
 
 
+# A pytest worker takes adjacent cases. Sorting by seed spreads the slow kinds over the workers.
 @pytest.mark.timeout(3000)
-@pytest.mark.parametrize(("kind", "seed"), list(list_cases()))
+@pytest.mark.parametrize(("kind", "seed"), sorted(list_cases(), key=lambda case: case.values[1]))
 def test_seed_has_no_violation(kind, seed):
     ground_truth, layout = VARIANTS[(seed + seed // 4) % 4]
     findings = run_seed(kind, ground_truth, SiteLayout(layout), seed)[0].findings
