@@ -33,11 +33,14 @@ class Registration(NamedTuple):
     """One version of a known source. It holds from `record` until it expires, or an ending.
 
     `endings` are the later versions and the revocation. `limits_id` is the first of the versions
-    that differ from this one only in their name and expiry.
+    that differ from this one only in their name and expiry. `first_record` is the first version,
+    and `first_s` its site time.
     """
 
     known_source_id: str
     record: Record
+    first_record: Record
+    first_s: float
     limits_id: str
     limits: KnownSourceLimits
     seen: Revision | None
@@ -96,6 +99,8 @@ class KnownSourceRegistry:
                 Registration(
                     known_source_id=known_source_id,
                     record=record,
+                    first_record=first,
+                    first_s=self._clock.convert_unix_time(first.created_at),
                     limits_id=limits_ids.setdefault(tested_limits, record.id),
                     limits=record.limits,
                     seen=seen,
@@ -312,6 +317,23 @@ def _test_estimates(
             yield name, Change(first.time_s, first.received_at, text)
 
 
+def _find_departure_s(registration: Registration, sightings: Sequence[Sighting]) -> float:
+    """Return when a source stops counting. An acceptance ends its incident, but it stays there.
+
+    A background is not the registered source if it precedes the registration, or if that is
+    recurring and was not made for it.
+    """
+    end_s = _get_interval_s(sightings)[1]
+    if all(item.acceptance_key is None for item in sightings):
+        return end_s
+    is_earlier = all(
+        end_s <= registration.first_s if precedes is None else precedes
+        for precedes in (_precedes(item, registration.first_record) for item in sightings)
+    )
+    is_other_source = is_earlier or registration.limits.is_recurring
+    return end_s if is_other_source and not _was_seen(registration, sightings) else math.inf
+
+
 def _list_rises(registration: Registration, sightings: Sequence[Sighting]) -> dict[Estimate, float]:
     """Return each further rise at a source that had stood, with the time until which it lasts."""
     rises: dict[Estimate, float] = {}
@@ -331,7 +353,7 @@ def _list_rises(registration: Registration, sightings: Sequence[Sighting]) -> di
                     and item.strength_high_cps < after.strength_low_cps
                     and item.strength_low_cps <= before.strength_high_cps
                 )
-                rises[after] = min(falls_s, default=_get_interval_s(sightings)[1])
+                rises[after] = min(falls_s, default=_find_departure_s(registration, sightings))
     return rises
 
 
@@ -360,9 +382,11 @@ def _test_count(
     if registration.seen is not None and _was_seen(registration, sightings):
         start_s = max(start_s, registration.seen.estimate.time_s)
     visits, rises, onsets_s = [], dict[Estimate, float](), []
-    incidents = map(index.list_sightings, index.list_nearby_in_time(start_s, end_s))
+    incident_ids = index.list_nearby_in_time(start_s, end_s) | index.list_accepted_ids()
+    incidents = map(index.list_sightings, incident_ids)
     for other in (part for item in incidents for part in _split_sources(item)):
-        other_start_s, other_end_s = _get_interval_s(other)
+        other_start_s = _get_interval_s(other)[0]
+        other_end_s = _find_departure_s(registration, other)
         if other_start_s < end_s and start_s < other_end_s:
             estimates = _list_tested_estimates(registration, other)
             if any(_test_area(limits, estimates)):

@@ -21,6 +21,7 @@ class SightingIndex:
         self._merge_links: defaultdict[str, set[str]] = defaultdict(set)
         self._absorbed_ids: set[str] = set()
         self._active_ids: set[str] = set()
+        self._accepted_ids: set[str] = set()
         self._ended_ids_by_bucket: defaultdict[int, set[str]] = defaultdict(set)
         for sighting in sightings:
             self.add_sighting(sighting)
@@ -40,6 +41,8 @@ class SightingIndex:
             self._absorbed_ids.add(incident_id)
             self._merge_links[incident_id].add(survivor_id)
             self._merge_links[survivor_id].add(incident_id)
+        if sighting.acceptance_key is not None:
+            self._accepted_ids.add(incident_id)
         self._active_ids.discard(incident_id)
         for item in self._sightings[incident_id].values():
             if item.is_active:
@@ -63,6 +66,10 @@ class SightingIndex:
             for member in self.list_members(incident_id)
             for _, sighting in sorted(self._sightings.get(member, {}).items())
         ]
+
+    def list_accepted_ids(self) -> set[str]:
+        """Return a superset of the survivors that an acceptance has ended."""
+        return {self.list_members(incident_id)[0] for incident_id in self._accepted_ids}
 
     def list_nearby_in_time(self, first_s: float, last_s: float) -> set[str]:
         """Return a superset of the survivors that have a sighting in the interval."""

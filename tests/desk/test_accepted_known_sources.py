@@ -1,0 +1,53 @@
+"""A known source that is accepted as background is still in its area."""
+
+import pytest
+from msgspec.structs import replace
+
+from gammamesh.model.decision import Acceptance, EndedIncident, EndReason
+from tests.desk.test_known_sources import CLINIC
+
+LIMITS = replace(CLINIC, radius_m=200, expires_at=1e6)
+
+
+def accept_source(desk):
+    acceptance = Acceptance(key=7, x_m=100, y_m=120, radius_m=15, time_s=desk.clock.time_s)
+    seen = desk.board.find_entry("a").revision
+    desk.append_record("acceptance", "a", seen=seen, acceptance=acceptance, regions=(0,))
+    ended = EndedIncident(incident="a", reason=EndReason.ACCEPTED, acceptance_key=7)
+    desk.drop_all(acceptance=acceptance, ended=(ended,))
+
+
+@pytest.mark.parametrize("source_count", [1, 2])
+@pytest.mark.parametrize("delay_s", [100, 50_000])
+@pytest.mark.parametrize("is_edited", [False, True])
+def test_an_accepted_source_still_counts(virtual_desk, source_count, delay_s, is_edited):
+    desk, limits = virtual_desk, replace(LIMITS, source_count=source_count)
+    known = desk.append_record("known_source", limits=limits, covers=())
+    desk.report(after_s=100)
+    accept_source(desk)
+    if is_edited:
+        desk.clock.time_s += 100
+        desk.append_record("known_source", known.id, limits=replace(limits, name="B"), covers=())
+    desk.report("b", after_s=delay_s, x_m=240.0)
+    for item in (desk, desk.build_restarted()):
+        assert (item["a"].state, item["b"].needs_attention) == ("closed", source_count == 1)
+
+
+def test_a_background_from_before_the_registration_does_not_count(virtual_desk):
+    virtual_desk.report()
+    accept_source(virtual_desk)
+    virtual_desk.clock.time_s += 10
+    virtual_desk.append_record("known_source", limits=LIMITS, covers=())
+    virtual_desk.report("b", after_s=100, x_m=240.0)
+    assert virtual_desk["b"].attention == "explained"
+
+
+@pytest.mark.parametrize("is_named", [False, True])
+def test_a_background_counts_as_a_visitor_only_if_it_was_registered(virtual_desk, is_named):
+    desk, limits = virtual_desk, replace(LIMITS, is_recurring=True)
+    desk.report()
+    seen = desk.board.find_entry("a").revision if is_named else None
+    desk.append_record("known_source", limits=limits, seen=seen, covers=("a",))
+    accept_source(desk)
+    desk.report("b", after_s=100, x_m=240.0)
+    assert desk["b"].needs_attention == is_named
