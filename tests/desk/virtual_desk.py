@@ -34,8 +34,14 @@ class MemoryStore:
     write_error = None
 
     def __init__(self) -> None:
-        self.initial = SimpleNamespace(replicated_count=0, pending_notice_keys=[], notices=[])
+        self.initial = SimpleNamespace(
+            replicated_count=0, pending_notice_keys=[], notices=[], attention_times={}
+        )
         self.payloads = {}
+        self.attention_times = {}
+
+    async def write_attention_times(self, times) -> None:
+        self.attention_times = {key: at for key, at in (self.attention_times | times).items() if at}
 
     async def append_records(self, records) -> None:
         pass
@@ -82,6 +88,8 @@ class VirtualDesk:
         self.acceptances = {}
         if previous is not None:
             self.store.payloads.update(previous.store.payloads)
+            self.store.attention_times.update(previous.store.attention_times)
+            self.store.initial.attention_times.update(previous.store.attention_times)
             self.store.initial.notices = list(previous.outbox.notices.values())
             self.store.initial.pending_notice_keys = list(previous.outbox.pending_keys)
             self.sightings.update((key, dict(item)) for key, item in previous.sightings.items())
@@ -101,9 +109,9 @@ class VirtualDesk:
             Synchronization(),
         )
 
-    def build_restarted(self) -> "VirtualDesk":
+    def build_restarted(self, config=CONFIG) -> "VirtualDesk":
         sightings = [item for region in self.sightings.values() for item in region.values()]
-        return VirtualDesk(self.clock, self.index, CONFIG, sightings, self.log.records, self)
+        return VirtualDesk(self.clock, self.index, config, sightings, self.log.records, self)
 
     def receive(self, decision) -> None:
         region, now = decision.region, self.clock.time_s

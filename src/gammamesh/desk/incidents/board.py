@@ -62,6 +62,8 @@ class IncidentBoard:
         self._records_by_subject = records_by_subject
         self._stale_ids: set[str] = set()
         self._escalated_ids: set[str] = set()
+        self.attention_times: dict[str, float] = {}
+        """The `attention_at` of each incident that has one."""
         self.index = SightingIndex()
         self.entries: dict[str, Entry] = {}
         self.open_incidents: dict[str, Incident] = {}
@@ -138,6 +140,10 @@ class IncidentBoard:
             for absorbed_id in members[1:]:
                 for mapping in (self.entries, self.open_incidents, self.conflicts):
                     mapping.pop(absorbed_id, None)
+            for member in members:
+                self.attention_times.pop(member, None)
+            if entry.incident.attention_at is not None:
+                self.attention_times[incident_id] = entry.incident.attention_at
             self.entries[incident_id], self.open_incidents[incident_id] = entry, entry.incident
             if entry.incident.state == "closed":
                 del self.open_incidents[incident_id]
@@ -183,7 +189,6 @@ class IncidentBoard:
             void_records=find_void_causes(records, assessment.disposition, acceptances),
         )
         if incident.needs_attention:
-            earlier = (self.open_incidents[item] for item in members if item in self.open_incidents)
             # A record from a cut-off desk can be hours old, and nobody here has heard its alarm.
             shown = (self.entries[item].incident for item in members if item in self.entries)
             has_new_record = any(
@@ -195,7 +200,7 @@ class IncidentBoard:
                 if has_new_record
                 else _find_attention_time(incident, evidence, assessment),
                 unix_time,
-                *(item.attention_at for item in earlier if item.attention_at is not None),
+                *(self.attention_times.get(item, math.inf) for item in members),
             )
             incident = structs.replace(incident, attention_at=attention_at)
         return Entry(incident, revision, evidence, assessment)

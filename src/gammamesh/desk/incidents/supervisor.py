@@ -1,6 +1,7 @@
 """Keeps incidents current, announces their changes and escalates the unacknowledged ones."""
 
 import asyncio
+import math
 import time
 from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple
@@ -81,8 +82,19 @@ class IncidentSupervisor:
         self._index_acceptances()
         self._add_lost_sightings(log.by_kind["lost_sighting"])
         self._deadlines: dict[tuple[str, float], float] = {}
-        self._refresh_board()
+        self._restore_alarms()
         log.listeners.append(self._handle_records)
+
+    def _restore_alarms(self) -> None:
+        """Build the board. An alarm from before this start keeps its time and its escalation."""
+        self._board.attention_times.update(self._outbox.attention_times)
+        self._refresh_board()
+        for incident in self._board.open_incidents.values():
+            ids = incident.incident, *incident.merged_incidents
+            escalated_at = max(self._outbox.list_escalation_times(ids), default=-math.inf)
+            if incident.attention_at is not None and incident.attention_at < escalated_at:
+                self._board.mark_escalated(incident.incident)
+        self._refresh_board()
 
     def handle_sightings(self, sightings: Iterable[Sighting]) -> None:
         self._board.add_sightings(sightings)
@@ -183,6 +195,7 @@ class IncidentSupervisor:
                 self._unannounced_ids.discard(incident_id)
                 if entry is not None and not self._is_closed_history(entry):
                     await self._outbox.announce_changes(entry, self._was_simulated(entry))
+            await self._outbox.store_attention_times(self._board.attention_times)
 
     def _was_simulated(self, entry: Entry) -> bool:
         get_time_s = self._synchronization.get_evidence_time_s

@@ -53,6 +53,7 @@ PUT_NOTICE = "INSERT OR IGNORE INTO notices (key, body, payload, is_pending) VAL
 MARK_DELIVERED = "UPDATE notices SET is_pending = 0 WHERE key = ?"
 PUT_COUNTER = "INSERT OR REPLACE INTO counters VALUES (?, ?)"
 EVIDENCE_PREFIX = "evidence."
+ATTENTION_PREFIX = "attention."
 WRITE_TIMEOUT_S = 5.0
 RESERVE_TIMEOUT_S = 5.0
 READ_TIMEOUT_S = 20.0
@@ -76,6 +77,7 @@ class StoredDesk(NamedTuple):
     records: list[Record]
     replicated_count: int
     evidence_times_s: dict[int, int]
+    attention_times: dict[str, float]
     notices: list[Notice]
     pending_notice_keys: list[str]
 
@@ -192,15 +194,18 @@ class DeskStore:
                 "SELECT coalesce(max(value), 0) FROM counters WHERE name = 'replicated'"
             ).fetchone()[0],
             evidence_times_s={
-                int(name.removeprefix(EVIDENCE_PREFIX)): time_s
-                for name, time_s in execute("SELECT name, value FROM counters")
-                if name.startswith(EVIDENCE_PREFIX)
+                int(name): time_s for name, time_s in self._select_counters(EVIDENCE_PREFIX).items()
             },
+            attention_times=self._select_counters(ATTENTION_PREFIX),
             notices=self._select(Notice, "SELECT body FROM notices ORDER BY rowid"),
             pending_notice_keys=[
                 key for (key,) in execute("SELECT key FROM notices WHERE is_pending ORDER BY rowid")
             ],
         )
+
+    def _select_counters(self, prefix: str) -> dict[str, Any]:
+        rows = self._file.reader.execute("SELECT name, value FROM counters WHERE value NOT NULL")
+        return {name.removeprefix(prefix): value for name, value in rows if name.startswith(prefix)}
 
     def close(self) -> None:
         self._write_executor.shutdown()
@@ -267,6 +272,12 @@ class DeskStore:
         """Store, by region, a site time that its newest reading does not precede."""
         await self._write(
             {(PUT_COUNTER, f"{EVIDENCE_PREFIX}{key}"): (value,) for key, value in times_s.items()}
+        )
+
+    async def write_attention_times(self, times: Mapping[str, float | None]) -> None:
+        """Store each incident's `attention_at`."""
+        await self._write(
+            {(PUT_COUNTER, ATTENTION_PREFIX + key): (value,) for key, value in times.items()}
         )
 
     async def append_notices(self, notices: Iterable[tuple[Notice, bytes]]) -> None:

@@ -15,7 +15,7 @@ import itertools
 import math
 import time
 from collections import defaultdict, deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 import msgspec
@@ -87,6 +87,7 @@ class Outbox:
         self.escalation_s = config.escalation_s / clock.speed
         self.notices: dict[str, Notice] = {}
         self.pending_keys = deque(store.initial.pending_notice_keys)
+        self.attention_times = dict(store.initial.attention_times)
         self.changed = ChangeSignal()
         for notice in store.initial.notices:
             self._index_notice(notice)
@@ -111,6 +112,12 @@ class Outbox:
         self._delivery_times[self.notices[key].incident] = time.time()
         await self._store.mark_delivered(key)
         self.pending_keys.remove(key)
+
+    async def store_attention_times(self, times: Mapping[str, float]) -> None:
+        """Store when each incident's current alarm began, which its evidence does not keep."""
+        previous, self.attention_times = self.attention_times, dict(times)
+        if changes := {key: times.get(key) for key, _ in previous.items() ^ times.items()}:
+            await self._store.write_attention_times(changes)
 
     def is_only_loss_due(self, entry: Entry, was_simulated: bool) -> bool:
         announcement = self._prepare_announcement(entry, was_simulated)
@@ -269,14 +276,18 @@ def _compute_digest(*values: object) -> str:
 
 
 def _select_alarm_id(announcement: Announcement, history: list[Notice]) -> str | None:
-    """Return the last notice's `alarm_id` if that alarm has continued since its first notice."""
+    """Return the last notice's `alarm_id` if that alarm continues, else one of no ended alarm."""
     alarm_id, attention_at = announcement.alarm_id, announcement.incident.attention_at
     previous_id = history[-1].alarm_id if history else None
     if alarm_id is None or previous_id is None or attention_at is None:
         return alarm_id
-    announced_at = next(item.created_at for item in history if item.alarm_id == previous_id)
-    has_same_cause = alarm_id[:DIGEST_LENGTH] == previous_id[:DIGEST_LENGTH]
-    return previous_id if has_same_cause and attention_at <= announced_at else alarm_id
+    ended_ids = {item.alarm_id for item in history if item.created_at < attention_at}
+    cause_digest = alarm_id[:DIGEST_LENGTH]
+    if previous_id.startswith(cause_digest) and previous_id not in ended_ids:
+        return previous_id
+    while alarm_id in ended_ids:
+        alarm_id = cause_digest + _compute_digest(alarm_id)
+    return alarm_id
 
 
 def _is_false_escalation(notice: Notice, incident: Incident) -> bool:
