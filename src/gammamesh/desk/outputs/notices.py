@@ -76,6 +76,7 @@ class Outbox:
     ) -> None:
         self._store = store
         self._config = config
+        self._subscription_id = _compute_digest(config.webhook_url, sorted(config.webhook_events))
         self._deployment_id = deployment_id
         self.is_simulated = is_simulated
         self._desk_index = desk_index
@@ -169,6 +170,8 @@ class Outbox:
             return []  # It opened and closed within a drill.
         previous = history[-1].summary if history else None
         events: list[NoticeEvent] = [] if history else ["opened"]
+        if self._is_receiver_new(announcement, history):
+            previous, events = None, ["updated"]
         if summary.is_lost and not (previous and previous.is_lost):
             events.append("signal_lost")
         if summary.outcome is not None and (
@@ -183,10 +186,25 @@ class Outbox:
         ):
             events.append("updated")
         if incident.escalated and not any(
-            (notice.event, notice.alarm_id) == ("escalated", alarm_id) for notice in history
+            (notice.event, notice.alarm_id) == ("escalated", alarm_id)
+            for notice in self._list_subscription_notices(history)
         ):
             events.append("escalated")
         return events
+
+    def _list_subscription_notices(self, history: list[Notice]) -> list[Notice]:
+        """Return those of `history` since the webhook's settings last changed, newest first."""
+        if self._config.webhook_url is None:
+            return history[::-1]
+        ids = {self._subscription_id} | {
+            None for n in history if n.is_sent and not n.subscription_id
+        }
+        return list(itertools.takewhile(lambda item: item.subscription_id in ids, history[::-1]))
+
+    def _is_receiver_new(self, announcement: Announcement, history: list[Notice]) -> bool:
+        """Return whether an alert stands that was announced only under other webhook settings."""
+        is_over = announcement.summary.is_all_clear or announcement.incident.state == "closed"
+        return bool(history) and not is_over and not self._list_subscription_notices(history)
 
     def _build_notice(
         self, announcement: Announcement, event: NoticeEvent, history: list[Notice], is_first: bool
@@ -205,6 +223,7 @@ class Outbox:
             sent_at=sent_at,
             is_sent=self._is_subscribed(announcement, event, history),
             is_simulated=self.is_simulated,
+            subscription_id=self._subscription_id,
         )
         merged, is_exercise = self._list_merged_histories(announcement), announcement.is_exercise
         references = [item for notices in (history, *merged) for item in _list_references(notices)]
@@ -251,6 +270,8 @@ class Outbox:
         """A new alarm counts as `opened`, and a withdrawal as the event that it withdraws."""
         events = {event}
         if history and announcement.alarm_id not in (None, history[-1].alarm_id):
+            events.add("opened")
+        if self._is_receiver_new(announcement, history):
             events.add("opened")
         if history and _is_false_escalation(history[-1], announcement.incident):
             events.add("escalated")

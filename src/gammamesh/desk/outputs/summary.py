@@ -31,6 +31,7 @@ class Notice(msgspec.Struct, frozen=True, kw_only=True):
     `alarm_id` names the incident's last period of needing attention. `sent_at` is the CAP time,
     which is the same on every desk that uses `key`. `is_sent`: it goes to the webhook.
     `is_simulated`: the site had simulated detectors, which a drill does not imply.
+    `subscription_id` is a digest of the webhook's settings, which earlier releases did not store.
     """
 
     key: str
@@ -43,3 +44,4 @@ class Notice(msgspec.Struct, frozen=True, kw_only=True):
     sent_at: int = 0
     is_sent: bool = False
     is_simulated: bool = False
+    subscription_id: str | None = None

@@ -1,0 +1,53 @@
+"""A receiver that is configured during an incident is told of it."""
+
+import pytest
+from msgspec.structs import replace
+
+from tests.desk.test_notices import deliver_all
+from tests.desk.test_repeated_alarms_and_revisions import PAGER_CONFIG
+from tests.desk.virtual_desk import CONFIG, VirtualDesk
+
+EARLIER_CONFIGS = [
+    replace(CONFIG, webhook_url=None),
+    replace(CONFIG, webhook_url="http://127.0.0.1/other"),
+    replace(CONFIG, webhook_events=("disposition",)),
+]
+
+
+def escalate_alarm(clock, config):
+    desks = [VirtualDesk(clock, index, config) for index in range(2)]
+    for desk in desks:
+        desk.report(after_s=0)
+    for _ in range(2):
+        deliver_all({}, *desks)
+        clock.time_s += 70
+    return desks
+
+
+@pytest.mark.parametrize("earlier_config", EARLIER_CONFIGS)
+@pytest.mark.parametrize("config", [CONFIG, PAGER_CONFIG])
+def test_a_new_receiver_gets_an_escalated_alarm_once(clock, earlier_config, config):
+    desks, receiver = escalate_alarm(clock, earlier_config), {}
+    for _ in range(2):
+        desks = [desk.build_restarted(config) for desk in desks]
+        assert deliver_all(receiver, *desks) == ["updated", "escalated"]
+
+
+@pytest.mark.parametrize(
+    ("disposition", "expected"),
+    [(None, ["updated"]), ("threat", ["updated", "disposition"]), ("innocent", [])],
+)
+def test_a_new_receiver_gets_an_incident_that_has_no_all_clear(clock, disposition, expected):
+    desk, _ = escalate_alarm(clock, EARLIER_CONFIGS[0])
+    desk.respond("a", disposition)
+    desk.update()
+    assert deliver_all({}, desk.build_restarted()) == expected
+
+
+@pytest.mark.parametrize("had_webhook", [False, True])
+def test_an_upgrade_repeats_only_an_alarm_that_was_never_sent(clock, had_webhook):
+    desk, _ = escalate_alarm(clock, CONFIG if had_webhook else EARLIER_CONFIGS[0])
+    notices = desk.outbox.notices
+    notices.update({key: replace(item, subscription_id=None) for key, item in notices.items()})
+    expected = [] if had_webhook else ["updated", "escalated"]
+    assert deliver_all({}, desk.build_restarted()) == expected
