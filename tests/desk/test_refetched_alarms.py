@@ -64,3 +64,14 @@ def test_an_unreachable_region_delays_an_escalation_by_one_timeout(restart_on_fu
     desk.publish(ALARM)
     wait_until(lambda: is_escalated(desk), 20)
     assert desk.desk.statuses.is_lagging(1)
+
+
+def test_the_cursor_of_a_lagging_desk_has_the_sequences_of_its_statuses(
+    restart_on_full_disk, create_desk
+):
+    desk, other = restart_on_full_disk(ALARM), create_desk().start()
+    response = desk.http.get("/api/regions")
+    assert response.json()[0]["sequence"] == 1
+    cursor = response.headers["X-Cursor"]
+    assert other.http.get("/api/regions", params={"cursor": cursor}).status_code == 503
+    assert desk.get_json("/api/regions", cursor=cursor)[0]["sequence"] == 1

@@ -43,7 +43,8 @@ async def check_sequence(desk: Desk, region: int, after: int) -> None:
 
 async def read_snapshot_after(desk: Desk, cursor: str | None) -> StatusSnapshot:
     snapshot = await desk.statuses.read_snapshot()
-    if cursor and (regions := parse_cursor(desk, cursor).find_regions_after(desk.mirror.position)):
+    position = desk.statuses.build_published_cursor()
+    if cursor and (regions := parse_cursor(desk, cursor).find_regions_after(position)):
         message = f"this desk is behind the cursor in region {regions[0]}"
         raise HTTPException(503, message, RETRY_HEADERS)
     return snapshot
@@ -54,7 +55,7 @@ async def list_regions(desk: ViewerDesk, cursor: CursorText = None) -> Response:
     """Each region's status now. Pass the X-Cursor header back as `cursor`, to any desk."""
     await desk.statuses.wait_for_start(range(len(desk.plan.layouts)))
     snapshot = await read_snapshot_after(desk, cursor)
-    headers = {"X-Cursor": encode_cursor(desk.mirror.position)}
+    headers = {"X-Cursor": encode_cursor(desk.statuses.build_published_cursor())}
     return build_json_response(snapshot.json, headers)
 
 

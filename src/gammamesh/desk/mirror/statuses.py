@@ -118,6 +118,9 @@ class StatusBoard:
             self._lagging_regions.remove(region)
         return region in self._lagging_regions
 
+    def list_lagging_regions(self) -> list[int]:
+        return list(filter(self.is_lagging, sorted(self._lagging_regions)))
+
     def is_refetching(self, regions: Iterable[int]) -> bool:
         """Return whether one of `regions` was lagging at the start, and any region still is."""
         refetched = self._refetched_regions
@@ -125,7 +128,8 @@ class StatusBoard:
 
     def build_published_cursor(self) -> Cursor:
         """Return the cursor of a reader who has seen everything, also before this desk's start."""
-        is_lagging = [self.is_lagging(region) for region in range(len(self._plan.layouts))]
+        is_lagging = np.zeros(len(self._plan.layouts), bool)
+        is_lagging[self.list_lagging_regions()] = True
         return Cursor(*np.where(is_lagging, self._mirror.previous_position, self._mirror.position))
 
     def _is_published(self, region: int, status: RegionStatus) -> bool:
