@@ -64,6 +64,20 @@ def test_watch_prints_decisions_and_reports_outages(desk):
             process.terminate()
 
 
+def test_watch_prints_an_alarm_that_replaces_a_lost_decision(desk):
+    desk.publish(build_decision(0, 1))
+    command = build_command(desk, "watch", "--json")
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            assert "is_replacement" not in json.loads(process.stdout.readline())
+            desk.replace_decisions(build_decision(0, 1, build_source("0-1"), epoch=1))
+            desk.publish(build_decision(0, 2, epoch=1))
+            record = json.loads(process.stdout.readline())
+            assert (record["verdict"], record.get("is_replacement")) == ("alarm", True)
+        finally:
+            process.terminate()
+
+
 def test_resume_needs_an_operator_and_a_waiting_region_and_is_recorded(desk):
     arguments = ("resume", "1", "--operator", "Operator 1", "--text", "node-3 burnt")
     refused = run_command(desk, *arguments, token=CREDENTIALS.operator_token)

@@ -52,8 +52,8 @@ def run_command(
         if name == "decision":
             print(json.dumps(record) if as_json else format_decision(record, speed), flush=True)
         elif name == "replacement":
-            text = format_decision(record, speed)
-            report_status(f"replaces a decision that a resume lost: {text}")
+            text = f"replaces a decision that a resume lost: {format_decision(record, speed)}"
+            print(json.dumps(record | {"is_replacement": True}) if as_json else text, flush=True)
         elif is_outage or region in regions_in_outage:
             reason = describe_reason(record["reason"])
             note = " (unwatched)" * record.get("is_unwatched", False)
