@@ -21,9 +21,6 @@ on a cluster. The count now dates a rise no later than its estimate.
 
 **Cost.** No stored field is added. An estimate's `risen_s` differs only under a correction, and release 2287582 did not store it.
 
-**Not fixed.** If a rise is answered while the clocks are ahead, and only another region reports the next one, within the length of the step back,
-that rise sounds only by its strength. Log time ordered these two if both regions had jumped together, but failed for as long as their corrections differed.
-Ordering both cases needs the correction in the stored revision. The count also still misses a visit that ends before the wrong date of a source
-whose region has made no decision since the step.
+Cases with two regions are in [their own entry](bug-step-back-hides-other-region.md).
 
-**Tests.** `tests/desk/test_corrected_rises.py`. The two cases that are not fixed are expected to fail.
+**Tests.** `tests/desk/test_corrected_rises.py`.

@@ -112,7 +112,6 @@ def test_a_thinned_estimate_with_a_corrected_rise_can_be_accepted(desk):
     desk.post_action(f"{INCIDENT}/accept", text="Granite", revision=revision)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a revision stores no correction")
 def test_a_rise_in_another_region_sounds_after_a_step_back(virtual_desk):
     publish_sources(virtual_desk, 14_005, 0, 14_000)
     virtual_desk.respond("a", "innocent")
@@ -120,7 +119,50 @@ def test_a_rise_in_another_region_sounds_after_a_step_back(virtual_desk):
     assert virtual_desk["a"].needs_attention
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no decision redates source a")
+@pytest.mark.parametrize("risen_s", [13_900, 14_000])
+def test_an_old_rise_in_another_region_is_quiet_after_a_step_back(virtual_desk, risen_s):
+    publish_sources(virtual_desk, 14_005, 0, 14_000)
+    virtual_desk.respond("a", "innocent")
+    publish_sources(virtual_desk, 14_200, 3600, risen_s, region=1)
+    assert not virtual_desk["a"].needs_attention
+
+
+def test_a_response_covers_a_rise_in_another_region_after_a_step_back(virtual_desk):
+    publish_sources(virtual_desk, 14_005, 0, 14_000)
+    publish_sources(virtual_desk, 14_200, 3600, 14_195, region=1)
+    virtual_desk.respond("a", "innocent")
+    publish_sources(virtual_desk, 14_300, 3600, 14_195, region=1)
+    assert not virtual_desk["a"].needs_attention
+
+
+@pytest.mark.parametrize("regions", [(0, 1), (1, 0)])
+@pytest.mark.parametrize("correction_s", [0, 3600])
+def test_two_regions_rises_count_in_either_order(virtual_desk, regions, correction_s):
+    register_sources(virtual_desk, 2)
+    for region in regions:
+        publish_sources(virtual_desk, 13_800, 0, region=region)
+    publish_sources(virtual_desk, 14_005, 0, 14_000, region=regions[0])
+    assert not virtual_desk["a"].needs_attention
+    publish_sources(virtual_desk, 14_200, correction_s, 14_195, region=regions[1])
+    assert virtual_desk["a"].needs_attention
+
+
+@pytest.mark.parametrize(("lead_s", "delay_s"), [(3600, 0), (0, 600)])
+def test_a_timely_visit_counts_beside_a_source_that_is_dated_ahead(desk, lead_s, delay_s):
+    """A visit that is only received late, from before the first source, is the control."""
+    limits = replace(CLINIC, radius_m=150, expires_at=1e10)
+    record = desk.desk.log.build_record("known_source", "", "A", None, limits=limits)
+    desk.merge_records([replace(record, created_at=desk.clock.convert_site_time(0))])
+    now_s = int(desk.clock.read_site_time())
+    desk.publish(build_decision(0, 1, build_estimate("0-1", now_s + lead_s)))
+    desk.publish(build_decision(1, 1, build_estimate("1-1", now_s - delay_s, x_m=180.0)))
+    desk.publish(build_decision(1, 2, time_s=now_s - delay_s + 5))
+    desk.restart()
+    desk.publish(build_decision(0, 2, build_estimate("0-1", now_s + lead_s + 10)))
+    assert [item["needs_attention"] for item in desk.get_json("/api/incidents")] == [lead_s > 0] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the desk's clock is still ahead")
 def test_a_visit_in_another_region_counts_after_a_step_back(virtual_desk):
     register_sources(virtual_desk, 1)
     publish_sources(virtual_desk, 14_000, 0)

@@ -268,9 +268,9 @@ def _list_overruled_edits(
 
 
 def _get_start_s(sighting: Sighting) -> int:
-    """Return when it opened, or the time of a later estimate if site time has stepped back."""
+    """Return when it opened, or an earlier time if it was still listed after a step back."""
     times_s = (item.time_s for item in sighting.estimates if _is_backdated(sighting.opening, item))
-    return min([sighting.presences[0].start_s, *times_s])
+    return min([sighting.presences[0].start_s, *times_s, *filter(None, [sighting.present_s])])
 
 
 def _is_backdated(before: Estimate, after: Estimate) -> bool:
@@ -339,7 +339,9 @@ def _list_rises(registration: Registration, sightings: Sequence[Sighting]) -> di
     rises: dict[Estimate, float] = {}
     for sighting in sightings:
         for before, after in itertools.pairwise(_list_tested_estimates(registration, [sighting])):
-            is_new = all(has_risen(item, after) for item in (before, *rises))
+            is_new = has_risen(before, after) and all(
+                has_risen(item, after) or has_risen(after, item) for item in rises
+            )
             if is_new and any(
                 (item.time_s + MIN_REST_S <= after.risen_s or _is_backdated(item, after))
                 and not is_displaced(item, before)

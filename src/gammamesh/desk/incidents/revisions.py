@@ -13,6 +13,7 @@ from msgspec import Struct, structs
 from gammamesh.desk.incidents.estimates import (
     Estimate,
     compute_distance_m,
+    has_risen,
     is_displaced,
     is_reachable,
     is_stronger,
@@ -20,9 +21,11 @@ from gammamesh.desk.incidents.estimates import (
 from gammamesh.desk.incidents.sighting_index import select_best_sighting
 from gammamesh.desk.incidents.sightings import Presence, Sighting, are_distinct
 from gammamesh.desk.wording import format_strength
+from gammamesh.model.decision import RISE_TOLERANCE_S
 
 REGION_HANDOVER_S = 5.0
 """A moving source may reach its next region's log this long after it left the last one's."""
+FURTHER_SOURCE_TEXT = "The counts have risen again, which may be a further source"
 
 
 class Revision(Struct, frozen=True, kw_only=True):
@@ -118,6 +121,7 @@ def list_changes(
         _list_returns(revision, presences, sightings),
         _list_strength_rises(revision, estimates),
         _list_rises_at_rest(revision, sighting, estimates),
+        _list_backdated_rises(revision, sighting, sightings),
         displacements,
     )
     return sort_changes(change for changes in kinds if (change := next(changes, None)))
@@ -153,7 +157,7 @@ def _build_rise(before: Estimate, after: Estimate) -> Change:
     old, new = format_strength(before.strength_cps), format_strength(after.strength_cps)
     text = f"The strength rose from {old} to {'at least ' * after.saturated}{new} cps"
     if not after.saturated and (old == new or after.strength_cps < before.strength_cps):
-        text = "The counts have risen again, which may be a further source"
+        text = FURTHER_SOURCE_TEXT
     return Change(after.time_s, after.received_at, text, "rise", before)
 
 
@@ -222,6 +226,22 @@ def _list_rises_at_rest(
         yield from _list_strength_rises(
             structs.replace(revision, estimate=rest, is_moving=False), later
         )
+
+
+def _list_backdated_rises(
+    revision: Revision, sighting: Sighting, sightings: Sequence[Sighting]
+) -> Iterator[Change]:
+    """Yield a rise that follows another region's seen one in log time, but not in site time."""
+    seen, risen_s = revision.estimate, sighting.estimates[-1].risen_s
+    if revision.is_moving or not has_risen(sighting.estimates[-1], seen):
+        return
+    rise = next(item for item in sighting.estimates if item.risen_s == risen_s)
+    if rise.sequence > revision.get_seen_sequence(sighting) and any(
+        item.estimates[-1].risen_s == seen.risen_s
+        and sighting.source.risen_s > item.source.risen_s + RISE_TOLERANCE_S
+        for item in sightings
+    ):
+        yield _build_change(rise, FURTHER_SOURCE_TEXT)
 
 
 def _list_displacements(seen: Estimate, estimates: Iterable[Estimate]) -> Iterator[Change]:

@@ -6,7 +6,7 @@ different orders still reach the same sightings.
 
 import itertools
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 
 from msgspec import Struct, field, structs
 
@@ -25,6 +25,7 @@ from gammamesh.model.decision import RISE_TOLERANCE_S, Decision, Source, Verdict
 
 MAX_ESTIMATE_COUNT = 128
 SIMULTANEOUS_S = 10
+MAX_RECEIPT_DELAY_S = 30
 UPDATE_DISTANCE_M = 25.0
 UPDATE_STRENGTH_FACTOR = 2.0
 ANCHOR_REFINEMENT_FACTOR = 0.7
@@ -42,6 +43,11 @@ class Receipt(Struct, frozen=True, array_like=True):
     received_s: float
     received_at: float
     decided_at: float | None = None
+
+    @property
+    def delay_s(self) -> float:
+        """The absolute difference between the decision's date and its arrival."""
+        return abs(self.received_s - self.decision.time_s)
 
 
 class Presence(Struct, frozen=True, kw_only=True):
@@ -74,7 +80,7 @@ class Sighting(Struct, frozen=True, kw_only=True):
     `epoch` is that of the newest decision that listed it, and `epoch_sequence` is the first such
     decision of that epoch: from there on, an earlier epoch may have used the same sequences.
     `gaps` are the longest evidence gaps since it opened. `time_correction_s` is that of decision
-    `last_sequence`.
+    `last_sequence`. `present_s` is a time before its opening's date at which it was already listed.
     """
 
     region: int
@@ -93,6 +99,7 @@ class Sighting(Struct, frozen=True, kw_only=True):
     unseen_s: int = 0
     gaps: tuple[Gap, ...] = ()
     time_correction_s: int = 0
+    present_s: int | None = None
 
     @property
     def key(self) -> str:
@@ -189,6 +196,23 @@ def update_sightings(sightings: Mapping[str, Sighting], receipt: Receipt) -> Ite
             epoch=decision.epoch,
             epoch_sequence=epoch_sequence,
         )
+
+
+def backdate_sightings(sightings: Iterable[Sighting], receipt: Receipt) -> list[Sighting]:
+    """Set `present_s` in other regions' active `sightings` that are dated after `receipt`.
+
+    If this desk's clock agrees with its decision, their regions' clocks were ahead.
+    """
+    decision = receipt.decision
+    if receipt.delay_s > MAX_RECEIPT_DELAY_S:
+        return []
+    return [
+        structs.replace(item, present_s=decision.time_s)
+        for item in sightings
+        if item.is_active
+        and item.region != decision.region
+        and (item.present_s or item.presences[0].start_s) > receipt.received_s + MAX_RECEIPT_DELAY_S
+    ]
 
 
 def _undo_correction(sighting: Sighting, decision: Decision) -> Sighting:
@@ -291,6 +315,7 @@ def _extend_sighting(previous: Sighting | None, source: Source, receipt: Receipt
         sighting,
         source=source,
         first_s=min(previous.first_s, source.onset_s),
+        present_s=previous.present_s,
         peak_strength_cps=max(previous.peak_strength_cps, source.strength_cps),
         estimates=estimates,
     )

@@ -11,14 +11,19 @@ import asyncio
 import contextlib
 import time
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 import msgspec
 
 from gammamesh.desk.change_signal import ChangeSignal
 from gammamesh.desk.geography import Geography
-from gammamesh.desk.incidents.sightings import Receipt, Sighting, update_sightings
+from gammamesh.desk.incidents.sightings import (
+    Receipt,
+    Sighting,
+    backdate_sightings,
+    update_sightings,
+)
 from gammamesh.desk.link.reconciler import Replacement
 from gammamesh.desk.mirror.cursor import Cursor, create_cursor
 from gammamesh.desk.mirror.store import DeskStore
@@ -119,6 +124,10 @@ class Mirror:
             changed = changes.setdefault(region, {})
             for sighting in update_sightings(self._sightings[region] | changed, receipt):
                 changed[sighting.source.incident] = sighting
+        alarms = [receipt for receipt in receipts if receipt.decision.sources]
+        if timeliest := min(alarms, key=lambda item: item.delay_s, default=None):
+            for sighting in backdate_sightings(self._iterate_listed_sightings(changes), timeliest):
+                changes.setdefault(sighting.region, {})[sighting.source.incident] = sighting
         sightings = [sighting for changed in changes.values() for sighting in changed.values()]
         lost = list(self._pending_lost)
         acceptances = _list_acceptance_changes(receipts, lost)
@@ -135,6 +144,16 @@ class Mirror:
             self._index(receipts, lost, sightings)
             self._handle_sightings(sightings)
             self.changed.notify()
+
+    def _iterate_listed_sightings(
+        self, changes: dict[int, dict[str, Sighting]]
+    ) -> Iterator[Sighting]:
+        """Yield the sightings of each region's newest published decision, after `changes`."""
+        for region, recent in enumerate(self._recent):
+            for source in recent[-1].decision.sources if recent else ():
+                key = source.incident
+                if sighting := changes.get(region, {}).get(key) or self._sightings[region].get(key):
+                    yield sighting
 
     def _restore_arrival_time(self, receipt: Receipt) -> Receipt:
         """Date a decision that was published before this start by its earliest possible arrival.
