@@ -1,19 +1,8 @@
-# Open: outlines in another projection are ignored
+# Outlines in another projection were ignored
 
-Found by an independent tester of the operator's tools.
-
-## How it showed
-
-Site and outlines were both in Web Mercator. Water over half the site gave `excluded_m2` 0, with no note.
-
-## Cause
-
-`read_outlines` ignores the GeoJSON member `crs`, and takes all but degrees for site metres.
-
-## Fix
-
-None yet: it should convert from the stated system. Outlines in degrees work.
-
-## Test
-
-`tests/known_issues/test_open_operator_tools.py`: `test_outlines_are_converted_from_their_stated_crs`, expected to fail.
+- **Found by:** an independent tester of the operator's tools.
+- **Symptom:** Site and outlines were both in Web Mercator. Water over half the site gave `excluded_m2` 0, with no note.
+- **Cause:** `read_outlines` ignored the GeoJSON member `crs`, and took all but degrees for site metres.
+- **Fix:** On a site with a coordinate system, it converts from the stated one. Metres without a `crs` are still site metres.
+- **Cost:** A file that states an unknown system is refused.
+- **Test:** `tests/desk/test_outline_crs.py`.

@@ -23,6 +23,7 @@ VISIBLE_REACH = 2.0
 class Geography:
     def __init__(self, layouts: Sequence[RegionLayout], crs: str | None) -> None:
         self.layouts = layouts
+        self.crs = crs
         self.transformer: Transformer | None = None
         if crs is not None:
             try:

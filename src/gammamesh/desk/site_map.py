@@ -11,6 +11,7 @@ from gammamesh.desk.credentials import read_json
 from gammamesh.desk.geography import Geography
 from gammamesh.model.errors import InputError
 from gammamesh.model.site import Bounds
+from gammamesh.planning.files.projection import WGS84, build_transformer, parse_crs
 
 Point = tuple[float, float]
 
@@ -54,19 +55,32 @@ class SiteMap(Struct, kw_only=True):
 
 
 def read_outlines(path: Path, geography: Geography) -> list[Outline]:
-    """Read GeoJSON in degrees (if the site has a CRS) or in site metres."""
+    """Read GeoJSON in site metres or, if the site has a CRS, in degrees or its stated `crs`."""
     document = read_json(path, dict[str, Any])
     try:
         outlines = list(_parse_geojson(document, {}))
+        if geography.crs is not None and geography.transformer is not None:
+            _project_outlines(outlines, _get_stated_crs(document), geography.crs)
+    except InputError as error:
+        raise InputError(f"{path}: {error}") from error
     except (KeyError, TypeError, ValueError, AttributeError, IndexError) as error:
         raise InputError(f"{path}: not valid GeoJSON: {type(error).__name__}: {error}") from error
+    return outlines
+
+
+def _get_stated_crs(document: dict[str, Any]) -> str:
+    properties = (document.get("crs") or {}).get("properties", {})
+    return str(properties.get("name") or properties.get("code") or WGS84)
+
+
+def _project_outlines(outlines: list[Outline], source_crs: str, site_crs: str) -> None:
+    """Under a geographic `source_crs`, coordinates that cannot be degrees are site metres."""
     paths = [points for outline in outlines for points in outline.paths]
     is_in_degrees = all(abs(x) <= 180 and abs(y) <= 90 for points in paths for x, y in points)
-    if geography.transformer is not None and is_in_degrees:
+    if parse_crs(source_crs).is_projected or is_in_degrees:
+        transformer = build_transformer(source_crs, site_crs)
         for points in paths:
-            projected = geography.transformer.itransform(points, direction="INVERSE")
-            points[:] = [(x_m, y_m) for x_m, y_m in projected]
-    return outlines
+            points[:] = [(x_m, y_m) for x_m, y_m in transformer.itransform(points)]
 
 
 def _parse_geojson(node: dict[str, Any], properties: dict[str, Any]) -> Iterator[Outline]:
