@@ -73,12 +73,7 @@ def test_retired_detector_is_not_recorded_as_recovered(virtual_desk):
     assert item.finding == RETIREMENT_FINDING
 
 
-NOT_CITED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-incident-counts-absent-after-move.md"
-)
-
-
-@pytest.mark.parametrize("is_cited", [True, pytest.param(False, marks=NOT_CITED)])
+@pytest.mark.parametrize("is_cited", [True, False])
 def test_incident_counts_are_read_from_the_slot_before_a_move(create_desk, is_cited):
     source = build_source("0-1")
     (nearest,) = PLACES.geography.find_nearest_detectors(0, source.x_m, source.y_m, 1)
@@ -93,3 +88,25 @@ def test_incident_counts_are_read_from_the_slot_before_a_move(create_desk, is_ci
     desk.link.request_readings = request_readings
     series = desk.get_json("/api/incidents/0-1/counts")
     assert [31 in item["counts"] for item in series if item["detector"] == nearest.id] == [True]
+
+
+@pytest.mark.parametrize("is_moved", [True, False])
+@pytest.mark.parametrize("is_before_revision", [True, False])
+def test_incident_counts_are_of_the_detectors_of_their_time(
+    create_desk, is_moved, is_before_revision
+):
+    source = build_source("0-1")
+    (nearest,) = PLACES.geography.find_nearest_detectors(0, source.x_m, source.y_m, 1)
+    detectors = build_plan().layouts[0].detectors
+    retired_slot = detectors.index(nearest)
+    empty_slot = len(detectors) if is_before_revision else retired_slot
+    desk = create_desk(plan=build_revised_plan(retired_slot, is_moved)).start()
+    desk.publish(build_decision(0, 1, source, batches=()))
+
+    def request_readings(region, slots, first_s, last_s, now, callback, dating):
+        callback([(slot, source.first_s, 31) for slot in slots if slot != empty_slot])
+
+    desk.link.request_readings = request_readings
+    series = desk.get_json("/api/incidents/0-1/counts")
+    assert [31 in item["counts"] for item in series] == [True] * 4
+    assert (series[0]["detector"] == nearest.id) == (is_moved or is_before_revision)

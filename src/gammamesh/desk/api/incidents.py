@@ -23,6 +23,7 @@ from gammamesh.desk.outputs.cap import CAP_MEDIA_TYPE, build_atom_feed
 from gammamesh.desk.outputs.exports import build_csv, build_geojson
 from gammamesh.desk.schema import DetectorReadings, HistoryEntry, Incident
 from gammamesh.desk.service import Desk
+from gammamesh.model.reading import NO_READING
 
 PLOT_DETECTOR_COUNT = 4
 PLOT_LEAD_S = 60
@@ -141,31 +142,50 @@ async def fetch_incident_counts(
     first_s = max(0, min(onset_s, point.time_s) - PLOT_LEAD_S)
     settled_s = int(desk.clock.read_site_time() - PLOT_DELAY_S) // PLOT_STEP_S * PLOT_STEP_S
     last_s = max(point.time_s, min(first_s + PLOT_DURATION_S, settled_s))
-    slots = await _select_plot_slots(desk, sighting.region, point)
+    slots, optional_slots = await _select_plot_slots(desk, sighting.region, point)
     series = await desk.readings.fetch_readings(
         sighting.region, slots, first_s, last_s, keep_result=True
     )
     if series is None:
         raise HTTPException(503, f"region {sighting.region} did not send the readings")
-    return build_json_response(series)
+    read_ids = {item.detector for item in series if _has_readings(item)}
+    plotted = [
+        item
+        for slot, item in zip(slots, series, strict=True)
+        if _has_readings(item) or not (slot in optional_slots or item.detector in read_ids)
+    ]
+    return build_json_response(plotted[:PLOT_DETECTOR_COUNT])
 
 
-async def _select_plot_slots(desk: Desk, region: int, point: Estimate) -> list[int]:
-    """Return the slots nearest to `point`, including retired ones that its decision cites.
+def _has_readings(series: DetectorReadings) -> bool:
+    return any(count != NO_READING for count in series.counts)
 
-    A plan revision gives a moved detector a new slot, which has no earlier readings.
+
+async def _select_plot_slots(
+    desk: Desk, region: int, point: Estimate
+) -> tuple[list[int], set[int]]:
+    """Return the slots nearest to `point` in order, and those that may have been retired by then.
+
+    A plan revision gives a moved detector a new slot, and does not say when it retired the old one.
     """
     detectors = dict(enumerate(desk.plan.layouts[region].detectors))
     receipts = await desk.mirror.read_receipts([(region, point.sequence, point.sequence)])
     cited_slots = {batch.slot for item in receipts for batch in item.decision.batches}
     cited_ids = {item.id for slot, item in detectors.items() if slot in cited_slots}
-
-    def rank_slot(slot: int) -> tuple[bool, float]:
-        detector = detectors[slot]
-        is_unused = slot not in cited_slots and (detector.retired or detector.id in cited_ids)
-        return is_unused, math.hypot(detector.x_m - point.x_m, detector.y_m - point.y_m)
-
-    return sorted(detectors, key=rank_slot)[:PLOT_DETECTOR_COUNT]
+    distances_m = {
+        slot: math.hypot(item.x_m - point.x_m, item.y_m - point.y_m)
+        for slot, item in detectors.items()
+        if slot in cited_slots or item.id not in cited_ids
+    }
+    slots: list[int] = []
+    optional_slots: set[int] = set()
+    for slot in sorted(distances_m, key=distances_m.__getitem__):
+        slots.append(slot)
+        if detectors[slot].retired and slot not in cited_slots:
+            optional_slots.add(slot)
+        if len(slots) - len(optional_slots) == PLOT_DETECTOR_COUNT:
+            break
+    return slots, optional_slots
 
 
 @router.get("/incidents/{incident_id}/cap", **describe_route(str, media_type=CAP_MEDIA_TYPE))
