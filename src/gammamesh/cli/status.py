@@ -3,6 +3,7 @@
 import json
 from collections import Counter
 from functools import partial
+from http import HTTPStatus
 from typing import Annotated, Any
 
 import typer
@@ -19,6 +20,7 @@ from gammamesh.cli.desk_access import (
     describe_reason,
     format_source,
 )
+from gammamesh.desk.client import DeskClient, DeskError
 from gammamesh.desk.readiness import wait_until_ready
 
 VERDICT_STYLES = {"alarm": "bold red", "undecided": "yellow", "clear": "green"}
@@ -57,15 +59,27 @@ def run_command(
         return
     counts = Counter(status["verdict"] for status in statuses)
     print(", ".join(f"{counts[verdict]} {verdict}" for verdict in VERDICT_STYLES))
-    for incident in client.get_json("/api/incidents"):
-        if region is None or region in incident["regions"]:
-            print(format_incident(incident))
+    print_incidents(client, region)
     if not show_all and len(statuses) > MAX_ROW_COUNT:
         statuses = [status for status in statuses if status["verdict"] != "clear"]
     if statuses:
         console = Console()
         console.width = console.width if console.is_terminal else PIPE_WIDTH
         console.print(build_table(statuses))
+
+
+def print_incidents(client: DeskClient, region: int | None) -> None:
+    """A desk that is still fetching its decisions serves statuses, but may refuse this list."""
+    try:
+        incidents = client.get_json("/api/incidents")
+    except DeskError as error:
+        if error.status_code != HTTPStatus.SERVICE_UNAVAILABLE:
+            raise
+        print(f"incidents UNKNOWN: {error}")
+        return
+    for incident in incidents:
+        if region is None or region in incident["regions"]:
+            print(format_incident(incident))
 
 
 def format_incident(incident: dict[str, Any]) -> str:

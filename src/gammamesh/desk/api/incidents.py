@@ -9,6 +9,7 @@ import msgspec
 from fastapi import APIRouter, HTTPException, Query, Response
 
 from gammamesh.desk.api.access import ViewerDesk
+from gammamesh.desk.api.regions import RETRY_HEADERS
 from gammamesh.desk.api.support import (
     IncludeClosed,
     SearchText,
@@ -35,8 +36,16 @@ FEED_ENTRY_COUNT = 200
 router = APIRouter(prefix="/api", tags=["incidents"])
 
 
+def require_published_decisions(desk: Desk) -> None:
+    """A desk that lacks decisions which it had published cannot say that an incident is absent."""
+    if regions := desk.statuses.list_lagging_regions():
+        message = f"This desk has not yet fetched the incidents of region {regions[0]} again."
+        raise HTTPException(503, message, RETRY_HEADERS)
+
+
 def require_entry(desk: Desk, incident_id: str) -> Entry:
     if (entry := desk.incidents.find_entry(incident_id)) is None:
+        require_published_decisions(desk)
         raise HTTPException(404, f"There is no incident {incident_id}.")
     return entry
 
@@ -45,6 +54,8 @@ def select_incidents(desk: Desk, include_closed: bool) -> list[Incident]:
     incidents = list(desk.incidents.open_incidents.values())
     if include_closed:
         incidents = [entry.incident for entry in desk.incidents.entries.values()]
+    if not incidents:
+        require_published_decisions(desk)
     return sorted(incidents, key=lambda incident: (incident.opened_at, incident.incident))
 
 
