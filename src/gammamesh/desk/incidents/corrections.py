@@ -1,6 +1,6 @@
 """Records that a desk writes itself. Their ids are deterministic, so each is stored once."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import permutations
 
 from msgspec import structs
@@ -8,13 +8,12 @@ from msgspec import structs
 from gammamesh.desk.incidents.board import Entry
 from gammamesh.desk.incidents.estimates import is_compatible
 from gammamesh.desk.incidents.known_sources import Match
-from gammamesh.desk.incidents.limits import KnownSourceLimits
 from gammamesh.desk.incidents.operator_log import OperatorLog
 from gammamesh.desk.incidents.records import SYSTEM_OPERATOR, Record
 from gammamesh.desk.incidents.revisions import describe_changes, list_unseen_estimates
 from gammamesh.desk.incidents.schedule import PORTABLE_ZONES, find_portable_zone
 from gammamesh.desk.incidents.sightings import Sighting
-from gammamesh.desk.incidents.transitions import Evidence, Response
+from gammamesh.desk.incidents.transitions import Assessment, Evidence, Response
 from gammamesh.desk.schema import Incident, KnownSource
 
 
@@ -34,12 +33,11 @@ def revoke_void_acceptances(entries: Iterable[Entry], log: OperatorLog) -> Itera
             evidence, records
         ):
             changes = []  # The incident sounds for them, and its region tests them on the counts.
-        threat = assessment.disposition if incident.disposition == "threat" else None
-        if threat is not None:
+        if threat := _find_threat(incident, assessment, records):
             if not records and assessment.response is not Response.THREAT_SEEN_LOST:
                 continue  # The records that this desk lacks may have resolved the threat first.
             text = f"Incident {incident.incident} is a threat."
-        elif changes:
+        elif changes and incident.state != "closed":
             causes = ". ".join(describe_changes(changes, revision.estimate))
             text = f"Incident {incident.incident} is not as it was accepted. {causes}."
         else:
@@ -53,6 +51,34 @@ def revoke_void_acceptances(entries: Iterable[Entry], log: OperatorLog) -> Itera
             text=text,
             overruled_by=threat and threat.id,
         )
+
+
+def _find_threat(
+    incident: Incident, assessment: Assessment, records: Sequence[Record]
+) -> Record | None:
+    """Return the standing threat, or a replaced one that is concurrent with all of `records`."""
+    if incident.disposition == "threat":
+        return assessment.disposition
+    threats = (
+        threat
+        for threat in incident.records
+        if threat.disposition == "threat"
+        and all(_is_concurrent(record, threat, incident) for record in records)
+    )
+    return next(threats, None) if records else None
+
+
+def _is_concurrent(record: Record, threat: Record, incident: Incident) -> bool:
+    """Return whether `record` is about the source of `threat`, and did not see it replaced.
+
+    A record that only `covers` the incident stores no revision of it, so its time decides.
+    """
+    ids = {threat.subject, *(threat.seen.list_incident_ids() if threat.seen else ())}
+    if record.seen is not None and not ids.isdisjoint(record.seen.list_incident_ids()):
+        return threat.id not in record.seen.dispositions
+    successors = (item for item in incident.records if threat.id in item.supersedes)
+    is_earlier = all(record.created_at < item.created_at for item in successors)
+    return is_earlier and not ids.isdisjoint(record.covers or ())
 
 
 def _is_within_errors(evidence: Evidence, records: Iterable[Record]) -> bool:
@@ -75,13 +101,14 @@ def revoke_overruled_registrations(
     by_id = {known.id: known for known in valid_sources}
     for incident, revision, evidence, assessment in entries:
         keys = {sighting.key for sighting in evidence.sightings}
+        sequences = {item.region: item.newest_sequence for item in evidence.sightings}
         sources = [by_id[key] for key in revision.known_sources if key in by_id]
-        sources = [known for known in sources if _was_registered_for(known, incident, keys)]
+        sources = [known for known in sources if _list_versions_for(known, incident, keys)]
         for known in sources:
             stricter = (other for other in sources if _is_overruled(known, other))
-            if incident.disposition == "threat":
-                assert assessment.disposition is not None, "a threat has a record"
-                standing_id, cause = assessment.disposition.id, "is a threat"
+            versions = _list_versions_for(known, incident, keys)
+            if threat := _find_threat(incident, assessment, versions):
+                standing_id, cause = threat.id, "is a threat"
             elif other := next(stricter, None):
                 standing_id, cause = (
                     other.revision,
@@ -96,18 +123,22 @@ def revoke_overruled_registrations(
                 f"revocation.{known.id}",
                 text=f"Incident {incident.incident} {cause}.",
                 overruled_by=standing_id,
-                sequences={item.region: item.newest_sequence for item in evidence.sightings},
+                # Those of a closed incident would reopen every visit since.
+                sequences=None if incident.state == "closed" else sequences,
             )
 
 
-def _was_registered_for(known: KnownSource, incident: Incident, sighting_keys: set[str]) -> bool:
+def _list_versions_for(
+    known: KnownSource, incident: Incident, sighting_keys: set[str]
+) -> list[Record]:
     """An edit also covers what its known source explained, which may be any visitor."""
     ids = {incident.incident, *incident.merged_incidents}
-    return any(
-        (record.seen and not sighting_keys.isdisjoint(record.seen.sequences))
-        or (not record.subject and not ids.isdisjoint(record.covers or ()))
+    return [
+        record
         for record in known.records
-    )
+        if (record.seen and not sighting_keys.isdisjoint(record.seen.sequences))
+        or (not record.subject and not ids.isdisjoint(record.covers or ()))
+    ]
 
 
 def _is_overruled(known: KnownSource, other: KnownSource) -> bool:
@@ -119,11 +150,14 @@ def _is_overruled(known: KnownSource, other: KnownSource) -> bool:
         seen = [item.seen for item in first.records if item.seen and item.sequences is not None]
         if not seen or any(second.id in revision.known_sources for revision in seen):
             return False
-    return _rank_limits(other.limits) < _rank_limits(known.limits)
+    return _rank_strictness(other) < _rank_strictness(known)
 
 
-def _rank_limits(limits: KnownSourceLimits) -> tuple[float, ...]:
-    return limits.max_strength_cps, limits.source_count, limits.radius_m, limits.is_recurring
+def _rank_strictness(known: KnownSource) -> tuple[tuple[float, ...], float, float, str]:
+    """Return a key without ties, which is lowest for the strictest registration."""
+    limits = known.limits
+    bounds = limits.max_strength_cps, limits.source_count, limits.radius_m, limits.is_recurring
+    return bounds, limits.expires_at, known.created_at, known.id
 
 
 def record_lost_sightings(sightings: Iterable[Sighting], log: OperatorLog) -> Iterator[Record]:

@@ -107,7 +107,7 @@ class KnownSourceRegistry:
                     endings=(*versions[index + 1 :], *filter(None, [revocation])),
                 )
             )
-            seen_ids = (key.rpartition("@")[0] for key in (seen.sequences if seen else ()))
+            seen_ids = seen.list_incident_ids() if seen else ()
             for incident_id in (*seen_ids, *(record.covers or ())):
                 self._ids_by_incident[incident_id].add(known_source_id)
         limits = self._registrations[-1].limits

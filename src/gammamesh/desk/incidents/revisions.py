@@ -45,6 +45,9 @@ class Revision(Struct, frozen=True, kw_only=True):
     epochs: dict[str, int] = {}
     known_sources: tuple[str, ...] = ()
 
+    def list_incident_ids(self) -> list[str]:
+        return [key.rpartition("@")[0] for key in self.sequences]
+
     def get_seen_sequence(self, sighting: Sighting) -> int:
         """A later epoch may reuse the sequences that were seen, for other evidence."""
         sequence = self.sequences.get(sighting.key, 0)

@@ -72,6 +72,7 @@ class IncidentSupervisor:
         self._escalation_s = outbox.escalation_s
         self._refetch_deadline = time.monotonic() + self._escalation_s
         self._unannounced_ids: set[str] = set()
+        self._uncorrected_ids: set[str] = set()
         self._simulated_ids: set[str] = set()
         notices = () if outbox.is_simulated else outbox.notices.values()
         self._start_records = list(record_simulation_end(notices, log))
@@ -157,6 +158,7 @@ class IncidentSupervisor:
     def _refresh_board(self) -> bool:
         changed_ids = self._board.refresh(self.known_sources, self.acceptances, time.time())
         self._unannounced_ids.update(changed_ids)
+        self._uncorrected_ids.update(changed_ids)
         return bool(changed_ids)
 
     async def run(self) -> None:
@@ -168,7 +170,8 @@ class IncidentSupervisor:
     async def update_incidents(self) -> None:
         """Apply what no request causes: corrections, escalations, expiries and renewed notices."""
         log, known_sources = self._log, self.known_sources.list_valid(time.time())
-        entries = [self._board.entries[key] for key in self._board.open_incidents]
+        ids, self._uncorrected_ids = {*self._uncorrected_ids, *self._board.open_incidents}, set()
+        entries = list(filter(None, map(self._board.entries.get, sorted(ids))))
         await log.merge(list(revoke_void_acceptances(entries, log)))
         await log.merge(list(revoke_overruled_registrations(entries, known_sources, log)))
         await log.merge(list(replace_machine_zones(known_sources, log)))

@@ -1,0 +1,83 @@
+"""Records that meet only after their incident has closed, or whose main limits are equal."""
+
+import pytest
+from msgspec.structs import replace
+
+from gammamesh.model.decision import Acceptance
+from tests.desk.test_known_sources import CLINIC
+from tests.desk.virtual_desk import VirtualDesk
+
+ACCEPTANCE = Acceptance(key=7, x_m=100, y_m=120, radius_m=15, time_s=10_000)
+
+
+@pytest.fixture
+def desks(clock):
+    desks = VirtualDesk(clock, 0), VirtualDesk(clock, 1)
+    for desk in desks:
+        desk.report(after_s=0)
+    return desks
+
+
+def quiet_source(desk, action="registration", limits=CLINIC):
+    desk.clock.time_s += 1
+    seen = desk.board.find_entry("a").revision if action != "covers" else None
+    if action == "acceptance":
+        return desk.append_record(action, "a", seen=seen, acceptance=ACCEPTANCE, regions=(0,))
+    fields = {"limits": limits, "seen": seen, "covers": ("a",), "sequences": dict(desk.sequences)}
+    return desk.append_record("known_source", **fields)
+
+
+def exchange_records(desks):
+    """Return each desk's revocations."""
+    for desk, other in (desks, desks[::-1]):
+        desk.copy_records(other)
+    for desk in desks:
+        desk.update()
+    return [desk.log.by_kind["revocation"] for desk in desks]
+
+
+@pytest.mark.parametrize("action", ["registration", "covers", "acceptance"])
+@pytest.mark.parametrize("is_closed", [False, True])
+@pytest.mark.parametrize("is_concurrent", [False, True])
+def test_a_resolved_threat_overrules_what_did_not_see_it(desks, action, is_closed, is_concurrent):
+    first, second = desks
+    threat = first.respond("a", "threat")
+    if is_concurrent:
+        quiet_source(second, action)
+    first.clock.time_s += 1
+    first.respond("a", "resolved")
+    if not is_concurrent:
+        exchange_records(desks)
+        quiet_source(second, action)
+    for desk in desks:
+        if is_closed:
+            desk.drop_all()
+        desk.update()
+    for revocations in exchange_records(desks):
+        assert [item.overruled_by for item in revocations] == [threat.id] * is_concurrent
+
+
+@pytest.mark.parametrize("expires_at", [CLINIC.expires_at - 60, CLINIC.expires_at])
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_one_of_two_equally_strong_registrations_stands(desks, expires_at, is_closed):
+    earlier = quiet_source(desks[0])
+    later = quiet_source(desks[1], limits=replace(CLINIC, expires_at=expires_at))
+    for desk in desks if is_closed else ():
+        desk.drop_all()
+        desk.respond("a", "innocent")
+        assert desk["a"].state == "closed"
+    overruled = earlier if expires_at < CLINIC.expires_at else later
+    for revocations in exchange_records(desks):
+        assert [item.subject for item in revocations] == [overruled.id]
+
+
+def test_a_late_revocation_reopens_no_visit_that_has_closed(desks):
+    first, second = desks
+    quiet_source(second, limits=replace(CLINIC, is_recurring=True))
+    for disposition in ("threat", "resolved"):
+        first.respond("a", disposition)
+    for incident_id in "bc":
+        second.drop_all()
+        second.report(incident_id, after_s=100)
+    second.copy_records(first)
+    assert (second["b"].state, second["c"].needs_attention) == ("closed", True)
