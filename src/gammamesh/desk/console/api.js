@@ -6,6 +6,7 @@ const RESOURCE_RETRY_MS = 10_000;
 const MAX_RESOURCE_COUNT = 100;
 /** A browser has six connections to a desk. The overview and the operator's actions need theirs. */
 const MAX_LOADING_COUNT = 3;
+const SLOT_POLL_INTERVAL_MS = 100;
 /** A view asks for each of its resources at least once a second. */
 const UNUSED_TIMEOUT_MS = 2000;
 
@@ -39,6 +40,22 @@ export async function sendRequest(path, options = {}) {
 
 export async function requestJson(path, options) {
   return (await sendRequest(path, options)).json();
+}
+
+/** Plots wait for the radio, and all tabs share the connections, so they share the limit too. */
+async function requestPlot(path, options) {
+  for (;;) {
+    for (let index = 0; index < MAX_LOADING_COUNT; index++) {
+      const value = await navigator.locks.request(
+        `plot-${index}`,
+        { ifAvailable: true },
+        (lock) => lock && requestJson(path, options),
+      );
+      if (value) return value;
+    }
+    await new Promise((resolve) => setTimeout(resolve, SLOT_POLL_INTERVAL_MS));
+    options.signal.throwIfAborted();
+  }
 }
 
 export class ResourceCache {
@@ -82,7 +99,8 @@ export class ResourceCache {
     const timer = setTimeout(() => controller.abort(), RESOURCE_TIMEOUT_MS);
     this.#loading.set(entry, controller);
     try {
-      entry.value = await requestJson(path, { signal });
+      const request = /\/counts(\?|$)/.test(path) ? requestPlot : requestJson;
+      entry.value = await request(path, { signal });
       Object.assign(entry, { error: null, loadedPath: path });
     } catch (error) {
       if (entry.loadedPath !== path) entry.value = undefined;
