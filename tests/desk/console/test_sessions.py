@@ -148,3 +148,42 @@ def test_signing_out_asks_about_text_under_another_name(screen):
     expect(get_message(page)).to_have_value("")
     page.get_by_role("button", name="Sign out").click()
     expect(page.locator("dialog[open]")).to_contain_text("under the name Operator 1")
+
+
+def test_the_link_to_the_other_desk_does_not_sign_in_after_a_sign_out(paired_screen):
+    page = paired_screen[0].page
+    page.evaluate(
+        "() => { const open = window.open; window.urls = [];"
+        "window.open = (...values) => urls.push(values[0]) && open(...values); }"
+    )
+    open_other_desk(page).close()
+    (url,) = page.evaluate("urls")
+    assert CREDENTIALS.operator_token not in url
+    sign_out(page)
+    page.goto(url)
+    expect(page.locator("#sign-in")).to_be_visible()
+
+
+def test_a_tab_opened_from_the_other_desk_has_no_earlier_name_or_draft(paired_screen):
+    page = paired_screen[0].page
+    open_handover(page).fill("Crane is blocked")
+    other = open_other_desk(page)
+    get_message(page).fill("")
+    page.locator("#top-bar .operator").click()
+    enter_operator_name(page, "B")
+    expect(other.locator("#top-bar .operator")).to_have_text("B")
+    third = open_other_desk(other)
+    assert third.locator("#top-bar .operator").inner_text() == "B"
+    assert "Crane" not in third.evaluate("JSON.stringify(sessionStorage)")
+
+
+def test_text_typed_without_a_name_is_added_to_that_names_draft(screen):
+    page = screen.page
+    open_handover(page).fill("Crane is blocked")
+    screen.desk.post_action("/api/handover")
+    expect(page.locator("#top-bar .operator")).to_have_text("Enter your name")
+    get_message(page).fill("Gate 4 too")
+    page.locator("#top-bar .operator").click()
+    enter_operator_name(page, "Operator 1")
+    expect(page.locator("#top-bar .operator")).to_have_text("Operator 1")
+    assert get_message(page).input_value() == "Crane is blocked\nGate 4 too"

@@ -15,13 +15,19 @@ function storeDrafts() {
   sessionStorage.setItem(STORAGE_KEY, JSON.stringify({ author, drafts }));
 }
 
+const joinTexts = (...drafts) => drafts.flatMap((draft) => draft?.text || []).join("\n");
+
 /** Show only the drafts of `name`, which is null until one is entered. */
 export function selectDraftAuthor(name) {
   if ((name ?? NO_AUTHOR) === author) return;
   const adopted = author === NO_AUTHOR ? edited : [];
   draftsByAuthor.delete(NO_AUTHOR);
   author = name ?? NO_AUTHOR;
-  edited = new Map([...(draftsByAuthor.get(author) ?? []), ...adopted]);
+  edited = new Map(draftsByAuthor.get(author));
+  for (const [key, draft] of adopted) {
+    const text = joinTexts(edited.get(key), draft);
+    edited.set(key, text && key !== "search" ? { ...draft, text } : draft);
+  }
   storeDrafts();
 }
 
@@ -81,9 +87,9 @@ export function finishDraft(key, submitted) {
 /** Append the text of the draft `sourceKey`, whose form no longer exists, to that of `key`. */
 export function moveDraftText(sourceKey, key) {
   if (!edited.has(sourceKey)) return;
-  const texts = [getDraft(key).text, getDraft(sourceKey).text];
+  const text = joinTexts(getDraft(key), getDraft(sourceKey));
   deleteDraft(sourceKey);
-  updateDraft(key, { text: texts.filter(Boolean).join("\n") });
+  updateDraft(key, { text });
 }
 
 export function saveInput({ target }) {

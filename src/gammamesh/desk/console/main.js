@@ -8,7 +8,7 @@ import { updateChildren } from "./dom.js";
 import { clearDraftDefaults, finishDraft, getDraft, restoreDrafts, saveInput } from "./drafts.js";
 import { guardUpdate, lockControl, rejectUnintendedClick } from "./guard.js";
 import { MapView } from "./map/view.js";
-import { expireSession, followSignOuts, storeToken, updateOperator } from "./session.js";
+import { adoptOpenerSession, expireSession, followSignOuts, storeToken, updateOperator } from "./session.js";
 import { enableSound, setSound } from "./sound.js";
 import { changes, expireVerdicts, followOverview, notifyChange, sleep, state } from "./state.js";
 import { renderBanner, summarizeSite } from "./views/banner.js";
@@ -183,6 +183,7 @@ function showRefusal(error) {
 }
 
 async function runConsole() {
+  await adoptOpenerSession();
   attachListeners();
   adoptRoute();
   await expireSession();

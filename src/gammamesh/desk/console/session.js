@@ -5,13 +5,16 @@ import { notifyChange, sleep, state } from "./state.js";
 
 const POPUP_TIMEOUT_MS = 3000;
 const POPUP_POLL_INTERVAL_MS = 50;
+const SESSION_TIMEOUT_MS = 5000;
+const SESSION_FRAGMENT = "#session";
+const SESSION_KEYS = ["token", "operator-entry"];
 
 const channel = new BroadcastChannel("session");
 /** They receive a sign-out even while their desk is down. */
 const linkedWindows = [window.opener].filter(Boolean);
 
 function clearSession() {
-  for (const key of ["token", "operator-entry", "sign-out-count"]) sessionStorage.removeItem(key);
+  for (const key of [...SESSION_KEYS, "sign-out-count"]) sessionStorage.removeItem(key);
   deleteAllDrafts();
 }
 
@@ -42,10 +45,30 @@ export function updateOperator() {
   selectDraftAuthor(state.operator);
 }
 
-/** The desks of a site accept the same tokens. A fragment is never sent to a server. */
+/** The desks of a site accept the same tokens. A URL would keep one in the browser's history. */
 export function openPeer(url) {
-  const fragment = new URLSearchParams({ token: sessionStorage.getItem("token") });
-  linkedWindows.push(window.open(`${url}#${fragment}`, "_blank"));
+  const [tab, { origin }] = [window.open(url + SESSION_FRAGMENT, "_blank"), new URL(url)];
+  linkedWindows.push(tab);
+  addEventListener("message", ({ source, data }) => {
+    if (source !== tab || data !== SESSION_FRAGMENT) return;
+    tab.postMessage({ session: SESSION_KEYS.map((key) => sessionStorage.getItem(key)) }, origin);
+  });
+}
+
+/** In a tab from `openPeer`, replace the copied sessionStorage with the opener's token and name. */
+export async function adoptOpenerSession() {
+  if (location.hash !== SESSION_FRAGMENT || !window.opener) return;
+  clearSession();
+  const session = await new Promise((resolve) => {
+    addEventListener("message", ({ source, data }) => {
+      if (source === window.opener && data?.session) resolve(data.session);
+    });
+    setTimeout(resolve, SESSION_TIMEOUT_MS, []);
+    window.opener.postMessage(SESSION_FRAGMENT, "*");
+  });
+  for (const [index, key] of SESSION_KEYS.entries())
+    if (session[index]) sessionStorage.setItem(key, session[index]);
+  history.replaceState(null, "", "#/map");
 }
 
 /** A sign-out names this digest, so a page without the token cannot silence a console. */
