@@ -95,3 +95,12 @@ def test_an_upgraded_desk_copies_the_fields_and_records_that_it_had_omitted(crea
     first.stop()
     second.restart()
     assert second.get_json("/api/records")["records"] == expected
+
+
+def test_later_records_do_not_hide_that_a_record_has_no_copy(desk):
+    desk.publish(build_decision(0, 1, build_source("0-1")))
+    ids = [desk.post_action("/api/incidents/0-1/disposition", disposition="threat")["id"]]
+    ids += [desk.post_action("/api/handover", name)["id"] for name in "AB"]
+    build_record = desk.desk.log.build_record
+    desk.merge_records([build_record("note", "", "system", None) for _ in range(250)])
+    assert desk.get_json("/api/overview")["unreplicated_record_ids"] == ids

@@ -24,7 +24,6 @@ from gammamesh.desk.service import Desk
 from gammamesh.model.decision import Cause, Reason, Verdict
 
 HEALTH_LIFETIME_S = 1.0
-MAX_UNREPLICATED_COUNT = 200
 
 
 class RegionRow(msgspec.Struct, array_like=True, gc=False):
@@ -61,7 +60,7 @@ class HealthSummary(msgspec.Struct):
 
 
 class Overview(msgspec.Struct, kw_only=True):
-    """`revision` changes with every decision and record. `regions` is indexed by region.
+    """`revision` changes with every decision, record and restart. `regions` is indexed by region.
 
     `incidents` are in order of danger. Only this desk holds `unreplicated_record_ids`.
     `handover_counts` has the number of handovers that each operator has signed.
@@ -116,7 +115,7 @@ class OverviewCache:
                 health=self._summarize_health(snapshot),
                 problems=desk.list_problems(),
                 peers=desk.list_peers(),
-                unreplicated_record_ids=desk.log.list_unreplicated_ids(MAX_UNREPLICATED_COUNT),
+                unreplicated_record_ids=desk.log.list_unreplicated_ids(),
                 handover_counts=Counter(item.operator for item in desk.log.by_kind["handover"]),
             )
             self._data = msgspec.json.encode(overview)

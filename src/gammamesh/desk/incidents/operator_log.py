@@ -108,12 +108,11 @@ class OperatorLog:
             or self._offsets[self.resolve_id(record.id)] < self.replicated_count
         )
 
-    def list_unreplicated_ids(self, max_count: int) -> list[str]:
-        """Return the newest operators' records that only this desk holds."""
-        records = self.records[max(self.replicated_count, len(self.records) - max_count) :]
+    def list_unreplicated_ids(self) -> list[str]:
+        """Return the operators' records that only this desk holds."""
         return [
             record.id
-            for record in records
+            for record in self.records[self.replicated_count :]
             if record.operator != SYSTEM_OPERATOR and not self.is_replicated(record)
         ]
 
