@@ -208,3 +208,11 @@ def test_revision_with_a_huge_integer_is_refused(desk):
     revision = decode_revision(desk.get_json("/api/incidents/0-1")["revision"])
     body = {"operator": "A", "revision": encode_revision(replace(revision, epochs={"x": 2**70}))}
     assert desk.http.post("/api/incidents/0-1/acknowledge", json=body).status_code == 422
+
+
+def test_a_restarted_desk_repeats_no_revision_of_the_overview(desk):
+    """The console reloads its other documents only when that number changes."""
+    desk.post_action("/api/handover")
+    revision = desk.get_json("/api/overview")["revision"]
+    desk.restart()
+    assert desk.get_json("/api/overview")["revision"] > revision

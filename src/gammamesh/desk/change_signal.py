@@ -6,8 +6,8 @@ from collections.abc import Callable
 
 
 class ChangeSignal:
-    def __init__(self) -> None:
-        self.revision = 0
+    def __init__(self, revision: int = 0) -> None:
+        self.revision = revision
         self._event = asyncio.Event()
 
     def notify(self) -> None:

@@ -78,7 +78,8 @@ class IncidentSupervisor:
         self._start_records = list(record_simulation_end(notices, log))
         self._outbox_lock = asyncio.Lock()
         self._renewal_time = time.monotonic()
-        self.changed = ChangeSignal()
+        # Consoles cache by this revision, so a restart must not repeat its values.
+        self.changed = ChangeSignal(int(self._started_at * 1e6))
         self._index_known_sources()
         self._index_acceptances()
         self._add_lost_sightings(log.by_kind["lost_sighting"])
