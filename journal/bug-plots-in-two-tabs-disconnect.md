@@ -5,4 +5,4 @@
 - **Cause:** The limit of three requests was for each tab, but the six connections are the browser's.
 - **Fix:** Each plot holds one of three Web Locks, which a desk's tabs share.
 - **Cost:** A plot can wait for another tab's.
-- **Test:** `tests/desk/console/test_outages.py`, `test_plots_in_two_tabs_leave_the_overview_a_connection`.
+- **Test:** `tests/desk/console/test_outages.py`, `test_plots_in_several_tabs_leave_the_overview_a_connection`.

@@ -282,23 +282,24 @@ def test_desk_without_contact_since_its_start_claims_no_report(page, desk):
     expect(screen.panel).to_contain_text("No leader has reported since this desk started")
 
 
-def test_plots_in_two_tabs_leave_the_overview_a_connection(screen, monkeypatch):
-    open_requests = set()
-    screen.page.context.on("request", lambda request: open_requests.add(request))
-    screen.page.context.on("requestfailed", lambda request: open_requests.discard(request))
+def test_plots_in_several_tabs_leave_the_overview_a_connection(screen, monkeypatch):
+    requests, is_answered = [], []
 
-    async def wait_for_region(*_, **__):
-        await asyncio.sleep(3600)
+    async def wait_for_region(*arguments, **_):
+        requests.append(arguments)
+        while not is_answered:
+            await asyncio.sleep(0.1)
 
     monkeypatch.setattr(screen.desk.desk.readings, "fetch_readings", wait_for_region)
-    sources = [build_alarm_source(f"0-2.{index}", x_m=60.0 * index) for index in range(1, 7)]
+    sources = [build_alarm_source(f"0-2.{index}", x_m=60.0 * index) for index in range(1, 5)]
     screen.publish(*sources)
-    screens = screen, Screen(screen.page.context.new_page(), screen.desk)
-    for index, source in enumerate(sources):
-        tab = screens[index // 3]
-        tab.open_view(f"incident/{source.incident}")
-        tab.page.wait_for_timeout(500)
-    assert sum("/counts" in request.url for request in open_requests) < 5  # One may be ending.
-    screen.publish(build_alarm_source("1-2", x_m=900.0), region=1)
-    for tab in screens:
-        expect(tab.get_counter("alarm")).to_have_text("2")
+    for source in sources:
+        page = screen.page.context.new_page()
+        open_console(page, screen.desk.url, CREDENTIALS.viewer_token)
+        with page.expect_response(f"**/api/incidents/{source.incident}/history"):
+            page.goto(f"{screen.desk.url}/#/incident/{source.incident}")
+    wait_until(lambda: len(requests) >= 3)
+    page.wait_for_timeout(1000)
+    assert len(requests) == 3
+    with page.expect_request(f"**/api/incidents/{sources[-1].incident}/counts*"):
+        is_answered.append(True)
