@@ -24,12 +24,7 @@ def test_continuous_invalid_lines_are_released():
     assert sum(map(len, released)) >= 9
 
 
-OPEN_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-status-lines-misdate-counts.md"
-)
-
-
-@pytest.mark.parametrize("status_lines", [[], pytest.param([NO_READING], marks=OPEN_BUG)])
+@pytest.mark.parametrize("status_lines", [[], [NO_READING], [NO_READING] * 5])
 def test_status_lines_in_a_burst_do_not_shift_counts(status_lines):
     assembler = BurstAssembler(0.0)
     assembler.add_counts([31], 1.0)
@@ -40,7 +35,7 @@ def test_status_lines_in_a_burst_do_not_shift_counts(status_lines):
     assert lines == [(32, 2), (33, 3), (34, 4), (35, 5)]
 
 
-@pytest.mark.parametrize("has_status_lines", [False, pytest.param(True, marks=OPEN_BUG)])
+@pytest.mark.parametrize("has_status_lines", [False, True])
 def test_timely_counts_after_a_silence_keep_their_seconds(has_status_lines):
     events = [(1.0, 1), *((float(second), second) for second in range(21, 60))]
     events += [(second + 0.5, NO_READING) for second in range(21, 60)] * has_status_lines
@@ -50,3 +45,33 @@ def test_timely_counts_after_a_silence_keep_their_seconds(has_status_lines):
             lines += assembler.release_counts()
         lines += assembler.add_counts([count], now)
     assert max(abs(count - time_s) for count, time_s in lines if count != NO_READING) < 1
+
+
+def date_events(events):
+    """Return the time of each count in `events`, which are (arrival time, count)."""
+    assembler, lines = BurstAssembler(0.0), []
+    for now, count in events:
+        if assembler.deadline <= now:
+            lines += assembler.release_counts()
+        lines += assembler.add_counts([count], now)
+    return {count: time_s for count, time_s in lines + assembler.release_counts() if count >= 0}
+
+
+@pytest.mark.parametrize("offsets_s", [[-0.01], [0.01], [0.2], [0.55], [0.3, 0.7]])
+@pytest.mark.parametrize("lost_seconds", [(), (10,), (10, 11, 12)])
+@pytest.mark.parametrize("stall_end_s", [10, 20.1])
+def test_status_lines_misdate_no_count_after_a_loss_or_stall(offsets_s, lost_seconds, stall_end_s):
+    seconds = [second for second in range(1, 30) if second not in lost_seconds]
+    events = [(second, second) for second in seconds]
+    events += [(second + offset_s, NO_READING) for second in seconds for offset_s in offsets_s]
+    times_s = date_events(
+        (stall_end_s if 10 <= now < stall_end_s else now, count) for now, count in sorted(events)
+    )
+    assert list(times_s.values()) == pytest.approx(list(times_s), abs=0.2)
+    if stall_end_s == 10 or not lost_seconds:
+        assert len(times_s) >= len(seconds) - 2
+
+
+def test_a_corrupt_line_in_a_complete_burst_keeps_its_second():
+    events = [(1, 1), (2, 2), (6, 3), (6, NO_READING), (6, 5), (6, 6), (7, 7)]
+    assert date_events(events) == {count: count for count in (1, 2, 3, 5, 6, 7)}

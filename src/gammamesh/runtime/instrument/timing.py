@@ -3,6 +3,7 @@
 import math
 
 from gammamesh.model.reading import NO_READING
+from gammamesh.runtime.logs import log_event
 
 MAX_LATENESS_S = 0.5
 BURST_GAP_S = 0.6
@@ -14,41 +15,76 @@ DatedCount = tuple[int, float]
 
 
 class BurstAssembler:
-    """A line that arrives on time is released at once. A late one waits for the rest of its burst.
+    """A count that arrives on time is released at once. A late one waits for the rest of its burst.
 
+    NO_READING stands for a second if it is a missing or corrupt count, and for none if it is a
+    status line. Only the length of the silence before a burst tells which.
     Call `release_counts` at `deadline`.
     """
 
     def __init__(self, now: float) -> None:
         self.deadline = math.inf
         self._counts: list[int] = []
-        self._arrived_at = now
-        self._last_ended_at = now - MAX_FIRST_BURST_S
+        self._arrived_at = self._count_arrived_at = now
+        self._last_ended_at = self._known_ended_at = now - MAX_FIRST_BURST_S
+        self._has_status_lines = False
 
     def add_counts(self, counts: list[int], now: float) -> list[DatedCount]:
+        if now >= self.deadline and set(self._counts) == {NO_READING}:
+            return self.release_counts() + self.add_counts(counts, now)
+        waiting_count = len(self._counts)
         self._counts += counts
-        # Text that leaves no second for itself, such as a status line, is no missing reading.
-        while (
-            NO_READING in self._counts
-            and self._last_ended_at + len(self._counts) - now > MAX_LATENESS_S
-        ):
+        # Text that leaves no second for itself is a status line.
+        while NO_READING in self._counts and self._compute_lateness_s(now) < -MAX_LATENESS_S:
             self._counts.remove(NO_READING)
-        if not self._counts:
+            self._has_status_lines = True
+        if _has_counts(counts):
+            self._count_arrived_at, self.deadline = now, now + BURST_GAP_S
+        elif len(self._counts) > waiting_count:
+            # Status lines between regular counts must not keep a burst open.
+            self.deadline = min(self.deadline, now + BURST_GAP_S)
+        else:
             return []
-        self._arrived_at, self.deadline = now, now + BURST_GAP_S
-        expected_at = self._last_ended_at + len(self._counts)
-        if now - expected_at > MAX_LATENESS_S:
+        self._arrived_at = now
+        if self._compute_lateness_s(now) > MAX_LATENESS_S or NO_READING in self._counts:
             return []
-        if self._counts == [NO_READING]:
-            return []  # A count may follow it within the same second, before `deadline`.
-        if len(self._counts) > 1:
-            # The burst fills the silence before it, so it continues the earlier lines' phase.
-            self._arrived_at = min(now, expected_at)
         return self.release_counts()
 
     def release_counts(self) -> list[DatedCount]:
-        """Date the waiting counts to consecutive seconds that end at the last one's arrival."""
+        """Date the waiting counts to consecutive seconds that end at the last one's arrival.
+
+        Those before a NO_READING that may be a status line have no known second, and are dropped.
+        """
+        lateness_s = self._compute_lateness_s(self._arrived_at)
         counts, self._counts, self.deadline = self._counts, [], math.inf
+        has_counts = _has_counts(counts)
+        if not has_counts:
+            # A status line may come at any phase of the counts' seconds.
+            self._arrived_at = self._last_ended_at + round(self._arrived_at - self._last_ended_at)
+        elif len(counts) > 1 and lateness_s <= MAX_LATENESS_S:
+            # The burst fills the silence before it, so it continues the earlier lines' phase.
+            self._arrived_at -= max(lateness_s, 0)
+        is_ambiguous = self._has_status_lines or lateness_s > MAX_LATENESS_S
+        if is_ambiguous and has_counts and NO_READING in counts:
+            first_index = len(counts) - counts[::-1].index(NO_READING)
+            if dropped_count := first_index - counts.count(NO_READING):
+                log_event("counts_are_undated", dropped_count=dropped_count)
+            counts = counts[first_index:]
+            self._arrived_at = min(self._arrived_at, self._count_arrived_at)
+        if has_counts or not is_ambiguous:
+            self._known_ended_at = self._arrived_at
         self._last_ended_at = self._arrived_at
         first_ended_at = self._arrived_at - len(counts) + 1
         return [(count, first_ended_at + index) for index, count in enumerate(counts)]
+
+    def _compute_lateness_s(self, now: float) -> float:
+        """Return `now` less the time at which the last waiting line was due.
+
+        Counts follow the last line that is known to have stood for a second.
+        """
+        ended_at = self._known_ended_at if _has_counts(self._counts) else self._last_ended_at
+        return now - ended_at - len(self._counts)
+
+
+def _has_counts(counts: list[int]) -> bool:
+    return any(count != NO_READING for count in counts)
