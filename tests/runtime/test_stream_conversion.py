@@ -192,3 +192,20 @@ def test_a_total_that_pauses_after_a_silence_is_not_sent_as_counts(value):
 @given(st.lists(st.integers(NO_READING, 3) | st.integers(0, MAX_COUNT), max_size=150))
 def test_arbitrary_values_give_valid_counts(values):
     assert all(0 <= count <= MAX_COUNT for count in convert(values).values())
+
+
+@pytest.mark.parametrize("first_value", [NO_READING, 0, 40, 5_000_000])
+@pytest.mark.parametrize("rest_s", [25, 140])
+def test_a_total_that_rests_at_the_start_is_converted_once_it_rises(first_value, rest_s):
+    for seed in range(5):
+        counts = draw_counts(seed, size=200)
+        sent = convert([first_value] * rest_s + (max(first_value, 0) + counts.cumsum()).tolist())
+        later = {index - rest_s: count for index, count in sent.items() if index >= rest_s}
+        assert later == {index: counts[index] for index in range(1, len(counts))}
+
+
+@pytest.mark.parametrize("factor", [1, 60])
+def test_counts_after_a_saturated_start_are_exact(factor):
+    counts = draw_counts(0, size=60)
+    sent = convert(factor * np.append([4095] * 30, counts))
+    assert [sent[30 + index] for index in range(60)] == counts.tolist()

@@ -27,7 +27,10 @@ from gammamesh.runtime.logs import log_event
 MIN_LINE_COUNT, RECENT_LINE_COUNT, MAX_LINE_COUNT = 4, 32, 128
 """Lines that decide at the start, after a refusal, and at the latest."""
 CONSTANT_LINE_COUNT = 20
-"""A constant may be a saturated counter, so it is sent after this many lines."""
+"""A constant may be a saturated counter, so it is sent after this many lines.
+
+It shows no format, so the lines are held again once the value changes.
+"""
 EXCLUDED_NATS, FOUND_NATS, CHANGED_NATS = -6.0, 12.0, 24.0
 """Odds that exclude another format, that find one, and that end a stream of counts."""
 MIN_FALL_COUNT, MIN_FALL_SHARE = 2, 0.25
@@ -76,6 +79,7 @@ class StreamConverter:
         self._format = StreamFormat.COUNTS
         self._is_holding = True
         self._level = 0.0
+        self._is_format_assumed = False
         self._lines: deque[DatedCount] = deque(maxlen=MAX_LINE_COUNT)
 
     def convert_line(self, value: int, ended_at: float) -> list[DatedCount]:
@@ -140,6 +144,9 @@ class StreamConverter:
             self._lines.clear()
         counts = self._convert(list(self._lines))
         values = [value for value, _ in counts if value != NO_READING]
+        self._is_format_assumed = (
+            found is StreamFormat.COUNTS and len(set(values[-CONSTANT_LINE_COUNT:])) <= 1
+        )
         self._level = self._level or sum(values) / max(len(values), 1)
         return counts
 
@@ -157,6 +164,8 @@ class StreamConverter:
             return True
         if lines[-1][0] == NO_READING:
             return False
+        if self._is_format_assumed:
+            return values[-2:-1] != values[-1:]
         if self._format is StreamFormat.TIMES_60:
             return values[-1] % MINUTE_S != 0
         if self._format is StreamFormat.TOTAL:
