@@ -16,8 +16,9 @@ Rows may be in any order, and only the hour that repeats in autumn was checked f
 `check_clock_wraps` refuses a step of one detector's rows between the hours 12 and 1 that runs against the adjacent steps, and that
 would be one interval on a 12-hour clock.
 
-A log that crosses midnight and ends before 01:00 still reads as a gap of 12 hours: the same bytes are a valid 24-hour log.
-A wrap that falls between two files or blocks for every detector is not seen.
+That missed a wrap between two files or blocks, where hourly rotation puts every one, and a wrap at midnight alone. A further tester
+lost a source to it. `ClockUsage` takes the times of the whole log, in any order. It refuses one that has only the hours 1 to 12 and no AM or PM,
+if a 12-hour clock would close a gap to within one step between rows. A 24-hour log with exactly such a gap is refused too.
 
 ## What failed
 
@@ -30,4 +31,4 @@ Independent testers showed both. `tests/planning/test_count_order.py` has their 
 ## Test
 
 `tests/planning/test_count_times.py`: `test_12_hour_clock_without_am_or_pm_is_refused`, and its control
-`test_log_or_outage_from_hour_1_to_hour_12_is_read`.
+`test_log_or_outage_from_hour_1_to_hour_12_is_read`. The last two tests of `tests/planning/test_count_order.py` have several files.

@@ -16,8 +16,9 @@ Empty cells past the header's width were always taken for trailing delimiters.
 `count_cells` keeps them if the row is longer than both the header with its trailing delimiters and the first decile of its block,
 fills a later column than such rows do, and has two adjacent numbers. The row is then skipped and reported, or refused in a site or hosts file.
 
-If nine tenths of a block's rows are shifted, it still passes, and so does a shifted row with an empty last column that most
-others fill, or under a header that ends with a delimiter. The same bytes are a valid file from a writer that ends each row with a delimiter.
+Under a header that ends with a delimiter, the longer row must have `d,ddd`, starting in a column that is read. If every row that exceeds the
+header has one, all count as shifted: in a site file if they have a third adjacent number, and in a count file if the leading
+cell repeats as thousands do. This also refuses a valid site whose rows all look like `a,100,200,4,`; the message names the trailing delimiter.
 With a numeric id, `7,512,HIGH,` among `7,301,` may be a shifted row, so it is skipped and reported.
 
 ## What failed

@@ -237,10 +237,7 @@ def test_an_optional_last_field_in_most_rows_loses_none(directory):
     assert len(read_lines(directory, f"{LONG_HEADER},note,", *rows)[1]) == len(rows)
 
 
-ALL_GROUPED = pytest.mark.xfail(strict=True, reason="journal/bug-grouped-number-shifts-row.md")
-
-
-@pytest.mark.parametrize("first_x_m", [920, pytest.param(1100, marks=ALL_GROUPED)])
+@pytest.mark.parametrize("first_x_m", [920, 1100])
 def test_grouped_coordinates_in_most_rows_are_refused(directory, first_x_m):
     path = directory / "site.csv"
     rows = [f"d{index},{first_x_m + 40 * index:,.1f},70," for index in range(10)]
@@ -249,8 +246,33 @@ def test_grouped_coordinates_in_most_rows_are_refused(directory, first_x_m):
         read_site(path)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-grouped-number-shifts-row.md")
 def test_a_grouped_count_under_a_header_with_a_trailing_delimiter_is_reported(directory):
     rows = [f"{row}," for row in list_rows()]
     rows[4] = f"{FIRST_S + 4},d0,1,523,"
     assert read_lines(directory, f"{LONG_HEADER},note,", *rows)[0].notes
+
+
+def test_grouped_counts_in_all_rows_are_refused(directory):
+    rows = [f"{FIRST_S + 60 * index},d0,{1950 + 11 * index:,}," for index in range(10)]
+    with pytest.raises(InputError, match="line 2: 5 cells, but the header has 4; quote values"):
+        read_lines(directory, f"{LONG_HEADER},note", *rows)
+
+
+def test_a_three_digit_last_field_before_a_trailing_delimiter_loses_no_row(directory):
+    rows = [f"{row},412," for row in list_rows()]
+    reader, readings = read_lines(directory, f"{LONG_HEADER},voltage", *rows)
+    assert (len(readings), reader.notes) == (len(rows), [])
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        ["id,x_m,y_m", "1,100,200,", "2,140,200,"],
+        ["id,x_m,y_m,place", "a,100,200,Gate,", "b,140,200,Quay,"],
+        ["id,x_m,y_m,height_m", "a,100,80,4,", "b,140,120,4,"],
+    ],
+)
+def test_a_site_with_trailing_delimiters_is_read(directory, lines):
+    path = directory / "site.csv"
+    path.write_text("\n".join(lines))
+    assert read_site(path).x_m.tolist() == [100, 140]

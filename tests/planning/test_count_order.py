@@ -6,7 +6,9 @@ from datetime import datetime, timedelta
 import pytest
 
 from gammamesh.model.errors import InputError
-from tests.planning.readings import LONG_HEADER, read_lines
+from gammamesh.planning.files.counts.format import CountFormat
+from gammamesh.planning.files.counts.reader import CountReader
+from tests.planning.readings import LONG_HEADER, SITE, read_lines
 
 PATTERNS = ["%Y-%m-%d %H:%M:%S", "%m/%d/%Y %I:%M:%S %p"]
 
@@ -60,3 +62,42 @@ def test_a_12_hour_table_by_detector_with_staggered_times_is_refused(tmp_path):
     ]
     with pytest.raises(InputError, match="wraps"):
         read_lines(tmp_path, LONG_HEADER, *rows)
+
+
+def read_files(directory, pattern, *file_minutes):
+    """Return the number of readings in one file for each range of minutes."""
+    paths = [directory / f"{index}.csv" for index in range(len(file_minutes))]
+    for path, minutes in zip(paths, file_minutes, strict=True):
+        rows = [format_row(60 * minute, "d0", pattern) for minute in minutes]
+        path.write_text("\n".join([LONG_HEADER, *rows, ""]))
+    batches = CountReader(paths, SITE, CountFormat()).read_batches()
+    return sum(len(batch.times_s) for batch in batches)
+
+
+@pytest.mark.parametrize(
+    "file_minutes",
+    [
+        (range(720, 780), range(780, 840)),
+        (range(780, 840), range(720, 780)),
+        (range(1380, 1470),),
+        (range(1380, 1440), range(1440, 1500), range(1500, 1560)),
+    ],
+)
+def test_a_12_hour_clock_that_wraps_between_files_or_at_midnight_is_refused(tmp_path, file_minutes):
+    with pytest.raises(InputError, match=r"\.csv, line 2: .*AM or PM"):
+        read_files(tmp_path, "%Y-%m-%d %I:%M:%S", *file_minutes)
+    for pattern in PATTERNS:
+        assert read_files(tmp_path, pattern, *file_minutes) == sum(map(len, file_minutes))
+
+
+@pytest.mark.parametrize(
+    "file_minutes",
+    [
+        (range(60, 400), range(400, 780)),
+        (range(60, 120), range(720, 770)),
+        (range(660, 720), range(2165, 2200)),
+        (range(540, 720), range(1980, 2160)),
+    ],
+)
+def test_morning_logs_on_a_24_hour_clock_are_read(tmp_path, file_minutes):
+    assert read_files(tmp_path, PATTERNS[0], *file_minutes) == sum(map(len, file_minutes))

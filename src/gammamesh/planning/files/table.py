@@ -5,7 +5,7 @@ import gzip
 import math
 import re
 import zlib
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import cached_property
@@ -28,6 +28,9 @@ NAME_PUNCTUATION_PATTERN = re.compile(r"[\W_]+")
 MISSING_MARKERS = ("", "-", "na", "n/a", "#n/a", "nan", "null", "none", "\\n")
 FORMULA_PATTERN = re.compile(r"'*[=+\-@]")
 ADJACENT_NUMBERS_PATTERN = re.compile(r"(^|,)[-+.\d]+,[-+.\d]")
+GROUPED_NUMBER_PATTERN = re.compile(r"-?[1-9]\d{0,2},\d{3}(\.\d+)?")
+THREE_NUMBERS_PATTERN = re.compile(r"(,[-+.\d]+){3},")
+"""Two coordinates and a further number. A row with fewer has no cell to spare for a group."""
 
 Row = tuple[int, list[str]]
 """(line number, cells without surrounding whitespace)."""
@@ -166,7 +169,8 @@ class Table(Header):
         for block in self.read_blocks(1 << 20):
             rows = list(self.parse_rows(self.close_quotes(block)))
             self.check_blank_lines(block, len(rows))
-            for (line, cells), cell_count in zip(rows, count_cells(self, rows), strict=True):
+            cell_counts = count_cells(self, rows, range(width - 1), _has_spare_numbers)
+            for (line, cells), cell_count in zip(rows, cell_counts, strict=True):
                 if cell_count > width:
                     raise self.build_error(line, describe_width(self, cell_count))
                 yield line, cells + [""] * (width - len(cells))
@@ -226,11 +230,22 @@ def open_table(
         raise InputError(f"{path}: {error.strerror}") from None
 
 
-def count_cells(table: Table, rows: list[Row]) -> list[int]:
+def _has_spare_numbers(rows: list[list[str]]) -> bool:
+    return all(THREE_NUMBERS_PATTERN.search(",".join(cells)) for cells in rows)
+
+
+def count_cells(
+    table: Table,
+    rows: list[Row],
+    number_columns: Sequence[int],
+    can_be_grouped: Callable[[list[list[str]]], bool],
+) -> list[int]:
     """Return each row's number of cells, without mere trailing delimiters past the header.
 
     An unquoted "1,523" leaves two adjacent numbers, makes its row longer than the header and other
     rows, and fills a later column than those do. The shortest tenth may be cut rows.
+    Where the header or the other rows are as long, it must start in one of `number_columns`. If
+    all rows that exceed the header have one there, `can_be_grouped` decides on their cells.
     """
     width = len(table.header)
     shapes = [(len(cells), len(_strip_empty_cells(cells))) for _, cells in rows]
@@ -238,11 +253,21 @@ def count_cells(table: Table, rows: list[Row]) -> list[int]:
     usual_count = counts[len(counts) // 10]
     filled_counts = [filled for count, filled in shapes if count == usual_count]
     usual_filled = min(median_low(filled_counts or [width]), width)
-    max_count = max(usual_count, table.header_cell_count)
+
+    def is_grouped(cells: list[str]) -> bool:
+        pairs = (table.delimiter.join(cells[column : column + 2]) for column in number_columns)
+        return any(map(GROUPED_NUMBER_PATTERN.fullmatch, pairs))
+
+    long_rows = [cells for _, cells in rows if len(cells) > table.header_cell_count]
+    is_all_grouped = all(map(is_grouped, long_rows)) and can_be_grouped(long_rows)
     cell_counts = []
     for (_, cells), (count, filled) in zip(rows, shapes, strict=True):
-        is_longer = count > max_count and filled > usual_filled
-        is_shifted = is_longer and ADJACENT_NUMBERS_PATTERN.search(",".join(cells))
+        is_longer = count > usual_count and filled > usual_filled
+        if count > table.header_cell_count:
+            has_numbers = is_longer and ADJACENT_NUMBERS_PATTERN.search(",".join(cells))
+            is_shifted = is_all_grouped or bool(has_numbers)
+        else:
+            is_shifted = is_longer and is_grouped(cells)
         cell_counts.append(count if is_shifted or filled > width else min(count, width))
     return cell_counts
 
@@ -256,9 +281,8 @@ def _strip_empty_cells(cells: list[str]) -> list[str]:
 
 def describe_width(header: Header, cell_count: int) -> str:
     cause = f"{cell_count} cell{'s' * int(cell_count > 1)}, but the header has {len(header.header)}"
-    return cause + "; quote values that contain the delimiter" * int(
-        cell_count > len(header.header)
-    )
+    advice = "; quote values that contain the delimiter, or remove a trailing one"
+    return cause + advice * int(cell_count > len(header.header))
 
 
 def split_line(text: str, delimiter: str) -> list[str]:

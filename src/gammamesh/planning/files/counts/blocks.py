@@ -2,6 +2,7 @@
 
 import functools
 import re
+from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack
 from pathlib import Path
@@ -108,10 +109,21 @@ def _split_block(table: Table, layout: Layout, lines: TextBlock) -> Block | None
         return None
     padded = [cells + [""] * (width - len(cells)) for _, cells in rows]
     arrays = {column: pa.array([cells[column] for cells in padded]) for column in layout.columns}
-    cell_counts = np.array(count_cells(table, rows))
+    columns = [item.position for item in layout.values if item.position + 1 not in arrays]
+    can_be_grouped = functools.partial(_has_steady_column, columns)
+    cell_counts = np.array(count_cells(table, rows, columns, can_be_grouped))
     return Block(
         layout, arrays, len(rows), table.get_decimal_separator(), rows.__getitem__, cell_counts
     )
+
+
+def _has_steady_column(columns: list[int], rows: list[list[str]]) -> bool:
+    """Return whether one of `columns` repeats one value in over a third of `rows`.
+
+    Thousands do. Poisson counts do only at rates that also give zeros, which start no group.
+    """
+    tallies = (Counter(cells[column] for cells in rows) for column in columns)
+    return any(max(tally.values(), default=0) > max(len(rows) / 3, 2) for tally in tallies)
 
 
 def _split_uniform_rows(table: Table, layout: Layout, lines: TextBlock) -> Block | None:

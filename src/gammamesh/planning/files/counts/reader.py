@@ -15,6 +15,7 @@ from gammamesh.model.site import Site
 from gammamesh.planning.files.counts.block_parser import BlockParser
 from gammamesh.planning.files.counts.blocks import Block, read_blocks
 from gammamesh.planning.files.counts.cells import CellError
+from gammamesh.planning.files.counts.clock_wraps import ClockUsage
 from gammamesh.planning.files.counts.detector_ids import DetectorIds
 from gammamesh.planning.files.counts.format import CountFormat
 from gammamesh.planning.files.counts.head import HeadFilter, is_sorted_by_detector
@@ -41,7 +42,7 @@ class CountReader:
         self.unread_columns: dict[str, None] = {}
         self._paths, self._detector_count, self._head_s = paths, len(site.ids), count_format.head_s
         self._vocabulary = Vocabulary(count_format.columns, self.ids)
-        self._time_parser = TimeParser(count_format)
+        self._time_parser, self._clock_usage = TimeParser(count_format), ClockUsage()
 
     def get_zone(self) -> tzinfo | None:
         """Return the zone in which to show the times, or None if the timestamps have none."""
@@ -75,6 +76,7 @@ class CountReader:
             omissions.check_file(is_complete=True)
         omissions.check_log(is_empty)
         self._time_parser.zone_usage.check_displacement()
+        self._clock_usage.check_wraps()
         self.notes = omissions.list_notes() + self._time_parser.zone_usage.list_notes()
 
     def _number_blocks(self, file_index: int) -> Iterator[tuple[int, Block]]:
@@ -94,6 +96,7 @@ class CountReader:
         if np.any(instants[0] < instants[1]):
             times_s = self._repeated_hours.choose_times(first_number, instants)
         with _locate_errors(block):
+            self._clock_usage.add_block(block, times_s)
             parser = BlockParser(block, self._time_parser, instants, times_s, omissions)
             return list(parser.build_batches())
 
