@@ -153,6 +153,19 @@ def test_calibration_counts_are_matched_by_id_in_a_revision(tmp_path, monkeypatc
     assert read_calibration(tmp_path / "plan", 1) == expected
 
 
+@pytest.mark.parametrize("strength_cps", [0, 5, 60])
+def test_a_source_that_arrives_during_the_counts_is_reported_once(tmp_path, strength_cps):
+    site = generate_site("grid", 200, 1)
+    x_m, y_m = site.x_m.mean(), site.y_m.mean()
+    rates_cps = np.full((600, 200), 30.0)
+    rates_cps[300:] += strength_cps * 25**2 / ((site.x_m - x_m) ** 2 + (site.y_m - y_m) ** 2 + 9)
+    np.save(tmp_path / "counts.npy", np.random.default_rng(1).poisson(rates_cps))
+    output = run_plan("plan --local --counts counts.npy")
+    arrivals = re.findall(r"arrives at second (\d+) .* of x (\S+) m, y (\S+) m", output)
+    expected = [300, x_m, y_m] if strength_cps else []
+    assert np.array(arrivals, float).ravel().tolist() == pytest.approx(expected, abs=20)
+
+
 def test_a_source_in_the_calibration_counts_is_reported_once(tmp_path):
     site = generate_site("grid", 200, 1)
     x_m, y_m = site.x_m.mean(), site.y_m.mean()

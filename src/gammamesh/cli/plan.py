@@ -19,6 +19,7 @@ from gammamesh.model.errors import InputError
 from gammamesh.model.reading import NO_READING
 from gammamesh.model.site import Site
 from gammamesh.planning.deployment.master import (
+    MasterPlan,
     check_unplanned,
     create_master,
     list_relinked_regions,
@@ -34,6 +35,7 @@ from gammamesh.planning.deployment.placement import (
 from gammamesh.planning.deployment.planner import pause_garbage_collection, plan_network
 from gammamesh.planning.deployment.restarts import clear_restarts, list_stored_splits, record_splits
 from gammamesh.planning.deployment.summary import (
+    describe_arrivals,
     describe_calibration_peaks,
     describe_changes,
     describe_network,
@@ -43,7 +45,7 @@ from gammamesh.planning.deployment.survey import write_hosts_template
 from gammamesh.planning.files.config_file import read_config
 from gammamesh.planning.files.counts.count_log import CountLog
 from gammamesh.planning.files.counts.format import MAX_INTERVAL_S
-from gammamesh.planning.files.hosts_file import read_hosts
+from gammamesh.planning.files.hosts_file import Host, read_hosts
 from gammamesh.planning.topology.network import (
     SECRET_BYTES,
     DetectorKeys,
@@ -144,18 +146,23 @@ def run_command(
         if not site.has_heights:
             inputs.print_note("Detectors that are already planned keep their heights")
         stored_splits = list_stored_splits(directory, len(previous.network.layouts))
+        config = _revise_settings(previous.network, config_path, reset_config)
+        hosts = hosts or previous.hosts
+        real_ids = _find_newly_real_ids(previous, hosts, config)
         network, changes = revise_network(
             structs.replace(previous.network, crs=site.crs),
             site,
             [region for region in split_regions or () if region not in stored_splits],
             should_relink=relink,
-            config=_revise_settings(previous.network, config_path, reset_config),
+            config=config,
+            reset_ids=real_ids,
         )
         network = _revise_detector_keys(network, detector_keys or network.detector_keys)
         _check_changes(site_path, changes, len(previous.placement.detector_names), force)
         _check_unit(previous.network.config, network.config, force)
         _print_lines(describe_changes(previous, network, changes), template)
-        hosts = hosts or previous.hosts
+        label = "No longer simulated, so learning a new background"
+        _print_lines(format_names(label, sorted(real_ids)), template)
         if changes.added_ids:
             hosts = extend_local_hosts(hosts, allocate_port)
         if is_written or node_directories:
@@ -197,8 +204,8 @@ def run_command(
         record_splits(directory, split_regions, len(network.layouts))
     restarts = write_plan_directory(directory, master, previous)
     if calibration:
-        peaks = calibrate_cluster(directory, calibration, network.layouts)
-        _print_lines(describe_calibration_peaks(peaks))
+        peaks, sources = calibrate_cluster(directory, calibration, network.layouts, True)
+        _print_lines([*describe_calibration_peaks(peaks), *describe_arrivals(sources)])
     if previous:
         if calibration:
             typer.echo("Regions that have already run keep their backgrounds, despite --counts")
@@ -222,6 +229,15 @@ def _revise_settings(network: Network, config_path: Path | None, should_reset: b
             f"the plan has {structs.asdict(network.config.planner)}"
         )
     return config
+
+
+def _find_newly_real_ids(previous: MasterPlan, hosts: list[Host], config: Config) -> set[str]:
+    """Return the real detectors whose backgrounds were learned from simulated or played counts."""
+    real_ids = {host.detector_id for host in hosts if host.role == "detector"}
+    if config.desk.exercise or not previous.network.config.desk.exercise:
+        real_ids -= {host.detector_id for host in previous.hosts if host.role == "detector"}
+    layouts = previous.network.layouts
+    return real_ids & {spec.id for layout in layouts for spec in list_active_specs(layout)}
 
 
 def _check_unit(old: Config, new: Config, force: bool) -> None:

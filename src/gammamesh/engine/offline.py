@@ -15,7 +15,7 @@ from gammamesh.engine.monitor import RegionMonitor, calibrate_region, load_state
 from gammamesh.engine.readings import sum_rows
 from gammamesh.engine.smoother import FIELD, predict_rates
 from gammamesh.model.config.detection import DetectionConfig
-from gammamesh.model.decision import Decision
+from gammamesh.model.decision import Decision, Source
 from gammamesh.model.site import RegionLayout
 
 Mapper = Callable[[Callable[[Any], Any], Iterable[Any]], Iterable[Any]]
@@ -42,6 +42,23 @@ def calibrate_regions(
         return calibrate_region(layout, config, counts.take(_list_columns(layout), axis=1), first_s)
 
     return list(mapper(calibrate, layouts))
+
+
+def find_sources(layout: RegionLayout, config: DetectionConfig, counts: Counts) -> list[Source]:
+    """Return each incident's most significant estimate in `counts` [seconds, slots].
+
+    The region learns its background from the first seconds. Times are rows of `counts`.
+    """
+    monitor = RegionMonitor(layout, config, None)
+    sources: dict[str, Source] = {}
+    for first_s in range(0, len(counts), CHUNK_S):
+        chunk = counts[first_s : first_s + CHUNK_S]
+        monitor.add_counts(first_s, chunk)
+        for decision in monitor.advance(first_s + len(chunk) - 1):
+            for source in decision.sources:
+                if source.statistic >= sources.get(source.incident, source).statistic:
+                    sources[source.incident] = source
+    return list(sources.values())
 
 
 class OfflineNetwork:

@@ -20,9 +20,11 @@ from gammamesh.engine.calibration_merging import merge_calibrations
 from gammamesh.engine.calibration_peaks import CalibrationPeak, find_calibration_peaks, merge_peaks
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.monitor import calibrate_region
+from gammamesh.engine.offline import find_sources
 from gammamesh.engine.smoother import REFERENCE
 from gammamesh.engine.state_codec import decode_state
 from gammamesh.model.config import Config
+from gammamesh.model.decision import Source
 from gammamesh.model.errors import InputError
 from gammamesh.model.plan import ProcessPlan
 from gammamesh.model.site import RegionLayout, Site
@@ -51,7 +53,10 @@ REGIONS_PER_WORKER = 8
 CalibrationSource = Callable[[list[int]], NDArray[np.int32]]
 """Returns the source-free counts [seconds, detectors] of the given site rows."""
 
-_worker_job: Callable[[int], list[CalibrationPeak]]
+CalibrationFindings = tuple[list[CalibrationPeak], list[Source]]
+"""The possible sources among the learned levels, and the sources that arrived during the counts."""
+
+_worker_job: Callable[[int], CalibrationFindings]
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -114,33 +119,38 @@ def plan_cluster(
 
 
 def calibrate_cluster(
-    directory: Path, inputs: SiteInputs, layouts: tuple[RegionLayout, ...]
-) -> list[CalibrationPeak]:
+    directory: Path,
+    inputs: SiteInputs,
+    layouts: tuple[RegionLayout, ...],
+    should_find_arrivals: bool = False,
+) -> CalibrationFindings:
     """Write each region's calibration into `directory`, on all cores. Return possible sources.
 
     A detector without counts keeps its level in the calibration that `directory` has.
+    `should_find_arrivals` also scores the counts, which takes several times as long.
     """
 
-    def calibrate(index: int) -> list[CalibrationPeak]:
+    def calibrate(index: int) -> CalibrationFindings:
         layout, config = layouts[index], inputs.config.detection
         counts = inputs.read_calibration_counts([spec.index for spec in layout.detectors])
         # A new district's counts must not replace the other regions' calibrations.
         if not (counts[:, layout.list_owned_slots(layout.region)] >= 0).any():
-            return []
+            return [], []
         state = calibrate_region(layout, config, counts, inputs.first_s)
         if (earlier := read_calibration(directory, layout.region)) is not None:
             state = merge_calibrations(layout, earlier, state)
         write_calibration(directory, layout.region, state)
         levels_cps = decode_state(state).prior[REFERENCE]
-        return find_calibration_peaks(
+        peaks = find_calibration_peaks(
             Geometry(layout, config), levels_cps, config.target_strength_cps
         )
+        return peaks, find_sources(layout, config, counts) if should_find_arrivals else []
 
     load_kernels()
     if inputs.start_s == inputs.first_s or not layouts:
-        return []
+        return [], []
     # The first region loads every kernel, which the forked workers then share.
-    peaks = calibrate(0)
+    first = calibrate(0)
     worker_count = min(resources.count_cores(), math.ceil(len(layouts) / REGIONS_PER_WORKER))
     # A worker would lose a SIGTERM that came before it reset its handlers, and never be joined.
     previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT, signal.SIGTERM])
@@ -149,7 +159,8 @@ def calibrate_cluster(
     finally:
         signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)
     with pool:
-        return merge_peaks(chain(peaks, *pool.map(_run_worker_job, range(1, len(layouts)))))
+        peaks, sources = zip(first, *pool.map(_run_worker_job, range(1, len(layouts))), strict=True)
+    return merge_peaks(chain(*peaks)), list(chain(*sources))
 
 
 def write_manifest(
@@ -209,7 +220,7 @@ def _compute_digest(directory: Path, inputs: SiteInputs, plans: tuple[ProcessPla
     return inputs.compute_digest(read_record(path, _EncodedPlan).config)
 
 
-def _start_worker(job: Callable[[int], list[CalibrationPeak]]) -> None:
+def _start_worker(job: Callable[[int], CalibrationFindings]) -> None:
     global _worker_job
     _worker_job = job
     signal.signal(signal.SIGINT, signal.SIG_IGN)
@@ -217,5 +228,5 @@ def _start_worker(job: Callable[[int], list[CalibrationPeak]]) -> None:
     signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
 
 
-def _run_worker_job(index: int) -> list[CalibrationPeak]:
+def _run_worker_job(index: int) -> CalibrationFindings:
     return _worker_job(index)

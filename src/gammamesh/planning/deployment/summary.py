@@ -1,5 +1,6 @@
 """What `plan` tells the engineer about a network and about a revision."""
 
+import math
 from collections import Counter
 from collections.abc import Iterator, Sequence
 
@@ -8,6 +9,7 @@ from scipy.spatial.distance import pdist
 
 from gammamesh.engine.calibration_peaks import CalibrationPeak
 from gammamesh.model.config import Config
+from gammamesh.model.decision import Source
 from gammamesh.planning.deployment.master import MasterPlan
 from gammamesh.planning.topology.network import Network, list_active_specs
 from gammamesh.planning.topology.revision import Changes
@@ -89,6 +91,26 @@ def describe_calibration_peaks(peaks: Sequence[CalibrationPeak]) -> Iterator[str
             f"Possible source in the counts: about {peak.strength_cps:.3g} cps within "
             f"{peak.radius_m:.0f} m of x {peak.point[0]:.0f} m, y {peak.point[1]:.0f} m; "
             "its region is undecided until a survey accepts it"
+        )
+
+
+def describe_arrivals(sources: Sequence[Source]) -> Iterator[str]:
+    """Times count from the start of the counts. A source that several regions list comes once."""
+    listed: list[Source] = []
+    for source in sorted(sources, key=lambda item: -item.statistic):
+        if all(
+            math.hypot(source.x_m - item.x_m, source.y_m - item.y_m)
+            > source.radius_m + item.radius_m
+            or max(source.onset_s, item.onset_s) > min(source.last_s, item.last_s)
+            for item in listed
+        ):
+            listed.append(source)
+    for source in sorted(listed, key=lambda item: item.onset_s):
+        yield (
+            f"A source arrives at second {source.onset_s} of the counts: about "
+            f"{source.strength_cps:.3g} cps within {source.radius_m:.0f} m of x {source.x_m:.0f} "
+            f"m, y {source.y_m:.0f} m; a part of it may be learned as background, so revise with "
+            "other --counts or a shorter --calibration-s"
         )
 
 

@@ -11,6 +11,7 @@ import numpy as np
 from msgspec import structs
 from scipy.spatial import KDTree
 
+from gammamesh.engine.succession import MAX_CORRECTION_M
 from gammamesh.model.config import Config
 from gammamesh.model.errors import InputError
 from gammamesh.model.site import DetectorSpec, RegionLayout, Site
@@ -64,11 +65,13 @@ def revise_network(
     *,
     should_relink: bool = False,
     config: Config | None = None,
+    reset_ids: Collection[str] = (),
 ) -> tuple[Network, Changes]:
     """Return the next revision of `network`, with the detectors of `site`.
 
     A region is split if it is full or in `split_regions`. `should_relink` turns joined links into
     planned ones, which changes their relays' plans. `config` replaces that of `network`.
+    The detectors in `reset_ids` get new indexes and slots, and so learn new backgrounds.
     """
     config = config or network.config
     is_retuned = config.detection != network.config.detection
@@ -83,10 +86,12 @@ def revise_network(
     active, changed, index_count = [], [], network.index_count
     for spec, owner in zip(specs, owners.tolist(), strict=True):
         if owner != NO_REGION:
-            if owner != spec.region:
-                if parent_regions.get(owner) != spec.region:
+            if owner != spec.region or spec.id in reset_ids:
+                if spec.region not in (owner, parent_regions.get(owner)):
                     changed.append(spec)
                 spec = structs.replace(spec, index=index_count, region=owner)
+                if spec.id in reset_ids:
+                    _check_reset(spec, previous[spec.id])
                 index_count += 1
             active.append(spec)
     layouts = _revise_slots(network, layouts, active)
@@ -147,9 +152,24 @@ def _match_detectors(site: Site, previous: dict[str, DetectorSpec]) -> list[Dete
     return specs
 
 
+def _check_reset(spec: DetectorSpec, old: DetectorSpec) -> None:
+    """Raise InputError if the engine would continue the background of `old` in `spec`."""
+    distance_m = _compute_distance_m(spec, old)
+    is_continued = distance_m <= MAX_CORRECTION_M and (distance_m or spec.region != old.region)
+    if is_continued and not _is_resized(spec, old):
+        raise InputError(
+            f"detector {spec.id!r} would keep its simulated background through a split or a move "
+            f"of up to {MAX_CORRECTION_M:g} m; make that change in a later revision, once the "
+            "detector has learned its real background"
+        )
+
+
+def _compute_distance_m(spec: DetectorSpec, old: DetectorSpec) -> float:
+    return math.dist((spec.x_m, spec.y_m, spec.height_m), (old.x_m, old.y_m, old.height_m))
+
+
 def _is_moved(spec: DetectorSpec, old: DetectorSpec) -> bool:
-    distance_m = math.dist((spec.x_m, spec.y_m, spec.height_m), (old.x_m, old.y_m, old.height_m))
-    return distance_m > POSITION_TOLERANCE_M
+    return _compute_distance_m(spec, old) > POSITION_TOLERANCE_M
 
 
 def _is_resized(spec: DetectorSpec, old: DetectorSpec) -> bool:
