@@ -8,6 +8,6 @@
 **Cause.** `_read_sources` dropped a source only at `signal_lost`, and no decision logs the departure of an accepted one.
 
 **Fix.** An accepted source's lower bound is 0. The alarm is fitted with and without such sources, and either fit confirms it.
-Beside an accepted source the audit is thus more lenient, by an amount that was not measured. Of several, all or none are subtracted.
+Of several, all or none were subtracted, until [each got a fitted share](bug-audit-learns-departed-source.md).
 
 **Test.** `test_a_source_that_has_left_is_not_subtracted` in `tests/desk/test_audit_sources.py`. A tripled strength is still disputed.

@@ -11,7 +11,7 @@ from gammamesh.desk.audit.unlisted_sources import find_unlisted_sources
 from gammamesh.desk.audit.verification import compare_sources, verify_readings
 from gammamesh.engine.audit import LEAD_S
 from gammamesh.model.citations import attach_citations, find_citation
-from gammamesh.model.decision import EndReason
+from gammamesh.model.decision import EndedIncident, EndReason
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite
 
 
@@ -111,12 +111,7 @@ def test_a_source_that_has_left_is_not_subtracted(reason, seed):
     assert audit_alarm(site, counts, replace(decisions[-1], sources=(wrong,)), decisions=decisions)
 
 
-OPEN_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-audit-learns-departed-source.md"
-)
-
-
-@pytest.mark.parametrize("has_earlier_source", [False, pytest.param(True, marks=OPEN_BUG)])
+@pytest.mark.parametrize("has_earlier_source", [False, True])
 def test_a_departed_source_is_not_in_the_backgrounds(has_earlier_source):
     site = SyntheticSite(890, 2)
     if has_earlier_source:
@@ -124,6 +119,57 @@ def test_a_departed_source_is_not_in_the_backgrounds(has_earlier_source):
     site.add_source((230, 200), 12, START_S + 800)
     counts = site.draw_counts()
     decisions = site.replay(counts)[1]
-    (source,) = decisions[-1].sources
+    check_audit(site, counts, decisions[-1], decisions)
+
+
+def check_audit(site, counts, alarm, decisions):
+    """Assert that the audit confirms the alarm of 12 cps, but no other strength or count."""
+    (source,) = alarm.sources
     assert source.strength_low_cps < 12 < source.strength_high_cps
-    assert audit_alarm(site, counts, decisions[-1], decisions=decisions) == []
+    assert audit_alarm(site, counts, alarm, decisions=decisions) == []
+    wrong = replace(source, strength_cps=36.0, strength_low_cps=30.0, strength_high_cps=42.0)
+    assert audit_alarm(site, counts, replace(alarm, sources=(wrong,)), decisions=decisions)
+    counts[alarm.batches[0].first_s, alarm.batches[0].slot] += 1
+    assert "checksum" in audit_alarm(site, counts, alarm, decisions=decisions)[0]
+
+
+def test_a_departed_source_at_the_same_position_is_not_in_the_backgrounds():
+    site = SyntheticSite(1090, 2)
+    site.add_source((230, 200), 100, START_S + 20, START_S + 850)
+    site.add_source((230, 200), 12, START_S + 1000)
+    counts = site.draw_counts()
+    decisions = site.replay(counts)[1]
+    check_audit(site, counts, decisions[-1], decisions)
+
+
+def check_audit_after_acceptance(site, accepted_s):
+    """Audit the newest source, with a log in which the others are accepted at `accepted_s`."""
+    counts = site.draw_counts()
+    *decisions, last = site.replay(counts)[1]
+    source = max(last.sources, key=lambda item: item.onset_s)
+    alarm = attach_citations(
+        replace(last, sources=(source,)), [find_citation(last, source.incident)]
+    )
+    log = [item for item in decisions if item.time_s < accepted_s]
+    ended = tuple(
+        EndedIncident(incident=item.incident, reason=EndReason.ACCEPTED) for item in log[-1].sources
+    )
+    log.append(replace(log[-1], sequence=len(log) + 1, sources=(), ended=ended))
+    check_audit(site, counts, alarm, log)
+
+
+@pytest.mark.parametrize("seed", [2, 3])
+def test_one_of_two_accepted_sources_may_have_left(seed):
+    site = SyntheticSite(590, seed)
+    site.add_source((120, 200), 100, START_S + 20)
+    site.add_source((280, 200), 100, START_S + 50, START_S + 300)
+    site.add_source((200, 200), 12, START_S + 500)
+    check_audit_after_acceptance(site, START_S + 150)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no log shows when it left")
+def test_a_long_accepted_source_that_left_is_not_in_the_backgrounds():
+    site = SyntheticSite(890, 2)
+    site.add_source((150, 200), 100, START_S + 20, START_S + 700)
+    site.add_source((230, 200), 12, START_S + 800)
+    check_audit_after_acceptance(site, START_S + 150)

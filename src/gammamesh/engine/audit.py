@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
+from scipy.optimize import lsq_linear
 
 from gammamesh.engine.arrays import Flags, Floats, Indexes
 from gammamesh.engine.counters.calibration import clean_calibration
@@ -73,29 +74,32 @@ def recompute_sources(
     """Return a fit for each of `decision.sources`, or None where backgrounds or readings lack.
 
     `readings` hold the batches, and the cited slots' counts from before each `find_group_onset_s`.
-    `unlisted_sources` are subtracted like the decision's other sources.
+    `unlisted_sources` are subtracted like the decision's other sources, until their `last_s`.
     """
     state = None if calibration is None else load_state(layout, calibration)
     table = np.array([item for item in readings if item[2] != NO_READING], np.int64).reshape(-1, 3)
     times_s, is_any_cited = table[:, 1], select_cited(table, decision.batches)
-    fits, known_sources = [], (*decision.sources, *unlisted_sources)
+    fits = []
     for source, citation in zip(decision.sources, list_citations(decision), strict=True):
         source_config = apply_strength_model(config, citation)
         sized = layout if state is None else infer_sizes(layout, config, state.prior[REFERENCE])
         geometry = Geometry(sized, source_config)
-        onset_s = find_group_onset_s(source, known_sources)
+        onset_s = find_group_onset_s(source, decision.sources, unlisted_sources)
         is_before = (onset_s - LEAD_S <= times_s) & (times_s < onset_s - ONSET_MARGIN_S)
+        listed = [replace(item, last_s=source.last_s) for item in decision.sources]
         others = [
             other
-            for other in known_sources
+            for other in (*listed, *unlisted_sources)
             if other.merged_into is None
             and other.incident not in (source.incident, source.merged_into)
         ]
         # What stood there already is in the background, which the calibration then lacks.
-        standing = [item for item in others if item.onset_s < onset_s and not item.is_moving]
+        earlier = [item for item in others if item.onset_s < onset_s and not item.is_moving]
+        standing = [item for item in earlier if item.last_s >= source.last_s]
+        departed = [item for item in earlier if onset_s - LEAD_S <= item.last_s < source.last_s]
         is_before &= bool(standing) | ~is_any_cited
         background = estimate_background(
-            geometry, table[is_before], None if standing else state, onset_s
+            geometry, table[is_before], None if standing else state, onset_s, departed
         )
         first_s = max(source.first_s, source.last_s + 1 - ESTIMATE_WINDOW_S)
         is_fitted = (times_s >= first_s) & (times_s <= source.last_s)
@@ -105,9 +109,15 @@ def recompute_sources(
     return fits
 
 
-def find_group_onset_s(source: Source, sources: Sequence[Source]) -> int:
-    """Return the latest onset, up to that of `source`, with none in the LEAD_S before it."""
+def find_group_onset_s(
+    source: Source, listed: Sequence[Source], unlisted: Sequence[Source] = ()
+) -> int:
+    """Return the latest onset, up to that of `source`, with none in the LEAD_S before it.
+
+    Those of the `unlisted` sources that left before `source` arrived do not count.
+    """
     onset_s = source.onset_s
+    sources = [*listed, *(item for item in unlisted if item.last_s >= onset_s)]
     for other_s in sorted((item.onset_s for item in sources), reverse=True):
         if onset_s - LEAD_S <= other_s < onset_s:
             onset_s = other_s
@@ -163,12 +173,41 @@ def remove_misreports(geometry: Geometry, rows: Indexes) -> Indexes:
     return kept
 
 
+def predict_source_excess(geometry: Geometry, source: Source) -> Floats:
+    return predict_excess(geometry, convert_to_estimate(source, geometry.attenuation_per_m))
+
+
+def select_stay(rows: Indexes, source: Source) -> Flags:
+    return (source.onset_s <= rows[:, 1]) & (rows[:, 1] <= source.last_s)
+
+
+def measure_levels(
+    geometry: Geometry, rows: Indexes, departed: Sequence[Source]
+) -> tuple[Floats, Floats]:
+    """Return each slot's mean of `rows` less the excess of `departed`, and its inverse variance."""
+    edges_s = np.sort([time_s for item in departed for time_s in (item.onset_s, item.last_s)])
+    rows = rows[(np.abs(rows[:, 1:2] - edges_s) > ONSET_MARGIN_S).all(axis=1)]
+    periods = edges_s.searchsorted(rows[:, 1])
+    weights, weighted_sums = np.zeros((2, geometry.slot_count))
+    for period in np.unique(periods):
+        period_rows = remove_misreports(geometry, rows[periods == period])
+        means_cps, reading_counts = compute_means(period_rows, geometry.slot_count)
+        present = [item for item in departed if select_stay(period_rows, item).any()]
+        excess_cps = sum(predict_source_excess(geometry, item) for item in present)
+        variances = np.maximum(means_cps, 1) + reading_counts * (MODEL_SCATTER * excess_cps) ** 2
+        weights += reading_counts / variances
+        weighted_sums += reading_counts / variances * (means_cps - excess_cps)
+    return weighted_sums / np.maximum(weights, 1e-30), weights
+
+
 def estimate_background(
-    geometry: Geometry, rows: Indexes, calibration: EngineState | None, onset_s: int
+    geometry: Geometry,
+    rows: Indexes,
+    calibration: EngineState | None,
+    onset_s: int,
+    departed: Sequence[Source],
 ) -> Background:
-    rows = remove_misreports(geometry, rows)
-    means_cps, reading_counts = compute_means(rows, geometry.slot_count)
-    weights = reading_counts / np.maximum(means_cps, 1)
+    means_cps, weights = measure_levels(geometry, rows, departed)
     weighted_sums = weights * means_cps
     if calibration is not None:
         prior = calibration.prior
@@ -194,16 +233,13 @@ def fit_source(
     rows: Indexes,
     background: Background,
 ) -> Recomputation | None:
-    """Fit `rows` near the logged position, less what `others` add from their logged onsets on."""
+    """Fit `rows` near the logged position, less what `others` add during their logged stays."""
     point = source.x_m, source.y_m
     means_cps, reading_counts = compute_means(rows, geometry.slot_count)
     slots = np.argsort(geometry.compute_distances_m(point))
     is_usable = (reading_counts > 0) & np.isfinite(background.variance)
     slots = slots[is_usable[slots]][:SLOT_COUNT]
-    excesses_cps = [
-        predict_excess(geometry, convert_to_estimate(item, geometry.attenuation_per_m))
-        for item in (source, *others)
-    ]
+    excesses_cps = [predict_source_excess(geometry, item) for item in (source, *others)]
     information = reading_counts * excesses_cps[0] ** 2
     has_evidence = information[is_usable].sum() >= MIN_INFORMATION_SHARE * information.sum()
     if len(slots) < MIN_DETECTOR_COUNT or not has_evidence:
@@ -212,10 +248,16 @@ def fit_source(
     if np.median(background.variance[slots] * reading_counts[slots] - means_cps[slots]) > 0:
         return None
     signal_cps, *others_cps = (excess_cps[slots] for excess_cps in excesses_cps)
-    other_cps = np.zeros(len(slots))
     for other, excess_cps in zip(others, others_cps, strict=True):
-        present_counts = compute_means(rows[rows[:, 1] >= other.onset_s], geometry.slot_count)[1]
-        other_cps += excess_cps * present_counts[slots] / reading_counts[slots]
+        present_counts = compute_means(rows[select_stay(rows, other)], geometry.slot_count)[1]
+        excess_cps *= present_counts[slots] / reading_counts[slots]
+    other_cps = sum_present_sources(
+        others,
+        others_cps,
+        np.column_stack([signal_cps, background.level_cps[slots]]),
+        means_cps[slots] - background.level_cps[slots],
+        np.maximum(means_cps[slots], 1) / reading_counts[slots] + background.variance[slots],
+    )
     expected_cps = background.level_cps[slots] + other_cps
     variance = np.maximum(expected_cps, 1) / reading_counts[slots] + background.variance[slots]
     transients = measure_transients(rows, geometry.slot_count)[slots] * (not source.is_moving)
@@ -238,6 +280,30 @@ def fit_source(
     ).locate()
     fitted = convert_to_source(estimate, source.incident, source.first_s, source.last_s)
     return Recomputation(fitted, bool(weather_cps.any() or transients.any()))
+
+
+def sum_present_sources(
+    others: Sequence[Source],
+    others_cps: Sequence[Floats],
+    free_shapes: Floats,
+    excess_cps: Floats,
+    variance: Floats,
+) -> Floats:
+    """Return the sum of `others_cps`, with each accepted source scaled to its part of `excess_cps`.
+
+    No log shows when an accepted source, whose `strength_low_cps` is 0, left. `free_shapes`
+    [slots, 2] are the audited source's and the weather's, so the logged strength has no effect.
+    """
+    shapes = np.reshape(others_cps, (len(others), len(excess_cps))).T
+    is_accepted = np.array([item.strength_low_cps == 0 for item in others], bool)
+    total_cps: Floats = shapes[:, ~is_accepted].sum(axis=1)
+    if is_accepted.any():
+        scales = 1 / np.sqrt(variance + (MODEL_SCATTER * excess_cps) ** 2)
+        design = np.column_stack([free_shapes, shapes[:, is_accepted]]) * scales[:, None]
+        bounds = np.array([(-np.inf, np.inf)] * 2 + [(0, 1)] * int(is_accepted.sum())).T
+        shares = lsq_linear(design, (excess_cps - total_cps) * scales, tuple(bounds)).x[2:]
+        total_cps += shapes[:, is_accepted] @ shares
+    return total_cps
 
 
 def fit_weather(

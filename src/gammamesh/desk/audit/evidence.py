@@ -22,7 +22,7 @@ class Evidence(Struct):
     """`readings` are (slot, time_s, count), with slots as in `layout.detectors`.
 
     `lost_decisions` had the sequence of `decision` at this desk, until a resume lost them.
-    `unlisted_sources` are the neighbors' and the accepted sources that add to `readings`.
+    `unlisted_sources` are the other logged sources, which add to `readings` until their `last_s`.
     An accepted one has a `strength_low_cps` of 0, since it may have left.
     """
 
@@ -48,7 +48,7 @@ def list_evidence_ranges(
     for source, citation in zip(decision.sources, list_citations(decision), strict=True):
         # An alarm of an earlier release has the batches of all its sources in each citation.
         cited = list_cited_intervals(citation.batches, MAX_GAP_S)
-        onset_s = find_group_onset_s(source, (*decision.sources, *unlisted_sources))
+        onset_s = find_group_onset_s(source, decision.sources, unlisted_sources)
         lead = [(max(onset_s - lead_s, 0), onset_s - 1)] if lead_s and onset_s > 0 else []
         for slot in {batch.slot for batch in citation.batches}:
             spans[slot] += cited + lead

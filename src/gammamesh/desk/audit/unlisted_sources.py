@@ -19,13 +19,16 @@ MIN_FLUX_RATIO = 0.002
 
 
 async def find_unlisted_sources(evidence: Evidence, read_log: LogReader) -> list[Source]:
-    """Return the neighbors' and the accepted sources that arrived with those of `evidence`."""
+    """Return the other sources that arrived or left with those of `evidence`."""
     alarm, layout = evidence.decision, evidence.layout
     sources: dict[str, Source] = {}
-    for listed, region in itertools.product(alarm.sources, (*layout.neighbors, alarm.region)):
+    ordered = sorted(alarm.sources, key=lambda source: source.last_s)
+    for listed, region in itertools.product(ordered, (*layout.neighbors, alarm.region)):
         first_s = find_group_onset_s(listed, alarm.sources) - LEAD_S
-        for other in await _read_sources(read_log, region, first_s, listed.last_s):
-            if _is_relevant(evidence, listed, other):
+        # An arrival after `first_s` moves the seconds of the backgrounds before its own onset.
+        for other in await _read_sources(read_log, region, first_s - LEAD_S, listed.last_s):
+            has_changed = first_s <= other.onset_s <= listed.last_s or other.last_s < listed.last_s
+            if has_changed and _is_relevant(evidence, listed, other):
                 sources[other.incident] = other
     return list(sources.values())
 
@@ -34,7 +37,10 @@ def _is_relevant(evidence: Evidence, listed: Source, other: Source) -> bool:
     """Return whether `other` adds to the readings of `listed`, and is no source of the alarm."""
     if any(
         item.incident == other.incident
-        or _compute_distance_m(item, other) < math.hypot(item.radius_m, other.radius_m)
+        or (
+            _compute_distance_m(item, other) < math.hypot(item.radius_m, other.radius_m)
+            and other.last_s >= item.onset_s
+        )
         for item in evidence.decision.sources
     ):
         return False
@@ -49,27 +55,33 @@ def _compute_distance_m(one: Source, other: Source) -> float:
 async def _read_sources(
     read_log: LogReader, region: int, first_s: int, last_s: int
 ) -> list[Source]:
-    """Return the sources of `region` that arrived from `first_s` on, and stood at `last_s`.
+    """Return the sources of `region` that stood at some time from `first_s` through `last_s`.
 
-    Each has its newest estimate up to ESTIMATE_WINDOW_S after `last_s`.
+    Each has its newest estimate at rest up to ESTIMATE_WINDOW_S after `last_s`, and the end of its
+    stay as its `last_s`.
     """
     sources: dict[str, Source] = {}
-    sequence = await _find_first_sequence(read_log, region, first_s)
+    sequence = max(await _find_first_sequence(read_log, region, first_s) - 1, 1)
     end_s = last_s + ESTIMATE_WINDOW_S
+
+    def end_stay(incident: str, time_s: int) -> None:
+        if source := sources.get(incident):
+            sources[incident] = replace(source, last_s=min(source.last_s, time_s))
+
     while (decision := await read_log(region, sequence)) and decision.time_s < end_s:
-        sources |= {source.incident: source for source in decision.sources}
+        for listed in decision.sources:
+            if listed.is_moving and not listed.merged_into:
+                end_stay(listed.incident, decision.time_s)
+            else:
+                sources[listed.incident] = replace(listed, last_s=end_s)
         for ended in decision.ended:
-            if ended.reason is EndReason.SIGNAL_LOST and decision.time_s - ended.unseen_s < last_s:
-                sources.pop(ended.incident, None)
+            if ended.reason is EndReason.SIGNAL_LOST:
+                end_stay(ended.incident, decision.time_s - ended.unseen_s)
             elif ended.reason is EndReason.ACCEPTED and (source := sources.get(ended.incident)):
                 # No decision logs the departure of an accepted source.
                 sources[ended.incident] = replace(source, strength_low_cps=0.0)
         sequence += 1
-    return [
-        source
-        for source in sources.values()
-        if first_s <= source.onset_s <= last_s and not (source.merged_into or source.is_moving)
-    ]
+    return [source for source in sources.values() if not source.merged_into]
 
 
 async def _find_first_sequence(read_log: LogReader, region: int, first_s: int) -> int:

@@ -8,7 +8,6 @@ import math
 from collections.abc import Iterable
 
 from msgspec import Struct
-from msgspec.structs import replace
 
 from gammamesh.desk.audit.evidence import Evidence
 from gammamesh.engine.audit import Recomputation, recompute_sources
@@ -75,15 +74,9 @@ def verify_readings(evidence: Evidence) -> AuditReport:
 
 def compare_sources(report: AuditReport, evidence: Evidence, calibration: bytes | None) -> None:
     """Add each source's recomputation, and its mismatches, to `report`."""
-    decision, unlisted = evidence.decision, evidence.unlisted_sources
+    decision = evidence.decision
     arguments = evidence.layout, evidence.config, decision, evidence.readings, calibration
-    fits = recompute_sources(*arguments, unlisted)
-    # A source whose `strength_low_cps` is 0 may have left. Its onset still bounds the backgrounds.
-    lowest = [s if s.strength_low_cps else replace(s, strength_cps=0.0) for s in unlisted]
-    if lowest != unlisted:
-        for index, fit in enumerate(recompute_sources(*arguments, lowest)):
-            if fit and not list_source_mismatches(decision.sources[index], fit):
-                fits[index] = fit
+    fits = recompute_sources(*arguments, evidence.unlisted_sources)
     for logged, fit in zip(decision.sources, fits, strict=True):
         report.sources.append(SourceComparison(logged, fit.source if fit else None))
         if fit is not None:
