@@ -1,9 +1,11 @@
 """Status lines between the counts of a serial counter."""
 
+import numpy as np
 import pytest
 
 from gammamesh.model.reading import NO_READING
 from gammamesh.runtime.instrument.timing import BurstAssembler
+from tests.runtime.test_stream_conversion import convert, draw_counts
 
 
 @pytest.mark.parametrize("lead_s", [0.01, 0.4])
@@ -75,3 +77,10 @@ def test_status_lines_misdate_no_count_after_a_loss_or_stall(offsets_s, lost_sec
 def test_a_corrupt_line_in_a_complete_burst_keeps_its_second():
     events = [(1, 1), (2, 2), (6, 3), (6, NO_READING), (6, 5), (6, 6), (7, 7)]
     assert date_events(events) == {count: count for count in (1, 2, 3, 5, 6, 7)}
+
+
+@pytest.mark.parametrize("step_s", [0.01, 0.2, 0.5, 0.58])
+def test_fast_lines_after_a_start_or_silence_are_no_backlog(step_s):
+    arrivals_s = step_s * np.arange(800) + 40 * (np.arange(800) >= 400)
+    times_s = date_events(zip(arrivals_s.tolist(), range(800), strict=True))
+    assert convert(draw_counts(0, 15, len(times_s)), np.array(list(times_s.values()))) == {}

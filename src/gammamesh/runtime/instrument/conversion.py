@@ -21,7 +21,7 @@ from gammamesh.model.signature import (
     STUCK,
     find_signature,
 )
-from gammamesh.runtime.instrument.timing import DatedCount
+from gammamesh.runtime.instrument.timing import MAX_PERIOD_ERROR_S, DatedCount
 from gammamesh.runtime.logs import log_event
 
 MIN_LINE_COUNT, RECENT_LINE_COUNT, MAX_LINE_COUNT = 4, 32, 128
@@ -37,8 +37,8 @@ MIN_FALL_COUNT, MIN_FALL_SHARE = 2, 0.25
 """Counts fall in half of their changes, and a total only by half or more, at a reset."""
 MAX_STEP_S, MIN_GAP_S = 1.5, 1.75
 """Steps between lines: the longest of consecutive seconds, and the shortest of a lost line."""
-MAX_PERIOD_ERROR_S, MAX_JITTER_S = 0.12, 0.8
-"""By how much lines may leave the grid of seconds: with each line, and once."""
+MAX_JITTER_S = 0.8
+"""By how much lines may leave the grid of seconds once."""
 RESTART_GAP_S = 5.0
 """After a longer silence the counter may have been restarted or replaced, so lines are held."""
 MIN_SATURATED_COUNT = 200

@@ -9,6 +9,8 @@ MAX_LATENESS_S = 0.5
 BURST_GAP_S = 0.6
 """A burst ends after this silence. It is below 1 s, so that regular lines never extend a burst."""
 MAX_FIRST_BURST_S = 60.0
+MAX_PERIOD_ERROR_S = 0.12
+"""By how much each line may leave the grid of seconds."""
 
 DatedCount = tuple[int, float]
 """(count, the monotonic time at which its second ended)."""
@@ -32,7 +34,10 @@ class BurstAssembler:
     def add_counts(self, counts: list[int], now: float) -> list[DatedCount]:
         if now >= self.deadline and set(self._counts) == {NO_READING}:
             return self.release_counts() + self.add_counts(counts, now)
-        waiting_count = len(self._counts)
+        waiting_count, is_in_burst = len(self._counts), _has_counts(self._counts)
+        is_complete = is_in_burst and self._compute_lateness_s(self._arrived_at) <= MAX_LATENESS_S
+        if is_complete and NO_READING not in self._counts and not _has_counts(counts):
+            return []
         self._counts += counts
         # Text that leaves no second for itself is a status line.
         while NO_READING in self._counts and self._compute_lateness_s(now) < -MAX_LATENESS_S:
@@ -46,7 +51,11 @@ class BurstAssembler:
         else:
             return []
         self._arrived_at = now
-        if self._compute_lateness_s(now) > MAX_LATENESS_S or NO_READING in self._counts:
+        lateness_s = self._compute_lateness_s(now)
+        if is_in_burst and -lateness_s > MAX_LATENESS_S + MAX_PERIOD_ERROR_S * waiting_count:
+            # A backlog ends once it has filled the silence, so these lines are no seconds.
+            self._counts, self._known_ended_at = self._counts[-1:], now - 1
+        elif lateness_s > MAX_LATENESS_S or is_in_burst or NO_READING in self._counts:
             return []
         return self.release_counts()
 
