@@ -7,8 +7,10 @@
 
 **Cause.** The summary kept the estimate with the highest lower bound, which was the first fit, of one source to both.
 
-**Fix.** That estimate is dropped when the region lists a further source whose onset precedes its end, with 15% of its strength or more.
-Without that share, which is not tuned, a faint distant source discarded a true peak, as a further tester showed. The distance is not tested,
-so a source that has weakened by then beside a similar one is given its later strength.
+**Fix.** That estimate is dropped when the region lists a further source whose onset precedes its end, if it has held until then, and
+the strengths of the parts add up to it. Of 100 pairs 75 to 140 m apart, 4 are still over 30% too high, against 30.
 
-**Test.** `test_each_of_two_sources_has_its_own_strength` in `tests/report/test_logged_strengths.py`.
+**What failed.** The onset alone let a faint distant source discard a true peak, as a further tester showed. A minimum share of 15% still let a
+similar one do so. Testing the distance, by the overlap of the two responses or by the change of position, left 21 and 8 of those pairs too high.
+
+**Test.** The last three tests in `tests/report/test_logged_strengths.py`.

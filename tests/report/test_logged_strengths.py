@@ -2,8 +2,13 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from gammamesh.model.decision import Source, Verdict
+from gammamesh.report.summary import ReplaySummary
+from tests.engine.synthetic import build_layout
 from tests.planning.test_import_commands import run_gammamesh
+from tests.storage.history import create_decision
 
 EPOCH_S = 1_780_000_200
 
@@ -93,3 +98,25 @@ def test_a_distant_source_does_not_discard_the_peak_strength(tmp_path, distant_c
     lines = replay_counts(tmp_path, positions_m, generator.poisson(rates_cps), 1)
     line = next(line for line in lines if line.startswith("Incident"))
     assert parse_strength_cps(line) == pytest.approx(200, rel=0.25)
+
+
+def test_a_similar_source_that_comes_after_the_peak_does_not_discard_it():
+    summary = ReplaySummary([build_layout()], 0, 100, None)
+
+    def create_source(incident, x_m, strength_cps, first_s, last_s):
+        fields = {"x_m": x_m, "y_m": 60, "radius_m": 5, "first_s": first_s, "last_s": last_s}
+        fields |= {"strength_low_cps": 0.8 * strength_cps, "strength_high_cps": 1.2 * strength_cps}
+        return Source(incident=incident, strength_cps=strength_cps, statistic=100, **fields)
+
+    weakened = create_source("0-1", 60, 15, 30, 33)
+    for sequence, sources in enumerate(
+        [
+            (create_source("0-1", 60, 200, 10, 28),),
+            (weakened,),
+            (weakened, create_source("0-3", 350, 200, 35, 36)),
+        ],
+        1,
+    ):
+        decision = create_decision(sequence, Verdict.ALARM, 0)
+        summary.add_decision(replace(decision, time_s=sources[-1].last_s, sources=sources))
+    assert summary.incidents["0-1"].best.strength_cps == 200

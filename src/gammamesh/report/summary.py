@@ -18,8 +18,6 @@ from gammamesh.report.conditions import ConditionLog, Span, merge_spans
 MAX_BIN_COUNT = 900
 MAX_TRACK_POINT_COUNT = 256
 SEVERITIES = (Verdict.CLEAR, Verdict.UNDECIDED, Verdict.ALARM)
-MIN_INCLUDED_SHARE = 0.15
-"""A fainter source changes another's strength too little to discard that estimate."""
 MIN_MOVE_M = 25.0
 MIN_SUSPECT_S = 60
 """A suspicion that ends sooner is chance, or the start of an alarm."""
@@ -74,11 +72,17 @@ class Incident:
             points[:-1] = points[:-1:2]
             self.min_step_s = (point.time_s - self.alarm_s) // len(points)
 
+    def has_split(self, source: Source, opened: Sequence[Source]) -> bool:
+        """Return whether `best` was a fit to both the next estimate `source` and some of `opened`.
 
-def _may_include(estimate: Source, other: Source) -> bool:
-    """Return whether `other` can have added MIN_INCLUDED_SHARE of the strength of `estimate`."""
-    is_concurrent = other.onset_s <= estimate.last_s + RISE_TOLERANCE_S
-    return is_concurrent and other.strength_cps >= MIN_INCLUDED_SHARE * estimate.strength_cps
+        It then held until those were listed, and their strengths make up for what it loses.
+        """
+        best = self.best
+        parts = [item for item in opened if item.onset_s <= best.last_s + RISE_TOLERANCE_S]
+        if not (parts and self.points):
+            return False
+        total_cps = sum(item.strength_high_cps for item in (source, *parts))
+        return best.strength_low_cps <= min(self.source.strength_high_cps, total_cps)
 
 
 class ReplaySummary:
@@ -123,8 +127,8 @@ class ReplaySummary:
             incident = self.incidents.setdefault(
                 source.incident, Incident(time_s, region, region, [], source)
             )
-            if any(_may_include(incident.best, item) for item in opened):
-                incident.best = source  # `best` was fitted to the new incident's counts too.
+            if incident.has_split(source, opened):
+                incident.best = source
             incident.add_point(TrackPoint(time_s, source))
             incident.regions.add(region)
             incident.region, incident.end_s = region, None
