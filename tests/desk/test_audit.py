@@ -210,3 +210,12 @@ def test_an_audit_refuses_a_plan_that_lacks_a_cited_slot(tmp_path, run):
     )
     with pytest.raises(InputError, match="--plan"):
         invoke_audit(run.alarm.region, run.alarm.sequence, "--nodes", tmp_path)
+
+
+def test_an_audit_of_copies_that_are_still_repaired_is_bad_input(tmp_path, run):
+    write_nodes(tmp_path, run, run.counts)
+    for path in tmp_path.glob(f"node-*/{FILE_NAME}"):
+        with closing(sqlite3.connect(path)) as connection, connection:
+            connection.execute("DELETE FROM segments")
+    with pytest.raises(InputError, match="gap in its archive"):
+        invoke_audit(run.alarm.region, run.alarm.sequence, "--nodes", tmp_path)

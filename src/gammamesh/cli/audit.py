@@ -99,6 +99,17 @@ def run_command(
 def _check_cited_regions(evidence: Evidence, nodes: NodeDirectories) -> None:
     """Raise InputError if batches are incomplete only for lack of a neighbor's current copy."""
     keys = {(slot, time_s) for slot, time_s, _ in evidence.readings}
+    lacking_regions = {
+        evidence.layout.detectors[batch.slot].region
+        for batch in evidence.decision.batches
+        if any((batch.slot, at_s) not in keys for at_s in range(batch.first_s, batch.last_s + 1))
+    }
+    copies = [nodes.open_stores(region) for region in lacking_regions]
+    if copies and all(items and all(s.get_gaps().log_indexes for s in items) for items in copies):
+        raise InputError(
+            f"--nodes: cited readings are missing, and every copy of region {min(lacking_regions)} "
+            "has a gap in its archive; add another of its nodes"
+        )
     missing_s = {
         evidence.layout.detectors[batch.slot].region: batch.last_s
         for batch in sorted(evidence.decision.batches, key=lambda batch: batch.last_s)
