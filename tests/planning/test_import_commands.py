@@ -72,6 +72,19 @@ def test_plan_refuses_a_calibration_that_ends_in_the_future(tmp_path):
 
 
 @pytest.mark.live
+def test_up_passes_a_confirmed_column_on_to_its_detectors(tmp_path):
+    write_inputs(tmp_path, 60)
+    header, *rows = (tmp_path / "site.csv").read_text().splitlines()
+    (tmp_path / "site.csv").write_text(f"{header},mast\n" + "".join(f"{row},a\n" for row in rows))
+    options = ["--site", "site.csv", "--counts", "a.csv", "--counts", "b.csv", "--data", "data"]
+    options += ["--column", "id=Tag", "--calibration-s", ONSET_S - 60, "--duration-s", 150]
+    options += ["--speed", 10, "--port", 0]
+    assert "mast" in run_gammamesh(tmp_path, "up", *options, expected_status=2).stderr
+    result = run_gammamesh(tmp_path, "up", *options, "--column", "mast=mast")
+    assert json.loads(result.stdout.splitlines()[-1])["reading_total"] > 0
+
+
+@pytest.mark.live
 def test_up_plays_tables_at_their_site_time(tmp_path):
     write_inputs(tmp_path, 60)
     options = ["--site", "site.csv", "--counts", "a.csv", "--counts", "b.csv", "--data", "data"]

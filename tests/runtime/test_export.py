@@ -17,6 +17,7 @@ from gammamesh.cli.main import build_application
 from gammamesh.consensus.limits import LOG_GAP_TERM_JUMP
 from gammamesh.consensus.types import Entry, Write
 from gammamesh.engine.offline import OfflineNetwork, calibrate_regions
+from gammamesh.model.decision import Verdict
 from gammamesh.model.errors import InputError
 from gammamesh.planning.deployment.master import read_master
 from gammamesh.planning.files.site_file import read_site, write_site
@@ -26,7 +27,7 @@ from gammamesh.simulator.ground_truth.world import World
 from gammamesh.storage.archive_writer import ArchiveWriter
 from gammamesh.storage.database import FILE_NAME, NodeDatabase
 from tests.planning.sites import build_lattice, build_site, edit_site
-from tests.storage.history import History
+from tests.storage.history import History, create_decision
 
 FIRST_S = 1_800_000_000
 SITE = build_site(build_lattice(12, 4))
@@ -333,3 +334,12 @@ def test_an_export_refuses_a_plan_that_lacks_an_archived_region(nodes, tmp_path)
     nodes.append_counts(FIRST_S, draw_counts(30, site), site)
     with pytest.raises(InputError, match="--plan"):
         run_gammamesh("export output --nodes . --plan earlier-plan")
+
+
+def test_an_export_refuses_a_plan_that_predates_a_split(nodes):
+    nodes.append_counts(FIRST_S, draw_counts(30))
+    decision = create_decision(1, Verdict.CLEAR, 0, split_count=1)
+    for database in nodes.databases.values():
+        database.commit([RegionWrite(0, decisions=[decision])])
+    with pytest.raises(InputError, match="--plan predates a split of region 0"):
+        run_gammamesh("export output --nodes .")
