@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from gammamesh.cli import inputs
 from gammamesh.desk.geography import Geography
 from gammamesh.desk.site_map import Outline, read_outlines
-from gammamesh.engine.calibration_peaks import CalibrationPeak
+from gammamesh.engine.calibration_peaks import CalibrationPeak, merge_peaks
 from gammamesh.engine.counters.calibration import clean_calibration
 from gammamesh.engine.geometry import Geometry
 from gammamesh.model.config.detection import DetectionConfig
@@ -102,10 +102,11 @@ def run_command(
     ]
     fractions = _format_fractions(survey)
     open_m2, yard_m2 = survey.measure_yard_cost()
-    raw_survey = survey  # A calibration also masks a source that arrives during the counts.
+    peaks = survey.list_calibration_peaks() if counts_paths else []
+    # A calibration also masks a source that arrives during the counts.
     if not np.array_equal(means_cps, backgrounds_cps, equal_nan=True):
         raw_survey = CoverageSurvey(layouts, config, means_cps, rain_fraction, land)
-    peaks = raw_survey.list_calibration_peaks() if counts_paths else []
+        peaks = merge_peaks(peaks + raw_survey.list_calibration_peaks())
     suggestions = survey.add_detectors(added_count)
     lines = [points for outline in outlines for points in outline.paths]
     target_strength_cps = config.detection.target_strength_cps

@@ -34,6 +34,12 @@ CELL_UNITS = {
     "efficiency": (("%", 0.01),),
 }
 """The units that may follow a field's number, and replace its column's."""
+UNIT_ALIASES = {
+    **dict.fromkeys(("feet", "foot"), "ft"),
+    **dict.fromkeys(("centimeters", "centimetres"), "cm"),
+    **dict.fromkeys(("millimeters", "millimetres"), "mm"),
+    **dict.fromkeys(("percent", "pct"), "%"),
+}
 DEGREE_SUFFIXES = ("", "_deg", "_degrees", "_dd", "_decimal", "_dms", "_wgs84")
 COLUMN_NAMES = {
     "id": ("id", "detector_id", "detector", "sensor_id", "device_id", "name"),
@@ -128,7 +134,9 @@ def read_columns(table: Table, names: ColumnNames, mapping: Mapping[str, str]) -
     )
     unit_factors = {normalize_name(name): factor for name, factor in UNIT_FACTORS.items()}
     factors = {
-        name: unit_factors.get(table.normalized_names[columns[name]], 1) for name in optional
+        name: unit_factors.get(table.normalized_names[columns[name]])
+        or _read_header_factor(name, table.header[columns[name]])
+        for name in optional
     }
     result = SiteColumns(axes, {name: [] for name in (*axes, *optional)}, {n: [] for n in texts})
     parser, has_unit_row = NumberParser(table), False
@@ -179,6 +187,13 @@ def read_columns(table: Table, names: ColumnNames, mapping: Mapping[str, str]) -
     else:
         result.yards = [_parse_boolean(table, n, "yard", cell) for n, cell in yard_cells.items()]
     return result
+
+
+def _read_header_factor(name: str, header: str) -> float:
+    """Return the factor of the last unit of field `name` among the words of `header`, or 1."""
+    factors = dict(CELL_UNITS[name])
+    words = [UNIT_ALIASES.get(word, word) for word in re.findall(r"[a-z]+|%", header.casefold())]
+    return next((factors[word] for word in reversed(words) if word in factors), 1.0)
 
 
 def _list_id_columns(table: Table, names: ColumnNames) -> list[int]:

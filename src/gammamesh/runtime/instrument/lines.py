@@ -14,8 +14,9 @@ LINE_END = re.compile(rb"[\r\n]")
 NUMBER = re.compile(rb"[-+]?\d+(?:\.\d*)?(?:e[-+]?\d+)?")
 UNIT = re.compile(rb"cp[sm]|\S{0,2}(?:sv|r|gy)/hr?")
 ASSIGNMENT = re.compile(rb'(?<![a-z_])cps"?\s*[:=]\s*"?(\S*?)(?:["};\s]|,(?!\d)|$)')
-GROUPED_COUNT = re.compile(rb"[1-9]\d{0,2} \d{3}(?![\w.])(?! [a-z/]+(?:[\s,;]|$))")
-"""A second number with a unit of its own is a further field."""
+FIELD_UNIT = rb" ?(?:%|(?:cpm|m?v|\S{0,2}(?:sv|r|gy)/hr?)(?![a-z])(?!\s*[:=]| \d))"
+GROUPED_COUNT = re.compile(rb"[1-9]\d{0,2} \d{3}(?:\.0*)?(?![\d.])(?!" + FIELD_UNIT + rb")")
+"""A second number is a further field if it is fractional, or has a unit that labels no third."""
 LABELLED_COUNT = re.compile(rb'(?<![a-z_])cps"?\s*[:=]|\d\s*cps')
 FIELD_SEPARATOR = re.compile(rb'[\s,;:="{}]+|(?<=\d)(?=cp[sm])')
 TIME_OF_DAY = re.compile(rb"\d\d:\d\d:\d\d\S*?(?=[\s,;])")
