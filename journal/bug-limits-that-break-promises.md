@@ -7,7 +7,7 @@
 | Two sources of 2,000 cps that arrive together 100 m apart are one incident on 8 of 8 sites. On 5 it is over 25 m from both. | One source is fitted to their sum ([pairs.md](pairs.md)). [Fixed](bug-strong-sources-fitted-as-one.md). |
 | Two of the target strength have no alarm in 15 minutes on 1 of those sites. The region is `undecided`, at one of them. | The first suspicion has the cause `obstruction`. It was not traced further. |
 | An oscillator that gains 20% puts a node over 2 s off. | Its drift is corrected only at each sample (bug-drifting-leader-clock.md). |
-| Replayed HELLO frames of 20 earlier sessions keep a link from a new one. | Only 16 nonces waited for an answer. [Fixed](bug-replayed-hello-blocks-session.md) below 256 sessions. |
+| Replayed HELLO frames of 20 earlier sessions keep a link from a new one. | Only 16 nonces waited for an answer. [Fixed](bug-replayed-hello-blocks-session.md). |
 
 **Not fixed.** No further attempt was made.
 

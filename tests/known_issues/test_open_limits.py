@@ -4,7 +4,6 @@ import pytest
 
 from gammamesh.evaluation.simulation.records import InvariantError
 from tests.engine.test_simultaneous_sources import assert_a_pair_is_listed
-from tests.protocol.link import test_radio
 from tests.region import test_region_time
 
 pytestmark = pytest.mark.xfail(
@@ -20,7 +19,3 @@ def test_an_oscillator_that_gains_20_percent_moves_no_stamp():
     test_region_time.test_one_fast_drifting_oscillator_moves_no_stamp_and_is_the_one_reported(
         is_leader=True, rate=0.2
     )
-
-
-def test_replayed_hellos_of_300_sessions_block_no_session():
-    test_radio.test_replayed_hellos_do_not_keep_a_restarted_station_from_a_session(300)

@@ -246,7 +246,7 @@ def test_invalid_use_is_refused():
         network.start_station(C, *range(9))
 
 
-@pytest.mark.parametrize("replayed_count", [1, 5, 20])
+@pytest.mark.parametrize("replayed_count", [1, 5, 20, 300])
 def test_replayed_hellos_do_not_keep_a_restarted_station_from_a_session(replayed_count):
     network = Network()
     for _ in range(replayed_count):

@@ -10,6 +10,7 @@ therefore never establish a session. Simultaneous handshakes derive the same key
 
 A replayed HELLO cannot be told from a new one. So that it cannot displace one either, each WELCOME
 goes to the least recently answered nonce since the last one, and several candidates stay valid.
+Of the unanswered nonces, the one that first arrived last has priority, so a replay is new once.
 """
 
 import math
@@ -35,7 +36,11 @@ MAX_RETRY_INTERVAL_S = 2.0
 RETRY_GROWTH = 1.25
 WELCOME_INTERVAL_S = 0.5
 MAX_NONCE_COUNT = 16
-MAX_ANSWERED_COUNT = 256
+MAX_SEEN_COUNT = 65_536
+"""Bounds the memory that a holder of the link key can fill. Further nonces always count as new."""
+RETAINED_SEEN_COUNT = 256
+"""Kept at the start of a session, so that memory does not grow without replays."""
+UNSEEN_SORT_KEY = (-math.inf, -math.inf)
 
 
 class Handshake:
@@ -43,13 +48,13 @@ class Handshake:
 
     __slots__ = (
         "_address",
-        "_answer_times",
         "_link_key",
         "_nonce",
         "_nonce_source",
         "_peer",
         "_retry_interval_s",
         "_session_nonces",
+        "_sort_keys",
         "_waiting_nonce",
         "_welcome_allowed_at",
         "candidate_nonces",
@@ -70,7 +75,8 @@ class Handshake:
         self._welcome_allowed_at = -math.inf
         self.hello_allowed_at = -math.inf
         self._waiting_nonce = b""
-        self._answer_times: dict[bytes, float] = {}
+        self._sort_keys: dict[bytes, tuple[float, float]] = {}
+        """(time of the last answer, negated time of the first arrival) of each peer nonce."""
         self.candidate_nonces: tuple[bytes, ...] = ()
         self.pending_welcome = b""
 
@@ -113,6 +119,7 @@ class Handshake:
         self._session_nonces = (self._nonce, peer_nonce)
         self._nonce = self._nonce_source(NONCE_BYTES)
         self.candidate_nonces = ()
+        self._sort_keys = dict(list(self._sort_keys.items())[-RETAINED_SEEN_COUNT:])
         self.pending_welcome = self._waiting_nonce = b""
         self._retry_interval_s = MIN_RETRY_INTERVAL_S
 
@@ -120,16 +127,17 @@ class Handshake:
         self._session_nonces = (b"", b"")
 
     def _receive_hello(self, peer_nonce: bytes, now: float) -> None:
+        if len(self._sort_keys) < MAX_SEEN_COUNT:
+            self._sort_keys.setdefault(peer_nonce, (-math.inf, -now))
         is_idle = now >= self._welcome_allowed_at + WELCOME_INTERVAL_S and not self.pending_welcome
         if self._waiting_nonce and not is_idle:
-            peer_nonce = min(self._waiting_nonce, peer_nonce, key=self._get_answer_time)
+            peer_nonce = min(self._waiting_nonce, peer_nonce, key=self._get_sort_key)
         if now < self._welcome_allowed_at or self.pending_welcome:
             self._waiting_nonce = peer_nonce
             raise ProtocolError(f"HELLO from {self._peer} exceeds the rate limit")
         self._waiting_nonce = b""
-        self._answer_times[peer_nonce] = now
-        if len(self._answer_times) > MAX_ANSWERED_COUNT:
-            del self._answer_times[min(self._answer_times, key=self._get_answer_time)]
+        if sort_key := self._sort_keys.get(peer_nonce):
+            self._sort_keys[peer_nonce] = now, sort_key[1]
         own_session_nonce, peer_session_nonce = self._session_nonces
         if peer_nonce == peer_session_nonce:
             self.pending_welcome = own_session_nonce + peer_nonce
@@ -141,8 +149,8 @@ class Handshake:
         candidates = dict.fromkeys((peer_nonce, *self.candidate_nonces))
         self.candidate_nonces = tuple(candidates)[:MAX_NONCE_COUNT]
 
-    def _get_answer_time(self, peer_nonce: bytes) -> float:
-        return self._answer_times.get(peer_nonce, -math.inf)
+    def _get_sort_key(self, peer_nonce: bytes) -> tuple[float, float]:
+        return self._sort_keys.get(peer_nonce, UNSEEN_SORT_KEY)
 
     def _seal(self, descriptor: int, payload: bytes) -> bytes:
         header = HEADER.pack(self._peer, self._address, 0, 0, 0, descriptor)
