@@ -59,6 +59,8 @@ class ReplicaPlan(Struct, frozen=True, kw_only=True):
     """With `slot_generations`, which omits zeros, it yields each own detector's `tag_key`."""
     slot_generations: dict[int, int] = {}
     requires_tags: bool = False
+    earlier_region_keys: tuple[bytes, ...] = ()
+    """Those that detectors and peers may have until a key rotation is complete, oldest first."""
 
 
 class DeskPlan(Struct, frozen=True, kw_only=True):

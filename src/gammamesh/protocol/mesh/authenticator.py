@@ -1,6 +1,7 @@
 """A replica's use of the end-to-end tags: it checks what detectors send, and tags its answers."""
 
 import math
+from collections import Counter
 from collections.abc import Callable
 from operator import methodcaller
 
@@ -21,19 +22,27 @@ MAX_EARLIER_KEY_COUNT = 3
 class RegionAuthenticator:
     """Every slot passed to it must be the region's own. `peer` is the link that a message took.
 
-    Each missing or wrong tag counts as a rejected frame.
+    Each missing or wrong tag counts as a rejected frame. During a key rotation, every region key
+    of the plan is valid, and each list of taggers has one per key, oldest first.
     """
 
     def __init__(self, plan: ReplicaPlan, radio: Radio) -> None:
         self._plan = plan
         self._radio = radio
-        self._region_tagger = Tagger(plan.region_key)
+        self._region_keys = (*plan.earlier_region_keys, plan.region_key)
+        self._region_taggers = [Tagger(key) for key in self._region_keys]
+        self._witness_key_index = 0
+        """The newest key that a detector has used. Nodes restart first, so all can verify it."""
+        self._matched_key_indexes: dict[int, list[int]] = {}
+        """The keys that match each slot's last tag, until its next proof."""
+        self._proof_counts: Counter[int] = Counter()
         slots = plan.layout.list_owned_slots(plan.layout.region)
-        self._taggers = {slot: self._create_tagger(slot) for slot in slots}
+        self._taggers = {slot: self._create_taggers(slot) for slot in slots}
         self._revoked_taggers = {
             slot: [
-                self._create_tagger(slot, step)
+                tagger
                 for step in range(-min(generation, MAX_EARLIER_KEY_COUNT), 0)
+                for tagger in self._create_taggers(slot, step)
             ]
             for slot, generation in plan.slot_generations.items()
             if plan.requires_tags
@@ -84,34 +93,46 @@ class RegionAuthenticator:
 
     def verify_witness(self, witness: Witness) -> bool:
         """A false witness names no link, since detectors pass witnesses on across subtrees."""
-        is_valid = witness.tag == self.compute_witness_tag(witness.position)
-        if is_valid or not self._plan.requires_tags:
+        tags = [tagger.compute_witness_tag(witness.position) for tagger in self._region_taggers]
+        if witness.tag in tags or not self._plan.requires_tags:
             return True
         self._radio.rejected_frame_count += 1
         return False
 
     def compute_witness_tag(self, position: LogPosition) -> int:
-        return self._region_tagger.compute_witness_tag(position)
+        return self._region_taggers[self._witness_key_index].compute_witness_tag(position)
 
     def add_proof(self, slot_ack: SlotAck, ack: Ack, nonce: int) -> SlotAck:
         """Return `slot_ack` as a tagged entry of `ack`, which answers `nonce` unless that is 0."""
         witness = Witness(ack.witness, ack.witness_tag)
         proof = AckProof(witness, ack.time_correction_s, ack.epoch if nonce else None)
-        tag = self._taggers[slot_ack.slot].compute_ack_tag(slot_ack, proof, nonce)
+        tag = self._select_ack_tagger(slot_ack.slot).compute_ack_tag(slot_ack, proof, nonce)
         return slot_ack._replace(proof=proof._replace(tag=tag)) if tag else slot_ack
+
+    def _select_ack_tagger(self, slot: int) -> Tagger:
+        """Return each possible key in turn: a detector sends no tag before its first proof."""
+        key_indexes = self._matched_key_indexes.pop(slot, range(len(self._region_keys)))
+        self._proof_counts[slot] += 1
+        return self._taggers[slot][key_indexes[self._proof_counts[slot] % len(key_indexes)]]
 
     def _verify_tag(
         self, peer: int, slot: int, tag: int, compute_tag: Callable[[Tagger], int], now: float
     ) -> bool:
         """A detector without a key, or with that of a nearby generation, is not forging."""
-        if not self._plan.requires_tags or tag == compute_tag(self._taggers[slot]):
+        valid_tags = map(compute_tag, self._taggers[slot])
+        if key_indexes := [index for index, valid_tag in enumerate(valid_tags) if tag == valid_tag]:
+            self._matched_key_indexes[slot] = key_indexes
+            self._witness_key_index = max(self._witness_key_index, key_indexes[0])
+        if key_indexes or not self._plan.requires_tags:
             return True
         self._radio.rejected_frame_count += 1
-        taggers = [*self._revoked_taggers.get(slot, ()), self._create_tagger(slot, 1)]
+        taggers = [*self._revoked_taggers.get(slot, ()), *self._create_taggers(slot, 1)]
         if tag and tag not in map(compute_tag, taggers):
             self._forgery_timeouts[peer] = now + FORGERY_TIMEOUT_S
         return False
 
-    def _create_tagger(self, slot: int, generation_step: int = 0) -> Tagger:
-        key, generation = self._plan.region_key, self._plan.slot_generations.get(slot, 0)
-        return Tagger(key and derive_detector_key(key, slot, generation + generation_step))
+    def _create_taggers(self, slot: int, generation_step: int = 0) -> list[Tagger]:
+        generation = self._plan.slot_generations.get(slot, 0) + generation_step
+        return [
+            Tagger(key and derive_detector_key(key, slot, generation)) for key in self._region_keys
+        ]
