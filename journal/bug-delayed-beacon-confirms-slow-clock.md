@@ -1,4 +1,4 @@
-# A delayed first beacon confirms a slow clock (open)
+# A delayed first beacon confirms a slow clock (partly fixed)
 
 **Found by** the independent tester of the core.
 
@@ -9,7 +9,20 @@ In the simulation, 2 of 600 detectors stamp 2 and 6 readings 3 s early, and 3 of
 **Cause** (from the code). `BeaconClock` takes a first beacon within 1 s of the own clock without a second one. A beacon that is 2 s late
 thus confirms a clock that is 3 s slow, until two later beacons agree on the step.
 
-**Not fixed.** No attempt was made. Only a round trip bounds a beacon's delay, and a nonce at every start was dropped for its load
-([bug-stolen-detector-key.md](bug-stolen-detector-key.md)).
+A second cause: `BeaconFilter` withholds the timely beacons, which are over 2 s from such a clock, and passes the delayed ones.
 
-**Test.** An expected failure in `tests/known_issues/test_open_mesh.py`.
+**Fix.** A first beacon that leads the clock by over 0.5 s needs a second. A detector does not start to stamp within 15 s of any beacon,
+withheld or not, that is over 2 s ahead of its time. Of 1,200 simulated restarts with clocks 2.5 to 3 s slow (seeds 3580300 to 3580311), these stamped early:
+
+| Frames held back | Before | First rule alone | Both |
+|---|---|---|---|
+| 5% | 9 | | 0 |
+| 30% | 261 | 186 | 46 |
+
+**No fix** if all of the first beacons are late: the detector then sees what one with a clock 1 s slow sees. Only a round trip bounds the
+delay, and a relayed one takes longer than the error.
+
+**Cost.** With a clock 0.5 to 1 s slow, the first readings leave after 5.8 s at the median, not 3.1 s. None is lost, and a right clock is unaffected.
+
+**Tests.** `test_a_delayed_first_beacon_*` and `test_a_beacon_that_is_ahead_*` in `tests/protocol/mesh/test_parts.py`. Two late beacons are an
+expected failure in `tests/known_issues/test_open_mesh.py`.

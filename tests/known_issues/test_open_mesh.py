@@ -15,7 +15,8 @@ def test_a_lossy_4_km_fence_keeps_reporting_after_its_end_replica_dies():
 @pytest.mark.xfail(
     raises=AssertionError, reason="journal/bug-delayed-beacon-confirms-slow-clock.md"
 )
-def test_a_delayed_first_beacon_does_not_confirm_a_slow_clock():
+def test_two_delayed_first_beacons_do_not_confirm_a_slow_clock():
     clock = BeaconClock(lambda now: now - 2.8)
-    clock.observe_beacon(-1.9, 0.0)
+    for now in (-3.0, 0.0):
+        clock.observe_beacon(-1.9, now)
     assert clock.offset_s is None or abs(clock.read_time(0.0)) <= MAX_CLOCK_ERROR_S

@@ -12,7 +12,7 @@ from gammamesh.protocol.codec.mesh_control import MAX_REQUEST_COUNT, SlotAck, de
 from gammamesh.protocol.link.port import Radio
 from gammamesh.protocol.mesh import backfill
 from gammamesh.protocol.mesh.child import ChildLink
-from gammamesh.protocol.mesh.clock import BeaconClock
+from gammamesh.protocol.mesh.clock import MAX_BEACON_DELAY_S, MAX_CLOCK_ERROR_S, BeaconClock
 from gammamesh.protocol.mesh.queues import SendHistory
 from gammamesh.protocol.mesh.recorder import Recorder
 from gammamesh.protocol.mesh.tags import Tagger
@@ -174,6 +174,23 @@ def test_corrupt_messages_from_authentic_peers_never_crash_a_station(seed, monke
     assert all(station.radio.rejected_frame_count for station in region.replicas.values())
     with pytest.raises(ProtocolError):
         region.detectors[0].receive(1, b"", region.now)
+
+
+def test_a_delayed_first_beacon_does_not_confirm_a_slow_clock():
+    clock = BeaconClock(lambda now: now - 2.8)
+    clock.observe_beacon(-1.9, 0.0)
+    assert clock.offset_s is None or abs(clock.read_time(0.0)) <= MAX_CLOCK_ERROR_S
+
+
+def test_a_beacon_that_is_ahead_postpones_the_stamping_for_a_limited_time():
+    recorder = Recorder(lambda now: now + 97.2, None, True, 0.0)
+    recorder.observe_claimed_time(100.0, 0.0)
+    recorder.observe_beacon(97.5, 1.0)
+    recorder.record_count(30, 1.0, 1.0)
+    recorder.apply_ack(SlotAck(0, -1), 1.0)
+    assert not recorder.is_stamping
+    recorder.apply_ack(SlotAck(0, -1), MAX_BEACON_DELAY_S)
+    assert list(recorder.counts) == [30]
 
 
 def test_delayed_first_beacons_do_not_overrule_a_right_clock():

@@ -41,17 +41,19 @@ class BeaconClock:
 
     def observe_beacon(self, offset_s: float, now: float) -> None:
         """Take in a beacon that gives the region's time as `now + offset_s`."""
-        current_s = self.offset_s
+        current_s, lead_s = self.offset_s, now + offset_s - self.read_own_time(now)
+        # A delay hides part of the lead, so a first beacon with a lead needs a second one.
+        max_lead_s = STEP_TOLERANCE_S if current_s is None else BEACON_TOLERANCE_S
         if current_s is not None and abs(offset_s - current_s) <= BEACON_TOLERANCE_S:
             offset_s = max(offset_s, current_s - MAX_SLEW_S)
-        elif abs(now + offset_s - self.read_own_time(now)) > BEACON_TOLERANCE_S:
+        elif not -BEACON_TOLERANCE_S <= lead_s <= max_lead_s:
             step_s = self._step_offset_s
             if step_s is None or abs(offset_s - step_s) > STEP_TOLERANCE_S:
                 self._step_offset_s, self._step_seen_at = offset_s, now
                 return
             if current_s is None:
                 # A queue can explain a beacon that is a little behind the wall clock, but no more.
-                is_backward = 0 < self.read_own_time(now) - now - offset_s < MAX_BEACON_DELAY_S
+                is_backward = 0 < -lead_s < MAX_BEACON_DELAY_S
             else:
                 is_backward = offset_s < current_s
             required_s = BACKWARD_CONFIRMATION_S if is_backward else FORWARD_CONFIRMATION_S

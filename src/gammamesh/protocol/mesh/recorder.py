@@ -12,7 +12,7 @@ from typing import Protocol
 
 from gammamesh.model.reading import NO_READING
 from gammamesh.protocol.codec.mesh_control import SlotAck
-from gammamesh.protocol.mesh.clock import MAX_CLOCK_ERROR_S, BeaconClock
+from gammamesh.protocol.mesh.clock import MAX_BEACON_DELAY_S, MAX_CLOCK_ERROR_S, BeaconClock
 
 BUFFER_CAPACITY = 7200
 """Readings: two hours, in 86 kB."""
@@ -51,6 +51,7 @@ class Recorder:
         self._guarded_until = None if is_first_start else now + RESTART_GUARD_S
         self._beacon_count = 0
         self._max_offset_s = -math.inf
+        self._claimed_offset_s = self._claim_expires_at = -math.inf
         self._held_end_times = array("d")
         self._held_counts = array("i")
 
@@ -75,6 +76,11 @@ class Recorder:
         if not self.is_stamping:
             self._beacon_count += 1
             self._max_offset_s = max(self._max_offset_s, offset_s)
+
+    def observe_claimed_time(self, offset_s: float, now: float) -> None:
+        """Take in any beacon, verified or not. It can only postpone the start of the stamping."""
+        if offset_s >= self._claimed_offset_s or now >= self._claim_expires_at:
+            self._claimed_offset_s, self._claim_expires_at = offset_s, now + MAX_BEACON_DELAY_S
 
     def get_floor(self) -> int:
         """Return the oldest second that this detector may still send."""
@@ -110,6 +116,9 @@ class Recorder:
     def _start_stamping(self, head_s: int, now: float) -> None:
         if self.clock.offset_s is None:
             return
+        offset_s = self.clock.read_time(now) - now
+        if now < self._claim_expires_at and self._claimed_offset_s > offset_s + MAX_CLOCK_ERROR_S:
+            return  # No delay puts a beacon ahead, so the ones that support `offset_s` were late.
         self.last_s = max(head_s, -1)
         if self._guarded_until is not None:
             # A delayed beacon would shorten the guard, so it takes the least delayed of several.
@@ -117,7 +126,6 @@ class Recorder:
                 return
             self.last_s = max(self.last_s, math.floor(self._guarded_until + self._max_offset_s))
         self.is_stamping = True
-        offset_s = self.clock.read_time(now) - now
         for ended_at, count in zip(self._held_end_times, self._held_counts, strict=True):
             self._stamp_count(count, ended_at + offset_s)
         del self._held_end_times[:], self._held_counts[:]
