@@ -26,6 +26,10 @@ A disk whose stored generation is below the plan's is marked incomplete, since a
 **Not fixed.** A region of 3 can lack a majority while a peer restarts for the new keys, because the new node counts only
 after both peers know of it. Avoiding that needs keys that a running process can change. `resume` overrides the rule, as it does for any lost disk.
 
+**Tried.** In a prototype, each peer held the successor's link key in advance, and changed to it at the first handshake. The region then kept its
+majority. But it failed `test_a_successor_with_a_copy_of_the_old_disk_*`: the successor became a voter through an unrevised peer. Such a peer's answer
+does not wait until the new generation is durable, which the argument above needs. No fork was seen, but the gain is only availability, so it was not adopted.
+
 **Cost.** 2 B a consensus message (1% of a link), only in regions that have had a replacement. A peer's restart beside an old
 node that still runs now waits for the new node or for the witnesses.
 

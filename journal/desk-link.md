@@ -29,6 +29,9 @@ index may be far behind, so the applied entry must also be of that leader's term
 Switching to fast polls at age 7.5 s and to all replicas at 5.7 s cost 41 B/s per desk and region at 2%
 loss; 8.3 s and 6.2 s cost 36 B/s, with no lapse in 80 desk-minutes at either loss rate.
 
+A later check on four seeds (3580200 to 3580203) at 10% loss found 6 lapses of 1 to 3 s in 4 desk-hours, each shown as `no_quorum`.
+A longer lifetime would hide them, but a lost majority must show within 10 s.
+
 ## Failover
 
 Starting confirmation rounds only after the new leader's first scored entry had been applied gave a p50 of

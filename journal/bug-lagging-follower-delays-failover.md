@@ -1,0 +1,16 @@
+# A failover waits for a follower that has just returned (open)
+
+**Found by** the independent tester of the core, as a lead: no reading was acknowledged for 22 and 24 s after a leader's kill, where 8 s are promised.
+Another node had been killed 63 s earlier.
+
+**Cause.** The two survivors are the only majority, and one still lacks the entries of its downtime. It gains about one entry a second on its leader.
+Seconds to the first acknowledgement, in 10 simulated regions of 100 detectors at 2% loss (seeds 3580100 to 3580109):
+
+| A follower was down for 40 s, and has run for | 3 s | 12 s | 25 s | 45 s | No downtime |
+|---|---|---|---|---|---|
+| Delay | 27 to 46 | 22 to 30 | 14 to 25 | 5 to 10 | 5 to 6 |
+
+**No fix** reaches 8 s. A commit needs the whole log on both disks, and 28 entries of 70 B occupy a link for 10 s. An earlier
+acknowledgement would rest on one disk. No reading is lost.
+
+**Test.** `tests/region/test_lagging_follower.py`; the kill 12 s after the return is expected to fail.
