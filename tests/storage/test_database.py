@@ -338,3 +338,24 @@ def test_a_file_with_a_damaged_write_version_is_set_aside(tmp_path):
     assert (tmp_path / f"{FILE_NAME}.corrupt-1").exists()
     with closing(open_database(tmp_path)) as database:
         assert database.get_store(0).load()[0].term == 2
+
+
+@pytest.mark.parametrize(
+    ("statement", "has_log"),
+    [
+        ("DROP TABLE halo", True),
+        ("UPDATE halo SET data = x'00'", True),
+        ("ALTER TABLE halo RENAME COLUMN checksum TO damaged", False),
+    ],
+)
+def test_an_absent_or_damaged_halo_table_does_not_stop_a_node(tmp_path, statement, has_log):
+    write_history(tmp_path)
+    with closing(open_database(tmp_path)) as database:
+        database.commit([RegionWrite(0, halo_block=b"old")])
+    execute_statement(tmp_path, statement)
+    with closing(open_database(tmp_path)) as database:
+        assert database.get_store(0).read_halo_blocks() == []
+    with closing(open_database(tmp_path)) as database:
+        database.commit([RegionWrite(0, halo_block=b"new"), RegionWrite(1, halo_block=b"other")])
+        assert database.get_store(0).read_halo_blocks() == [b"new"]
+        assert bool(database.get_store(0).read_decisions(0, 1)) == has_log

@@ -20,6 +20,7 @@ from gammamesh.protocol.codec.packed import (
     TIME_MASK,
     Integers,
     PackedReadings,
+    drop_duplicates,
     join_readings,
     map_slots,
 )
@@ -141,8 +142,7 @@ class HaloPublisher:
         readings = self._take_readings(subscriber)
         readings = timeline.convert_to_site_readings(readings)
         # After a log gap, the lost log and its successor may both hold a reading. The newer counts.
-        readings = readings[:, np.unique(readings[0], return_index=True)[1]].copy(order="C")
-        block = encode_block(readings)
+        block = encode_block(drop_duplicates(readings))
         sent_s = max(int(log_time) - timeline.correction_s, 0)
         halo = HaloData(subscriber.after_index, sent_s, leader_rank, block)
         sequence = decision.sequence if decision else 0

@@ -23,6 +23,7 @@ from gammamesh.protocol.codec.reading_codec import decode_block
 from gammamesh.protocol.link.port import Priority, Radio
 from gammamesh.region import messages
 from gammamesh.region.halo_context import decode_context
+from gammamesh.region.halo_journal import HaloJournal
 from gammamesh.region.pins import PinTracker
 from gammamesh.region.scoring import FOLLOWER_PERIOD_S, Scorer
 from gammamesh.region.timeline import Timeline, shift_sources
@@ -53,8 +54,15 @@ class _Neighbor:
 
 class HaloSubscriber:
     def __init__(
-        self, plan: ReplicaPlan, radio: Radio, scorer: Scorer, pins: PinTracker, now: float
+        self,
+        plan: ReplicaPlan,
+        radio: Radio,
+        scorer: Scorer,
+        journal: HaloJournal,
+        pins: PinTracker,
+        now: float,
     ) -> None:
+        self._journal = journal
         self._pins = pins
         self._replica_count = plan.replica_count
         self._radio = radio
@@ -105,7 +113,7 @@ class HaloSubscriber:
             timeline.convert_to_log_readings(readings),
             int(log_time) + MAX_FUTURE_S,
         )
-        self._scorer.add_halo_readings(map_slots(readings, neighbor.slots, newest_s))
+        self._journal.add_readings(map_slots(readings, neighbor.slots, newest_s))
         if sources is not None and halo.log_index >= neighbor.after_index:
             self._scorer.observe_neighbor(region, shift_sources(sources, shift_s))
             neighbor.has_sources = bool(sources)

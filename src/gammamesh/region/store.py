@@ -89,6 +89,7 @@ class RegionWrite:
     keeps the committed part of the old log. Readings within `pins` (in seconds) and those that
     `decisions` cite never expire. `segments` are repaired archive data. `shared_prefix` is the last
     (log_index, sequence) of the archive that is valid, if the snapshot's log has lost later ones.
+    `halo_block` holds encoded halo readings, which are kept until the next `checkpoint`.
     """
 
     region: int
@@ -100,6 +101,7 @@ class RegionWrite:
     pins: list[Interval] = field(default_factory=list)
     shared_prefix: tuple[int, int] | None = None
     retention: Retention = field(default_factory=Retention)
+    halo_block: bytes = b""
 
 
 class RegionStore(Protocol):
@@ -128,6 +130,9 @@ class RegionStore(Protocol):
 
     def list_pins(self, first_s: int, last_s: int) -> list[Interval]:
         """Return the cited intervals that keep readings of those seconds from expiring."""
+
+    def read_halo_blocks(self) -> list[bytes]:
+        """Return each `halo_block` since the checkpoint, oldest first."""
 
     def get_gaps(self) -> ArchiveGaps:
         """Return what is missing up to the checkpoint: the same object until that changes."""

@@ -22,13 +22,16 @@ from gammamesh.storage.region_store import SqliteRegionStore
 from gammamesh.storage.sqlite_file import FileFormat, SqliteFile, compute_checksum
 
 FILE_NAME = "node.sqlite"
+HALO_TABLE = "CREATE TABLE IF NOT EXISTS halo (region, checksum, data);"
+"""A file of an earlier release lacks it."""
 FILE_FORMAT = FileFormat(
     version=1,
     schema="""
 CREATE TABLE journal (id INTEGER PRIMARY KEY, checksum, data);
 CREATE TABLE regions (region INTEGER PRIMARY KEY, checksum, data);
 """
-    + archive_writer.SCHEMA,
+    + archive_writer.SCHEMA
+    + HALO_TABLE,
 )
 MAX_JOURNAL_ROWS_PER_REGION = 2 * SEGMENT_ENTRY_COUNT
 
@@ -51,6 +54,7 @@ class NodeDatabase:
             self._load_logs()
             if not is_read_only:
                 file.writer.execute(archive_writer.SPAN_INDEX)
+                file.writer.execute(HALO_TABLE)
             if file.is_restored:
                 self._mark_logs_incomplete()
 
@@ -106,7 +110,7 @@ class NodeDatabase:
             raise self.file.failure
         archiving = [w for w in writes if w.checkpoint or w.decisions or w.segments or w.pins]
         with self.file.convert_errors():
-            if not archiving and not any(map(self._changes_row, writes)):
+            if not archiving and not any(w.halo_block or self._changes_row(w) for w in writes):
                 self._append_journal(writes)
                 return
             with self.file.writer as connection:
@@ -120,6 +124,7 @@ class NodeDatabase:
                         log.generations = write.raft.generations
                         self._save_log(write.region)
                     self._write_archive(write)
+                    self._write_halo(write)
                 self._truncate_journal()
         for write in archiving:
             self.get_store(write.region).observe_commit(write)
@@ -188,6 +193,15 @@ class NodeDatabase:
             log_index, time_s = write.keyframes[-1][:2]
             before_s = min(time_s, write.retention.known_s) - self._retention_s
             archive.expire_segments(log_index - self._retention_s, before_s, write.retention.pins)
+
+    def _write_halo(self, write: RegionWrite) -> None:
+        region, data = write.region, write.halo_block
+        if write.checkpoint:
+            self.file.writer.execute("DELETE FROM halo WHERE region = ?", (region,))
+        if data:
+            self.file.writer.execute(
+                "INSERT INTO halo VALUES (?, ?, ?)", (region, compute_checksum(region, data), data)
+            )
 
     def _save_log(self, region: int) -> None:
         log = self._stores[region].log

@@ -49,6 +49,12 @@ def sort_readings(packed: PackedReadings) -> PackedReadings:
     return ordered
 
 
+def drop_duplicates(packed: PackedReadings) -> PackedReadings:
+    """Return the first reading of each key, sorted."""
+    distinct: PackedReadings = packed.take(np.unique(packed[0], return_index=True)[1], axis=1)
+    return distinct
+
+
 def join_readings(blocks: Sequence[PackedReadings]) -> PackedReadings:
     return blocks[0] if len(blocks) == 1 else np.concatenate([NO_READINGS, *blocks], axis=1)
 
