@@ -1,21 +1,31 @@
-# Strong sources that arrive seconds apart leave a ghost, or end while they stand (open)
+# Strong sources that arrived seconds apart left a ghost, or ended while they stood
 
 **Found by** the trials of [the fit of a sum of sources](bug-strong-sources-fitted-as-one.md). The developer of its test found the lost sources.
 
-**How it showed.** Five sources of 50 to 3,000 cps, 85 m or more apart, arrive within 8 s. Of 140 runs (70 seeds, with and without buildup), 3 list
-a source over 100 m from any real one after 90 s, at 6,000 to 19,000 cps. In those and one more, a standing source ends as `signal_lost`. After 21
-minutes, each of the 3 still has two sources that are over 40 m from any estimate. The region stays in alarm.
+**How it showed.** Five sources of 50 to 3,000 cps, 85 m or more apart, arrived within 8 s. In 4 of 140 runs one ended as `signal_lost`, and
+in 3 another was listed over 100 m off. A wider sweep also showed sources that were never listed, and false rises.
 
-The test's sites show neither error if the same sources arrive in one second. Nor do 140 runs with three sources. In 3 of 120 other
-runs, a real source was merged into another, and got a new id 12 to 16 s later. Through `gammamesh replay`, which plans its own layout,
-seed 68 also loses a standing source, and seed 61 does not.
+**Causes and fixes.** The engine took all onsets within 8 s for one.
 
-**Cause.** Partly traced. `Tracker.refine` replaces a good estimate by a distant, far stronger one. On seed 61 without buildup, a radius
-of 5 m and a statistic of 832 yield to 152 m and 47, while the sum locates all five sources: `_is_refuted` accepts a displaced estimate
-that has more readings. The change test ends the adjacent source 8 s later. On seed 68 the estimate leaves the site in several steps, each with a higher statistic.
-No track in these runs came from the search for companions, so the ghosts of the first trials may have another cause.
+| Cause | Fix |
+|---|---|
+| The sum averaged across later arrivals. It replaced good estimates by diluted ones, whose rest then was a "rise". | It starts at the last arrival (`arrival_times`), and waits for the high counters that the tracks have used. |
+| A source of the sum could take a track that was found before it arrived. | Each source has its own onset, and takes no earlier track. |
+| A source within 8 s of a stronger one passed for its fringe, and each such case extended those 8 s. | A step that the stronger source's time course lacks is a separate source. |
+| A track was fitted again to means across another's arrival, less all or none of that source. | The window starts after a near arrival, and a farther one is subtracted for its share. A vague fit with a lower statistic refutes no estimate. |
+| An end within the arrival was tested without the nearest detectors, which had no readings before it. | Their newest counts refute such an end. |
 
-**Tried.** Refusing a refuting estimate whose radius exceeds both the previous one and a spacing fixes seed 61, but not 68. It has not run in the campaigns.
+**Result.** 150 sites with 3 to 8 sources of 10 to 3,000 cps that arrive within 1 to 60 s (826 sources, seeds from 3570000, used in development):
 
-**Test.** `test_strong_sources_that_arrive_seconds_apart_stay_listed_at_their_positions` in `tests/engine/test_simultaneous_sources.py`
-has an expected failure for each of the two errors.
+| After 200 s | Before | After |
+|---|---|---|
+| Sources without an incident within 40 m | 20 | 6 |
+| Of those, without an `unverified` item | 13 | 1 |
+| Sites with a false rise | 19 | 1 |
+
+**What failed.** Refusing vague fits alone fixed one of the test's two seeds. With Poisson variances, wrapped counters passed for a
+separate arrival, so their variance is measured.
+
+**Cost.** The sum starts up to 9 s after the last arrival. Of 160 single sources with ramps, beams and overloads, 18 get a further incident; 20 did.
+
+**Tests.** `tests/engine/test_staggered_arrivals.py`, and `test_strong_sources_that_arrive_seconds_apart_stay_listed_at_their_positions`.

@@ -273,9 +273,6 @@ def count_lost_signals(_points, decisions):
     return sum(item.reason is EndReason.SIGNAL_LOST for d in decisions for item in d.ended)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-staggered-strong-sources.md"
-)
 @pytest.mark.parametrize("count_errors", [count_displaced_sources, count_lost_signals])
 def test_strong_sources_that_arrive_seconds_apart_stay_listed_at_their_positions(count_errors):
     seeds = 61, 68

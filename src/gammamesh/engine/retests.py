@@ -33,7 +33,7 @@ class Retests:
                 continue
             self._due_s[track] = fit.end_s + INTERVAL_S
             for cause in causes:
-                if self._is_within(track, cause) and self._test.has_arrived_with(track, cause, fit):
+                if self._is_within(track, cause) and self._has_arrived_with(track, cause, fit):
                     self._registry.absorb_track(track, cause)
                     return True
             if track.is_external and track.citation is None:
@@ -50,6 +50,12 @@ class Retests:
                 self._due_s[cause] = fit.end_s + INTERVAL_S
                 return True
         return False
+
+    def _has_arrived_with(self, track: Track, cause: Track, fit: Fit) -> bool:
+        onset = track.first_s, track.first_s + 1
+        signal = self._registry.compute_known_signal(track)
+        is_separate = self._tracker.has_separate_arrival(cause, signal, onset)
+        return not is_separate and self._test.has_arrived_with(track, cause, fit)
 
     def _is_overload(self, track: Track, cause: Track) -> bool:
         """Return whether `track` was found after `cause` had overloaded all counters around it."""

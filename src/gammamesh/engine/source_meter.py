@@ -6,7 +6,7 @@ import numpy as np
 
 from gammamesh.engine import smoother
 from gammamesh.engine.arrays import Flags, Floats, Point
-from gammamesh.engine.changes import Change, split_excess
+from gammamesh.engine.changes import Change, ChangeKind, split_excess
 from gammamesh.engine.fit import Estimate, Locator, Measurement
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.history import Fit, History
@@ -67,6 +67,12 @@ def predict_without(
     rates_cps = np.maximum(rates_cps - removed_cps, backgrounds_cps / 2)
     variances += (TRAFFIC_SD * (rates_cps - backgrounds_cps)) ** 2
     return Prediction(rates_cps, variances, removed_cps)
+
+
+def compute_absence_nats(window: Measurement, signal: Floats) -> float:
+    """Return the log likelihood ratio of no excess in `window`, against `signal` [slots]."""
+    variances = window.variance + (PARAMETERS.source_scatter_sd * signal) ** 2
+    return float((window.reading_count > 0) * signal / variances @ (signal / 2 - window.excess))
 
 
 class SourceMeter:
@@ -161,6 +167,9 @@ class SourceMeter:
             is_known = change.is_standing(edge_s)
             if change.start[1] > first_s or (change.end and change.end[0] < end_s):
                 variances = variances + change.excess**2 + change.variance
+                if change.end is None and change.kind is ChangeKind.SOURCE:
+                    share = np.clip((end_s - np.mean(change.start)) / (end_s - first_s), 0, 1)
+                    rates_cps = rates_cps + (share - is_known) * change.excess
             elif not is_known:
                 rates_cps, variances = rates_cps + change.excess, variances + change.variance
         references_cps = fit.states[-1, smoother.REFERENCE]
