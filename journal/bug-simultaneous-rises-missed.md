@@ -15,6 +15,10 @@ In the tester's scenario, seeds 4 to 13, 4 of 160 rises are unreported after 280
 **What failed.** Without that minute, 2 of 120 sites whose sources arrived 15 s apart got a false rise.
 
 **Open.** Those 4. In the two that were traced, their region never searched for the step. A moving track suspends that search, which is the
-likely reason. Of 10 sites whose four sources rose by only 30%, one misses a rise; it was not traced.
+likely reason.
 
-**Tests.** `test_each_of_several_known_sources_that_rise_together_is_updated`. The open case is in `tests/engine/test_open_misses.py`.
+**A further cause.** Of 10 sites whose four sources rose by only 30%, one missed a rise. A fit to a single second took it for a move to a
+quarter of the strength. A weaker fit of counts that have risen now needs 8 s.
+
+**Tests.** `test_each_of_several_known_sources_that_rise_together_is_updated`.
+`test_four_known_sources_that_rise_together_by_30_percent_are_updated`.

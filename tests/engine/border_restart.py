@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from gammamesh.engine.monitor import RegionMonitor, calibrate_region
 from gammamesh.model.reading import NO_READING
+from gammamesh.region.halo_subscriber import DROP_TIMEOUT_S
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite, build_layout
 from tests.engine.test_acceptances import accept_source
 
@@ -77,3 +78,24 @@ def replay_restart(site):
         monitor.add_counts(STOP_S - HALO_HISTORY_S, region_counts[STOP_S - HALO_HISTORY_S :])
     advance_regions(monitors, logs, counts, RESTART_S, site.end_s)
     return monitors, [log[length:] for log, length in zip(logs, lengths, strict=True)]
+
+
+def replay_with_stop(site, stop_s, *, is_neighbor_stopped):
+    """Return the source that region 0 lists at `stop_s`, and the last sources of region 1."""
+    counts, logs = site.draw_counts(), [[], []]
+    monitors = [
+        RegionMonitor(layout, CONFIG, calibrate_region(layout, CONFIG, counts[:START_S, columns]))
+        for layout, columns in zip(LAYOUTS, COLUMNS, strict=True)
+    ]
+    advance_regions(monitors, logs, counts, START_S, stop_s)
+    (first,) = logs[0][-1].sources
+    if is_neighbor_stopped:
+        counts[stop_s:, site.points[:, 0] < BORDER_X_M] = NO_READING
+        for time_s in range(stop_s, site.end_s):
+            if time_s == stop_s + DROP_TIMEOUT_S:
+                monitors[1].observe_neighbor(0, ())  # As `HaloSubscriber.poll` does.
+            monitors[1].add_counts(time_s, counts[time_s : time_s + 1, COLUMNS[1]])
+            logs[1] += monitors[1].advance(time_s)
+    else:
+        advance_regions(monitors, logs, counts, stop_s, site.end_s)
+    return first, logs[1][-1].sources

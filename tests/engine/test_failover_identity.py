@@ -2,13 +2,13 @@
 
 import pytest
 
-from gammamesh.engine.monitor import RegionMonitor, calibrate_region
 from gammamesh.engine.state import build_empty_state
 from gammamesh.engine.track import TrackState
-from gammamesh.model.reading import NO_READING
-from gammamesh.region.halo_subscriber import DROP_TIMEOUT_S
-from tests.engine.border_restart import BORDER_X_M, COLUMNS, LAYOUTS, SITE_LAYOUT, advance_regions
-from tests.engine.synthetic import CONFIG, START_S, SyntheticSite
+from tests.engine.border_restart import (
+    SITE_LAYOUT,
+    replay_with_stop,
+)
+from tests.engine.synthetic import START_S, SyntheticSite
 from tests.engine.test_lifecycle import (
     GEOMETRY,
     ScriptedReplica,
@@ -79,21 +79,6 @@ def test_a_new_source_does_not_take_the_id_of_a_stopped_neighbor(is_neighbor_sto
     site, stop_s = SyntheticSite(120, 0, SITE_LAYOUT), START_S + 28
     site.add_source((90.0, 165.0), 15.0, START_S + 20)
     site.add_source((240.0, 165.0), 15.0, START_S + 54)
-    counts, logs = site.draw_counts(), [[], []]
-    monitors = [
-        RegionMonitor(layout, CONFIG, calibrate_region(layout, CONFIG, counts[:START_S, columns]))
-        for layout, columns in zip(LAYOUTS, COLUMNS, strict=True)
-    ]
-    advance_regions(monitors, logs, counts, START_S, stop_s)
-    (first,) = logs[0][-1].sources
-    if is_neighbor_stopped:
-        counts[stop_s:, site.points[:, 0] < BORDER_X_M] = NO_READING
-        for time_s in range(stop_s, site.end_s):
-            if time_s == stop_s + DROP_TIMEOUT_S:
-                monitors[1].observe_neighbor(0, ())  # As `HaloSubscriber.poll` does.
-            monitors[1].add_counts(time_s, counts[time_s : time_s + 1, COLUMNS[1]])
-            logs[1] += monitors[1].advance(time_s)
-    else:
-        advance_regions(monitors, logs, counts, stop_s, site.end_s)
-    (second,) = logs[1][-1].sources
+    first, sources = replay_with_stop(site, stop_s, is_neighbor_stopped=is_neighbor_stopped)
+    (second,) = sources
     assert second.incident != first.incident

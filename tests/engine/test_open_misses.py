@@ -1,29 +1,13 @@
 """Known issues: sources that are not listed, and changes that alarm without a source."""
 
-import math
-
 import pytest
 
 from tests.engine.misreporting import find_nearest
 from tests.engine.synthetic import START_S, SyntheticSite, list_incidents
-from tests.engine.test_simultaneous_sources import assert_simultaneous_rises_are_published
+from tests.engine.test_simultaneous_sources import assert_each_is_listed
+from tests.engine.test_staggered_arrivals import add_staggered_sources
 
 ONSET_S = START_S + 200
-
-
-def count_unlisted(site, points):
-    sources = site.replay()[1][-1].sources
-    return sum(all(math.dist(point, (s.x_m, s.y_m)) > 25 for s in sources) for point in points)
-
-
-@pytest.mark.xfail(
-    raises=AssertionError, reason="the stronger source's prior absorbs the other's step"
-)
-def test_a_faint_source_that_arrives_with_a_stronger_one_nearby_is_listed():
-    site, points = SyntheticSite(400), [(156, 195), (234, 195)]
-    for point, strength_cps in zip(points, (35.0, 4.0), strict=True):
-        site.add_source(point, strength_cps, ONSET_S)
-    assert count_unlisted(site, points) == 0
 
 
 @pytest.mark.xfail(
@@ -56,6 +40,17 @@ def test_one_detector_that_steps_up_in_rising_rain_raises_no_alarm():
     assert list_incidents(site.replay()[1]) == []
 
 
-@pytest.mark.xfail(reason="journal/bug-simultaneous-rises-missed.md", raises=AssertionError)
-def test_four_known_sources_that_rise_together_by_30_percent_are_updated():
-    assert_simultaneous_rises_are_published(9, 600, 0.3)
+@pytest.mark.xfail(reason="journal/bug-staggered-strong-sources.md", raises=AssertionError)
+def test_a_weak_one_of_eight_sources_that_arrive_together_is_listed():
+    site = SyntheticSite(400, 3570072)
+    points = add_staggered_sources(site)
+    assert_each_is_listed(site.replay()[1][-1], points)
+
+
+@pytest.mark.xfail(reason="journal/bug-fault-taken-for-companion.md", raises=AssertionError)
+def test_a_counter_that_steps_up_just_after_an_arrival_is_no_second_incident():
+    for seed in range(8):
+        site = SyntheticSite(500, seed)
+        site.add_source((120, 120), 80.0, ONSET_S)
+        site.rates[ONSET_S + 5 :, find_nearest(site, (280, 280), 1)] *= 1.3
+        assert len(list_incidents(site.replay()[1])) == 1

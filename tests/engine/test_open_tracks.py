@@ -11,13 +11,6 @@ from tests.engine.test_parked_source import PARKED_S, add_parking_source
 pytestmark = pytest.mark.xfail(raises=AssertionError, reason="see the README")
 
 
-def test_two_sources_that_park_70_m_apart_have_two_incidents():
-    site = SyntheticSite(300)
-    add_parking_source(site, (313, 281), 87, (6.0, 4.8), PARKED_S)
-    add_parking_source(site, (247, 298), 43, (-6.0, 2.6), PARKED_S)
-    assert len(site.replay()[1][-1].sources) == 2
-
-
 def test_a_strong_source_that_drives_in_from_afar_leaves_no_incident_outside():
     site = SyntheticSite(300, 3511351)
     add_parking_source(site, (196, 105), 2346, (7.6, 0.2), PARKED_S)
@@ -38,3 +31,10 @@ def test_a_source_that_another_passes_in_an_outage_is_located():
     site.add_source(point, 19.0, 1085, 1110)
     decisions = replay_with_outage(site, 1025, 1155)
     assert any(math.dist(point, (s.x_m, s.y_m)) < 45 for item in decisions for s in item.sources)
+
+
+def test_two_sources_that_park_70_m_apart_keep_their_ids():
+    site = SyntheticSite(300)
+    add_parking_source(site, (313, 281), 87, (6.0, 4.8), PARKED_S)
+    add_parking_source(site, (247, 298), 43, (-6.0, 2.6), PARKED_S)
+    assert len(list_incidents(site.replay()[1])) == 2

@@ -85,3 +85,10 @@ def test_the_lobe_of_a_shielded_source_is_no_source_when_another_parks_too(seed)
     site.rates = site.background_cps + factors * (site.rates - site.background_cps)
     add_parking_source(site, (89, 291), 164, (-1.0, 3.0), PARKED_S)
     assert len(site.replay()[1][-1].sources) == 2
+
+
+def test_two_sources_that_park_70_m_apart_have_two_incidents():
+    site = SyntheticSite(300)
+    add_parking_source(site, (313, 281), 87, (6.0, 4.8), PARKED_S)
+    add_parking_source(site, (247, 298), 43, (-6.0, 2.6), PARKED_S)
+    assert len(site.replay()[1][-1].sources) == 2

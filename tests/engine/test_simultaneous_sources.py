@@ -299,3 +299,34 @@ def test_the_scatter_of_a_shielded_source_makes_no_item():
     if any(list_items_beside_shielded_source(seed, transmission=1.0) for seed in seeds):
         pytest.fail("the control, with transmission=1.0, has an `unverified` item")
     assert [seed for seed in seeds if list_items_beside_shielded_source(seed, 0.2)] == []
+
+
+def test_four_known_sources_that_rise_together_by_30_percent_are_updated():
+    assert_simultaneous_rises_are_published(9, 600, 0.3)
+
+
+def test_a_faint_source_that_arrives_with_a_stronger_one_nearby_is_listed():
+    site, points = SyntheticSite(400), [(156, 195), (234, 195)]
+    for point, strength_cps in zip(points, (35.0, 4.0), strict=True):
+        site.add_source(point, strength_cps, ONSET_S)
+    assert_each_is_listed(site.replay()[1][-1], points)
+
+
+def test_two_sources_that_arrive_together_60_m_apart_are_listed():
+    site, points = SyntheticSite(300), [(156, 195), (216, 195)]
+    for point in points:
+        site.add_source(point, 60.0, ONSET_S)
+    assert_each_is_listed(site.replay()[1][-1], points)
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize(
+    ("rows", "detector_count", "factor"),
+    [(slice(ONSET_S + 40, None), 5, 1.15), (slice(ONSET_S - 60, ONSET_S + 5), 2, 0.72)],
+    ids=["later step of a group", "departure of an obstruction"],
+)
+def test_a_change_without_a_source_is_no_companion(rows, detector_count, factor, seed):
+    site = SyntheticSite(500, seed)
+    site.add_source((120, 120), 80.0, ONSET_S)
+    site.rates[rows, find_nearest(site, (280, 280), detector_count)] *= factor
+    assert len(list_incidents(site.replay()[1])) == 1

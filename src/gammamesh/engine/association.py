@@ -7,6 +7,7 @@ import math
 
 import numpy as np
 
+from gammamesh.engine.arrays import Floats
 from gammamesh.engine.classifier import PEAK_REACH
 from gammamesh.engine.fit import Estimate
 from gammamesh.engine.geometry import Geometry
@@ -50,6 +51,8 @@ MAX_UNTRACKED_S, MAX_UNTRACKED_REACH = 180, 10.0
 """[tuned] The longest interruption after which a track continues an incident, and its distance."""
 MIN_HEADING_COSINE = 0.8
 """[tuned] Between two fits of one straight path."""
+VISIBLE_NATS_PER_S = 3.0
+"""[physics] A source that gives this much without its nearest detector alarms within a spacing."""
 ONSET_ERROR_S = 8
 """[tuned] Of an estimated onset."""
 MAX_STRENGTH_RATIO = 4.0
@@ -251,6 +254,21 @@ def is_on_course(geometry: Geometry, source: Source, track: Track) -> bool:
     return is_brief and is_near and _has_similar_strength(source.strength_cps, track)
 
 
+def is_off_course(geometry: Geometry, source: Source, track: Track, levels_cps: Floats) -> bool:
+    """Return whether the moving `source` would have had to turn, and pass unseen, to park there."""
+    if track.state is not TrackState.STANDING:
+        return False
+    nats_per_s = np.sort(track.signal**2 * (levels_cps > 0) / (2 * levels_cps + 1))[:-1].sum()
+    speed_m_s = math.hypot(*source.velocity_m_s)
+    if not (source.is_moving and speed_m_s) or nats_per_s < VISIBLE_NATS_PER_S:
+        return False
+    offset_m = np.subtract(track.estimate.point, (source.x_m, source.y_m))
+    heading = np.divide(source.velocity_m_s, speed_m_s)
+    travel_m = max(float(offset_m @ heading), 0)
+    slack_m = geometry.spacing_m + source.radius_m + track.estimate.radius_m
+    return not _is_near_path(geometry, math.dist(offset_m, travel_m * heading) - slack_m, travel_m)
+
+
 def is_separate(geometry: Geometry, track: Track, report: Source) -> bool:
     """Return whether `track` and `report` stand too far apart to be one source.
 
@@ -271,7 +289,24 @@ def is_one_passage(geometry: Geometry, track: Track, other: Track) -> bool:
     """
     if all(item.first_s >= item.found_s - LATE_S for item in (track, other)):
         return False
+    if _were_seen_apart(geometry, track, other):
+        return False
     return _is_on_path(geometry, track, other) or _is_on_path(geometry, other, track)
+
+
+def _were_seen_apart(geometry: Geometry, track: Track, other: Track) -> bool:
+    """Return whether both tracks were followed in the same seconds, and never near each other."""
+    if not (track.first_course and other.first_course):
+        return False
+    ends = [(track.first_course, track), (other.first_course, other)]
+    first_s = max(course.time_s for course, _ in ends)
+    times_s = np.arange(first_s, min(track.last_s, other.last_s) + 1)
+    paths_m = [
+        np.interp(times_s, (a.time_s, b.last_s), (complex(*a.point), complex(*b.estimate.point)))
+        for a, b in ends
+    ]
+    distances_m = np.abs(paths_m[0] - paths_m[1])
+    return bool(len(times_s) and distances_m.min() > PEAK_REACH * geometry.spacing_m)
 
 
 def _is_on_path(geometry: Geometry, track: Track, moving: Track) -> bool:

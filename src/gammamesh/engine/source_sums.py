@@ -8,6 +8,7 @@ starts with a source at every peak.
 
 import functools
 import math
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -16,7 +17,7 @@ from scipy import linalg, optimize
 from gammamesh.engine.arrays import Floats, Indexes, Point
 from gammamesh.engine.counters.diagnosis import OVERLOAD_CPS
 from gammamesh.engine.fit import ATTENUATIONS_PER_M, SCATTERS, Estimate, Measurement
-from gammamesh.engine.fringe import OFFSET_SD, build_offset_kernel
+from gammamesh.engine.fringe import OFFSET_SD, SCATTER_SDS, build_offset_kernel
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.simultaneous import (
@@ -33,8 +34,8 @@ CERTAIN_NATS = SOURCE_COST_NATS + PARAMETERS.support_nats
 """[spec] What a source must add to the likelihood of the others to get a track."""
 CORROBORATION_NATS = 3.0
 """[tuned] What it must add without its highest mast, which may be faulty."""
-NARROW_SCATTER_SD = 0.15
-"""[tuned] The sd(e) against which each source is tested where the residuals show open ground."""
+OPEN_SCATTER_SDS, SCATTER_MARGIN = (SCATTERS[0], float(SCATTER_SDS[0])), 1.25
+"""[tuned] Where the residuals show such an sd(e), each source is tested against this multiple."""
 MIN_MEDIAN_SHARE = 0.5
 """[physics] Of the median step. If sources among the detectors add less, another causes it."""
 INSIDE_SPACINGS, SPARSE_SPACINGS = 0.9, 1.5
@@ -135,7 +136,7 @@ class _Likelihood:
 def fit_source_sum(geometry: Geometry, steps: Measurement, typical_cps: float) -> SourceSum | None:
     """Return two or more sources among the detectors that explain `steps`, if there are any."""
     likelihood = _Likelihood(geometry, steps, PARAMETERS.source_scatter_sd)
-    likelihoods = likelihood, _Likelihood(geometry, steps, SCATTERS[0])
+    likelihoods = likelihood, *(_Likelihood(geometry, steps, sd) for sd in OPEN_SCATTER_SDS)
 
     def compute_total_nats(result: tuple[Floats, float]) -> float:
         nats = max(item.compute_nats(*result) for item in likelihoods)
@@ -149,11 +150,14 @@ def fit_source_sum(geometry: Geometry, steps: Measurement, typical_cps: float) -
         key=compute_total_nats,
     )
     scatter_sd = PARAMETERS.source_scatter_sd
-    wide_nats, narrow_nats = (item.compute_nats(rows, attenuation_per_m) for item in likelihoods)
-    if narrow_nats > wide_nats:
-        scatter_sd = NARROW_SCATTER_SD
-        likelihood = _Likelihood(geometry, steps, scatter_sd)
-        rows, attenuation_per_m = _search_rows(likelihood, rows, attenuation_per_m)
+    for open_sd, (wide, narrow) in zip(OPEN_SCATTER_SDS, pairwise(likelihoods), strict=True):
+        # A missing source widens the residuals, so they are compared after the search.
+        trial = _Likelihood(geometry, steps, SCATTER_MARGIN * open_sd)
+        result = _search_rows(trial, rows, attenuation_per_m)
+        cost_nats = SOURCE_COST_NATS * max(len(result[0]) - len(rows) - 1, 0)
+        if narrow.compute_nats(*result) - cost_nats <= wide.compute_nats(*result):
+            break
+        scatter_sd, likelihood, (rows, attenuation_per_m) = SCATTER_MARGIN * open_sd, trial, result
     slots, excesses = likelihood.slots, _predict_excesses(geometry, rows, attenuation_per_m)
     # A hotspot's core must not let the beams of its fringe pass for further sources.
     is_moderate = rows[:, 2].max(initial=0) < math.log(MAX_STRENGTH_RATIO * typical_cps)
@@ -175,7 +179,7 @@ def fit_source_sum(geometry: Geometry, steps: Measurement, typical_cps: float) -
         others = slots[geometry.groups[slots] != geometry.groups[slot]]
         is_certain = (
             is_inside[index]
-            and separation_m >= SEPARATION_SPACINGS * geometry.spacing_m
+            and separation_m >= PARAMETERS.separation_spacings * geometry.spacing_m
             and 2 * excesses[index, slot] > excesses[:, slot].sum()
             and _measure_gain(likelihood, rows, index, attenuation_per_m) >= CERTAIN_NATS
         )

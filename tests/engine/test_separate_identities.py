@@ -1,0 +1,26 @@
+"""A source does not take the id of a moving one that it cannot be."""
+
+import pytest
+
+from tests.engine.synthetic import SyntheticSite, list_incidents
+from tests.engine.test_backfill import add_passing_source, replay_with_outage
+
+
+@pytest.mark.parametrize(("point", "expected_count"), [((320, 90), 1), ((110, 280), 2)])
+def test_a_standing_source_continues_a_lost_one_only_along_its_course(point, expected_count):
+    site = SyntheticSite(250)
+    add_passing_source(site, (-20, 80), (6, 0), 25.0, 1000, 35)
+    site.add_source(point, 25.0, 1080)
+    decisions = site.replay()[1]
+    assert len(decisions[-1].sources) == 1
+    assert len(list_incidents(decisions)) == expected_count
+
+
+def test_two_sources_on_parallel_roads_in_an_outage_have_separate_ids():
+    site = SyntheticSite(400, 3574008)
+    y_m, lag_s = site.generator.uniform(170, 280), int(site.generator.integers(-25, 25))
+    add_passing_source(site, (-30, 60), (6, 0), 25.0, 1060, 75)
+    add_passing_source(site, (-30, y_m), (6, 0), 25.0, 1060 + lag_s, 75)
+    sources = [s for decision in replay_with_outage(site, 1025, 1165) for s in decision.sources]
+    ids = [{s.incident for s in sources if abs(s.y_m - road_m) < 45} for road_m in (60, y_m)]
+    assert all(ids) and ids[0].isdisjoint(ids[1])
