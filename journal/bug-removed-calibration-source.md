@@ -1,23 +1,38 @@
-# Open: a source where one in the calibration was removed raises no alarm
+# A source raised no alarm where one in the calibration had been removed
 
-Found by an independent tester of the operator's tools.
+**Found by** an independent tester of the operator's tools.
 
-## How it showed
+**How it showed.** A 35 cps source in the calibration was listed and removed, the plan was revised with new counts, and the circle was accepted. A
+source of 5 or 10 cps there then raised no alarm in 1,200 s. After an unlisted 10 cps source, a replay was `clear` over the next one.
+After one of 1,000 cps, half of 64 detectors stayed quarantined as `low`.
 
-A 35 cps source in the calibration was listed and removed, the plan was revised with new counts, and the circle was accepted. A
-source of 5 or 10 cps there then became `unverified`, and raised no alarm in 1,200 s. After an unlisted 10 cps source, a replay
-was `clear` over the next one.
+**Cause.** The engine stored the removal as obstructions and `low` faults, so the levels kept the source, and the next arrival ended an
+obstruction. A node with a checkpoint never read a new calibration.
 
-## Cause
+**Fix.** `engine/calibration_removal.py` tests the drops below the long-term rates, every 512 s. A source's shape must lead every obstruction and fault
+by 6.9 nats, together with the odds that the levels fit their neighbors' better after the drop. The removal then becomes a source that has ended: it leaves
+the levels, the long-term rates and the rain responses, and its obstructions, quarantines and yard sites are withdrawn. That also repairs a stored checkpoint.
+A calibration from after the region's start that has the drop replaces the margin. It never raises a level, so it cannot hide a standing source.
 
-The engine stores the removal as an obstruction (`add_obstruction`), so the levels keep the source, and the next arrival ends that
-obstruction. A node with a checkpoint never loads a new calibration.
+Sites of 12 (64 detectors, siting spread 12%) on which a 4 cps source alarms an hour after the removal:
 
-## Fix
+| Removed (cps) | 5 | 10 | 35 | 150 | 1,000 |
+|---|---|---|---|---|---|
+| Before | 0 | 0 | 0 | 0 | 0 |
+| Now, without a new calibration | 6 | 12 | 12 | 12 | 12 |
 
-None, and none has been tried. A drop within a calibration peak's circle should lower the levels. `plan --revise --counts` and the
-deployment page now say that a region that has run keeps its backgrounds.
+**What failed.**
+- Testing the drop on the rates before it. The rain field then explains a strong source, so the test runs backward in time.
+- Taking any source-shaped drop in a listed circle for a removal. A stack beside a source that still stood alarmed as it left.
+- The alarm test took the unknown level under the removed source for a dip that the next source ends. Dips now start after that level is measured.
 
-## Test
+**Cost.** The cells around a removal can become `unverified`, because a weaker source may have stayed. A stack that stands in a new calibration, and
+has a source's shape, is unseen afterwards, as it is after a first calibration.
 
-`tests/known_issues/test_open_removed_calibration_source.py`, expected to fail.
+**Open.**
+- Without a new calibration, the removal of about 5 cps misses the margin on half of the sites, and stays an obstruction.
+- A source that arrives before the comparison, up to 13 minutes after the removal, alarms only then. Of those of 4 cps that came after 200 s,
+  2 of 8 alarmed after a removal of 10 cps, 7 of 8 after 35, and 8 of 8 after 1,000.
+- The last 1 cps of a slow decay stays an obstruction, and slows alarms there as a stack does.
+
+**Tests.** `tests/engine/test_calibration_removal.py`, with two expected failures.

@@ -155,6 +155,21 @@ def merge_peaks(peaks: Iterable[CalibrationPeak]) -> list[CalibrationPeak]:
     return merged
 
 
+def compare_siting(geometry: Geometry, earlier_cps: Floats, later_cps: Floats) -> Floats:
+    """Return the nats [slots] by which siting explains `later_cps` better than `earlier_cps`."""
+    log_ratios = np.array(
+        [
+            compute_log_ratios(geometry, cps / geometry.efficiency)[0]
+            for cps in (earlier_cps, later_cps)
+        ]
+    )
+    siting = _fit_siting(log_ratios[:, earlier_cps > 0].ravel())
+    best = siting.log_weights.argmax()
+    parts = _compute_densities(log_ratios, siting.sds[best] ** 2, siting.wide_fractions[best])
+    nats: Floats = np.diff(np.log(sum(parts)), axis=0)[0]
+    return nats
+
+
 def _test_peak(
     geometry: Geometry, nominal_cps: Floats, log_ratios: Floats, slot: int, target_cps: float
 ) -> CalibrationPeak | None:

@@ -125,20 +125,12 @@ class LongTermBaseline:
         state, first_s = self._state, fit.end_s - WINDOW_S
         if self._history.store.late_pages:  # they may hold a source that has left
             return None
-        if not (state.long_term_rates and state.long_term_rates.rates_cps @ self._geometry.active):
-            references_cps = state.prior[smoother.REFERENCE]
-            rises_s = np.zeros(len(references_cps), np.int64)
-            state.long_term_rates = LongTermRates(references_cps.copy(), rises_s, first_s)
-        rates = state.long_term_rates
-        totals, reading_counts = sum_rows(self.read_counts(fit.end_s), np.array([0, WINDOW_S]))[
-            :, 0
-        ]
-        is_read = (reading_counts >= MIN_READING_COUNT) & self._geometry.active
-        is_read &= fit.states[-1, smoother.REFERENCE] > 0
+        rates = self._ensure_rates(first_s)
+        means_cps, reading_counts = self._average_counts(fit, self.read_counts(fit.end_s))
+        is_read = reading_counts > 0
         if not (is_read & (rates.rates_cps > 0)).any():
             return None
-        means_cps = totals / np.maximum(reading_counts, 1)
-        residual, common = self._compare_rates(rates, fit, means_cps, reading_counts * is_read)
+        residual, common = self._compare_rates(rates, fit, means_cps, reading_counts)
         if residual.is_dry:
             is_new = is_read & (rates.rates_cps == 0) & (2 * reading_counts > WINDOW_S)
             is_new &= residual.change_variances < means_cps / WINDOW_S
@@ -153,6 +145,35 @@ class LongTermBaseline:
             self._follow_rates(rates, residual, common)
         self.recent.append(residual)
         return residual
+
+    def measure_drops(self, fit: Fit) -> Residual | None:
+        """Return a residual whose steps are the drops below the rates, in the newest WINDOW_S.
+
+        They include obstructions, `low` detectors, and the common change.
+        """
+        first_s, faults = fit.end_s - WINDOW_S, (DetectorFault.LOW,)
+        if self._history.store.late_pages:
+            return None
+        rates = self._ensure_rates(first_s)
+        counts = self._history.cleaner.read_counts(first_s, fit.end_s, fit.end_s, faults)
+        means_cps, reading_counts = self._average_counts(fit, counts)
+        is_read, levels_cps = (reading_counts > 0) & (rates.rates_cps > 0), rates.rates_cps + 1e-9
+        known_cps, change_variances = self._sum_changes(first_s, (ChangeKind.SOURCE,))
+        steps = (levels_cps + known_cps - means_cps) * is_read
+        variances = fit.dispersion * (means_cps + MIN_NOISE_CPS) / np.maximum(reading_counts, 1)
+        is_quiet = is_read & (change_variances < (MAX_COMMON_DRIFT * levels_cps) ** 2)
+        drift = self._measure_drift(fit, steps / levels_cps, variances / levels_cps**2, is_quiet)
+        variances += max(drift, PARAMETERS.open_level_sd**2) * means_cps**2
+        return Residual(
+            first_s,
+            steps,
+            np.where(is_read, variances, UNKNOWN_VARIANCE),
+            change_variances,
+            levels_cps,
+            reading_counts * is_read,
+            is_quiet,
+            fit.get_peak_wetness(fit.find_bin(first_s)) <= baselines.MAX_WETNESS,
+        )
 
     def read_counts(self, end_s: int, length_s: int = WINDOW_S) -> Counts:
         """Return the `length_s` before `end_s`, with the detectors that have RISING_FAULTS."""
@@ -173,13 +194,30 @@ class LongTermBaseline:
         assert rates is not None
         return np.where(rates.rises_s > 0, rates.rises_s, latest_s).clip(max=latest_s)
 
+    def _ensure_rates(self, time_s: int) -> LongTermRates:
+        """Return the state's rates. Without any, they start from its REFERENCE at `time_s`."""
+        state = self._state
+        if not (state.long_term_rates and state.long_term_rates.rates_cps @ self._geometry.active):
+            references_cps = state.prior[smoother.REFERENCE]
+            rises_s = np.zeros(len(references_cps), np.int64)
+            state.long_term_rates = LongTermRates(references_cps.copy(), rises_s, time_s)
+        return state.long_term_rates
+
+    def _average_counts(self, fit: Fit, counts: Counts) -> tuple[Floats, Floats]:
+        """Return each slot's mean of `counts`, and its readings, or 0 if it cannot be compared."""
+        totals, reading_counts = sum_rows(counts, np.array([0, WINDOW_S]))[:, 0]
+        is_read = (reading_counts >= MIN_READING_COUNT) & self._geometry.active
+        is_read &= fit.states[-1, smoother.REFERENCE] > 0
+        return totals / np.maximum(reading_counts, 1), reading_counts * is_read
+
     def _compare_rates(
         self, rates: LongTermRates, fit: Fit, means_cps: Floats, reading_counts: Floats
     ) -> tuple[Residual, float]:
         """Return the residual of `means_cps`, and the relative change of all detectors."""
         first_s, levels_cps = fit.end_s - WINDOW_S, rates.rates_cps + 1e-9
         is_read, first = (reading_counts > 0) & (rates.rates_cps > 0), fit.find_bin(first_s)
-        known_cps, change_variances = self._sum_changes(first_s)
+        kinds = ChangeKind.SOURCE, ChangeKind.OBSTRUCTION
+        known_cps, change_variances = self._sum_changes(first_s, kinds)
         rain_cps, variances = _predict_rain(fit, first)
         variances += fit.dispersion * (means_cps + MIN_NOISE_CPS) / np.maximum(reading_counts, 1)
         drift_variances = (PARAMETERS.open_level_sd * levels_cps) ** 2
@@ -219,14 +257,14 @@ class LongTermBaseline:
         scatter = np.median(squares) / baselines.MEDIAN_SQUARED_NORMAL if len(squares) else 0
         return float(scatter - np.median(variances[slots]))
 
-    def _sum_changes(self, first_s: int) -> Floats:
-        """Return [2, slots]: the sources' excess since `first_s`, and the variance of all changes.
+    def _sum_changes(self, first_s: int, kinds: tuple[ChangeKind, ...]) -> Floats:
+        """Return [2, slots]: the sources' excess since `first_s`, and the variance of all `kinds`.
 
         A disturbance may be a source, and an obstruction its decay, so neither has a mean here.
         """
         sums = np.zeros((2, self._geometry.slot_count))
         for change in self._state.changes.values():
-            if change.kind is ChangeKind.DISTURBANCE or (change.end and change.end[1] <= first_s):
+            if change.kind not in kinds or (change.end and change.end[1] <= first_s):
                 continue
             is_steady = change.end is None and change.start[1] <= first_s
             if change.kind is ChangeKind.SOURCE and is_steady:

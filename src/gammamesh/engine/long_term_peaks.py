@@ -49,6 +49,12 @@ class Peak(NamedTuple):
     shape_nats: float
 
 
+def list_peak_points(geometry: Geometry, slot: int) -> Floats:
+    """Return the positions [points, 2] of a source whose excess is highest around `slot`."""
+    points: Floats = geometry.positions[slot, :2] + geometry.spacing_m * _OFFSETS
+    return points
+
+
 def classify_peak(
     geometry: Geometry, residual: Residual, contrast: Contrast, slot: int, min_strength_cps: float
 ) -> Peak:
@@ -59,7 +65,7 @@ def classify_peak(
     """
     order = geometry.nearest_slots[slot]
     slots = order[residual.reading_counts[order] > 0][:PATCH_SIZE]
-    points = geometry.positions[slot, :2] + geometry.spacing_m * _OFFSETS
+    points = list_peak_points(geometry, slot)
     responses, weights = geometry.compute_responses(points), contrast.weights[slots]
     shapes = _build_shapes(geometry, points, slot, slots)
     shapes = [item * residual.backgrounds_cps[slots] for item in shapes]

@@ -13,7 +13,7 @@ from typing import NamedTuple
 import numpy as np
 
 from gammamesh.engine import smoother
-from gammamesh.engine.arrays import Floats, Indexes, compile_kernel
+from gammamesh.engine.arrays import NEVER_S, Floats, Indexes, compile_kernel
 from gammamesh.engine.field import MAX_RISE
 from gammamesh.engine.history import Fit
 from gammamesh.engine.hypotheses import IMPOSSIBLE, sum_logs
@@ -96,8 +96,10 @@ def measure_steps(fit: Fit, slots: Indexes, template: Floats) -> tuple[Floats, F
     return fit.outputs[:, smoother.SCORE, slots] @ template[slots], whitened @ whitened.T
 
 
-def _compare_dips(edges_s: Floats, scores: Floats, information: Floats, index: int) -> float:
-    """Return the odds that the step at edge `index` only ends a drop at an earlier edge.
+def _compare_dips(
+    edges_s: Floats, scores: Floats, information: Floats, index: int, first_s: int
+) -> float:
+    """Return the odds that the step at edge `index` only ends a drop at an edge from `first_s` on.
 
     A source may also arrive as a drop ends, so a step beyond that drop still counts for it.
     """
@@ -113,12 +115,14 @@ def _compare_dips(edges_s: Floats, scores: Floats, information: Floats, index: i
     rest_nats = np.maximum(score - slopes * dip_scores, 0) ** 2 / (2 * rest_precisions)
     durations_s = np.clip(edges_s[index] - edges_s[: index + 1], *DIP_DURATIONS_S)
     shares = -np.diff(np.log(durations_s)) / math.log(DIP_DURATIONS_S[1] / DIP_DURATIONS_S[0])
-    dip_nats += np.log(shares + 1e-300)
+    dip_nats += np.log(shares + 1e-300) + IMPOSSIBLE * (edges_s[:index] < first_s)
     both_nats = sum_logs(dip_nats + rest_nats) - PARAMETERS.further_source_nats
     return sum_logs(dip_nats) - float(np.logaddexp(score**2 / (2 * precision), both_nats))
 
 
-def compare_time_courses(fit: Fit, template: Floats, index: int) -> CourseOdds:
+def compare_time_courses(
+    fit: Fit, template: Floats, index: int, first_dip_s: int = -NEVER_S
+) -> CourseOdds:
     """Return the odds of other courses of `template` [slots] than a step at edge `index` of `fit`.
 
     A source, too, may approach gradually, which bounds those of rain and drift.
@@ -134,4 +138,4 @@ def compare_time_courses(fit: Fit, template: Floats, index: int) -> CourseOdds:
     )
     shortfalls /= 1 + 2 * max(step_nats, 0) * COURSE_ERROR_SD**2
     rain_nats, drift_nats = (-np.logaddexp(shortfalls, -PARAMETERS.gradual_arrival_nats)).tolist()
-    return CourseOdds(rain_nats, drift_nats, _compare_dips(*arguments, index))
+    return CourseOdds(rain_nats, drift_nats, _compare_dips(*arguments, index, first_dip_s))

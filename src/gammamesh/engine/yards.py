@@ -121,6 +121,16 @@ class Yards:
             until_s = self._state.time_s + DWELL_COUNT * MAX_DWELL_S
             self._record_site(self._geometry.get_point(slot), until_s)
 
+    def reset_sites(self, is_lowered: Flags) -> None:
+        """Forget the sites at the slots `is_lowered`, whose deficit was no obstruction."""
+        memory = self._state.site_memory
+        memory.obstruction_sites = [
+            site
+            for site in memory.obstruction_sites
+            if not is_lowered[self._geometry.compute_distances_m((site.x_m, site.y_m)).argmin()]
+        ]
+        self.record_new_slots(is_lowered)
+
     def _count_doubtful_faults(self) -> int:
         """Return the number of steps, quarantined as `high`, that may have been departures.
 

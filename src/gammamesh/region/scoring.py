@@ -89,12 +89,17 @@ class Scorer:
     _log: CommittedLog
 
     def __init__(
-        self, layout: RegionLayout, config: DetectionConfig, handle_fault: FaultHandler
+        self,
+        layout: RegionLayout,
+        config: DetectionConfig,
+        handle_fault: FaultHandler,
+        calibration: bytes | None = None,
     ) -> None:
         self.fault: str | None = None
         self._layout = layout
         self._config = config
         self._handle_fault = handle_fault
+        self._calibration = calibration
         self._monitor: RegionMonitor | None = None
         self._known_slots = np.arange(len(layout.detectors))
         self._halo_blocks: deque[PackedReadings] = deque(maxlen=MAX_BUFFERED_HALO_BLOCK_COUNT)
@@ -432,7 +437,7 @@ class Scorer:
     def _create_monitor(self, state: bytes) -> RegionMonitor:
         """Start a rebuild from `state`, which is one of the checkpoint's."""
         checkpoint = self._checkpoint
-        monitor = RegionMonitor(self._layout, self._config, state or None)
+        monitor = RegionMonitor(self._layout, self._config, state or None, self._calibration)
         if self._is_ahead_of_log(monitor):
             state = redate_state(state, self._log_time_s)
             monitor = RegionMonitor(self._layout, self._config, state)

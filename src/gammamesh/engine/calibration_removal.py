@@ -1,0 +1,269 @@
+"""Takes a source out of the backgrounds that were learned with it, once it has left or decayed.
+
+Its removal first passes for an obstruction, or for `low` detectors, and any later source there
+would pass for the end of those. Two things identify it in the long-term comparison: the drop has a
+source's shape, and the levels fit their neighbors' better after it than before it. A calibration
+that was made after the region's start, and has the drop, replaces the second.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from gammamesh.engine import smoother
+from gammamesh.engine.arrays import Floats, Point, Span
+from gammamesh.engine.baselines import MAX_WETNESS
+from gammamesh.engine.calibration_peaks import compare_siting, find_calibration_peaks
+from gammamesh.engine.changes import Change, ChangeKind
+from gammamesh.engine.history import Fit, History
+from gammamesh.engine.hot_spots import MIN_LEARNED_COUNT, NEIGHBOR_COUNT
+from gammamesh.engine.long_term_baseline import OUTLIER_SIGMAS, LongTermBaseline, Residual
+from gammamesh.engine.long_term_peaks import classify_peak, list_peak_points
+from gammamesh.engine.long_term_reviewer import (
+    MARGIN_NATS,
+    MAX_LEAD_NATS,
+    PERIOD_S,
+)
+from gammamesh.engine.parameters import PARAMETERS
+from gammamesh.engine.quarantine import Quarantines
+from gammamesh.engine.readings import PAGE_S
+from gammamesh.engine.responses import replace_responses
+from gammamesh.engine.state import EngineState
+from gammamesh.engine.tables import Tables
+from gammamesh.engine.uncovering import MIN_DEFICIT_SD_COUNT
+from gammamesh.engine.unverified import NO_CHANGE
+from gammamesh.engine.yards import Yards
+from gammamesh.model.status import DetectorFault
+
+MAX_TEST_COUNT = 2
+"""[spec] Bounds the time that one comparison spends on drops."""
+
+ATTENUATION_RATIOS = np.linspace(0, 3, 7)
+"""[physics] Of the configured attenuation. A strong source's fringe depends on its isotope."""
+
+EXPLAINED_SHARE = 0.5
+"""A removal replaces an obstruction or a `low` fault if it explains this share of that drop."""
+
+
+class Removal(NamedTuple):
+    """A source at `point` added `excess_cps` [slots] to the long-term rates, and has left."""
+
+    point: Point
+    excess_cps: Floats
+
+
+class RemovalReviewer:
+    """`calibration` is the state in the plan's present calibration file, if it has one."""
+
+    def __init__(
+        self,
+        tables: Tables,
+        history: History,
+        baseline: LongTermBaseline,
+        quarantines: Quarantines,
+        calibration: EngineState | None,
+    ) -> None:
+        self._tables, self._geometry = tables, tables.geometry
+        self._state, self._history = history.state, history
+        self._baseline, self._quarantines = baseline, quarantines
+        self._calibration = calibration
+
+    def review_drops(self, fit: Fit) -> bool:
+        """Compare the counts of `fit`, if that is due. Return whether the model has changed."""
+        if fit.end_s % PERIOD_S or (drops := self._baseline.measure_drops(fit)) is None:
+            return False
+        if (removal := self._find_removal(drops)) is None:
+            return False
+        span = self._find_span(removal, drops)
+        if span[1] > drops.first_s:  # a part of the window holds the source
+            return False
+        self._lower_backgrounds(removal, drops, span)
+        self._withdraw_rivals(removal, drops)
+        self._history.update_bins()
+        return True
+
+    # The test
+
+    def _find_removal(self, drops: Residual) -> Removal | None:
+        geometry, is_read = self._geometry, drops.reading_counts > 0
+        rates_cps = drops.backgrounds_cps * is_read
+        sigmas = drops.steps / np.sqrt(drops.variances + drops.change_variances)
+        if sigmas.max() < OUTLIER_SIGMAS or is_read.sum() < MIN_LEARNED_COUNT:
+            return None
+        later_cps = np.maximum(rates_cps - drops.steps, smoother.MIN_RATE_CPS) * is_read
+        patches = geometry.nearest_slots[:, :NEIGHBOR_COUNT]
+        odds = (compare_siting(geometry, rates_cps, later_cps) * drops.is_quiet)[patches].sum(1)
+        odds[self._compare_calibration(drops)[patches].sum(axis=1) > MARGIN_NATS] = math.inf
+        is_untested = (sigmas >= OUTLIER_SIGMAS) & (odds > 0)
+        for _ in range(MAX_TEST_COUNT):
+            if not is_untested.any():
+                break
+            slot = int((drops.steps / geometry.efficiency * is_untested).argmax())
+            if removal := self._test_drop(drops, slot, odds.item(slot)):
+                return removal
+            is_untested[patches[slot]] = False
+        return None
+
+    def _compare_calibration(self, drops: Residual) -> Floats:
+        """Return the nats [slots] by which a calibration after the first start has `drops`."""
+        calibration, first_s = self._calibration, self._state.site_memory.observed_since_s
+        if calibration is None or first_s is None or calibration.time_s <= first_s:
+            return 0 * drops.steps
+        levels_cps = calibration.prior[smoother.REFERENCE]
+        excess_cps = drops.backgrounds_cps - levels_cps - drops.steps / 2
+        nats: Floats = (levels_cps > 0) * drops.steps.clip(0) * excess_cps / drops.variances
+        return nats
+
+    def _test_drop(self, drops: Residual, slot: int, level_nats: float) -> Removal | None:
+        """Return the removal around `slot`, if its shape and `level_nats` exclude all rivals."""
+        geometry = self._geometry
+        common, template = self._fit_source(drops, slot)
+        # The field takes a strong source's removal for the side of a shower.
+        if not drops.is_dry and common > MAX_WETNESS:
+            return None
+        drops = drops._replace(steps=drops.steps + common * drops.backgrounds_cps)
+        # Backward in time, a removal is a source's arrival on the present rates.
+        later_cps = (1 + common) * drops.backgrounds_cps - drops.steps
+        rises = drops._replace(backgrounds_cps=later_cps.clip(smoother.MIN_RATE_CPS))
+        contrast = rises.build_contrast(self._tables.field, rises.steps)
+        peak = classify_peak(geometry, rises, contrast, slot, 0.0)
+        rival_nats = max(peak.shape_nats, peak.fault_nats)
+        listed = [(item.x_m, item.y_m) for item in self._state.site_memory.calibration_peaks]
+        if level_nats < math.inf and self._is_near_any(peak.point, listed):
+            # The first levels have shown a source here, so siting explains them only if it is gone.
+            levels_cps = rises.backgrounds_cps * (drops.reading_counts > 0)
+            standing = find_calibration_peaks(geometry, levels_cps, self._tables.cells.target_cps)
+            is_standing = self._is_near_any(peak.point, [item.point for item in standing])
+            level_nats = 0.0 if is_standing else max(level_nats, MARGIN_NATS + MAX_LEAD_NATS)
+        if peak.source_nats < max(
+            PARAMETERS.change_nats,
+            peak.fault_nats,
+            rival_nats - MAX_LEAD_NATS - MARGIN_NATS,
+            rival_nats + MARGIN_NATS - level_nats,
+        ):
+            return None
+        squares = (PARAMETERS.source_scatter_sd * template) ** 2
+        shares = squares / (squares + drops.variances + drops.change_variances)
+        excess_cps = (template + shares * (drops.steps - template)) / (1 + common)
+        max_cps = drops.backgrounds_cps - smoother.MIN_RATE_CPS
+        return Removal(peak.point, np.minimum(excess_cps, max_cps).clip(0))
+
+    def _is_near_any(self, point: Point, others: list[Point]) -> bool:
+        return any(math.dist(point, other) < self._geometry.spacing_m for other in others)
+
+    def _fit_source(self, drops: Residual, slot: int) -> tuple[float, Floats]:
+        """Return the relative rise of all rates, and the drop [slots] of a source near `slot`.
+
+        They are fitted jointly, because a strong source leaves no detector unchanged.
+        """
+        geometry, points = self._geometry, list_peak_points(self._geometry, slot)
+        attenuations_per_m = geometry.attenuation_per_m * ATTENUATION_RATIOS
+        responses = np.vstack(
+            [geometry.compute_responses(points, None, item) for item in attenuations_per_m]
+        )
+        rates_cps, steps = drops.backgrounds_cps, drops.steps
+        weights = drops.build_contrast(self._tables.field, steps).weights
+        shares = weights * rates_cps / (weights @ rates_cps**2)
+        centered = responses - np.outer(responses @ shares, rates_cps)
+        scores, informations = centered @ (weights * steps), centered**2 @ weights
+        best = int((scores / np.sqrt(informations)).argmax())
+        template = responses[best] * max(scores[best] / informations[best], 0)
+        return float(shares @ (template - steps)), template
+
+    # The state
+
+    def _list_low_slots(self, removal: Removal, drops: Residual) -> list[int]:
+        return [
+            slot
+            for slot, item in self._state.quarantines.items()
+            if item.fault is DetectorFault.LOW
+            and self._quarantines.is_quarantined(slot)
+            and removal.excess_cps[slot] > EXPLAINED_SHARE * drops.steps[slot] > 0
+        ]
+
+    def _list_drop_changes(self, removal: Removal) -> dict[int, Change]:
+        """Return the obstructions and disturbances whose deepest drop `removal` explains."""
+        return {
+            key: change
+            for key, change in self._state.changes.items()
+            if change.kind is not ChangeKind.SOURCE
+            and removal.excess_cps[change.excess.argmin()]
+            > -EXPLAINED_SHARE * change.excess.min()
+            > 0
+        }
+
+    def _find_span(self, removal: Removal, drops: Residual) -> Span:
+        """Return the start of the deepest accepted drop, or else the verified time."""
+        state, first_s = self._state, self._state.edges_s.item(0)
+        spans = [(-c.excess.min(), c.start) for c in self._list_drop_changes(removal).values()]
+        for slot in self._list_low_slots(removal, drops):
+            low_s = state.quarantines[slot].first_s
+            spans.append((drops.steps[slot], (low_s, low_s + 2 * PAGE_S)))
+        span = max(spans, default=(0, (first_s, first_s)))[1]
+        return max(span[0], first_s), max(span[1], first_s + 1)
+
+    def _withdraw_rivals(self, removal: Removal, drops: Residual) -> None:
+        """Undo the changes, quarantines and obstruction sites that `removal` has caused."""
+        state, first_s = self._state, self._state.edges_s.item(0)
+        for slot in self._list_low_slots(removal, drops):
+            self._quarantines.withdraw(slot)
+        changes = self._list_drop_changes(removal)
+        min_cps = MIN_DEFICIT_SD_COUNT * PARAMETERS.open_level_sd * drops.backgrounds_cps
+        has_deficit = removal.excess_cps > min_cps
+        for key, change in list(state.changes.items()):
+            is_near = change.kind is not ChangeKind.SOURCE and has_deficit[change.variance.argmax()]
+            if change.start[0] >= first_s and (is_near or key in changes):
+                del state.changes[key]  # what is left of its step is classified again
+            elif key in changes:  # the prior holds its excess
+                change.end = first_s, first_s + 1
+        for cell in state.open_cells:
+            if cell.change_id in changes:
+                cell.change_id = NO_CHANGE
+        Yards(self._geometry, state).reset_sites(has_deficit)
+
+    def _lower_backgrounds(self, removal: Removal, drops: Residual, span: Span) -> None:
+        """Make `removal` a source that stood before the verified time, and ended within `span`."""
+        state, excess_cps = self._state, removal.excess_cps
+        prior, rates, first_s = state.prior, state.long_term_rates, state.edges_s.item(0)
+        assert rates is not None
+        rates.rates_cps = rates_cps = rates.rates_cps - excess_cps
+        variances = (PARAMETERS.source_scatter_sd * excess_cps) ** 2
+        for key, accepted_cps in rates.accepted_cps.items():
+            rates.accepted_cps[key] = accepted_cps + np.clip(-accepted_cps, 0, excess_cps)
+        for track in state.tracks:
+            if track.offsets_cps is not None:
+                track.offsets_cps = track.offsets_cps + np.clip(-track.offsets_cps, 0, excess_cps)
+
+        def measure_surplus(levels_cps: Floats) -> Floats:
+            """Return the part of `excess_cps` that `levels_cps` still hold."""
+            surplus_cps: Floats = np.clip(levels_cps - rates_cps, 0, excess_cps)
+            return surplus_cps
+
+        for baseline in state.baselines:
+            baseline.rows[0:3:2] -= measure_surplus(baseline.rows[2])
+            baseline.rows[1:4:2] += variances
+        dry_field = state.weather[smoother.DRY_FIELD]
+        held_cps = measure_surplus(prior[smoother.LEVEL] + dry_field * prior[smoother.RESPONSE])
+        for change in self._list_drop_changes(removal).values():
+            if change.start[0] >= first_s and (change.end is None or change.start == span):
+                self._add_ended_source(removal.point, -change.excess, change.variance, change.start)
+                held_cps = np.maximum(held_cps + change.excess, 0)
+        self._add_ended_source(removal.point, held_cps, variances, span)
+        prior[smoother.REFERENCE] -= measure_surplus(prior[smoother.REFERENCE])
+        is_lowered = excess_cps > PARAMETERS.open_level_sd * drops.backgrounds_cps
+        # Until rain has measured a response, it is the level that the slot first learned.
+        new_variances = (PARAMETERS.response_sd * prior[smoother.REFERENCE]) ** 2
+        is_unmeasured = is_lowered & (prior[smoother.P_RR] > new_variances)
+        replace_responses(prior, prior[smoother.REFERENCE], new_variances, is_unmeasured)
+        state.mark_provisional_slots(np.flatnonzero(is_lowered), span[1] - first_s)
+
+    def _add_ended_source(self, point: Point, excess: Floats, variance: Floats, end: Span) -> None:
+        """Move `excess` from the levels at the verified time to a source that stood until `end`."""
+        prior, first_s = self._state.prior, self._state.edges_s.item(0)
+        prior[[smoother.LEVEL, smoother.EXCESS]] += -excess, excess
+        prior[[smoother.P_LL, smoother.P_LE, smoother.P_EE]] += variance, -variance, variance
+        kind, start = ChangeKind.SOURCE, (first_s - 1, first_s)
+        self._state.add_change(
+            Change(kind=kind, point=point, excess=excess, variance=variance, start=start, end=end)
+        )

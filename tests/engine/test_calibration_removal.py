@@ -1,0 +1,107 @@
+"""A source that was in the calibration is removed, and another one arrives."""
+
+import math
+
+import numpy as np
+import pytest
+
+from gammamesh.engine.calibration_removal import RemovalReviewer
+from gammamesh.engine.monitor import RegionMonitor, calibrate_region
+from gammamesh.engine.offline import OfflineNetwork, calibrate_regions
+from gammamesh.model.config import Config
+from gammamesh.planning.topology.regions import plan_regions
+from tests.engine.synthetic import CONFIG, START_S, SyntheticSite, find_first_alarm, list_incidents
+from tests.engine.test_yards import add_stack
+from tests.planning.sites import build_lattice, build_site
+
+POINT = 120.0, 120.0
+CALIBRATION_S, REMOVAL_S, ONSET_S = 1800, 2400, 6000
+OPEN_BUG = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-removed-calibration-source.md"
+)
+
+
+@pytest.mark.parametrize("removed_cps", [0, 35])
+def test_a_source_alarms_where_a_calibration_peak_was_removed(removed_cps):
+    site, config = build_site(build_lattice(8, 8, 35.0)), Config()
+    distances_m = np.sqrt((site.x_m - POINT[0]) ** 2 + (site.y_m - POINT[1]) ** 2 + 9)
+    responses = (25 / distances_m) ** 2 * np.exp((25 - distances_m) / 200)
+    strengths_cps = np.zeros((ONSET_S + 90, 1))
+    strengths_cps[:REMOVAL_S], strengths_cps[ONSET_S:] = removed_cps, 10
+    counts = np.random.default_rng(0).poisson(30 + strengths_cps * responses).astype(np.int32)
+    layouts = plan_regions(site, config.planner)
+    states = calibrate_regions(layouts, config.detection, counts[:CALIBRATION_S])
+    network = OfflineNetwork(layouts, config.detection, states)
+    decisions = network.process_counts(CALIBRATION_S, counts[CALIBRATION_S:])
+    assert any(item.unverified for item in decisions) == bool(removed_cps)
+    assert [math.dist((item.x_m, item.y_m), POINT) < 25 for item in decisions[-1].sources] == [True]
+
+
+def build_removal_site(removed_cps, removal_s, onset_s=ONSET_S, strength_cps=4.0):
+    """Return a site at which a source follows one of `removed_cps` in the calibration."""
+    site = SyntheticSite(onset_s + 90 - START_S)
+    site.add_source((195, 195), removed_cps, 0, removal_s)
+    site.add_source((195, 195), strength_cps, onset_s)
+    return site
+
+
+@pytest.mark.parametrize("removal_s", [START_S, REMOVAL_S])
+@pytest.mark.parametrize("removed_cps", [10, 150, 1000])
+def test_a_faint_source_alarms_after_a_removal_of_any_strength(removed_cps, removal_s):
+    monitor, decisions = build_removal_site(removed_cps, removal_s).replay()
+    assert list_incidents(decisions) and find_first_alarm(decisions).time_s >= ONSET_S
+    assert monitor.get_health().quarantined_slots == ()
+
+
+@pytest.mark.parametrize("strength_cps", [10, pytest.param(4, marks=OPEN_BUG)])
+def test_a_source_alarms_where_one_in_the_calibration_has_decayed(strength_cps):
+    site = build_removal_site(0, 0, 20_000, strength_cps)
+    for end_s in range(START_S, 15_000, 100):
+        site.add_source((195, 195), 0.25, 0, end_s)
+    decisions = site.replay()[1]
+    assert list_incidents(decisions) and find_first_alarm(decisions).time_s >= 20_000
+
+
+def test_a_source_alarms_after_a_removal_in_rain():
+    site = build_removal_site(35, REMOVAL_S, 14_000)
+    site.add_shower(REMOVAL_S - 400)
+    decisions = site.replay()[1]
+    assert list_incidents(decisions) and find_first_alarm(decisions).time_s >= 14_000
+
+
+@pytest.mark.parametrize("removed_cps", [35, 1000])
+def test_a_removal_that_an_earlier_release_stored_is_corrected(removed_cps, monkeypatch):
+    site = build_removal_site(removed_cps, REMOVAL_S, 30_000)
+    counts = site.draw_counts()
+    monitor = site.create_monitor(counts)
+    with monkeypatch.context() as patch:
+        patch.setattr(RemovalReviewer, "review_drops", lambda *_: False)
+        monitor.add_counts(START_S, counts[START_S:28_000])
+        monitor.advance(27_999)
+    monitor = RegionMonitor(site.layout, CONFIG, monitor.export_state())
+    monitor.add_counts(28_000, counts[28_000:])
+    decisions = monitor.advance(site.end_s - 1)
+    assert list_incidents(decisions) and find_first_alarm(decisions).time_s >= 30_000
+
+
+@pytest.mark.parametrize("is_recalibrated", [True, pytest.param(False, marks=OPEN_BUG)])
+def test_a_source_alarms_after_the_removal_of_a_faint_one(is_recalibrated):
+    site, restart_s = build_removal_site(4.0, REMOVAL_S), 4800
+    counts = site.draw_counts()
+    monitor = site.create_monitor(counts)
+    monitor.add_counts(START_S, counts[START_S:restart_s])
+    monitor.advance(restart_s - 1)
+    first_s = 3600 if is_recalibrated else 0
+    calibration = calibrate_region(site.layout, CONFIG, counts[first_s:][:START_S], first_s)
+    monitor = RegionMonitor(site.layout, CONFIG, monitor.export_state(), calibration)
+    monitor.add_counts(restart_s, counts[restart_s:])
+    assert monitor.advance(site.end_s - 1)[-1].sources
+
+
+@pytest.mark.parametrize("standing_cps", [0, 35])
+def test_a_stack_is_no_removal(standing_cps):
+    for seed in range(4):
+        site = SyntheticSite(3600, seed)
+        add_stack(site, site.points[44] + (10, 10), 1500, 3600, 0.3)
+        site.add_source((195, 195), standing_cps, 0)
+        assert list_incidents(site.replay()[1]) == [], f"seed {seed}"
