@@ -42,8 +42,10 @@ until the next one is seen.
 A drop of about 10% after a joining detector's first 50 s still alarms as it ends (4 of 8, against none), because it is within the error of that level.
 A 5-sigma test of later rates against the first level fixed none of those, and gave false sites again. Missed sources are worse, so the fix stays.
 
-**Open.** An undetected source that stays through the whole first minute, or into the second half of the first 3, is a source in the calibration. Its departure passes for an
-obstruction, and a later target source there can be missed: 5 of 12 beside joining detectors, all under `undecided`. Not tried: learning such slots again.
-After an uncalibrated start at a shower's peak, the decay counts as dry, so REFERENCE is final too early: 5 of 18 target sources had no alarm, as before.
+**Two further causes.**
+- An undetected source that stays through a detector's whole first minute is a source in the calibration. The test of
+  `bug-removed-calibration-source.md` now compares such slots with their first levels.
+- After an uncalibrated start at a shower's peak, the decay counted as dry, so REFERENCE was final too early. A bin no longer counts if the dry field
+  has since fallen by 2%. Of 18 such regions 4 had an obstruction site, and now none has. The cost above then lasts until the rain has decayed.
 
 **Tests.** `tests/engine/test_first_levels.py`.

@@ -93,7 +93,6 @@ def test_a_source_that_passes_a_calibrating_region_is_not_in_its_levels(strength
     assert_open_ground(site)
 
 
-@OPEN_BUG
 def test_an_undetected_source_that_outlasts_the_first_minute_is_not_in_the_levels():
     site, point = build_site(0)
     site.add_source(point, 30, JOIN_S, JOIN_S + 150)
@@ -137,7 +136,6 @@ def test_a_stack_that_arrives_in_the_first_readings_leaves_without_an_alarm(is_c
         assert list_incidents(monitor.advance(site.end_s - 1)) == [], f"seed {seed}"
 
 
-@OPEN_BUG
 def test_a_region_that_calibrates_in_a_shower_is_open_ground():
     site = SyntheticSite(13_100, 3530009)
     site.add_shower(-200)

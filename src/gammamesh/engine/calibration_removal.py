@@ -227,7 +227,7 @@ class RemovalReviewer:
         state, excess_cps = self._state, removal.excess_cps
         prior, rates, first_s = state.prior, state.long_term_rates, state.edges_s.item(0)
         assert rates is not None
-        rates.rates_cps = rates_cps = rates.rates_cps - excess_cps
+        rates_cps = drops.backgrounds_cps - excess_cps
         variances = (PARAMETERS.source_scatter_sd * excess_cps) ** 2
         for key, accepted_cps in rates.accepted_cps.items():
             rates.accepted_cps[key] = accepted_cps + np.clip(-accepted_cps, 0, excess_cps)
@@ -240,6 +240,7 @@ class RemovalReviewer:
             surplus_cps: Floats = np.clip(levels_cps - rates_cps, 0, excess_cps)
             return surplus_cps
 
+        rates.rates_cps -= measure_surplus(rates.rates_cps)
         for baseline in state.baselines:
             baseline.rows[0:3:2] -= measure_surplus(baseline.rows[2])
             baseline.rows[1:4:2] += variances

@@ -149,7 +149,8 @@ class LongTermBaseline:
     def measure_drops(self, fit: Fit) -> Residual | None:
         """Return a residual whose steps are the drops below the rates, in the newest WINDOW_S.
 
-        They include obstructions, `low` detectors, and the common change.
+        They include obstructions, `low` detectors, and the common change. A new slot's rate may
+        have been learned after a drop, so its first level is used.
         """
         first_s, faults = fit.end_s - WINDOW_S, (DetectorFault.LOW,)
         if self._history.store.late_pages:
@@ -157,7 +158,9 @@ class LongTermBaseline:
         rates = self._ensure_rates(first_s)
         counts = self._history.cleaner.read_counts(first_s, fit.end_s, fit.end_s, faults)
         means_cps, reading_counts = self._average_counts(fit, counts)
-        is_read, levels_cps = (reading_counts > 0) & (rates.rates_cps > 0), rates.rates_cps + 1e-9
+        is_new = fit.is_provisional | (rates.rates_cps == 0)
+        levels_cps = np.where(is_new, fit.states[0, smoother.REFERENCE], rates.rates_cps) + 1e-9
+        is_read = reading_counts > 0
         known_cps, change_variances = self._sum_changes(first_s, (ChangeKind.SOURCE,))
         steps = (levels_cps + known_cps - means_cps) * is_read
         variances = fit.dispersion * (means_cps + MIN_NOISE_CPS) / np.maximum(reading_counts, 1)
