@@ -21,6 +21,7 @@ from gammamesh.engine.counters.replays import ReplayMemory
 from gammamesh.engine.counters.runs import MIN_RATE_FRACTION
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.history import FINE_PAGE_COUNT, Fit, History
+from gammamesh.engine.long_term_baseline import RISING_FAULTS
 from gammamesh.engine.readings import PAGE_S, sum_rows
 from gammamesh.engine.state import EngineState, Quarantine
 from gammamesh.model.status import DetectorFault
@@ -277,8 +278,10 @@ class Quarantines:
             total, page_s = self._page_sums[:, slot].tolist()
             page = total - page_s * rate_cps, page_s
             recovery = quarantine.normal_excess + page[0], quarantine.normal_s + page_s
+            source_cps = predictions.item(0, slot) - predictions.item(2, slot)
+            max_excess = math.inf if _can_read_high(quarantine.fault, source_cps) else 0.0
             is_abnormal = fit.states[-1, smoother.REFERENCE, slot] > 0 and any(
-                excess**2
+                min(excess, max_excess) ** 2
                 > NORMAL_SIGMAS**2 * length_s * (fit.dispersion * rate_cps + variance * length_s)
                 for excess, length_s in (page, recovery)
             )
@@ -287,6 +290,15 @@ class Quarantines:
             quarantine.normal_excess, quarantine.normal_s = recovery
             if quarantine.normal_s >= _compute_hold_s(quarantine):
                 quarantine.end_s = fit.end_s
+
+
+def _can_read_high(fault: DetectorFault, source_cps: float) -> bool:
+    """Return whether `fault` explains high Poisson counts, where sources add `source_cps`.
+
+    Otherwise they may be a new source's, so the detector must return for the classifier to judge.
+    """
+    is_overloaded = fault is DetectorFault.OVERLOADED and source_cps > OVERLOAD_CPS
+    return is_overloaded or fault in RISING_FAULTS
 
 
 def _compute_hold_s(quarantine: Quarantine) -> float:

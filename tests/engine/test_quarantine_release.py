@@ -1,0 +1,27 @@
+"""A source that arrives among recovered counters does not keep them quarantined."""
+
+import math
+
+import numpy as np
+import pytest
+
+from tests.engine.misreporting import find_nearest
+from tests.engine.synthetic import START_S, SyntheticSite
+
+POINT = 190, 200
+FAULT_S, RECOVERY_S, ONSET_S = START_S + 100, START_S + 200, START_S + 260
+
+
+@pytest.mark.parametrize("fault", ["overloaded", "counts_per_minute", "low", "noisy"])
+def test_a_source_alarms_among_counters_that_await_their_release(fault):
+    site = SyntheticSite(900)
+    site.add_source(POINT, 100, ONSET_S)
+    rows, slots = slice(FAULT_S, RECOVERY_S), find_nearest(site, POINT, 25)
+    noise = site.generator.gamma(2, 0.5, (RECOVERY_S - FAULT_S, len(slots)))
+    site.rates[rows, slots] *= {"low": 0.3, "noisy": noise}.get(fault, 1)
+    site.add_source(POINT, 30_000 * (fault == "overloaded"), FAULT_S, RECOVERY_S)
+    counts = np.minimum(site.draw_counts(), 4095)
+    counts[rows, slots] *= 60 if fault == "counts_per_minute" else 1
+    monitor, decisions = site.replay(counts)
+    assert [math.dist((item.x_m, item.y_m), POINT) < 25 for item in decisions[-1].sources] == [True]
+    assert not set(monitor.get_health().quarantined_slots) & set(slots[:9])
