@@ -255,3 +255,20 @@ def test_audio_output_stops_at_the_acknowledgement(screen):
 
     wait_until(is_inaudible_for_one_period)
     expect_silence(screen.page)
+
+
+def test_a_late_question_does_not_replace_an_open_one(screen):
+    """One click would answer both, and could issue an all-clear that was no longer shown."""
+    screen.page.evaluate(
+        """async () => {
+          const { requireConfirmation } = await import(
+            new URL("dialogs.js", document.querySelector("script[type=module]").src));
+          window.answers = Promise.allSettled([
+            requireConfirmation("Issue the all-clear", ""),
+            requireConfirmation("Quiet 1 open alarm", "", "Save without that"),
+          ]);
+        }"""
+    )
+    assert screen.page.locator("dialog[open] h1").inner_text() == "Issue the all-clear?"
+    screen.get_button("Issue the all-clear").click()
+    assert [item["status"] for item in screen.page.evaluate("answers")] == ["fulfilled", "rejected"]

@@ -28,6 +28,7 @@ export async function showDialog(id) {
  */
 export async function requireConfirmation(action, consequence, alternative = "") {
   const dialog = document.getElementById("confirmation-dialog");
+  if (dialog.open) throw new RequestError("Another question is open. Answer it, and try again.");
   dialog.querySelector("h1").textContent = `${action}?`;
   dialog.querySelector("p").textContent = consequence;
   dialog.querySelector("[value=confirm]").textContent = action;

@@ -1,7 +1,8 @@
-# Plots in two tabs disconnected the console
+# Plots in several tabs could take all of the console's connections
 
 - **Found by:** an independent tester of the clients.
-- **Symptom:** While six plots waited for a region, neither tab could fetch the overview, so neither showed a new alarm.
+- **Symptom:** Plots that waited for a region in three tabs held five of the browser's six connections. A sixth would block the
+  overview in every tab; that was not seen on a cluster.
 - **Cause:** The limit of three requests was for each tab, but the six connections are the browser's.
 - **Fix:** Each plot holds one of three Web Locks, which a desk's tabs share.
 - **Cost:** A plot can wait for another tab's.
