@@ -13,5 +13,7 @@ which guard a source's rows. Eight noisy rows often hold only one, though it is 
 **Cost.** Of 100 target sources beside two noisy loggers, 90 alarm within 90 s instead of 93. All are found, and so are 100 of 7 cps that stay for one row.
 
 **What failed.** Also counting such a dip twice for a logger by itself, and masking neighbors from twice the dispersion: 1 and 11.
+Summing the evidence of a whole ring over each 8 rows, so that no logger has to be masked first, changed nothing: 5 of 100 other seeds
+with twelve loggers alarmed with it and without, and so did the test's seed.
 
 **Tests.** `tests/planning/test_logged_rows.py`, with an expected failure for the rest.
