@@ -213,6 +213,14 @@ def widen_estimate(geometry: Geometry, track: Track) -> Estimate:
     return estimate._replace(radius_m=math.hypot(estimate.radius_m, gap_m))
 
 
+def is_duplicate(geometry: Geometry, source: Source, report: Source) -> bool:
+    """Return whether two ids were listed at the same time, and at about one position."""
+    reach = MAX_MATCH_REACH + (source.is_moving or report.is_moving)
+    distance_m = math.dist((source.x_m, source.y_m), (report.x_m, report.y_m))
+    is_concurrent = report.onset_s <= source.last_s + ONSET_ERROR_S
+    return is_concurrent and distance_m < reach * geometry.spacing_m
+
+
 def is_refinement(before: Source, after: Source) -> bool:
     """Return whether two estimates differ by no more than their errors."""
     distance_m = math.dist((before.x_m, before.y_m), (after.x_m, after.y_m))
@@ -360,5 +368,9 @@ def can_continue(geometry: Geometry, incident: Incident, track: Track) -> bool:
     if is_stationary and not incident.moving_source and arrival_s > source.last_s + SETTLING_S:
         return False  # neither was seen to move, and no detector in between saw a passage
     elapsed_s = min(max(arrival_s - source.last_s, ONSET_ERROR_S), MAX_UNTRACKED_S)
+    if incident.report and source.is_moving and track.state is TrackState.STANDING:
+        # Its owner still lists it, and publishes no update while it rests.
+        speed_m_s = MAX_SPEED_RATIO * math.hypot(*source.velocity_m_s) + MIN_SPEED_M_S
+        elapsed_s = min(elapsed_s, LATE_S)
     reach = min(1 + speed_m_s * elapsed_s / geometry.spacing_m, MAX_UNTRACKED_REACH)
     return is_similar and is_later and distance_m < reach * geometry.spacing_m

@@ -181,7 +181,8 @@ class TrackReviewer:
                 track, result.span, result.point, fit, may_end=may_end
             ):
                 return True
-            outcome = result.fallback
+            is_reported = is_foreign and report and result.odds < CHANGE_ODDS
+            outcome = Outcome.REMEASURED if is_reported else result.fallback
         if result.obstruction is not None:
             self._rivals.add_obstruction(result.obstruction, fit)
         elif result.course is not None:

@@ -1,0 +1,60 @@
+"""Sources that weaken, leave beside a strong one, or stand while others come and go."""
+
+import numpy as np
+import pytest
+
+from gammamesh.engine.monitor import RegionMonitor, calibrate_region
+from gammamesh.model.config.detection import DetectionConfig
+from gammamesh.model.site import DetectorSpec, RegionLayout
+
+START_S = 1800
+
+
+class AttenuatedSite:
+    def __init__(self, seed, end_s):
+        self.generator = np.random.default_rng(seed)
+        centers = (np.indices((10, 10)).reshape(2, -1).T + 0.5) * 39
+        self.points = np.round(centers + self.generator.uniform(-6, 6, (100, 2)), 1)
+        self.rates = np.tile(30 * np.exp(self.generator.normal(0, 0.08, 100)), (end_s, 1))
+
+    def add_source(self, point, strength_cps, first_s, end_s=None):
+        distances_m = np.hypot(*(self.points - point).T)
+        responses = 641 / (distances_m**2 + 16) * np.exp((25 - distances_m) / 200)
+        self.rates[first_s:end_s] += strength_cps * responses
+
+    def score_counts(self):
+        counts = self.generator.poisson(self.rates).astype(np.int32)
+        points, config = self.points.tolist(), DetectionConfig()
+        specs = tuple(DetectorSpec(i, f"d{i}", x, y, 4.0, 0) for i, (x, y) in enumerate(points))
+        layout = RegionLayout(0, (0.0, 0.0, 390.0, 390.0), specs, (), 39.0, 1.0)
+        monitor = RegionMonitor(layout, config, calibrate_region(layout, config, counts[:START_S]))
+        monitor.add_counts(START_S, counts[START_S:])
+        return monitor.advance(len(counts) - 1)
+
+
+@pytest.mark.parametrize("seed", [2, 4])
+def test_a_weakened_source_keeps_its_incident(seed):
+    site = AttenuatedSite(seed, 2800)
+    site.add_source(point := site.generator.uniform(70, 320, 2), 20_000, 2000, 2100)
+    site.add_source(point, 400, 2100)
+    assert not [item.ended for item in site.score_counts() if item.ended]
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_a_listed_source_is_not_merged_as_others_arrive(seed):
+    site = AttenuatedSite(seed, 2900)
+    site.add_source((225, 79), 20, 2298)
+    site.add_source((98, 139), 1000, 2295, 2795)
+    site.add_source((321, 223), 1000, 2741)
+    site.add_source((200, 177), 1000, 2344, 2544)
+    decisions = site.score_counts()
+    assert not [source for item in decisions for source in item.sources if source.merged_into]
+
+
+@pytest.mark.parametrize("seed", [3, 5])
+def test_a_source_that_left_beside_a_strong_one_ends(seed):
+    site = AttenuatedSite(seed, 3300)
+    site.add_source((88, 318), 5000, 2257)
+    site.add_source((168, 278), 20, 2705, 2905)
+    source_counts = [len(decision.sources) for decision in site.score_counts()]
+    assert (max(source_counts), source_counts[-1]) == (2, 1)
