@@ -25,6 +25,8 @@ Sites of 12 (64 detectors, siting spread 12%) on which a 4 cps source alarms an 
 - Testing the drop on the rates before it. The rain field then explains a strong source, so the test runs backward in time.
 - Taking any source-shaped drop in a listed circle for a removal. A stack beside a source that still stood alarmed as it left.
 - The alarm test took the unknown level under the removed source for a dip that the next source ends. Dips now start after that level is measured.
+- Subtracting the model alone from a detector that is not read, and keeping a ghost track that the removal had made. That raised a false alarm beside
+  a border. Such a slot now learns again, and such a track is discarded. Of 28 shielded sources of 300 or 2,000 cps at a border, none then gave one.
 
 **Cost.** None of 900 synthetic drops passed for a removal: 150 each of a stack, ten stacks, a ship, low counters, a flood and snow.
 The cells around a removal can become `unverified`, because a weaker source may have stayed. A stack that stands in a new calibration, and
@@ -34,6 +36,7 @@ has a source's shape, is unseen afterwards, as it is after a first calibration.
 - Without a new calibration, the removal of about 5 cps misses the margin on half of the sites, and stays an obstruction.
 - A source that arrives before the comparison, up to 13 minutes after the removal, alarms only then. Of those of 4 cps that came after 200 s,
   2 of 8 alarmed after a removal of 10 cps, 7 of 8 after 35, and 8 of 8 after 1,000.
+- A source of 100 cps or more that is moved by 110 m alarms at once, but can get a wrong estimate or further ids, as before.
 - The last 1 cps of a slow decay stays an obstruction, and slows alarms there as a stack does.
 
 **Tests.** `tests/engine/test_calibration_removal.py`, with two expected failures.

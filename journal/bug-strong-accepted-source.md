@@ -14,6 +14,9 @@ after 27 s, and `clear` follows their acceptance (6 of 6 sites).
 
 **Rejected.** Waiving all that the source hides: that is `clear` over a faint source that nobody has surveyed.
 
+**Tried and undone.** Counting an accepted source, with its noise and drift, as background in the cells' classes. Beside 300 cps, 3 of 3 regions were then
+`clear` throughout, with 15% of their area blind. But 4 of 10 target sources that arrived 30 or 50 m from it stayed under `clear`, which is worse.
+
 **Open.** Beside 300 cps the region stays `coverage_lost`, and later onsets near the source stay open too (3 of 3 sites).
 
 **Tests.** `tests/engine/test_accepted_verdict.py`.

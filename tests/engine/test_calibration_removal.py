@@ -105,3 +105,19 @@ def test_a_stack_is_no_removal(standing_cps):
         add_stack(site, site.points[44] + (10, 10), 1500, 3600, 0.3)
         site.add_source((195, 195), standing_cps, 0)
         assert list_incidents(site.replay()[1]) == [], f"seed {seed}"
+
+
+def test_a_strong_removal_beside_a_border_raises_no_alarm():
+    """One region has a ghost track from the removal, and a detector that it takes for bursting."""
+    site, config = build_site(build_lattice(20, 9, 38.0)), Config()
+    layouts, generator = plan_regions(site, config.planner), np.random.default_rng(3562002)
+    x_m, y_m = layouts[0].bounds_m[2] + generator.uniform(-100, 100), generator.uniform(0, 300)
+    distances_m = np.sqrt((site.x_m - x_m) ** 2 + (site.y_m - y_m) ** 2 + 9)
+    responses = (25 / distances_m) ** 2 * np.exp((25 - distances_m) / generator.uniform(100, 400))
+    responses *= generator.lognormal(0, 0.15, len(responses))
+    rates_cps = np.tile(30 * generator.lognormal(0, 0.12, len(responses)), (4200, 1))
+    rates_cps[:REMOVAL_S] += 1000 * responses
+    counts = generator.poisson(rates_cps).astype(np.int32)
+    states = calibrate_regions(layouts, config.detection, counts[:CALIBRATION_S])
+    network = OfflineNetwork(layouts, config.detection, states)
+    assert list_incidents(network.process_counts(CALIBRATION_S, counts[CALIBRATION_S:])) == []

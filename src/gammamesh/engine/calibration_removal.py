@@ -18,7 +18,13 @@ from gammamesh.engine.calibration_peaks import compare_siting, find_calibration_
 from gammamesh.engine.changes import Change, ChangeKind
 from gammamesh.engine.history import Fit, History
 from gammamesh.engine.hot_spots import MIN_LEARNED_COUNT, NEIGHBOR_COUNT
-from gammamesh.engine.long_term_baseline import OUTLIER_SIGMAS, LongTermBaseline, Residual
+from gammamesh.engine.incidents import Incidents
+from gammamesh.engine.long_term_baseline import (
+    FRINGE_REACH,
+    OUTLIER_SIGMAS,
+    LongTermBaseline,
+    Residual,
+)
 from gammamesh.engine.long_term_peaks import classify_peak, list_peak_points
 from gammamesh.engine.long_term_reviewer import (
     MARGIN_NATS,
@@ -31,6 +37,8 @@ from gammamesh.engine.readings import PAGE_S
 from gammamesh.engine.responses import replace_responses
 from gammamesh.engine.state import EngineState
 from gammamesh.engine.tables import Tables
+from gammamesh.engine.track import TrackState
+from gammamesh.engine.tracker import Tracker
 from gammamesh.engine.uncovering import MIN_DEFICIT_SD_COUNT
 from gammamesh.engine.unverified import NO_CHANGE
 from gammamesh.engine.yards import Yards
@@ -62,12 +70,14 @@ class RemovalReviewer:
         history: History,
         baseline: LongTermBaseline,
         quarantines: Quarantines,
+        tracker: Tracker,
+        incidents: Incidents,
         calibration: EngineState | None,
     ) -> None:
         self._tables, self._geometry = tables, tables.geometry
         self._state, self._history = history.state, history
         self._baseline, self._quarantines = baseline, quarantines
-        self._calibration = calibration
+        self._tracker, self._incidents, self._calibration = tracker, incidents, calibration
 
     def review_drops(self, fit: Fit) -> bool:
         """Compare the counts of `fit`, if that is due. Return whether the model has changed."""
@@ -78,6 +88,9 @@ class RemovalReviewer:
         span = self._find_span(removal, drops)
         if span[1] > drops.first_s:  # a part of the window holds the source
             return False
+        if self._discard_tracks(removal, span):
+            self.review_drops(fit)
+            return True
         self._lower_backgrounds(removal, drops, span)
         self._withdraw_rivals(removal, drops)
         self._history.update_bins()
@@ -197,11 +210,29 @@ class RemovalReviewer:
         """Return the start of the deepest accepted drop, or else the verified time."""
         state, first_s = self._state, self._state.edges_s.item(0)
         spans = [(-c.excess.min(), c.start) for c in self._list_drop_changes(removal).values()]
-        for slot in self._list_low_slots(removal, drops):
-            low_s = state.quarantines[slot].first_s
-            spans.append((drops.steps[slot], (low_s, low_s + 2 * PAGE_S)))
+        if slots := self._list_low_slots(removal, drops):
+            low_s = min(state.quarantines[slot].first_s for slot in slots)
+            spans.append((drops.steps[slots].max(), (low_s, low_s + 2 * PAGE_S)))
         span = max(spans, default=(0, (first_s, first_s)))[1]
         return max(span[0], first_s), max(span[1], first_s + 1)
+
+    def _discard_tracks(self, removal: Removal, span: Span) -> bool:
+        """Discard the tracks without an incident that began with `removal`. Return whether any did.
+
+        The field fits a strong removal in part, and what is left passes for a source.
+        """
+        changes, reach_m = self._state.changes, FRINGE_REACH * self._geometry.spacing_m
+        tracks = [
+            track
+            for track in self._state.tracks
+            if track.state is TrackState.STANDING
+            and not self._incidents.has_incident(track)
+            and span[0] <= changes[track.change_id].start[1] <= span[1]
+            and math.dist(track.estimate.point, removal.point) < reach_m
+        ]
+        for track in tracks:
+            self._tracker.discard(track)
+        return bool(tracks)
 
     def _withdraw_rivals(self, removal: Removal, drops: Residual) -> None:
         """Undo the changes, quarantines and obstruction sites that `removal` has caused."""
@@ -258,6 +289,14 @@ class RemovalReviewer:
         is_unmeasured = is_lowered & (prior[smoother.P_RR] > new_variances)
         replace_responses(prior, prior[smoother.REFERENCE], new_variances, is_unmeasured)
         state.mark_provisional_slots(np.flatnonzero(is_lowered), span[1] - first_s)
+        # The model alone leaves too large an error, so those rates and levels are learned again.
+        is_uncertain = (
+            variances > (MIN_DEFICIT_SD_COUNT * PARAMETERS.open_level_sd * rates_cps) ** 2
+        )
+        rates.rates_cps[is_uncertain & ~drops.is_quiet] = 0
+        for slot in np.flatnonzero(is_uncertain & (drops.reading_counts == 0)).tolist():
+            prior[: smoother.P_EE + 1, slot] = prior[smoother.REFERENCE, slot] = 0
+            self._history.discard_readings(slot, first_s)
 
     def _add_ended_source(self, point: Point, excess: Floats, variance: Floats, end: Span) -> None:
         """Move `excess` from the levels at the verified time to a source that stood until `end`."""
