@@ -112,10 +112,10 @@ def test_a_strong_removal_beside_a_border_raises_no_alarm():
     site, config = build_site(build_lattice(20, 9, 38.0)), Config()
     layouts, generator = plan_regions(site, config.planner), np.random.default_rng(3562002)
     x_m, y_m = layouts[0].bounds_m[2] + generator.uniform(-100, 100), generator.uniform(0, 300)
+    rates_cps = np.tile(30 * generator.lognormal(0, 0.12, len(site.x_m)), (4200, 1))
     distances_m = np.sqrt((site.x_m - x_m) ** 2 + (site.y_m - y_m) ** 2 + 9)
     responses = (25 / distances_m) ** 2 * np.exp((25 - distances_m) / generator.uniform(100, 400))
     responses *= generator.lognormal(0, 0.15, len(responses))
-    rates_cps = np.tile(30 * generator.lognormal(0, 0.12, len(responses)), (4200, 1))
     rates_cps[:REMOVAL_S] += 1000 * responses
     counts = generator.poisson(rates_cps).astype(np.int32)
     states = calibrate_regions(layouts, config.detection, counts[:CALIBRATION_S])
