@@ -43,6 +43,28 @@ def test_detector_keys_are_adopted_in_stages(tmp_path):
     assert read_stages() == ({True}, keys)
 
 
+def test_a_replaced_nodes_region_key_is_revoked(tmp_path):
+    def read_keys():
+        processes = read_processes(tmp_path)
+        (plan,) = processes["node-1"].replicas
+        tag_keys = {detector.tag_key for detector in processes["detectors-0"].detectors}
+        return [*plan.earlier_region_keys, plan.region_key], tag_keys
+
+    run_plan("plan --local")
+    for name in ("node-0", "node-2"):
+        earlier_keys, earlier_tag_keys = read_keys()
+        assert "--detector-keys required" in run_plan(f"plan --revise --replace {name}")
+        assert "--detector-keys required" in run_plan("plan --revise")
+        (*accepted_keys, region_key), tag_keys = read_keys()
+        assert accepted_keys == earlier_keys
+        assert region_key not in earlier_keys
+        assert tag_keys.isdisjoint(earlier_tag_keys)
+    output = run_plan("plan --revise --detector-keys required")
+    assert "restart (3): node-0 node-1 node-2\n" in output
+    assert "--detector-keys" not in output
+    assert read_keys() == ([region_key], tag_keys)
+
+
 def test_settings_that_a_revision_omits_are_kept(tmp_path):
     (tmp_path / "first.toml").write_text(
         "storage.retention_days = 365\nplanner.halo_m = 99\ndesk.webhook_url = 'https://a.test/k'"

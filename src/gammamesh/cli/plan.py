@@ -157,7 +157,8 @@ def run_command(
             config=config,
             reset_ids=real_ids,
         )
-        network = _revise_detector_keys(network, detector_keys or network.detector_keys)
+        if detector_keys:
+            network = _revise_detector_keys(network, detector_keys)
         _check_changes(site_path, changes, len(previous.placement.detector_names), force)
         _check_unit(previous.network.config, network.config, force)
         _print_lines(describe_changes(previous, network, changes), template)
@@ -261,6 +262,10 @@ def _revise_detector_keys(network: Network, stage: DetectorKeys) -> Network:
             f"--detector-keys {stage}: the plan is at the stage {current}, and the stages follow "
             f"in the order {', '.join(DetectorKeys)}"
         )
+    if stage is DetectorKeys.REQUIRED:
+        regions = range(len(network.layouts))
+        counts = {region: network.list_region_key_generations(region)[-1] for region in regions}
+        network = structs.replace(network, revoked_region_key_counts=counts)
     return structs.replace(network, detector_keys=stage)
 
 

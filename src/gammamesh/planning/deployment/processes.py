@@ -172,7 +172,7 @@ def _build_replica_plans(
         for slot in layout.list_owned_slots(layout.region)
         if (generation := network.get_tag_generation(layout.detectors[slot]))
     }
-    region_key = network.derive_region_key(layout.region)
+    *earlier_region_keys, region_key = network.derive_region_keys(layout.region)
     return [
         ReplicaPlan(
             layout=layout,
@@ -191,6 +191,7 @@ def _build_replica_plans(
             region_key=region_key,
             slot_generations=slot_generations if region_key else {},
             requires_tags=network.detector_keys is DetectorKeys.REQUIRED,
+            earlier_region_keys=tuple(earlier_region_keys),
         )
         for rank, position_m in enumerate(network.topologies[layout.region].node_positions)
     ]
@@ -203,7 +204,7 @@ def _build_detector_plans(
     addresses = _list_addresses(network, layout)
     parents = network.topologies[layout.region].parents
     depths, heights = measure_tree(parents)
-    region_key = network.derive_region_key(layout.region)
+    region_key = network.derive_region_keys(layout.region)[-1]
     return [
         DetectorPlan(
             address=spec.index,

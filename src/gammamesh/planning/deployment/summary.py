@@ -54,6 +54,13 @@ def describe_network(network: Network, master: MasterPlan | None) -> Iterator[st
             "One detector's keys can still forge its region's readings. Once every process runs "
             f"this release and this plan, revise with --detector-keys {stage}"
         )
+    elif master is not None:
+        generations = map(master.network.list_region_key_generations, range(len(network.layouts)))
+        yield from format_names(
+            "Once every process runs this plan, revise with --detector-keys required to revoke a "
+            "replaced node's key of regions",
+            [str(region) for region, accepted in enumerate(generations) if len(accepted) > 1],
+        )
     yield from _describe_radio_risks(network)
 
 

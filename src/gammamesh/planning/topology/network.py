@@ -6,6 +6,7 @@ from itertools import pairwise
 
 from msgspec import Struct
 
+from gammamesh.model.address import get_replica_address
 from gammamesh.model.config import Config
 from gammamesh.model.site import DetectorSpec, RegionLayout
 from gammamesh.planning.topology.region_topology import Topology
@@ -62,6 +63,7 @@ class Network(Struct, frozen=True, kw_only=True):
     fenced_generations: dict[int, int] = {}
     """As `key_generations`, without replacements before 0.4.0, which no node's disk records."""
     detector_keys: DetectorKeys = DetectorKeys.NONE
+    revoked_region_key_counts: dict[int, int] = {}
 
     def derive_deployment_id(self) -> str:
         return blake2b(self.secret + b"deployment", digest_size=8).hexdigest()
@@ -69,9 +71,21 @@ class Network(Struct, frozen=True, kw_only=True):
     def derive_join_key(self, address: int) -> bytes:
         return self._derive_secret(b"join %d %d" % (address, self.key_generations.get(address, 0)))
 
-    def derive_region_key(self, region: int) -> bytes:
-        has_keys = self.detector_keys is not DetectorKeys.NONE
-        return self._derive_secret(b"region %d" % region) if has_keys else b""
+    def list_region_key_generations(self, region: int) -> range:
+        """Return those that are not revoked. Each replacement of a node starts a new one."""
+        ranks = range(self.config.planner.replica_count)
+        addresses = [get_replica_address(region, rank) for rank in ranks]
+        newest = sum(self.fenced_generations.get(address, 0) for address in addresses)
+        return range(self.revoked_region_key_counts.get(region, 0), newest + 1)
+
+    def derive_region_keys(self, region: int) -> list[bytes]:
+        """Return the keys that are not revoked, oldest first."""
+        if self.detector_keys is DetectorKeys.NONE:
+            return [b""]
+        return [
+            self._derive_secret(b"region %d" % region + (b" %d" % number if number else b""))
+            for number in self.list_region_key_generations(region)
+        ]
 
     def get_tag_generation(self, spec: DetectorSpec) -> int:
         """Retirement keeps the key: a moved detector uses its old slot until it restarts."""
