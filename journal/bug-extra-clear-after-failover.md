@@ -10,11 +10,11 @@ the page in which the other found the source, and listed it 320 s later. It now 
 
 **Fixed: 2000016.** See bug-failover-ends-backfill-hold.md.
 
-**Cause of the others.** The halo and the neighbors' reports are not logged, so a new leader tests the same onsets on other inputs. In 17 and 35
-the old leader's limit was 3.9 and 4.1 cps, and the new one's met the target of 3.5 cps. Each test is valid for its inputs.
+**Fixed: 2000017 and 2000053.** See bug-restart-loses-halo.md. That also shortens the extra `clear` of 35 from 192 to 64 s.
 
-All four are restarts. A replay that is given the old leader's halo readings passes 17 and 53. It shortens the extra `clear` of 35 from 192 to 64 s,
-with or without the neighbors' newest reports, and 15 still fails. The remaining difference in those two was not found.
+**Cause of the others.** Neither the neighbors' reports nor the arrival times of readings are stored, so a replay differs from the first run.
+In 35 it ends a neighbor's standing source at 3364 s, and its limit then falls from 4.1 cps to the target of 3.5 cps. Giving it the neighbors' newest
+reports does not help. The difference in 15 was not found.
 
 **What failed.** Keeping a checkpoint's reports through the replay of the log changed neither limit nor verdict in 35.
 Only logging those inputs would make both leaders agree, and the link has about 7 B/s of room.

@@ -14,3 +14,4 @@ So does a deposed leader whose entries are overwritten. Nothing is added to a li
 A node that is down for over 48 s still lacks some halo readings.
 
 **Tests.** `tests/region/test_halo_journal.py`, and `test_an_absent_or_damaged_halo_table_*` in `tests/storage/test_database.py`.
+The three seeds in `tests/known_issues/test_campaign_seeds.py` run without a database. Their model of a restart was changed to match the node's.
