@@ -16,6 +16,9 @@ the page in which the other found the source, and listed it 320 s later. It now 
 In 35 it ends a neighbor's standing source at 3364 s, and its limit then falls from 4.1 cps to the target of 3.5 cps. Giving it the neighbors' newest
 reports does not help. The difference in 15 was not found.
 
+On seeds 3582000 to 3582031 (`grid`), 3 of 128 failovers gave an extra `clear` without the stored halo, and 2 with it. Both are leader changes
+(3582014, 3582016) in which the follower had dated a neighbor's source differently.
+
 **What failed.** Keeping a checkpoint's reports through the replay of the log changed neither limit nor verdict in 35.
 Only logging those inputs would make both leaders agree, and the link has about 7 B/s of room.
 
