@@ -167,7 +167,6 @@ def test_one_of_two_accepted_sources_may_have_left(seed):
     check_audit_after_acceptance(site, START_S + 150)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no log shows when it left")
 def test_a_long_accepted_source_that_left_is_not_in_the_backgrounds():
     site = SyntheticSite(890, 2)
     site.add_source((150, 200), 100, START_S + 20, START_S + 700)

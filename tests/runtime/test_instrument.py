@@ -149,3 +149,9 @@ def test_regular_lines_are_not_delayed_and_lost_ones_leave_a_gap():
     ended_at, released_at = date_lines([1, 2, 3, 7, 8, 9])
     assert ended_at.tolist() == [1, 2, 3, 7, 8, 9]
     assert released_at.tolist() == [1.6, 2, 3, 7.6, 8, 9]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each line is parsed alone")
+@pytest.mark.parametrize("line", [b"ALARM THRESHOLD 500 CPS\n", b"CPS: 2.000\n"])
+def test_a_line_unlike_the_others_gives_no_count(line):
+    assert parse_all([b"CPS: 998\n" * 10, line])[-1] == NO_READING

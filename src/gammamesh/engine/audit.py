@@ -181,6 +181,26 @@ def select_stay(rows: Indexes, source: Source) -> Flags:
     return (source.onset_s <= rows[:, 1]) & (rows[:, 1] <= source.last_s)
 
 
+def select_after_drop(rows: Indexes, slot_count: int) -> Indexes:
+    """Return the `rows` after the clearest local drop of the rates, or all if noise can give it.
+
+    No log has the departure of an accepted source. Rain moves the median slot, and is no such drop.
+    """
+    selected, max_excess = rows, TRANSIENT_CHI_SQUARE
+    for time_s in np.unique(rows[:, 1] // TRANSIENT_BLOCK_S)[1:] * TRANSIENT_BLOCK_S:
+        before_cps, before_counts = compute_means(rows[rows[:, 1] < time_s], slot_count)
+        after_cps, after_counts = compute_means(rows[rows[:, 1] >= time_s], slot_count)
+        if len(slots := np.flatnonzero(before_cps * after_cps)):
+            expected_cps = before_cps[slots] * np.median(after_cps[slots] / before_cps[slots])
+            variances = expected_cps * (1 / before_counts[slots] + 1 / after_counts[slots])
+            squares = np.sort(np.maximum(expected_cps - after_cps[slots], 0) ** 2 / variances)
+            # The highest few may be faulty counters.
+            excess = squares[:-MIN_DETECTOR_COUNT].sum() - TRANSIENT_RATIO * len(slots) / 2
+            if excess > max_excess:
+                selected, max_excess = rows[rows[:, 1] >= time_s + ONSET_MARGIN_S], excess
+    return selected
+
+
 def measure_levels(
     geometry: Geometry, rows: Indexes, departed: Sequence[Source]
 ) -> tuple[Floats, Floats]:
@@ -190,7 +210,8 @@ def measure_levels(
     periods = edges_s.searchsorted(rows[:, 1])
     weights, weighted_sums = np.zeros((2, geometry.slot_count))
     for period in np.unique(periods):
-        period_rows = remove_misreports(geometry, rows[periods == period])
+        period_rows = select_after_drop(rows[periods == period], geometry.slot_count)
+        period_rows = remove_misreports(geometry, period_rows)
         means_cps, reading_counts = compute_means(period_rows, geometry.slot_count)
         present = [item for item in departed if select_stay(period_rows, item).any()]
         excess_cps = sum(predict_source_excess(geometry, item) for item in present)
