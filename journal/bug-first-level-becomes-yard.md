@@ -47,5 +47,6 @@ A 5-sigma test of later rates against the first level fixed none of those, and g
   `bug-removed-calibration-source.md` now compares such slots with their first levels.
 - After an uncalibrated start at a shower's peak, the decay counted as dry, so REFERENCE was final too early. A bin no longer counts if the dry field
   has since fallen by 2%. Of 18 such regions 4 had an obstruction site, and now none has. The cost above then lasts until the rain has decayed.
+  A calibration file in which the dry field fell by 2% is provisional too. After such files, 1 of 18 target sources had no alarm in 90 s, and now none.
 
 **Tests.** `tests/engine/test_first_levels.py`.

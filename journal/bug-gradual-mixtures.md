@@ -20,6 +20,10 @@ just grown is fitted again in that way. The change test then looks for no drop b
 **What failed.** Without a charge for the joint fit's bias, 3 of 160 faulty groups and 5 of 160 yards alarmed. Subtracting the measured
 obstruction would not do: it had ended during the growth. With a lead of 6.9 nats for the second source, 2 of 10 pairs stayed one incident.
 
+Keeping a gradual, unexplained rise unverified for half an hour removed the `clear` on only 1 of the 5 sites in 10 that have one. It added 55 minutes of
+`undecided` after 2 of 10 stacks that left slowly, and was undone. A fix may exist: at the cancellation, an oracle that knows the exact shadow and
+has no field but a common factor has 26 to 31 nats.
+
 **Cost.** 200 single comparisons each of snow, melting, tides, one or three local rises, faults, groups, yards and ships gave no alarm
 (before: 1, in a yard). A growing source whose one side is shielded by 40 to 90% passes for two in 8 of 200 comparisons, and one with
 25% scatter in none. A comparison with a peak takes up to 0.2 s instead of 0.03 s.

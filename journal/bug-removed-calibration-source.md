@@ -29,6 +29,7 @@ Sites of 12 (64 detectors, siting spread 12%) on which a 4 cps source alarms an 
   a border. Such a slot now learns again, and such a track is discarded. Of 28 shielded sources of 300 or 2,000 cps at a border, none then gave one.
 
 **Cost.** None of 900 synthetic drops passed for a removal: 150 each of a stack, ten stacks, a ship, low counters, a flood and snow.
+Nor did any in 78 campaign seeds from 3560100 (`false-clear`, `hotspot`, `strong`, `uneven`, `gradual`, `stacks`, `yard`).
 The cells around a removal can become `unverified`, because a weaker source may have stayed. A stack that stands in a new calibration, and
 has a source's shape, is unseen afterwards, as it is after a first calibration.
 

@@ -143,3 +143,9 @@ def test_a_region_that_calibrates_in_a_shower_is_open_ground():
     monitor.add_counts(0, site.draw_counts())
     monitor.advance(site.end_s - 1)
     assert decode_state(monitor.export_state()).site_memory.obstruction_sites == []
+
+
+def test_a_source_alarms_after_a_calibration_in_decaying_rain():
+    site, _ = build_site(3560201, 14_000)
+    site.add_shower(-200, 0.6, edge_m=1e9)
+    assert len(list_incidents(site.replay()[1])) == 1

@@ -57,6 +57,8 @@ def calibrate_background(geometry: Geometry, counts: Counts, first_s: int) -> En
     )
     references = state.prior[smoother.REFERENCE]
     references[:] = np.clip(dry_cps, references / 2, 2 * references)
+    if state.weather[smoother.DRY_FIELD] < -smoother.DRY_FIELD_MARGIN:  # rain may still decay
+        learned.mark_provisional_slots(np.flatnonzero(references))
     return learned
 
 
