@@ -7,6 +7,7 @@
 - **Fix:** A source that is accepted after the registration's first version counts without end. Under a recurring registration
   it does so only if that was made for it, or paving that is accepted in a lane would make every truck sound.
 - **Rejected:** Counting only a source that was still explained at its acceptance: one earlier violation would free its count.
-- **Cost:** No region reports that an accepted source has left, so it counts until the known source is registered anew.
+- **What failed:** The first version went on counting after a revocation, as an independent tester showed.
+- **Cost:** No region reports that an accepted source has left, so it counts until its acceptance is revoked.
   An incident that this bug had quieted sounds after the upgrade.
 - **Test:** `tests/desk/test_accepted_known_sources.py`.

@@ -5,6 +5,7 @@
   alarm until it changed, or for 12 h.
 - **Cause:** Notices that went to no receiver, or to another, counted as announced.
 - **Fix:** Each notice stores a digest of both settings. An open incident without an all-clear is announced again under new ones.
+- **What failed:** The first version paged before it had read the peer's all-clear, as an independent tester showed. It now waits for the peers.
 - **Cost:** A new token in the URL repeats the open incidents once. Earlier releases stored no digest, so a URL that changes
   before an incident's first notice after the upgrade is taken for the same receiver.
 - **Test:** `tests/desk/test_added_webhook.py`.

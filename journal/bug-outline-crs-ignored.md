@@ -4,5 +4,6 @@
 - **Symptom:** Site and outlines were both in Web Mercator. Water over half the site gave `excluded_m2` 0, with no note.
 - **Cause:** `read_outlines` ignored the GeoJSON member `crs`, and took all but degrees for site metres.
 - **Fix:** On a site with a coordinate system, it converts from the stated one. Metres without a `crs` are still site metres.
-- **Cost:** A file that states an unknown system is refused.
+- **What failed:** The first version refused a plain string and `CRS:84`, as an independent tester showed.
+- **Cost:** A file in metres that states an unknown system is refused.
 - **Test:** `tests/desk/test_outline_crs.py`.

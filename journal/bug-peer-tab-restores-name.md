@@ -6,5 +6,6 @@
 - **Cause:** `window.open` copies an old sessionStorage, which was kept for an equal token. Adopted drafts replaced those with
   their key.
 - **Fix:** The tab discards the copy and takes its opener's name. Adopted text is appended.
+- **What failed:** The first version kept sent text as a draft, as an independent tester showed.
 - **Cost:** None.
 - **Test:** The last two tests of `tests/desk/console/test_sessions.py`.

@@ -51,3 +51,14 @@ def test_a_background_counts_as_a_visitor_only_if_it_was_registered(virtual_desk
     accept_source(desk)
     desk.report("b", after_s=100, x_m=240.0)
     assert desk["b"].needs_attention == is_named
+
+
+def test_a_source_that_has_left_stops_counting_when_its_acceptance_is_revoked(virtual_desk):
+    desk = virtual_desk
+    desk.append_record("known_source", limits=LIMITS, covers=())
+    desk.report(after_s=100)
+    accept_source(desk)
+    desk.append_record("revocation", "acceptance-7")
+    desk.drop_all(acceptance=replace(desk.acceptances[0, 7], is_revoked=True))
+    desk.report("b", after_s=100)
+    assert desk["b"].attention == "explained"

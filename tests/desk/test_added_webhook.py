@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from gammamesh.desk.incidents.supervisor import Synchronization
 from tests.desk.test_notices import deliver_all
 from tests.desk.test_repeated_alarms_and_revisions import PAGER_CONFIG
 from tests.desk.virtual_desk import CONFIG, VirtualDesk
@@ -51,3 +52,14 @@ def test_an_upgrade_repeats_only_an_alarm_that_was_never_sent(clock, had_webhook
     notices.update({key: replace(item, subscription_id=None) for key, item in notices.items()})
     expected = [] if had_webhook else ["updated", "escalated"]
     assert deliver_all({}, desk.build_restarted()) == expected
+
+
+def test_a_new_receiver_is_told_only_after_the_peers_records_are_read(clock):
+    desk, peer = escalate_alarm(clock, EARLIER_CONFIGS[1])
+    peer.respond("a", "innocent")
+    desk = desk.build_restarted()
+    desk.supervisor._synchronization = Synchronization(are_peers_checked=lambda: False)
+    assert deliver_all({}, desk) == []
+    desk.copy_records(peer)
+    desk.supervisor._synchronization = Synchronization()
+    assert deliver_all({}, desk) == ["disposition"]

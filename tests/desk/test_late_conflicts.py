@@ -71,7 +71,8 @@ def test_one_of_two_equally_strong_registrations_stands(desks, expires_at, is_cl
         assert [item.subject for item in revocations] == [overruled.id]
 
 
-def test_a_late_revocation_reopens_no_visit_that_has_closed(desks):
+@pytest.mark.parametrize("is_upgrade", [False, True])
+def test_an_overruled_registration_explains_past_visits_only_at_an_upgrade(desks, is_upgrade):
     first, second = desks
     quiet_source(second, limits=replace(CLINIC, is_recurring=True))
     for disposition in ("threat", "resolved"):
@@ -80,4 +81,14 @@ def test_a_late_revocation_reopens_no_visit_that_has_closed(desks):
         second.drop_all()
         second.report(incident_id, after_s=100)
     second.copy_records(first)
-    assert (second["b"].state, second["c"].needs_attention) == ("closed", True)
+    desk = second.build_restarted() if is_upgrade else second
+    assert (desk["b"].needs_attention, desk["c"].needs_attention) == (not is_upgrade, True)
+
+
+@pytest.mark.parametrize("is_concurrent", [False, True])
+def test_an_expired_registration_overrules_a_concurrent_one(desks, clock, is_concurrent):
+    quiet_source(desks[0], limits=replace(CLINIC, expires_at=clock.time_s + 60))
+    quiet_source(desks[is_concurrent], limits=replace(CLINIC, max_strength_cps=150))
+    clock.time_s += 100
+    exchange_records(desks)
+    assert [desk["a"].needs_attention for desk in desks] == [is_concurrent] * 2

@@ -46,6 +46,7 @@ def read_point(directory, point, stated_crs, site_crs):
     ("point", "stated_crs", "site_crs"),
     [
         ((3, 0), CRS84, UTM),
+        ((3, 0), "CRS:84", UTM),
         ((3, 0), "EPSG:4326", UTM),
         ((500_000, 0), UTM, UTM),
         ((500_000, 0), UTM, None),
@@ -62,3 +63,11 @@ def test_a_point_is_read_in_site_metres(tmp_path, point, stated_crs, site_crs):
 def test_an_unknown_crs_is_refused(tmp_path):
     with pytest.raises(InputError, match=r"point\.geojson: crs 'EPSG:1' is unknown"):
         read_point(tmp_path, (500_000, 0), "EPSG:1", UTM)
+
+
+@pytest.mark.parametrize("crs", ["EPSG:32731", {"properties": {"urn": "EPSG:32731"}}])
+def test_other_forms_of_the_crs_member_are_read(tmp_path, crs):
+    path = tmp_path / "point.geojson"
+    path.write_text(json.dumps({"type": "Point", "coordinates": (5e5, 1e7), "crs": crs}))
+    (outline,) = read_outlines(path, Geography([], UTM))
+    assert outline.paths[0][0] == pytest.approx((5e5, 0), abs=0.01)

@@ -69,14 +69,23 @@ def read_outlines(path: Path, geography: Geography) -> list[Outline]:
 
 
 def _get_stated_crs(document: dict[str, Any]) -> str:
-    properties = (document.get("crs") or {}).get("properties", {})
-    return str(properties.get("name") or properties.get("code") or WGS84)
+    member = document.get("crs")
+    if isinstance(member, dict):
+        properties = member.get("properties") or {}
+        member = properties.get("name") or properties.get("code") or properties.get("urn")
+    return str(member or WGS84)
 
 
 def _project_outlines(outlines: list[Outline], source_crs: str, site_crs: str) -> None:
     """Under a geographic `source_crs`, coordinates that cannot be degrees are site metres."""
     paths = [points for outline in outlines for points in outline.paths]
     is_in_degrees = all(abs(x) <= 180 and abs(y) <= 90 for points in paths for x, y in points)
+    try:
+        parse_crs(source_crs)
+    except InputError:
+        if not is_in_degrees:
+            raise
+        source_crs = WGS84  # GeoJSON's default, which has names that PROJ lacks.
     if parse_crs(source_crs).is_projected or is_in_degrees:
         transformer = build_transformer(source_crs, site_crs)
         for points in paths:

@@ -150,6 +150,28 @@ def test_signing_out_asks_about_text_under_another_name(screen):
     expect(page.locator("dialog[open]")).to_contain_text("under the name Operator 1")
 
 
+@pytest.mark.parametrize("earlier_text", ["", "Crane is blocked"])
+@pytest.mark.parametrize("has_turn_ended", [False, True])
+def test_text_that_was_sent_before_a_name_was_entered_is_no_draft(
+    screen, earlier_text, has_turn_ended
+):
+    script = """async ([text, hasTurnEnded]) => {
+      const drafts = await import(
+        new URL("drafts.js", document.querySelector("script[type=module]").src));
+      if (text) drafts.updateDraft("note", { text });
+      drafts.selectDraftAuthor(null);
+      drafts.updateDraft("note", { text: "Team 2 sent" });
+      const submitted = drafts.getDraft("note");
+      drafts.selectDraftAuthor("Operator 1");
+      if (hasTurnEnded) drafts.selectDraftAuthor(null);
+      drafts.finishDraft("note", submitted);
+      drafts.selectDraftAuthor("Operator 1");
+      return drafts.getDraft("note").text ?? "";
+    }"""
+    expect(screen.page.locator("#top-bar .operator")).to_have_text("Operator 1")
+    assert screen.page.evaluate(script, [earlier_text, has_turn_ended]) == earlier_text
+
+
 def test_the_link_to_the_other_desk_does_not_sign_in_after_a_sign_out(paired_screen):
     page = paired_screen[0].page
     page.evaluate(

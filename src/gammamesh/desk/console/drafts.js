@@ -6,6 +6,8 @@ const NO_AUTHOR = "";
 const stored = JSON.parse(sessionStorage.getItem(STORAGE_KEY)) ?? { author: NO_AUTHOR, drafts: [] };
 const draftsByAuthor = new Map(stored.drafts.map(([name, drafts]) => [name, new Map(drafts)]));
 const defaults = new Map();
+/** The earlier and the adopted draft of each one that `selectDraftAuthor` has joined. */
+const joinedParts = new WeakMap();
 let { author } = stored;
 let edited = draftsByAuthor.get(author) ?? new Map();
 
@@ -26,7 +28,10 @@ export function selectDraftAuthor(name) {
   edited = new Map(draftsByAuthor.get(author));
   for (const [key, draft] of adopted) {
     const text = joinTexts(edited.get(key), draft);
-    edited.set(key, text && key !== "search" ? { ...draft, text } : draft);
+    const isJoined = edited.get(key)?.text && key !== "search";
+    const joined = isJoined ? { ...draft, text } : draft;
+    if (isJoined) joinedParts.set(joined, [edited.get(key), draft]);
+    edited.set(key, joined);
   }
   storeDrafts();
 }
@@ -71,8 +76,14 @@ export const listOtherDraftAuthors = () =>
 /** Remove what was `submitted` from a draft, and keep what has been typed since. */
 export function finishDraft(key, submitted) {
   // Signing a handover can end its author's turn before the answer arrives.
-  for (const drafts of draftsByAuthor.values())
+  for (const drafts of draftsByAuthor.values()) {
     if (drafts !== edited && drafts.get(key) === submitted) drafts.delete(key);
+    const [earlier, adopted] = joinedParts.get(drafts.get(key)) ?? [];
+    if (adopted === submitted) {
+      drafts.set(key, earlier);
+      return storeDrafts();
+    }
+  }
   if (edited.get(key)?.text === undefined) return storeDrafts();
   const [text, sentText] = [edited.get(key).text, submitted.text ?? ""];
   const addedText = text.slice(sentText.length);

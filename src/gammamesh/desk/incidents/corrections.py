@@ -7,7 +7,7 @@ from msgspec import structs
 
 from gammamesh.desk.incidents.board import Entry
 from gammamesh.desk.incidents.estimates import is_compatible
-from gammamesh.desk.incidents.known_sources import Match
+from gammamesh.desk.incidents.known_sources import KnownSourceRegistry, Match
 from gammamesh.desk.incidents.operator_log import OperatorLog
 from gammamesh.desk.incidents.records import SYSTEM_OPERATOR, Record
 from gammamesh.desk.incidents.revisions import describe_changes, list_unseen_estimates
@@ -95,16 +95,17 @@ def _is_within_errors(evidence: Evidence, records: Iterable[Record]) -> bool:
 
 
 def revoke_overruled_registrations(
-    entries: Iterable[Entry], valid_sources: Iterable[KnownSource], log: OperatorLog
+    entries: Iterable[Entry], registry: KnownSourceRegistry, unix_time: float, log: OperatorLog
 ) -> Iterator[Record]:
     """Revoke a known source of an incident that is a threat, or that has a stricter one."""
-    by_id = {known.id: known for known in valid_sources}
+    valid_ids = {known.id for known in registry.list_valid(unix_time)}
+    by_id = {key: item for key, item in registry.known_sources.items() if item.revoked_by is None}
     for incident, revision, evidence, assessment in entries:
         keys = {sighting.key for sighting in evidence.sightings}
         sequences = {item.region: item.newest_sequence for item in evidence.sightings}
         sources = [by_id[key] for key in revision.known_sources if key in by_id]
         sources = [known for known in sources if _list_versions_for(known, incident, keys)]
-        for known in sources:
+        for known in (item for item in sources if item.id in valid_ids):
             stricter = (other for other in sources if _is_overruled(known, other))
             versions = _list_versions_for(known, incident, keys)
             if threat := _find_threat(incident, assessment, versions):
@@ -116,6 +117,10 @@ def revoke_overruled_registrations(
                 )
             else:
                 continue
+            # An earlier release let it stand. `sequences` would reopen every visit since then.
+            is_history = incident.state == "closed" and all(
+                map(log.was_stored_at_start, (known.id, standing_id))
+            )
             yield log.build_record(
                 "revocation",
                 known.id,
@@ -123,8 +128,7 @@ def revoke_overruled_registrations(
                 f"revocation.{known.id}",
                 text=f"Incident {incident.incident} {cause}.",
                 overruled_by=standing_id,
-                # Those of a closed incident would reopen every visit since.
-                sequences=None if incident.state == "closed" else sequences,
+                sequences=None if is_history else sequences,
             )
 
 

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from msgspec import structs
 
+from gammamesh.desk.incidents.acceptances import format_acceptance_id
 from gammamesh.desk.incidents.conflicts import build_conflict
 from gammamesh.desk.incidents.estimates import Estimate, has_risen, is_displaced
 from gammamesh.desk.incidents.limits import KnownSourceLimits
@@ -34,13 +35,14 @@ class Registration(NamedTuple):
 
     `endings` are the later versions and the revocation. `limits_id` is the first of the versions
     that differ from this one only in their name and expiry. `first_record` is the first version,
-    and `first_s` its site time.
+    and `first_s` its site time. `revocation_times_s` has each revoked id, acceptances included.
     """
 
     known_source_id: str
     record: Record
     first_record: Record
     first_s: float
+    revocation_times_s: dict[str, float]
     limits_id: str
     limits: KnownSourceLimits
     seen: Revision | None
@@ -75,7 +77,11 @@ class KnownSourceRegistry:
         self._registrations: list[Registration] = []
         self._ids_by_incident: defaultdict[str, set[str]] = defaultdict(set)
         groups: defaultdict[str, list[Record]] = defaultdict(list)
+        self._revocation_times_s: dict[str, float] = {}
         for record in sort_records((*records, *revocations)):
+            if record.kind == "revocation":
+                time_s = clock.convert_unix_time(record.created_at)
+                self._revocation_times_s.setdefault(record.subject, time_s)
             groups[record.subject or record.id].append(record)
         for known_source_id, items in groups.items():
             if versions := [item for item in items if item.kind == "known_source"]:
@@ -100,6 +106,7 @@ class KnownSourceRegistry:
                     known_source_id=known_source_id,
                     record=record,
                     first_record=first,
+                    revocation_times_s=self._revocation_times_s,
                     first_s=self._clock.convert_unix_time(first.created_at),
                     limits_id=limits_ids.setdefault(tested_limits, record.id),
                     limits=record.limits,
@@ -324,14 +331,18 @@ def _find_departure_s(registration: Registration, sightings: Sequence[Sighting])
     recurring and was not made for it.
     """
     end_s = _get_interval_s(sightings)[1]
-    if all(item.acceptance_key is None for item in sightings):
+    keys = [item.acceptance_key for item in sightings if item.acceptance_key is not None]
+    if not keys:
         return end_s
     is_earlier = all(
         end_s <= registration.first_s if precedes is None else precedes
         for precedes in (_precedes(item, registration.first_record) for item in sightings)
     )
     is_other_source = is_earlier or registration.limits.is_recurring
-    return end_s if is_other_source and not _was_seen(registration, sightings) else math.inf
+    if is_other_source and not _was_seen(registration, sightings):
+        return end_s
+    times_s = registration.revocation_times_s
+    return max(end_s, *(times_s.get(format_acceptance_id(key), math.inf) for key in keys))
 
 
 def _list_rises(registration: Registration, sightings: Sequence[Sighting]) -> dict[Estimate, float]:

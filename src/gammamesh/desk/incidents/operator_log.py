@@ -59,6 +59,7 @@ class OperatorLog:
         records = list(records)
         self._reused_keys = find_reused_keys(records, {})
         self._index_records(records)
+        self._initial_count = len(self.records)
         # An earlier release stores a record again when its peer returns it under a qualified id.
         duplicate_count = len(records) - len(self.records)
         self.replicated_count = max(0, store.initial.replicated_count - duplicate_count)
@@ -101,6 +102,9 @@ class OperatorLog:
     def has_recent_reader(self) -> bool:
         """True while another desk is copying the records."""
         return time.monotonic() - self._confirmed_at < READER_TIMEOUT_S
+
+    def was_stored_at_start(self, record_id: str) -> bool:
+        return self._offsets.get(record_id, math.inf) < self._initial_count
 
     def is_replicated(self, record: Record) -> bool:
         return (

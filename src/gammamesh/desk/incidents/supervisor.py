@@ -170,12 +170,12 @@ class IncidentSupervisor:
 
     async def update_incidents(self) -> None:
         """Apply what no request causes: corrections, escalations, expiries and renewed notices."""
-        log, known_sources = self._log, self.known_sources.list_valid(time.time())
+        log, registry, now = self._log, self.known_sources, time.time()
         ids, self._uncorrected_ids = {*self._uncorrected_ids, *self._board.open_incidents}, set()
         entries = list(filter(None, map(self._board.entries.get, sorted(ids))))
         await log.merge(list(revoke_void_acceptances(entries, log)))
-        await log.merge(list(revoke_overruled_registrations(entries, known_sources, log)))
-        await log.merge(list(replace_machine_zones(known_sources, log)))
+        await log.merge(list(revoke_overruled_registrations(entries, registry, now, log)))
+        await log.merge(list(replace_machine_zones(registry.list_valid(now), log)))
         if self._synchronization.are_peers_checked():
             self._escalate_overdue()
         if self._refresh_board():
@@ -235,6 +235,10 @@ class IncidentSupervisor:
         """
         incident, is_catching_up = entry.incident, self._synchronization.is_catching_up
         if self._is_history(entry) and any(map(is_catching_up, incident.regions)):
+            return True
+        if not self._synchronization.are_peers_checked() and self._outbox.is_reminder_due(
+            entry, self._was_simulated(entry)
+        ):
             return True
         if incident.attention in ("explained", "closed") and self.may_be_outdated(
             incident.incident

@@ -124,6 +124,13 @@ class Outbox:
         announcement = self._prepare_announcement(entry, was_simulated)
         return self._list_due_events(announcement) == ["signal_lost"]
 
+    def is_reminder_due(self, entry: Entry, was_simulated: bool) -> bool:
+        """Return whether `entry` is due to be escalated, or to be repeated for a new receiver."""
+        announcement = self._prepare_announcement(entry, was_simulated)
+        history = self._list_history(entry.incident.incident, announcement.is_exercise)
+        is_escalation_due = "escalated" in self._list_due_events(announcement)
+        return is_escalation_due or self._is_receiver_new(announcement, history)
+
     async def announce_changes(self, entry: Entry, was_simulated: bool) -> None:
         """`was_simulated`: all evidence of `entry` is from before the site became real."""
         announcement = self._prepare_announcement(entry, was_simulated)
