@@ -169,3 +169,21 @@ def test_an_incidents_history_keeps_and_marks_its_lost_decisions(lost_desk):
     assert [(item["sequence"], item["is_lost"]) for item in history if item["source"]] == [
         (item.sequence, True) for item in LOST
     ]
+
+
+def test_a_peer_lists_a_lost_threat_before_its_region_is_clear(desk_pair):
+    first, second = desk_pair
+    first.publish(build_decision(0, 1, build_source("0-1")))
+    first.post_action("/api/incidents/0-1/disposition", disposition="threat")
+    first.replace_decisions(build_gap(1))
+    second.publish(build_gap(1))
+
+    def list_incidents():
+        return [(item["state"], item["disposition"]) for item in second.get_json("/api/incidents")]
+
+    wait_until(lambda: list_incidents() == [("active", "threat")], 20)
+    for desk in desk_pair:
+        desk.publish(build_decision(0, 2, epoch=1))
+    for _ in range(2):
+        wait_until(lambda: list_incidents() == [("signal_lost", "threat")], 20)
+        second.restart()

@@ -50,7 +50,8 @@ def test_a_desk_that_missed_the_lost_decisions_lists_their_threat(isolated_pair,
     sources = [build_source("0-2", first_s=3900, last_s=3910)] * is_found_again
     for desk in isolated_pair.desks:
         desk.publish(build_decision(0, 2, *sources, epoch=1))
-    wait_until(lambda: len(first.desk.log.records) == 2)
+    records = first.desk.log.by_kind["lost_sighting"]
+    wait_until(lambda: sum(not record.sighting.is_active for record in records) == 1)
     isolated_pair.exchange_records()
     for _ in range(2):
         incidents = [desk.get_json("/api/incidents") for desk in isolated_pair.desks]

@@ -228,7 +228,9 @@ class Desk:
     async def _share_lost_sightings(self) -> None:
         while True:
             revision = self.mirror.changed.revision
-            await self.log.merge(record_lost_sightings(self.mirror.list_lost_sightings(), self.log))
+            for is_active in (False, True):
+                sightings = self.mirror.list_lost_sightings(is_active=is_active)
+                await self.log.merge(record_lost_sightings(sightings, self.log))
             await self.mirror.changed.wait_for_change(revision, IDLE_TIMEOUT_S)
 
     async def _send_lost_sources(self) -> None:

@@ -12,7 +12,7 @@ from gammamesh.desk.incidents.operator_log import OperatorLog
 from gammamesh.desk.incidents.records import SYSTEM_OPERATOR, Record
 from gammamesh.desk.incidents.revisions import describe_changes, list_unseen_estimates
 from gammamesh.desk.incidents.schedule import PORTABLE_ZONES, find_portable_zone
-from gammamesh.desk.incidents.sightings import Sighting
+from gammamesh.desk.incidents.sightings import Sighting, replace_open_end
 from gammamesh.desk.incidents.transitions import Assessment, Evidence, Response
 from gammamesh.desk.schema import Incident, KnownSource
 
@@ -167,8 +167,10 @@ def _rank_strictness(known: KnownSource) -> tuple[tuple[float, ...], float, floa
 def record_lost_sightings(sightings: Iterable[Sighting], log: OperatorLog) -> Iterator[Record]:
     """No region can send these to another desk, which needs them for their ids' records."""
     for item in sightings:
-        if (record_id := f"lost_sighting.{item.key}.{item.epoch}") not in log.by_id:
-            yield log.build_record("lost_sighting", "", SYSTEM_OPERATOR, record_id, sighting=item)
+        record_id = f"lost_sighting.{item.key}.{item.epoch}" + ".active" * item.is_active
+        if record_id not in log.by_id:
+            copy = replace_open_end(item, 0.0)
+            yield log.build_record("lost_sighting", "", SYSTEM_OPERATOR, record_id, sighting=copy)
 
 
 def replace_machine_zones(

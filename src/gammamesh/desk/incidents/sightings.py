@@ -138,6 +138,14 @@ class Sighting(Struct, frozen=True, kw_only=True):
         return change
 
 
+def replace_open_end(sighting: Sighting, end_s: float) -> Sighting:
+    """Set the `end_s` of an active `sighting`. A record has 0 there, since JSON has no infinity."""
+    if not sighting.is_active:
+        return sighting
+    *earlier, last = sighting.presences
+    return structs.replace(sighting, presences=(*earlier, structs.replace(last, end_s=end_s)))
+
+
 def are_distinct(first: Sighting, second: Sighting) -> bool:
     """Return whether one region has seen them under two ids, at two positions at the same time.
 

@@ -19,7 +19,7 @@ from gammamesh.desk.incidents.operator_log import OperatorLog
 from gammamesh.desk.incidents.records import Record
 from gammamesh.desk.incidents.reused_keys import spread_references
 from gammamesh.desk.incidents.revisions import REGION_HANDOVER_S
-from gammamesh.desk.incidents.sightings import Sighting
+from gammamesh.desk.incidents.sightings import Sighting, replace_open_end
 from gammamesh.desk.incidents.simulation import has_only_simulated_evidence, record_simulation_end
 from gammamesh.desk.outputs.notices import Outbox
 from gammamesh.desk.places import Places
@@ -74,6 +74,7 @@ class IncidentSupervisor:
         self._unannounced_ids: set[str] = set()
         self._uncorrected_ids: set[str] = set()
         self._simulated_ids: set[str] = set()
+        self._active_copy_keys: set[str] = set()
         notices = () if outbox.is_simulated else outbox.notices.values()
         self._start_records = list(record_simulation_end(notices, log))
         self._outbox_lock = asyncio.Lock()
@@ -99,6 +100,8 @@ class IncidentSupervisor:
         self._refresh_board()
 
     def handle_sightings(self, sightings: Iterable[Sighting]) -> None:
+        sightings = list(sightings)
+        self._active_copy_keys.difference_update(item.key for item in sightings)
         self._board.add_sightings(sightings)
         if self._indexed_acceptances != self._logged_acceptances:
             self._index_acceptances()
@@ -124,14 +127,14 @@ class IncidentSupervisor:
         self.changed.notify()
 
     def _add_lost_sightings(self, records: Iterable[Record]) -> None:
+        """Index those that this desk lacks. Only a copy that is still active is replaced."""
         index, region_count = self._board.index, len(self._places.geography.layouts)
-        self._board.add_sightings(
-            item
-            for item in (record.sighting for record in records)
-            if item is not None
-            and item.region < region_count
-            and not index.has_sighting(item.source.incident, item.region)
-        )
+        for item in filter(None, (record.sighting for record in records)):
+            is_new = not index.has_sighting(item.source.incident, item.region)
+            if item.region < region_count and (is_new or item.key in self._active_copy_keys):
+                self._board.add_sightings([replace_open_end(item, math.inf)])
+                keys = self._active_copy_keys
+                (keys.add if item.is_active else keys.discard)(item.key)
 
     def _index_known_sources(self) -> None:
         by_kind = self._log.by_kind

@@ -1,0 +1,10 @@
+# After a resume, a lost threat was on one desk only until its region was clear
+
+- **Found by:** an independent tester of the operator's tools.
+- **Symptom:** With a known source standing in the region, the desk that had missed the lost decisions never listed the threat.
+- **Cause:** A lost sighting was shared only once it had ended, which needs a successor or a `clear`.
+- **Fix:** It is also shared while active. The record of its end replaces that copy.
+- **What failed:** The infinite `end_s` became `null` in JSON, so the peer could not read the record.
+- **Cost:** One more record for each lost incident. The copy ends only when the desk that saw it shares that end.
+- **Not fixed:** Once resolved, the incident stays `active` and `explained` until the region is clear, since no decision excludes its source.
+- **Test:** `tests/desk/test_lost_decisions.py`, `test_a_peer_lists_a_lost_threat_before_its_region_is_clear`.
