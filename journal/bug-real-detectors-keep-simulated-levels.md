@@ -9,5 +9,5 @@
 - **Cost:** An exercise on live counts also ends with new backgrounds. A region that relearns all its levels is slower at first than a new one:
   a source that came after 700 s had no alarm within 200 s in 8 of 30 seeds, against 0.
 - **Still open:** The engine compares the new levels with the simulated ones, which made an `unverified` item in 50 of 50 seeds.
-  Without that comparison it was 3 of 30.
+  Without that comparison it was 3 of 30. For the same reason an incident that is open at the change stays open: in 8 of 8 seeds, against 1 before.
 - **Test:** `tests/planning/test_simulated_backgrounds.py`.

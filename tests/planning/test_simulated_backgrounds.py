@@ -47,6 +47,24 @@ def test_real_levels_make_no_unverified_item(tmp_path):
     assert not any(item.unverified for item in replay_takeover(tmp_path, 0, 30))
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="the old levels are taken for the same mount's")
+def test_an_exercise_incident_ends_when_real_detectors_take_over(tmp_path):
+    generator = np.random.default_rng(3591300)
+    layout = plan_site(tmp_path, 0)
+    rates_cps = np.full((1300, 64), 30.0)
+    rates_cps[1000:] += 20 * 625 / ((SITE.x_m - 140) ** 2 + (SITE.y_m - 130) ** 2 + 16)
+    counts = generator.poisson(rates_cps).astype(np.int32)
+    monitor = RegionMonitor(layout, CONFIG, calibrate_region(layout, CONFIG, counts[:900]))
+    monitor.add_counts(900, counts[900:])
+    monitor.advance(1299)
+    layout = plan_site(tmp_path, 64, options="--revise")
+    monitor = RegionMonitor(layout, CONFIG, monitor.export_state())
+    counts = np.full((300, 128), NO_READING, np.int32)
+    counts[:, 64:] = generator.poisson(30 * generator.lognormal(0, 0.15, 64), (300, 64))
+    monitor.add_counts(1300, counts)
+    assert any(not item.sources for item in monitor.advance(1599))
+
+
 def replay_takeover(tmp_path, real_count, level_cps):
     """Return the decisions of real detectors that follow an exercise. A source comes at 1,600 s."""
     generator = np.random.default_rng(3590000)
