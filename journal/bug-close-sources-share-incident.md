@@ -15,6 +15,9 @@ down to 1.25 times the lowest that the fringe's fit considers.
 | 4 cps arrive 78 m from 35 cps; unlisted | 18 of 45 | 9 |
 | The same; not an `unverified` item either | 12 of 45 | 1 |
 
+**What failed.** The narrower scatter split a parked source's lobe further, so that the weaker part was uncertain and the pair went untested.
+Every part is now tested.
+
 **Cost.** Of 90 unevenly shielded sources, 10 make an item, against 7. One gets a second incident, as before.
 
 **Open.** While two sources converge, one track ends or merges, so 13 of the 20 parked pairs have a third id. Among 6 to 8 sources that

@@ -58,3 +58,10 @@ def test_a_source_that_left_beside_a_strong_one_ends(seed):
     site.add_source((168, 278), 20, 2705, 2905)
     source_counts = [len(decision.sources) for decision in site.score_counts()]
     assert (max(source_counts), source_counts[-1]) == (2, 1)
+
+
+def test_a_source_that_replaces_another_nearby_has_one_incident():
+    site = AttenuatedSite(4, 2500)
+    site.add_source((201, 119), 12_000, 2007, 2107)
+    site.add_source((226, 200), 12_000, 2107)
+    assert len(site.score_counts()[-1].sources) == 1
