@@ -9,8 +9,16 @@ from gammamesh.engine.calibration_removal import RemovalReviewer
 from gammamesh.engine.monitor import RegionMonitor, calibrate_region
 from gammamesh.engine.offline import OfflineNetwork, calibrate_regions
 from gammamesh.model.config import Config
+from gammamesh.model.decision import Verdict
 from gammamesh.planning.topology.regions import plan_regions
-from tests.engine.synthetic import CONFIG, START_S, SyntheticSite, find_first_alarm, list_incidents
+from tests.engine.synthetic import (
+    CONFIG,
+    START_S,
+    SyntheticSite,
+    find_first_alarm,
+    get_standing_decision,
+    list_incidents,
+)
 from tests.engine.test_yards import add_stack
 from tests.planning.sites import build_lattice, build_site
 
@@ -84,18 +92,29 @@ def test_a_removal_that_an_earlier_release_stored_is_corrected(removed_cps, monk
     assert list_incidents(decisions) and find_first_alarm(decisions).time_s >= 30_000
 
 
-@pytest.mark.parametrize("is_recalibrated", [True, pytest.param(False, marks=OPEN_BUG)])
-def test_a_source_alarms_after_the_removal_of_a_faint_one(is_recalibrated):
-    site, restart_s = build_removal_site(4.0, REMOVAL_S), 4800
-    counts = site.draw_counts()
+def replay_recalibration(site, first_s):
+    """Return the decisions after a restart with a calibration of the counts from `first_s` on."""
+    counts, restart_s = site.draw_counts(), 4800
     monitor = site.create_monitor(counts)
     monitor.add_counts(START_S, counts[START_S:restart_s])
     monitor.advance(restart_s - 1)
-    first_s = 3600 if is_recalibrated else 0
     calibration = calibrate_region(site.layout, CONFIG, counts[first_s:][:START_S], first_s)
     monitor = RegionMonitor(site.layout, CONFIG, monitor.export_state(), calibration)
     monitor.add_counts(restart_s, counts[restart_s:])
-    assert monitor.advance(site.end_s - 1)[-1].sources
+    return monitor.advance(site.end_s - 1)
+
+
+@pytest.mark.parametrize("is_recalibrated", [True, pytest.param(False, marks=OPEN_BUG)])
+def test_a_source_alarms_after_the_removal_of_a_faint_one(is_recalibrated):
+    site = build_removal_site(4.0, REMOVAL_S)
+    assert replay_recalibration(site, 3600 if is_recalibrated else 0)[-1].sources
+
+
+@pytest.mark.parametrize("seed", [0, 1, 2, pytest.param(3, marks=OPEN_BUG)])
+def test_a_stack_in_a_recalibration_raises_no_alarm_as_it_leaves(seed):
+    site = SyntheticSite(ONSET_S + 300 - START_S, seed)
+    add_stack(site, site.points[44] + (10, 10), REMOVAL_S, ONSET_S)
+    assert list_incidents(replay_recalibration(site, 3600)) == []
 
 
 @pytest.mark.parametrize("standing_cps", [0, 35])
@@ -105,6 +124,56 @@ def test_a_stack_is_no_removal(standing_cps):
         add_stack(site, site.points[44] + (10, 10), 1500, 3600, 0.3)
         site.add_source((195, 195), standing_cps, 0)
         assert list_incidents(site.replay()[1]) == [], f"seed {seed}"
+
+
+@pytest.mark.parametrize("delay_s", [120, 200, 400])
+@pytest.mark.parametrize("removed_cps", [10, 35, 150, 1000])
+def test_a_faint_source_alarms_minutes_after_a_removal(removed_cps, delay_s):
+    removal_s = 1400
+    decisions = build_removal_site(removed_cps, removal_s, removal_s + delay_s).replay()[1]
+    assert len(list_incidents(decisions)) == 1
+    assert find_first_alarm(decisions).time_s >= removal_s + delay_s
+
+
+def build_paved_site(seed, duration_s):
+    """Return a site whose ground reads 30% more under a stack, which stands until REMOVAL_S."""
+    site, generator = SyntheticSite(duration_s, seed), np.random.default_rng(seed)
+    first_s, point = int(generator.integers(1000, 1200)), generator.uniform(100, 290, 2)
+    squares_m2 = ((site.points - point) ** 2).sum(axis=1)
+    site.rates *= 1 + 0.3 * (squares_m2 < 45**2)
+    site.rates[first_s:REMOVAL_S] *= 1 - 0.4 / (1 + squares_m2 / 20**2)
+    return site, point
+
+
+@pytest.mark.parametrize("seed", [3611001, 3611005, 3611010, 3611011])
+def test_a_stack_on_brighter_ground_raises_no_alarm_as_it_leaves(seed):
+    site, restart_s = build_paved_site(seed, 3000)[0], 2000
+    counts = site.draw_counts()
+    monitor = site.create_monitor(counts)
+    monitor.add_counts(START_S, counts[START_S:restart_s])
+    decisions = monitor.advance(restart_s - 1)
+    monitor = RegionMonitor(site.layout, CONFIG, monitor.export_state())
+    monitor.add_counts(restart_s, counts[restart_s:])
+    assert list_incidents(decisions + monitor.advance(site.end_s - 1)) == []
+
+
+@pytest.mark.parametrize("seed", [3611001, 3611005])
+def test_a_source_that_such_a_stack_leaves_behind_alarms(seed):
+    site, point = build_paved_site(seed, REMOVAL_S + 180 - START_S)
+    site.add_source(point, 7.0, REMOVAL_S)
+    assert find_first_alarm(site.replay()[1]).time_s >= REMOVAL_S
+
+
+@pytest.mark.parametrize("strength_cps", [7, 10, 35])
+def test_a_removed_source_that_returns_is_never_clear(strength_cps):
+    site = SyntheticSite(3600)
+    site.add_source((195, 195), strength_cps, 0, 1400)
+    site.add_source((195, 195), strength_cps, REMOVAL_S)
+    decisions = site.replay()[1]
+    later = [item for item in decisions if item.time_s > REMOVAL_S + 180]
+    later.append(get_standing_decision(decisions, REMOVAL_S + 180))
+    assert Verdict.CLEAR not in [item.verdict for item in later]
+    assert strength_cps < 35 or decisions[-1].sources
 
 
 def test_a_strong_removal_beside_a_border_raises_no_alarm():

@@ -21,7 +21,10 @@ from gammamesh.engine.hot_spots import MIN_LEARNED_COUNT, NEIGHBOR_COUNT
 from gammamesh.engine.incidents import Incidents
 from gammamesh.engine.long_term_baseline import (
     FRINGE_REACH,
+    LOW_FAULTS,
+    MIN_READING_COUNT,
     OUTLIER_SIGMAS,
+    WINDOW_S,
     LongTermBaseline,
     Residual,
 )
@@ -53,12 +56,23 @@ ATTENUATION_RATIOS = np.linspace(0, 3, 7)
 EXPLAINED_SHARE = 0.5
 """A removal replaces an obstruction or a `low` fault if it explains this share of that drop."""
 
+CONFIRMATION_NATS = MARGIN_NATS + MAX_LEAD_NATS
+"""The odds of a removal that a later calibration has, or that ends a listed peak."""
+
+MAX_ONSET_ERROR_S = 2 * PAGE_S
+"""[tuned] The error in the start of a change that was fitted to a removal."""
+
 
 class Removal(NamedTuple):
-    """A source at `point` added `excess_cps` [slots] to the long-term rates, and has left."""
+    """A source at `point` added `excess_cps` [slots] to the long-term rates, and has left.
+
+    If it `is_doubtful`, its shape does not exclude a stack's arrival. The levels of the neighbors
+    cannot, because they also favor the removal where a stack covers brighter ground.
+    """
 
     point: Point
     excess_cps: Floats
+    is_doubtful: bool
 
 
 class RemovalReviewer:
@@ -81,17 +95,37 @@ class RemovalReviewer:
 
     def review_drops(self, fit: Fit) -> bool:
         """Compare the counts of `fit`, if that is due. Return whether the model has changed."""
-        if fit.end_s % PERIOD_S or (drops := self._baseline.measure_drops(fit)) is None:
+        if fit.end_s % PAGE_S:
             return False
-        if (removal := self._find_removal(drops)) is None:
+        return any(self._review_window(fit, first_s) for first_s in self._list_windows(fit.end_s))
+
+    def _list_windows(self, end_s: int) -> list[int]:
+        """Return the first second of each window before `end_s` that is due, the longest first.
+
+        The next source can arrive at any time, so a young drop is tested in every page.
+        """
+        full_s = end_s - WINDOW_S
+        firsts_s = {full_s} if end_s % PERIOD_S == 0 else set()
+        spans = [
+            *(c.start for c in self._state.changes.values() if _is_drop(c) and c.end is None),
+            *map(self._get_low_span, self._list_low_slots()),
+        ]
+        if spans and (newest_s := max(span[1] for span in spans)) > full_s - PAGE_S:
+            firsts_s.add(min(max(newest_s, full_s), end_s - MIN_READING_COUNT))
+        return sorted(firsts_s)
+
+    def _review_window(self, fit: Fit, first_s: int) -> bool:
+        """Apply the removal that the counts since `first_s` show. Return whether there is one."""
+        drops = self._baseline.measure_drops(fit, first_s)
+        if drops is None or (removal := self._find_removal(drops)) is None:
             return False
-        span = self._find_span(removal, drops)
-        if span[1] > drops.first_s:  # a part of the window holds the source
-            return False
+        span = self._date_step(removal, drops, fit) or self._find_span(removal, drops)
+        if span[1] > first_s:  # a part of the window holds the source
+            return fit.end_s - span[1] >= MIN_READING_COUNT and self._review_window(fit, span[1])
         if self._discard_tracks(removal, span):
-            self.review_drops(fit)
+            self._review_window(fit, first_s)
             return True
-        self._lower_backgrounds(removal, drops, span)
+        self._lower_backgrounds(removal, drops, span, fit.end_s)
         self._withdraw_rivals(removal, drops)
         self._history.update_bins()
         return True
@@ -107,13 +141,14 @@ class RemovalReviewer:
         later_cps = np.maximum(rates_cps - drops.steps, smoother.MIN_RATE_CPS) * is_read
         patches = geometry.nearest_slots[:, :NEIGHBOR_COUNT]
         odds = (compare_siting(geometry, rates_cps, later_cps) * drops.is_quiet)[patches].sum(1)
-        odds[self._compare_calibration(drops)[patches].sum(axis=1) > MARGIN_NATS] = math.inf
+        is_calibrated = self._compare_calibration(drops)[patches].sum(axis=1) > MARGIN_NATS
+        odds += is_calibrated * CONFIRMATION_NATS
         is_untested = (sigmas >= OUTLIER_SIGMAS) & (odds > 0)
         for _ in range(MAX_TEST_COUNT):
             if not is_untested.any():
                 break
             slot = int((drops.steps / geometry.efficiency * is_untested).argmax())
-            if removal := self._test_drop(drops, slot, odds.item(slot)):
+            if removal := self._test_drop(drops, slot, odds.item(slot), is_calibrated.item(slot)):
                 return removal
             is_untested[patches[slot]] = False
         return None
@@ -128,7 +163,9 @@ class RemovalReviewer:
         nats: Floats = (levels_cps > 0) * drops.steps.clip(0) * excess_cps / drops.variances
         return nats
 
-    def _test_drop(self, drops: Residual, slot: int, level_nats: float) -> Removal | None:
+    def _test_drop(
+        self, drops: Residual, slot: int, level_nats: float, is_calibrated: bool
+    ) -> Removal | None:
         """Return the removal around `slot`, if its shape and `level_nats` exclude all rivals."""
         geometry = self._geometry
         common, template = self._fit_source(drops, slot)
@@ -143,12 +180,12 @@ class RemovalReviewer:
         peak = classify_peak(geometry, rises, contrast, slot, 0.0)
         rival_nats = max(peak.shape_nats, peak.fault_nats)
         listed = [(item.x_m, item.y_m) for item in self._state.site_memory.calibration_peaks]
-        if level_nats < math.inf and self._is_near_any(peak.point, listed):
+        if not is_calibrated and self._is_near_any(peak.point, listed):
             # The first levels have shown a source here, so siting explains them only if it is gone.
             levels_cps = rises.backgrounds_cps * (drops.reading_counts > 0)
             standing = find_calibration_peaks(geometry, levels_cps, self._tables.cells.target_cps)
             is_standing = self._is_near_any(peak.point, [item.point for item in standing])
-            level_nats = 0.0 if is_standing else max(level_nats, MARGIN_NATS + MAX_LEAD_NATS)
+            level_nats = 0.0 if is_standing else max(level_nats, CONFIRMATION_NATS)
         if peak.source_nats < max(
             PARAMETERS.change_nats,
             peak.fault_nats,
@@ -160,7 +197,9 @@ class RemovalReviewer:
         shares = squares / (squares + drops.variances + drops.change_variances)
         excess_cps = (template + shares * (drops.steps - template)) / (1 + common)
         max_cps = drops.backgrounds_cps - smoother.MIN_RATE_CPS
-        return Removal(peak.point, np.minimum(excess_cps, max_cps).clip(0))
+        is_doubtful = not is_calibrated and peak.source_nats < rival_nats + PARAMETERS.change_nats
+        excess_cps = np.minimum(excess_cps, max_cps).clip(0)
+        return Removal(peak.point, excess_cps, is_doubtful)
 
     def _is_near_any(self, point: Point, others: list[Point]) -> bool:
         return any(math.dist(point, other) < self._geometry.spacing_m for other in others)
@@ -186,13 +225,23 @@ class RemovalReviewer:
 
     # The state
 
-    def _list_low_slots(self, removal: Removal, drops: Residual) -> list[int]:
+    def _list_low_slots(self) -> list[int]:
         return [
             slot
             for slot, item in self._state.quarantines.items()
-            if item.fault is DetectorFault.LOW
-            and self._quarantines.is_quarantined(slot)
-            and removal.excess_cps[slot] > EXPLAINED_SHARE * drops.steps[slot] > 0
+            if item.fault is DetectorFault.LOW and self._quarantines.is_quarantined(slot)
+        ]
+
+    def _get_low_span(self, slot: int) -> Span:
+        first_s = self._state.quarantines[slot].first_s
+        return first_s, first_s + 2 * PAGE_S
+
+    def _list_explained_slots(self, removal: Removal, drops: Residual) -> list[int]:
+        """Return the `low` slots whose drop `removal` explains."""
+        return [
+            slot
+            for slot in self._list_low_slots()
+            if removal.excess_cps[slot] > EXPLAINED_SHARE * drops.steps[slot] > 0
         ]
 
     def _list_drop_changes(self, removal: Removal) -> dict[int, Change]:
@@ -206,13 +255,34 @@ class RemovalReviewer:
             > 0
         }
 
+    def _date_step(self, removal: Removal, drops: Residual, fit: Fit) -> Span | None:
+        """Return the seconds in which the newest counts fell by `removal`, if they show a step.
+
+        The start of an accepted drop can be a minute off, because its shape is another one.
+        """
+        first_s = max(fit.end_s - PERIOD_S, self._state.edges_s.item(0))
+        counts = self._baseline.read_counts(fit.end_s, fit.end_s - first_s, LOW_FAULTS)
+        is_read, weights = counts >= 0, removal.excess_cps / drops.backgrounds_cps
+        means_cps = (counts * is_read).sum(axis=0) / is_read.sum(axis=0).clip(1)
+        scores = ((counts - means_cps) * is_read @ weights).cumsum()[:-1]
+        informations = (is_read @ (weights * removal.excess_cps)).cumsum() + 1e-9
+        informations = informations[:-1] * (1 - informations[:-1] / informations[-1]) + 1e-9
+        nats = scores.clip(0) ** 2 / informations / (2 * fit.dispersion)
+        best = nats.argmax()
+        if (
+            nats[best] < PARAMETERS.change_nats
+            or scores[best] < EXPLAINED_SHARE * informations[best]
+        ):
+            return None
+        rows = np.flatnonzero(nats > nats.max() - PARAMETERS.exclusion_nats)
+        return first_s + rows.item(0), first_s + rows.item(-1) + 1
+
     def _find_span(self, removal: Removal, drops: Residual) -> Span:
         """Return the start of the deepest accepted drop, or else the verified time."""
-        state, first_s = self._state, self._state.edges_s.item(0)
+        first_s = self._state.edges_s.item(0)
         spans = [(-c.excess.min(), c.start) for c in self._list_drop_changes(removal).values()]
-        if slots := self._list_low_slots(removal, drops):
-            low_s = min(state.quarantines[slot].first_s for slot in slots)
-            spans.append((drops.steps[slots].max(), (low_s, low_s + 2 * PAGE_S)))
+        if slots := self._list_explained_slots(removal, drops):
+            spans.append((drops.steps[slots].max(), min(map(self._get_low_span, slots))))
         span = max(spans, default=(0, (first_s, first_s)))[1]
         return max(span[0], first_s), max(span[1], first_s + 1)
 
@@ -227,7 +297,7 @@ class RemovalReviewer:
             for track in self._state.tracks
             if track.state is TrackState.STANDING
             and not self._incidents.has_incident(track)
-            and span[0] <= changes[track.change_id].start[1] <= span[1]
+            and _is_simultaneous(changes[track.change_id].start, span)
             and math.dist(track.estimate.point, removal.point) < reach_m
         ]
         for track in tracks:
@@ -237,7 +307,7 @@ class RemovalReviewer:
     def _withdraw_rivals(self, removal: Removal, drops: Residual) -> None:
         """Undo the changes, quarantines and obstruction sites that `removal` has caused."""
         state, first_s = self._state, self._state.edges_s.item(0)
-        for slot in self._list_low_slots(removal, drops):
+        for slot in self._list_explained_slots(removal, drops):
             self._quarantines.withdraw(slot)
         changes = self._list_drop_changes(removal)
         min_cps = MIN_DEFICIT_SD_COUNT * PARAMETERS.open_level_sd * drops.backgrounds_cps
@@ -251,9 +321,12 @@ class RemovalReviewer:
         for cell in state.open_cells:
             if cell.change_id in changes:
                 cell.change_id = NO_CHANGE
-        Yards(self._geometry, state).reset_sites(has_deficit)
+        yards = Yards(self._geometry, state)
+        yards.reset_sites(has_deficit)
+        if removal.is_doubtful:
+            yards.record_doubtful_removal(drops.backgrounds_cps, removal.excess_cps)
 
-    def _lower_backgrounds(self, removal: Removal, drops: Residual, span: Span) -> None:
+    def _lower_backgrounds(self, removal: Removal, drops: Residual, span: Span, end_s: int) -> None:
         """Make `removal` a source that stood before the verified time, and ended within `span`."""
         state, excess_cps = self._state, removal.excess_cps
         prior, rates, first_s = state.prior, state.long_term_rates, state.edges_s.item(0)
@@ -278,7 +351,8 @@ class RemovalReviewer:
         dry_field = state.weather[smoother.DRY_FIELD]
         held_cps = measure_surplus(prior[smoother.LEVEL] + dry_field * prior[smoother.RESPONSE])
         for change in self._list_drop_changes(removal).values():
-            if change.start[0] >= first_s and (change.end is None or change.start == span):
+            is_separate = change.end is None and not _is_simultaneous(change.start, span)
+            if change.start[0] >= first_s and (is_separate or change.start == span):
                 self._add_ended_source(removal.point, -change.excess, change.variance, change.start)
                 held_cps = np.maximum(held_cps + change.excess, 0)
         self._add_ended_source(removal.point, held_cps, variances, span)
@@ -294,6 +368,8 @@ class RemovalReviewer:
             variances > (MIN_DEFICIT_SD_COUNT * PARAMETERS.open_level_sd * rates_cps) ** 2
         )
         rates.rates_cps[is_uncertain & ~drops.is_quiet] = 0
+        if end_s - drops.first_s < WINDOW_S:  # its noise exceeds the drift that the rates allow
+            rates.rates_cps[variances > (PARAMETERS.open_level_sd * rates_cps) ** 2] = 0
         for slot in np.flatnonzero(is_uncertain & (drops.reading_counts == 0)).tolist():
             prior[: smoother.P_EE + 1, slot] = prior[smoother.REFERENCE, slot] = 0
             self._history.discard_readings(slot, first_s)
@@ -307,3 +383,11 @@ class RemovalReviewer:
         self._state.add_change(
             Change(kind=kind, point=point, excess=excess, variance=variance, start=start, end=end)
         )
+
+
+def _is_drop(change: Change) -> bool:
+    return change.kind is not ChangeKind.SOURCE and change.excess.sum() < 0
+
+
+def _is_simultaneous(start: Span, removal_span: Span) -> bool:
+    return removal_span[0] - MAX_ONSET_ERROR_S <= start[1] <= removal_span[1] + MAX_ONSET_ERROR_S

@@ -36,6 +36,9 @@ RECENT_COUNT = 3
 RISING_FAULTS = DetectorFault.HIGH, DetectorFault.BURSTING
 """A detector beside a growing source passes for these, by one step or by several."""
 
+LOW_FAULTS = (DetectorFault.LOW,)
+"""A detector beside a source in the calibration passes for this once that has left."""
+
 MEMORY_S, COVER_MEMORY_S = 30 * 86_400, 86_400
 """[physics] The baseline follows the detectors' aging, and faster a cover of the whole region."""
 
@@ -146,17 +149,16 @@ class LongTermBaseline:
         self.recent.append(residual)
         return residual
 
-    def measure_drops(self, fit: Fit) -> Residual | None:
-        """Return a residual whose steps are the drops below the rates, in the newest WINDOW_S.
+    def measure_drops(self, fit: Fit, first_s: int) -> Residual | None:
+        """Return a residual whose steps are the drops below the rates, since `first_s`.
 
         They include obstructions, `low` detectors, and the common change. A new slot's rate may
         have been learned after a drop, so its first level is used.
         """
-        first_s, faults = fit.end_s - WINDOW_S, (DetectorFault.LOW,)
         if self._history.store.late_pages:
             return None
         rates = self._ensure_rates(first_s)
-        counts = self._history.cleaner.read_counts(first_s, fit.end_s, fit.end_s, faults)
+        counts = self.read_counts(fit.end_s, fit.end_s - first_s, LOW_FAULTS)
         means_cps, reading_counts = self._average_counts(fit, counts)
         is_new = fit.is_provisional | (rates.rates_cps == 0)
         levels_cps = np.where(is_new, fit.states[0, smoother.REFERENCE], rates.rates_cps) + 1e-9
@@ -178,10 +180,14 @@ class LongTermBaseline:
             fit.get_peak_wetness(fit.find_bin(first_s)) <= baselines.MAX_WETNESS,
         )
 
-    def read_counts(self, end_s: int, length_s: int = WINDOW_S) -> Counts:
-        """Return the `length_s` before `end_s`, with the detectors that have RISING_FAULTS."""
-        cleaner = self._history.cleaner
-        return cleaner.read_counts(end_s - length_s, end_s, end_s, used_faults=RISING_FAULTS)
+    def read_counts(
+        self,
+        end_s: int,
+        length_s: int = WINDOW_S,
+        faults: tuple[DetectorFault, ...] = RISING_FAULTS,
+    ) -> Counts:
+        """Return the `length_s` before `end_s`, with the detectors that have `faults`."""
+        return self._history.cleaner.read_counts(end_s - length_s, end_s, end_s, faults)
 
     def list_open_excesses(self) -> list[LongTermExcess]:
         acceptances = self._state.acceptances.values()
@@ -208,7 +214,7 @@ class LongTermBaseline:
 
     def _average_counts(self, fit: Fit, counts: Counts) -> tuple[Floats, Floats]:
         """Return each slot's mean of `counts`, and its readings, or 0 if it cannot be compared."""
-        totals, reading_counts = sum_rows(counts, np.array([0, WINDOW_S]))[:, 0]
+        totals, reading_counts = sum_rows(counts, np.array([0, len(counts)]))[:, 0]
         is_read = (reading_counts >= MIN_READING_COUNT) & self._geometry.active
         is_read &= fit.states[-1, smoother.REFERENCE] > 0
         return totals / np.maximum(reading_counts, 1), reading_counts * is_read

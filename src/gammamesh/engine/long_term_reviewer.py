@@ -11,6 +11,7 @@ import numpy as np
 
 from gammamesh.engine.arrays import NEVER_S, Counts, Flags, Floats, Point, Span
 from gammamesh.engine.changes import ChangeKind, build_correction
+from gammamesh.engine.classifier import PATCH_SIZE
 from gammamesh.engine.contrast import Contrast, Marginal
 from gammamesh.engine.coverage import CONTAINED_SHARE
 from gammamesh.engine.excesses import LOWER_NATS
@@ -38,6 +39,7 @@ from gammamesh.engine.tables import Tables
 from gammamesh.engine.track import Track, TrackState
 from gammamesh.engine.tracker import Tracker
 from gammamesh.engine.unverified import ITEM_REACH, MAX_ITEM_COUNT, find_accepted
+from gammamesh.engine.yards import Yards
 from gammamesh.model.status import DetectorFault
 
 PERIOD_S = 512
@@ -181,7 +183,17 @@ class LongTermReviewer:
 
     def _classify_peak(self, residual: Residual, contrast: Contrast, slot: int) -> Peak:
         min_cps = MIN_TARGET_SHARE * self._cells.target_cps
-        return classify_peak(self._geometry, residual, contrast, slot, min_cps)
+        peak = classify_peak(self._geometry, residual, contrast, slot, min_cps)
+        if not self._state.doubtful_removals:
+            return peak
+        slots = self._geometry.nearest_slots[slot, :PATCH_SIZE]
+        return_nats = peak.source_nats + Yards(self._geometry, self._state).compare_returns(
+            contrast.marginalize_common().select(slots),
+            slots,
+            peak.template,
+            residual.backgrounds_cps,
+        )
+        return peak._replace(shape_nats=max(peak.shape_nats, return_nats))
 
     def _find_peak(self, residual: Residual, point: Point) -> Peak | None:
         """Return the peak at the read detector nearest to `point`, if a source is plausible."""

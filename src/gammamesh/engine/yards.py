@@ -17,15 +17,21 @@ import math
 import numpy as np
 
 from gammamesh.engine import smoother
-from gammamesh.engine.arrays import Flags, Floats, Point
+from gammamesh.engine.arrays import Flags, Floats, Indexes, Point
 from gammamesh.engine.changes import ChangeKind
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.history import Fit
 from gammamesh.engine.hot_spots import MAD_TO_SD
+from gammamesh.engine.hypotheses import IMPOSSIBLE, add_scatter, project_templates
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.site_memory import ObstructionSite
 from gammamesh.engine.state import EngineState
-from gammamesh.engine.uncovering import MAX_DEPTH
+from gammamesh.engine.uncovering import (
+    DEFICIT_SD,
+    MAX_DEPTH,
+    MIN_DEFICIT_SD_COUNT,
+    compute_common_ratios,
+)
 from gammamesh.model.status import DetectorFault
 
 MARGIN_NATS = PARAMETERS.exclusion_nats
@@ -54,7 +60,7 @@ MAX_DOUBTFUL_FAULT_COUNT = 2
 
 
 class Yards:
-    """A view of `state.site_memory`, with no state of its own."""
+    """A view of `state.site_memory` and `state.doubtful_removals`, with no state of its own."""
 
     def __init__(self, geometry: Geometry, state: EngineState) -> None:
         self._geometry = geometry
@@ -88,6 +94,11 @@ class Yards:
         memory.obstruction_sites = [
             site for site in memory.obstruction_sites if site.until_s >= state.time_s
         ]
+        state.doubtful_removals = {
+            until_s: rows
+            for until_s, rows in state.doubtful_removals.items()
+            if until_s >= state.time_s
+        }
         for change in state.changes.values():
             if change.kind is ChangeKind.OBSTRUCTION and change.end is None:
                 self._record_site(change.point, self._get_end_s(state.time_s - change.start[0]))
@@ -114,6 +125,43 @@ class Yards:
     def record_departure(self, point: Point) -> None:
         """Record that an obstruction has left `point`, where it may have stood all along."""
         self._record_site(point, self._get_end_s(self._get_observed_s()))
+
+    def record_doubtful_removal(self, rates_cps: Floats, drop_cps: Floats) -> None:
+        """Record a drop below `rates_cps` [slots] that passes for a source, but may be a stack."""
+        until_s = self._state.time_s + DWELL_COUNT * MAX_DWELL_S
+        self._state.doubtful_removals[until_s] = np.array([rates_cps, drop_cps])
+
+    def list_doubtful_removals(self, excess_cps: Floats) -> list[Floats]:
+        """Return the doubtful removals that lowered the slot at which `excess_cps` is highest."""
+        slot, min_share = excess_cps.argmax(), MIN_DEFICIT_SD_COUNT * PARAMETERS.open_level_sd
+        removals = self._state.doubtful_removals.values()
+        return [rows for rows in removals if rows[1, slot] > min_share * rows[0, slot]]
+
+    def compare_returns(
+        self,
+        marginal: tuple[Floats, Floats],
+        slots: Indexes,
+        template: Floats,
+        levels_cps: Floats,
+        rain_cps: Floats | float = 0.0,
+    ) -> float:
+        """Return the nats, at most 0, of a doubtful removal's reversal against `template` [slots].
+
+        That is a step from the dry `levels_cps` to the rates before the removal.
+        `marginal` holds s and Q of the patch `slots`.
+        """
+        nats = IMPOSSIBLE
+        for rates_cps, drop_cps in self.list_doubtful_removals(template):
+            sds_cps = PARAMETERS.open_level_sd * rates_cps
+            deficits = rates_cps * compute_common_ratios(levels_cps, rates_cps) - levels_cps
+            limits_cps = 2 * drop_cps + MIN_DEFICIT_SD_COUNT * sds_cps  # the rest is another change
+            deficits = deficits.clip(-limits_cps, limits_cps) * (1 + rain_cps / (levels_cps + 1e-9))
+            variances = sds_cps**2 + (DEFICIT_SD * deficits) ** 2
+            _, *scattered = add_scatter(*marginal, variances[slots])
+            steps = np.array([deficits[slots], template[slots]])
+            scores, informations = project_templates(steps, *scattered)
+            nats = max(nats, float((scores - informations / 2) @ (1, -1)))
+        return min(nats, 0.0)
 
     def record_new_slots(self, is_new: Flags) -> None:
         """Start the margin again at the slots `is_new` of a declared yard."""
