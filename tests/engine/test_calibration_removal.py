@@ -176,6 +176,16 @@ def test_a_removed_source_that_returns_is_never_clear(strength_cps):
     assert strength_cps < 35 or decisions[-1].sources
 
 
+@pytest.mark.parametrize("arrival_s", [1100, 1700])
+@pytest.mark.parametrize("removed_cps", [20, 100, 1000])
+def test_a_seen_stack_beside_a_removal_raises_no_alarm_as_it_leaves(removed_cps, arrival_s):
+    site = SyntheticSite(3600, seed=1)
+    squares_m2 = ((site.points - (195, 65)) ** 2).sum(axis=1)
+    site.rates[arrival_s:4200] *= 1 - 0.35 * np.exp(-squares_m2 / 2 / 22**2)
+    site.add_source((195, 195), removed_cps, 0, 2000)
+    assert list_incidents(site.replay()[1]) == []
+
+
 def test_a_strong_removal_beside_a_border_raises_no_alarm():
     """One region has a ghost track from the removal, and a detector that it takes for bursting."""
     site, config = build_site(build_lattice(20, 9, 38.0)), Config()

@@ -16,6 +16,7 @@ from gammamesh.engine.arrays import Floats, Point, Span
 from gammamesh.engine.baselines import MAX_WETNESS
 from gammamesh.engine.calibration_peaks import compare_siting, find_calibration_peaks
 from gammamesh.engine.changes import Change, ChangeKind
+from gammamesh.engine.classifier import measure_excesses
 from gammamesh.engine.history import Fit, History
 from gammamesh.engine.hot_spots import MIN_LEARNED_COUNT, NEIGHBOR_COUNT
 from gammamesh.engine.incidents import Incidents
@@ -92,6 +93,7 @@ class RemovalReviewer:
         self._state, self._history = history.state, history
         self._baseline, self._quarantines = baseline, quarantines
         self._tracker, self._incidents, self._calibration = tracker, incidents, calibration
+        self._confirm_removals()
 
     def review_drops(self, fit: Fit) -> bool:
         """Compare the counts of `fit`, if that is due. Return whether the model has changed."""
@@ -119,14 +121,26 @@ class RemovalReviewer:
         drops = self._baseline.measure_drops(fit, first_s)
         if drops is None or (removal := self._find_removal(drops)) is None:
             return False
-        span = self._date_step(removal, drops, fit) or self._find_span(removal, drops)
+        step = self._date_step(removal, drops, fit)
+        span = step or self._find_span(removal, drops)
         if span[1] > first_s:  # a part of the window holds the source
             return fit.end_s - span[1] >= MIN_READING_COUNT and self._review_window(fit, span[1])
+        # A source that has left without a step may have decayed, in several accepted drops.
+        changes = {
+            key: change
+            for key, change in self._list_drop_changes(removal).items()
+            if _is_simultaneous(change.start, span)
+            or (step is None and self._is_near_any(change.point, [removal.point]))
+        }
+        if shadows := self._measure_other_shadows(changes, span, fit):
+            drops = drops._replace(steps=drops.steps + sum(shadows) * (drops.reading_counts > 0))
+            if (removal := self._find_removal(drops)) is None:
+                return False
         if self._discard_tracks(removal, span):
             self._review_window(fit, first_s)
             return True
-        self._lower_backgrounds(removal, drops, span, fit.end_s)
-        self._withdraw_rivals(removal, drops)
+        self._lower_backgrounds(removal, drops, changes, span, fit.end_s)
+        self._withdraw_rivals(removal, drops, changes, span)
         self._history.update_bins()
         return True
 
@@ -141,7 +155,8 @@ class RemovalReviewer:
         later_cps = np.maximum(rates_cps - drops.steps, smoother.MIN_RATE_CPS) * is_read
         patches = geometry.nearest_slots[:, :NEIGHBOR_COUNT]
         odds = (compare_siting(geometry, rates_cps, later_cps) * drops.is_quiet)[patches].sum(1)
-        is_calibrated = self._compare_calibration(drops)[patches].sum(axis=1) > MARGIN_NATS
+        nats = self._compare_calibration(drops.backgrounds_cps, drops.steps, drops.variances)
+        is_calibrated = nats[patches].sum(axis=1) > MARGIN_NATS
         odds += is_calibrated * CONFIRMATION_NATS
         is_untested = (sigmas >= OUTLIER_SIGMAS) & (odds > 0)
         for _ in range(MAX_TEST_COUNT):
@@ -153,15 +168,25 @@ class RemovalReviewer:
             is_untested[patches[slot]] = False
         return None
 
-    def _compare_calibration(self, drops: Residual) -> Floats:
-        """Return the nats [slots] by which a calibration after the first start has `drops`."""
+    def _compare_calibration(
+        self, rates_cps: Floats, drop_cps: Floats, variances: Floats
+    ) -> Floats:
+        """Return the nats [slots] by which a calibration after the first start has `drop_cps`."""
         calibration, first_s = self._calibration, self._state.site_memory.observed_since_s
         if calibration is None or first_s is None or calibration.time_s <= first_s:
-            return 0 * drops.steps
+            return 0 * drop_cps
         levels_cps = calibration.prior[smoother.REFERENCE]
-        excess_cps = drops.backgrounds_cps - levels_cps - drops.steps / 2
-        nats: Floats = (levels_cps > 0) * drops.steps.clip(0) * excess_cps / drops.variances
+        excess_cps = rates_cps - levels_cps - drop_cps / 2
+        nats: Floats = (levels_cps > 0) * drop_cps.clip(0) * excess_cps / variances
         return nats
+
+    def _confirm_removals(self) -> None:
+        """Forget the doubt about each removal that the calibration has."""
+        removals = self._state.doubtful_removals
+        for key, (rates_cps, drop_cps) in list(removals.items()):
+            variances = (MIN_DEFICIT_SD_COUNT * PARAMETERS.open_level_sd * rates_cps) ** 2 + 1e-9
+            if self._compare_calibration(rates_cps, drop_cps, variances).sum() > MARGIN_NATS:
+                del removals[key]
 
     def _test_drop(
         self, drops: Residual, slot: int, level_nats: float, is_calibrated: bool
@@ -277,6 +302,21 @@ class RemovalReviewer:
         rows = np.flatnonzero(nats > nats.max() - PARAMETERS.exclusion_nats)
         return first_s + rows.item(0), first_s + rows.item(-1) + 1
 
+    def _measure_other_shadows(self, own: dict[int, Change], span: Span, fit: Fit) -> list[Floats]:
+        """Return the excess [slots] of each standing obstruction that is not of a removal.
+
+        That removal was within `span`, and has caused the changes `own`.
+        """
+        changes = self._state.changes
+        measured = measure_excesses(changes, fit, fit.find_bin(span[0] - MAX_ONSET_ERROR_S))
+        return [
+            measured.get(key, change.excess)
+            for key, change in changes.items()
+            if change.kind is ChangeKind.OBSTRUCTION
+            and change.end is None
+            and not (key in own or _is_simultaneous(change.start, span))
+        ]
+
     def _find_span(self, removal: Removal, drops: Residual) -> Span:
         """Return the start of the deepest accepted drop, or else the verified time."""
         first_s = self._state.edges_s.item(0)
@@ -304,16 +344,20 @@ class RemovalReviewer:
             self._tracker.discard(track)
         return bool(tracks)
 
-    def _withdraw_rivals(self, removal: Removal, drops: Residual) -> None:
-        """Undo the changes, quarantines and obstruction sites that `removal` has caused."""
+    def _withdraw_rivals(
+        self, removal: Removal, drops: Residual, changes: dict[int, Change], span: Span
+    ) -> None:
+        """Undo `changes`, and whatever else `removal` has caused from `span` on."""
         state, first_s = self._state, self._state.edges_s.item(0)
         for slot in self._list_explained_slots(removal, drops):
             self._quarantines.withdraw(slot)
-        changes = self._list_drop_changes(removal)
         min_cps = MIN_DEFICIT_SD_COUNT * PARAMETERS.open_level_sd * drops.backgrounds_cps
         has_deficit = removal.excess_cps > min_cps
         for key, change in list(state.changes.items()):
             is_near = change.kind is not ChangeKind.SOURCE and has_deficit[change.variance.argmax()]
+            is_near &= _is_simultaneous(change.start, span) or (
+                change.kind is ChangeKind.DISTURBANCE and change.start[0] > span[0]
+            )
             if change.start[0] >= first_s and (is_near or key in changes):
                 del state.changes[key]  # what is left of its step is classified again
             elif key in changes:  # the prior holds its excess
@@ -326,7 +370,9 @@ class RemovalReviewer:
         if removal.is_doubtful:
             yards.record_doubtful_removal(drops.backgrounds_cps, removal.excess_cps)
 
-    def _lower_backgrounds(self, removal: Removal, drops: Residual, span: Span, end_s: int) -> None:
+    def _lower_backgrounds(
+        self, removal: Removal, drops: Residual, changes: dict[int, Change], span: Span, end_s: int
+    ) -> None:
         """Make `removal` a source that stood before the verified time, and ended within `span`."""
         state, excess_cps = self._state, removal.excess_cps
         prior, rates, first_s = state.prior, state.long_term_rates, state.edges_s.item(0)
@@ -350,7 +396,7 @@ class RemovalReviewer:
             baseline.rows[1:4:2] += variances
         dry_field = state.weather[smoother.DRY_FIELD]
         held_cps = measure_surplus(prior[smoother.LEVEL] + dry_field * prior[smoother.RESPONSE])
-        for change in self._list_drop_changes(removal).values():
+        for change in changes.values():
             is_separate = change.end is None and not _is_simultaneous(change.start, span)
             if change.start[0] >= first_s and (is_separate or change.start == span):
                 self._add_ended_source(removal.point, -change.excess, change.variance, change.start)
