@@ -66,3 +66,15 @@ def test_scatter_that_ramps_with_its_source_is_no_separate_arrival(is_separate):
     shape = np.arange(20) >= 14 if is_separate else ramp
     counts = site.generator.poisson(30 + np.outer(ramp, cause_cps) + np.outer(shape, excess_cps))
     assert (score_separate_arrival(counts, excess_cps, cause_cps, []) > 25) == is_separate
+
+
+def test_a_later_source_is_not_fitted_as_the_cause_of_an_earlier_step():
+    site, points = SyntheticSite(450, 3620406), np.zeros((2, 2))
+    generator = site.generator
+    first_cps = np.exp(generator.uniform(*np.log([100, 5000])))
+    while not 70 < math.dist(*points) < 160:
+        points = generator.uniform(40, 350, (2, 2))
+    second_cps = np.exp(generator.uniform(*np.log([5, 50]))) * generator.uniform(2.5, 10)
+    site.rates[1000:] += compute_excess(site, points[0], first_cps, scatter_sd=0.1)
+    site.rates[1250:] += compute_excess(site, points[1], second_cps, scatter_sd=0.1)
+    assert len(list_incidents(site.replay()[1])) == 2
