@@ -330,3 +330,15 @@ def test_a_change_without_a_source_is_no_companion(rows, detector_count, factor,
     site.add_source((120, 120), 80.0, ONSET_S)
     site.rates[rows, find_nearest(site, (280, 280), detector_count)] *= factor
     assert len(list_incidents(site.replay()[1])) == 1
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_further_source_beside_a_known_one_is_no_motion_and_hides_no_other_rise(seed):
+    site = SyntheticSite(800, seed, build_layout(12, seed=seed))
+    points = [(114, 113), (90, 344), (396, 128), (388, 370)]
+    for (x_m, y_m), strength_cps in zip(points, (14.0, 15.0, 63.0, 8.0), strict=True):
+        site.add_source((x_m, y_m), strength_cps, ONSET_S)
+        site.add_source((x_m + 11, y_m - 9), 0.6 * strength_cps, ONSET_S + 400)
+    decisions = site.replay()[1]
+    assert not any(source.is_moving for item in decisions for source in item.sources)
+    assert [source.risen_s >= ONSET_S + 390 for source in decisions[-1].sources] == [True] * 4
