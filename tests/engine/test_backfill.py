@@ -163,3 +163,29 @@ def test_a_source_that_stood_where_another_had_passed_in_an_outage_is_located(se
     site.add_source(point, 50.0, 1097, 1154)
     decisions = replay_with_outage(site, 1028, 1158)
     assert any(math.dist(point, (s.x_m, s.y_m)) < 20 for item in decisions for s in item.sources)
+
+
+@pytest.mark.parametrize(
+    ("passage", "stay", "outage"),
+    [
+        pytest.param(
+            ((50, 62), (3.1, 6.2), 11.0, 1012, 60),
+            ((255, 237), 22.0, 1022, 1044),
+            (1002, 1140, 10),
+            id="near a later position of the moving source",
+        ),
+        pytest.param(
+            ((372, 264), (-4.8, -1.7), 35.0, 1016, 82),
+            ((159, 233), 14.0, 1102, 1122),
+            (1006, 1135, 4),
+            id="near its assumed stay",
+        ),
+    ],
+)
+@pytest.mark.parametrize("seed", range(2))
+def test_a_standing_source_in_the_outage_of_a_moving_one_is_located(passage, stay, outage, seed):
+    site = SyntheticSite(400, seed)
+    add_passing_source(site, *passage)
+    site.add_source(*stay)
+    sources = [source for item in replay_with_outage(site, *outage) for source in item.sources]
+    assert any(math.dist(stay[0], (s.x_m, s.y_m)) < 25 and not s.is_moving for s in sources)
