@@ -65,3 +65,26 @@ def test_a_source_that_replaces_another_nearby_has_one_incident():
     site.add_source((201, 119), 12_000, 2007, 2107)
     site.add_source((226, 200), 12_000, 2107)
     assert len(site.score_counts()[-1].sources) == 1
+
+
+def list_sources_beside_strong_one(seed, remnant_cps, *, has_fault=False, strong_first_s=1850):
+    """Return the ids and the last sources, after 200 cps beside 1,000 cps fall to `remnant_cps`."""
+    site, point = AttenuatedSite(seed, 2600), (230, 200)
+    site.add_source((130, 180), 1000, strong_first_s)
+    site.add_source(point, 200 - remnant_cps, 2100, 2300)
+    site.add_source(point, remnant_cps, 2100)
+    site.rates[2200:, np.hypot(*(site.points - point).T).argmin()] += 12 * has_fault
+    decisions = site.score_counts()
+    return {s.incident for item in decisions for s in item.sources}, decisions[-1].sources
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_source_that_weakens_beside_a_strong_one_is_listed_under_its_id(seed):
+    incidents, sources = list_sources_beside_strong_one(seed, 15)
+    assert len(incidents) == len(sources) == 2
+    assert min(source.strength_cps for source in sources) == pytest.approx(15, rel=0.4)
+
+
+@pytest.mark.parametrize("has_fault", [False, True])
+def test_a_source_that_leaves_beside_a_strong_one_has_no_remnant(has_fault):
+    assert len(list_sources_beside_strong_one(0, 0, has_fault=has_fault)[1]) == 1

@@ -4,6 +4,7 @@ import pytest
 
 from tests.engine.misreporting import find_nearest
 from tests.engine.synthetic import START_S, SyntheticSite, list_incidents
+from tests.engine.test_changed_sources import list_sources_beside_strong_one
 from tests.engine.test_simultaneous_sources import assert_each_is_listed
 from tests.engine.test_staggered_arrivals import add_staggered_sources
 
@@ -54,3 +55,9 @@ def test_a_counter_that_steps_up_just_after_an_arrival_is_no_second_incident():
         site.add_source((120, 120), 80.0, ONSET_S)
         site.rates[ONSET_S + 5 :, find_nearest(site, (280, 280), 1)] *= 1.3
         assert len(list_incidents(site.replay()[1])) == 1
+
+
+@pytest.mark.xfail(reason="journal/bug-remnant-beside-strong-source.md", raises=AssertionError)
+def test_a_source_that_weakens_beside_a_later_strong_one_stays_listed():
+    for seed in range(2):
+        assert len(list_sources_beside_strong_one(seed, 15, strong_first_s=2200)[1]) == 2

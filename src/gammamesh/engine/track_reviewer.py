@@ -142,7 +142,7 @@ class TrackReviewer:
         return bool(sources)
 
     def _resume(self, track: Track, fit: Fit) -> bool:
-        """Withdraw the end of an own source that later counts refute. Return whether they do."""
+        """Return whether later counts refute the end of an own source, and track it again if so."""
         if track.state is not TrackState.ENDED or not track.earlier_change_ids:
             return False
         change = self._state.changes.get(track.earlier_change_ids[-1])
@@ -150,7 +150,7 @@ class TrackReviewer:
             return False
         if is_present := self._change_test.is_present(track, change, fit):
             self._tracker.resume(track)
-        return is_present
+        return is_present or self._tracker.add_remnant(track, fit)
 
     def _review_track(self, track: Track, fit: Fit) -> bool:
         """Apply what has happened to a standing source. Return whether the model has changed."""

@@ -1,0 +1,98 @@
+"""Tests whether a source that has ended beside another one still stands, but weaker.
+
+The background model keeps only the sum of all standing excesses, and splits it by their priors.
+So it books what an ended source has left to the others. The rates from before that source's
+arrival measure the others without it.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from gammamesh.engine.arrays import Span
+from gammamesh.engine.changes import Change, ChangeKind
+from gammamesh.engine.fit import Estimate, Measurement, predict_excess
+from gammamesh.engine.geometry import Geometry
+from gammamesh.engine.history import Fit
+from gammamesh.engine.parameters import PARAMETERS
+from gammamesh.engine.readings import PAGE_S
+from gammamesh.engine.source_meter import SourceMeter, compute_absence_nats
+from gammamesh.engine.source_sums import CERTAIN_NATS, CORROBORATION_NATS
+from gammamesh.engine.state import EngineState
+from gammamesh.engine.track import Track, TrackState
+
+MIN_MASKING_SHARE = 0.1
+"""[tuned] Of a remnant's highest excess. Where the others add less, the classifier finds it."""
+FAULTY_SLOT_COUNT = 2
+"""[tuned] A remnant must show without the masts of this many detectors, which may be faulty."""
+SHADOW_SDS = 2.0
+"""[tuned] Of a drop before the arrival. The rates may hold only a part of that shadow."""
+
+
+class Remnant(NamedTuple):
+    """A source that has stood since `start`. `window` is its excess from `first_s` on."""
+
+    estimate: Estimate
+    start: Span
+    window: Measurement
+    first_s: int
+
+
+def find_remnant(
+    geometry: Geometry,
+    state: EngineState,
+    meter: SourceMeter,
+    track: Track,
+    fit: Fit,
+    first_s: int,
+) -> Remnant | None:
+    """Return what stands at the position of the ended `track`, in the counts since `first_s`."""
+    previous, arrival_s = track.estimate, track.get_possible_stay(state.changes)[0]
+    stay = _get_last_stay(state, track)
+    if stay is None or stay.end is None or arrival_s < fit.edges_s[0] or stay.end[1] >= fit.end_s:
+        return None
+    others = [other for other in state.tracks if other.state is not TrackState.ENDED]
+    reach_m = PARAMETERS.separation_spacings * geometry.spacing_m
+    if not others or any(math.dist(t.estimate.point, previous.point) < reach_m for t in others):
+        return None
+    first_s = max(first_s, stay.end[1])
+    window = _measure_remnant(state, meter, track, fit, first_s, arrival_s)
+    estimate = meter.locate_source(window, previous.point, previous.attenuation_per_m, CERTAIN_NATS)
+    if estimate is None or math.dist(estimate.point, previous.point) > geometry.spacing_m / 2:
+        return None
+    excess = predict_excess(geometry, estimate)
+    peaks = np.argsort(-excess * (window.reading_count > 0))[:FAULTY_SLOT_COUNT]
+    if sum(other.signal[peaks[0]] for other in others) < MIN_MASKING_SHARE * excess[peaks[0]]:
+        return None
+    rest = window.restrict(np.flatnonzero(~np.isin(geometry.groups, geometry.groups[peaks])))
+    if compute_absence_nats(rest, excess) > -CORROBORATION_NATS:
+        return None
+    return Remnant(estimate, stay.end, window, first_s)
+
+
+def _measure_remnant(
+    state: EngineState, meter: SourceMeter, track: Track, fit: Fit, first_s: int, arrival_s: int
+) -> Measurement:
+    """Return the excess since `first_s` over the rates before `arrival_s`.
+
+    Those may hold the shadow of a vehicle that has left with the source. One that has not been
+    classified yet shows as a drop from the rates of the preceding minutes.
+    """
+    earlier = [change for change in state.changes.values() if change.start[0] < arrival_s]
+    settled_s = [c.start[1] + PAGE_S for c in earlier if c.kind is ChangeKind.SOURCE]
+    lead_s = min(max([arrival_s - PARAMETERS.covered_deadline_s, *settled_s]), arrival_s)
+    window, reference = (
+        meter.measure_mean(track, fit, first_s, fit.end_s, known_s)
+        for known_s in (arrival_s, lead_s)
+    )
+    drops_cps = window.excess - reference.excess
+    squares = (drops_cps > np.sqrt(reference.variance)) * drops_cps**2
+    squares += sum(c.excess**2 for c in earlier if c.kind is ChangeKind.OBSTRUCTION)
+    return window._replace(variance=window.variance + SHADOW_SDS**2 * squares)
+
+
+def _get_last_stay(state: EngineState, track: Track) -> Change | None:
+    """Return the last change of `track`, unless it has expired or is a passage."""
+    change = state.changes.get(track.earlier_change_ids[-1]) if track.earlier_change_ids else None
+    return change if change and change.end != change.start else None
