@@ -24,7 +24,7 @@ sources. The fit also needed a step of the whole region, and took an offset of 1
 | 9 of 5 cps, with scatter | 9 of 180 | 2 |
 
 On 240 fresh sites with 2 to 6 sources of 50 to 3,000 cps, 1 of 1,000 is unlisted; 239 were. In `simultaneous`, 8 of 335 have no alarm, against 9
-(120 seeds from 3502000). The two of seed 3502043 are new, and an expected failure: the sum corrects a track while it leaves other sources
+(120 seeds from 3502000). The two of seed 3502043 were new: the sum corrects a track while it leaves other sources
 to the classifier, which then loses them. Omitting that correction, or delaying it by 90 s, fixes that seed and loses 3310019 again. With its strengths raised to 150 to 3,000 cps, 6 of 240 are unlisted or over 30 m off, against 34. `hotspot` (100 seeds from
 3504000) has the same one ghost, and `beside-hotspot` (80 seeds) alarms on 143 of 240 targets within 90 s, against 142.
 
@@ -40,6 +40,11 @@ sources with a shower, a fault, a group or a stack.
 | Tracks for the sources of a step in a gap | Second incidents rose from 25 to 51 of 360: a stack or a group in the same gap has that shape. Only a source that doubles four detectors gets one. |
 | Tracks for the faint sources of a local step | An independent tester got a ghost in 8 of 25 cases in which a truck left within 10 s of a source's arrival. They are now items too. |
 | Items that end only by exclusion | A shielded source's scatter withheld `clear` for 12 minutes after it had left. They now end with it, unless the node restarted. While it stands, they remain. |
+
+**Seed 3502043, later.** The sum located the lost source from 8 s on, but left every faint source of a local step to the classifier. Now it tracks one
+that has no track after 90 s, if its own counts date it within 2 s of the step. That seed passes. On 108 sites (from 3620700 and 3620800) with a departing
+truck or faulty counters within 10 s of an arrival, the number of second incidents is unchanged: none for trucks, and 25 of 54 for
+[faults](bug-fault-taken-for-companion.md).
 
 **Open.** 4 cps that arrive 78 m from 35 cps, both between detectors, are listed on 5 of 15 sites (3 before) and an item on 4 more.
 Of 15 such faint sources, each was listed or an item 5 minutes after the stronger one had left. Strong sources that arrive a few
