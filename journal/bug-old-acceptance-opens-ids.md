@@ -8,7 +8,12 @@
 
 **Fix.** The desk names the incident in the revocation, from its operator record.
 
-**Still open.** On seeds 3410000 to 3410015, with all nodes restarting before their checkpoints, further ids fell from 16 to 6. Presumably
-the one-sided estimate leaves a second track there: `restore_estimates` needs the accepted strength, which the old log lacks. No fix of that was tried.
+On seeds 3410000 to 3410015, with all nodes restarting before their checkpoints, further ids fell from 16 to 6.
+
+**A further cause.** The one-sided estimate can leave two tracks, since `restore_estimates` needs the accepted strength, which the old log lacks.
+The neighbor left only the first to the owner. Now it leaves all that the acceptance covered. Of the first 12 of those seeds, 1 has a further id, against 3.
+
+**Still open.** That one is opened by the owner, and is gone after 150 s. The owner must list a second covered track, because an old acceptance
+has no limit and can cover a second source.
 
 **Tests.** `tests/desk/test_released_acceptances.py` and `tests/engine/test_released_border_acceptance.py`, with an expected failure.

@@ -36,18 +36,20 @@ def name_subject(state: EngineState, geometry: Geometry, acceptance: Acceptance)
 
     A neighbor that found the source again after a restart would otherwise open a second incident.
     It leaves a source outside its bounds to the owner, whose estimate is not one-sided.
+    Its own may have split that source into several tracks.
     """
-    unnamed = (i for i in state.incidents if i.id is None and i.acceptance_key == acceptance.key)
-    if not acceptance.incidents or (incident := next(unnamed, None)) is None:
+    unnamed = [i for i in state.incidents if i.id is None and i.acceptance_key == acceptance.key]
+    if not (acceptance.incidents and unnamed):
         return
     known = next((i for i in state.incidents if i.id == acceptance.incidents[0]), None)
     if known is not None:
         if known.track or known.state is not State.ENDED:
             return
         state.incidents.remove(known)
-    incident.id = acceptance.incidents[0]
+    unnamed[0].id = acceptance.incidents[0]
     if geometry.get_distance_outside_m((acceptance.x_m, acceptance.y_m)) > 0:
-        apply_event(incident, Event.VANISHED, state.time_s)
+        for incident in unnamed:
+            apply_event(incident, Event.VANISHED, state.time_s)
 
 
 def adopt_acceptances(state: EngineState, geometry: Geometry, watched_keys: set[int]) -> None:
