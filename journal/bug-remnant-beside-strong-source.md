@@ -13,6 +13,9 @@ A source at that position reopens the id.
 | Remnants of 5 to 50 cps, 70 to 160 m from 100 to 5,000 cps | Before | After |
 |---|---|---|
 | Unlisted at the end (18 sites from seed 3620400, used in development) | 8 | 1 |
+| The same, on 24 fresh sites from 3620900 | 10 | 1 |
+
+The tester's six sites now keep their source.
 
 **What failed.** With corroboration from all but the highest mast, one or two faulty counters at that position passed for a remnant on 9 of 20 sites.
 Without the two highest, none does. A 30% shadow that came there a minute before the source, and then left, passed for one on 8 of 20. So a known

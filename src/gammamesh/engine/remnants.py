@@ -22,6 +22,8 @@ from gammamesh.engine.source_sums import CERTAIN_NATS, CORROBORATION_NATS
 from gammamesh.engine.state import EngineState
 from gammamesh.engine.track import Track, TrackState
 
+SCREEN_SIGMAS = 3.0
+"""[tuned] The z of the ended source's pattern from which a remnant is fitted."""
 MIN_MASKING_SHARE = 0.1
 """[tuned] Of a remnant's highest excess. Where the others add less, the classifier finds it."""
 FAULTY_SLOT_COUNT = 2
@@ -58,6 +60,9 @@ def find_remnant(
         return None
     first_s = max(first_s, stay.end[1])
     window = _measure_remnant(state, meter, track, fit, first_s, arrival_s)
+    weights = (window.reading_count > 0) * track.signal / window.variance
+    if weights @ window.excess <= SCREEN_SIGMAS * math.sqrt(weights @ track.signal):
+        return None
     estimate = meter.locate_source(window, previous.point, previous.attenuation_per_m, CERTAIN_NATS)
     if estimate is None or math.dist(estimate.point, previous.point) > geometry.spacing_m / 2:
         return None
