@@ -13,6 +13,7 @@ of the three, failed in two forms. On the cleaned counts, 12 of 20 sources were 
 **Cost.** No second source is found in such a region while the first stands.
 
 **Still open.** In 1 of the 27, the first second alone gave an error of 37 m with a radius of 29 m. After the source has left, the
-wrapped readings of the counters that were not quarantined can give a wrong estimate, and brief faint incidents.
+wrapped readings of the counters that were not quarantined can give a wrong estimate, and brief faint incidents. Later changes moved those from seed 3 of the
+test to seed 1, the only one of the first 8 that has them.
 
 **Tests.** `tests/engine/test_cleaning_stage.py`; `tests/engine/test_open_verdicts.py` for what is open.
