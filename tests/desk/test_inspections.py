@@ -95,3 +95,23 @@ def test_a_blank_finding_is_refused_and_a_stored_one_overrules_nothing(desk):
     desk.post_action(path, "B", text="Loose cable")
     assert desk.get_json("/api/inspections", all=True)[0]["finding"] == "Loose cable"
     assert desk.get_json("/api/conflicts") == []
+
+
+def test_a_closed_item_is_followed_by_one_for_each_further_fault(virtual_desk):
+    def list_open_items(fault, is_quarantined=True):
+        health = EngineHealth(
+            quarantined_slots=(7,) * is_quarantined, detector_faults=((7, fault),)
+        )
+        for _ in range(2):
+            run_coroutine(board.observe_health(1, health, 0))
+        return board.list_items()
+
+    board = InspectionBoard(PLACES, virtual_desk.log)
+    (item,) = list_open_items(DetectorFault.LOW)
+    virtual_desk.append_record("inspection_closed", item.id, text="Loose cable")
+    assert list_open_items(DetectorFault.LOW) == list_open_items(DetectorFault.LOW, False) == []
+    (item,) = list_open_items(DetectorFault.LOW)
+    virtual_desk.append_record("inspection_closed", item.id, text="New tube")
+    (item,) = list_open_items(DetectorFault.STUCK)
+    assert (item.id, "repeats one count" in item.description) == ("quarantined.1.7.3", True)
+    assert list_open_items(DetectorFault.NOISY) == [item]

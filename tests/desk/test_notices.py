@@ -2,6 +2,7 @@
 
 from xml.etree import ElementTree
 
+import pytest
 from msgspec.structs import replace
 
 from gammamesh.desk.outputs.cap import RENEWAL_INTERVAL_S
@@ -126,3 +127,35 @@ def test_desk_that_refills_an_empty_disk_does_not_page_about_closed_history(cloc
     second.drop_all()
     clock.time_s += 3600
     assert deliver_all(receiver, second) == []
+
+
+@pytest.mark.parametrize("responder_index", [0, 1])
+def test_a_refilled_desk_does_not_open_a_recently_closed_incident(clock, responder_index):
+    desks, receiver = [VirtualDesk(clock, index) for index in range(2)], {}
+    alarm = build_decision(0, 1, build_estimate("a", clock.time_s))
+    ending = build_decision(0, 2, time_s=clock.time_s + 30)
+    for desk in desks:
+        desk.receive(alarm)
+    deliver_all(receiver, *desks)
+    clock.time_s += 30
+    desks[responder_index].respond("a", "false")
+    for desk in desks:
+        desk.copy_records(desks[responder_index])
+        desk.receive(ending)
+    assert deliver_all(receiver, *desks) == ["opened", "disposition"]
+    clock.time_s += 30
+    refilled = VirtualDesk(clock, 1)
+    refilled.copy_records(desks[0])
+    refilled.receive(alarm)
+    refilled.receive(ending)
+    assert deliver_all(receiver, refilled) == ["opened", "disposition"]
+    assert refilled.outbox.find_latest_notice("a").summary.is_all_clear
+    refilled.report()
+    assert deliver_all(receiver, refilled)[2:] == ["updated"]
+
+
+def test_a_desk_opens_an_incident_that_it_closed_before_its_first_notice(virtual_desk):
+    virtual_desk.report()
+    virtual_desk.drop_all()
+    virtual_desk.respond("a", "false")
+    assert deliver_all({}, virtual_desk) == ["opened", "disposition"]

@@ -210,7 +210,7 @@ class HistoryEntry(Struct, kw_only=True):
     """One decision about an incident. `source` is null in the decision that dropped it.
 
     `end_reason` is why it did, if the log says. `reason` is about the region, so it may concern
-    another incident.
+    another incident. `omitted_count` of the region's next decisions are beyond the limit.
     """
 
     region: int
@@ -222,6 +222,7 @@ class HistoryEntry(Struct, kw_only=True):
     source: Source | None
     end_reason: EndReason | None = None
     is_lost: bool = False
+    omitted_count: int = 0
 
 
 class KnownSource(Struct, frozen=True, kw_only=True):

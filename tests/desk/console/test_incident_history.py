@@ -27,3 +27,14 @@ def test_an_acceptance_and_its_revocation_appear_only_under_their_own_incident(s
     screen.open_view("incident/0-2.1")
     expect(rows).to_have_count(3)
     expect(rows).to_contain_text(["revoked", "Accepted as background", "Source detected"])
+
+
+@pytest.mark.parametrize(("decision_count", "is_cut"), [(101, False), (104, True)])
+def test_the_table_counts_the_decisions_that_it_omits(screen, decision_count, is_cut):
+    sequences = range(2, 2 + decision_count)
+    screen.desk.publish(*(build_decision(0, item, build_source("0-2")) for item in sequences))
+    for view, row_count in (("incident", 101), ("report", 4)):
+        screen.open_view(f"{view}/0-2")
+        section = screen.page.locator("section[data-key=Decisions]:visible")
+        expect(section.locator("tbody tr")).to_have_count(row_count)
+        expect(section.get_by_text("3 decisions of region 0")).to_have_count(int(is_cut))

@@ -101,7 +101,8 @@ async def list_incident_history(
     for sighting in reversed(require_entry(desk, incident_id).evidence.sightings):
         region, first = sighting.region, sighting.opening.sequence
         last = sighting.newest_sequence
-        ranges = [(region, first, first), (region, max(first + 1, last - limit + 1), last)]
+        omitted_count = max(0, last - first - limit)
+        ranges = [(region, first, first), (region, first + 1 + omitted_count, last)]
         lost = [item for bounds in ranges for item in desk.mirror.list_lost_receipts(*bounds)]
         end_sequences = {item.end_sequence for item in sighting.presences}
         for receipt in await desk.mirror.read_receipts(ranges) + lost:
@@ -121,6 +122,7 @@ async def list_incident_history(
                     source=source,
                     end_reason=end_reasons.get(sighting.source.incident),
                     is_lost=receipt in lost,
+                    omitted_count=omitted_count * (decision.sequence == first),
                 )
     ordered = sorted(entries.values(), key=lambda item: (item.time_s, item.region, item.sequence))
     return build_json_response(ordered)

@@ -75,8 +75,11 @@ async def record_disposition(author: Operator, incident_id: str, request: Reques
     action = await read_body(request, DispositionAction)
 
     def check_revision() -> dict[str, Any]:
-        seen = resolve_revision(require_entry(author.desk, incident_id), action.revision)
-        return {"seen": seen, "supersedes": seen.dispositions}
+        entry = require_entry(author.desk, incident_id)
+        seen = resolve_revision(entry, action.revision)
+        is_threat = entry.incident.disposition == "threat"
+        sequences = author.desk.get_held_sequences() if is_threat else None
+        return {"seen": seen, "supersedes": seen.dispositions, "sequences": sequences}
 
     return await author.submit_record(
         "disposition", incident_id, action, check_revision, disposition=action.disposition

@@ -34,7 +34,8 @@ class InspectionBoard:
     """An item's id is "<cause>.<region>.<slot>.<episode>", so all desks open the same item.
 
     A closed item is rearmed once its detector is no longer flagged; the next flag then opens the
-    next episode. The item of a silent detector closes by itself when that detector returns.
+    next episode. So does another fault than the one that it names. The item of a silent detector
+    closes by itself when that detector returns.
     """
 
     def __init__(self, places: Places, log: OperatorLog) -> None:
@@ -71,7 +72,9 @@ class InspectionBoard:
             for item_id in sorted(flags.keys() - self._items.keys())
             if item_id not in silence_times or now - silence_times[item_id] >= SILENCE_TIMEOUT_S
         ]
-        for item_id in sorted(self._rearmable_ids.get(region, set()) - flags.keys()):
+        for item_id in sorted(self._rearmable_ids.get(region, ())):
+            if item_id in flags and not self._has_other_fault(item_id, flags[item_id]):
+                continue
             if self._items[item_id].closed_by is None:
                 slot = int(item_id.split(".")[2])
                 is_retired = self._places.geography.layouts[region].detectors[slot].retired
@@ -79,6 +82,10 @@ class InspectionBoard:
                 records.append(self._build_record("inspection_closed", item_id, finding))
             records.append(self._build_record("inspection_rearmed", item_id, ""))
         await self._log.merge(records)
+
+    def _has_other_fault(self, item_id: str, description: str) -> bool:
+        opening = self._log.find_record(item_id, "inspection_opened")
+        return bool(description and opening and opening.text not in ("", description))
 
     def _build_record(self, kind: RecordKind, item_id: str, text: str) -> Record:
         record_id = f"{kind}.{item_id}"

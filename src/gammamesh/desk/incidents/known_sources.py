@@ -10,7 +10,7 @@ from msgspec import structs
 
 from gammamesh.desk.incidents.acceptances import format_acceptance_id
 from gammamesh.desk.incidents.conflicts import build_conflict
-from gammamesh.desk.incidents.estimates import Estimate, has_risen, is_displaced
+from gammamesh.desk.incidents.estimates import MOTION_TIMEOUT_S, Estimate, has_risen, is_displaced
 from gammamesh.desk.incidents.limits import KnownSourceLimits
 from gammamesh.desk.incidents.records import (
     Record,
@@ -69,7 +69,13 @@ class KnownSourceRegistry:
         revocations: Iterable[Record],
         clock: SiteClock,
         find_record: Callable[[str], Record | None] = lambda _: None,
+        dispositions: Sequence[Record] = (),
     ) -> None:
+        self._threats = [
+            (threat, [item for item in dispositions if threat.id in item.supersedes])
+            for threat in sort_records(dispositions)
+            if threat.disposition == "threat"
+        ]
         self._clock = clock
         self._find_record = find_record
         self.known_sources: dict[str, KnownSource] = {}
@@ -185,6 +191,7 @@ class KnownSourceRegistry:
                     *self._test_hours(registration, opened_at, present_at),
                     *_test_estimates(registration.limits, estimates),
                     *_test_count(registration, sightings, index),
+                    *self._test_threats(registration, sightings, index),
                 )
             }
             if ended_at <= present_at or _has_outlasted(registration, sightings):
@@ -216,6 +223,38 @@ class KnownSourceRegistry:
             text = f"An edit of {name} does not cover this incident"
         return Change(self._clock.convert_unix_time(ended_at), ended_at, text)
 
+    def _test_threats(
+        self, registration: Registration, sightings: Sequence[Sighting], index: SightingIndex
+    ) -> Iterator[tuple[str, Change]]:
+        """Yield each threat that was lost in the area, and that may have returned as `sightings`.
+
+        That holds for a visit that opened before the threat was replaced, unless an operator
+        applied `registration` to it.
+        """
+        ids, limits = {item.source.incident for item in sightings}, registration.limits
+        if not self._threats or not ids.isdisjoint(registration.record.covers or ()):
+            return
+        first = min(sightings, key=_get_arrival_s)
+        times_s = _get_arrival_s(first), _get_interval_s(sightings)[1]
+        opened_at, left_at = map(self._clock.convert_site_time, times_s)
+        for threat, successors in self._threats:
+            is_standing = not successors or any(
+                opened_at < item.created_at
+                or first.opening.sequence <= item.sequences.get(first.region, 0)
+                for item in successors
+                if item.sequences is not None  # Else the upgrade would reopen past visits.
+            )
+            if not is_standing or left_at < threat.created_at:
+                continue
+            members = index.list_members(threat.subject)
+            others = index.list_sightings(threat.subject) if ids.isdisjoint(members) else []
+            if any(_may_succeed(first, item) for item in others) and any(
+                any(_test_area(limits, item.estimates)) for item in others
+            ):
+                text = f"It may be the lost threat {members[0]}, and not {limits.name}"
+                received_at = max(first.opening.received_at, threat.created_at)
+                yield f"threat.{threat.subject}", Change(times_s[0], received_at, text)
+
     def _test_hours(
         self, registration: Registration, opened_at: float, present_at: float
     ) -> Iterator[tuple[str, Change]]:
@@ -231,6 +270,16 @@ def _get_arrival_s(sighting: Sighting) -> float:
     """Return when the alarm opened, or would have opened with timely readings."""
     opening = sighting.presences[0]
     return min(opening.start_s, opening.first.time_s, sighting.first_s + MAX_ALARM_DELAY_S)
+
+
+def _may_succeed(sighting: Sighting, other: Sighting) -> bool:
+    """Return whether `sighting` arrived after a departure of `other`, which is logged late."""
+    return any(
+        max(item.start_s, item.end_s - MOTION_TIMEOUT_S) <= _get_arrival_s(sighting)
+        or (sighting.region == other.region and item.end_sequence <= sighting.opening.sequence)
+        for item in other.presences
+        if item.end_sequence is not None
+    )
 
 
 def _precedes(sighting: Sighting, record: Record) -> bool | None:

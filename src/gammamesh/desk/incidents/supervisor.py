@@ -112,7 +112,11 @@ class IncidentSupervisor:
         self._board.invalidate(record.subject for record in records)
         self._add_lost_sightings(records)
         kinds = {record.kind for record in records}
-        if not kinds.isdisjoint(("known_source", "revocation")):
+        has_threat_change = any(
+            item.disposition == "threat" or (item.disposition and item.supersedes)
+            for item in records
+        )
+        if has_threat_change or not kinds.isdisjoint(("known_source", "revocation")):
             self._index_known_sources()
             # A peer's record may arrive long after it was made, and concerns all since then.
             first_s = self._clock.convert_unix_time(min(item.created_at for item in records))
@@ -143,6 +147,7 @@ class IncidentSupervisor:
             spread_references(by_kind["revocation"], by_kind["known_source"], self._log.by_id),
             self._clock,
             self._log.by_id.get,
+            by_kind["disposition"],
         )
 
     def _index_acceptances(self) -> None:

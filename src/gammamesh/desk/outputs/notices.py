@@ -176,7 +176,8 @@ class Outbox:
         if not history and incident.state == "closed" and self._by_incident.get(incident.incident):
             return []  # It opened and closed within a drill.
         previous = history[-1].summary if history else None
-        events: list[NoticeEvent] = [] if history else ["opened"]
+        is_opened = bool(history) or self._was_closed_elsewhere(announcement)
+        events: list[NoticeEvent] = [] if is_opened else ["opened"]
         if self._is_receiver_new(announcement, history):
             previous, events = None, ["updated"]
         if summary.is_lost and not (previous and previous.is_lost):
@@ -198,6 +199,19 @@ class Outbox:
         ):
             events.append("escalated")
         return events
+
+    def _was_closed_elsewhere(self, announcement: Announcement) -> bool:
+        """Return whether it was answered at another desk, or at this one before its start."""
+        incident = announcement.incident
+        return (
+            incident.state == "closed"
+            and announcement.summary.is_all_clear
+            and any(
+                record.desk != self._desk_index or record.created_at < self._started_at
+                for record in incident.records
+                if record.disposition or record.acceptance
+            )
+        )
 
     def _list_subscription_notices(self, history: list[Notice]) -> list[Notice]:
         """Return those of `history` since the webhook's settings last changed, newest first."""
@@ -256,7 +270,9 @@ class Outbox:
         prefix = EXERCISE_PREFIX * is_exercise
         prefix += f"{self._deployment_id}.{incident.incident}.{event}."
         if not history:
-            return prefix + _compute_digest(summary, int(fact_time)), int(fact_time)
+            # Any other event has the key of the desk that had announced `opened`.
+            state = (summary,) if event == "opened" else (summary, alarm_id)
+            return prefix + _compute_digest(*state, int(fact_time)), int(fact_time)
         previous = history[-1]
         if event == "escalated":
             fact_time = max(fact_time, max(history[0].sent_at, alarm_time) + self.escalation_s)

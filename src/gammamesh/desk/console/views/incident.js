@@ -293,7 +293,16 @@ export function renderDecisionTable(history, shownEntries = history) {
           ),
         ],
   ];
-  return renderTable(["Received", "Log", "Decision"], shownEntries.toReversed().map(renderEntry));
+  const omissions = history
+    .filter((entry) => entry.omitted_count > 0)
+    .map(
+      ({ region, sequence, omitted_count }) =>
+        `The console omits ${formatCount(omitted_count, "decision")} of region ${region} after ${region}/${sequence}. "gammamesh decisions ${region}" lists all.`,
+    );
+  return [
+    renderTable(["Received", "Log", "Decision"], shownEntries.toReversed().map(renderEntry)),
+    [...new Set(omissions)].map((text) => p({ class: "caveat" }, text)),
+  ];
 }
 
 export function describeBatches({ batches, region, sequence, log_index }) {

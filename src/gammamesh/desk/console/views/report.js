@@ -96,6 +96,6 @@ function renderDecisions(history) {
   return [
     renderDecisionTable(history, selectFirstAndNewest(history, MAX_DECISION_COUNT)),
     history.length > MAX_DECISION_COUNT &&
-      p({ class: "caveat" }, "The first and the newest decisions. The console lists the others."),
+      p({ class: "caveat" }, "The first and the newest decisions. The console lists more."),
   ];
 }

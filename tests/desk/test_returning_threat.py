@@ -1,0 +1,104 @@
+"""A known source does not explain what may be a lost threat under a new id."""
+
+import time
+
+import pytest
+from msgspec.structs import replace
+
+from tests.desk.scripted_desk import build_decision
+from tests.desk.test_known_sources import CLINIC, LANE, PATH
+from tests.desk.virtual_desk import VirtualDesk, build_estimate
+
+AREA = replace(CLINIC, source_count=3, is_recurring=True, expires_at=1e9)
+
+
+def lose_threat(desk, limits=AREA, **fields):
+    desk.append_record("known_source", limits=limits)
+    desk.report("a", **fields)
+    desk.respond("a", "threat")
+    desk.drop_all()
+    desk.respond("a")
+
+
+@pytest.mark.parametrize("limits", [AREA, LANE, CLINIC])
+def test_a_visit_after_a_lost_threat_sounds_on_each_desk(virtual_desk, clock, limits):
+    lose_threat(virtual_desk, limits, y_m=110.0)
+    virtual_desk.report("b", after_s=600, y_m=110.0)
+    assert virtual_desk["b"].needs_attention
+    assert "threat a" in virtual_desk["b"].violation
+    assert virtual_desk.build_restarted()["b"] == virtual_desk["b"]
+    peer = VirtualDesk(clock, 1, sightings=virtual_desk.sightings[0].values())
+    peer.copy_records(virtual_desk)
+    assert peer["b"].violation == virtual_desk["b"].violation
+    virtual_desk.respond("b", "innocent")
+    assert not virtual_desk["b"].needs_attention
+
+
+def test_a_threat_outside_the_area_leaves_its_visits_quiet(virtual_desk):
+    lose_threat(virtual_desk, x_m=300.0)
+    virtual_desk.report("b", after_s=600)
+    assert not virtual_desk["b"].needs_attention
+
+
+def test_a_threat_sounds_for_a_present_visit_but_not_for_one_that_has_left(virtual_desk):
+    virtual_desk.append_record("known_source", limits=AREA)
+    for name in "ab":
+        virtual_desk.report(name, after_s=600)
+        virtual_desk.drop_all()
+    virtual_desk.report("c", after_s=600)
+    assert not virtual_desk["c"].needs_attention
+    virtual_desk.respond("a", "threat")
+    assert [virtual_desk[name].needs_attention for name in "bc"] == [False, True]
+
+
+def test_a_source_that_stood_beside_the_threat_stays_quiet(virtual_desk, clock):
+    virtual_desk.append_record("known_source", limits=AREA)
+    virtual_desk.report("b", x_m=130.0)
+    clock.time_s += 5
+    standing = build_estimate("b", clock.time_s, x_m=130.0)
+    virtual_desk.publish(0, build_estimate("a", clock.time_s), standing)
+    virtual_desk.respond("a", "threat")
+    clock.time_s += 5
+    virtual_desk.publish(0, standing)
+    assert not virtual_desk["b"].needs_attention
+
+
+def test_a_resolution_quiets_later_visits_but_no_open_alarm(desk):
+    def publish_sources(*names):
+        time_s = int(desk.clock.read_site_time()) + 1
+        sources = [build_estimate(name, time_s) for name in names]
+        desk.publish(build_decision(0, desk.link.get_sequence(0) + 1, *sources, time_s=time_s))
+
+    def list_needs_attention(*names):
+        return [desk.get_json(f"/api/incidents/{name}")["needs_attention"] for name in names]
+
+    limits = {"name": "Gate", "x_m": 100, "y_m": 120, "radius_m": 40, "max_strength_cps": 10}
+    desk.post_action(PATH, limits=limits | {"source_count": 3, "expires_at": time.time() + 1e4})
+    publish_sources("0-1")
+    assert list_needs_attention("0-1") == [False]
+    desk.post_action("/api/incidents/0-1/disposition", disposition="threat")
+    publish_sources()
+    publish_sources("0-3")
+    desk.post_action("/api/incidents/0-1/disposition", disposition="resolved")
+    publish_sources("0-3", "0-4")
+    assert list_needs_attention("0-3", "0-4") == [True, False]
+    desk.restart()
+    assert list_needs_attention("0-3", "0-4") == [True, False]
+
+
+def test_a_resolution_at_a_lagging_desk_quiets_no_open_alarm(virtual_desk, clock):
+    lose_threat(virtual_desk)
+    virtual_desk.report("b", after_s=600)
+    clock.time_s += 5
+    seen = virtual_desk.board.find_entry("a").revision
+    fields = {"seen": seen, "supersedes": seen.dispositions, "sequences": {}}
+    virtual_desk.append_record("disposition", "a", disposition="resolved", **fields)
+    assert (virtual_desk["a"].state, virtual_desk["b"].needs_attention) == ("closed", True)
+
+
+def test_a_threat_that_an_earlier_release_resolved_reopens_no_visit(virtual_desk):
+    lose_threat(virtual_desk)
+    virtual_desk.report("b", after_s=600)
+    virtual_desk.drop_all()
+    assert virtual_desk.respond("a", "resolved").sequences is None
+    assert virtual_desk.build_restarted()["b"].state == "closed"
