@@ -5,6 +5,8 @@
 - **Cause:** A lost sighting was shared only once it had ended, which needs a successor or a `clear`.
 - **Fix:** It is also shared while active. The record of its end replaces that copy.
 - **What failed:** The infinite `end_s` became `null` in JSON, so the peer could not read the record.
-- **Cost:** One more record for each lost incident. The copy ends only when the desk that saw it shares that end.
+- **Cost:** One more record for each lost incident.
+- **What also failed:** Only the desk that saw the incident ended the copy. A tester of the clients removed that desk's disk, and the copy
+  stayed `active` under `clear`. Each desk now applies the later epochs of its own log to the copy, and shares that end.
 - **Not fixed:** Once resolved, the incident stays `active` and `explained` until the region is clear, since no decision excludes its source.
-- **Test:** `tests/desk/test_lost_decisions.py`, `test_a_peer_lists_a_lost_threat_before_its_region_is_clear`.
+- **Test:** `tests/desk/test_lost_decisions.py`, `test_a_peer_lists_a_lost_threat_before_its_region_is_clear` and the test after it.

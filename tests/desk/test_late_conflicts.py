@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from gammamesh.model.decision import Acceptance
 from tests.desk.test_known_sources import CLINIC
-from tests.desk.virtual_desk import VirtualDesk
+from tests.desk.virtual_desk import VirtualDesk, build_estimate
 
 ACCEPTANCE = Acceptance(key=7, x_m=100, y_m=120, radius_m=15, time_s=10_000)
 
@@ -92,3 +92,54 @@ def test_an_expired_registration_overrules_a_concurrent_one(desks, clock, is_con
     clock.time_s += 100
     exchange_records(desks)
     assert [desk["a"].needs_attention for desk in desks] == [is_concurrent] * 2
+
+
+@pytest.mark.parametrize("duration_s", [10, 3600])
+def test_a_registration_for_another_incident_is_not_overruled_through_covers(desks, duration_s):
+    desk, clock = desks[0], desks[0].clock
+    quiet_source(desk, limits=replace(CLINIC, expires_at=clock.time_s + duration_s))
+    clock.time_s += 60
+    desk.publish(0, build_estimate("a", clock.time_s), build_estimate("b", clock.time_s, x_m=200.0))
+    fields = {"seen": desk.board.find_entry("b").revision, "sequences": dict(desk.sequences)}
+    limits = replace(CLINIC, radius_m=150, source_count=2)
+    desk.append_record("known_source", limits=limits, covers=("a", "b"), **fields)
+    assert [desk[name].attention for name in "ab"] == ["explained"] * 2
+    assert desk.log.by_kind["revocation"] == []
+
+
+@pytest.mark.parametrize("region", [0, 1])
+@pytest.mark.parametrize("duration_s", [1000, 9000])
+def test_an_overruled_registration_explains_no_visit_since_the_threat(desks, region, duration_s):
+    """The threat stands in region 0 while `b`, before it was recorded, and `c` visit."""
+    first, second = desks
+    clock = first.clock
+
+    def publish_visit(incident_id):
+        for visitors in ([incident_id], []):
+            clock.time_s += 100
+            sources = [build_estimate("a", clock.time_s)] * (region == 0)
+            sources += [build_estimate(item, clock.time_s, x_m=130.0) for item in visitors]
+            for desk in desks:
+                desk.publish(region, *sources)
+        clock.time_s += 100
+
+    expires_at = clock.time_s + duration_s
+    limits = replace(CLINIC, is_recurring=True, source_count=2, expires_at=expires_at)
+    quiet_source(second, limits=limits)
+    publish_visit("b")
+    first.respond("a", "threat")
+    publish_visit("c")
+    for desk in desks:
+        desk.drop_all()
+    first.respond("a", "resolved")
+    clock.time_s += 1000
+    exchange_records(desks)
+    for desk in (*desks, first.build_restarted()):
+        assert [desk[name].needs_attention for name in "abc"] == [False, False, True]
+
+
+def test_a_threat_revokes_no_registration_that_had_expired(desks, clock):
+    quiet_source(desks[0], limits=replace(CLINIC, expires_at=clock.time_s + 60))
+    clock.time_s += 100
+    desks[1].respond("a", "threat")
+    assert exchange_records(desks) == [[], []]

@@ -187,3 +187,31 @@ def test_a_peer_lists_a_lost_threat_before_its_region_is_clear(desk_pair):
     for _ in range(2):
         wait_until(lambda: list_incidents() == [("signal_lost", "threat")], 20)
         second.restart()
+
+
+@pytest.mark.parametrize("is_found_again", [False, True])
+@pytest.mark.parametrize("is_copied_first", [False, True])
+def test_a_peer_ends_its_copy_without_the_desk_that_saw_it(
+    isolated_pair, is_found_again, is_copied_first
+):
+    first, second = isolated_pair.desks
+    first.publish(*SHARED, LOST[0])
+    first.post_action("/api/incidents/0-11/disposition", disposition="threat")
+    first.replace_decisions(build_gap(11))
+    wait_until(lambda: first.desk.log.by_kind["lost_sighting"])
+    first.stop()
+    records = list(first.desk.log.records)
+    second.merge_records(records * is_copied_first)
+    second.publish(*SHARED, *map(build_gap, range(11, 30)))
+    sources = [build_source("0-30", first_s=3900, last_s=3910)] * is_found_again
+    second.publish(build_decision(0, 30, *sources, epoch=1))
+    second.merge_records(records)
+
+    def list_incidents():
+        items = second.get_json("/api/incidents")
+        return [(item["incident"], item["state"], item["disposition"]) for item in items]
+
+    expected = ("0-30", "active", "threat") if is_found_again else ("0-11", "signal_lost", "threat")
+    for _ in range(2):
+        wait_until(lambda: list_incidents() == [expected], 20)
+        second.restart()

@@ -1,6 +1,7 @@
 """One desk: its components and background tasks."""
 
 import asyncio
+import contextlib
 import itertools
 import math
 import ssl
@@ -44,6 +45,7 @@ from gammamesh.model.decision import Acceptance, Reason
 from gammamesh.model.plan import DeskPlan
 from gammamesh.model.status import EngineHealth
 from gammamesh.runtime.clock import SiteClock
+from gammamesh.storage.errors import StorageError
 
 LOST_SOURCE_INTERVAL_S = 3.0
 INSPECTION_INTERVAL_S = 2.0
@@ -226,12 +228,17 @@ class Desk:
             await self.supervisor.changed.wait_for_change(revision, IDLE_TIMEOUT_S)
 
     async def _share_lost_sightings(self) -> None:
+        """The desk that shared an active one may never return, so each desk also ends its copy."""
         while True:
-            revision = self.mirror.changed.revision
+            revision = self.supervisor.changed.revision
+            for copy in list(self.supervisor.active_copies.values()):
+                with contextlib.suppress(StorageError):
+                    if (ended := await self.mirror.find_ending(copy)) is not None:
+                        await self.log.merge(record_lost_sightings([ended], self.log))
             for is_active in (False, True):
                 sightings = self.mirror.list_lost_sightings(is_active=is_active)
                 await self.log.merge(record_lost_sightings(sightings, self.log))
-            await self.mirror.changed.wait_for_change(revision, IDLE_TIMEOUT_S)
+            await self.supervisor.changed.wait_for_change(revision, IDLE_TIMEOUT_S)
 
     async def _send_lost_sources(self) -> None:
         """A resumed region may be learning them as background. One goes out in each interval."""

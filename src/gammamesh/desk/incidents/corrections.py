@@ -97,16 +97,18 @@ def _is_within_errors(evidence: Evidence, records: Iterable[Record]) -> bool:
 def revoke_overruled_registrations(
     entries: Iterable[Entry], registry: KnownSourceRegistry, unix_time: float, log: OperatorLog
 ) -> Iterator[Record]:
-    """Revoke a known source of an incident that is a threat, or that has a stricter one."""
-    valid_ids = {known.id for known in registry.list_valid(unix_time)}
+    """Revoke a known source of an incident that is a threat, or that has a stricter one.
+
+    One that has expired since the overruling record is revoked too, for the visits in between.
+    """
     by_id = {key: item for key, item in registry.known_sources.items() if item.revoked_by is None}
     for incident, revision, evidence, assessment in entries:
         keys = {sighting.key for sighting in evidence.sightings}
         sequences = {item.region: item.newest_sequence for item in evidence.sightings}
         sources = [by_id[key] for key in revision.known_sources if key in by_id]
         sources = [known for known in sources if _list_versions_for(known, incident, keys)]
-        for known in (item for item in sources if item.id in valid_ids):
-            stricter = (other for other in sources if _is_overruled(known, other))
+        for known in sources:
+            stricter = (other for other in sources if _is_overruled(known, other, keys))
             versions = _list_versions_for(known, incident, keys)
             if threat := _find_threat(incident, assessment, versions):
                 standing_id, cause = threat.id, "is a threat"
@@ -118,9 +120,12 @@ def revoke_overruled_registrations(
             else:
                 continue
             # An earlier release let it stand. `sequences` would reopen every visit since then.
-            is_history = incident.state == "closed" and all(
-                map(log.was_stored_at_start, (known.id, standing_id))
-            )
+            was_stored = all(map(log.was_stored_at_start, (known.id, standing_id)))
+            is_history = incident.state == "closed" and was_stored
+            if known.valid_until <= unix_time and (
+                was_stored or known.valid_until <= log.by_id[standing_id].created_at
+            ):
+                continue
             yield log.build_record(
                 "revocation",
                 known.id,
@@ -145,13 +150,14 @@ def _list_versions_for(
     ]
 
 
-def _is_overruled(known: KnownSource, other: KnownSource) -> bool:
+def _is_overruled(known: KnownSource, other: KnownSource, sighting_keys: set[str]) -> bool:
     """Return whether `other` is stricter, and neither's author saw the other's registration.
 
-    Records without `sequences` do not list the known sources that were seen.
+    Only a revision of `sighting_keys`, in a record with `sequences`, lists those that were seen.
     """
     for first, second in permutations((known, other)):
         seen = [item.seen for item in first.records if item.seen and item.sequences is not None]
+        seen = [item for item in seen if not sighting_keys.isdisjoint(item.sequences)]
         if not seen or any(second.id in revision.known_sources for revision in seen):
             return False
     return _rank_strictness(other) < _rank_strictness(known)

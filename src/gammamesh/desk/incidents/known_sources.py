@@ -176,7 +176,8 @@ class KnownSourceRegistry:
         start_s, end_s = min(map(_get_arrival_s, sightings)), _get_interval_s(sightings)[1]
         opened_at, left_at = map(self._clock.convert_site_time, (start_s, end_s))
         violations: dict[str, dict[str, Change]] = {}
-        for registration in self._registrations:
+        for version in self._registrations:
+            registration = self._backdate_overruling(version, sightings)
             ended_at = _find_end_time(registration, sightings)
             is_in_period = opened_at < ended_at and registration.record.created_at < left_at
             if not (is_in_period or _was_seen(registration, sightings)):
@@ -202,6 +203,17 @@ class KnownSourceRegistry:
             if found:
                 violations[registration.known_source_id] = found
         return Match(None, {key: item for one in violations.values() for key, item in one.items()})
+
+    def _backdate_overruling(
+        self, registration: Registration, sightings: Sequence[Sighting]
+    ) -> Registration:
+        """For a visitor, end it at the record that overruled it, which may have arrived late."""
+        for ending in registration.endings[-1:]:
+            standing = ending.sequences and self._find_record(ending.overruled_by or "")
+            if standing and not _was_applied(registration, sightings):
+                earlier = structs.replace(ending, created_at=standing.created_at, sequences=None)
+                return registration._replace(endings=(*registration.endings, earlier))
+        return registration
 
     def _is_included(self, registration: Registration, sightings: Sequence[Sighting]) -> bool:
         """Return whether each source arrived after the registration, or its author named it."""
@@ -231,9 +243,9 @@ class KnownSourceRegistry:
         That holds for a visit that opened before the threat was replaced, unless an operator
         applied `registration` to it.
         """
-        ids, limits = {item.source.incident for item in sightings}, registration.limits
-        if not self._threats or not ids.isdisjoint(registration.record.covers or ()):
+        if not self._threats or _was_applied(registration, sightings):
             return
+        ids, limits = {item.source.incident for item in sightings}, registration.limits
         first = min(sightings, key=_get_arrival_s)
         times_s = _get_arrival_s(first), _get_interval_s(sightings)[1]
         opened_at, left_at = map(self._clock.convert_site_time, times_s)
@@ -341,6 +353,12 @@ def _get_interval_s(sightings: Sequence[Sighting]) -> tuple[float, float]:
 def _was_seen(registration: Registration, sightings: Sequence[Sighting]) -> bool:
     seen = registration.seen
     return seen is not None and any(item.key in seen.sequences for item in sightings)
+
+
+def _was_applied(registration: Registration, sightings: Sequence[Sighting]) -> bool:
+    """Return whether its author named the incident of `sightings`."""
+    ids = registration.record.covers or ()
+    return _was_seen(registration, sightings) or any(s.source.incident in ids for s in sightings)
 
 
 def _list_tested_estimates(

@@ -74,7 +74,8 @@ class IncidentSupervisor:
         self._unannounced_ids: set[str] = set()
         self._uncorrected_ids: set[str] = set()
         self._simulated_ids: set[str] = set()
-        self._active_copy_keys: set[str] = set()
+        self.active_copies: dict[str, Sighting] = {}
+        """By key, the lost sightings that another desk has shared, and that have not ended."""
         notices = () if outbox.is_simulated else outbox.notices.values()
         self._start_records = list(record_simulation_end(notices, log))
         self._outbox_lock = asyncio.Lock()
@@ -101,7 +102,8 @@ class IncidentSupervisor:
 
     def handle_sightings(self, sightings: Iterable[Sighting]) -> None:
         sightings = list(sightings)
-        self._active_copy_keys.difference_update(item.key for item in sightings)
+        for item in sightings:
+            self.active_copies.pop(item.key, None)
         self._board.add_sightings(sightings)
         if self._indexed_acceptances != self._logged_acceptances:
             self._index_acceptances()
@@ -135,10 +137,11 @@ class IncidentSupervisor:
         index, region_count = self._board.index, len(self._places.geography.layouts)
         for item in filter(None, (record.sighting for record in records)):
             is_new = not index.has_sighting(item.source.incident, item.region)
-            if item.region < region_count and (is_new or item.key in self._active_copy_keys):
-                self._board.add_sightings([replace_open_end(item, math.inf)])
-                keys = self._active_copy_keys
-                (keys.add if item.is_active else keys.discard)(item.key)
+            if item.region < region_count and (is_new or item.key in self.active_copies):
+                copy = self.active_copies[item.key] = replace_open_end(item, math.inf)
+                self._board.add_sightings([copy])
+                if not copy.is_active:
+                    del self.active_copies[item.key]
 
     def _index_known_sources(self) -> None:
         by_kind = self._log.by_kind

@@ -71,6 +71,7 @@ class Mirror:
         self._pending_receipts: list[Receipt] = []
         self._lost: list[defaultdict[int, list[Receipt]]] = [defaultdict(list) for _ in regions]
         self._lost_ids: set[tuple[int, str]] = set()
+        self._searched_sequences: dict[tuple[str, int], int] = {}
         self._pending_lost: list[Receipt] = []
         self._pending_witnesses: dict[int, LogPosition] = {}
         self._has_receipts = asyncio.Event()
@@ -224,6 +225,22 @@ class Mirror:
             for item in sightings
             if item.is_active == is_active and item.epoch < self.position.epochs[item.region]
         ]
+
+    async def find_ending(self, sighting: Sighting) -> Sighting | None:
+        """Return another desk's lost `sighting` as this log's later epochs end it, if they do."""
+        region, incident_id = sighting.region, sighting.source.incident
+        key, searched = (sighting.key, int(self.position.epochs[region])), self._searched_sequences
+        if key not in searched:
+            last = await self._find_last_decision(region, lambda item: item.epoch <= sighting.epoch)
+            searched[key] = last.sequence if last else 0
+        while searched[key] < self.sequences[region]:
+            last_sequence = min(searched[key] + PAGE_SIZE, int(self.sequences[region]))
+            for receipt in await self.read_receipts([(region, searched[key] + 1, last_sequence)]):
+                for item in update_sightings({incident_id: sighting}, receipt):
+                    if not item.is_active:
+                        return item
+            searched[key] = last_sequence
+        return None
 
     async def find_first_replacement(self, region: int, epoch: int) -> int:
         """Return the first sequence at which a log of the earlier `epoch` may differ from this.
