@@ -8,5 +8,6 @@
 - **Cost:** One more record for each lost incident.
 - **What also failed:** Only the desk that saw the incident ended the copy. A tester of the clients removed that desk's disk, and the copy
   stayed `active` under `clear`. Each desk now applies the later epochs of its own log to the copy, and shares that end.
+  Until then it also tells the region of that source, which the region would otherwise learn as background.
 - **Not fixed:** Once resolved, the incident stays `active` and `explained` until the region is clear, since no decision excludes its source.
 - **Test:** `tests/desk/test_lost_decisions.py`, `test_a_peer_lists_a_lost_threat_before_its_region_is_clear` and the test after it.

@@ -1,6 +1,6 @@
 # A refilled desk sent `opened` for a closed incident
 
-- **Found by:** an independent tester, as a lead. Shown with scripted decisions.
+- **Found by:** an independent tester, as a lead. Shown with scripted decisions; the fix was also run on a cluster.
 - **Symptom:** A desk lost its database within 5 minutes of an incident's end. The receiver got `opened` and `disposition` again, with new keys.
 - **Cause:** Each incident without a stored notice began with `opened`, and only those over 5 minutes old were skipped.
 - **Fix:** If it was closed by a record of another desk, or from before this start, only `disposition` is sent. That has the key of the first copy.

@@ -1,6 +1,6 @@
 # A known source quieted a threat that returned under a new id
 
-- **Found by:** an independent tester, as a lead. Shown with scripted decisions.
+- **Found by:** an independent tester, as a lead. Shown with scripted decisions; the fix was also run on a cluster.
 - **Symptom:** A visitor of a registered area was recorded as a threat, and lost its signal. Its return was `explained`, and under a recurring
   registration closed by itself.
 - **Cause:** A threat revokes only a registration that was made for its incident, and a region gives a returning source a new id.

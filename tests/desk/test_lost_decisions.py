@@ -203,6 +203,8 @@ def test_a_peer_ends_its_copy_without_the_desk_that_saw_it(
     records = list(first.desk.log.records)
     second.merge_records(records * is_copied_first)
     second.publish(*SHARED, *map(build_gap, range(11, 30)))
+    if is_copied_first:
+        assert wait_until(lambda: second.link.lost_sources, 20)[0] == (0, LOST[0].sources[0])
     sources = [build_source("0-30", first_s=3900, last_s=3910)] * is_found_again
     second.publish(build_decision(0, 30, *sources, epoch=1))
     second.merge_records(records)

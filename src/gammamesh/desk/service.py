@@ -244,7 +244,10 @@ class Desk:
         """A resumed region may be learning them as background. One goes out in each interval."""
         for turn in itertools.count():
             await asyncio.sleep(LOST_SOURCE_INTERVAL_S / self.clock.speed)
+            epochs, copies = self.mirror.position.epochs, self.supervisor.active_copies.values()
             sightings = self.mirror.list_lost_sightings(is_active=True)
+            sightings += (item for item in copies if item.epoch < epochs[item.region])
+            sightings.sort(key=lambda item: item.region)
             for region, group in itertools.groupby(sightings, lambda item: item.region):
                 if sources := [item.source for item in group if not item.source.is_moving]:
                     source = sources[turn % len(sources)]
