@@ -1,7 +1,12 @@
-# Two kinds of serial line are read as a wrong count (open)
+# Two kinds of serial line were read as a wrong count
 
 - **Found by:** independent testers of the clients and of the operator's tools, as leads.
-- **Symptom:** `ALARM THRESHOLD 500 CPS` is read as 500 counts. With a dot between thousands, `CPS: 2.000` is read as 2.
-- **Cause:** Each line is parsed alone, where these equal the valid `RATE 500 CPS` and a count with three decimals.
-- **Fix:** None was tried. The form of the counter's other lines would tell them apart.
-- **Test:** `test_a_line_unlike_the_others_gives_no_count` in `tests/runtime/test_instrument.py`, an expected failure.
+- **Symptom:** `ALARM THRESHOLD 500 CPS` was read as 500 counts. With a dot between thousands, `CPS: 2.000` was read as 2.
+- **Cause:** Each line was parsed alone, where these equal the valid `RATE 500 CPS` and a count with three decimals.
+- **Fix:** `LineParser` compares a line with the counter's earlier counts. New words before CPS give no reading until two consecutive lines have them.
+  `2.000` gives none after counts without decimals, until two consecutive lines have different values of that form.
+- **Rejected:** A list of words such as `threshold` would silence a counter that prints `OVER THRESHOLD 900 CPS` beside a source. The words after CPS
+  are not compared, because common counters change them with the rate.
+- **Cost:** A counter that changes those words loses one count, the first time.
+- **Limit:** A message before the first two counts, or one that is printed twice in succession, is still read as a count.
+- **Test:** The last two in `tests/runtime/test_instrument.py`.

@@ -7,18 +7,18 @@ import pytest
 
 from gammamesh.cli import coverage
 from gammamesh.planning.files.site_file import read_site
-from gammamesh.runtime.instrument.lines import parse_line
+from gammamesh.runtime.instrument.lines import LineParser
 
 
 @pytest.mark.parametrize("suffix", [" OK", ".0", " counts/s", " CPM = 91 380", " CPM 91 380"])
 def test_a_suffix_does_not_make_a_group_of_digits_a_field(suffix):
     with pytest.raises(ValueError, match="thousands"):
-        parse_line(f"CPS: 1 523{suffix}".encode())
+        LineParser().parse_line(f"CPS: 1 523{suffix}".encode())
 
 
 @pytest.mark.parametrize("field", ["100%", "100 %", "180 \N{MICRO SIGN}R/h"])
 def test_a_field_with_a_symbol_as_its_unit_is_no_group_of_digits(field):
-    assert parse_line(f"CPS: 31 {field}".encode()) == 31
+    assert LineParser().parse_line(f"CPS: 31 {field}".encode()) == 31
 
 
 @pytest.mark.parametrize(

@@ -151,7 +151,23 @@ def test_regular_lines_are_not_delayed_and_lost_ones_leave_a_gap():
     assert released_at.tolist() == [1.6, 2, 3, 7.6, 8, 9]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each line is parsed alone")
 @pytest.mark.parametrize("line", [b"ALARM THRESHOLD 500 CPS\n", b"CPS: 2.000\n"])
 def test_a_line_unlike_the_others_gives_no_count(line):
     assert parse_all([b"CPS: 998\n" * 10, line])[-1] == NO_READING
+
+
+@pytest.mark.parametrize(
+    ("lines", "expected"),
+    [
+        ("LOW LIMIT 5 CPS|HIGH LIMIT 500 CPS|CPS: 33|HIGH LIMIT 500 CPS", [-1, -1, 33, -1]),
+        ("HIGH CPS: 900|HIGH CPS: 950|CPS: 33|HIGH CPS: 800", [-1, 950, 33, 800]),
+        ("CPS: 900 HIGH|ab CPS: 33|1f CPS: 34", [900, 33, 34]),
+        ("|".join(f"{word} CPS: 9" for word in "uvwxyz"), [-1, -1, -1, -1, 9, 9]),
+        ("CPS: 2.000|CPS: 1.523|CPS: 3.000|CPS: 3.000|CPS: 998", [-1, -1, -1, -1, 998]),
+        ("CPS: 31.000|CPS: 29.000|CPS: 29.000|CPS: -1|CPS: 2.000", [-1, 29, 29, -1, 2]),
+    ],
+    ids=["messages", "new label", "other fields", "no fixed label", "thousands", "decimals"],
+)
+def test_a_counter_that_changes_its_lines_loses_only_the_first(lines, expected):
+    chunks = [b"CPS: 30\n" * 2, lines.replace("|", "\n").encode(), b"\n"]
+    assert parse_all(chunks)[2:] == expected

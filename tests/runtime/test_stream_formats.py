@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from gammamesh.model.reading import NO_READING
-from gammamesh.runtime.instrument.lines import parse_line
+from gammamesh.runtime.instrument.lines import LineParser
 from gammamesh.runtime.instrument.timing import BurstAssembler
 from tests.runtime.test_stream_conversion import SEEDS, convert, draw_counts, sum_window
 
@@ -66,14 +66,14 @@ def test_lines_that_a_gateway_polls_are_all_sent():
 )
 def test_a_line_with_two_counts_is_no_reading(line):
     with pytest.raises(ValueError, match="labelled CPS"):
-        parse_line(line)
+        LineParser().parse_line(line)
 
 
 @pytest.mark.parametrize(
     "line", [b"CPS: 31 cps", b'{"cps": 31, "unit": "cps"}', b'{"avg_cps": 29, "cps": 31}']
 )
 def test_other_mentions_of_cps_leave_the_count_readable(line):
-    assert parse_line(line) == 31
+    assert LineParser().parse_line(line) == 31
 
 
 def test_a_status_line_does_not_displace_a_count():
@@ -100,11 +100,11 @@ def test_a_passing_source_is_no_wrapping_total(strength_cps, speed_m_s, distance
 @pytest.mark.parametrize("line", [b"CPS: 1 523", b"cps=12 000, OK", b"CPS: 1 523 CPM: 91 380"])
 def test_a_count_with_a_space_between_its_groups_is_not_read_as_its_thousands(line):
     with pytest.raises(ValueError, match="thousands"):
-        parse_line(line)
+        LineParser().parse_line(line)
 
 
 @pytest.mark.parametrize(
     "suffix", [b"300 CPM", b"300cpm", b"400 V", b"1800", b"120.5", b"CPM: 300"]
 )
 def test_a_further_field_is_no_group_of_the_count(suffix):
-    assert parse_line(b"CPS: 5 " + suffix) == 5
+    assert LineParser().parse_line(b"CPS: 5 " + suffix) == 5

@@ -1,6 +1,7 @@
 """The line formats of counters: a bare number, or fields of which one is labelled CPS."""
 
 import re
+from collections import deque
 from collections.abc import Iterable, Iterator
 
 from gammamesh.model.reading import MAX_COUNT, NO_READING
@@ -20,14 +21,56 @@ GROUPED_COUNT = re.compile(rb"[1-9]\d{0,2} \d{3}(?:\.0*)?(?![\d.])(?!" + FIELD_U
 LABELLED_COUNT = re.compile(rb'(?<![a-z_])cps"?\s*[:=]|\d\s*cps')
 FIELD_SEPARATOR = re.compile(rb'[\s,;:="{}]+|(?<=\d)(?=cp[sm])')
 TIME_OF_DAY = re.compile(rb"\d\d:\d\d:\d\d\S*?(?=[\s,;])")
+LABEL_WORD = re.compile(rb"\b(?![a-f]+\b)[a-z]+\b")
+"""Hexadecimal digits may be a sequence number."""
+WHOLE_THOUSANDS = re.compile(rb"[1-9]\d{0,2}\.000")
+MAX_LABEL_COUNT = 8
+MAX_UNKNOWN_LINE_COUNT = 4
+"""Of consecutive lines with new labels, so many may be messages. Further ones are counts."""
 
 
 class OtherUnitError(ValueError):
     """The line has only values in other units than counts per second."""
 
 
-def parse_line(line: bytes) -> int:
-    """Return the count in `line`, or raise a ValueError that names the cause."""
+class LineParser:
+    """Parses one counter's lines, and refuses a count that is written unlike its other counts.
+
+    A line's label is the words before CPS. It is known once two consecutive counts have had it.
+    """
+
+    def __init__(self) -> None:
+        self._known_labels: deque[list[bytes]] = deque(maxlen=MAX_LABEL_COUNT)
+        self._previous_label: list[bytes] | None = None
+        self._unknown_count = 0
+        self._previous_text = b""
+        self._has_decimals = True
+
+    def parse_line(self, line: bytes) -> int:
+        """Return the count in `line`, or raise a ValueError that names the cause."""
+        text = _find_count(line)
+        previous_text, self._previous_text = self._previous_text, text
+        count = _parse_count(text)
+        self._check_label(LABEL_WORD.findall(line.lower().partition(b"cps")[0]))
+        if WHOLE_THOUSANDS.fullmatch(text):
+            self._has_decimals |= text != previous_text and previous_text.endswith(b".000")
+            if not self._has_decimals:
+                raise ValueError("the dot may separate thousands: earlier counts had no decimals")
+        elif count != NO_READING:
+            self._has_decimals = b"." in text
+        return count
+
+    def _check_label(self, label: list[bytes]) -> None:
+        if label == self._previous_label and label not in self._known_labels:
+            self._known_labels.append(label)
+        self._previous_label = label
+        is_known = label in self._known_labels or not self._known_labels
+        self._unknown_count = 0 if is_known else self._unknown_count + 1
+        if 0 < self._unknown_count <= MAX_UNKNOWN_LINE_COUNT:
+            raise ValueError("the words before CPS differ from those of the counter's counts")
+
+
+def _find_count(line: bytes) -> bytes:
     if len(line) > MAX_LINE_BYTES:
         raise ValueError(f"the line exceeds {MAX_LINE_BYTES} bytes; check --baud")
     line = line.lower()
@@ -36,7 +79,10 @@ def parse_line(line: bytes) -> int:
         raise ValueError("more than one number is labelled CPS")
     if assignment and GROUPED_COUNT.match(line, assignment.start(1)):
         raise ValueError("the number after the count may be its group of thousands")
-    text = assignment[1] if assignment else line if NUMBER.fullmatch(line) else _find_field(line)
+    return assignment[1] if assignment else line if NUMBER.fullmatch(line) else _find_field(line)
+
+
+def _parse_count(text: bytes) -> int:
     if not NUMBER.fullmatch(text) or not NO_READING <= (value := float(text)) <= MAX_COUNT:
         raise ValueError(f"expected a count from 0 to {MAX_COUNT}, or {NO_READING}")
     if not value.is_integer():
@@ -68,7 +114,7 @@ def parse_counts(chunks: Iterable[bytes]) -> Iterator[list[int]]:
     An invalid line is NO_READING. A line in other units stands for no second, since some counters
     print one beside each count.
     """
-    invalid_count, has_seen_count = 0, False
+    parser, invalid_count, has_seen_count = LineParser(), 0, False
     for lines in _split_lines(chunks):
         counts = []
         for line in lines:
@@ -76,7 +122,7 @@ def parse_counts(chunks: Iterable[bytes]) -> Iterator[list[int]]:
                 counts.append(NO_READING)
                 continue
             try:
-                counts.append(parse_line(line))
+                counts.append(parser.parse_line(line))
                 has_seen_count = True
             except ValueError as error:
                 if not isinstance(error, OtherUnitError):
