@@ -20,6 +20,10 @@ That missed a wrap between two files or blocks, where hourly rotation puts every
 lost a source to it. `ClockUsage` takes the times of the whole log, in any order. It refuses one that has only the hours 1 to 12 and no AM or PM,
 if a 12-hour clock would close a gap to within one step between rows. A 24-hour log with exactly such a gap is refused too.
 
+A log from noon until after midnight still passed, if 01:00 began a file: its noon hour sorts right after 11:59 PM, so no gap began there.
+The last row before the wrap now counts, whatever follows it. A log that lies within one half day, or is exactly 00:00 to 12:00 in
+several files, has the same times as a valid one, and is read on a 24-hour clock.
+
 ## What failed
 
 - Testing a block's distinct times refused valid files: unordered rows, a table by detector that lacks one row, and loggers 1 s apart.

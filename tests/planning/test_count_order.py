@@ -80,6 +80,7 @@ def read_files(directory, pattern, *file_minutes):
         (range(720, 780), range(780, 840)),
         (range(780, 840), range(720, 780)),
         (range(1380, 1470),),
+        (range(720, 780), range(780, 1470)),
         (range(1380, 1440), range(1440, 1500), range(1500, 1560)),
     ],
 )

@@ -51,14 +51,16 @@ class ClockUsage:
         steps_s = np.diff(times_s)
         is_gap = steps_s > MAX_STEP_S
         step_s = steps_s[~is_gap].max(initial=0)
-        starts_s, ends_s = times_s[np.append(True, is_gap)], times_s[np.append(is_gap, True)]
+        starts_s = times_s[np.append(True, is_gap)]
         for noon_s, location in self._locations.items():
             # 12:59 is followed by 01:00 of the same day, and 11:59 by 12:00 of the next.
             for wrap_s, jump_s in ((noon_s + HOUR_S, -HALF_DAY_S), (noon_s, 2 * HALF_DAY_S)):
-                before = ends_s.searchsorted(wrap_s) - 1
+                # The rows of the noon hour sort after 11:59, so no gap need follow that.
+                run = starts_s.searchsorted(wrap_s) - 1
+                before_s = times_s[times_s.searchsorted(wrap_s) - 1]
                 after = starts_s.searchsorted(wrap_s + jump_s)
-                is_pair = before >= 0 and after not in (before, len(starts_s))
-                if is_pair and starts_s[after] - jump_s - ends_s[before] <= step_s:
+                is_pair = run >= 0 and after not in (run, len(starts_s))
+                if is_pair and starts_s[after] - jump_s - before_s <= step_s:
                     raise InputError(
                         f"{location}: the times of this day wrap between the hours 12 and 1, or "
                         "at midnight, as a 12-hour clock does; write AM or PM, or hours from 0 to "
