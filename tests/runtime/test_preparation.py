@@ -12,9 +12,11 @@ from gammamesh.model.config.desk import DeskConfig
 from gammamesh.model.config.storage import StorageConfig
 from gammamesh.model.errors import InputError
 from gammamesh.planning.deployment.plan_files import read_calibration
+from gammamesh.planning.files.site_file import read_site, write_site
 from gammamesh.planning.topology.regions import plan_regions
 from gammamesh.runtime import preparation
 from gammamesh.runtime.clock import SiteClock
+from gammamesh.simulator.cluster import Cluster, LaunchOptions
 from gammamesh.simulator.ground_truth.layouts import generate_site
 from gammamesh.storage.database import NodeDatabase
 from tests.storage.history import History
@@ -75,3 +77,30 @@ def test_resuming_with_another_configuration_is_refused(tmp_path):
     changed = dataclasses.replace(inputs, config=Config(desk=DeskConfig(escalation_s=5)))
     with pytest.raises(InputError, match="another site, --config"):
         preparation.read_earlier_plans(tmp_path, changed, 3)
+
+
+def test_a_cluster_whose_masts_are_missing_value_markers_resumes_without_them(tmp_path):
+    site = dataclasses.replace(generate_site("grid", 9, 1), masts=("NULL",) * 7 + ("m", "m"))
+    write_site(tmp_path / "site.csv", site)
+    released = preparation.SiteInputs(
+        site=site, config=Config(), first_s=0, start_s=0, read_calibration_counts=None
+    )
+    directory = tmp_path / "plan"
+    plans = preparation.plan_cluster(directory, released, 3, 1.0)
+    preparation.write_manifest(directory, released, plans, 7)
+    inputs = dataclasses.replace(released, site=read_site(tmp_path / "site.csv"))
+    options = LaunchOptions(
+        directory=tmp_path,
+        node_count=3,
+        speed=1.0,
+        port=None,
+        duration_s=None,
+        record_history=False,
+        detector_arguments=[],
+    )
+    for _ in range(2):
+        assert Cluster(inputs, options).start_s == 7
+    plans, _ = preparation.read_earlier_plans(directory, inputs, 3)
+    layouts = [replica.layout for plan in plans for replica in plan.replicas]
+    layouts += [layout for plan in plans if plan.desk for layout in plan.desk.layouts]
+    assert {spec.mast for layout in layouts for spec in layout.detectors} == {"", "m"}

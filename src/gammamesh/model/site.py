@@ -16,6 +16,7 @@ class Site:
 
     `efficiency`, `masts`, `places` and `yards` are None if the site file lacks those columns.
     If it lacks a height column, `has_heights` is False and `height_m` holds the default.
+    `stated_masts` keeps the markers of a missing value, such as NULL, which are empty in `masts`.
     """
 
     ids: tuple[str, ...]
@@ -28,6 +29,7 @@ class Site:
     places: tuple[str, ...] | None = None
     yards: tuple[bool, ...] | None = None
     has_heights: bool = True
+    stated_masts: tuple[str, ...] | None = None
 
     def build_spec(self, row: int, index: int, region: int) -> "DetectorSpec":
         """Return the detector in site file row `row`."""

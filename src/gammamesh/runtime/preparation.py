@@ -8,12 +8,13 @@ import signal
 import socket
 from collections.abc import Callable
 from contextlib import closing, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import chain
 from pathlib import Path
 
 import msgspec
 import numpy as np
+from msgspec import structs
 from numpy.typing import NDArray
 
 from gammamesh.engine.calibration_merging import merge_calibrations
@@ -35,9 +36,11 @@ from gammamesh.planning.deployment.plan_files import (
     read_record,
     write_calibration,
     write_deployment,
+    write_plans,
     write_record,
 )
 from gammamesh.planning.deployment.planner import plan_deployment
+from gammamesh.planning.files.site_columns import parse_mast
 from gammamesh.region.archive import read_last_time_s
 from gammamesh.runtime import resources
 from gammamesh.runtime.clock import SiteClock
@@ -180,8 +183,11 @@ def read_earlier_plans(
         return None
     manifest = read_record(directory / MANIFEST_FILE_NAME, Manifest)
     plans = tuple(read_process_plan(directory, name) for name in manifest.process_names)
-    digest = _compute_digest(directory, inputs, plans)
-    if manifest.digest != digest or _find_desk(plans).config != inputs.config:
+    # Earlier releases took a marker of a missing value for the name of a mast.
+    as_stated = replace(inputs, site=replace(inputs.site, masts=inputs.site.stated_masts))
+    variants = (inputs, as_stated) if inputs.site.stated_masts else (inputs,)
+    digests = [_compute_digest(directory, variant, plans) for variant in variants]
+    if manifest.digest not in digests or _find_desk(plans).config != inputs.config:
         raise InputError(
             f"{directory.parent}: holds a cluster with another site, --config or --calibration-s; "
             "pass the same ones to resume it, or choose a new --data directory"
@@ -197,6 +203,30 @@ def read_earlier_plans(
                 "is that process still running?"
             )
     return plans, manifest.end_s
+
+
+def remove_missing_masts(
+    directory: Path, plans: tuple[ProcessPlan, ...]
+) -> tuple[ProcessPlan, ...]:
+    """Rewrite the `plans` in which an earlier release made a mast of a marker such as NULL."""
+
+    def correct_layout(layout: RegionLayout) -> RegionLayout:
+        specs = (structs.replace(spec, mast=parse_mast(spec.mast)) for spec in layout.detectors)
+        return structs.replace(layout, detectors=tuple(specs))
+
+    def correct_plan(plan: ProcessPlan) -> ProcessPlan:
+        desk = plan.desk
+        if desk is not None:
+            desk = structs.replace(desk, layouts=tuple(map(correct_layout, desk.layouts)))
+        replicas = (
+            structs.replace(replica, layout=correct_layout(replica.layout))
+            for replica in plan.replicas
+        )
+        return structs.replace(plan, desk=desk, replicas=tuple(replicas))
+
+    corrected = tuple(map(correct_plan, plans))
+    write_plans(directory, [new for new, old in zip(corrected, plans, strict=True) if new != old])
+    return corrected
 
 
 def find_resume_time(data_directories: list[Path], clock: SiteClock) -> int:

@@ -235,6 +235,7 @@ class Cluster:
                     f"time {start_s} s; choose a new --data directory"
                 )
             report_progress(f"Resuming the cluster in {self._directory}")
+            plans = preparation.remove_missing_masts(directory, plans)
         preparation.write_manifest(directory, inputs, plans, start_s)
         return plans, start_s
 

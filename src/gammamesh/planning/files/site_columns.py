@@ -189,6 +189,11 @@ def read_columns(table: Table, names: ColumnNames, mapping: Mapping[str, str]) -
     return result
 
 
+def parse_mast(text: str) -> str:
+    """Return the empty string if `text` marks a missing value."""
+    return "" if text.casefold() in MISSING_MASTS else text
+
+
 def _read_header_factor(name: str, header: str) -> float:
     """Return the factor of the last unit of field `name` among the words of `header`, or 1."""
     factors = dict(CELL_UNITS[name])
@@ -261,8 +266,6 @@ def _parse_boolean(table: Table, line: int, name: str, cell: str) -> bool:
 
 def _parse_text(table: Table, line: int, name: str, cell: str) -> str:
     text = unescape_formula(" ".join(cell.split()))
-    if name == "mast" and text.casefold() in MISSING_MASTS:
-        return ""
     if len(text) > MAX_TEXT_LENGTH:
         raise table.build_error(line, f"{name} is longer than {MAX_TEXT_LENGTH} characters")
     if "\N{REPLACEMENT CHARACTER}" in text:

@@ -19,6 +19,7 @@ from gammamesh.planning.files.site_columns import (
     SiteColumns,
     is_site_header,
     is_survey_header,
+    parse_mast,
     read_columns,
 )
 from gammamesh.planning.files.table import Table, apply_mapping, escape_formula, open_table
@@ -86,10 +87,11 @@ def read_site(
         height_m=numbers.get("height_m", np.full(len(x), DEFAULT_HEIGHT_M)),
         crs=target_crs,
         efficiency=numbers.get("efficiency"),
-        masts=texts.get("mast"),
+        masts=tuple(map(parse_mast, texts.get("mast", ()))) or None,
         places=texts.get("place"),
         yards=tuple(parsed.yards) or None,
         has_heights="height_m" in numbers,
+        stated_masts=texts.get("mast"),
     )
     _check_extent(table, site, parsed.id_lines)
     if not ("efficiency" in (columns or {}) or is_survey_header(table)):
