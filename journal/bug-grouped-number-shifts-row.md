@@ -19,7 +19,6 @@ fills a later column than such rows do, and has two adjacent numbers. The row is
 Under a header that ends with a delimiter, the longer row must have `d,ddd`, starting in a column that is read. If every row that exceeds the
 header has one, all count as shifted: in a site file if they have a third adjacent number, and in a count file if the leading
 cell repeats as thousands do. This also refuses a valid site whose rows all look like `a,100,200,4,`; the message names the trailing delimiter.
-With a numeric id, `7,512,HIGH,` among `7,301,` may be a shifted row, so it is skipped and reported.
 
 ## What failed
 

@@ -276,3 +276,24 @@ def test_a_site_with_trailing_delimiters_is_read(directory, lines):
     path = directory / "site.csv"
     path.write_text("\n".join(lines))
     assert read_site(path).x_m.tolist() == [100, 140]
+
+
+@pytest.mark.parametrize("delimiter", ",;\t")
+@pytest.mark.parametrize("fields", ["", "412,", "OK,"])
+def test_a_flag_after_adjacent_counts_loses_no_row(directory, delimiter, fields):
+    header = f"time_s,d0,d1,{'state,' * bool(fields)}status"
+    rows = [f"{index},{300 + 7 * index},{310 + index},{fields}" for index in range(10)]
+    rows[4] = f"4,655,610,{fields}HIGH,"
+    lines = [line.replace(",", delimiter) for line in (header, *rows)]
+    reader, readings = read_lines(directory, *lines)
+    assert {655, 610} <= {reading.value for reading in readings}
+    assert not any("skipped" in note for note in reader.notes)
+
+
+@pytest.mark.parametrize("cells", ["1,523,HIGH,", "1,523,,"])
+def test_a_grouped_count_before_a_flag_is_reported(directory, cells):
+    rows = [f"{row},," for row in list_rows()]
+    rows[4] = f"{FIRST_S + 4},d0,{cells}"
+    reader, readings = read_lines(directory, f"{LONG_HEADER},status,note", *rows)
+    assert len(readings) == 9
+    assert "line 6: 6 cells" in reader.notes[0]

@@ -8,10 +8,10 @@ import zlib
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cache, cached_property
 from pathlib import Path
 from statistics import median_low
-from typing import NamedTuple, TextIO
+from typing import Literal, NamedTuple, TextIO
 
 import numpy as np
 
@@ -28,10 +28,13 @@ NAME_PUNCTUATION_PATTERN = re.compile(r"[\W_]+")
 MISSING_MARKERS = ("", "-", "na", "n/a", "#n/a", "nan", "null", "none", "\\n")
 FORMULA_PATTERN = re.compile(r"'*[=+\-@]")
 ADJACENT_NUMBERS_PATTERN = re.compile(r"(^|,)[-+.\d]+,[-+.\d]")
+NUMBER_START_PATTERN = re.compile(r"[-+.]?\d")
+MAX_SAMPLE_ROW_COUNT = 100
 GROUPED_NUMBER_PATTERN = re.compile(r"-?[1-9]\d{0,2},\d{3}(\.\d+)?")
 THREE_NUMBERS_PATTERN = re.compile(r"(,[-+.\d]+){3},")
 """Two coordinates and a further number. A row with fewer has no cell to spare for a group."""
 
+CellKind = Literal["empty", "marker", "number", "text"]
 Row = tuple[int, list[str]]
 """(line number, cells without surrounding whitespace)."""
 ColumnNames = Mapping[str, tuple[str, ...]]
@@ -243,7 +246,8 @@ def count_cells(
     """Return each row's number of cells, without mere trailing delimiters past the header.
 
     An unquoted "1,523" leaves two adjacent numbers, makes its row longer than the header and other
-    rows, and fills a later column than those do. The shortest tenth may be cut rows.
+    rows, and fills a later column than those do. The shortest tenth may be cut rows. It also moves
+    a number or text into a column that has none in those rows, unlike an optional last text.
     Where the header or the other rows are as long, it must start in one of `number_columns`. If
     all rows that exceed the header have one there, `can_be_grouped` decides on their cells.
     """
@@ -251,6 +255,10 @@ def count_cells(
     shapes = [(len(cells), len(_strip_empty_cells(cells))) for _, cells in rows]
     counts = sorted(count for count, _ in shapes if count >= width) or [width]
     usual_count = counts[len(counts) // 10]
+    usual_rows = [cells for _, cells in rows if len(cells) == usual_count][:MAX_SAMPLE_ROW_COUNT]
+    list_kinds = cache(
+        lambda: [set(map(_classify_cell, cells)) for cells in zip(*usual_rows, strict=True)]
+    )
     filled_counts = [filled for count, filled in shapes if count == usual_count]
     usual_filled = min(median_low(filled_counts or [width]), width)
 
@@ -264,12 +272,32 @@ def count_cells(
     for (_, cells), (count, filled) in zip(rows, shapes, strict=True):
         is_longer = count > usual_count and filled > usual_filled
         if count > table.header_cell_count:
-            has_numbers = is_longer and ADJACENT_NUMBERS_PATTERN.search(",".join(cells))
-            is_shifted = is_all_grouped or bool(has_numbers)
+            is_shifted = is_all_grouped or (
+                is_longer
+                and table.delimiter == ","
+                and ADJACENT_NUMBERS_PATTERN.search(",".join(cells)) is not None
+                and not _is_aligned(cells, list_kinds())
+            )
         else:
             is_shifted = is_longer and is_grouped(cells)
         cell_counts.append(count if is_shifted or filled > width else min(count, width))
     return cell_counts
+
+
+def _classify_cell(cell: str) -> CellKind:
+    if cell.casefold() in MISSING_MARKERS:
+        return "marker" if cell else "empty"
+    return "number" if NUMBER_START_PATTERN.match(cell) else "text"
+
+
+def _is_aligned(cells: list[str], column_kinds: list[set[CellKind]]) -> bool:
+    """Return whether each of `cells` suits the kinds that other rows have in its column."""
+    return not any(
+        (kind == "number" and ("number" not in kinds or "text" in kinds))
+        or (kind == "text" and "number" in kinds)
+        or (kind == "marker" and kinds == {"empty"})
+        for kind, kinds in zip(map(_classify_cell, cells), column_kinds, strict=False)
+    )
 
 
 def _strip_empty_cells(cells: list[str]) -> list[str]:
