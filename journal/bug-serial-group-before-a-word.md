@@ -5,3 +5,4 @@
 - **Cause:** Any word passed for the second number's own unit, and no symbol did.
 - **Fix:** Only a known unit that labels no third number makes it a further field. With any other, the line gives no reading.
 - **Test:** The first two in `tests/planning/test_misread_inputs.py`.
+- **Regression:** A further tester showed that `CPS: 5 326 CPM 2.12 uSv/h` then gave no reading. A unit labels no third number if that, and each later one, has its own known unit.

@@ -10,13 +10,35 @@ from gammamesh.planning.files.site_file import read_site
 from gammamesh.runtime.instrument.lines import LineParser
 
 
-@pytest.mark.parametrize("suffix", [" OK", ".0", " counts/s", " CPM = 91 380", " CPM 91 380"])
+@pytest.mark.parametrize(
+    "suffix",
+    [
+        " OK",
+        ".0",
+        " counts/s",
+        " CPM = 91 380",
+        " CPM 91 380",
+        " CPM 91380 uSv/h 5.2",
+        " CPM 91380 OK",
+        " F",
+    ],
+)
 def test_a_suffix_does_not_make_a_group_of_digits_a_field(suffix):
     with pytest.raises(ValueError, match="thousands"):
         LineParser().parse_line(f"CPS: 1 523{suffix}".encode())
 
 
-@pytest.mark.parametrize("field", ["100%", "100 %", "180 \N{MICRO SIGN}R/h"])
+@pytest.mark.parametrize(
+    "field",
+    [
+        "100%",
+        "100 %",
+        "180 \N{MICRO SIGN}R/h",
+        "326 CPM 2.12 uSv/h",
+        "420 V 23 C",
+        "120 nSv/h 25\N{DEGREE SIGN}C 40%",
+    ],
+)
 def test_a_field_with_a_symbol_as_its_unit_is_no_group_of_digits(field):
     assert LineParser().parse_line(f"CPS: 31 {field}".encode()) == 31
 

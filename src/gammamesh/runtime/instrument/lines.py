@@ -15,9 +15,11 @@ LINE_END = re.compile(rb"[\r\n]")
 NUMBER = re.compile(rb"[-+]?\d+(?:\.\d*)?(?:e[-+]?\d+)?")
 UNIT = re.compile(rb"cp[sm]|\S{0,2}(?:sv|r|gy)/hr?")
 ASSIGNMENT = re.compile(rb'(?<![a-z_])cps"?\s*[:=]\s*"?(\S*?)(?:["};\s]|,(?!\d)|$)')
-FIELD_UNIT = rb" ?(?:%|(?:cpm|m?v|\S{0,2}(?:sv|r|gy)/hr?)(?![a-z])(?!\s*[:=]| \d))"
-GROUPED_COUNT = re.compile(rb"[1-9]\d{0,2} \d{3}(?:\.0*)?(?![\d.])(?!" + FIELD_UNIT + rb")")
-"""A second number is a further field if it is fractional, or has a unit that labels no third."""
+FIELD_UNIT = rb"(?:cpm|m?v|\S{0,2}(?:sv|r|gy)/hr?)(?![a-z])"
+LATER_FIELD = rb" \d[\d.]* ?(?:%|(?:(?:\xc2?\xb0|deg ?)?[cf]|hpa)(?![a-z])|" + FIELD_UNIT + rb")"
+FURTHER_FIELDS = rb" ?(?:%|" + FIELD_UNIT + rb"(?:" + LATER_FIELD + rb")*(?!\s*[:=]| \d))"
+GROUPED_COUNT = re.compile(rb"[1-9]\d{0,2} \d{3}(?:\.0*)?(?![\d.])(?!" + FURTHER_FIELDS + rb")")
+"""A second number is a further field if it is fractional, or it and the later ones have units."""
 LABELLED_COUNT = re.compile(rb'(?<![a-z_])cps"?\s*[:=]|\d\s*cps')
 FIELD_SEPARATOR = re.compile(rb'[\s,;:="{}]+|(?<=\d)(?=cp[sm])')
 TIME_OF_DAY = re.compile(rb"\d\d:\d\d:\d\d\S*?(?=[\s,;])")
