@@ -8,6 +8,10 @@
   Both figures are now 0. A split or a small move in that revision is refused, because the engine would continue the level through it.
 - **Cost:** An exercise on live counts also ends with new backgrounds. A region that relearns all its levels is slower at first than a new one:
   a source that came after 700 s had no alarm within 200 s in 8 of 30 seeds, against 0.
-- **Still open:** The engine compares the new levels with the simulated ones, which made an `unverified` item in 50 of 50 seeds.
-  Without that comparison it was 3 of 30. For the same reason an incident that is open at the change stays open: in 8 of 8 seeds, against 1 before.
+- **Second fix:** The engine still compared the new levels with the simulated ones. That made an `unverified` item in 50 of 50 seeds, and kept an open
+  exercise incident open in 8 of 8, which the desks then report as `Actual`. The plan now marks those slots `is_simulated`, and they are no predecessors.
+  A source that rests on them ends, and its position is `unverified`, unless the differences between the new levels show it.
+  On seeds from 3631000, 0 of 10 sites without a source have an item, and 0 of 50 incidents of 5 to 300 cps stay open or get a successor.
+- **Its cost:** A real source that stands through the change keeps its incident in 19 of 20 cases if the detectors restart together, and in 1 of 10 if they
+  do so over 200 s. It is otherwise `unverified`. A detector's entry in a plan has one more field, which earlier releases ignore.
 - **Test:** `tests/planning/test_simulated_backgrounds.py`.

@@ -42,12 +42,10 @@ def test_real_levels_raise_no_alarm_and_hide_no_source(tmp_path, real_count, lev
     assert min(times_s, default=0) >= 1600
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are compared with the old ones")
 def test_real_levels_make_no_unverified_item(tmp_path):
     assert not any(item.unverified for item in replay_takeover(tmp_path, 0, 30))
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the old levels are taken for the same mount's")
 def test_an_exercise_incident_ends_when_real_detectors_take_over(tmp_path):
     generator = np.random.default_rng(3591300)
     layout = plan_site(tmp_path, 0)
@@ -62,7 +60,9 @@ def test_an_exercise_incident_ends_when_real_detectors_take_over(tmp_path):
     counts = np.full((300, 128), NO_READING, np.int32)
     counts[:, 64:] = generator.poisson(30 * generator.lognormal(0, 0.15, 64), (300, 64))
     monitor.add_counts(1300, counts)
-    assert any(not item.sources for item in monitor.advance(1599))
+    last = monitor.advance(1599)[-1]
+    assert not last.sources
+    assert last.unverified
 
 
 def replay_takeover(tmp_path, real_count, level_cps):

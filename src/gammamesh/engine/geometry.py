@@ -76,6 +76,7 @@ class Geometry:
         self.active = np.array([not spec.retired for spec in specs])
         self.own = self.active & np.array([spec.region == layout.region for spec in specs])
         self.is_yard = self.active & np.array([spec.is_yard for spec in specs])
+        self.is_simulated = ~self.active & np.array([spec.is_simulated for spec in specs])
         heights_m = self.positions[:, 2]
         if self.spacing_m < np.median(heights_m):
             np.minimum(heights_m, TEST_FIELD_HEIGHT_SPACINGS * self.spacing_m, out=heights_m)

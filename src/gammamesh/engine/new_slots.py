@@ -1,7 +1,8 @@
 """Keeps sources out of the first level of a slot that a plan revision has added.
 
 The level is learned net of the accepted changes. A slot's *predecessor* is the nearest retired
-slot, whose level shows a source that arrived or left while neither of the two reported.
+slot, whose level shows a source that arrived or left while neither of the two reported. A
+simulated slot is none.
 """
 
 import math
@@ -121,7 +122,8 @@ class NewSlots:
         distances = np.sqrt(geometry.compute_squared_distances_m2(positions[slots]))
         distances /= geometry.spacing_m
         is_near = distances < PREDECESSOR_SPACINGS
-        is_near &= ~geometry.active & (state.prior[REFERENCE] > 0)
+        self._is_measured = (state.prior[REFERENCE] > 0) & ~geometry.is_simulated
+        is_near &= ~geometry.active & self._is_measured
         self._has_predecessor = is_near.any(axis=1)
         differences = np.linalg.norm(positions[slots, None] - positions, axis=2)
         self._predecessors = np.where(is_near, differences, np.inf).argmin(axis=1)
@@ -159,8 +161,8 @@ class NewSlots:
         Its position is listed, because the new levels may just be lower than their predecessors'.
         `states` and `outputs` [bins, rows, slots] are the smoother's after each bin.
         """
-        state, slots, rows = self._state, self._slots, self._has_predecessor
-        if not rows.any():
+        state, slots, is_simulated = self._state, self._slots, self._geometry.is_simulated
+        if not (self._has_predecessor.any() or is_simulated.any()):
             return []
         expected_cps = self._predict_backgrounds(states, rates_cps)
         variances = self._compute_variances(states, rates_cps)
@@ -182,7 +184,10 @@ class NewSlots:
             indexes = slice(max(first - 1, 0), first + 2)
             drops = outputs[indexes, SCORE] @ excess + outputs[indexes, INFORMATION] @ excess**2 / 2
             nats -= max(drops.min(), 0)
-            if nats > DEPARTURE_NATS and change.start[1] <= state.edges_s[first]:
+            has_left = nats > DEPARTURE_NATS
+            if is_simulated[np.where(state.prior[REFERENCE] > 0, excess, 0).argmax()]:
+                has_left = self._measure_presence(excess[slots], rates_cps) < RISE_NATS
+            if has_left and change.start[1] <= state.edges_s[first]:
                 first_s = max(int(state.edges_s[indexes.start]), change.start[1])
                 departures.append((track, (first_s, int(state.edges_s[first + 1]))))
                 self._list_point(track.estimate.point)
@@ -206,6 +211,13 @@ class NewSlots:
         )
         return backgrounds_cps
 
+    def _measure_presence(self, excess_cps: Floats, rates_cps: Floats) -> float:
+        """Return the log odds that `rates_cps` hold `excess_cps`, from their differences alone."""
+        efficiency = self._geometry.efficiency[self._slots]
+        absent_cps, present_cps = rates_cps / efficiency, (rates_cps - excess_cps) / efficiency
+        variance = (SITING_SD * np.median(absent_cps)) ** 2
+        return float(len(rates_cps) * (absent_cps.var() - present_cps.var()) / (2 * variance))
+
     def _average_bins(self, values: Floats) -> Floats:
         means: Floats = np.average(values, axis=0, weights=self._exposures_s)
         return means
@@ -214,7 +226,7 @@ class NewSlots:
         """Return the predecessors' rates without any excess, or else the region's median."""
         efficiency = self._geometry.efficiency
         known_cps = states[:, LEVEL] + states[:, FIELD] * states[:, RESPONSE]
-        nominal_cps = (known_cps[-1] / efficiency)[self._state.prior[REFERENCE] > 0]
+        nominal_cps = (known_cps[-1] / efficiency)[self._is_measured]
         return np.where(
             self._has_predecessor,
             self._scales * self._average_bins(known_cps[:, self._predecessors]),

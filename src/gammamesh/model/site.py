@@ -54,7 +54,8 @@ class DetectorSpec(Struct, frozen=True, array_like=True, gc=False):
     reused: moving a detector retires its index and assigns a new one under the same `id`.
     `region` owns its readings. `efficiency` is its sensitivity relative to a nominal detector.
     Detectors with the same non-empty `mast` can fail together. `place` is text for responders.
-    `is_yard` is whether it stands in a container yard.
+    `is_yard` is whether it stands in a container yard. `is_simulated` marks a retired slot whose
+    counts were an exercise's, so that they say nothing about its successor's.
     """
 
     index: int
@@ -68,6 +69,7 @@ class DetectorSpec(Struct, frozen=True, array_like=True, gc=False):
     mast: str = ""
     place: str = ""
     is_yard: bool = False
+    is_simulated: bool = False
 
 
 class RegionLayout(Struct, frozen=True):

@@ -94,7 +94,7 @@ def revise_network(
                     _check_reset(spec, previous[spec.id])
                 index_count += 1
             active.append(spec)
-    layouts = _revise_slots(network, layouts, active)
+    layouts = _revise_slots(network, layouts, active, reset_ids)
     topologies = [_revise_links(network, layout, should_relink) for layout in layouts]
     revision = network.revision + 1
     revised = structs.replace(
@@ -280,7 +280,10 @@ def _split_regions(
 
 
 def _revise_slots(
-    network: Network, layouts: list[RegionLayout], active: list[DetectorSpec]
+    network: Network,
+    layouts: list[RegionLayout],
+    active: list[DetectorSpec],
+    reset_ids: Collection[str],
 ) -> list[RegionLayout]:
     """Return `layouts` with departed detectors retired, new ones appended, and their neighbors."""
     active_specs = {spec.index: spec for spec in active}
@@ -290,7 +293,10 @@ def _revise_slots(
     for layout, own in zip(layouts, group_indexes(owners, len(layouts)), strict=True):
         halo = select_halo(tree, owners, layout.region, layout.bounds_m, network.config.planner)
         kept = [
-            active_specs.get(spec.index) or structs.replace(spec, retired=True)
+            active_specs.get(spec.index)
+            or structs.replace(
+                spec, retired=True, is_simulated=spec.is_simulated or spec.id in reset_ids
+            )
             for spec in layout.detectors
         ]
         first_index = network.index_count if kept else 0
