@@ -65,6 +65,22 @@ def test_a_replaced_nodes_region_key_is_revoked(tmp_path):
     assert read_keys() == ([region_key], tag_keys)
 
 
+def test_the_rerun_of_an_interrupted_replacement_keeps_the_key_in_use(tmp_path, monkeypatch):
+    def fail(*_):
+        raise MemoryError
+
+    run_plan("plan --local")
+    (running,) = read_processes(tmp_path)["node-0"].replicas
+    command = "plan --revise --replace node-1 --detector-keys required"
+    with monkeypatch.context() as patch, pytest.raises(MemoryError):
+        patch.setattr("gammamesh.cli.plan.clear_restarts", fail)
+        run_plan(command)
+    output = run_plan(command)
+    (revised,) = read_processes(tmp_path)["node-0"].replicas
+    assert running.region_key in revised.earlier_region_keys
+    assert "--detector-keys required" in output
+
+
 def test_settings_that_a_revision_omits_are_kept(tmp_path):
     (tmp_path / "first.toml").write_text(
         "storage.retention_days = 365\nplanner.halo_m = 99\ndesk.webhook_url = 'https://a.test/k'"

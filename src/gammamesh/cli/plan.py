@@ -33,7 +33,12 @@ from gammamesh.planning.deployment.placement import (
     sort_pinned_nodes,
 )
 from gammamesh.planning.deployment.planner import pause_garbage_collection, plan_network
-from gammamesh.planning.deployment.restarts import clear_restarts, list_stored_splits, record_splits
+from gammamesh.planning.deployment.restarts import (
+    clear_restarts,
+    list_pending_restarts,
+    list_stored_splits,
+    record_splits,
+)
 from gammamesh.planning.deployment.summary import (
     describe_arrivals,
     describe_calibration_peaks,
@@ -158,7 +163,9 @@ def run_command(
             reset_ids=real_ids,
         )
         if detector_keys:
-            network = _revise_detector_keys(network, detector_keys)
+            detector_names = set(previous.placement.detector_names.values())
+            can_revoke = detector_names.isdisjoint(list_pending_restarts(directory))
+            network = _revise_detector_keys(network, detector_keys, can_revoke)
         _check_changes(site_path, changes, len(previous.placement.detector_names), force)
         _check_unit(previous.network.config, network.config, force)
         _print_lines(describe_changes(previous, network, changes), template)
@@ -254,15 +261,18 @@ def _check_unit(old: Config, new: Config, force: bool) -> None:
         )
 
 
-def _revise_detector_keys(network: Network, stage: DetectorKeys) -> Network:
-    """Nodes restart before detectors, so any other step would cut the detectors off meanwhile."""
+def _revise_detector_keys(network: Network, stage: DetectorKeys, can_revoke: bool) -> Network:
+    """Nodes restart before detectors, so any other step would cut the detectors off meanwhile.
+
+    `can_revoke` is False if detectors lack the newest keys, because a revision was interrupted.
+    """
     current = network.detector_keys
     if stage not in (current, current.next_stage):
         raise InputError(
             f"--detector-keys {stage}: the plan is at the stage {current}, and the stages follow "
             f"in the order {', '.join(DetectorKeys)}"
         )
-    if stage is DetectorKeys.REQUIRED:
+    if stage is DetectorKeys.REQUIRED and can_revoke:
         regions = range(len(network.layouts))
         counts = {region: network.list_region_key_generations(region)[-1] for region in regions}
         network = structs.replace(network, revoked_region_key_counts=counts)

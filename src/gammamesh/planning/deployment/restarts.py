@@ -41,6 +41,11 @@ def list_stored_splits(directory: Path, region_count: int) -> list[int]:
     return pending.split_regions if region_count >= pending.region_count else []
 
 
+def list_pending_restarts(directory: Path) -> list[str]:
+    """Return the processes whose plans an interrupted revision changed."""
+    return _read_pending(directory).changed_names
+
+
 def record_restarts(directory: Path, restarts: Restarts, ordered_names: list[str]) -> Restarts:
     """Store and return `restarts`, with those of an interrupted revision in `directory`.
 
