@@ -9,7 +9,7 @@ from gammamesh.desk.audit.collection import collect_readings
 from gammamesh.desk.audit.evidence import Evidence, list_evidence_ranges
 from gammamesh.desk.audit.unlisted_sources import find_unlisted_sources
 from gammamesh.desk.audit.verification import compare_sources, verify_readings
-from gammamesh.engine.audit import LEAD_S
+from gammamesh.engine.audit import LEAD_S, recompute_sources
 from gammamesh.model.citations import attach_citations, find_citation
 from gammamesh.model.decision import EndedIncident, EndReason
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite
@@ -172,3 +172,24 @@ def test_a_long_accepted_source_that_left_is_not_in_the_backgrounds():
     site.add_source((150, 200), 100, START_S + 20, START_S + 700)
     site.add_source((230, 200), 12, START_S + 800)
     check_audit_after_acceptance(site, START_S + 150)
+
+
+@pytest.mark.parametrize("strength_cps", [8, 300])
+@pytest.mark.parametrize("lateness_s", [30, 170, 400])
+def test_a_source_whose_onset_is_logged_late_is_not_in_the_backgrounds(strength_cps, lateness_s):
+    site = SyntheticSite(700, 2)
+    site.add_source((190, 170), strength_cps, START_S + 200)
+    counts = site.draw_counts()
+    alarm = site.replay(counts)[1][-1]
+    (source,) = alarm.sources
+    first_s = START_S + 200 + lateness_s
+    source = replace(source, first_s=first_s, last_s=START_S + 699, prior_duration_s=0)
+    batches = tuple(replace(item, first_s=first_s, last_s=source.last_s) for item in alarm.batches)
+    readings = [
+        (slot, time_s, int(counts[time_s, slot]))
+        for slot in sorted({item.slot for item in batches})
+        for time_s in range(first_s - LEAD_S, source.last_s + 1)
+    ]
+    alarm = replace(alarm, sources=(source,), batches=batches, citations=())
+    (fit,) = recompute_sources(site.layout, CONFIG, alarm, readings, None)
+    assert fit.source.strength_cps == pytest.approx(strength_cps, rel=0.15)

@@ -4,7 +4,7 @@ Each detector's background is its mean count before the source appeared, combine
 plan's calibration if there is one. A plane fitted to the cited readings takes up the weather.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -56,6 +56,16 @@ class Background(NamedTuple):
     variance: Floats
 
 
+class Step(NamedTuple):
+    """The mean rates of `slots`. A rate times `variance_factors` is their difference's variance."""
+
+    time_s: int
+    slots: Indexes
+    before_cps: Floats
+    after_cps: Floats
+    variance_factors: Floats
+
+
 class Recomputation(NamedTuple):
     """The statistic `is_lower_bound` after rain or a transient, which the engine had modelled."""
 
@@ -97,9 +107,10 @@ def recompute_sources(
         earlier = [item for item in others if item.onset_s < onset_s and not item.is_moving]
         standing = [item for item in earlier if item.last_s >= source.last_s]
         departed = [item for item in earlier if onset_s - LEAD_S <= item.last_s < source.last_s]
+        arrived = [item for item in (source, *others) if item.onset_s >= onset_s]
         is_before &= bool(standing) | ~is_any_cited
         background = estimate_background(
-            geometry, table[is_before], None if standing else state, onset_s, departed
+            geometry, table[is_before], None if standing else state, onset_s, departed, arrived
         )
         first_s = max(source.first_s, source.last_s + 1 - ESTIMATE_WINDOW_S)
         is_fitted = (times_s >= first_s) & (times_s <= source.last_s)
@@ -181,36 +192,65 @@ def select_stay(rows: Indexes, source: Source) -> Flags:
     return (source.onset_s <= rows[:, 1]) & (rows[:, 1] <= source.last_s)
 
 
-def select_after_drop(rows: Indexes, slot_count: int) -> Indexes:
-    """Return the `rows` after the clearest local drop of the rates, or all if noise can give it.
-
-    No log has the departure of an accepted source. Rain moves the median slot, and is no such drop.
-    """
-    selected, max_excess = rows, TRANSIENT_CHI_SQUARE
+def list_steps(rows: Indexes, slot_count: int) -> Iterator[Step]:
+    """Yield the means of `rows` on both sides of each boundary between their blocks."""
     for time_s in np.unique(rows[:, 1] // TRANSIENT_BLOCK_S)[1:] * TRANSIENT_BLOCK_S:
         before_cps, before_counts = compute_means(rows[rows[:, 1] < time_s], slot_count)
         after_cps, after_counts = compute_means(rows[rows[:, 1] >= time_s], slot_count)
         if len(slots := np.flatnonzero(before_cps * after_cps)):
-            expected_cps = before_cps[slots] * np.median(after_cps[slots] / before_cps[slots])
-            variances = expected_cps * (1 / before_counts[slots] + 1 / after_counts[slots])
-            squares = np.sort(np.maximum(expected_cps - after_cps[slots], 0) ** 2 / variances)
-            # The highest few may be faulty counters.
-            excess = squares[:-MIN_DETECTOR_COUNT].sum() - TRANSIENT_RATIO * len(slots) / 2
-            if excess > max_excess:
-                selected, max_excess = rows[rows[:, 1] >= time_s + ONSET_MARGIN_S], excess
+            factors = 1 / before_counts[slots] + 1 / after_counts[slots]
+            yield Step(int(time_s), slots, before_cps[slots], after_cps[slots], factors)
+
+
+def select_after_drop(rows: Indexes, slot_count: int) -> Indexes:
+    """Return the `rows` after the clearest local drop of the rates, or all if noise can give it.
+
+    No log has the departure of an accepted source. Decaying rain lowers the median slot, and is no
+    such drop. Nor is a rise that is below the median one.
+    """
+    selected, max_excess = rows, TRANSIENT_CHI_SQUARE
+    for time_s, slots, before_cps, after_cps, factors in list_steps(rows, slot_count):
+        expected_cps = before_cps * min(np.median(after_cps / before_cps), 1)
+        squares = np.sort(np.maximum(expected_cps - after_cps, 0) ** 2 / (expected_cps * factors))
+        # The highest few may be faulty counters.
+        excess = squares[:-MIN_DETECTOR_COUNT].sum() - TRANSIENT_RATIO * len(slots) / 2
+        if excess > max_excess:
+            selected, max_excess = rows[rows[:, 1] >= time_s + ONSET_MARGIN_S], excess
+    return selected
+
+
+def select_before_arrival(rows: Indexes, signal_cps: Floats) -> Indexes:
+    """Return the `rows` before the rates rose by `signal_cps`, or all if they did not.
+
+    The logged onset of a source that arrived in an outage can be minutes late.
+    """
+    selected, max_gain = rows, TRANSIENT_CHI_SQUARE
+    for time_s, slots, before_cps, after_cps, factors in list_steps(rows, len(signal_cps)):
+        weights = 1 / (before_cps * factors)
+        # Rain scales all levels, so only the rest of the signal's shape counts.
+        common = (weights * before_cps) @ signal_cps[slots] / (weights @ before_cps**2)
+        shape_cps = signal_cps[slots] - common * before_cps
+        gain = np.sum(weights * shape_cps * (2 * (after_cps - before_cps) - shape_cps))
+        if gain > max_gain:
+            selected, max_gain = rows[rows[:, 1] < time_s - TRANSIENT_BLOCK_S], gain
     return selected
 
 
 def measure_levels(
-    geometry: Geometry, rows: Indexes, departed: Sequence[Source]
+    geometry: Geometry, rows: Indexes, departed: Sequence[Source], arrived: Sequence[Source]
 ) -> tuple[Floats, Floats]:
-    """Return each slot's mean of `rows` less the excess of `departed`, and its inverse variance."""
+    """Return each slot's mean of `rows` less the excess of `departed`, and its inverse variance.
+
+    The last rows are left out if they hold one of `arrived`, whose logged onsets follow `rows`.
+    """
     edges_s = np.sort([time_s for item in departed for time_s in (item.onset_s, item.last_s)])
     rows = rows[(np.abs(rows[:, 1:2] - edges_s) > ONSET_MARGIN_S).all(axis=1)]
     periods = edges_s.searchsorted(rows[:, 1])
     weights, weighted_sums = np.zeros((2, geometry.slot_count))
     for period in np.unique(periods):
         period_rows = select_after_drop(rows[periods == period], geometry.slot_count)
+        for item in arrived if period == periods.max() else ():
+            period_rows = select_before_arrival(period_rows, predict_source_excess(geometry, item))
         period_rows = remove_misreports(geometry, period_rows)
         means_cps, reading_counts = compute_means(period_rows, geometry.slot_count)
         present = [item for item in departed if select_stay(period_rows, item).any()]
@@ -227,8 +267,9 @@ def estimate_background(
     calibration: EngineState | None,
     onset_s: int,
     departed: Sequence[Source],
+    arrived: Sequence[Source],
 ) -> Background:
-    means_cps, weights = measure_levels(geometry, rows, departed)
+    means_cps, weights = measure_levels(geometry, rows, departed, arrived)
     weighted_sums = weights * means_cps
     if calibration is not None:
         prior = calibration.prior
