@@ -12,17 +12,19 @@ the page in which the other found the source, and listed it 320 s later. It now 
 
 **Fixed: 2000017 and 2000053.** See bug-restart-loses-halo.md. That also shortens the extra `clear` of 35 from 192 to 64 s.
 
-**Cause of the others.** Neither the neighbors' reports nor the arrival times of readings are stored, so a replay differs from the first run.
-In 35 it ends a neighbor's standing source at 3364 s, and its limit then falls from 4.1 cps to the target of 3.5 cps. Giving it the neighbors' newest
-reports does not help. The difference in 15 was not found.
+**Fixed: 2000035 and 3582016.** A follower's engine is 14 to 24 s behind its log, but met a neighbor's report on arrival, and a replay after a restart
+met none. So each dated the neighbor's source differently from the first leader. A report now has the log's time at its arrival, and is stored with the
+halo. A neighbor sends a change of its incidents to followers at once. The campaign's model of a restart was changed to match the node's.
+`tests/region/test_halo_journal.py` shows it on simulated nodes. Their reports still arrive up to 2 s apart, so a marginal verdict can differ.
 
-On seeds 3582000 to 3582031 (`grid`), 3 of 128 failovers gave an extra `clear` without the stored halo, and 2 with it. Both are leader changes
-(3582014, 3582016) in which the follower had dated a neighbor's source differently.
+**Cost.** At most one more halo frame to a follower for each change of a neighbor's incidents. A row of `halo` has another format than before this fix, which no release wrote.
 
-**What failed.** Keeping a checkpoint's reports through the replay of the log changed neither limit nor verdict in 35.
-Only logging those inputs would make both leaders agree, and the link has about 7 B/s of room.
+**What failed.** Keeping only the newest reports, or a checkpoint's, through the replay changed neither limit nor verdict in 35.
+Limiting a stored report's time to the log's at the start undid the fix on nodes, which apply their log only after that.
+
+**Still open: 2000015.** Two restarts during gaps in rain, and `clear` comes 74 and 110 minutes later in regions without a source.
 
 A new leader that withholds for longer what the log withheld, whatever the cause, passes 35 with 180 s. Seed 17 then differs 11 minutes later, and 53 stays.
 That only delays true verdicts after each failover, so it was not kept.
 
-**Test.** Seeds 2000004 and 2000016, and the expected failures in `tests/known_issues/test_campaign_seeds.py`.
+**Test.** The seeds, of which 2000015 is expected to fail, in `tests/known_issues/test_campaign_seeds.py`.

@@ -1,9 +1,12 @@
 """A restarted replica replays its log with the halo readings that it had scored."""
 
+import pytest
+
 from gammamesh.engine.monitor import RegionMonitor
 from gammamesh.evaluation.simulation.cluster import Cluster
 from gammamesh.model.config.radio import RadioConfig
 from gammamesh.region.store import SEGMENT_ENTRY_COUNT
+from gammamesh.simulator.ground_truth.scenario import SourceTruth
 from tests.region.test_region_time import TWO_REGIONS
 
 
@@ -30,3 +33,55 @@ def test_a_restart_keeps_the_halo_readings_since_the_checkpoint(monkeypatch):
     expected = {(slot, time_s) for slot in slots for time_s in range(first_s, first_s + 240)}
     assert expected
     assert not expected - actual
+
+
+def start_source(duration_s):
+    """Return a cluster with a source in region 1."""
+    cluster = Cluster(TWO_REGIONS, 0, RadioConfig(loss_fraction=0))
+    cluster.run_for(20)
+    layout, start_s = cluster.layouts[1], int(cluster.time_s) + 1
+    spec = layout.detectors[layout.list_owned_slots(1)[-1]]
+    cluster.world.add_source(
+        SourceTruth(
+            x_m=spec.x_m, y_m=spec.y_m, strength_cps=20, start_s=start_s, end_s=start_s + duration_s
+        )
+    )
+    return cluster
+
+
+@pytest.mark.parametrize("restart_s", [None, 150, 290], ids=["follower", "restart", "checkpoint"])
+def test_each_replica_meets_a_neighbors_incidents_in_the_same_second(monkeypatch, restart_s):
+    observe_neighbor, reports = RegionMonitor.observe_neighbor, {}
+
+    def record_report(monitor, region, sources, time_s=0):
+        reports.setdefault(monitor, {}).setdefault(sources, max(time_s, monitor.time_s))
+        return observe_neighbor(monitor, region, sources, time_s)
+
+    monkeypatch.setattr(RegionMonitor, "observe_neighbor", record_report)
+    cluster = start_source(1000)
+    cluster.run_for(restart_s or 150)
+    leader = cluster.find_leader(0)
+    follower = next(node for node in cluster.nodes[0] if node is not leader)
+    if restart_s:
+        follower.kill()
+        follower.start()
+    expected, actual = (
+        reports.get(node.replica._scorer._monitor, {}) for node in (leader, follower)
+    )
+    first_s = follower.replica._scorer._checkpoint.time_s
+    listed = [sources for sources in expected if sources]
+    assert listed[-1] in actual
+    for sources in listed:
+        assert expected[sources] < first_s or abs(actual[sources] - expected[sources]) <= 2
+
+
+def test_a_stored_incident_of_a_silent_neighbor_expires():
+    cluster = start_source(1000)
+    cluster.run_for(150)
+    node = cluster.nodes[0][0]
+    for item in (node, *cluster.nodes[1]):
+        item.kill()
+    node.start()
+    assert node.replica._scorer.reports[-1].sources
+    cluster.run_for(30)
+    assert not node.replica._scorer.reports[-1].sources

@@ -1,41 +1,75 @@
-"""Stores the halo readings since the last checkpoint, so that a replay of the log has them too.
+"""Stores the halo readings and reports since the last checkpoint, for a replay of the log.
 
-They are local to one replica. The neighbors' history covers those that are not yet stored.
+They are local to one replica. The neighbors' history covers the readings that are not yet stored.
 """
 
 from collections import deque
 
+import msgspec
+
+from gammamesh.model.decision import Source
 from gammamesh.protocol.codec.packed import PackedReadings, drop_duplicates, join_readings
 from gammamesh.protocol.codec.reading_codec import decode_block, encode_block
 from gammamesh.region.halo_publisher import HISTORY_ENTRY_COUNT
+from gammamesh.region.neighbor_reports import NeighborReport
 from gammamesh.region.scoring import MAX_BUFFERED_HALO_BLOCK_COUNT, Scorer
 from gammamesh.region.store import RegionStore, RegionWrite
 
 FLUSH_ENTRY_COUNT = HISTORY_ENTRY_COUNT // 4
 
 
+class _Record(msgspec.Struct, array_like=True):
+    """The content of `RegionWrite.halo_block`."""
+
+    block: bytes
+    reports: list[NeighborReport]
+
+
 class HaloJournal:
+    """Passes the stored readings and reports to `scorer`, which must not be restored yet."""
+
     def __init__(self, store: RegionStore, scorer: Scorer) -> None:
         self._store = store
         self._scorer = scorer
         self._unstored_blocks: deque[PackedReadings] = deque(maxlen=MAX_BUFFERED_HALO_BLOCK_COUNT)
+        self._unstored_reports: deque[NeighborReport] = deque(maxlen=MAX_BUFFERED_HALO_BLOCK_COUNT)
         self._flushed_index = 0
+        scorer.reports = [report for record in self._read_records() for report in record.reports]
+        self.replay_readings()
 
     def add_readings(self, readings: PackedReadings) -> None:
         self._scorer.add_halo_readings(readings)
         self._unstored_blocks.append(readings)
 
+    def add_report(self, region: int, sources: tuple[Source, ...]) -> None:
+        self._scorer.observe_neighbor(region, sources)
+        self._unstored_reports.append(self._scorer.reports[-1])
+
     def replay_readings(self) -> None:
         """Pass all readings to the scorer again. Call before it restores its checkpoint."""
-        blocks = [*map(decode_block, self._store.read_halo_blocks()), *self._unstored_blocks]
-        self._scorer.add_halo_readings(join_readings(blocks))
+        blocks = [decode_block(record.block) for record in self._read_records()]
+        self._scorer.add_halo_readings(join_readings([*blocks, *self._unstored_blocks]))
 
     def fill_write(self, write: RegionWrite, log_index: int) -> None:
-        """Add the unstored readings to `write` every `FLUSH_ENTRY_COUNT` applied entries."""
-        if write.checkpoint is None:
-            if not self._unstored_blocks or log_index < self._flushed_index + FLUSH_ENTRY_COUNT:
-                return
-            readings = join_readings(list(self._unstored_blocks))
-            write.halo_block = encode_block(drop_duplicates(readings))
+        """Add what is not stored to `write` every `FLUSH_ENTRY_COUNT` applied entries.
+
+        A checkpoint includes the readings and deletes all records, so it needs the reports again.
+        """
+        reports = list(self._unstored_reports)
+        if write.checkpoint is not None:
+            self._unstored_blocks.clear()
+            has_sources = any(report.sources for report in self._scorer.reports)
+            reports = self._scorer.reports if has_sources else []
+        elif log_index < self._flushed_index + FLUSH_ENTRY_COUNT:
+            return
+        if self._unstored_blocks or reports:
+            block = encode_block(drop_duplicates(join_readings(list(self._unstored_blocks))))
+            write.halo_block = msgspec.msgpack.encode(_Record(block, reports))
         self._unstored_blocks.clear()
+        self._unstored_reports.clear()
         self._flushed_index = log_index
+
+    def _read_records(self) -> list[_Record]:
+        return [
+            msgspec.msgpack.decode(data, type=_Record) for data in self._store.read_halo_blocks()
+        ]

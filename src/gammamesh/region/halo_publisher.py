@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 
 from gammamesh.model.address import split_replica_address
-from gammamesh.model.decision import Decision
+from gammamesh.model.decision import Decision, Source
 from gammamesh.model.neighbor_context import NeighborContext
 from gammamesh.model.plan import ReplicaPlan
 from gammamesh.protocol.codec.decision_codec import encode_sources
@@ -55,6 +55,7 @@ class _Subscriber:
     pinned: PinCursor
     is_pin_update_due: bool = True
     sent_sequence: int = -1
+    sent_sources: tuple[Source, ...] = ()
     sent_context: NeighborContext | None = None
 
 
@@ -116,18 +117,19 @@ class HaloPublisher:
         """Send new entries to each subscriber that is due. `decision` is the log's last."""
         if not self._history:
             return
-        log_index = self._history[-1].log_index
+        log_index, sources = self._history[-1].log_index, decision.sources if decision else ()
         for peer, subscriber in list(self._subscribers.items()):
             if now > subscriber.expires_at:
                 del self._subscribers[peer]
             elif (
-                now >= subscriber.due_at
+                (now >= subscriber.due_at or sources != subscriber.sent_sources)
                 and log_index > subscriber.after_index
                 and self._radio.get_backlog_bytes(peer) <= MAX_BACKLOG_BYTES
             ):
                 halo = self._build_message(subscriber, decision, leader_rank, log_time, timeline)
                 payload = messages.HALO_DATA + msgspec.msgpack.encode(halo)
                 self._radio.send(peer, payload, Priority.FRESH, now, reliable=True)
+                subscriber.sent_sources = sources
                 if subscriber.after_index == log_index:
                     subscriber.due_at = now + subscriber.period_s - 1
 

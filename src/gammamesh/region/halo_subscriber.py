@@ -2,6 +2,7 @@
 
 A leader takes each entry as it commits, from the neighbor's leader. A follower needs the halo only
 to learn backgrounds, so it takes blocks of `FOLLOWER_PERIOD_S`, which saves nine frames in ten.
+Both get a change of the neighbor's incidents at once.
 """
 
 import math
@@ -74,6 +75,9 @@ class HaloSubscriber:
             )
             for region in plan.layout.neighbors
         }
+        for report in scorer.reports:  # Stored ones also expire if their region stays silent.
+            if report.region in self._neighbors:
+                self._neighbors[report.region].has_sources = bool(report.sources)
 
     def restart(self) -> None:
         """Request the neighbors' whole history again, for an engine that has lost it."""
@@ -115,7 +119,7 @@ class HaloSubscriber:
         )
         self._journal.add_readings(map_slots(readings, neighbor.slots, newest_s))
         if sources is not None and halo.log_index >= neighbor.after_index:
-            self._scorer.observe_neighbor(region, shift_sources(sources, shift_s))
+            self._journal.add_report(region, shift_sources(sources, shift_s))
             neighbor.has_sources = bool(sources)
         if context is not None and halo.log_index >= neighbor.after_index:
             self._scorer.observe_context(region, context)
@@ -136,7 +140,7 @@ class HaloSubscriber:
                 self._subscribe(region, (neighbor.rank + 1) % self._replica_count, now)
             # A neighbor that cannot commit cannot keep its incidents up to date either.
             if neighbor.has_sources and neighbor.is_dropped(now):
-                self._scorer.observe_neighbor(region, ())
+                self._journal.add_report(region, ())
                 neighbor.has_sources = False
             if neighbor.context.relayed and neighbor.is_dropped(now):
                 neighbor.context = msgspec.structs.replace(neighbor.context, relayed=())

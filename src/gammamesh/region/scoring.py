@@ -41,6 +41,11 @@ from gammamesh.protocol.codec.packed import (
     pack_readings,
 )
 from gammamesh.region.engine_checkpoint import EngineCheckpoint
+from gammamesh.region.neighbor_reports import (
+    MAX_REPORT_COUNT,
+    NeighborReport,
+    drop_replaced_reports,
+)
 from gammamesh.region.timeline import correct_decision
 
 FOLLOWER_PERIOD_S = 10
@@ -83,7 +88,10 @@ class CommittedLog(Protocol):
 
 
 class Scorer:
-    """Call `load` first. `fault` describes the last exception, until the engine is rebuilt."""
+    """Call `load` first. `fault` describes the last exception, until the engine is rebuilt.
+
+    `reports` are those that a replay from the checkpoint needs. Set stored ones before `restore`.
+    """
 
     _checkpoint: EngineCheckpoint
     _log: CommittedLog
@@ -96,6 +104,7 @@ class Scorer:
         calibration: bytes | None = None,
     ) -> None:
         self.fault: str | None = None
+        self.reports: list[NeighborReport] = []
         self._layout = layout
         self._config = config
         self._handle_fault = handle_fault
@@ -104,7 +113,6 @@ class Scorer:
         self._known_slots = np.arange(len(layout.detectors))
         self._halo_blocks: deque[PackedReadings] = deque(maxlen=MAX_BUFFERED_HALO_BLOCK_COUNT)
         self._blocks: list[PackedReadings] = []
-        self._neighbor_sources: dict[int, tuple[Source, ...]] = {}
         self._neighbor_contexts: dict[int, NeighborContext] = {}
         self._decisions: list[Decision] = []
         """The log's decisions from the checkpoint's `sequence` on, uncommitted ones included."""
@@ -129,6 +137,8 @@ class Scorer:
     def restore(self, sequence: int, time_s: int) -> None:
         """Rebuild the engine for a committed log that ends at decision `sequence` and `time_s`."""
         self._decisions = [item for item in self._decisions if item.sequence <= sequence]
+        if time_s < self._log_time_s:  # Later reports would wait for those dated in a lost log.
+            self.reports = [item._replace(time_s=min(item.time_s, time_s)) for item in self.reports]
         self._monitor, self._log_time_s, self._retry_time_s = None, time_s, time_s
         self._rebuild_as_follower()
 
@@ -153,6 +163,7 @@ class Scorer:
                     sequence=adopted[0].sequence if adopted else 0,
                     decisions=tuple(map(encode_decision, self._decisions)),
                 )
+                self.reports = drop_replaced_reports(self.reports, monitor.time_s)
                 return self._checkpoint
         return self._extend_checkpoint(sequence)
 
@@ -189,16 +200,20 @@ class Scorer:
         self._halo_blocks.append(readings)
 
     def observe_neighbor(self, region: int, sources: tuple[Source, ...]) -> None:
-        self._neighbor_sources[region] = sources
-        if monitor := self._get_current_monitor():
+        """The engine meets `sources` at the log's present end, even if it is behind that."""
+        self.reports.append(report := NeighborReport(region, sources, self._log_time_s))
+        if len(self.reports) > MAX_REPORT_COUNT:
+            first_s = self.reports[MAX_REPORT_COUNT // 2].time_s + 1
+            self.reports = drop_replaced_reports(self.reports, first_s)
+        if self._monitor is not None:
             with self._catch_fault("observe_neighbor"):
-                monitor.observe_neighbor(region, sources)
+                self._monitor.observe_neighbor(*report)
 
     def observe_context(self, region: int, context: NeighborContext) -> None:
         self._neighbor_contexts[region] = context
         if monitor := self._get_current_monitor():
             with self._catch_fault("observe_neighbor"):
-                monitor.observe_context(region, context)
+                monitor.observe_context(region, context, self._log_time_s)
 
     def observe_lost_sources(self, sources: tuple[Source, ...]) -> None:
         """A desk repeats them, so an engine that is being rebuilt gets them later."""
@@ -399,8 +414,6 @@ class Scorer:
                 return
 
     def _finish_rebuild(self, monitor: RegionMonitor) -> None:
-        for region, sources in self._neighbor_sources.items():
-            monitor.observe_neighbor(region, sources)
         for region, context in self._neighbor_contexts.items():
             monitor.observe_context(region, context)
         self._replayed_index = self.fault = None
@@ -410,6 +423,7 @@ class Scorer:
         if self._monitor is not None or self._retry_delay_s < MIN_SKIP_DELAY_S:
             return
         fault, decision_count = self.fault, len(self._decisions)
+        self.reports = drop_replaced_reports(self.reports, self._log_time_s + 1)
         try:
             monitor = self._create_monitor(self._checkpoint.compact_state or self._checkpoint.state)
             self._halo_blocks.clear()
@@ -445,6 +459,9 @@ class Scorer:
         self._blocks, self._adopted_count = [], 0
         if self._decisions and self._decisions[0].sequence <= checkpoint.sequence:
             self._adopt_next(monitor)
+        for report in self.reports:
+            if report.region in self._layout.neighbors:  # A stored one may be of an earlier plan.
+                monitor.observe_neighbor(*report)
         return monitor
 
     # Engine calls

@@ -89,7 +89,7 @@ class RegionWrite:
     keeps the committed part of the old log. Readings within `pins` (in seconds) and those that
     `decisions` cite never expire. `segments` are repaired archive data. `shared_prefix` is the last
     (log_index, sequence) of the archive that is valid, if the snapshot's log has lost later ones.
-    `halo_block` holds encoded halo readings, which are kept until the next `checkpoint`.
+    `halo_block` holds encoded halo readings and reports, kept until the next `checkpoint`.
     """
 
     region: int

@@ -156,7 +156,9 @@ class ReplicaGroup:
         for follower in self._followers:
             follower.follow_decision(decision)
 
-    def _start_scorer(self, halo_readings: PackedReadings = NO_READINGS) -> Scorer:
+    def _start_scorer(
+        self, halo_readings: PackedReadings = NO_READINGS, previous: Scorer | None = None
+    ) -> Scorer:
         """Return a scorer that has the checkpoint, and has applied the committed log after it."""
         log, checkpoint = self.log, self._checkpoint
         scorer = Scorer(self.layout, self._config, _raise_fault)
@@ -164,13 +166,16 @@ class ReplicaGroup:
         for decision in log.decisions[checkpoint.sequence :]:
             scorer.follow_decision(decision)
         scorer.add_halo_readings(halo_readings)
+        scorer.reports = list(getattr(previous, "reports", ()))  # A reference engine has none.
         scorer.restore(len(log.decisions), log.time_s)
         return scorer
 
     def _restart_scorer(self, time_s: int) -> Scorer:
         """Like a node's `HaloJournal`, replay the halo that has arrived since the checkpoint."""
         first_s = self._checkpoint.time_s - HALO_RETENTION_S
-        scorer = self._start_scorer(self._delivery.list_halo_readings(first_s, time_s))
+        scorer = self._start_scorer(
+            self._delivery.list_halo_readings(first_s, time_s), self._leader
+        )
         for region, sources in self._neighbor_sources.items():
             scorer.observe_neighbor(region, sources)
         return scorer
