@@ -85,3 +85,13 @@ def test_a_stored_incident_of_a_silent_neighbor_expires():
     assert node.replica._scorer.reports[-1].sources
     cluster.run_for(30)
     assert not node.replica._scorer.reports[-1].sources
+
+
+def test_a_neighbors_incident_is_stored_at_once():
+    cluster = start_source(1000)
+    node = cluster.nodes[0][0]
+    assert cluster.run_until(lambda: node.replica._scorer.reports, 60)
+    cluster.run_for(2)
+    node.kill()
+    node.start()
+    assert node.replica._scorer.reports[0].sources

@@ -42,8 +42,10 @@ class HaloJournal:
         self._unstored_blocks.append(readings)
 
     def add_report(self, region: int, sources: tuple[Source, ...]) -> None:
-        self._scorer.observe_neighbor(region, sources)
-        self._unstored_reports.append(self._scorer.reports[-1])
+        earlier = (item.sources for item in reversed(self._scorer.reports) if item.region == region)
+        if sources != next(earlier, ()):
+            self._scorer.observe_neighbor(region, sources)
+            self._unstored_reports.append(self._scorer.reports[-1])
 
     def replay_readings(self) -> None:
         """Pass all readings to the scorer again. Call before it restores its checkpoint."""
@@ -51,7 +53,7 @@ class HaloJournal:
         self._scorer.add_halo_readings(join_readings([*blocks, *self._unstored_blocks]))
 
     def fill_write(self, write: RegionWrite, log_index: int) -> None:
-        """Add what is not stored to `write` every `FLUSH_ENTRY_COUNT` applied entries.
+        """Add what is not stored to `write` every `FLUSH_ENTRY_COUNT` entries, or with a report.
 
         A checkpoint includes the readings and deletes all records, so it needs the reports again.
         """
@@ -60,7 +62,7 @@ class HaloJournal:
             self._unstored_blocks.clear()
             has_sources = any(report.sources for report in self._scorer.reports)
             reports = self._scorer.reports if has_sources else []
-        elif log_index < self._flushed_index + FLUSH_ENTRY_COUNT:
+        elif not reports and log_index < self._flushed_index + FLUSH_ENTRY_COUNT:
             return
         if self._unstored_blocks or reports:
             block = encode_block(drop_duplicates(join_readings(list(self._unstored_blocks))))
