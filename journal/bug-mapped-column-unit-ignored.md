@@ -5,3 +5,5 @@
 - **Cause:** Only whole known headers had a unit.
 - **Fix:** Any other header has the last unit among its words.
 - **Test:** `test_a_mapped_column_has_the_unit_of_its_header` in `tests/planning/test_misread_inputs.py`.
+- **Regression:** A further tester showed that `Sensitivity (1 = 100%)` and `Height above pole foot` were then rescaled, with no note. A unit after a number
+  no longer counts, nor does `foot`. One in brackets comes first, and a note states each conversion. The same test has those headers.

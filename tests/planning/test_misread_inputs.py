@@ -45,7 +45,16 @@ def test_a_field_with_a_symbol_as_its_unit_is_no_group_of_digits(field):
 
 @pytest.mark.parametrize(
     ("field", "header", "expected"),
-    [("height_m", "Pole height (ft)", 30.48), ("efficiency", "Relative efficiency (%)", 1.0)],
+    [
+        ("height_m", "Pole height (ft)", 30.48),
+        ("efficiency", "Relative efficiency (%)", 1.0),
+        ("efficiency", "Sensitivity (1 = 100%)", 100),
+        ("efficiency", "Gain [% of nominal]", 1),
+        ("height_m", "Height above pole foot", 100),
+        ("height_m", "Height (m) +/- 10 cm", 100),
+        ("height_m", "Height (meters) over feet", 100),
+        ("height_m", "pole_2_cm", 1),
+    ],
 )
 def test_a_mapped_column_has_the_unit_of_its_header(tmp_path, field, header, expected):
     path = tmp_path / "site.csv"

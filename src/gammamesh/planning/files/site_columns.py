@@ -35,11 +35,15 @@ CELL_UNITS = {
 }
 """The units that may follow a field's number, and replace its column's."""
 UNIT_ALIASES = {
-    **dict.fromkeys(("feet", "foot"), "ft"),
+    "feet": "ft",
+    **dict.fromkeys(("meters", "metres"), "m"),
     **dict.fromkeys(("centimeters", "centimetres"), "cm"),
     **dict.fromkeys(("millimeters", "millimetres"), "mm"),
     **dict.fromkeys(("percent", "pct"), "%"),
 }
+WORD_PATTERN = re.compile(r"[a-z]+|%")
+BRACKETS_PATTERN = re.compile(r"[(\[][^)\]]*")
+QUANTITY_PATTERN = re.compile(r"\b\d+ ?(?:[a-z]+|%)")
 DEGREE_SUFFIXES = ("", "_deg", "_degrees", "_dd", "_decimal", "_dms", "_wgs84")
 COLUMN_NAMES = {
     "id": ("id", "detector_id", "detector", "sensor_id", "device_id", "name"),
@@ -173,6 +177,11 @@ def read_columns(table: Table, names: ColumnNames, mapping: Mapping[str, str]) -
             column_texts.append(_parse_text(table, line, name, cells[name]))
         if "yard" in cells:
             yard_cells[line] = cells["yard"]
+    result.notes += [
+        f"Column {table.header[columns[name]]!r} is multiplied by {factor:g} for its unit"
+        for name, factor in factors.items()
+        if factor != 1
+    ]
     if not result.id_lines:
         raise table.build_error(table.header_line, "no detectors follow the header")
     for column, ids in alternative_ids.items():
@@ -195,10 +204,15 @@ def parse_mast(text: str) -> str:
 
 
 def _read_header_factor(name: str, header: str) -> float:
-    """Return the factor of the last unit of field `name` among the words of `header`, or 1."""
+    """Return the factor of the unit of field `name` in `header`, or 1.
+
+    That is the first unit in brackets, or else the last. One after a number does not count.
+    """
     factors = dict(CELL_UNITS[name])
-    words = [UNIT_ALIASES.get(word, word) for word in re.findall(r"[a-z]+|%", header.casefold())]
-    return next((factors[word] for word in reversed(words) if word in factors), 1.0)
+    text = QUANTITY_PATTERN.sub(" ", header.casefold())
+    bracketed = WORD_PATTERN.findall(" ".join(BRACKETS_PATTERN.findall(text)))
+    words = [UNIT_ALIASES.get(word, word) for word in bracketed + WORD_PATTERN.findall(text)[::-1]]
+    return next((factors[word] for word in words if word in factors), 1.0)
 
 
 def _list_id_columns(table: Table, names: ColumnNames) -> list[int]:
