@@ -24,6 +24,12 @@ class Geography:
     def __init__(self, layouts: Sequence[RegionLayout], crs: str | None) -> None:
         self.layouts = layouts
         self.crs = crs
+        self._active_positions = {
+            (spec.id, spec.x_m, spec.y_m)
+            for layout in layouts
+            for spec in layout.detectors
+            if not spec.retired
+        }
         self.transformer: Transformer | None = None
         if crs is not None:
             try:
@@ -55,8 +61,16 @@ class Geography:
     def _find_nearest_detectors(
         self, region: int, x_m: float, y_m: float, count: int
     ) -> list[DetectorSpec]:
-        """Return the `count` nearest detectors that `region` scores; retired ones rank last."""
-        return sorted(
-            self.layouts[region].detectors,
-            key=lambda spec: (spec.retired, math.hypot(spec.x_m - x_m, spec.y_m - y_m)),
-        )[:count]
+        """Return the `count` nearest detectors among the slots of `region`.
+
+        Retired ones rank last, unless a split has given their detector to another region.
+        """
+        specs = self.layouts[region].detectors
+        scored_ids = {spec.id for spec in specs if not spec.retired}
+
+        def compute_rank(spec: DetectorSpec) -> tuple[bool, float]:
+            is_standing = (spec.id, spec.x_m, spec.y_m) in self._active_positions
+            is_gone = spec.retired and (spec.id in scored_ids or not is_standing)
+            return is_gone, math.hypot(spec.x_m - x_m, spec.y_m - y_m)
+
+        return sorted(specs, key=compute_rank)[:count]
