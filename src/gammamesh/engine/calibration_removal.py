@@ -17,6 +17,7 @@ from gammamesh.engine.baselines import MAX_WETNESS
 from gammamesh.engine.calibration_peaks import compare_siting, find_calibration_peaks
 from gammamesh.engine.changes import Change, ChangeKind
 from gammamesh.engine.classifier import measure_excesses
+from gammamesh.engine.falls import find_fall
 from gammamesh.engine.history import Fit, History
 from gammamesh.engine.hot_spots import MIN_LEARNED_COUNT, NEIGHBOR_COUNT
 from gammamesh.engine.incidents import Incidents
@@ -59,6 +60,9 @@ EXPLAINED_SHARE = 0.5
 
 CONFIRMATION_NATS = MARGIN_NATS + MAX_LEAD_NATS
 """The odds of a removal that a later calibration has, or that ends a listed peak."""
+
+SETTLING_RATIO = 2
+"""[tuned] The counts must be steady for this multiple of the time that their fall has taken."""
 
 MAX_ONSET_ERROR_S = 2 * PAGE_S
 """[tuned] The error in the start of a change that was fitted to a removal."""
@@ -123,8 +127,12 @@ class RemovalReviewer:
             return False
         step = self._date_step(removal, drops, fit)
         span = step or self._find_span(removal, drops)
+        # A slow fall must be over, and its end is as uncertain as it is long.
+        settling_s = SETTLING_RATIO * (step[1] - step[0]) if step else 0
+        if fit.end_s - span[1] < min(max(settling_s, MIN_READING_COUNT), WINDOW_S):
+            return False
         if span[1] > first_s:  # a part of the window holds the source
-            return fit.end_s - span[1] >= MIN_READING_COUNT and self._review_window(fit, span[1])
+            return self._review_window(fit, span[1])
         # A source that has left without a step may have decayed, in several accepted drops.
         changes = {
             key: change
@@ -287,20 +295,9 @@ class RemovalReviewer:
         """
         first_s = max(fit.end_s - PERIOD_S, self._state.edges_s.item(0))
         counts = self._baseline.read_counts(fit.end_s, fit.end_s - first_s, LOW_FAULTS)
-        is_read, weights = counts >= 0, removal.excess_cps / drops.backgrounds_cps
-        means_cps = (counts * is_read).sum(axis=0) / is_read.sum(axis=0).clip(1)
-        scores = ((counts - means_cps) * is_read @ weights).cumsum()[:-1]
-        informations = (is_read @ (weights * removal.excess_cps)).cumsum() + 1e-9
-        informations = informations[:-1] * (1 - informations[:-1] / informations[-1]) + 1e-9
-        nats = scores.clip(0) ** 2 / informations / (2 * fit.dispersion)
-        best = nats.argmax()
-        if (
-            nats[best] < PARAMETERS.change_nats
-            or scores[best] < EXPLAINED_SHARE * informations[best]
-        ):
-            return None
-        rows = np.flatnonzero(nats > nats.max() - PARAMETERS.exclusion_nats)
-        return first_s + rows.item(0), first_s + rows.item(-1) + 1
+        later_cps = np.maximum(drops.backgrounds_cps - removal.excess_cps, smoother.MIN_RATE_CPS)
+        rows = find_fall(counts, later_cps, removal.excess_cps, fit.dispersion)
+        return rows and (first_s + rows[0], first_s + rows[1])
 
     def _measure_other_shadows(self, own: dict[int, Change], span: Span, fit: Fit) -> list[Floats]:
         """Return the excess [slots] of each standing obstruction that is not of a removal.
