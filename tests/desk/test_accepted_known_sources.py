@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from gammamesh.model.decision import Acceptance, EndedIncident, EndReason
 from tests.desk.test_known_sources import CLINIC
+from tests.desk.virtual_desk import build_estimate
 
 LIMITS = replace(CLINIC, radius_m=200, expires_at=1e6)
 
@@ -62,3 +63,28 @@ def test_a_source_that_has_left_stops_counting_when_its_acceptance_is_revoked(vi
     desk.drop_all(acceptance=replace(desk.acceptances[0, 7], is_revoked=True))
     desk.report("b", after_s=100)
     assert desk["b"].attention == "explained"
+
+
+@pytest.mark.parametrize("is_recurring", [False, True])
+@pytest.mark.parametrize("is_registered_first", [False, True])
+def test_a_revocation_changes_no_earlier_visit(virtual_desk, is_recurring, is_registered_first):
+    desk, limits = virtual_desk, replace(LIMITS, is_recurring=is_recurring)
+    if is_registered_first:
+        desk.append_record("known_source", limits=limits, covers=())
+    desk.report()
+    accept_source(desk)
+    desk.clock.time_s += 10
+    if not is_registered_first:
+        desk.append_record("known_source", limits=limits, covers=())
+    desk.report("b", after_s=100, x_m=240.0)
+    desk.drop_all()
+    is_counted = is_registered_first and not is_recurring
+    assert desk["b"].needs_attention == is_counted
+    desk.clock.time_s += 100
+    desk.append_record("revocation", "acceptance-7")
+    paving = build_estimate("a", desk.clock.time_s, first_s=10_000)
+    desk.publish(0, paving, acceptance=replace(desk.acceptances[0, 7], is_revoked=True))
+    assert desk["b"].needs_attention == desk.build_restarted()["b"].needs_attention == is_counted
+    desk.clock.time_s += 100
+    desk.publish(0, paving, build_estimate("c", desk.clock.time_s, x_m=240.0))
+    assert desk["c"].needs_attention

@@ -6,6 +6,7 @@ from hypothesis import strategies as st
 
 from gammamesh.desk.incidents.sightings import MAX_ESTIMATE_COUNT
 from gammamesh.desk.incidents.transitions import TRANSITIONS, Response
+from tests.desk.scripted_desk import build_plan
 from tests.desk.virtual_desk import VirtualClock, VirtualDesk, build_estimate, run_coroutine
 
 ALL_CLEARS = ["false", "innocent", "resolved"]
@@ -350,3 +351,12 @@ def test_an_old_record_from_a_cut_off_desk_sounds_before_it_escalates(desk, cloc
     assert desk["a"].attention == "alarm"
     clock.time_s += 61
     assert desk["a"].attention == "escalated"
+
+
+def test_an_incident_beyond_its_regions_detectors_names_the_nearest_one(virtual_desk):
+    """A split leaves an incident in the log of the region that gave its position away."""
+    layouts = build_plan().layouts
+    own_ids = {item.id for item in layouts[0].detectors}
+    detector = next(item for item in layouts[-1].detectors[::-1] if item.id not in own_ids)
+    virtual_desk.report(x_m=detector.x_m + 1, y_m=detector.y_m)
+    assert virtual_desk["a"].nearest_detector == detector.id

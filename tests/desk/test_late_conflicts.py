@@ -108,8 +108,10 @@ def test_a_registration_for_another_incident_is_not_overruled_through_covers(des
 
 
 @pytest.mark.parametrize("region", [0, 1])
-@pytest.mark.parametrize("duration_s", [1000, 9000])
-def test_an_overruled_registration_explains_no_visit_since_the_threat(desks, region, duration_s):
+@pytest.mark.parametrize(("duration_s", "is_revoked"), [(1000, False), (9000, False), (9000, True)])
+def test_an_overruled_registration_explains_no_visit_since_the_threat(
+    desks, region, duration_s, is_revoked
+):
     """The threat stands in region 0 while `b`, before it was recorded, and `c` visit."""
     first, second = desks
     clock = first.clock
@@ -125,13 +127,16 @@ def test_an_overruled_registration_explains_no_visit_since_the_threat(desks, reg
 
     expires_at = clock.time_s + duration_s
     limits = replace(CLINIC, is_recurring=True, source_count=2, expires_at=expires_at)
-    quiet_source(second, limits=limits)
+    known = quiet_source(second, limits=limits)
     publish_visit("b")
     first.respond("a", "threat")
     publish_visit("c")
     for desk in desks:
         desk.drop_all()
     first.respond("a", "resolved")
+    if is_revoked:
+        fields = {"supersedes": (known.id,), "sequences": dict(second.sequences)}
+        second.append_record("revocation", known.id, **fields)
     clock.time_s += 1000
     exchange_records(desks)
     for desk in (*desks, first.build_restarted()):
@@ -143,3 +148,16 @@ def test_a_threat_revokes_no_registration_that_had_expired(desks, clock):
     clock.time_s += 100
     desks[1].respond("a", "threat")
     assert exchange_records(desks) == [[], []]
+
+
+def test_desks_that_each_revoked_a_registration_keep_the_earlier_record(desks, clock):
+    quiet_source(desks[0])
+    exchange_records(desks)
+    threats = []
+    for desk in desks:
+        clock.time_s += 100
+        threats.append(desk.respond("a", "threat"))
+        desk.update()
+    first, second = exchange_records(desks)
+    assert first == second
+    assert [item.overruled_by for item in first] == [threats[0].id]

@@ -230,3 +230,11 @@ def test_a_search_for_an_incidents_id_finds_only_that_incident(desk):
     desk.http.post("/api/incidents/0-9/notes", json=body, headers=headers)
     for text, expected in {"0-8": ["0-8"], "request": [], "request-0-8 ate": ["0-9"]}.items():
         assert [item["incident"] for item in desk.get_json("/api/incidents", q=text)] == expected
+
+
+@pytest.mark.parametrize("incident_id", ["0-1", "0-1.1", "0-1.1000"])
+def test_a_search_tells_an_id_from_those_with_a_suffix(desk, incident_id):
+    ids = "0-1", "0-1.1", "0-1.1000"
+    desk.publish(build_decision(0, 1, *map(build_source, ids)))
+    found = desk.get_json("/api/incidents", q=incident_id)
+    assert [item["incident"] for item in found] == [incident_id]

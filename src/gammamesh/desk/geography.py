@@ -24,12 +24,6 @@ class Geography:
     def __init__(self, layouts: Sequence[RegionLayout], crs: str | None) -> None:
         self.layouts = layouts
         self.crs = crs
-        self._active_positions = {
-            (spec.id, spec.x_m, spec.y_m)
-            for layout in layouts
-            for spec in layout.detectors
-            if not spec.retired
-        }
         self.transformer: Transformer | None = None
         if crs is not None:
             try:
@@ -49,8 +43,7 @@ class Geography:
 
     def _find_observing_regions(self, x_m: float, y_m: float, radius_m: float) -> list[int]:
         """Return the regions that can see the circle. Off the site, those about as near as any."""
-        points = np.array([(x_m, y_m)])
-        distances_m = [measure_rectangle_distances(points, i.bounds_m)[0] for i in self.layouts]
+        distances_m = [_compute_distance_m(layout, x_m, y_m) for layout in self.layouts]
         reach_m = min(distances_m) + radius_m
         return [
             layout.region
@@ -61,16 +54,18 @@ class Geography:
     def _find_nearest_detectors(
         self, region: int, x_m: float, y_m: float, count: int
     ) -> list[DetectorSpec]:
-        """Return the `count` nearest detectors among the slots of `region`.
+        """Return the `count` nearest detectors of the region at the position; retired ones last.
 
-        Retired ones rank last, unless a split has given their detector to another region.
+        That need not be `region`, which may have given the position away in a split.
         """
-        specs = self.layouts[region].detectors
-        scored_ids = {spec.id for spec in specs if not spec.retired}
+        layout = self.layouts[region]
+        if _compute_distance_m(layout, x_m, y_m):
+            layout = min(self.layouts, key=lambda item: _compute_distance_m(item, x_m, y_m))
+        return sorted(
+            layout.detectors,
+            key=lambda spec: (spec.retired, math.hypot(spec.x_m - x_m, spec.y_m - y_m)),
+        )[:count]
 
-        def compute_rank(spec: DetectorSpec) -> tuple[bool, float]:
-            is_standing = (spec.id, spec.x_m, spec.y_m) in self._active_positions
-            is_gone = spec.retired and (spec.id in scored_ids or not is_standing)
-            return is_gone, math.hypot(spec.x_m - x_m, spec.y_m - y_m)
 
-        return sorted(specs, key=compute_rank)[:count]
+def _compute_distance_m(layout: RegionLayout, x_m: float, y_m: float) -> float:
+    return float(measure_rectangle_distances(np.array([(x_m, y_m)]), layout.bounds_m)[0])

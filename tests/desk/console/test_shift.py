@@ -265,6 +265,19 @@ def test_signing_out_reaches_the_other_desks_tab(paired_screen, origin):
     assert viewer.evaluate("sessionStorage.token") == CREDENTIALS.viewer_token
 
 
+def test_signing_out_waits_for_a_slow_window(paired_screen):
+    screen, peer = paired_screen
+    context, routes = screen.page.context, []
+    other = context.new_page()
+    open_console(other, peer.url, CREDENTIALS.operator_token)
+    context.route(f"{peer.url}/**/main.js", lambda route: routes.append(route), times=1)
+    screen.page.get_by_role("button", name="Sign out").click()
+    wait_until(lambda: other.wait_for_timeout(50) or routes)
+    other.wait_for_timeout(3500)
+    routes[0].continue_()
+    expect(other.locator("#sign-in")).to_be_visible()
+
+
 def test_signing_out_asks_about_unsent_text(screen):
     screen.open_view("handover")
     screen.page.get_by_label("Message for the next shift").fill("Crane is blocked")

@@ -16,7 +16,7 @@ MAX_BODY_SIZE = 64 * 1024
 REFERENCE_TEMPLATE = "#/components/schemas/{name}"
 UNSEARCHED_FIELDS = {"revision", "seen", "covers", "supersedes", "overruled_by", "login"}
 ID_FIELDS = {"id", "subject", "acceptance"}
-INCIDENT_ID_PATTERN = re.compile(r"\d+-\d+")
+INCIDENT_ID_PATTERN = re.compile(r"\d+-\d+(\.\d+)*")
 
 Body = TypeVar("Body")
 Item = TypeVar("Item")
@@ -94,7 +94,8 @@ def filter_by_words(items: Iterable[Item], search_text: str) -> list[Item]:
 def _has_word(field_name: str, text: str, word: str) -> bool:
     if field_name in ID_FIELDS or word not in text:
         return word == text
-    return not INCIDENT_ID_PATTERN.fullmatch(word) or bool(re.search(rf"(?<!\d){word}(?!\d)", text))
+    ids = (match[0] for match in INCIDENT_ID_PATTERN.finditer(text))
+    return not INCIDENT_ID_PATTERN.fullmatch(word) or word in ids
 
 
 def _list_texts(value: object, field_name: str = "") -> Iterator[tuple[str, str]]:

@@ -3,7 +3,7 @@
 import { deleteAllDrafts, selectDraftAuthor } from "./drafts.js";
 import { notifyChange, sleep, state } from "./state.js";
 
-const POPUP_TIMEOUT_MS = 3000;
+const POPUP_TIMEOUT_MS = 15000;
 const POPUP_POLL_INTERVAL_MS = 50;
 const SESSION_TIMEOUT_MS = 5000;
 const SESSION_FRAGMENT = "#session";

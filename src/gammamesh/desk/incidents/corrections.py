@@ -99,16 +99,21 @@ def revoke_overruled_registrations(
 ) -> Iterator[Record]:
     """Revoke a known source of an incident that is a threat, or that has a stricter one.
 
-    One that has expired since the overruling record is revoked too, for the visits in between.
+    One that has ended since the overruling record is revoked too, for the visits in between.
     """
-    by_id = {key: item for key, item in registry.known_sources.items() if item.revoked_by is None}
+    by_id = {
+        key: item
+        for key, item in registry.known_sources.items()
+        if item.revoked_by != SYSTEM_OPERATOR
+    }
     for incident, revision, evidence, assessment in entries:
         keys = {sighting.key for sighting in evidence.sightings}
         sequences = {item.region: item.newest_sequence for item in evidence.sightings}
         sources = [by_id[key] for key in revision.known_sources if key in by_id]
         sources = [known for known in sources if _list_versions_for(known, incident, keys)]
         for known in sources:
-            stricter = (other for other in sources if _is_overruled(known, other, keys))
+            others = (other for other in sources if other.revoked_by is None)
+            stricter = (other for other in others if _is_overruled(known, other, keys))
             versions = _list_versions_for(known, incident, keys)
             if threat := _find_threat(incident, assessment, versions):
                 standing_id, cause = threat.id, "is a threat"
@@ -122,7 +127,7 @@ def revoke_overruled_registrations(
             # An earlier release let it stand. `sequences` would reopen every visit since then.
             was_stored = all(map(log.was_stored_at_start, (known.id, standing_id)))
             is_history = incident.state == "closed" and was_stored
-            if known.valid_until <= unix_time and (
+            if (known.valid_until <= unix_time or known.revoked_by) and (
                 was_stored or known.valid_until <= log.by_id[standing_id].created_at
             ):
                 continue

@@ -208,8 +208,10 @@ class KnownSourceRegistry:
         self, registration: Registration, sightings: Sequence[Sighting]
     ) -> Registration:
         """For a visitor, end it at the record that overruled it, which may have arrived late."""
-        for ending in registration.endings[-1:]:
-            standing = ending.sequences and self._find_record(ending.overruled_by or "")
+        for ending in self.known_sources[registration.known_source_id].records:
+            standing = (
+                ending.overruled_by and ending.sequences and self._find_record(ending.overruled_by)
+            )
             if standing and not _was_applied(registration, sightings):
                 earlier = structs.replace(ending, created_at=standing.created_at, sequences=None)
                 return registration._replace(endings=(*registration.endings, earlier))
@@ -412,6 +414,22 @@ def _find_departure_s(registration: Registration, sightings: Sequence[Sighting])
     return max(end_s, *(times_s.get(format_acceptance_id(key), math.inf) for key in keys))
 
 
+def _list_counted_intervals(
+    registration: Registration, sightings: Sequence[Sighting]
+) -> Iterator[tuple[float, float]]:
+    """Yield when a source counts: also while it was unlisted, unless no acceptance would count."""
+    start_s = _get_interval_s(sightings)[0]
+    presences = sorted((part.start_s, part.end_s) for item in sightings for part in item.presences)
+    end_s = presences[0][1]
+    for next_start_s, next_end_s in presences[1:]:
+        is_other_source = registration.limits.is_recurring or end_s <= registration.first_s
+        if end_s < next_start_s and is_other_source and not _was_seen(registration, sightings):
+            yield start_s, end_s
+            start_s = next_start_s
+        end_s = max(end_s, next_end_s)
+    yield start_s, _find_departure_s(registration, sightings)
+
+
 def _list_rises(registration: Registration, sightings: Sequence[Sighting]) -> dict[Estimate, float]:
     """Return each further rise at a source that had stood, with the time until which it lasts."""
     rises: dict[Estimate, float] = {}
@@ -465,13 +483,12 @@ def _test_count(
     incident_ids = index.list_nearby_in_time(start_s, end_s) | index.list_accepted_ids()
     incidents = map(index.list_sightings, incident_ids)
     for other in (part for item in incidents for part in _split_sources(item)):
-        other_start_s = _get_interval_s(other)[0]
-        other_end_s = _find_departure_s(registration, other)
-        if other_start_s < end_s and start_s < other_end_s:
+        stays = list(_list_counted_intervals(registration, other))
+        if stays := [item for item in stays if item[0] < end_s and start_s < item[1]]:
             estimates = _list_tested_estimates(registration, other)
             if any(_test_area(limits, estimates)):
                 received_at = min(item.opening.received_at for item in other)
-                visits.append((max(other_start_s, start_s), other_end_s, received_at))
+                visits += [(max(first, start_s), last, received_at) for first, last in stays]
                 rises |= _list_rises(registration, other)
                 onsets_s.append(min(item.first_s for item in other))
     if excess := _find_excess(visits, limits.source_count):

@@ -198,9 +198,14 @@ def _is_better_copy(record: Record, stored: Record | None) -> bool:
 
 
 def _is_earlier_copy(record: Record, stored: Record) -> bool:
-    """Return whether `record` precedes `stored`, and differs only in what its desk filled in."""
+    """Return whether `record` precedes `stored`, and differs only in what its desk filled in.
+
+    Of a record that a desk wrote itself, that is all but its kind and subject.
+    """
     if (record.created_at, record.desk) >= (stored.created_at, stored.desk):
         return False
+    if record.operator == stored.operator == SYSTEM_OPERATOR:
+        return (record.kind, record.subject) == (stored.kind, stored.subject)
     return stored == structs.replace(
         record, **{name: getattr(stored, name) for name in DESK_FIELDS}
     )

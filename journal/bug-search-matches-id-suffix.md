@@ -1,0 +1,8 @@
+# A search for an id matched longer ids
+
+- **Found by:** an independent tester of the clients, as a lead. Shown through HTTP.
+- **Symptom:** `q=0-10` also returned `0-10.1000`.
+- **Cause:** The pattern of an id lacked its suffix.
+- **Fix:** It has it.
+- **Cost:** None.
+- **Test:** `tests/desk/test_operations.py`, `test_a_search_tells_an_id_from_those_with_a_suffix`.
