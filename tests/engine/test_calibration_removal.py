@@ -135,6 +135,30 @@ def test_a_faint_source_alarms_minutes_after_a_removal(removed_cps, delay_s):
     assert find_first_alarm(decisions).time_s >= removal_s + delay_s
 
 
+@pytest.mark.parametrize(
+    ("removed_cps", "duration_s", "seed"),
+    [(35, 240, 3615005), (150, 60, 3615002), (150, 240, 3615003), (1000, 60, 3615001)],
+)
+def test_only_the_next_source_alarms_after_a_slow_removal(removed_cps, duration_s, seed):
+    generator = np.random.default_rng(seed)
+    first_s, point = int(generator.integers(1100, 1612)), generator.uniform(100, 290, 2)
+    site, onset_s = SyntheticSite(first_s + 1300 - START_S, seed), first_s + 1200
+    for end_s in range(first_s + 1, first_s + duration_s + 1):
+        site.add_source(point, removed_cps / duration_s, 0, end_s)
+    site.add_source(point, 4.0, onset_s)
+    decisions = site.replay()[1]
+    assert list_incidents(decisions) and find_first_alarm(decisions).time_s >= onset_s
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-source-soon-after-removal.md")
+def test_a_calibration_source_that_moves_by_a_spacing_gets_its_strength():
+    site = SyntheticSite(1200)
+    site.add_source((170, 195), 150, 0, 1400)
+    site.add_source((220, 195), 150, 1400)
+    strengths_cps = [item.strength_cps for item in site.replay()[1][-1].sources]
+    assert strengths_cps == [pytest.approx(150, rel=0.2)]
+
+
 def build_paved_site(seed, duration_s):
     """Return a site whose ground reads 30% more under a stack, which stands until REMOVAL_S."""
     site, generator = SyntheticSite(duration_s, seed), np.random.default_rng(seed)

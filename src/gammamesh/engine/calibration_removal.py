@@ -3,7 +3,10 @@
 Its removal first passes for an obstruction, or for `low` detectors, and any later source there
 would pass for the end of those. Two things identify it in the long-term comparison: the drop has a
 source's shape, and the levels fit their neighbors' better after it than before it. A calibration
-that was made after the region's start, and has the drop, replaces the second.
+that was made after the region's start, and has the drop, adds to the second.
+
+A stack on brighter ground has both too. So unless the shape alone excludes a stack, `Yards` keeps
+the earlier rates, and a rise back to them raises no alarm.
 """
 
 import math
@@ -38,7 +41,7 @@ from gammamesh.engine.long_term_reviewer import (
 )
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.quarantine import Quarantines
-from gammamesh.engine.readings import PAGE_S
+from gammamesh.engine.readings import PAGE_S, sum_rows
 from gammamesh.engine.responses import replace_responses
 from gammamesh.engine.state import EngineState
 from gammamesh.engine.tables import Tables
@@ -289,15 +292,22 @@ class RemovalReviewer:
         }
 
     def _date_step(self, removal: Removal, drops: Residual, fit: Fit) -> Span | None:
-        """Return the seconds in which the newest counts fell by `removal`, if they show a step.
+        """Return when the counts fell by `removal`, if the history shows that.
 
         The start of an accepted drop can be a minute off, because its shape is another one.
         """
         first_s = max(fit.end_s - PERIOD_S, self._state.edges_s.item(0))
         counts = self._baseline.read_counts(fit.end_s, fit.end_s - first_s, LOW_FAULTS)
         later_cps = np.maximum(drops.backgrounds_cps - removal.excess_cps, smoother.MIN_RATE_CPS)
-        rows = find_fall(counts, later_cps, removal.excess_cps, fit.dispersion)
-        return rows and (first_s + rows[0], first_s + rows[1])
+        model = later_cps, removal.excess_cps, fit.dispersion
+        edges_s = np.arange(first_s, fit.end_s + 1)
+        sums = sum_rows(counts, edges_s - first_s)
+        span = find_fall(edges_s, sums, *model)
+        if span is None or span[0] < first_s + PAGE_S:  # it may have begun before those seconds
+            count = int(fit.edges_s.searchsorted(first_s))
+            edges_s = np.append(fit.edges_s[:count], edges_s)
+            span = find_fall(edges_s, np.hstack([fit.sums[:, :count], sums]), *model) or span
+        return span
 
     def _measure_other_shadows(self, own: dict[int, Change], span: Span, fit: Fit) -> list[Floats]:
         """Return the excess [slots] of each standing obstruction that is not of a removal.
