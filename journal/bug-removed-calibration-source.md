@@ -35,9 +35,8 @@ has a source's shape, is unseen afterwards, as it is after a first calibration.
 
 **Open.**
 - Without a new calibration, the removal of about 5 cps misses the margin on half of the sites, and stays an obstruction.
-- A source that arrives before the comparison, up to 13 minutes after the removal, alarms only then. Of those of 4 cps that came after 200 s,
-  2 of 8 alarmed after a removal of 10 cps, 7 of 8 after 35, and 8 of 8 after 1,000.
-- A source of 100 cps or more that is moved by 110 m alarms at once, but can get a wrong estimate or further ids, as before.
 - The last 1 cps of a slow decay stays an obstruction, and slows alarms there as a stack does.
 
-**Tests.** `tests/engine/test_calibration_removal.py`, with two expected failures.
+**Later.** `bug-source-soon-after-removal.md`, `bug-stack-taken-for-removal.md`, `bug-removal-forgets-stacks.md` and `bug-misdated-removal.md`.
+
+**Tests.** `tests/engine/test_calibration_removal.py`, with an expected failure for each open case.

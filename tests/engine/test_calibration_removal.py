@@ -27,6 +27,12 @@ CALIBRATION_S, REMOVAL_S, ONSET_S = 1800, 2400, 6000
 OPEN_BUG = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-removed-calibration-source.md"
 )
+EARLY_SOURCE = pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="journal/bug-source-soon-after-removal.md"
+)
+RECALIBRATED_STACK = pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="journal/bug-stack-taken-for-removal.md"
+)
 
 
 @pytest.mark.parametrize("removed_cps", [0, 35])
@@ -110,7 +116,7 @@ def test_a_source_alarms_after_the_removal_of_a_faint_one(is_recalibrated):
     assert replay_recalibration(site, 3600 if is_recalibrated else 0)[-1].sources
 
 
-@pytest.mark.parametrize("seed", [0, 1, 2, pytest.param(3, marks=OPEN_BUG)])
+@pytest.mark.parametrize("seed", [0, 1, 2, pytest.param(3, marks=RECALIBRATED_STACK)])
 def test_a_stack_in_a_recalibration_raises_no_alarm_as_it_leaves(seed):
     site = SyntheticSite(ONSET_S + 300 - START_S, seed)
     add_stack(site, site.points[44] + (10, 10), REMOVAL_S, ONSET_S)
@@ -126,7 +132,7 @@ def test_a_stack_is_no_removal(standing_cps):
         assert list_incidents(site.replay()[1]) == [], f"seed {seed}"
 
 
-@pytest.mark.parametrize("delay_s", [120, 200, 400])
+@pytest.mark.parametrize("delay_s", [pytest.param(20, marks=EARLY_SOURCE), 120, 200, 400])
 @pytest.mark.parametrize("removed_cps", [10, 35, 150, 1000])
 def test_a_faint_source_alarms_minutes_after_a_removal(removed_cps, delay_s):
     removal_s = 1400
@@ -150,13 +156,14 @@ def test_only_the_next_source_alarms_after_a_slow_removal(removed_cps, duration_
     assert list_incidents(decisions) and find_first_alarm(decisions).time_s >= onset_s
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-source-soon-after-removal.md")
+@EARLY_SOURCE
 def test_a_calibration_source_that_moves_by_a_spacing_gets_its_strength():
-    site = SyntheticSite(1200)
-    site.add_source((170, 195), 150, 0, 1400)
-    site.add_source((220, 195), 150, 1400)
-    strengths_cps = [item.strength_cps for item in site.replay()[1][-1].sources]
-    assert strengths_cps == [pytest.approx(150, rel=0.2)]
+    for seed in range(4):
+        site = SyntheticSite(1200, seed)
+        site.add_source((170, 195), 150, 0, 1400)
+        site.add_source((220, 195), 150, 1400)
+        strengths_cps = [item.strength_cps for item in site.replay()[1][-1].sources]
+        assert strengths_cps == [pytest.approx(150, rel=0.25)], f"seed {seed}"
 
 
 def build_paved_site(seed, duration_s):

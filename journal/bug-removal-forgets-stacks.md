@@ -1,0 +1,13 @@
+# A calibration source's removal erased the stacks around it, and each alarmed as it left
+
+**Found by** an independent tester of the engine, on 35 of 37 sites. It was a regression of `bug-removed-calibration-source.md`.
+
+**Cause.** Any obstruction under the source's fringe counted as a part of its drop, whatever its start. Its shadow then left the levels with the source.
+
+**Fix.** An obstruction belongs to a removal only if it began within 64 s of it, or at the position of a source that has decayed.
+The measured shadows of the others are subtracted, and the removal is fitted again.
+
+With two stacks 50 to 180 m from a removal of 20 to 1,000 cps, 2 of 48 sites from seed 3613000 still alarm. On both, a stack arrived under a source of
+300 cps or more, whose counts hid all or most of its shadow. It is then an unseen stack.
+
+**Test.** `test_a_seen_stack_beside_a_removal_raises_no_alarm_as_it_leaves` in `tests/engine/test_calibration_removal.py`.

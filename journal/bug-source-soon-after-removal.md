@@ -1,0 +1,29 @@
+# A source that arrived minutes after a calibration source's removal was late, missed or `clear`
+
+**Found by** the developer who fixed `bug-removed-calibration-source.md`.
+
+**Cause.** The removal was tested only every 512 s, on 256 s of counts. Until then it was an obstruction, which the next source seemed to end.
+The comparison then removed only the difference, and the new source stayed in the levels.
+
+**Fix.** An accepted drop or `low` fault is tested in each page for 5 minutes, on the counts since it, and right after the review that accepts it.
+Long-term rates that a shorter window has lowered are learned again, because its noise exceeds their drift.
+
+Sources of 4 cps after a removal of 10, 35 or 1,000 cps (27 sites a row, from seed 3616000):
+
+| Arrival after | Alarm in 90 s: before | Now | No alarm in 20 minutes: before | Now | `clear`: before | Now |
+|---|---|---|---|---|---|---|
+| 60 s | 0 | 18 | 27 | 6 | 3 | 0 |
+| 120 s | 0 | 23 | 17 | 1 | 4 | 0 |
+| 400 s | 8 | 27 | 4 | 0 | 2 | 0 |
+
+**What failed.** Keeping the starts of the accepted obstructions as the removal's time. They can be a minute off, and the seconds that they cover
+are the only measurement of the new level. On the tuning seeds, 22 of 36 sources after 60 s were missed that way, and 9 with `falls.py`.
+
+**Cost.** The test takes 9% of the CPU time in seven `stacks` and `yard` seeds from 3614000. It found no removal in them.
+
+**Open.**
+- A drop is accepted after 40 s. A source that arrives sooner cannot be told from a smaller removal, and has no level before it.
+- A source that is moved in one step alarms at once, but its estimate holds a part of the drop. After a move of 50 m, 9 of 18 estimates are off by 25 m or
+  a factor of 1.5 (before: 16), and after 110 m, 2 of 18 (before: 3). Strong ones can get further ids. A joint fit of the drop and the source was not tried.
+
+**Tests.** `test_a_faint_source_alarms_minutes_after_a_removal` in `tests/engine/test_calibration_removal.py`. Both open cases are expected failures there.
