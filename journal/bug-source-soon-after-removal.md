@@ -18,6 +18,7 @@ Sources of 4 cps after a removal of 10, 35 or 1,000 cps (27 sites a row, from se
 
 **What failed.** Keeping the starts of the accepted obstructions as the removal's time. They can be a minute off, and the seconds that they cover
 are the only measurement of the new level. On the tuning seeds, 22 of 36 sources after 60 s were missed that way, and 9 with `falls.py`.
+Testing the drops below provisional levels early too: a short window then left errors of 8% in the first levels of new detectors, so those wait for the comparison.
 
 **Cost.** The test takes 9% of the CPU time in seven `stacks` and `yard` seeds from 3614000. It found no removal in them.
 

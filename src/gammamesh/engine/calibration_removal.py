@@ -106,19 +106,23 @@ class RemovalReviewer:
         """Compare the counts of `fit`, if that is due. Return whether the model has changed."""
         if fit.end_s % PAGE_S:
             return False
-        return any(self._review_window(fit, first_s) for first_s in self._list_windows(fit.end_s))
+        return any(self._review_window(fit, first_s) for first_s in self._list_windows(fit))
 
-    def _list_windows(self, end_s: int) -> list[int]:
-        """Return the first second of each window before `end_s` that is due, the longest first.
+    def _list_windows(self, fit: Fit) -> list[int]:
+        """Return the first second of each window of `fit` that is due, the longest first.
 
         The next source can arrive at any time, so a young drop is tested in every page.
+        One below a provisional level is not, because that level may itself be the error.
         """
-        full_s = end_s - WINDOW_S
+        end_s, full_s = fit.end_s, fit.end_s - WINDOW_S
         firsts_s = {full_s} if end_s % PERIOD_S == 0 else set()
-        spans = [
-            *(c.start for c in self._state.changes.values() if _is_drop(c) and c.end is None),
-            *map(self._get_low_span, self._list_low_slots()),
+        drops = [
+            (int(change.excess.argmin()), change.start)
+            for change in self._state.changes.values()
+            if _is_drop(change) and change.end is None
         ]
+        drops += [(slot, self._get_low_span(slot)) for slot in self._list_low_slots()]
+        spans = [span for slot, span in drops if not fit.is_provisional[slot]]
         if spans and (newest_s := max(span[1] for span in spans)) > full_s - PAGE_S:
             firsts_s.add(min(max(newest_s, full_s), end_s - MIN_READING_COUNT))
         return sorted(firsts_s)
