@@ -16,6 +16,10 @@ Now 4 of the 45 sites have such a source. Of 45 sites with only a moving source 
 **What failed.** Also removing the passage that was extrapolated into those seconds left 2 of 45 unlocated. But the rest of a passage was then found
 again as standing sources, and 12 of the 45 single sources got a second id.
 
+**A bug that the fix exposed.** An unmasked source is found earlier, and an existing test then failed. Its first estimate had only the one second after the
+passage, and a mean up to the present, when it had left, replaced that. A past track now ignores another's change in its last 8 s, and takes
+no later estimate once the newest readings lack it.
+
 **Open.** That extrapolated passage masks a source within about 100 m of the road in those seconds. A fix has to follow the track again as its backfill arrives.
 
 **Tests.** `test_a_standing_source_in_the_outage_of_a_moving_one_is_located`; `tests/engine/test_open_tracks.py` for what is open.
