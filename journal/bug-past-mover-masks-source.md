@@ -10,7 +10,7 @@
 | A late peak was booked to a moving track if it lay within three spacings of that track's last position, at any time. | It must lie within two spacings of where the track was in the peak's seconds, or within its excess from there. |
 | A track that ran into undelivered seconds was assumed to stand. The end of that stay masked its surroundings for the rest of the outage. | A stay that no reading shows is removed when it ends. |
 
-Now 4 of the 45 sites have such a source. Of 45 sites with only a moving source (seeds from 3620300), 3 have a second id, as before, and 1 keeps an
+Now 4 of the 45 sites have such a source. Of 45 sites with only a moving source (seeds from 3620300), 3 have a second id, as before, and none keeps an
 `unverified` item, against 4.
 
 **What failed.** Also removing the passage that was extrapolated into those seconds left 2 of 45 unlocated. But the rest of a passage was then found
