@@ -160,13 +160,24 @@ def test_a_line_unlike_the_others_gives_no_count(line):
     ("lines", "expected"),
     [
         ("LOW LIMIT 5 CPS|HIGH LIMIT 500 CPS|CPS: 33|HIGH LIMIT 500 CPS", [-1, -1, 33, -1]),
-        ("HIGH CPS: 900|HIGH CPS: 950|CPS: 33|HIGH CPS: 800", [-1, 950, 33, 800]),
+        ("HIGH 900 CPS|CPS: 33|HIGH 950 CPS|CPS: 33|HIGH 900 CPS", [-1, 33, 950, 33, 900]),
+        ("OVER 9999 CPS|OVER 9999 CPS|CPS: 33|OVER 9999 CPS", [-1, 9999, 33, 9999]),
+        ('ALARM CPS: 90|{"led": true, "cps": 31}|id=xq cps=32|CPS: 33', [90, 31, 32, 33]),
         ("CPS: 900 HIGH|ab CPS: 33|1f CPS: 34", [900, 33, 34]),
-        ("|".join(f"{word} CPS: 9" for word in "uvwxyz"), [-1, -1, -1, -1, 9, 9]),
+        ("|".join(f"{word} 9 CPS" for word in "uvwxyz"), [-1, -1, -1, -1, 9, 9]),
         ("CPS: 2.000|CPS: 1.523|CPS: 3.000|CPS: 3.000|CPS: 998", [-1, -1, -1, -1, 998]),
         ("CPS: 31.000|CPS: 29.000|CPS: 29.000|CPS: -1|CPS: 2.000", [-1, 29, 29, -1, 2]),
     ],
-    ids=["messages", "new label", "other fields", "no fixed label", "thousands", "decimals"],
+    ids=[
+        "messages",
+        "new label",
+        "saturated",
+        "assignments",
+        "other fields",
+        "no fixed label",
+        "thousands",
+        "decimals",
+    ],
 )
 def test_a_counter_that_changes_its_lines_loses_only_the_first(lines, expected):
     chunks = [b"CPS: 30\n" * 2, lines.replace("|", "\n").encode(), b"\n"]

@@ -1,7 +1,6 @@
 """The line formats of counters: a bare number, or fields of which one is labelled CPS."""
 
 import re
-from collections import deque
 from collections.abc import Iterable, Iterator
 
 from gammamesh.model.reading import MAX_COUNT, NO_READING
@@ -23,10 +22,9 @@ GROUPED_COUNT = re.compile(rb"[1-9]\d{0,2} \d{3}(?:\.0*)?(?![\d.])(?!" + FURTHER
 LABELLED_COUNT = re.compile(rb'(?<![a-z_])cps"?\s*[:=]|\d\s*cps')
 FIELD_SEPARATOR = re.compile(rb'[\s,;:="{}]+|(?<=\d)(?=cp[sm])')
 TIME_OF_DAY = re.compile(rb"\d\d:\d\d:\d\d\S*?(?=[\s,;])")
-LABEL_WORD = re.compile(rb"\b(?![a-f]+\b)[a-z]+\b")
-"""Hexadecimal digits may be a sequence number."""
+LABEL = re.compile(rb"(?<!\S)((?:[a-z]+:? +)+)\d[\d.]* ?cps")
 WHOLE_THOUSANDS = re.compile(rb"[1-9]\d{0,2}\.000")
-MAX_LABEL_COUNT = 8
+MAX_LABEL_COUNT = 64
 MAX_UNKNOWN_LINE_COUNT = 4
 """Of consecutive lines with new labels, so many may be messages. Further ones are counts."""
 
@@ -38,12 +36,14 @@ class OtherUnitError(ValueError):
 class LineParser:
     """Parses one counter's lines, and refuses a count that is written unlike its other counts.
 
-    A line's label is the words before CPS. It is known once two consecutive counts have had it.
+    In `HIGH LIMIT 500 CPS` the words before the number are its label. A message repeats its number,
+    so a label is a count's once it has had two numbers, or two consecutive lines.
     """
 
     def __init__(self) -> None:
-        self._known_labels: deque[list[bytes]] = deque(maxlen=MAX_LABEL_COUNT)
-        self._previous_label: list[bytes] | None = None
+        self._first_counts: dict[bytes, int | None] = {}
+        """By label. None marks a count's."""
+        self._previous_label: bytes | None = None
         self._unknown_count = 0
         self._previous_text = b""
         self._has_decimals = True
@@ -53,7 +53,8 @@ class LineParser:
         text = _find_count(line)
         previous_text, self._previous_text = self._previous_text, text
         count = _parse_count(text)
-        self._check_label(LABEL_WORD.findall(line.lower().partition(b"cps")[0]))
+        match = LABEL.search(line.lower())
+        self._check_label(match[1].strip() if match else b"", count)
         if WHOLE_THOUSANDS.fullmatch(text):
             self._has_decimals |= text != previous_text and previous_text.endswith(b".000")
             if not self._has_decimals:
@@ -62,14 +63,17 @@ class LineParser:
             self._has_decimals = b"." in text
         return count
 
-    def _check_label(self, label: list[bytes]) -> None:
-        if label == self._previous_label and label not in self._known_labels:
-            self._known_labels.append(label)
+    def _check_label(self, label: bytes, count: int) -> None:
+        first_count = self._first_counts.setdefault(label, count)
+        if first_count != count or label == self._previous_label:
+            self._first_counts[label] = None
+        is_known = not label or self._previous_label is None or self._first_counts[label] is None
         self._previous_label = label
-        is_known = label in self._known_labels or not self._known_labels
+        if len(self._first_counts) > MAX_LABEL_COUNT:
+            del self._first_counts[next(iter(self._first_counts))]
         self._unknown_count = 0 if is_known else self._unknown_count + 1
         if 0 < self._unknown_count <= MAX_UNKNOWN_LINE_COUNT:
-            raise ValueError("the words before CPS differ from those of the counter's counts")
+            raise ValueError("the words before the count may make it a message, such as a limit")
 
 
 def _find_count(line: bytes) -> bytes:
