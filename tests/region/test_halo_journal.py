@@ -5,6 +5,8 @@ import pytest
 from gammamesh.engine.monitor import RegionMonitor
 from gammamesh.evaluation.simulation.cluster import Cluster
 from gammamesh.model.config.radio import RadioConfig
+from gammamesh.protocol.codec.packed import unpack_readings
+from gammamesh.region.scoring import Scorer
 from gammamesh.region.store import SEGMENT_ENTRY_COUNT
 from gammamesh.simulator.ground_truth.scenario import SourceTruth
 from tests.region.test_region_time import TWO_REGIONS
@@ -95,3 +97,33 @@ def test_a_neighbors_incident_is_stored_at_once():
     node.kill()
     node.start()
     assert node.replica._scorer.reports[0].sources
+
+
+@pytest.mark.parametrize("checkpoint_count", [1, 2])
+def test_a_checkpoint_with_an_older_engine_state_keeps_the_halo_readings(
+    monkeypatch, checkpoint_count
+):
+    def keep_engine_state(scorer, log_index, time_s, sequence):
+        return scorer._extend_checkpoint(sequence)
+
+    cluster = Cluster(TWO_REGIONS, 0, RadioConfig(loss_fraction=0))
+    entries, node = cluster.checker.regions[0].entries, cluster.nodes[0][0]
+    assert cluster.run_until(lambda: len(entries) > SEGMENT_ENTRY_COUNT + 3, 300)
+    monkeypatch.setattr(Scorer, "export_checkpoint", keep_engine_state)
+    first_s, entry_count = int(cluster.time_s), (1 + checkpoint_count) * SEGMENT_ENTRY_COUNT + 3
+    assert cluster.run_until(lambda: len(entries) > entry_count, 600)
+    actual = set()
+    monkeypatch.setattr(
+        Scorer,
+        "add_halo_readings",
+        lambda _, readings: actual.update(item[:2] for item in unpack_readings(readings)),
+    )
+    node.kill()
+    node.start()
+    slots, times_s = (
+        cluster.layouts[0].list_owned_slots(1),
+        range(first_s, int(cluster.time_s) - 20),
+    )
+    expected = {(slot, time_s) for slot in slots for time_s in times_s}
+    assert expected
+    assert not expected - actual

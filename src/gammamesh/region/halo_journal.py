@@ -13,9 +13,11 @@ from gammamesh.protocol.codec.reading_codec import decode_block, encode_block
 from gammamesh.region.halo_publisher import HISTORY_ENTRY_COUNT
 from gammamesh.region.neighbor_reports import NeighborReport
 from gammamesh.region.scoring import MAX_BUFFERED_HALO_BLOCK_COUNT, Scorer
-from gammamesh.region.store import RegionStore, RegionWrite
+from gammamesh.region.store import SEGMENT_ENTRY_COUNT, RegionStore, RegionWrite
 
 FLUSH_ENTRY_COUNT = HISTORY_ENTRY_COUNT // 4
+MAX_ENGINE_LAG_ENTRY_COUNT = 4 * SEGMENT_ENTRY_COUNT
+"""Bounds the readings that a checkpoint stores again while its engine state does not advance."""
 
 
 class _Record(msgspec.Struct, array_like=True):
@@ -49,17 +51,20 @@ class HaloJournal:
 
     def replay_readings(self) -> None:
         """Pass all readings to the scorer again. Call before it restores its checkpoint."""
-        blocks = [decode_block(record.block) for record in self._read_records()]
-        self._scorer.add_halo_readings(join_readings([*blocks, *self._unstored_blocks]))
+        self._scorer.add_halo_readings(self._join_all_readings())
 
     def fill_write(self, write: RegionWrite, log_index: int) -> None:
         """Add what is not stored to `write` every `FLUSH_ENTRY_COUNT` entries, or with a report.
 
-        A checkpoint includes the readings and deletes all records, so it needs the reports again.
+        A checkpoint deletes all records, so it needs the reports again. It includes the readings,
+        unless it has kept an older engine state.
         """
         reports = list(self._unstored_reports)
         if write.checkpoint is not None:
+            lag = write.checkpoint.position.log_index - self._scorer.get_checkpoint_index()
+            kept = [self._join_all_readings()] if 0 < lag <= MAX_ENGINE_LAG_ENTRY_COUNT else []
             self._unstored_blocks.clear()
+            self._unstored_blocks.extend(kept)
             has_sources = any(report.sources for report in self._scorer.reports)
             reports = self._scorer.reports if has_sources else []
         elif not reports and log_index < self._flushed_index + FLUSH_ENTRY_COUNT:
@@ -70,6 +75,10 @@ class HaloJournal:
         self._unstored_blocks.clear()
         self._unstored_reports.clear()
         self._flushed_index = log_index
+
+    def _join_all_readings(self) -> PackedReadings:
+        blocks = [decode_block(record.block) for record in self._read_records()]
+        return join_readings([*blocks, *self._unstored_blocks])
 
     def _read_records(self) -> list[_Record]:
         return [

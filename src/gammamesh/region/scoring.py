@@ -134,6 +134,10 @@ class Scorer:
         region = self._layout.region
         self._decisions = [decode_decision(data, region) for data in checkpoint.decisions]
 
+    def get_checkpoint_index(self) -> int:
+        """Return the log index of the engine state from which a rebuild starts."""
+        return self._checkpoint.log_index
+
     def restore(self, sequence: int, time_s: int) -> None:
         """Rebuild the engine for a committed log that ends at decision `sequence` and `time_s`."""
         self._decisions = [item for item in self._decisions if item.sequence <= sequence]

@@ -1,0 +1,10 @@
+# A checkpoint deleted halo readings that its engine state lacked
+
+**Found by** an independent tester of the core, in 1 of 14 real checkpoints. No wrong answer was shown from it.
+
+**Cause.** A checkpoint keeps the previous engine state while a decision is uncommitted or the engine is being rebuilt.
+It deleted the stored halo readings anyway, so a replay lacked 256 entries of them.
+
+**Fix.** Such a checkpoint stores them again, while its engine state is at most 1,024 entries old. The format is unchanged.
+
+**Test.** `test_a_checkpoint_with_an_older_engine_state_keeps_the_halo_readings` in `tests/region/test_halo_journal.py`.
