@@ -111,6 +111,16 @@ def test_threat_lost_signal_or_missing_finding_cannot_be_accepted(desk):
     assert (post_acceptance("0-1"), post_acceptance("1-1"), list_states(desk)) == (409, 409, [])
 
 
+def test_a_past_source_can_be_accepted_only_once_it_is_seen_again(desk):
+    desk.publish(build_decision(0, 1, build_source("0-1"), reason=Reason.PAST_SOURCE, time_s=3790))
+    body = {"operator": "Operator 1", "text": "Surveyed"}
+    assert desk.http.post(f"{INCIDENT}/accept", json=body).status_code == 409
+    desk.publish(build_decision(0, 2, build_source("0-1", last_s=3740), time_s=3795))
+    assert not desk.get_json(INCIDENT)["can_accept"]
+    desk.publish(build_decision(0, 3, build_source("0-1", last_s=3798)))
+    assert accept_incident(desk).incidents == ("0-1",)
+
+
 def test_unverified_item_is_accepted_only_as_it_was_shown(desk):
     fields = {"verdict": Verdict.UNDECIDED, "reason": Reason.UNVERIFIED, "cause": ITEM.cause}
     desk.publish(build_decision(0, 1, unverified=(ITEM,), **fields))

@@ -273,6 +273,7 @@ class IncidentBoard:
             disposition_by=assessment.disposition.operator if assessment.disposition else None,
             acceptance=background.id if background else None,
             can_accept=evidence.is_active
+            and not all(item.is_past_source for item in sightings)
             and not (disposition == "threat" or revision.is_moving or is_awaiting_region),
             suggested_max_strength_cps=math.ceil(
                 max(source.strength_high_cps, SUGGESTED_LIMIT_FACTOR * source.strength_cps)

@@ -26,6 +26,8 @@ from gammamesh.model.decision import RISE_TOLERANCE_S, Decision, Source, Verdict
 MAX_ESTIMATE_COUNT = 128
 SIMULTANEOUS_S = 10
 MAX_RECEIPT_DELAY_S = 30
+MAX_EVIDENCE_AGE_S = 30
+"""A region that opens an incident on older evidence has found a past source."""
 UPDATE_DISTANCE_M = 25.0
 UPDATE_STRENGTH_FACTOR = 2.0
 ANCHOR_REFINEMENT_FACTOR = 0.7
@@ -116,6 +118,12 @@ class Sighting(Struct, frozen=True, kw_only=True):
     @property
     def opening(self) -> Estimate:
         return self.presences[0].first
+
+    @property
+    def is_past_source(self) -> bool:
+        """Whether only late readings showed it, and no estimate since has newer evidence."""
+        first_s = self.presences[0].start_s - MAX_EVIDENCE_AGE_S
+        return max(self.opening.time_s, self.source.last_s) < first_s
 
     @property
     def opened_at(self) -> float:
