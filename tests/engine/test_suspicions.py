@@ -169,3 +169,16 @@ def test_a_quarantine_does_not_move_the_suspicion_of_a_source():
     monitor._quarantines.add(44, DetectorFault.HIGH, site.end_s - 100, 2.0)
     suspicions.update(None, fit)
     assert suspicions.get_newest()[:2] == (point, Cause.POSSIBLE_SOURCE)
+
+
+def test_a_suspicion_beside_a_source_ends_after_that_source_has_left():
+    site, end_s = SyntheticSite(1500), ONSET_S + 120
+    site.add_source(POINT, 30, ONSET_S, end_s)
+    counts = site.draw_counts()
+    monitor = site.create_monitor(counts)
+    monitor.add_counts(START_S, counts[START_S:])
+    alarm = monitor.advance(ONSET_S + 30)[-1]
+    monitor.apply_decision(replace(alarm, suspect_m=(POINT[0] + 10, POINT[1])))
+    last = monitor.advance(site.end_s - 1)[-1]
+    assert last.verdict is Verdict.CLEAR
+    assert last.time_s < end_s + 700
