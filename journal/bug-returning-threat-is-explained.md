@@ -7,6 +7,12 @@
 - **Fix:** A visit breaks the registration if it arrives after the departure of a threat that was in the area, and before that threat is replaced.
 - **Rejected:** Revoking the registration, which would end a lane's for one truck. Counting the threat toward `source_count`, which is quiet
   from a count of 2.
-- **Cost:** Each visit there sounds until the threat is resolved, also past ones at the upgrade. A disposition that replaces a threat stores `sequences`.
+- **Cost:** Each visit there sounds until the threat is resolved, also past ones at the upgrade. A threat and its successor store `sequences`.
   One from an earlier release has none, so it reopens no visit.
+- **Found by a tester of the fix:**
+  - A second resolution reopened each visit since the first, because it supersedes every earlier threat. Only a threat's direct successors count now.
+  - If the threat's desk had its clock ahead, an escalated visit closed on leaving. It is now exempt only if the threat's `sequences` include its end.
+  - The upgrade reopened a visit that an operator had closed after the threat. That disposition now holds.
+- **Not changed:** The upgrade reopens a visit that closed by itself after a threat that is still unresolved. Nobody has answered it, and it may be
+  that source. No record dates the upgrade, so exempting it would also exempt later visits.
 - **Test:** `tests/desk/test_returning_threat.py`.

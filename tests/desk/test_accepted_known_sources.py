@@ -88,3 +88,24 @@ def test_a_revocation_changes_no_earlier_visit(virtual_desk, is_recurring, is_re
     desk.clock.time_s += 100
     desk.publish(0, paving, build_estimate("c", desk.clock.time_s, x_m=240.0))
     assert desk["c"].needs_attention
+
+
+@pytest.mark.parametrize("was_accepted", [False, True])
+def test_a_source_that_reopens_its_id_counts_while_it_was_unlisted(virtual_desk, was_accepted):
+    desk = virtual_desk
+    desk.append_record("known_source", limits=replace(LIMITS, is_recurring=True), covers=())
+    desk.report(after_s=100)
+    if was_accepted:
+        accept_source(desk)
+        desk.append_record("revocation", "acceptance-7")
+        desk.clock.time_s += 100
+        revocation = replace(desk.acceptances[0, 7], is_revoked=True)
+        desk.publish(0, build_estimate("a", desk.clock.time_s), acceptance=revocation)
+    desk.drop_all()
+    desk.report("b", after_s=40, x_m=240.0)
+    desk.drop_all()
+    assert desk["b"].state == "closed"
+    desk.report(after_s=30, first_s=10_070)
+    for item in (desk, desk.build_restarted()):
+        assert ["2 sources" in (item[name].violation or "") for name in "ab"] == [True, True]
+        assert item["b"].needs_attention

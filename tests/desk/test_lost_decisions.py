@@ -1,5 +1,7 @@
 """A desk that has published decisions which a resume lost, through HTTP."""
 
+import asyncio
+
 import pytest
 
 from gammamesh.model.decision import Reason, Verdict
@@ -217,3 +219,21 @@ def test_a_peer_ends_its_copy_without_the_desk_that_saw_it(
     for _ in range(2):
         wait_until(lambda: list_incidents() == [expected], 20)
         second.restart()
+
+
+def test_a_peer_that_is_catching_up_ends_no_copy_with_a_decision_before_the_resume(isolated_pair):
+    first, second = isolated_pair.desks
+    first.publish(*SHARED, LOST[0])
+    first.replace_decisions(build_gap(11))
+    wait_until(lambda: first.desk.log.by_kind["lost_sighting"])
+    (copy,) = first.desk.mirror.list_lost_sightings(is_active=True)
+
+    def find_ending():
+        search = second.desk.mirror.find_ending(copy)
+        return asyncio.run_coroutine_threadsafe(search, second._loop).result(20)
+
+    for page in (SHARED[:3], SHARED[3:], [build_gap(11)]):
+        second.publish(*page)
+        assert find_ending() is None
+    second.publish(build_decision(0, 12, epoch=1))
+    assert find_ending().presences[-1].end_sequence == 12

@@ -5,10 +5,12 @@ from xml.etree import ElementTree
 import pytest
 from msgspec.structs import replace
 
+from gammamesh.desk.incidents.supervisor import Synchronization
 from gammamesh.desk.outputs.cap import RENEWAL_INTERVAL_S
 from gammamesh.model.config import Config
 from gammamesh.model.config.desk import DeskConfig
 from tests.desk.scripted_desk import build_decision, build_plan, build_source, wait_until
+from tests.desk.test_known_sources import CLINIC
 from tests.desk.virtual_desk import CONFIG, VirtualDesk, build_estimate
 
 
@@ -159,3 +161,34 @@ def test_a_desk_opens_an_incident_that_it_closed_before_its_first_notice(virtual
     virtual_desk.drop_all()
     virtual_desk.respond("a", "false")
     assert deliver_all({}, virtual_desk) == ["opened", "disposition"]
+
+
+def test_a_receiver_of_opened_gets_the_first_notice_of_a_closed_incident(clock):
+    config = replace(CONFIG, webhook_events=("opened", "escalated"))
+    first, second = VirtualDesk(clock, 0), VirtualDesk(clock, 1, config)
+    first.report()
+    second.report(after_s=0)
+    first.respond("a", "false")
+    second.copy_records(first)
+    second.drop_all()
+    assert deliver_all({}, second) == ["disposition"]
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_a_desk_announces_an_answered_incident_only_after_its_catch_up(clock, is_closed):
+    """In the first page the visit seems to outlast its registration."""
+    first, second, receiver = VirtualDesk(clock, 0), VirtualDesk(clock, 1), {}
+    first.append_record("known_source", limits=replace(CLINIC, expires_at=clock.time_s + 100))
+    first.report()
+    second.report(after_s=0)
+    ending = build_decision(0, 2, time_s=clock.time_s + 10)
+    first.respond("a", "false")
+    clock.time_s += 200
+    second.supervisor._synchronization = Synchronization(is_catching_up=lambda region: True)
+    second.copy_records(first)
+    assert second["a"].needs_attention
+    assert deliver_all(receiver, second) == []
+    if is_closed:
+        second.receive(ending)
+    second.supervisor._synchronization = Synchronization()
+    assert deliver_all(receiver, second)[0] == ("disposition" if is_closed else "opened")

@@ -238,3 +238,10 @@ def test_a_search_tells_an_id_from_those_with_a_suffix(desk, incident_id):
     desk.publish(build_decision(0, 1, *map(build_source, ids)))
     found = desk.get_json("/api/incidents", q=incident_id)
     assert [item["incident"] for item in found] == [incident_id]
+
+
+@pytest.mark.parametrize("search_text", ["555-123", "123-4567", "01-09"])
+def test_a_search_finds_each_part_of_a_hyphenated_number(desk, search_text):
+    desk.publish(build_decision(0, 1, build_source("0-1")))
+    desk.post_action("/api/incidents/0-1/notes", text="Driver 555-123-4567, on 2027-01-09.")
+    assert [item["incident"] for item in desk.get_json("/api/incidents", q=search_text)] == ["0-1"]

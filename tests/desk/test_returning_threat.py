@@ -102,3 +102,55 @@ def test_a_threat_that_an_earlier_release_resolved_reopens_no_visit(virtual_desk
     virtual_desk.drop_all()
     assert virtual_desk.respond("a", "resolved").sequences is None
     assert virtual_desk.build_restarted()["b"].state == "closed"
+
+
+def record_disposition(desk, disposition, **fields):
+    """Record it for incident `a`, with the `sequences` that the API stores."""
+    desk.clock.time_s += 5
+    seen = desk.board.find_entry("a").revision
+    fields |= {"seen": seen, "supersedes": seen.dispositions, "sequences": dict(desk.sequences)}
+    desk.append_record("disposition", "a", disposition=disposition, **fields)
+
+
+@pytest.mark.parametrize("has_sequences", [False, True])
+def test_a_second_resolution_reopens_no_visit_since_the_first(virtual_desk, has_sequences):
+    lose_threat(virtual_desk)
+    if has_sequences:
+        record_disposition(virtual_desk, "resolved")
+    else:
+        virtual_desk.respond("a", "resolved")
+    virtual_desk.report("b", after_s=600)
+    virtual_desk.drop_all()
+    for disposition in ("threat", "resolved"):
+        record_disposition(virtual_desk, disposition)
+        assert virtual_desk["b"].state == virtual_desk.build_restarted()["b"].state == "closed"
+
+
+def test_a_visit_still_sounds_after_leaving_if_the_threats_clock_was_ahead(virtual_desk, clock):
+    virtual_desk.append_record("known_source", limits=AREA)
+    for name in "ab":
+        virtual_desk.report(name, after_s=100)
+        virtual_desk.drop_all()
+    clock.time_s += 300
+    record_disposition(virtual_desk, "threat")
+    clock.time_s -= 300
+    virtual_desk.report("c", after_s=100)
+    virtual_desk.drop_all()
+    assert [virtual_desk[name].needs_attention for name in "bc"] == [False, True]
+
+
+def test_a_first_threat_lists_the_decisions_that_its_desk_held(desk):
+    desk.publish(build_decision(0, 1, build_estimate("0-1", 1000)))
+    desk.post_action("/api/incidents/0-1/disposition", disposition="threat")
+    assert desk.desk.log.by_kind["disposition"][0].sequences == {0: 1}
+
+
+def test_the_upgrade_reopens_no_visit_that_an_operator_closed_after_the_threat(virtual_desk):
+    lose_threat(virtual_desk)
+    virtual_desk.report("b", after_s=600)
+    virtual_desk.drop_all()
+    seen = replace(virtual_desk.board.find_entry("b").revision, violations=())
+    virtual_desk.respond("b", "innocent", seen)
+    assert virtual_desk["b"].state == virtual_desk.build_restarted()["b"].state == "closed"
+    virtual_desk.report("c", after_s=600)
+    assert virtual_desk["c"].needs_attention

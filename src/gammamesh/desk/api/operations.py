@@ -77,7 +77,7 @@ async def record_disposition(author: Operator, incident_id: str, request: Reques
     def check_revision() -> dict[str, Any]:
         entry = require_entry(author.desk, incident_id)
         seen = resolve_revision(entry, action.revision)
-        is_threat = entry.incident.disposition == "threat"
+        is_threat = "threat" in (entry.incident.disposition, action.disposition)
         sequences = author.desk.get_held_sequences() if is_threat else None
         return {"seen": seen, "supersedes": seen.dispositions, "sequences": sequences}
 

@@ -94,8 +94,8 @@ def filter_by_words(items: Iterable[Item], search_text: str) -> list[Item]:
 def _has_word(field_name: str, text: str, word: str) -> bool:
     if field_name in ID_FIELDS or word not in text:
         return word == text
-    ids = (match[0] for match in INCIDENT_ID_PATTERN.finditer(text))
-    return not INCIDENT_ID_PATTERN.fullmatch(word) or word in ids
+    pattern = rf"(?<!\d){re.escape(word)}(?!\.?\d)"
+    return not INCIDENT_ID_PATTERN.fullmatch(word) or bool(re.search(pattern, text))
 
 
 def _list_texts(value: object, field_name: str = "") -> Iterator[tuple[str, str]]:

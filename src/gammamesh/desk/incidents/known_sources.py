@@ -3,7 +3,7 @@
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec import structs
@@ -70,9 +70,11 @@ class KnownSourceRegistry:
         clock: SiteClock,
         find_record: Callable[[str], Record | None] = lambda _: None,
         dispositions: Sequence[Record] = (),
+        records_by_subject: Mapping[str, Sequence[Record]] | None = None,
     ) -> None:
+        self._records_by_subject = {} if records_by_subject is None else records_by_subject
         self._threats = [
-            (threat, [item for item in dispositions if threat.id in item.supersedes])
+            (threat, _list_direct_successors(threat, dispositions))
             for threat in sort_records(dispositions)
             if threat.disposition == "threat"
         ]
@@ -258,7 +260,10 @@ class KnownSourceRegistry:
                 for item in successors
                 if item.sequences is not None  # Else the upgrade would reopen past visits.
             )
-            if not is_standing or left_at < threat.created_at:
+            has_left = left_at < threat.created_at and not any(
+                _precedes(item, threat) is False for item in sightings
+            )
+            if not is_standing or has_left or self._was_answered_before_upgrade(ids, threat):
                 continue
             members = index.list_members(threat.subject)
             others = index.list_sightings(threat.subject) if ids.isdisjoint(members) else []
@@ -269,6 +274,17 @@ class KnownSourceRegistry:
                 received_at = max(first.opening.received_at, threat.created_at)
                 yield f"threat.{threat.subject}", Change(times_s[0], received_at, text)
 
+    def _was_answered_before_upgrade(self, incident_ids: set[str], threat: Record) -> bool:
+        """Return whether a disposition follows `threat`, from a release without its violation."""
+        return threat.sequences is None and any(
+            record.disposition is not None
+            and record.created_at > threat.created_at
+            and record.seen is not None
+            and not any(key.endswith(f".threat.{threat.subject}") for key in record.seen.violations)
+            for incident_id in incident_ids
+            for record in self._records_by_subject.get(incident_id, ())
+        )
+
     def _test_hours(
         self, registration: Registration, opened_at: float, present_at: float
     ) -> Iterator[tuple[str, Change]]:
@@ -278,6 +294,13 @@ class KnownSourceRegistry:
         if closed_at <= present_at:
             text = f"Seen outside the hours registered for {registration.limits.name}"
             yield "hours", Change(self._clock.convert_unix_time(closed_at), closed_at, text)
+
+
+def _list_direct_successors(threat: Record, dispositions: Sequence[Record]) -> list[Record]:
+    """Return the `dispositions` that replaced `threat`. Each later one supersedes it too."""
+    successors = [item for item in dispositions if threat.id in item.supersedes]
+    successor_ids = {item.id for item in successors}
+    return [item for item in successors if successor_ids.isdisjoint(item.supersedes)]
 
 
 def _get_arrival_s(sighting: Sighting) -> float:
@@ -417,13 +440,15 @@ def _find_departure_s(registration: Registration, sightings: Sequence[Sighting])
 def _list_counted_intervals(
     registration: Registration, sightings: Sequence[Sighting]
 ) -> Iterator[tuple[float, float]]:
-    """Yield when a source counts: also while it was unlisted, unless no acceptance would count."""
+    """Yield when a source counts: also while unlisted, except as a background that does not."""
+    acceptance_times_s = {time_s for item in sightings for time_s in item.list_acceptance_times_s()}
     start_s = _get_interval_s(sightings)[0]
     presences = sorted((part.start_s, part.end_s) for item in sightings for part in item.presences)
     end_s = presences[0][1]
     for next_start_s, next_end_s in presences[1:]:
         is_other_source = registration.limits.is_recurring or end_s <= registration.first_s
-        if end_s < next_start_s and is_other_source and not _was_seen(registration, sightings):
+        is_background = end_s < next_start_s and end_s in acceptance_times_s
+        if is_background and is_other_source and not _was_seen(registration, sightings):
             yield start_s, end_s
             start_s = next_start_s
         end_s = max(end_s, next_end_s)

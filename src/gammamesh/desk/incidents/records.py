@@ -52,8 +52,8 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
     versions of a known source, that this record replaces. `covers` lists the already open
     incidents to which a known source applies; in stored records without it, it applies to all.
     `sequences` has, by region, the newest decision that the desk held when it stored a version or
-    a revocation of a known source, or replaced a threat. Unlike `created_at`, it depends on no
-    clock. `overruled_by` is the record for which a desk revoked a known source.
+    a revocation of a known source, a threat, or its successor. Unlike `created_at`, it depends on
+    no clock. `overruled_by` is the record for which a desk revoked a known source.
     A `repeat` has a request's digest as its `text`, and the id of its answer as its `subject`.
     `sighting` is one whose decisions a resume has lost, for the desks that never received them.
     Only records of release 0.1.0 have `while_quiet` and `peak_strength_cps`, from which

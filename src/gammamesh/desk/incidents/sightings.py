@@ -53,13 +53,17 @@ class Receipt(Struct, frozen=True, array_like=True):
 
 
 class Presence(Struct, frozen=True, kw_only=True):
-    """A run of decisions that list the incident. `end_sequence` is the first that omits it."""
+    """A run of decisions that list the incident. `end_sequence` is the first that omits it.
+
+    `follows_acceptance`: an acceptance ended the sighting's previous presence.
+    """
 
     first: Estimate
     start_s: int
     end_s: float = field(default_factory=lambda: math.inf)  # A JSON schema has no infinity.
     end_sequence: int | None = None
     decided_at: float | None = None
+    follows_acceptance: bool = False
 
 
 class Motion(Struct, frozen=True, kw_only=True):
@@ -134,6 +138,12 @@ class Sighting(Struct, frozen=True, kw_only=True):
     def newest_sequence(self) -> int:
         """The last decision about the incident, which may be the one that omitted it."""
         return max(self.presences[-1].end_sequence or 0, self.last_sequence)
+
+    def list_acceptance_times_s(self) -> list[float]:
+        """Return the `end_s` of each presence that an acceptance ended."""
+        pairs = itertools.pairwise(self.presences)
+        times_s = [item.end_s for item, later in pairs if later.follows_acceptance]
+        return times_s if self.acceptance_key is None else [*times_s, self.end_s]
 
     def find_last_change(self) -> Estimate:
         """Return the first estimate after its last return, step up or displacement."""
@@ -336,9 +346,11 @@ def _extend_sighting(previous: Sighting | None, source: Source, receipt: Receipt
         estimates=estimates,
     )
     if not previous.is_active:
+        is_accepted = previous.acceptance_key is not None
+        presence = structs.replace(sighting.presences[0], follows_acceptance=is_accepted)
         return structs.replace(
             sighting,
-            presences=previous.presences + sighting.presences,
+            presences=(*previous.presences, presence),
             motion=Motion(anchor=estimate, jump=previous.motion.jump),
         )
     is_update_due = _is_update_due(previous.announced, estimate)

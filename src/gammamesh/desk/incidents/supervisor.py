@@ -151,6 +151,7 @@ class IncidentSupervisor:
             self._clock,
             self._log.by_id.get,
             by_kind["disposition"],
+            self._log.by_subject,
         )
 
     def _index_acceptances(self) -> None:
@@ -245,7 +246,8 @@ class IncidentSupervisor:
         A notice that reassures also waits until nothing that this desk lacks can contradict it.
         """
         incident, is_catching_up = entry.incident, self._synchronization.is_catching_up
-        if self._is_history(entry) and any(map(is_catching_up, incident.regions)):
+        is_replayed = self._is_history(entry) or self._is_cleared_without_notice(incident)
+        if is_replayed and any(map(is_catching_up, incident.regions)):
             return True
         if not self._synchronization.are_peers_checked() and self._outbox.is_reminder_due(
             entry, self._was_simulated(entry)
@@ -262,6 +264,12 @@ class IncidentSupervisor:
                 0 <= time.time() - incident.updated_at < REGION_HANDOVER_S / self._clock.speed
                 or self._is_awaiting_refetch(incident, incident.updated_at)
             )
+        )
+
+    def _is_cleared_without_notice(self, incident: Incident) -> bool:
+        """Return whether it has an all-clear record, although this desk has never announced it."""
+        return self._outbox.find_latest_notice(incident.incident) is None and any(
+            item.acceptance or item.disposition not in (None, "threat") for item in incident.records
         )
 
     def _is_awaiting_refetch(self, incident: Incident, changed_at: float) -> bool:

@@ -236,6 +236,8 @@ class Mirror:
         while searched[key] < self.sequences[region]:
             last_sequence = min(searched[key] + PAGE_SIZE, int(self.sequences[region]))
             for receipt in await self.read_receipts([(region, searched[key] + 1, last_sequence)]):
+                if receipt.decision.epoch <= sighting.epoch:
+                    continue  # It was fetched after the search had begun.
                 for item in update_sightings({incident_id: sighting}, receipt):
                     if not item.is_active:
                         return item

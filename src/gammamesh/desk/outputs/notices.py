@@ -290,9 +290,9 @@ class Outbox:
     def _is_subscribed(
         self, announcement: Announcement, event: NoticeEvent, history: list[Notice]
     ) -> bool:
-        """A new alarm counts as `opened`, and a withdrawal as the event that it withdraws."""
+        """A first notice or a new alarm counts as `opened`, a withdrawal as what it withdraws."""
         events = {event}
-        if history and announcement.alarm_id not in (None, history[-1].alarm_id):
+        if not history or announcement.alarm_id not in (None, history[-1].alarm_id):
             events.add("opened")
         if self._is_receiver_new(announcement, history):
             events.add("opened")
