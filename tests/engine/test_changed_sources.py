@@ -1,7 +1,10 @@
 """Sources that weaken, leave beside a strong one, or stand while others come and go."""
 
+import math
+
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from gammamesh.engine.monitor import RegionMonitor, calibrate_region
 from gammamesh.model.config.detection import DetectionConfig
@@ -22,10 +25,11 @@ class AttenuatedSite:
         responses = 641 / (distances_m**2 + 16) * np.exp((25 - distances_m) / 200)
         self.rates[first_s:end_s] += strength_cps * responses
 
-    def score_counts(self):
+    def score_counts(self, *, is_yard=False):
         counts = self.generator.poisson(self.rates).astype(np.int32)
         points, config = self.points.tolist(), DetectionConfig()
         specs = tuple(DetectorSpec(i, f"d{i}", x, y, 4.0, 0) for i, (x, y) in enumerate(points))
+        specs = tuple(replace(spec, is_yard=is_yard) for spec in specs)
         layout = RegionLayout(0, (0.0, 0.0, 390.0, 390.0), specs, (), 39.0, 1.0)
         monitor = RegionMonitor(layout, config, calibrate_region(layout, config, counts[:START_S]))
         monitor.add_counts(START_S, counts[START_S:])
@@ -88,3 +92,16 @@ def test_a_source_that_weakens_beside_a_strong_one_is_listed_under_its_id(seed):
 @pytest.mark.parametrize("has_fault", [False, True])
 def test_a_source_that_leaves_beside_a_strong_one_has_no_remnant(has_fault):
     assert len(list_sources_beside_strong_one(0, 0, has_fault=has_fault)[1]) == 1
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_an_old_stack_that_leaves_after_a_source_is_unverified_and_no_remnant(seed):
+    site, point = AttenuatedSite(seed, 2900), (230, 200)
+    site.rates[:2400] *= 1 - 0.35 * np.exp(-((site.points - point) ** 2).sum(axis=1) / 2 / 22**2)
+    site.add_source((130, 180), 400, 1850)
+    site.add_source(point, 40, 2100, 2300)
+    decisions = site.score_counts(is_yard=True)
+    assert all(len(item.sources) == 1 for item in decisions if item.time_s > 2400)
+    (source,) = decisions[-1].sources
+    assert source.strength_cps > 200
+    assert any(math.dist((i.x_m, i.y_m), point) < i.radius_m for i in decisions[-1].unverified)
