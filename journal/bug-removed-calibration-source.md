@@ -12,14 +12,13 @@ obstruction. A node with a checkpoint never read a new calibration.
 **Fix.** `engine/calibration_removal.py` tests the drops below the long-term rates, every 512 s. A source's shape must lead every obstruction and fault
 by 6.9 nats, together with the odds that the levels fit their neighbors' better after the drop. The removal then becomes a source that has ended: it leaves
 the levels, the long-term rates and the rain responses, and its obstructions, quarantines and yard sites are withdrawn. That also repairs a stored checkpoint.
-A calibration from after the region's start that has the drop replaces the margin. It never raises a level, so it cannot hide a standing source.
 
 Sites of 12 (64 detectors, siting spread 12%) on which a 4 cps source alarms an hour after the removal:
 
 | Removed (cps) | 5 | 10 | 35 | 150 | 1,000 |
 |---|---|---|---|---|---|
 | Before | 0 | 0 | 0 | 0 | 0 |
-| Now, without a new calibration | 6 | 12 | 12 | 12 | 12 |
+| With this fix | 6 | 12 | 12 | 12 | 12 |
 
 **What failed.**
 - Testing the drop on the rates before it. The rain field then explains a strong source, so the test runs backward in time.
@@ -30,11 +29,10 @@ Sites of 12 (64 detectors, siting spread 12%) on which a 4 cps source alarms an 
 
 **Cost.** None of 900 synthetic drops passed for a removal: 150 each of a stack, ten stacks, a ship, low counters, a flood and snow.
 Nor did any in 78 campaign seeds from 3560100 (`false-clear`, `hotspot`, `strong`, `uneven`, `gradual`, `stacks`, `yard`).
-The cells around a removal can become `unverified`, because a weaker source may have stayed. A stack that stands in a new calibration, and
-has a source's shape, is unseen afterwards, as it is after a first calibration.
+The cells around a removal can become `unverified`, because a weaker source may have stayed.
 
 **Open.**
-- Without a new calibration, the removal of about 5 cps misses the margin on half of the sites, and stays an obstruction.
+- The removal of about 5 cps misses the margin on half of the sites, and stays an obstruction.
 - The last 1 cps of a slow decay stays an obstruction, and slows alarms there as a stack does.
 
 **Later.** `bug-source-soon-after-removal.md`, `bug-stack-taken-for-removal.md`, `bug-removal-forgets-stacks.md` and `bug-misdated-removal.md`.

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from gammamesh.engine.calibration_removal import RemovalReviewer
-from gammamesh.engine.monitor import RegionMonitor, calibrate_region
+from gammamesh.engine.monitor import RegionMonitor
 from gammamesh.engine.offline import OfflineNetwork, calibrate_regions
 from gammamesh.model.config import Config
 from gammamesh.model.decision import Verdict
@@ -30,7 +30,7 @@ OPEN_BUG = pytest.mark.xfail(
 EARLY_SOURCE = pytest.mark.xfail(
     strict=False, raises=AssertionError, reason="journal/bug-source-soon-after-removal.md"
 )
-RECALIBRATED_STACK = pytest.mark.xfail(
+DOUBTFUL_REMOVAL = pytest.mark.xfail(
     strict=False, raises=AssertionError, reason="journal/bug-stack-taken-for-removal.md"
 )
 
@@ -60,14 +60,16 @@ def build_removal_site(removed_cps, removal_s, onset_s=ONSET_S, strength_cps=4.0
 
 
 @pytest.mark.parametrize("removal_s", [START_S, REMOVAL_S])
-@pytest.mark.parametrize("removed_cps", [10, 150, 1000])
+@pytest.mark.parametrize("removed_cps", [pytest.param(10, marks=DOUBTFUL_REMOVAL), 150, 1000])
 def test_a_faint_source_alarms_after_a_removal_of_any_strength(removed_cps, removal_s):
     monitor, decisions = build_removal_site(removed_cps, removal_s).replay()
     assert list_incidents(decisions) and find_first_alarm(decisions).time_s >= ONSET_S
     assert monitor.get_health().quarantined_slots == ()
 
 
-@pytest.mark.parametrize("strength_cps", [10, pytest.param(4, marks=OPEN_BUG)])
+@pytest.mark.parametrize(
+    "strength_cps", [40, pytest.param(10, marks=DOUBTFUL_REMOVAL), pytest.param(4, marks=OPEN_BUG)]
+)
 def test_a_source_alarms_where_one_in_the_calibration_has_decayed(strength_cps):
     site = build_removal_site(0, 0, 20_000, strength_cps)
     for end_s in range(START_S, 15_000, 100):
@@ -98,29 +100,27 @@ def test_a_removal_that_an_earlier_release_stored_is_corrected(removed_cps, monk
     assert list_incidents(decisions) and find_first_alarm(decisions).time_s >= 30_000
 
 
-def replay_recalibration(site, first_s):
-    """Return the decisions after a restart with a calibration of the counts from `first_s` on."""
-    counts, restart_s = site.draw_counts(), 4800
+def replay_with_restart(site, restart_s):
+    """Return all decisions of a region that restarts from its own state at `restart_s`."""
+    counts = site.draw_counts()
     monitor = site.create_monitor(counts)
     monitor.add_counts(START_S, counts[START_S:restart_s])
-    monitor.advance(restart_s - 1)
-    calibration = calibrate_region(site.layout, CONFIG, counts[first_s:][:START_S], first_s)
-    monitor = RegionMonitor(site.layout, CONFIG, monitor.export_state(), calibration)
+    decisions = monitor.advance(restart_s - 1)
+    monitor = RegionMonitor(site.layout, CONFIG, monitor.export_state())
     monitor.add_counts(restart_s, counts[restart_s:])
-    return monitor.advance(site.end_s - 1)
+    return decisions + monitor.advance(site.end_s - 1)
 
 
-@pytest.mark.parametrize("is_recalibrated", [True, pytest.param(False, marks=OPEN_BUG)])
-def test_a_source_alarms_after_the_removal_of_a_faint_one(is_recalibrated):
-    site = build_removal_site(4.0, REMOVAL_S)
-    assert replay_recalibration(site, 3600 if is_recalibrated else 0)[-1].sources
+@OPEN_BUG
+def test_a_source_alarms_after_the_removal_of_a_faint_one():
+    assert build_removal_site(4.0, REMOVAL_S).replay()[1][-1].sources
 
 
-@pytest.mark.parametrize("seed", [0, 1, 2, pytest.param(3, marks=RECALIBRATED_STACK)])
-def test_a_stack_in_a_recalibration_raises_no_alarm_as_it_leaves(seed):
+@pytest.mark.parametrize("seed", range(4))
+def test_a_seen_stack_raises_no_alarm_as_it_leaves_after_a_restart(seed):
     site = SyntheticSite(ONSET_S + 300 - START_S, seed)
     add_stack(site, site.points[44] + (10, 10), REMOVAL_S, ONSET_S)
-    assert list_incidents(replay_recalibration(site, 3600)) == []
+    assert list_incidents(replay_with_restart(site, 4800)) == []
 
 
 @pytest.mark.parametrize("standing_cps", [0, 35])
@@ -133,7 +133,7 @@ def test_a_stack_is_no_removal(standing_cps):
 
 
 @pytest.mark.parametrize("delay_s", [pytest.param(20, marks=EARLY_SOURCE), 120, 200, 400])
-@pytest.mark.parametrize("removed_cps", [10, 35, 150, 1000])
+@pytest.mark.parametrize("removed_cps", [pytest.param(10, marks=DOUBTFUL_REMOVAL), 35, 150, 1000])
 def test_a_faint_source_alarms_minutes_after_a_removal(removed_cps, delay_s):
     removal_s = 1400
     decisions = build_removal_site(removed_cps, removal_s, removal_s + delay_s).replay()[1]
@@ -178,14 +178,36 @@ def build_paved_site(seed, duration_s):
 
 @pytest.mark.parametrize("seed", [3611001, 3611005, 3611010, 3611011])
 def test_a_stack_on_brighter_ground_raises_no_alarm_as_it_leaves(seed):
-    site, restart_s = build_paved_site(seed, 3000)[0], 2000
-    counts = site.draw_counts()
-    monitor = site.create_monitor(counts)
-    monitor.add_counts(START_S, counts[START_S:restart_s])
-    decisions = monitor.advance(restart_s - 1)
-    monitor = RegionMonitor(site.layout, CONFIG, monitor.export_state())
-    monitor.add_counts(restart_s, counts[restart_s:])
-    assert list_incidents(decisions + monitor.advance(site.end_s - 1)) == []
+    assert list_incidents(replay_with_restart(build_paved_site(seed, 3000)[0], 2000)) == []
+
+
+def assert_located_suspicion(decisions, point, first_s):
+    """Check that each decision from `first_s` on is `undecided` with a position near `point`."""
+    later = [item for item in decisions if item.time_s > first_s]
+    for item in [get_standing_decision(decisions, first_s), *later]:
+        assert item.verdict is Verdict.UNDECIDED
+        points = [item.suspect_m, *[(area.x_m, area.y_m) for area in item.unverified]]
+        assert any(other and math.dist(other, point) < 40 for other in points)
+
+
+@pytest.mark.parametrize("seed", [3611001, 3611005, 3611010, 3611011])
+def test_half_of_a_stack_on_brighter_ground_raises_no_alarm_as_it_leaves(seed):
+    site = build_paved_site(seed, 3000)[0]
+    site.rates[REMOVAL_S:] = (site.rates[0] + site.rates[REMOVAL_S - 1]) / 2
+    assert list_incidents(site.replay()[1]) == []
+
+
+@pytest.mark.parametrize("onset_s", [1520, 1800, ONSET_S])
+def test_a_weaker_source_after_a_doubtful_removal_is_a_located_suspicion(onset_s):
+    site = SyntheticSite(onset_s + 1200 - START_S)
+    site.add_source((195, 195), 10, 0, 1400)
+    site.add_source((195, 195), 4, onset_s)
+    assert_located_suspicion(site.replay()[1], (195, 195), onset_s + 90)
+
+
+def test_a_stronger_source_after_a_doubtful_removal_alarms():
+    decisions = build_removal_site(10, REMOVAL_S, strength_cps=14).replay()[1]
+    assert list_incidents(decisions) and find_first_alarm(decisions).time_s >= ONSET_S
 
 
 @pytest.mark.parametrize("seed", [3611001, 3611005])

@@ -248,10 +248,10 @@ def make_stored_checkpoints_fail(cluster, monkeypatch):
     failing_states = {s for item in checkpoints.values() for s in (item.state, item.compact_state)}
     initialize_monitor = RegionMonitor.__init__
 
-    def initialize_or_raise(monitor, layout, config, state, calibration=None):
+    def initialize_or_raise(monitor, layout, config, state):
         if state and state in failing_states:
             raise ZeroDivisionError("injected")
-        initialize_monitor(monitor, layout, config, state, calibration)
+        initialize_monitor(monitor, layout, config, state)
 
     monkeypatch.setattr(RegionMonitor, "__init__", initialize_or_raise)
 

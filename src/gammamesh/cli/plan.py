@@ -216,10 +216,7 @@ def run_command(
         _print_lines([*describe_calibration_peaks(peaks), *describe_arrivals(sources)])
     if previous:
         if calibration:
-            typer.echo(
-                "Regions that have already run keep their backgrounds, despite --counts. If a "
-                "source in those was removed, copy the calibrations and restart that region's nodes"
-            )
+            typer.echo("Regions that have already run keep their backgrounds, despite --counts")
         regions = [str(region) for region in list_relinked_regions(previous, master)]
         _print_lines(
             format_names("Run status --wait-s only after the last node of regions", regions)

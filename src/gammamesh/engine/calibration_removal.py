@@ -2,11 +2,10 @@
 
 Its removal first passes for an obstruction, or for `low` detectors, and any later source there
 would pass for the end of those. Two things identify it in the long-term comparison: the drop has a
-source's shape, and the levels fit their neighbors' better after it than before it. A calibration
-that was made after the region's start, and has the drop, adds to the second.
+source's shape, and the levels fit their neighbors' better after it than before it.
 
 A stack on brighter ground has both too. So unless the shape alone excludes a stack, `Yards` keeps
-the earlier rates, and a rise back to them raises no alarm.
+the earlier rates, and a rise up to them raises no alarm.
 """
 
 import math
@@ -43,7 +42,6 @@ from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.quarantine import Quarantines
 from gammamesh.engine.readings import PAGE_S, sum_rows
 from gammamesh.engine.responses import replace_responses
-from gammamesh.engine.state import EngineState
 from gammamesh.engine.tables import Tables
 from gammamesh.engine.track import TrackState
 from gammamesh.engine.tracker import Tracker
@@ -62,7 +60,7 @@ EXPLAINED_SHARE = 0.5
 """A removal replaces an obstruction or a `low` fault if it explains this share of that drop."""
 
 CONFIRMATION_NATS = MARGIN_NATS + MAX_LEAD_NATS
-"""The odds of a removal that a later calibration has, or that ends a listed peak."""
+"""The odds of a removal that ends a listed peak."""
 
 SETTLING_RATIO = 2
 """[tuned] The counts must be steady for this multiple of the time that their fall has taken."""
@@ -84,8 +82,6 @@ class Removal(NamedTuple):
 
 
 class RemovalReviewer:
-    """`calibration` is the state in the plan's present calibration file, if it has one."""
-
     def __init__(
         self,
         tables: Tables,
@@ -94,13 +90,11 @@ class RemovalReviewer:
         quarantines: Quarantines,
         tracker: Tracker,
         incidents: Incidents,
-        calibration: EngineState | None,
     ) -> None:
         self._tables, self._geometry = tables, tables.geometry
         self._state, self._history = history.state, history
         self._baseline, self._quarantines = baseline, quarantines
-        self._tracker, self._incidents, self._calibration = tracker, incidents, calibration
-        self._confirm_removals()
+        self._tracker, self._incidents = tracker, incidents
 
     def review_drops(self, fit: Fit) -> bool:
         """Compare the counts of `fit`, if that is due. Return whether the model has changed."""
@@ -170,42 +164,17 @@ class RemovalReviewer:
         later_cps = np.maximum(rates_cps - drops.steps, smoother.MIN_RATE_CPS) * is_read
         patches = geometry.nearest_slots[:, :NEIGHBOR_COUNT]
         odds = (compare_siting(geometry, rates_cps, later_cps) * drops.is_quiet)[patches].sum(1)
-        nats = self._compare_calibration(drops.backgrounds_cps, drops.steps, drops.variances)
-        is_calibrated = nats[patches].sum(axis=1) > MARGIN_NATS
-        odds += is_calibrated * CONFIRMATION_NATS
         is_untested = (sigmas >= OUTLIER_SIGMAS) & (odds > 0)
         for _ in range(MAX_TEST_COUNT):
             if not is_untested.any():
                 break
             slot = int((drops.steps / geometry.efficiency * is_untested).argmax())
-            if removal := self._test_drop(drops, slot, odds.item(slot), is_calibrated.item(slot)):
+            if removal := self._test_drop(drops, slot, odds.item(slot)):
                 return removal
             is_untested[patches[slot]] = False
         return None
 
-    def _compare_calibration(
-        self, rates_cps: Floats, drop_cps: Floats, variances: Floats
-    ) -> Floats:
-        """Return the nats [slots] by which a calibration after the first start has `drop_cps`."""
-        calibration, first_s = self._calibration, self._state.site_memory.observed_since_s
-        if calibration is None or first_s is None or calibration.time_s <= first_s:
-            return 0 * drop_cps
-        levels_cps = calibration.prior[smoother.REFERENCE]
-        excess_cps = rates_cps - levels_cps - drop_cps / 2
-        nats: Floats = (levels_cps > 0) * drop_cps.clip(0) * excess_cps / variances
-        return nats
-
-    def _confirm_removals(self) -> None:
-        """Forget the doubt about each removal that the calibration has."""
-        removals = self._state.doubtful_removals
-        for key, (rates_cps, drop_cps) in list(removals.items()):
-            variances = (MIN_DEFICIT_SD_COUNT * PARAMETERS.open_level_sd * rates_cps) ** 2 + 1e-9
-            if self._compare_calibration(rates_cps, drop_cps, variances).sum() > MARGIN_NATS:
-                del removals[key]
-
-    def _test_drop(
-        self, drops: Residual, slot: int, level_nats: float, is_calibrated: bool
-    ) -> Removal | None:
+    def _test_drop(self, drops: Residual, slot: int, level_nats: float) -> Removal | None:
         """Return the removal around `slot`, if its shape and `level_nats` exclude all rivals."""
         geometry = self._geometry
         common, template = self._fit_source(drops, slot)
@@ -220,7 +189,7 @@ class RemovalReviewer:
         peak = classify_peak(geometry, rises, contrast, slot, 0.0)
         rival_nats = max(peak.shape_nats, peak.fault_nats)
         listed = [(item.x_m, item.y_m) for item in self._state.site_memory.calibration_peaks]
-        if not is_calibrated and self._is_near_any(peak.point, listed):
+        if self._is_near_any(peak.point, listed):
             # The first levels have shown a source here, so siting explains them only if it is gone.
             levels_cps = rises.backgrounds_cps * (drops.reading_counts > 0)
             standing = find_calibration_peaks(geometry, levels_cps, self._tables.cells.target_cps)
@@ -237,7 +206,7 @@ class RemovalReviewer:
         shares = squares / (squares + drops.variances + drops.change_variances)
         excess_cps = (template + shares * (drops.steps - template)) / (1 + common)
         max_cps = drops.backgrounds_cps - smoother.MIN_RATE_CPS
-        is_doubtful = not is_calibrated and peak.source_nats < rival_nats + PARAMETERS.change_nats
+        is_doubtful = peak.source_nats < rival_nats + PARAMETERS.change_nats
         excess_cps = np.minimum(excess_cps, max_cps).clip(0)
         return Removal(peak.point, excess_cps, is_doubtful)
 

@@ -147,7 +147,8 @@ class Yards:
     ) -> float:
         """Return the nats, at most 0, of a doubtful removal's reversal against `template` [slots].
 
-        That is a step from the dry `levels_cps` to the rates before the removal.
+        That is a step from the dry `levels_cps` to the rates before the removal, or the part of
+        `template` below those rates: stacks can leave one at a time.
         `marginal` holds s and Q of the patch `slots`.
         """
         nats = IMPOSSIBLE
@@ -158,9 +159,10 @@ class Yards:
             deficits = deficits.clip(-limits_cps, limits_cps) * (1 + rain_cps / (levels_cps + 1e-9))
             variances = sds_cps**2 + (DEFICIT_SD * deficits) ** 2
             _, *scattered = add_scatter(*marginal, variances[slots])
-            steps = np.array([deficits[slots], template[slots]])
+            steps = np.array([template, deficits, deficits.clip(0, template)])[:, slots]
             scores, informations = project_templates(steps, *scattered)
-            nats = max(nats, float((scores - informations / 2) @ (1, -1)))
+            source_nats, *return_nats = (scores - informations / 2).tolist()
+            nats = max(nats, max(return_nats) - source_nats)
         return min(nats, 0.0)
 
     def record_new_slots(self, is_new: Flags) -> None:

@@ -97,18 +97,13 @@ class Scorer:
     _log: CommittedLog
 
     def __init__(
-        self,
-        layout: RegionLayout,
-        config: DetectionConfig,
-        handle_fault: FaultHandler,
-        calibration: bytes | None = None,
+        self, layout: RegionLayout, config: DetectionConfig, handle_fault: FaultHandler
     ) -> None:
         self.fault: str | None = None
         self.reports: list[NeighborReport] = []
         self._layout = layout
         self._config = config
         self._handle_fault = handle_fault
-        self._calibration = calibration
         self._monitor: RegionMonitor | None = None
         self._known_slots = np.arange(len(layout.detectors))
         self._halo_blocks: deque[PackedReadings] = deque(maxlen=MAX_BUFFERED_HALO_BLOCK_COUNT)
@@ -455,7 +450,7 @@ class Scorer:
     def _create_monitor(self, state: bytes) -> RegionMonitor:
         """Start a rebuild from `state`, which is one of the checkpoint's."""
         checkpoint = self._checkpoint
-        monitor = RegionMonitor(self._layout, self._config, state or None, self._calibration)
+        monitor = RegionMonitor(self._layout, self._config, state or None)
         if self._is_ahead_of_log(monitor):
             state = redate_state(state, self._log_time_s)
             monitor = RegionMonitor(self._layout, self._config, state)
