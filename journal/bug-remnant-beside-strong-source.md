@@ -21,7 +21,8 @@ The tester's six sites now keep their source.
 Without the two highest, none does. A 30% shadow that came there a minute before the source, and then left, passed for one on 8 of 20. So a known
 obstruction, and any drop in the 3 minutes before the arrival, now add to the variance.
 
-**Cost.** That shadow still passes for about 3.4 cps on up to 3 of 20 sites. The incident is absent for up to a page after the remnant is measurable.
+**Cost.** The first version raised false alarms. The table predates their fix, which leaves some remnants `unverified`:
+[bug-departure-as-remnant.md](bug-departure-as-remnant.md). The incident is absent for up to a page after the remnant is measurable.
 
 **Open.** The test needs rates with the stronger source and without this one. There are none if this one arrived first, with it, or over 30 minutes ago.
 Keeping each track's measured step would cover those, and changes the stored state.

@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from gammamesh.engine import smoother
-from gammamesh.engine.arrays import Span
+from gammamesh.engine.arrays import Point, Span
 from gammamesh.engine.changes import Change, ChangeKind
 from gammamesh.engine.classifier import PATCH_SIZE
 from gammamesh.engine.coverage import NO_LIMIT_CPS
@@ -38,6 +38,8 @@ FAULTY_SLOT_COUNT = 2
 """[tuned] A remnant must show without the masts of this many detectors, which may be faulty."""
 SHADOW_SDS = 2.0
 """[tuned] Of a drop before the arrival. The rates may hold only a part of that shadow."""
+RETEST_NATS = 3.0
+"""[tuned] The further margin after a failed test, since each page repeats it with new noise."""
 POSITION_STEP = 0.05
 """In spacings: of the grid of positions over which a remnant's Bayes factor is summed."""
 _OFFSETS = POSITION_STEP * (np.indices((21, 21)).reshape(2, -1).T - 10)
@@ -91,6 +93,7 @@ def find_remnant(
     if compute_absence_nats(rest, excess) > -CORROBORATION_NATS:
         return None
     margin = _compare_departures(geometry, state, fit, window, estimate, fit.find_bin(arrival_s))
+    margin -= RETEST_NATS * _is_unverified(geometry, state, estimate.point, stay.end[0])
     # A later track there has ended too, so a further one would be a second incident.
     is_repeated = any(
         other.found_s > track.found_s and math.dist(other.estimate.point, previous.point) < reach_m
@@ -101,16 +104,20 @@ def find_remnant(
 
 def record_unverified(geometry: Geometry, state: EngineState, remnant: Remnant) -> None:
     """Add open cells at and around `remnant`, unless those of its onset are still open."""
-    point, onset_s, cause = remnant.estimate.point, remnant.start[0], Cause.POSSIBLE_SOURCE
-    if not any(
-        (cell.onset_s, cell.cause) == (onset_s, cause)
+    point, onset_s = remnant.estimate.point, remnant.start[0]
+    if not _is_unverified(geometry, state, point, onset_s):
+        state.open_cells += [
+            OpenCell(x_m, y_m, onset_s, NO_LIMIT_CPS, Cause.POSSIBLE_SOURCE, NO_CHANGE)
+            for x_m, y_m in (point + geometry.spacing_m * _CELL_OFFSETS).tolist()
+        ]
+
+
+def _is_unverified(geometry: Geometry, state: EngineState, point: Point, onset_s: int) -> bool:
+    return any(
+        (cell.onset_s, cell.cause) == (onset_s, Cause.POSSIBLE_SOURCE)
         and math.dist((cell.x_m, cell.y_m), point) < geometry.spacing_m
         for cell in state.open_cells
-    ):
-        points = (point + geometry.spacing_m * _CELL_OFFSETS).tolist()
-        state.open_cells += [
-            OpenCell(x_m, y_m, onset_s, NO_LIMIT_CPS, cause, NO_CHANGE) for x_m, y_m in points
-        ]
+    )
 
 
 def _compare_departures(
