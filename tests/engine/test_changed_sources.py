@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from gammamesh.engine import remnants
 from gammamesh.engine.monitor import RegionMonitor, calibrate_region
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.site import DetectorSpec, RegionLayout
@@ -105,3 +106,13 @@ def test_an_old_stack_that_leaves_after_a_source_is_unverified_and_no_remnant(se
     (source,) = decisions[-1].sources
     assert source.strength_cps > 200
     assert any(math.dist((i.x_m, i.y_m), point) < i.radius_m for i in decisions[-1].unverified)
+
+
+def test_a_remnant_that_ends_at_once_gives_its_position_no_second_id(monkeypatch):
+    """Without the departure test, a stack's rise is accepted, and the change test ends it."""
+    monkeypatch.setattr(remnants, "_compare_departures", lambda *_: math.inf)
+    site, point = AttenuatedSite(34, 3100), (230, 200)
+    site.rates[:2550] *= 1 - 0.28 * np.exp(-((site.points - point) ** 2).sum(axis=1) / 2 / 22**2)
+    site.add_source((130, 150), 800, 1850)
+    site.add_source(point, 10, 2100, 2260)
+    assert len({s.incident for item in site.score_counts(is_yard=True) for s in item.sources}) == 2
