@@ -23,6 +23,7 @@ Testing the drops below provisional levels early too: a short window then left e
 **Cost.** The test takes 9% of the CPU time in seven `stacks` and `yard` seeds from 3614000. It found no removal in them.
 
 **Open.**
+- The table predates `bug-stack-taken-for-removal.md`'s partial returns. After a removal of 10 cps, a source of 4 cps is now usually `undecided`.
 - A drop is accepted after 40 s. A source that arrives sooner cannot be told from a smaller removal, and has no level before it.
 - A source that is moved in one step alarms at once, but its estimate holds a part of the drop. After a move of 50 m, 9 of 18 estimates are off by 25 m or
   a factor of 1.5 (before: 16), and after 110 m, 2 of 18 (before: 3). Strong ones can get further ids. A joint fit of the drop and the source was not tried.

@@ -32,5 +32,9 @@ stays `undecided` with the position. A source above those rates alarms.
 Of 24 such sources after removals of 6 to 25 cps, 9 raised no alarm in an hour, and none was `clear`. No lower threshold separates the two:
 the shape of two stacks led by up to 7.7 nats, and that of 10 cps by 4.9 to 11.2.
 
+The levels also stay lowered after such a stack has left, so a later source's estimate includes the ground: 3.8 and 5.6 cps read 14 to 16, and one was 32 m off.
+Raising the levels again was not tried: it would also learn a removed source that returns. Leaving a doubtful drop as an obstruction is worse.
+Before the removal test, 5 of the first 13 of those 24 sites were `clear` over their source.
+
 **Tests.** `tests/engine/test_calibration_removal.py`: from `test_a_stack_on_brighter_ground_raises_no_alarm_as_it_leaves` to
-`test_a_removed_source_that_returns_is_never_clear`. `DOUBTFUL_REMOVAL` marks the open case.
+`test_a_removed_source_that_returns_is_never_clear`. `DOUBTFUL_REMOVAL` marks the open cases.

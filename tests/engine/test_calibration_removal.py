@@ -217,6 +217,15 @@ def test_a_source_that_such_a_stack_leaves_behind_alarms(seed):
     assert find_first_alarm(site.replay()[1]).time_s >= REMOVAL_S
 
 
+@DOUBTFUL_REMOVAL
+def test_a_source_gets_its_strength_after_such_a_stack_has_left():
+    for seed in 3611001, 3611005:
+        site, point = build_paved_site(seed, 2700)
+        site.add_source(point, 6.0, REMOVAL_S + 600)
+        strengths_cps = [item.strength_cps for item in site.replay()[1][-1].sources]
+        assert strengths_cps == [pytest.approx(6, rel=0.4)], f"seed {seed}"
+
+
 @pytest.mark.parametrize("strength_cps", [7, 10, 35])
 def test_a_removed_source_that_returns_is_never_clear(strength_cps):
     site = SyntheticSite(3600)
