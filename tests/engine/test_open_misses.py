@@ -1,10 +1,11 @@
 """Known issues: sources that are not listed, and changes that alarm without a source."""
 
+import numpy as np
 import pytest
 
 from tests.engine.misreporting import find_nearest
 from tests.engine.synthetic import START_S, SyntheticSite, list_incidents
-from tests.engine.test_changed_sources import list_sources_beside_strong_one
+from tests.engine.test_changed_sources import AttenuatedSite, list_sources_beside_strong_one
 from tests.engine.test_simultaneous_sources import assert_each_is_listed
 from tests.engine.test_staggered_arrivals import add_staggered_sources
 
@@ -61,3 +62,16 @@ def test_a_counter_that_steps_up_just_after_an_arrival_is_no_second_incident():
 def test_a_source_that_weakens_beside_a_later_strong_one_stays_listed():
     for seed in range(2):
         assert len(list_sources_beside_strong_one(seed, 15, strong_first_s=2200)[1]) == 2
+
+
+@pytest.mark.xfail(reason="journal/bug-uneven-source-beside-listed-one.md", raises=AssertionError)
+def test_a_source_stays_listed_when_an_unevenly_shielded_one_arrives_65_m_away():
+    for seed in 26, 64:
+        site, point = AttenuatedSite(seed, 2200), (196, 219)
+        site.add_source((173, 159), 30, 1850)
+        earlier_cps = site.rates[2100].copy()
+        site.add_source(point, 180, 2100)
+        bearings = np.angle((site.points - point) @ (1, 1j))
+        factors = (1 + 0.5 * np.cos(bearings - seed)) * site.generator.lognormal(0, 0.15, 100)
+        site.rates[2100:] = earlier_cps + factors * (site.rates[2100] - earlier_cps)
+        assert len(site.score_counts()[-1].sources) == 2

@@ -1,0 +1,14 @@
+# An unevenly shielded source beside a listed one makes a ghost, or takes its id (open)
+
+**Found by** an independent tester of the engine, with `replay`, on 2 of 126 sites. The developer found the third case while reproducing them.
+
+| How it showed | Cause |
+|---|---|
+| 180 cps arrive 65 m from 29 cps, and get a lasting ghost of 18 cps 55 m away. | The narrowest scatter of [the sum of sources](bug-close-sources-share-incident.md) fits a lobe as a source. |
+| 175 cps double in rain, 82 m from 163 cps. They merge into one moving source for 40 s. | It needs that scatter too. The rest was not traced. |
+| 180 cps arrive 65 m from 30 cps, and take over its id. The weaker is unlisted 100 s later (2 of 104 sites). | Not traced. It predates that scatter. |
+
+**Attempts.** Without the narrowest scatter, the first two are right. With a separation of 1.8 spacings, the first is. Neither was kept: both undo
+a part of a fix for silent misses (12 of 45 sites before it, 1 after), which are worse.
+
+**Test.** `tests/engine/test_open_misses.py` for the third case. The first two have none: over 100 similar synthetic sites showed no ghost.
