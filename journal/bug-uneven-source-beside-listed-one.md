@@ -11,4 +11,6 @@
 **Attempts.** Without the narrowest scatter, the first two are right. With a separation of 1.8 spacings, the first is. Neither was kept: both undo
 a part of a fix for silent misses (12 of 45 sites before it, 1 after), which are worse.
 
-**Test.** `tests/engine/test_open_misses.py` for the third case. The first two have none: over 100 similar synthetic sites showed no ghost.
+**Test.** `tests/engine/test_open_misses.py` for the third case. Over 100 similar synthetic sites showed no ghost, so the first two use the tester's
+sites, in `tests/known_issues/test_open_random_sites.py` (expected to fail): `test_an_unevenly_shielded_source_beside_a_listed_one_is_listed_once`
+and `test_two_listed_sources_do_not_merge_when_one_doubles_in_rain`.
