@@ -14,3 +14,5 @@ Of the tester's 6 sites, one still alarms (before: 5). Its stack later passes fo
 misses the remembered rates by 6 to 7 nats. The likely cause is that the first removal has left those rates less precise than the rival assumes.
 
 **Test.** `test_a_seen_stack_beside_a_removal_raises_no_alarm_as_it_leaves` in `tests/engine/test_calibration_removal.py`.
+Expected to fail, with a stack 52 m from 310 cps: `test_a_stack_that_arrived_beside_a_strong_calibration_source_raises_no_alarm_as_it_leaves`
+in `tests/known_issues/test_open_random_sites.py`.

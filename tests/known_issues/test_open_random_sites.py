@@ -11,7 +11,7 @@ import pytest
 from gammamesh.engine.offline import OfflineNetwork, calibrate_regions
 from gammamesh.model.config import Config
 from gammamesh.planning.topology.regions import plan_regions
-from tests.engine.synthetic import get_standing_decision
+from tests.engine.synthetic import get_standing_decision, list_incidents
 from tests.planning.sites import build_site
 
 CALIBRATION_S, SIZE_M = 1200, 8 * 38.7
@@ -116,3 +116,17 @@ def test_an_unevenly_shielded_source_beside_a_listed_one_is_listed_once():
     if len(sources) < 2:
         pytest.fail(f"expected both sources, got {sources}")
     assert len(sources) == 2
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-removal-forgets-stacks.md")
+def test_a_stack_that_arrived_beside_a_strong_calibration_source_raises_no_alarm_as_it_leaves():
+    """310 cps are removed at 2,909 s. A stack of 45% stands 52 m away from 1,630 to 5,437 s."""
+    site = RandomSite(2000, 6000)
+    generator = site.generator
+    point, strength_cps = generator.uniform(40, SIZE_M - 40, 2), site.draw_strength_cps(20, 1000)
+    site.add_source(point, strength_cps * site.select_interval(0, generator.integers(2200, 3000)))
+    for _ in range(2):
+        stack_point = site.draw_nearby_point(point, 50, 180)
+        first_s, end_s = generator.integers(1400, 2100), generator.integers(4500, 5500)
+        site.add_stack(stack_point, generator.uniform(0.25, 0.45), first_s, end_s)
+    assert list_incidents(site.score_counts(6000)) == []
