@@ -11,6 +11,7 @@
   - A receiver of only `opened` got nothing if the closing desk died with its queue. A first notice now counts as `opened`:
     `test_a_receiver_of_opened_gets_the_first_notice_of_a_closed_incident`.
   - Between two pages of a catch-up the incident could sound, and was announced. The first notice of an incident with an all-clear record now waits
-    for the catch-up: `test_a_desk_announces_an_answered_incident_only_after_its_catch_up`. One whose record arrives later is still announced.
+    for the catch-up: `test_a_desk_announces_an_answered_incident_only_after_its_catch_up`. One whose record arrives later is still announced:
+    `test_a_refilling_desk_does_not_open_an_incident_whose_all_clear_it_has_yet_to_copy` (expected to fail).
 - **Cost:** If such an incident has sounded again, this desk's first notice of it waits for the catch-up too.
 - **Test:** `tests/desk/test_notices.py`, `test_a_refilled_desk_does_not_open_a_recently_closed_incident`.

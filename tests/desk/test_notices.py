@@ -13,6 +13,10 @@ from tests.desk.scripted_desk import build_decision, build_plan, build_source, w
 from tests.desk.test_known_sources import CLINIC
 from tests.desk.virtual_desk import CONFIG, VirtualDesk, build_estimate
 
+LATE_RECORD = pytest.mark.xfail(
+    raises=AssertionError, reason="journal/bug-refilled-desk-opens-closed-incident.md"
+)
+
 
 def deliver_all(receiver, *desks):
     for desk in desks:
@@ -192,3 +196,31 @@ def test_a_desk_announces_an_answered_incident_only_after_its_catch_up(clock, is
         second.receive(ending)
     second.supervisor._synchronization = Synchronization()
     assert deliver_all(receiver, second)[0] == ("disposition" if is_closed else "opened")
+
+
+@pytest.mark.parametrize("is_record_late", [False, pytest.param(True, marks=LATE_RECORD)])
+def test_a_refilling_desk_does_not_open_an_incident_whose_all_clear_it_has_yet_to_copy(
+    clock, is_record_late
+):
+    """The incident's alarm and its end are in different pages of the catch-up."""
+    peer, receiver = VirtualDesk(clock, 0), {}
+    alarm = build_decision(0, 1, build_estimate("a", clock.time_s))
+    ending = build_decision(0, 2, time_s=clock.time_s + 30)
+    peer.receive(alarm)
+    peer.update()
+    clock.time_s += 30
+    peer.respond("a", "false")
+    peer.receive(ending)
+    clock.time_s += 30
+    refilled = VirtualDesk(clock, 1)
+    if not is_record_late:
+        refilled.copy_records(peer)
+    refilled.supervisor._synchronization = Synchronization(
+        is_catching_up=lambda region: True, are_peers_checked=lambda: not is_record_late
+    )
+    for decision in alarm, ending:
+        refilled.receive(decision)
+        deliver_all(receiver, refilled)
+    refilled.copy_records(peer)
+    refilled.supervisor._synchronization = Synchronization()
+    assert deliver_all(receiver, refilled) == ["disposition"]
