@@ -7,3 +7,4 @@
 - **Fix:** A drop must be absolute. Those seconds also end where the rates rise by a listed source's excess, beyond a common factor.
 - **Limit:** The onset itself stays late. If it is over 10 minutes late, all of those seconds hold the source, and the alarm is still disputed.
 - **Test:** `test_a_source_whose_onset_is_logged_late_is_not_in_the_backgrounds` in `tests/desk/test_audit_sources.py`.
+  For the limit: `test_an_alarm_for_a_source_that_arrived_in_an_outage_is_confirmed` there (expected to fail for an outage of 700 s).

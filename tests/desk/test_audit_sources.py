@@ -12,7 +12,12 @@ from gammamesh.desk.audit.verification import compare_sources, verify_readings
 from gammamesh.engine.audit import LEAD_S, recompute_sources
 from gammamesh.model.citations import attach_citations, find_citation
 from gammamesh.model.decision import EndedIncident, EndReason
+from gammamesh.model.reading import NO_READING
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite
+
+LATE_ONSET = pytest.mark.xfail(
+    raises=AssertionError, reason="journal/bug-audit-learns-source-with-late-onset.md"
+)
 
 
 def audit_alarm(site, counts, alarm, config=CONFIG, decisions=()):
@@ -193,3 +198,18 @@ def test_a_source_whose_onset_is_logged_late_is_not_in_the_backgrounds(strength_
     alarm = replace(alarm, sources=(source,), batches=batches, citations=())
     (fit,) = recompute_sources(site.layout, CONFIG, alarm, readings, None)
     assert fit.source.strength_cps == pytest.approx(strength_cps, rel=0.15)
+
+
+@pytest.mark.parametrize("outage_s", [400, pytest.param(700, marks=LATE_ONSET)])
+def test_an_alarm_for_a_source_that_arrived_in_an_outage_is_confirmed(outage_s):
+    """The archive has the readings of the outage, which the engine has not scored."""
+    site, first_s = SyntheticSite(outage_s + 300, 2), START_S + 100
+    site.add_source((190, 170), 300, first_s + 20)
+    archived_counts = site.draw_counts()
+    scored_counts = archived_counts.copy()
+    scored_counts[first_s : first_s + outage_s] = NO_READING
+    alarm = site.replay(scored_counts)[1][-1]
+    (source,) = alarm.sources
+    if not source.strength_low_cps < 300 < source.strength_high_cps:
+        pytest.fail(f"expected an alarm of 300 cps, got {source}")
+    assert audit_alarm(site, archived_counts, alarm) == []
