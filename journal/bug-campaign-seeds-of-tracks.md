@@ -8,6 +8,6 @@
 | `simultaneous` 3622004 | A source has no alarm after 15 minutes, as in 1d007f2. | Not traced. |
 | `moving` 3622001 | A moving source gets a second id, as in 1d007f2. | Not traced. |
 
-**Fix.** None was tried.
+**Fix.** None was tried. 3621000 passes since a restarted region has its neighbors' stored reports.
 
 **Test.** Expected failures in `tests/known_issues/test_campaign_seeds.py`.
