@@ -38,3 +38,6 @@ Before the removal test, 5 of the first 13 of those 24 sites were `clear` over t
 
 **Tests.** `tests/engine/test_calibration_removal.py`: from `test_a_stack_on_brighter_ground_raises_no_alarm_as_it_leaves` to
 `test_a_removed_source_that_returns_is_never_clear`. `DOUBTFUL_REMOVAL` marks the open cases.
+
+A later tester found that a real source can then be only `undecided`: on 5 of 119 sites with a stack on brighter ground, where 1d007f2
+alarms. The removal test stays, since misses on those sites are 24 against 26, and after a real removal 6 of 72 against 36.

@@ -9,9 +9,10 @@ On the virtual clock, 2 of 8 seeds were still `undecided` after 500 s, and in re
 2. A suspicion ends by a comparison of up to 40 minutes of counts with a baseline. While those counts include a source's stay,
    the detectors around it exclude nothing. An `unverified` excess ends by the same comparison.
 
-**Fix.** A kept result is not used once there is a newer track. If the whole window shows no excess, the counts after the last
-ended change are compared too, once they span 10 minutes. A shorter window could miss a source in a container.
+**Fix.** For the first cause: a kept result is not used once there is a newer track.
 
-**Cost.** One more comparison for each such test. A suspicion that has another cause still lasts 10 minutes after a departure.
+**What failed.** For the second, the counts after the last ended change were compared too, once they spanned 10 minutes. An independent
+tester then found `clear` over a source in a container on 7 more of 180 sites, for up to 1,100 s. Using only changes within 2 spacings
+restored 4 of them. It was undone, since a false `clear` is worse than a long `undecided`.
 
-**Tests.** `tests/region/test_departed_source.py`, and `test_a_suspicion_beside_a_source_ends_*` in `tests/engine/test_suspicions.py`.
+**Tests.** `tests/region/test_departed_source.py`. `test_a_suspicion_beside_a_source_ends_*` in `tests/engine/test_suspicions.py` is expected to fail.

@@ -171,6 +171,9 @@ def test_a_quarantine_does_not_move_the_suspicion_of_a_source():
     assert suspicions.get_newest()[:2] == (point, Cause.POSSIBLE_SOURCE)
 
 
+@pytest.mark.xfail(
+    raises=AssertionError, reason="journal/bug-suspicion-outlasts-departed-source.md"
+)
 def test_a_suspicion_beside_a_source_ends_after_that_source_has_left():
     site, end_s = SyntheticSite(1500), ONSET_S + 120
     site.add_source(POINT, 30, ONSET_S, end_s)
