@@ -1,8 +1,14 @@
 """Every campaign seed that has failed. They take half an hour of CPU, so only CI runs them."""
 
+import numpy as np
 import pytest
 
-from gammamesh.evaluation.composed.campaigns import run_seed
+from gammamesh.engine.offline import OfflineNetwork, calibrate_regions
+from gammamesh.evaluation.composed.campaigns import GROUND_TRUTHS, compose_scenario, run_seed
+from gammamesh.evaluation.composed.runner import BLOCK_S
+from gammamesh.model.config.detection import DetectionConfig
+from gammamesh.simulator.composed.counters import ReportedCounts
+from gammamesh.simulator.composed.events import CALIBRATION_S
 from gammamesh.simulator.composed.sites import SiteLayout
 
 VARIANTS = [("composed", "grid"), ("composed", "harbor"), ("fixed", "grid"), ("fixed", "harbor")]
@@ -69,3 +75,28 @@ def test_seed_has_no_violation(kind, seed):
 def test_a_standing_source_without_an_alarm_is_never_cleared():
     findings = run_seed("standing", "composed", SiteLayout("harbor"), 2000017)[0].findings
     assert "clear over a standing source" not in [item.metric for item in findings.violations]
+
+
+def replay_false_alarm_window(seed, alarm_s, duration_s):
+    """Return the decisions for the `duration_s` that end with the block that contains `alarm_s`.
+
+    The counts are the campaign's, but the engine calibrates just before that window.
+    """
+    ground_truth, layout = VARIANTS[(seed + seed // 4) % 4]
+    scenario, config = compose_scenario("false-alarm", SiteLayout(layout), seed), DetectionConfig()
+    detectors = ReportedCounts(scenario, GROUND_TRUTHS[ground_truth](scenario))
+    counts = detectors.generate_counts(0, CALIBRATION_S)
+    for block_s in range(CALIBRATION_S, alarm_s + 1, BLOCK_S):
+        block = detectors.generate_counts(block_s, block_s + BLOCK_S)
+        counts = np.vstack([counts, block])[-CALIBRATION_S - duration_s :]
+    first_s = block_s + BLOCK_S - len(counts)
+    states = calibrate_regions(scenario.layouts, config, counts[:CALIBRATION_S], first_s)
+    network = OfflineNetwork(scenario.layouts, config, states)
+    return network.process_counts(first_s + CALIBRATION_S, counts[CALIBRATION_S:])
+
+
+@pytest.mark.timeout(3000)
+@pytest.mark.xfail(reason="journal/bug-two-bursts-taken-for-doubling.md", raises=AssertionError)
+def test_two_bursts_on_eight_detectors_raise_no_alarm():
+    decisions = replay_false_alarm_window(3_600_218, alarm_s=554_067, duration_s=1000)
+    assert [decision.time_s for decision in decisions if decision.sources] == []
