@@ -1,7 +1,5 @@
 # Two bursts on one cable passed for eight doubled detectors
 
-**State.** Open: the engine does not have the fix below.
-
 **Found by** the `false-alarm` campaign, seed 3600218.
 
 **How it showed.** A row of eight detectors rose from 33 to 280 cps for 5 s, and again 2 s later. That gave an alarm of 7.7 cps for 11 s,
@@ -26,3 +24,4 @@ Every alarm of the last three rows comes in the same second as before.
 **What remains.** Bursts that adjoin for 8 s have the counts for which `docs/detection.md` promises an alarm. The one alarm left in the first row was not traced.
 
 **Test.** `test_two_bursts_on_eight_detectors_raise_no_alarm` in `tests/known_issues/test_campaign_seeds.py` scores the seed's 1,000 s around the alarm.
+`tests/engine/test_rivals.py` has synthetic pairs of bursts.

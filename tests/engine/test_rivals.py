@@ -128,6 +128,15 @@ def test_a_strong_burst_on_eight_detectors_is_not_taken_for_a_doubled_patch(dura
     assert not list_incidents(site.replay()[1])
 
 
+@pytest.mark.parametrize("gap_s", [1, 2, 3])
+def test_two_bursts_on_eight_detectors_are_not_taken_for_a_doubled_patch(gap_s):
+    for seed in range(4):
+        site = SyntheticSite(400, seed)
+        for first_s in (ONSET_S, ONSET_S + 5 + gap_s):
+            site.rates[first_s : first_s + 5, 41:49] += 250
+        assert not list_incidents(site.replay()[1])
+
+
 def test_nine_detectors_that_stay_doubled_alarm_without_a_source_shape():
     site = SyntheticSite(340)
     site.rates[ONSET_S:, [33, 34, 35, 43, 44, 45, 53, 54, 55]] *= 100

@@ -96,7 +96,6 @@ def replay_false_alarm_window(seed, alarm_s, duration_s):
 
 
 @pytest.mark.timeout(3000)
-@pytest.mark.xfail(reason="journal/bug-two-bursts-taken-for-doubling.md", raises=AssertionError)
 def test_two_bursts_on_eight_detectors_raise_no_alarm():
     decisions = replay_false_alarm_window(3_600_218, alarm_s=554_067, duration_s=1000)
     assert [decision.time_s for decision in decisions if decision.sources] == []
