@@ -21,4 +21,7 @@ Only a higher margin prevents these alarms, and `yards.md` has its price in real
 **What failed.** In a yard, remembering the level of an ended `high` quarantine as open ground. In 2000027 that raised the remembered departure
 from 57 to 89 nats, against the source's 100, and the alarm stayed. The quarantine had measured its step early in a ramp of 575 s.
 
+`stacks` seed 0 has three alarms of stacks that were never seen to arrive. A margin of 0 nats instead of -4 on open ground removes one,
+and [delays real sources](bug-stack-alarm-stays-beside-source.md).
+
 **Tests.** Expected failures in `tests/known_issues/test_campaign_seeds.py`.

@@ -20,7 +20,7 @@ made a test cover less, or replaced it with one that did.
 | `test_fringe_recovers_level_and_scatter_under_another_attenuation` | A median error of 4% at a scatter of 10% | 3.33% | **Fails**: 3.39% |
 | `test_one_stack_slows_no_alarm_beyond_80_m` | 120 m | 80 m | **Fails**: the graded margin of [yards.md](yards.md) is positive to 115 m |
 
-No fix was tried for the four failures.
+`stacks` seed 0 has [a failed attempt](bug-departing-stacks-alarm.md). No fix was tried for the other three failures.
 
 **Gates.** The scorecard has the gates of fcaf8eb again, beside the newer ones. CI does not run them. The last column is of 7545273.
 
