@@ -25,7 +25,7 @@ either strength, about 50 m or more from each. It later settles on one of them, 
 
 **What failed.** Refusing, for 90 s, an estimate that moves a located track by over a spacing and doubles its strength. 3640108 passes and 3640075 does not.
 The rule acted in none of 120 fresh `simultaneous` runs, of which 3 have a second id, but in 8 of 50 `hotspot` runs, where a first estimate must jump.
-One of those (3690031) got a ghost or duplicate for over 60 s.
+Two of those (3690031 and 3690044) got a ghost or duplicate for over 60 s.
 
 ## `removal` 3640012: a removed source stays in alarm
 
