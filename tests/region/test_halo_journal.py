@@ -1,13 +1,17 @@
 """A restarted replica replays its log with the halo readings that it had scored."""
 
+from unittest.mock import Mock
+
 import pytest
 
 from gammamesh.engine.monitor import RegionMonitor
 from gammamesh.evaluation.simulation.cluster import Cluster
 from gammamesh.model.config.radio import RadioConfig
-from gammamesh.protocol.codec.packed import unpack_readings
+from gammamesh.model.reading import LogPosition
+from gammamesh.protocol.codec.packed import pack_readings, unpack_readings
+from gammamesh.region.halo_journal import HaloJournal
 from gammamesh.region.scoring import Scorer
-from gammamesh.region.store import SEGMENT_ENTRY_COUNT
+from gammamesh.region.store import SEGMENT_ENTRY_COUNT, Checkpoint, RegionWrite
 from gammamesh.simulator.ground_truth.scenario import SourceTruth
 from tests.region.test_region_time import TWO_REGIONS
 
@@ -127,3 +131,29 @@ def test_a_checkpoint_with_an_older_engine_state_keeps_the_halo_readings(
     expected = {(slot, time_s) for slot in slots for time_s in times_s}
     assert expected
     assert not expected - actual
+
+
+def open_journal(halo_blocks):
+    """Return a journal on a disk that holds `halo_blocks`, and its scorer at index 0."""
+    store, scorer = Mock(), Mock()
+    store.read_halo_blocks.side_effect = lambda: list(halo_blocks)
+    scorer.get_checkpoint_index.return_value = 0
+    return HaloJournal(store, scorer), scorer
+
+
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+def test_the_halo_readings_of_a_queued_write_are_kept(has_checkpoint):
+    (journal, scorer), readings = open_journal([]), [(9, 3700, 31), (9, 3701, 28)]
+    journal.add_readings(pack_readings(readings[:1]))
+    queued = RegionWrite(0)
+    journal.fill_write(queued, SEGMENT_ENTRY_COUNT - 1)
+    assert queued.halo_block
+    journal.add_readings(pack_readings(readings[1:]))
+    if has_checkpoint:
+        checkpoint = Checkpoint(LogPosition(1, SEGMENT_ENTRY_COUNT), b"", b"", None)
+        write = RegionWrite(0, checkpoint=checkpoint)
+        journal.fill_write(write, SEGMENT_ENTRY_COUNT)
+        _, scorer = open_journal([write.halo_block])
+    else:
+        journal.replay_readings()
+    assert unpack_readings(scorer.add_halo_readings.call_args.args[0]) == readings

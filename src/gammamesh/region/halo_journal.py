@@ -31,12 +31,13 @@ class HaloJournal:
     """Passes the stored readings and reports to `scorer`, which must not be restored yet."""
 
     def __init__(self, store: RegionStore, scorer: Scorer) -> None:
-        self._store = store
         self._scorer = scorer
+        self._records = store.read_halo_blocks()
+        """What the store holds once its queued writes are durable."""
         self._unstored_blocks: deque[PackedReadings] = deque(maxlen=MAX_BUFFERED_HALO_BLOCK_COUNT)
         self._unstored_reports: deque[NeighborReport] = deque(maxlen=MAX_BUFFERED_HALO_BLOCK_COUNT)
         self._flushed_index = 0
-        scorer.reports = [report for record in self._read_records() for report in record.reports]
+        scorer.reports = [report for record in self._decode_records() for report in record.reports]
         self.replay_readings()
 
     def add_readings(self, readings: PackedReadings) -> None:
@@ -63,6 +64,7 @@ class HaloJournal:
         if write.checkpoint is not None:
             lag = write.checkpoint.position.log_index - self._scorer.get_checkpoint_index()
             kept = [self._join_all_readings()] if 0 < lag <= MAX_ENGINE_LAG_ENTRY_COUNT else []
+            self._records.clear()
             self._unstored_blocks.clear()
             self._unstored_blocks.extend(kept)
             has_sources = any(report.sources for report in self._scorer.reports)
@@ -72,15 +74,14 @@ class HaloJournal:
         if self._unstored_blocks or reports:
             block = encode_block(drop_duplicates(join_readings(list(self._unstored_blocks))))
             write.halo_block = msgspec.msgpack.encode(_Record(block, reports))
+            self._records.append(write.halo_block)
         self._unstored_blocks.clear()
         self._unstored_reports.clear()
         self._flushed_index = log_index
 
     def _join_all_readings(self) -> PackedReadings:
-        blocks = [decode_block(record.block) for record in self._read_records()]
+        blocks = [decode_block(record.block) for record in self._decode_records()]
         return join_readings([*blocks, *self._unstored_blocks])
 
-    def _read_records(self) -> list[_Record]:
-        return [
-            msgspec.msgpack.decode(data, type=_Record) for data in self._store.read_halo_blocks()
-        ]
+    def _decode_records(self) -> list[_Record]:
+        return [msgspec.msgpack.decode(data, type=_Record) for data in self._records]
