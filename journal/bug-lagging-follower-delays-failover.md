@@ -13,4 +13,12 @@ Seconds to the first acknowledgement, in 10 simulated regions of 100 detectors a
 **No fix** reaches 8 s. A commit needs the whole log on both disks, and 28 entries of 70 B occupy a link for 10 s. An earlier
 acknowledgement would rest on one disk. No reading is lost.
 
+**Attempts**, on the same seeds with the kill 12 s after the return. The link to the follower carries 200 B/s throughout, and it lacks 2.0 to 3.0 kB.
+
+| Variant | Delay |
+|---|---|
+| Unchanged, measured again | 18 to 25 s |
+| A snapshot as soon as it is smaller than the missing entries (it has 2.2 to 2.4 kB) | 20 to 24 s |
+| Appends of 1,600 B in place of 400 B | 21 to 26 s |
+
 **Test.** `tests/region/test_lagging_follower.py`; the kill 12 s after the return is expected to fail.

@@ -8,7 +8,9 @@ from gammamesh.model.decision import BatchReference, Citation, Reason
 from tests.desk.scripted_desk import build_decision, build_source
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it names no earlier decision")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-earlier-leader-omits-batches.md"
+)
 def test_an_alarm_that_an_earlier_release_restates_keeps_its_batches():
     citation = Citation(1, 7, (BatchReference(0, 3700, 3800),), (25.0, 200.0))
     alarm = attach_citations(build_decision(0, 1, build_source("0-1")), [citation])
