@@ -181,9 +181,15 @@ class Scorer:
                     sequence=first,
                     decisions=tuple(map(encode_decision, decisions)),
                 )
-        checkpoint = self._extend_checkpoint(sequence)
+        checkpoint = self._checkpoint
+        required = tuple(  # All decisions since the checkpoint could outgrow the link.
+            encode_decision(item)
+            for item in self._decisions
+            if item.sequence in (checkpoint.sequence, sequence)
+            or (item.acceptance is not None and item.sequence < sequence)
+        )
         state = checkpoint.compact_state or checkpoint.state
-        return replace(checkpoint, state=state, compact_state=None)
+        return replace(checkpoint, state=state, compact_state=None, decisions=required)
 
     # Any replica
 
@@ -364,13 +370,11 @@ class Scorer:
         return mark_outage(self._restate(Reason.SCORING_FAULT, self._first_unscored_s or time_s))
 
     def _extend_checkpoint(self, sequence: int) -> EngineCheckpoint:
-        """Return the previous checkpoint with its decision, later acceptances and `sequence`."""
-        decisions = [
-            encode_decision(item)
-            for item in self._decisions
-            if item.sequence in (self._checkpoint.sequence, sequence)
-            or (item.acceptance is not None and item.sequence < sequence)
-        ]
+        """Return the previous checkpoint with every decision through `sequence`.
+
+        A replay that lacked one would take the sources that it lists for new ones.
+        """
+        decisions = [encode_decision(item) for item in self._decisions if item.sequence <= sequence]
         return replace(self._checkpoint, decisions=tuple(decisions))
 
     # Rebuilding
