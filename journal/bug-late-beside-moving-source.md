@@ -1,7 +1,11 @@
-# A source that arrives with a moving one can alarm late
+# A source that arrived with a moving one could alarm late
 
 - **Found by:** an independent tester of the regions. 2287582 has it too.
 - **Symptom:** A standing source of 10 cps arrives with a moving one of 30 cps, 100 m away. Its alarm took 111 s, and 24 s without the other.
-  On the test's site, 5 of 110 seeds take 92 to 113 s, and most under 20 s. With four more sources, one took 249 s.
-- **Cause and fix:** Not traced, and none tried.
-- **Test:** `tests/engine/test_beside_moving_source.py`, expected to fail.
+  On the test's site, 5 of 110 seeds took 92 to 113 s, and most under 20 s. With four more sources, one took 249 s.
+- **Cause:** A passage makes the background model discount each detector by the most that the course can add there. Measured steps raised that
+  up to threefold, so the standing source's own counts masked it until the other was about 200 m away.
+- **Fix:** Steps raise the bound only until the track has an id.
+- **Result:** With no raise at all, none of the 110 seeds takes over 90 s, and 7 take over 40 s (9 did). With the fix, the five late seeds pass. Of 60 unevenly shielded moving sources of 20 to
+  3,000 cps (seeds from 3680200), the same 2 get a second id with and without it. The case with four more sources was not repeated.
+- **Test:** `tests/engine/test_beside_moving_source.py`.
