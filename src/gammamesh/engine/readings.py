@@ -146,6 +146,8 @@ class ReadingStore:
         """When each of `late_pages` became one."""
         self._partial_pages: set[int] = set()
         """Those that a late reading has opened. Their other readings may have been dropped."""
+        self._restored_pages: dict[int, Counts] = {}
+        """The readings of `pages` that `restore_readings` stored."""
 
     def add_readings(self, slots: Indexes, times_s: Indexes, counts: Indexes, now_s: int) -> None:
         for number in np.unique(times_s // PAGE_S).tolist():
@@ -200,8 +202,19 @@ class ReadingStore:
         """Store readings that were added and tested before, so they count as no change."""
         for number in np.unique(times_s // PAGE_S).tolist():
             page = self._open_page(number)
+            is_missing = page < 0
             oldest_s = _store_readings(page, number * PAGE_S, slots, times_s, counts)
             self.oldest_write_s = min(self.oldest_write_s, oldest_s)
+            restored = self._restored_pages.get(number, np.int32(NO_READING))
+            self._restored_pages[number] = np.where(is_missing, page, restored)
+
+    def measure_new_share(self, first_s: int, end_s: int, weights: Floats) -> float:
+        """Return the highest share of `weights` [slots] that is not restored, in any second."""
+        total, restored = (
+            (join_pages(pages.get, first_s, end_s, end_s, self._slot_count) >= 0) @ weights
+            for pages in (self.pages, self._restored_pages)
+        )
+        return float(np.max(1 - restored[total > 0] / total[total > 0])) if total.any() else 1.0
 
     def add_counts(self, first_s: int, counts: Counts, now_s: int) -> None:
         for number in range(first_s // PAGE_S, (first_s + len(counts) - 1) // PAGE_S + 1):
@@ -238,6 +251,7 @@ class ReadingStore:
         ]
         for number in expired:
             del self.pages[number]
+            self._restored_pages.pop(number, None)
         self._partial_pages.difference_update(expired)
         self._written_s = {key: s for key, s in self._written_s.items() if s > oldest_s}
         return expired
