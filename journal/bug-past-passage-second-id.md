@@ -14,7 +14,14 @@ A passage whose later readings were missing counted as standing, and that incide
 
 **What failed.** Joining any stay of under 45 s on the path left 2 of 50, but took the alarm of a source that had stood beside the path.
 
-**Still open.** Parts that are all fitted as standing, or one that is fitted over too many seconds, are not joined. A last estimate is off by a factor of 2,
+**Parts with unread seconds.** A first part's fit can span seconds that the backfill has not delivered, and so passed for a long stay. Now only its read
+seconds count, if the course is within a spacing of it in one of them. That joins the 3 failing seeds of the test, and 1 of the 2 that fail among 30 like them
+(from 3680100). With the usual tolerance for the course's velocity, the moving source also took the id of 2 of 78 sources that had stood beside its path.
+
+**Still open.** Of 48 random passages (from 3680000), 5 have several ids. In each, the first part lay at the site's edge, and its heading was 25 to 45 degrees off.
+Parts that are all fitted as standing are not joined. A last estimate is off by a factor of 2,
 or by more than its radius, for 17 of 120 passages (12 before, and 8 with timely readings).
+
+A source that stood within 60 m of the path during the outage has no standing estimate within 35 m in 13 of 48 such cases. The changes above leave that as it is.
 
 **Tests.** `tests/engine/test_backfill.py`; `tests/engine/test_open_tracks.py` for what is open.

@@ -156,6 +156,13 @@ def test_a_source_that_crosses_the_site_in_an_outage_has_one_incident_that_ends(
     assert not decisions[-1].sources
 
 
+def test_a_slow_passage_in_a_long_outage_has_one_incident():
+    for seed in range(4):
+        site = SyntheticSite(520, seed)
+        add_passing_source(site, (-65, 16), (3.5, 2.5), 25.0, 1040, 140)
+        assert len(list_incidents(replay_with_outage(site, 1022, 1197))) == 1
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_a_source_that_stood_where_another_had_passed_in_an_outage_is_located(seed):
     site, point = SyntheticSite(500, seed), (208, 303)

@@ -18,11 +18,10 @@ def test_a_strong_source_that_drives_in_from_afar_leaves_no_incident_outside():
     assert len(list_incidents(site.replay()[1])) == 1
 
 
-def test_a_slow_passage_in_a_long_outage_has_one_incident():
-    for seed in range(4):
-        site = SyntheticSite(520, seed)
-        add_passing_source(site, (-65, 16), (3.5, 2.5), 25.0, 1040, 140)
-        assert len(list_incidents(replay_with_outage(site, 1022, 1197))) == 1
+def test_a_passage_whose_first_heading_is_wrong_has_one_incident():
+    site = SyntheticSite(520, 3680019)
+    add_passing_source(site, (132.97, 423.88), (0.193, -5.244), 16.84, 1046, 102)
+    assert len(list_incidents(replay_with_outage(site, 1040, 1167))) == 1
 
 
 def test_a_source_that_another_passes_in_an_outage_is_located():

@@ -318,19 +318,25 @@ def _were_seen_apart(geometry: Geometry, track: Track, other: Track) -> bool:
 
 
 def _is_on_path(geometry: Geometry, track: Track, moving: Track) -> bool:
-    if (course := moving.first_course) is None or track.citation is None:
+    if (course := moving.first_course) is None or (citation := track.citation) is None:
         return False
-    extent_m = course.get_speed_m_s() * (track.last_s - track.citation.first_s)
-    if extent_m > 2 * (geometry.spacing_m + track.estimate.radius_m):
+    first_s, last_s, speed_m_s = citation.first_s, track.last_s, course.get_speed_m_s()
+    max_extent_m = 2 * (geometry.spacing_m + track.estimate.radius_m)
+    # A fit to a part of a backfill can span unread seconds. The source may have stood through
+    # those, so the course must match the read ones without a tolerance for its velocity.
+    is_brief = speed_m_s * (last_s - first_s) <= max_extent_m
+    if not is_brief and (read := citation.trim()):
+        first_s, last_s = read.first_s, read.last_s
+    if speed_m_s * (last_s - first_s) > max_extent_m:
         return False  # it stood for longer than the source takes to pass
     if (own := track.first_course) and np.dot(own.velocity_m_s, course.velocity_m_s) < (
-        MIN_HEADING_COSINE * own.get_speed_m_s() * course.get_speed_m_s()
+        MIN_HEADING_COSINE * own.get_speed_m_s() * speed_m_s
     ):
         return False
     if not _has_similar_strength(course.strength_cps, track):
         return False
-    for time_s in range(track.citation.first_s, track.last_s + 1):
-        travel_m = course.get_speed_m_s() * abs(time_s - course.time_s)
+    for time_s in range(first_s, last_s + 1):
+        travel_m = speed_m_s * abs(time_s - course.time_s) * is_brief
         error_m = math.dist(course.get_point(time_s), track.estimate.point)
         if abs(time_s - course.time_s) < MAX_UNTRACKED_S and _is_near_path(
             geometry, error_m, travel_m
