@@ -16,11 +16,13 @@ made a test cover less, or replaced it with one that did.
 | `test_a_source_alarms_before_moved_detectors_restart_and_stays_in_alarm` | Its move of 0.2 m no longer made a detector relearn | Also with 3 m | Passes |
 | Simulation seed 2002594 | In no test | `test_a_source_on_a_low_background_alarms_after_full_disks` | Passes |
 | `stacks` seed 0 | Unseen departures may alarm | No alarm, in `tests/known_issues/test_campaign_seeds.py` | **Fails** |
-| `test_a_moving_source_is_handed_over_with_its_id_and_speed` | An error of 0.675 m/s at 2 m/s | Under 0.5 | **Fails**: 1.5 m/s, since the tested speeds there are 1.35 m/s apart |
+| `test_a_moving_source_is_handed_over_with_its_id_and_speed` | An error of 0.675 m/s at 2 m/s | Under 0.5 | Passes since [bug-coarse-speeds.md](bug-coarse-speeds.md) |
 | `test_fringe_recovers_level_and_scatter_under_another_attenuation` | A median error of 4% at a scatter of 10% | 3.33% | **Fails**: 3.39% |
 | `test_one_stack_slows_no_alarm_beyond_80_m` | 120 m | 80 m | **Fails**: the graded margin of [yards.md](yards.md) is positive to 115 m |
 
-`stacks` seed 0 has [a failed attempt](bug-departing-stacks-alarm.md). No fix was tried for the other three failures.
+`stacks` seed 0 has [a failed attempt](bug-departing-stacks-alarm.md).
+The fringe's bound is about its typical error: 52 of 100 fresh seeds (from 3680000) exceed it. Three times the iterations leave that at 52.
+Halving the smoothest prior gives the test's seed 3.17%, but 37 still exceed the bound, and that prior also decides first alarms. Neither was kept.
 
 **Gates.** The scorecard has the gates of fcaf8eb again, beside the newer ones. CI does not run them. The last column is of 7545273.
 

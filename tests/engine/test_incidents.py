@@ -83,12 +83,9 @@ def test_the_log_names_the_incident_whose_signal_is_lost_while_another_stays():
     assert not any(source.is_moving for d in decisions for source in d.sources)
 
 
-COARSE_SPEEDS = pytest.mark.xfail(raises=AssertionError, reason="journal/bug-loosened-tests.md")
-
-
 @pytest.mark.parametrize(
     ("speed_m_s", "max_error_m_s"),
-    [(0.5, 0.25), (2, 0.675), pytest.param(2, 0.5, marks=COARSE_SPEEDS), (6, 1.5), (12, 3)],
+    [(0.5, 0.25), (2, 0.5), (6, 1.5), (12, 3)],
 )
 def test_a_moving_source_is_handed_over_with_its_id_and_speed(speed_m_s, max_error_m_s):
     lead_m = min(max(25 * speed_m_s, 70), 250)
