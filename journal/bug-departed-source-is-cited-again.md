@@ -1,9 +1,14 @@
-# An alarm keeps a departed source's estimate, but cites later readings (open)
+# An alarm kept a departed source's estimate, but cited later readings
 
 - **Found by:** an independent tester of the operator's tools, in one data set.
 - **Symptom:** 40 cps stood for 100 s, 28 m beyond the site's edge, and left as a stack beside it did. The incident was still in alarm 1,030 s later.
   Its alarms gave 30 cps and a statistic of 0 for readings from after the departure, and `audit` disputed them.
-- **Cause:** The track was taken to be moving. Its course rested, and gave no fit, so the last branch of `Tracker._advance` settled it with the earlier
-  estimate and the newest readings. That the stack's departure sustained the course is likely, but was not traced.
-- **Fix:** None was tried.
-- **Test:** `tests/known_issues/test_open_departed_source.py`, an expected failure.
+- **Cause:** The model still subtracted the stack's 7 cps, so the restored counts looked like the same source 40 m farther out. That sustained
+  a resting course, and `Tracker._advance` settled it after 90 s with the earlier estimate and the newest readings.
+- **Fix:** At each dry page's end, a listed course that has rested for the page is tested against the end of both the source and one known obstruction.
+  That must lead by 7.6 nats over the source with and without the obstruction, and no fit may show a source without it. A suspicion remains.
+- **Result:** The data set's incident ends 86 s after the departure. Of 48 random sites like it (seeds from 3680000), 35 alarm, and 1 stays in alarm; 2 did.
+  Of 60 sources of 4 to 12 cps that parked at a stack (seeds from 3680500), 27 were tested, and none was ended.
+- **Still open:** The remaining site's track stands again 6 s after its move, as a weaker source. The same test on standing tracks gave it only 2 to 9 nats
+  a page. It was not kept: repeated for hours, it could end a real source that a stack cancels.
+- **Test:** `tests/engine/test_departure_with_stack.py`. Its second test is expected to fail.
