@@ -17,20 +17,22 @@ from tests.engine.test_gradual_sources import (
 )
 from tests.engine.test_verified_history import assert_never_clear
 
-pytestmark = pytest.mark.xfail(
+OPEN_BUG = pytest.mark.xfail(
     raises=(AssertionError, ValueError), reason="journal/bug-gradual-mixtures.md"
 )
 
 
-@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("seed", [0, pytest.param(1, marks=OPEN_BUG)])
 def test_three_sources_that_grow_together_on_a_small_site_each_get_an_estimate(seed):
     assert_ring_resolved(build_site(3, seed), build_ring(3, 65, seed))
 
 
+@OPEN_BUG
 @pytest.mark.parametrize("seed", range(2))
 def test_a_source_that_grows_under_a_stack_between_four_detectors_alarms_at_its_strength(seed):
     assert_estimate(replay_growth_under_stack(POINT, seed)[-1], 14)
 
 
+@OPEN_BUG
 def test_growth_by_the_target_after_an_acceptance_is_not_cleared_while_it_rains():
     assert_never_clear(replay_acceptance_in_rain(8), ONSET_S + round(25.2 * HOUR_S))
