@@ -24,6 +24,9 @@ No rate changed on 236 paired campaign seeds, which were run before that last ri
 **Still open.** Sources that park within 70 m share an incident, and so do a few in a rising shower. A source that is first fitted as standing
 beyond the site's edge can leave that incident behind.
 
+**Tried for the incident beyond the edge.** A moving track whose course leads back to a fading, distant incident continued it. Of 24 sources of 600 to 5,000 cps
+that drove in (seeds from 3680400), 1 kept a duplicate for over 60 s, against 2. But the distant track outlived the merge, and in the test it opened two further ids. It was undone.
+
 **Wrong guess.** That settling the track would do: it then stands between the sources.
 
 **Tests.** `tests/engine/test_parked_source.py`; `tests/engine/test_open_tracks.py` for what is open.

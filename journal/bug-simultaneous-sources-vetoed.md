@@ -29,6 +29,8 @@ ship, a cable or a large group is not cut into pieces.
 
 **Cost.** A peak with other sources is classified twice. The fit adds one or two source searches to any
 other classification. Of 40 further hotspots, one (`hotspot` 3120035) gets a ghost for under 60 s that it had not before.
+It alarms 3 s after the onset, and merges 20 s later. Making every new track wait 20 s as a possible fringe removes it. That was not kept: it delays true alarms
+by as much, and `may_be_fringe` holds back only those at a neighbor's detectors, which that neighbor can list.
 
 **Later.** Six or more sources are in `bug-many-sources-taken-for-a-fringe.md`.
 
