@@ -9,3 +9,6 @@
 - **Result:** With no raise at all, none of the 110 seeds takes over 90 s, and 7 take over 40 s (9 did). With the fix, the five late seeds pass. Of 60 unevenly shielded moving sources of 20 to
   3,000 cps (seeds from 3680200), the same 2 get a second id with and without it. The case with four more sources was not repeated.
 - **Test:** `tests/engine/test_beside_moving_source.py`.
+- **Scorecard:** With the fixes of speeds, passages, adopted incidents, old backfills and departing stacks, beside 886a28c, on seeds from 3680000 (`moving` 64, `strong` 20,
+  `hotspot` 12, `failover` 8, `removal` 4): 4 of 74 moving sources got a second id, against 5 (-6.8 to +2.7 points). Delays, ends, ghosts and invariants were equal.
+  The engine's CPU time a reading in `moving` was 5,900 ns against 5,096, in one run on a loaded machine.
