@@ -7,6 +7,7 @@
   the test of that page found each source again, with no track to explain it.
 - **Fix:** The store notes which readings it has restored. Once an incident of that time has lost its track, a peak counts as known if, in each of its seconds,
   the other readings hold under a tenth of the information about it. That takes one more copy of each restored page in memory, and nothing in a checkpoint.
+- **Result:** The live case gives 6 incidents for 6 sources, and no alarm after the reconnection.
 - **Rejected:** Keeping ended tracks for 7,200 s would put four times as many in each snapshot.
 - **Still open:** A detector that is among a source's nearest still repeats its alarm, which errs toward sounding. So can a node that loaded the late pages from a checkpoint.
 - **Seen in the test, with and without the fix:** 7 cps for 60 s at six cut-off detectors was located 45 m off on one of three seeds. On another it had no alarm,
