@@ -7,17 +7,16 @@ from msgspec.structs import replace
 
 from gammamesh.desk.audit.collection import collect_readings
 from gammamesh.desk.audit.evidence import Evidence, list_evidence_ranges
+from gammamesh.desk.audit.late_onsets import find_onset_delays
 from gammamesh.desk.audit.unlisted_sources import find_unlisted_sources
 from gammamesh.desk.audit.verification import compare_sources, verify_readings
 from gammamesh.engine.audit import LEAD_S, recompute_sources
 from gammamesh.model.citations import attach_citations, find_citation
-from gammamesh.model.decision import EndedIncident, EndReason
+from gammamesh.model.decision import Cause, EndedIncident, EndReason, Verdict
 from gammamesh.model.reading import NO_READING
+from gammamesh.region.timeline import correct_decision
+from tests.desk.scripted_desk import build_decision, build_source
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite
-
-LATE_ONSET = pytest.mark.xfail(
-    raises=AssertionError, reason="journal/bug-audit-learns-source-with-late-onset.md"
-)
 
 
 def audit_alarm(site, counts, alarm, config=CONFIG, decisions=()):
@@ -34,6 +33,7 @@ def audit_alarm(site, counts, alarm, config=CONFIG, decisions=()):
 
     evidence = Evidence(alarm, replace(site.layout, neighbors=(1,)), config, [])
     evidence.unlisted_sources = asyncio.run(find_unlisted_sources(evidence, read_log))
+    evidence.onset_delays_s = asyncio.run(find_onset_delays(alarm, read_log))
     evidence = asyncio.run(collect_readings(evidence, LEAD_S, read_range, read_decision))
     report = verify_readings(evidence)
     compare_sources(report, evidence, None)
@@ -200,7 +200,7 @@ def test_a_source_whose_onset_is_logged_late_is_not_in_the_backgrounds(strength_
     assert fit.source.strength_cps == pytest.approx(strength_cps, rel=0.15)
 
 
-@pytest.mark.parametrize("outage_s", [400, pytest.param(700, marks=LATE_ONSET)])
+@pytest.mark.parametrize("outage_s", [400, 700])
 def test_an_alarm_for_a_source_that_arrived_in_an_outage_is_confirmed(outage_s):
     """The archive has the readings of the outage, which the engine has not scored."""
     site, first_s = SyntheticSite(outage_s + 300, 2), START_S + 100
@@ -208,8 +208,75 @@ def test_an_alarm_for_a_source_that_arrived_in_an_outage_is_confirmed(outage_s):
     archived_counts = site.draw_counts()
     scored_counts = archived_counts.copy()
     scored_counts[first_s : first_s + outage_s] = NO_READING
-    alarm = site.replay(scored_counts)[1][-1]
+    decisions = site.replay(scored_counts)[1]
+    alarm = decisions[-1]
     (source,) = alarm.sources
     if not source.strength_low_cps < 300 < source.strength_high_cps:
         pytest.fail(f"expected an alarm of 300 cps, got {source}")
-    assert audit_alarm(site, archived_counts, alarm) == []
+    assert audit_alarm(site, archived_counts, alarm, decisions=decisions) == []
+    for factor in (0.3, 3.0):
+        interval = {"strength_low_cps": 270 * factor, "strength_high_cps": 330 * factor}
+        wrong = replace(alarm, sources=(replace(source, strength_cps=300 * factor, **interval),))
+        assert audit_alarm(site, archived_counts, wrong, decisions=decisions)
+
+
+SILENT = {"verdict": Verdict.UNDECIDED, "cause": Cause.OUTAGE}
+
+
+@pytest.mark.parametrize(
+    ("log", "expected_delay_s"),
+    [
+        ([{"time_s": 5200, "gap_s": (4000, 5200)}], 1000),
+        ([{"time_s": 5200, "gap_s": (4800, 5200)}], None),
+        ([{"time_s": 5200, "gap_s": (5100, 5200)}], None),
+        ([{"time_s": 4000, "gap_s": (3000, 4000)}], None),
+        ([{"time_s": 4400, "gap_s": (4000, 4400)}, {"time_s": 4990, "gap_s": (4450, 4990)}], 1000),
+        ([{"time_s": 3000}], 2000),
+        ([{"time_s": 3000}, {"time_s": 4900, "verdict": Verdict.CLEAR, "cause": None}], None),
+        ([{"time_s": 5100, "gap_s": (3900, 5100), "time_correction_s": 100}], 1000),
+    ],
+)
+def test_an_onset_is_backdated_only_over_the_outages_before_it(log, expected_delay_s):
+    decisions = [build_decision(0, 1, time_s=100)]
+    decisions += (build_decision(0, index, **SILENT | item) for index, item in enumerate(log, 2))
+    decisions.append(build_decision(0, len(log) + 2, build_source("a", first_s=5000, last_s=5300)))
+
+    async def read_log(region, sequence):
+        return next((item for item in decisions if item.sequence == sequence), None)
+
+    assert asyncio.run(find_onset_delays(decisions[-1], read_log)).get("a") == expected_delay_s
+
+
+@pytest.mark.parametrize("earlier_index", [0, 1])
+def test_an_alarm_whose_citations_were_made_under_two_corrections_is_confirmed(earlier_index):
+    site, correction_s = SyntheticSite(200), 50
+    site.add_source((100, 100), 30, START_S + 30)
+    site.add_source((220, 200), 30, START_S + 90)
+    counts = site.draw_counts()
+    logged = site.replay(counts)[1][-1]
+    citations = [
+        replace(item, sequence=logged.sequence - (index == earlier_index))
+        for index, item in enumerate(logged.citations)
+    ]
+    alarm = correct_decision(attach_citations(logged, citations), correction_s)
+
+    async def read_range(reading_range, dating):
+        slots, first_s, last_s = reading_range
+        return [
+            (slot, time_s, int(counts[time_s + dating.correction_s, slot]))
+            for slot in slots
+            for time_s in range(first_s, last_s + 1)
+        ]
+
+    async def read_decision(sequence):
+        return replace(logged, sequence=sequence)
+
+    evidence = Evidence(alarm, site.layout, CONFIG, [])
+    evidence = asyncio.run(collect_readings(evidence, 300, read_range, read_decision))
+    report = verify_readings(evidence)
+    compare_sources(report, evidence, None)
+    assert (report.mismatches, [bool(item.recomputed) for item in report.sources]) == (
+        [],
+        [True] * 2,
+    )
+    assert len(set(evidence.readings)) == len(evidence.readings)

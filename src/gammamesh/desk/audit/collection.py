@@ -33,9 +33,13 @@ async def collect_readings(
         for part in parts:
             dating = Dating(correction_s=part.time_correction_s, is_original=is_original)
             shift_s = part.time_correction_s - evidence.decision.time_correction_s
-            for item in list_evidence_ranges(part, lead_s, evidence.unlisted_sources):
+            known = set(readings)
+            for item in list_evidence_ranges(
+                part, lead_s, evidence.unlisted_sources, evidence.onset_delays_s
+            ):
                 found = await read_range(item, dating)
-                readings += [(slot, time_s + shift_s, count) for slot, time_s, count in found]
+                shifted = ((slot, time_s + shift_s, count) for slot, time_s, count in found)
+                readings += [reading for reading in shifted if reading not in known]
         attempts.append(replace(evidence, readings=readings))
         if not verify_readings(attempts[-1]).mismatches:
             return attempts[-1]
@@ -43,12 +47,16 @@ async def collect_readings(
 
 
 async def _split_by_correction(decision: Decision, read_decision: DecisionReader) -> list[Decision]:
-    """Return `decision` under each correction that its citations were made with, with those."""
-    groups: dict[int, list[Citation]] = defaultdict(list)
-    for citation in decision.citations:
+    """Return `decision` under each correction that its citations were made with.
+
+    In each part, the sources of the other corrections have empty citations.
+    """
+    empty = [Citation(item.sequence) for item in decision.citations]
+    groups: dict[int, list[Citation]] = defaultdict(empty.copy)
+    for index, citation in enumerate(decision.citations):
         is_own = citation.sequence == decision.sequence
         origin = decision if is_own else await read_decision(citation.sequence)
-        groups[origin.time_correction_s].append(citation)
+        groups[origin.time_correction_s][index] = citation
     if groups.keys() <= {decision.time_correction_s}:
         return [decision]
     return [

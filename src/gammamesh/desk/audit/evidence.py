@@ -1,10 +1,10 @@
 """An alarm together with everything that is needed to recompute it."""
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from gammamesh.engine.audit import find_group_onset_s
 from gammamesh.model.citations import list_citations, list_cited_intervals
@@ -24,6 +24,7 @@ class Evidence(Struct):
     `lost_decisions` had the sequence of `decision` at this desk, until a resume lost them.
     `unlisted_sources` are the other logged sources, which add to `readings` until their `last_s`.
     An accepted one has a `strength_low_cps` of 0, since it may have left.
+    `onset_delays_s` has, by incident, how much earlier a source may have arrived in an outage.
     """
 
     decision: Decision
@@ -32,6 +33,7 @@ class Evidence(Struct):
     readings: list[Reading]
     lost_decisions: list[Decision] = []
     unlisted_sources: list[Source] = []
+    onset_delays_s: dict[str, int] = {}
 
 
 class ReadingRange(NamedTuple):
@@ -40,16 +42,34 @@ class ReadingRange(NamedTuple):
     last_s: int
 
 
+def backdate_onsets(decision: Decision, delays_s: Mapping[str, int]) -> Decision:
+    """Return `decision` with the onset of each incident earlier by its item of `delays_s`."""
+    sources = (
+        structs.replace(item, prior_duration_s=item.prior_duration_s + delays_s[item.incident])
+        if item.incident in delays_s
+        else item
+        for item in decision.sources
+    )
+    return structs.replace(decision, sources=tuple(sources))
+
+
 def list_evidence_ranges(
-    decision: Decision, lead_s: int, unlisted_sources: Sequence[Source] = ()
+    decision: Decision,
+    lead_s: int,
+    unlisted_sources: Sequence[Source] = (),
+    onset_delays_s: Mapping[str, int] | None = None,
 ) -> list[ReadingRange]:
-    """Return disjoint ranges that hold each source's batches, and `lead_s` before its onset."""
+    """Return disjoint ranges that hold each source's batches, and `lead_s` before its onset.
+
+    With `onset_delays_s`, they also hold `lead_s` before each backdated onset.
+    """
     spans: defaultdict[int, list[Interval]] = defaultdict(list)
-    for source, citation in zip(decision.sources, list_citations(decision), strict=True):
+    variants = decision.sources, backdate_onsets(decision, onset_delays_s or {}).sources
+    for index, citation in enumerate(list_citations(decision)):
         # An alarm of an earlier release has the batches of all its sources in each citation.
         cited = list_cited_intervals(citation.batches, MAX_GAP_S)
-        onset_s = find_group_onset_s(source, decision.sources, unlisted_sources)
-        lead = [(max(onset_s - lead_s, 0), onset_s - 1)] if lead_s and onset_s > 0 else []
+        onsets_s = {find_group_onset_s(item[index], item, unlisted_sources) for item in variants}
+        lead = [(max(at_s - lead_s, 0), at_s - 1) for at_s in onsets_s if lead_s and at_s > 0]
         for slot in {batch.slot for batch in citation.batches}:
             spans[slot] += cited + lead
     slots_by_span: defaultdict[Interval, list[int]] = defaultdict(list)

@@ -61,7 +61,7 @@ async def _read_sources(
     stay as its `last_s`.
     """
     sources: dict[str, Source] = {}
-    sequence = max(await _find_first_sequence(read_log, region, first_s) - 1, 1)
+    sequence = max(await find_first_sequence(read_log, region, first_s) - 1, 1)
     end_s = last_s + ESTIMATE_WINDOW_S
 
     def end_stay(incident: str, time_s: int) -> None:
@@ -84,7 +84,7 @@ async def _read_sources(
     return [source for source in sources.values() if not source.merged_into]
 
 
-async def _find_first_sequence(read_log: LogReader, region: int, first_s: int) -> int:
+async def find_first_sequence(read_log: LogReader, region: int, first_s: int) -> int:
     """Return the sequence after the last decision before `first_s`, by exponential search."""
     sequence, step = 0, 1
     while step:

@@ -9,7 +9,7 @@ from collections.abc import Iterable
 
 from msgspec import Struct
 
-from gammamesh.desk.audit.evidence import Evidence
+from gammamesh.desk.audit.evidence import Evidence, backdate_onsets
 from gammamesh.engine.audit import Recomputation, recompute_sources
 from gammamesh.model.checksum import MODULUS, SHORT_MODULUS, compute_evidence_checksum
 from gammamesh.model.citations import attach_citations, list_citations
@@ -73,11 +73,22 @@ def verify_readings(evidence: Evidence) -> AuditReport:
 
 
 def compare_sources(report: AuditReport, evidence: Evidence, calibration: bytes | None) -> None:
-    """Add each source's recomputation, and its mismatches, to `report`."""
-    decision = evidence.decision
-    arguments = evidence.layout, evidence.config, decision, evidence.readings, calibration
-    fits = recompute_sources(*arguments, evidence.unlisted_sources)
-    for logged, fit in zip(decision.sources, fits, strict=True):
+    """Add each source's recomputation, and its mismatches, to `report`.
+
+    If the backgrounds may hold a source that arrived in an outage, those from before the outage
+    can confirm it too.
+    """
+
+    def recompute_alarm(alarm: Decision) -> list[Recomputation | None]:
+        arguments = evidence.layout, evidence.config, alarm, evidence.readings, calibration
+        return recompute_sources(*arguments, evidence.unlisted_sources)
+
+    decision, delays_s = evidence.decision, evidence.onset_delays_s
+    fits = recompute_alarm(decision)
+    backdated_fits = recompute_alarm(backdate_onsets(decision, delays_s)) if delays_s else fits
+    for logged, *candidates in zip(decision.sources, fits, backdated_fits, strict=True):
+        confirming = (one for one in candidates if one and not list_source_mismatches(logged, one))
+        fit = next(confirming, candidates[0])
         report.sources.append(SourceComparison(logged, fit.source if fit else None))
         if fit is not None:
             report.mismatches += list_source_mismatches(logged, fit)
