@@ -13,10 +13,6 @@ from tests.desk.scripted_desk import build_decision, build_plan, build_source, w
 from tests.desk.test_known_sources import CLINIC
 from tests.desk.virtual_desk import CONFIG, VirtualDesk, build_estimate
 
-LATE_RECORD = pytest.mark.xfail(
-    raises=AssertionError, reason="journal/bug-refilled-desk-opens-closed-incident.md"
-)
-
 
 def deliver_all(receiver, *desks):
     for desk in desks:
@@ -198,7 +194,7 @@ def test_a_desk_announces_an_answered_incident_only_after_its_catch_up(clock, is
     assert deliver_all(receiver, second)[0] == ("disposition" if is_closed else "opened")
 
 
-@pytest.mark.parametrize("is_record_late", [False, pytest.param(True, marks=LATE_RECORD)])
+@pytest.mark.parametrize("is_record_late", [False, True])
 def test_a_refilling_desk_does_not_open_an_incident_whose_all_clear_it_has_yet_to_copy(
     clock, is_record_late
 ):
@@ -224,3 +220,27 @@ def test_a_refilling_desk_does_not_open_an_incident_whose_all_clear_it_has_yet_t
     refilled.copy_records(peer)
     refilled.supervisor._synchronization = Synchronization()
     assert deliver_all(receiver, refilled) == ["disposition"]
+
+
+@pytest.mark.parametrize(
+    ("age_s", "is_catching_up", "has_ended", "is_delayed"),
+    [
+        (60, False, False, False),
+        (0, True, False, False),
+        (0, False, True, False),
+        (60, True, False, True),
+        (60, False, True, True),
+    ],
+)
+def test_only_an_earlier_alarm_that_may_have_ended_waits_for_the_peers_records(
+    clock, age_s, is_catching_up, has_ended, is_delayed
+):
+    desk, receiver = VirtualDesk(clock, 1), {}
+    synchronization = Synchronization(is_catching_up=lambda region: is_catching_up)
+    desk.supervisor._synchronization = synchronization._replace(are_peers_checked=lambda: False)
+    desk.publish(0, build_estimate("a", clock.time_s - age_s))
+    if has_ended:
+        desk.drop_all()
+    assert ("opened" not in deliver_all(receiver, desk)) == is_delayed
+    desk.supervisor._synchronization = synchronization
+    assert deliver_all(receiver, desk)[0] == "opened"

@@ -249,8 +249,9 @@ class IncidentSupervisor:
         is_replayed = self._is_history(entry) or self._is_cleared_without_notice(incident)
         if is_replayed and any(map(is_catching_up, incident.regions)):
             return True
-        if not self._synchronization.are_peers_checked() and self._outbox.is_reminder_due(
-            entry, self._was_simulated(entry)
+        if not self._synchronization.are_peers_checked() and (
+            self._may_be_closed_at_peer(entry)
+            or self._outbox.is_reminder_due(entry, self._was_simulated(entry))
         ):
             return True
         if incident.attention in ("explained", "closed") and self.may_be_outdated(
@@ -264,6 +265,15 @@ class IncidentSupervisor:
                 0 <= time.time() - incident.updated_at < REGION_HANDOVER_S / self._clock.speed
                 or self._is_awaiting_refetch(incident, incident.updated_at)
             )
+        )
+
+    def _may_be_closed_at_peer(self, entry: Entry) -> bool:
+        """Return whether it is unannounced, precedes this start, and may have ended since."""
+        incident, is_catching_up = entry.incident, self._synchronization.is_catching_up
+        return (
+            self._outbox.find_latest_notice(incident.incident) is None
+            and self._clock.convert_site_time(incident.last_s) < self._started_at
+            and (not entry.evidence.is_active or any(map(is_catching_up, incident.regions)))
         )
 
     def _is_cleared_without_notice(self, incident: Incident) -> bool:
