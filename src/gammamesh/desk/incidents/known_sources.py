@@ -256,9 +256,10 @@ class KnownSourceRegistry:
         for threat, successors in self._threats:
             is_standing = not successors or any(
                 opened_at < item.created_at
-                or first.opening.sequence <= item.sequences.get(first.region, 0)
+                or first.opening.sequence <= (item.sequences or {}).get(first.region, 0)
                 for item in successors
-                if item.sequences is not None  # Else the upgrade would reopen past visits.
+                # If both precede the upgrade, it must not reopen the visits between them.
+                if item.sequences is not None or threat.sequences is not None
             )
             has_left = left_at < threat.created_at and not any(
                 _precedes(item, threat) is False for item in sightings
