@@ -102,3 +102,13 @@ def test_an_incident_whose_decision_is_lost_says_so(screen):
     for view in ("incident", "report"):
         screen.open_view(f"{view}/0-2")
         expect(screen.page.locator("main")).to_contain_text("The log has lost decision 0/2")
+
+
+def test_an_address_without_its_id_shows_the_queue(screen):
+    screen.publish(SOURCE)
+    for view in ("region", "incident", "edit", "report"):
+        screen.open_view("region/9")
+        expect(screen.panel).to_contain_text("There is no region 9.")
+        screen.open_view(view)
+        expect(screen.panel.locator(".back")).to_have_count(0)
+        expect(screen.get_card(SOURCE.incident)).to_be_visible()

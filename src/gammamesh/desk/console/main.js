@@ -39,6 +39,7 @@ const PAGES = {
   handover: renderHandover,
   report: renderReport,
 };
+const VIEWS_WITH_ID = ["incident", "region", "edit", "report"];
 const getElement = (id) => document.getElementById(id);
 const announcedConflictIds = new Set();
 let map = null;
@@ -87,7 +88,8 @@ function adoptRoute() {
     if (state.site || getElement("sign-in").open) location.reload();
   }
   const [, view, id] = location.hash.match(/^#\/(\w+)(?:\/([\w.:-]+))?$/) ?? [];
-  state.route = Object.hasOwn({ ...PANELS, ...PAGES }, view) ? { view, id } : { view: "map" };
+  const isView = Object.hasOwn({ ...PANELS, ...PAGES }, view);
+  state.route = isView && (id || !VIEWS_WITH_ID.includes(view)) ? { view, id } : { view: "map" };
   clearDraftDefaults();
   for (const element of document.querySelectorAll("main, #panel, #page")) element.scrollTop = 0;
   notifyChange();
