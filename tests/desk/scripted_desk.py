@@ -243,9 +243,12 @@ class ScriptedDesk:
         self._loop.call_soon_threadsafe(self.link.deliver, *decisions)
 
     def publish(self, *decisions: Decision) -> None:
+        """The desk's thread advances `sequences`, then the incidents, and then `changed`."""
+        mirror = self.desk.mirror
+        revision, sequences = mirror.changed.revision, mirror.sequences
         self.deliver(*decisions)
-        sequences = self.desk.mirror.sequences
         wait_until(lambda: all(sequences[item.region] >= item.sequence for item in decisions))
+        wait_until(lambda: not decisions or mirror.changed.revision != revision)
 
     def replace_decisions(self, *decisions: Decision) -> None:
         self._loop.call_soon_threadsafe(self.link.replace_decisions, *decisions)
