@@ -22,7 +22,7 @@ An edit or revocation from such a desk now applies to both registrations. Its di
 **Cost.** Only for a reused key: the old id of a known source answers 404. A peer of an earlier release shows its own record
 twice until it is upgraded, and does not apply earlier revocations to the copy.
 
-**Limit.** Two records that the same desk made under one key, before and after the loss of its disk, are not separated.
+Two records that the same desk made under one key: bug-restored-desk-reuses-key.md.
 
 **Tests.** `tests/desk/test_reused_keys.py`, whose random exchanges passed 90 seeds, and
 `test_one_key_for_different_requests_leaves_both_desks_with_both_records` in `test_conflicts.py`.

@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import shutil
 
 import pytest
 
@@ -138,3 +139,59 @@ def test_a_third_desks_revocation_or_edit_stays_in_force(isolated_pair, create_d
         limits_cps = [item["limits"]["max_strength_cps"] for item in desk.get_json(KNOWN_SOURCES)]
         assert limits_cps == [1] * is_edit
     assert all(desk.get_json(INCIDENT)["needs_attention"] for desk in isolated_pair.desks)
+
+
+def replace_disk(desk):
+    desk.stop()
+    shutil.rmtree(desk.directory)
+    desk.start().publish(build_decision(0, 1, build_source("0-1")))
+
+
+@pytest.mark.parametrize("dispositions", [("innocent", "threat"), ("threat", "innocent")])
+@pytest.mark.parametrize("is_used_by_peer", [False, True])
+def test_a_desk_that_lost_its_disk_keeps_both_requests_with_one_key(
+    isolated_pair, dispositions, is_used_by_peer
+):
+    (first, second), path = isolated_pair.desks, f"{INCIDENT}/disposition"
+    if is_used_by_peer:
+        post_with_key(second, "/api/handover")
+    post_with_key(first, path, disposition=dispositions[0])
+    isolated_pair.exchange_records()
+    replace_disk(first)
+    post_with_key(first, path, disposition=dispositions[1])
+    if dispositions[1] == "innocent":
+        post_with_key(first, path, 1, disposition="false")
+    isolated_pair.exchange_records()
+    expected = read_state(first)
+    for desk in first, second:
+        assert desk.get_json(INCIDENT)["disposition"] == "threat"
+        desk.restart()
+    for disposition in dispositions:
+        assert (
+            post_with_key(first, path, disposition=disposition).json()["disposition"] == disposition
+        )
+    assert post_with_key(first, path, disposition="resolved").status_code == 409
+    assert read_state(first) == read_state(second) == expected
+
+
+def test_a_desk_that_lost_its_disk_undoes_no_revocation_with_a_reused_key(isolated_pair):
+    first, second = isolated_pair.desks
+    post_with_key(first, KNOWN_SOURCES, limits=build_limits())
+    first.post_action(f"{KNOWN_SOURCES}/request-0/revoke")
+    isolated_pair.exchange_records()
+    replace_disk(first)
+    post_with_key(first, f"{INCIDENT}/notes", text="a")
+    isolated_pair.exchange_records()
+    for desk in first, second:
+        assert desk.get_json(KNOWN_SOURCES) == []
+        assert [item["text"] for item in desk.get_json(INCIDENT)["records"]] == ["a"]
+
+
+def test_a_desk_that_lost_its_disk_stores_a_repeated_request_once(isolated_pair):
+    first, second = isolated_pair.desks
+    for _ in range(2):
+        replace_disk(first)
+        post_with_key(first, f"{INCIDENT}/notes", text="a")
+        isolated_pair.exchange_records()
+    assert read_state(first) == read_state(second)
+    assert [item["id"] for item in second.get_json(INCIDENT)["records"]] == ["request-0"]

@@ -72,10 +72,11 @@ class Author:
         repeat_id = f"repeat.{key}"
         reuse = HTTPException(409, f"Idempotency-Key {key} was used for another request.")
         async with log.lock:
-            if key is not None and (record := log.by_id.get(log.resolve_id(key))):
-                if any(getattr(record, field) != value for field, value in expected.items()):
-                    raise reuse
-                return record
+            if key is not None and (records := log.list_records_with_key(key)):
+                for record in records:
+                    if all(getattr(record, field) == value for field, value in expected.items()):
+                        return record
+                raise reuse
             if (repeat := log.by_id.get(repeat_id)) and repeat.subject in log.by_id:
                 if repeat.text != digest:
                     raise reuse

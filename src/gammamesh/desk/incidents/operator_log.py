@@ -70,11 +70,18 @@ class OperatorLog:
         """Store a record by `operator`. If `record_id` exists, return that record instead."""
         record = self.build_record(kind, subject, operator, record_id, **fields)
         await self.merge([record])
-        return self.by_id[self.resolve_id(record.id)]
+        return self.by_id[self._resolve_id(record)]
 
-    def resolve_id(self, record_id: str) -> str:
-        """Return the current id of the record that this desk stored as `record_id`."""
-        return qualify_id(record_id, self.desk_index, self._reused_keys)
+    def _resolve_id(self, record: Record) -> str:
+        """Return the current id of `record`, whose key may have been reused since."""
+        return qualify_record(record, self._reused_keys).id
+
+    def list_records_with_key(self, key: str) -> list[Record]:
+        """Return the records that a request with the Idempotency-Key `key` can repeat here."""
+        record_id = qualify_id(key, self.desk_index, self._reused_keys)
+        if record_id in self._reused_keys:
+            return [item for item in self.records if item.id.startswith(f"{record_id}.")]
+        return [self.by_id[record_id]] if record_id in self.by_id else []
 
     def build_record(
         self, kind: RecordKind, subject: str, operator: str, record_id: str | None, **fields: Any
@@ -109,7 +116,7 @@ class OperatorLog:
     def is_replicated(self, record: Record) -> bool:
         return (
             record.desk != self.desk_index
-            or self._offsets[self.resolve_id(record.id)] < self.replicated_count
+            or self._offsets[self._resolve_id(record)] < self.replicated_count
         )
 
     def list_unreplicated_ids(self) -> list[str]:
