@@ -46,6 +46,10 @@ class LoginDirectory:
             return None
         return identity
 
+    def is_shared_token(self, token: str) -> bool:
+        identity = self.find_identity(token)
+        return identity is not None and identity.login is None
+
     def has_name(self, name: str) -> bool:
         """Return whether a login that is not revoked has `name`, in any case and spacing."""
         names = (login.name for login in self.logins.values() if login.revoked_at is None)

@@ -5,7 +5,7 @@ import contextlib
 import itertools
 import math
 import ssl
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -20,6 +20,7 @@ from gammamesh.desk.incidents.inspections import InspectionBoard
 from gammamesh.desk.incidents.migration import migrate_records
 from gammamesh.desk.incidents.operator_log import OperatorLog
 from gammamesh.desk.incidents.peers import PeerFollower
+from gammamesh.desk.incidents.sightings import Sighting
 from gammamesh.desk.incidents.supervisor import IncidentSupervisor, Synchronization
 from gammamesh.desk.link.station import DeskLink
 from gammamesh.desk.link.status import RegionStatus
@@ -123,12 +124,7 @@ class Desk:
         )
         self.incidents.add_sightings(initial.sightings)
         self.inspections = InspectionBoard(self.places, self.log)
-        self.mirror = Mirror(
-            store,
-            geography,
-            clock,
-            lambda sightings: self.supervisor.handle_sightings(sightings),
-        )
+        self.mirror = Mirror(store, geography, clock, self._handle_sightings)
         self.supervisor: IncidentSupervisor = IncidentSupervisor(
             self.incidents,
             self.log,
@@ -146,6 +142,7 @@ class Desk:
                 lambda regions: any(
                     peer.is_ahead(self.list_sequences(), regions) for peer in self.peers
                 ),
+                lambda region: self.statuses.is_awaiting_first_fetch(region),
             ),
         )
         self.link, wake_link = create_link(self.mirror)
@@ -171,6 +168,10 @@ class Desk:
                 lambda incident_id: self.supervisor.may_be_outdated(incident_id, is_queued=True),
                 self._detect_newer_decisions,
             )
+
+    def _handle_sightings(self, sightings: Iterable[Sighting]) -> None:
+        self.supervisor.handle_sightings(sightings)
+        self.statuses.mark_fetched_regions()
 
     async def run(self) -> None:
         """Run until cancelled. If any task fails, all stop, so that no part dies unnoticed."""
@@ -205,6 +206,7 @@ class Desk:
         stale_times: dict[int, float] = {}
         while True:
             await asyncio.sleep(INSPECTION_INTERVAL_S / self.clock.speed)
+            self.statuses.mark_fetched_regions()
             for record in (await self.statuses.read_snapshot()).statuses:
                 region, now = record.region, self.clock.get_now()
                 status = self.get_link_status(region)

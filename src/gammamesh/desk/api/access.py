@@ -1,5 +1,6 @@
 """Bearer tokens and roles, as FastAPI dependencies."""
 
+import asyncio
 from collections.abc import AsyncIterator
 from typing import Annotated
 
@@ -10,7 +11,20 @@ from gammamesh.desk.incidents.records import Role
 from gammamesh.desk.logins import Identity
 from gammamesh.desk.service import Desk
 
-BearerToken = Annotated[HTTPAuthorizationCredentials | None, Depends(HTTPBearer(auto_error=False))]
+Authorization = HTTPAuthorizationCredentials | None
+
+
+async def read_token(
+    request: Request, authorization: Annotated[Authorization, Depends(HTTPBearer(auto_error=False))]
+) -> Authorization:
+    """Any but a shared token waits for the peers' records, which may create or revoke its login."""
+    desk: Desk = request.app.state.desk
+    if authorization is not None and not desk.logins.is_shared_token(authorization.credentials):
+        await asyncio.gather(*(peer.wait_until_checked() for peer in desk.peers))
+    return authorization
+
+
+BearerToken = Annotated[Authorization, Depends(read_token)]
 
 
 def require_role(desk: Desk, authorization: BearerToken, role: Role) -> Identity:

@@ -37,10 +37,11 @@ router = APIRouter(prefix="/api", tags=["incidents"])
 
 
 def require_published_decisions(desk: Desk) -> None:
-    """A desk that lacks decisions which it had published cannot say that an incident is absent."""
-    if regions := desk.statuses.list_lagging_regions():
-        message = f"This desk has not yet fetched the incidents of region {regions[0]} again."
-        raise HTTPException(503, message, RETRY_HEADERS)
+    """A desk that may lack decisions which it had published cannot deny an incident."""
+    for region in range(len(desk.plan.layouts)):
+        if desk.statuses.is_lagging(region) or desk.statuses.is_awaiting_first_fetch(region):
+            message = f"This desk has not yet fetched the incidents of region {region}."
+            raise HTTPException(503, message, RETRY_HEADERS)
 
 
 def require_entry(desk: Desk, incident_id: str) -> Entry:
@@ -50,7 +51,10 @@ def require_entry(desk: Desk, incident_id: str) -> Entry:
     return entry
 
 
-def select_incidents(desk: Desk, include_closed: bool) -> list[Incident]:
+async def select_incidents(desk: Desk, include_closed: bool) -> list[Incident]:
+    await desk.statuses.wait_for_start(range(len(desk.plan.layouts)))
+    if not desk.incidents.open_incidents:
+        await desk.statuses.wait_for_first_fetch()
     incidents = list(desk.incidents.open_incidents.values())
     if include_closed:
         incidents = [entry.incident for entry in desk.incidents.entries.values()]
@@ -67,21 +71,21 @@ async def list_incidents(
     limit: Annotated[int | None, Query(ge=1, description="Only the newest.")] = None,
 ) -> Response:
     """The open incidents, oldest first."""
-    incidents = filter_by_words(select_incidents(desk, include_closed), search_text)
+    incidents = filter_by_words(await select_incidents(desk, include_closed), search_text)
     return build_json_response(incidents[-(limit or 0) :])
 
 
 @router.get("/incidents.geojson", **describe_route(dict[str, Any], None, "application/geo+json"))
 async def export_geojson(desk: ViewerDesk, include_closed: IncludeClosed = False) -> Response:
     """The incidents as a FeatureCollection. Geometries are null if the site has no CRS."""
-    collection = build_geojson(select_incidents(desk, include_closed), desk.geography)
+    collection = build_geojson(await select_incidents(desk, include_closed), desk.geography)
     return Response(msgspec.json.encode(collection), media_type="application/geo+json")
 
 
 @router.get("/incidents.csv", **describe_route(str, media_type="text/csv"))
 async def export_csv(desk: ViewerDesk, include_closed: IncludeClosed = False) -> Response:
     """The incidents as CSV. Text that a spreadsheet would evaluate starts with an apostrophe."""
-    return Response(build_csv(select_incidents(desk, include_closed)), media_type="text/csv")
+    return Response(build_csv(await select_incidents(desk, include_closed)), media_type="text/csv")
 
 
 @router.get("/incidents/{incident_id}", **describe_route(Incident))

@@ -33,7 +33,7 @@ def revoke_void_acceptances(entries: Iterable[Entry], log: OperatorLog) -> Itera
             evidence, records
         ):
             changes = []  # The incident sounds for them, and its region tests them on the counts.
-        if threat := _find_threat(incident, assessment, records):
+        if threat := _find_threat(incident, assessment, records, log):
             if not records and assessment.response is not Response.THREAT_SEEN_LOST:
                 continue  # The records that this desk lacks may have resolved the threat first.
             text = f"Incident {incident.incident} is a threat."
@@ -54,11 +54,15 @@ def revoke_void_acceptances(entries: Iterable[Entry], log: OperatorLog) -> Itera
 
 
 def _find_threat(
-    incident: Incident, assessment: Assessment, records: Sequence[Record]
+    incident: Incident, assessment: Assessment, records: Sequence[Record], log: OperatorLog
 ) -> Record | None:
-    """Return the standing threat, or a replaced one that is concurrent with all of `records`."""
-    if incident.disposition == "threat":
-        return assessment.disposition
+    """Return the standing threat, or a replaced one that is concurrent with all of `records`.
+
+    None if `log` replaces the standing one under an id whose merge this desk has yet to receive.
+    """
+    if (standing := assessment.disposition) is not None and standing.disposition == "threat":
+        is_replaced = any(standing.id in item.supersedes for item in log.by_kind["disposition"])
+        return None if is_replaced else standing
     threats = (
         threat
         for threat in incident.records
@@ -115,7 +119,7 @@ def revoke_overruled_registrations(
             others = (other for other in sources if other.revoked_by is None)
             stricter = (other for other in others if _is_overruled(known, other, keys))
             versions = _list_versions_for(known, incident, keys)
-            if threat := _find_threat(incident, assessment, versions):
+            if threat := _find_threat(incident, assessment, versions, log):
                 standing_id, cause = threat.id, "is a threat"
             elif other := next(stricter, None):
                 standing_id, cause = (

@@ -8,6 +8,7 @@ from collections.abc import Iterable
 
 import msgspec
 
+from gammamesh.desk.change_signal import ChangeSignal
 from gammamesh.desk.incidents.operator_log import OperatorLog
 from gammamesh.desk.incidents.records import Record
 from gammamesh.desk.outbound import OutboundClient, RequestError
@@ -48,6 +49,7 @@ class PeerFollower:
         self._headers = {"Authorization": f"Bearer {token}"}
         self._client = OutboundClient(tls_context, TIMEOUT_S)
         self._checked_at = -math.inf
+        self._checked = ChangeSignal()
         self._sequences: list[int] = []
         self._page = _RawPage("", 0, [])
 
@@ -55,6 +57,12 @@ class PeerFollower:
     def is_checked(self) -> bool:
         """False after a start or a pause, until the peer has no further records or fails."""
         return time.monotonic() - self._checked_at < CHECK_LIFETIME_S
+
+    async def wait_until_checked(self) -> None:
+        """Return once `is_checked` or the last request has failed, or after TIMEOUT_S."""
+        await self._checked.wait_until(
+            lambda: self.is_checked or self.last_error is not None, TIMEOUT_S
+        )
 
     def may_be_ahead(self, sequences: list[int]) -> bool:
         """Return False only if the peer has just said that it has no decision after `sequences`."""
@@ -85,6 +93,7 @@ class PeerFollower:
                     self.last_error, self._sequences = None, page.sequences or []
                     if not page.records:
                         self._checked_at = started_at
+                        self._checked.notify()
                 except (
                     RequestError,
                     msgspec.DecodeError,
@@ -94,6 +103,7 @@ class PeerFollower:
                     if self.last_error is None:
                         log_event("peer_failed", url=self.url, error=str(error))
                     self.last_error, self._checked_at = str(error), started_at
+                    self._checked.notify()
                     self._page = _RawPage("", 0, [])
                     await asyncio.sleep(RETRY_INTERVAL_S)
 

@@ -43,6 +43,7 @@ class Synchronization(NamedTuple):
     may_peer_be_ahead: Callable[[], bool] = lambda: True
     is_refetching: Callable[[list[int]], bool] = lambda regions: False
     is_peer_ahead: Callable[[list[int]], bool] = lambda regions: False
+    is_awaiting_first_fetch: Callable[[int], bool] = lambda region: False
 
 
 class IncidentSupervisor:
@@ -249,6 +250,8 @@ class IncidentSupervisor:
         is_replayed = self._is_history(entry) or self._is_cleared_without_notice(incident)
         if is_replayed and any(map(is_catching_up, incident.regions)):
             return True
+        if self._may_have_changed_while_stopped(incident):
+            return True
         if not self._synchronization.are_peers_checked() and (
             self._may_be_closed_at_peer(entry)
             or self._outbox.is_reminder_due(entry, self._was_simulated(entry))
@@ -265,6 +268,19 @@ class IncidentSupervisor:
                 0 <= time.time() - incident.updated_at < REGION_HANDOVER_S / self._clock.speed
                 or self._is_awaiting_refetch(incident, incident.updated_at)
             )
+        )
+
+    def _may_have_changed_while_stopped(self, incident: Incident) -> bool:
+        """Return whether it is announced, has no fact since this start, and awaits its regions.
+
+        A fetch can be long, so the wait ends one escalation timeout after the start.
+        """
+        return (
+            time.monotonic() < self._refetch_deadline
+            and self._outbox.find_latest_notice(incident.incident) is not None
+            and self._clock.convert_site_time(incident.last_s) < self._started_at
+            and all(item.created_at < self._started_at for item in incident.records)
+            and any(map(self._synchronization.is_awaiting_first_fetch, incident.regions))
         )
 
     def _may_be_closed_at_peer(self, entry: Entry) -> bool:

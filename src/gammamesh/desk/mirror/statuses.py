@@ -4,6 +4,7 @@ import asyncio
 import functools
 import itertools
 import math
+import time
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import Any
@@ -100,6 +101,7 @@ class StatusBoard:
         self.evidence_times_s = dict(evidence_times_s)
         self._lagging_regions = set(mirror.previous_position.find_regions_after(mirror.position))
         self._refetched_regions = frozenset(self._lagging_regions)
+        self._unfetched_regions = set(range(len(plan.layouts)))
         self.outages = OutageTracker(self._started_at)
         self._snapshot = StatusSnapshot([], mirror.sequences.copy(), -math.inf)
 
@@ -120,6 +122,29 @@ class StatusBoard:
 
     def list_lagging_regions(self) -> list[int]:
         return list(filter(self.is_lagging, sorted(self._lagging_regions)))
+
+    def mark_fetched_regions(self) -> None:
+        """End the first fetch of each current region, so that no later decision prolongs it."""
+        self._unfetched_regions -= {
+            item for item in self._unfetched_regions if self.is_current(item)
+        }
+
+    def is_awaiting_first_fetch(self, region: int) -> bool:
+        """Return whether `region` has not been current since the start, but is expected to be.
+
+        After START_WAIT_S that holds only while its decisions are being fetched.
+        """
+        if region not in self._unfetched_regions or self.is_current(region):
+            return False
+        now = self._clock.get_now()
+        status = self._link.get_status(region, now)
+        return now < self._started_at + START_WAIT_S or status.leader_rank is not None
+
+    async def wait_for_first_fetch(self) -> None:
+        """Return once no region `is_awaiting_first_fetch`, or after START_WAIT_S of wall time."""
+        deadline, regions = time.monotonic() + START_WAIT_S, self._unfetched_regions
+        while any(map(self.is_awaiting_first_fetch, regions)) and time.monotonic() < deadline:
+            await asyncio.sleep(START_CHECK_INTERVAL_S)
 
     def is_refetching(self, regions: Iterable[int]) -> bool:
         """Return whether one of `regions` was lagging at the start, and any region still is."""
