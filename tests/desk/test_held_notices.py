@@ -245,3 +245,35 @@ def test_an_all_clear_in_transit_does_not_follow_the_peers_alarm(
     monkeypatch.setattr(first.desk.webhook, "_deliver", deliver_after_rise)
     record_all_clear(first, receiver)
     assert "AllClear" not in receiver.list_kept_payloads()[-1]["cap"]
+
+
+@pytest.mark.parametrize("is_merged", [False, True])
+def test_a_peers_all_clear_waits_for_a_region_that_only_the_peer_has_heard(clock, is_merged):
+    first, second = VirtualDesk(clock, 0), VirtualDesk(clock, 1)
+    first.report("0-1" if is_merged else "1-1", after_s=0)
+    for desk in first, second:
+        desk.report("1-1", after_s=0, region=1)
+        if is_merged:
+            desk.report("1-1", after_s=0, region=1, merged_into="0-1")
+            desk.drop_all(region=1, after_s=0)
+    second.supervisor._synchronization = Synchronization(is_region_current=lambda item: item == 1)
+    second.update()
+    first.respond("1-1", "innocent")
+    second.copy_records(first)
+    assert "disposition" not in deliver_all({}, second)
+    second.supervisor._synchronization = Synchronization()
+    assert deliver_all({}, second) == ["disposition"]
+
+
+def test_an_all_clear_waits_while_a_peer_is_ahead_in_a_region_that_took_the_source_over(
+    webhook_pair, receiver
+):
+    first, second = webhook_pair
+    ending, successor = build_decision(0, 2), build_decision(1, 1, RISE.sources[0])
+    second.publish(successor, ending)
+    first.publish(ending)
+    record_all_clear(first, receiver)
+    assert first.desk.webhook.held_ids == {"0-1"}
+    first.publish(successor)
+    wait_until(lambda: not first.desk.webhook.held_ids and not first.desk.outbox.pending_keys)
+    assert "AllClear" not in receiver.list_kept_payloads()[-1]["cap"]

@@ -318,11 +318,18 @@ class Desk:
         return [decision.sequence if decision else 0 for decision in decisions]
 
     async def _detect_newer_decisions(self, incident_id: str) -> bool:
-        """Ask each peer, and return whether one is ahead in the regions of `incident_id`."""
+        """Ask each peer, and return whether one is ahead in the regions of `incident_id`.
+
+        If it has ended here, their neighbors count too: one may have taken it over.
+        """
         has_answered = await asyncio.gather(*(peer.refresh_sequences() for peer in self.peers))
-        entry = self.incidents.find_entry(incident_id)
-        return entry is not None and any(
-            peer.is_ahead(self.list_sequences(), entry.incident.regions)
+        if (entry := self.incidents.find_entry(incident_id)) is None:
+            return False
+        regions = self.supervisor.list_involved_regions(entry.incident)
+        if not entry.evidence.is_active:
+            regions += [item for region in regions for item in self.plan.layouts[region].neighbors]
+        return any(
+            peer.is_ahead(self.list_sequences(), regions)
             for peer in itertools.compress(self.peers, has_answered)
         )
 

@@ -218,6 +218,13 @@ class IncidentSupervisor:
         get_time_s = self._synchronization.get_evidence_time_s
         return has_only_simulated_evidence(entry, self._log, self._clock, get_time_s)
 
+    def list_involved_regions(self, incident: Incident) -> list[int]:
+        """Return its regions, and those that its id or a record names but this desk lacks."""
+        keys = (key for item in incident.records if item.seen for key in item.seen.sequences)
+        names = {incident.incident.partition("-")[0], *(key.rpartition("@")[2] for key in keys)}
+        regions = {*incident.regions, *(int(name) for name in names if name.isdecimal())}
+        return sorted(item for item in regions if item < len(self._places.geography.layouts))
+
     def may_be_outdated(self, incident_id: str, *, is_queued: bool = False) -> bool:
         """Return whether decisions or records that this desk lacks may make the incident sound.
 
@@ -228,17 +235,18 @@ class IncidentSupervisor:
         if (entry := self._board.find_entry(incident_id)) is None:
             return False
         incident, synchronization = entry.incident, self._synchronization
+        regions = self.list_involved_regions(incident)
         records = [item for item in incident.records if item.disposition or item.acceptance]
         own = next((item for item in records[-1:] if item.desk == self._log.desk_index), None)
         if (
             own
             and self._is_recent(own.created_at)
             and (is_queued or own.created_at >= self._started_at)
-            and not synchronization.is_peer_ahead(incident.regions)
+            and not synchronization.is_peer_ahead(regions)
         ):
             return False
         is_newest = bool(own and is_queued and not synchronization.may_peer_be_ahead())
-        is_current = is_newest or all(map(synchronization.is_region_current, incident.regions))
+        is_current = is_newest or all(map(synchronization.is_region_current, regions))
         return not (is_current and synchronization.are_peers_checked())
 
     def _may_change_soon(self, entry: Entry) -> bool:
