@@ -4,11 +4,13 @@ import json
 import stat
 import subprocess
 import sys
+from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
 
 from gammamesh.cli import status
+from gammamesh.cli.desk_access import connect_desk
 from gammamesh.desk.client import check_url
 from gammamesh.desk.credentials import CREDENTIALS_FILE_NAME, load_credentials
 from gammamesh.desk.geography import Geography
@@ -155,3 +157,12 @@ def test_status_prints_the_answers_of_the_first_release(desk, tmp_path, monkeypa
     text = capsys.readouterr().out
     assert text.startswith("0 alarm, 4 undecided, 0 clear\n")
     assert ("(active, threat)" in text, text.count("Still learning the background")) == (True, 4)
+
+
+def test_a_url_option_overrides_the_data_directory_but_the_variable_does_not(tmp_path, monkeypatch):
+    stored_url, variable_url, option_url = (f"https://127.0.0.{n}:8600" for n in (1, 2, 3))
+    (tmp_path / "desk.json").write_text(json.dumps({"url": stored_url, "viewer_token": "v" * 40}))
+    monkeypatch.setenv("GAMMAMESH_URL", variable_url)
+    for url, expected in (None, stored_url), (variable_url, stored_url), (option_url, option_url):
+        with closing(connect_desk(tmp_path, url, None)) as client:
+            assert client.url == expected

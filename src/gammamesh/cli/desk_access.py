@@ -1,5 +1,6 @@
 """What `status`, `watch` and `decisions` share: finding the desk, and printing decisions."""
 
+import os
 from datetime import datetime
 from pathlib import Path
 from typing import Annotated, Any
@@ -12,12 +13,13 @@ from gammamesh.desk.wording import REASON_TEXTS
 from gammamesh.model.errors import InputError
 
 CLUSTER_FILE_NAME = "cluster.json"
+URL_VARIABLE = "GAMMAMESH_URL"
 
 DeskDataOption = Annotated[
     Path | None,
     typer.Option("--data", help="The data directory of `up`, `demo` or a desk on this machine."),
 ]
-UrlOption = Annotated[str | None, typer.Option(envvar="GAMMAMESH_URL", help="The desk's URL.")]
+UrlOption = Annotated[str | None, typer.Option(envvar=URL_VARIABLE, help="The desk's URL.")]
 TokenOption = Annotated[
     str | None, typer.Option(envvar="GAMMAMESH_TOKEN", help="A shared token or a personal login's.")
 ]
@@ -30,9 +32,10 @@ def connect_desk(
     token: str | None,
     token_name: str = "viewer_token",
 ) -> DeskClient:
-    """`data_directory` takes precedence, because `url` and `token` may be from the environment."""
+    """`data_directory` takes precedence over `token`, and over a `url` from the environment."""
     if data_directory is not None:
-        url, token = read_contact(data_directory, token_name)
+        contact_url, token = read_contact(data_directory, token_name)
+        url = contact_url if url in (None, os.environ.get(URL_VARIABLE)) else url
     if url is None or token is None:
         raise InputError("give --data DIR, or --url and --token (GAMMAMESH_URL, GAMMAMESH_TOKEN)")
     check_url(url, "--url")
