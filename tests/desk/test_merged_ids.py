@@ -7,7 +7,7 @@ from gammamesh.model.decision import Reason, Verdict
 from tests.desk.scripted_desk import build_decision, build_source, wait_until
 from tests.desk.test_incidents import get_cell
 from tests.desk.test_notices import deliver_all
-from tests.desk.virtual_desk import CONFIG, VirtualDesk
+from tests.desk.virtual_desk import CONFIG, VirtualDesk, build_estimate
 
 LOG_GAP = {"verdict": Verdict.UNDECIDED, "reason": Reason.LOG_GAP, "epoch": 1}
 
@@ -77,3 +77,31 @@ def test_an_alarm_that_outlasts_a_drill_is_announced_as_actual(create_desk):
     desk.restart()
     assert list_statuses() == ["Actual", "Exercise"]
     assert "<references" not in desk.http.get("/api/incidents/0-1/cap").text
+
+
+@pytest.mark.parametrize("delay_s", [20, 600])
+def test_a_lagging_desks_notice_of_a_merged_id_is_not_the_last_one(clock, delay_s):
+    first, second, receiver = VirtualDesk(clock, 0), VirtualDesk(clock, 1), {}
+    start_s = clock.time_s
+    for desk in first, second:
+        desk.report("b", after_s=0)
+    deliver_all(receiver, first, second)
+    clock.time_s += 10
+    first.respond("b", "threat")
+    second.copy_records(first)
+    sources = build_estimate("a", start_s + 20), build_estimate("b", start_s + 20, merged_into="a")
+    decisions = build_decision(0, 2, *sources), build_decision(0, 3, time_s=start_s + 30)
+    for decision in decisions:
+        clock.time_s += 10
+        first.receive(decision)
+        deliver_all(receiver, first)
+    first.respond("a", "resolved")
+    deliver_all(receiver, first)
+    assert "AllClear" in list(receiver.values())[-1]["cap"]
+    clock.time_s += delay_s
+    deliver_all(receiver, second)
+    second.copy_records(first)
+    for decision in decisions:
+        second.receive(decision)
+    deliver_all(receiver, second)
+    assert "AllClear" in list(receiver.values())[-1]["cap"]

@@ -322,7 +322,10 @@ class IncidentSupervisor:
         incident = entry.incident
         if incident.state != "closed":
             return False
-        if (previous := self._outbox.find_latest_notice(incident.incident)) is not None:
+        notices = map(
+            self._outbox.find_latest_notice, (incident.incident, *incident.merged_incidents)
+        )
+        if (previous := next(filter(None, notices), None)) is not None:
             return previous.summary is None
         is_answered_now = any(self._is_recent(item.created_at) for item in incident.records)
         return self._is_history(entry) and not is_answered_now

@@ -6,8 +6,9 @@ crash between a decision and its notice loses nothing.
 Every desk sends its own copies, and the receiver drops repeated keys. A key is a digest of the
 state and the time of its newest fact. If this desk's previous notice was not delivered before that
 time, it may have reached the receiver after another desk's copy of this one. The digest then
-includes the previous key, so this notice is dropped only if that one was too. So the last notice
-that a receiver keeps has the final state. See journal/notice-keys.md.
+includes the previous key, so this notice is dropped only if that one was too. The same holds for
+the notices of merged ids. So the last notice that a receiver keeps has the final state. See
+journal/notice-keys.md.
 """
 
 import hashlib
@@ -269,23 +270,33 @@ class Outbox:
         # A receiver must never drop a real notice as the duplicate of an exercise.
         prefix = EXERCISE_PREFIX * is_exercise
         prefix += f"{self._deployment_id}.{incident.incident}.{event}."
+        late_keys = [
+            notices[-1].key
+            for notices in self._list_merged_histories(announcement)
+            if notices and not self._was_delivered_before(notices[-1].incident, fact_time)
+        ]
         if not history:
             # Any other event has the key of the desk that had announced `opened`.
             state = (summary,) if event == "opened" else (summary, alarm_id)
-            return prefix + _compute_digest(*state, int(fact_time)), int(fact_time)
+            return prefix + _compute_digest(*state, int(fact_time), *late_keys), int(fact_time)
         previous = history[-1]
         if event == "escalated":
             fact_time = max(fact_time, max(history[0].sent_at, alarm_time) + self.escalation_s)
         sent_at = max(int(fact_time), previous.sent_at + 1)
         key = prefix + _compute_digest(summary, alarm_id, sent_at)
-        delivered_at = self._delivery_times.get(incident.incident, self._started_at)
         is_in_order = (
             is_first
-            and delivered_at + CLOCK_TOLERANCE_S < fact_time
             and sent_at == int(fact_time)
-            and all(self.notices[item].incident != incident.incident for item in self.pending_keys)
+            and self._was_delivered_before(incident.incident, fact_time)
         )
-        return key if is_in_order else prefix + _compute_digest(key, previous.key), sent_at
+        late_keys += [] if is_in_order else [previous.key]
+        return prefix + _compute_digest(key, *late_keys) if late_keys else key, sent_at
+
+    def _was_delivered_before(self, incident_id: str, unix_time: float) -> bool:
+        """Return whether every notice of `incident_id` was delivered before `unix_time`."""
+        delivered_at = self._delivery_times.get(incident_id, self._started_at)
+        is_pending = any(self.notices[key].incident == incident_id for key in self.pending_keys)
+        return not is_pending and delivered_at + CLOCK_TOLERANCE_S < unix_time
 
     def _is_subscribed(
         self, announcement: Announcement, event: NoticeEvent, history: list[Notice]
