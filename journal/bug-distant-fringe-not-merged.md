@@ -13,4 +13,8 @@ The fourth region does not alarm without the outage (64 sites), or if the source
 **Tried.** Relaying every known report passes the test. It was not kept: a report has no hop count or version, so two regions
 could return an ended source to each other indefinitely. A fix needs one of those in the halo context.
 
+**Tried at the desk.** It merged a `handed_over` id that no other region lists into the only active incident within its last circle.
+That removed 4 of 6 ghosts on 8 sites, and passes the test's two. The other 2 were never handed over. It was not kept: in an ordinary handover,
+the new owner's decision can arrive second. Two sources 70 m apart then became one incident in that order, and stayed two in the other, and a desk cannot undo a merge.
+
 **Test.** `tests/desk/test_distant_fringe.py`. Three borders are an expected failure, and two are the control.

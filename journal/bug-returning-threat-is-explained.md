@@ -15,4 +15,6 @@
   - The upgrade reopened a visit that an operator had closed after the threat. That disposition now holds.
 - **Not changed:** The upgrade reopens a visit that closed by itself after a threat that is still unresolved. Nobody has answered it, and it may be
   that source. No record dates the upgrade, so exempting it would also exempt later visits.
+- **Tried:** Exempting an ended visit that release 2287582 had stored, which has no `decided_at`. On a cluster it stayed closed at the upgrade.
+  Then one desk refilled its database and escalated it, while the other kept it closed. Not kept: the desks must agree.
 - **Test:** `tests/desk/test_returning_threat.py`.

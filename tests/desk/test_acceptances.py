@@ -245,3 +245,15 @@ def test_an_estimate_that_the_sighting_has_dropped_can_be_accepted(create_desk):
     desk.publish(*decisions[2:])
     record = desk.post_action("/api/incidents/0-1/accept", text="Granite", revision=revision)
     assert record["seen"]["estimate"]["sequence"] == 2
+
+
+def test_a_circle_that_a_decision_lists_twice_is_one_unverified_item(desk):
+    repeated = structs.replace(ITEM, x_m=ITEM.x_m + 1.4, since_s=ITEM.since_s + 1500)
+    others = (
+        structs.replace(ITEM, radius_m=ITEM.radius_m + 20),
+        structs.replace(ITEM, x_m=ITEM.x_m + 20),
+        structs.replace(repeated, cause=Cause.POSSIBLE_SOURCE),
+    )
+    desk.publish(build_decision(0, 1, unverified=(repeated, *others, ITEM, ITEM)))
+    listed = [(i["x_m"], i["radius_m"], i["cause"]) for i in desk.get_json("/api/unverified")]
+    assert listed == [(item.x_m, item.radius_m, item.cause) for item in (*others, ITEM)]

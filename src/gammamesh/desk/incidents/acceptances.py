@@ -1,15 +1,17 @@
 """Accepted backgrounds: what operators have asked for, beside what the regions have logged."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from msgspec import structs
 
+from gammamesh.desk.incidents.estimates import MIN_DISPLACEMENT_M
 from gammamesh.desk.incidents.records import Record, sort_records
 from gammamesh.desk.incidents.sightings import Sighting
 from gammamesh.desk.places import Places
 from gammamesh.desk.schema import AcceptanceState, AcceptedBackground, UnverifiedRecord
-from gammamesh.model.decision import Acceptance, Decision
+from gammamesh.model.decision import Acceptance, Decision, UnverifiedItem
 from gammamesh.runtime.clock import SiteClock
 
 
@@ -106,7 +108,7 @@ class AcceptanceRegistry:
 
     def list_unverified(self, decision: Decision, places: Places) -> Iterator[UnverifiedRecord]:
         region = decision.region
-        for item in decision.unverified:
+        for item in _list_distinct_items(decision.unverified):
             item_id = f"{region}_{item.since_s}_{item.x_m:.0f}_{item.y_m:.0f}_{item.radius_m:.0f}"
             latitude, longitude = places.geography.convert_to_degrees(item.x_m, item.y_m)
             pending_ids = (
@@ -123,6 +125,24 @@ class AcceptanceRegistry:
                 location_text=places.describe_position(region, item.x_m, item.y_m),
                 acceptance=next(pending_ids, None),
             )
+
+
+def _list_distinct_items(items: Sequence[UnverifiedItem]) -> list[UnverifiedItem]:
+    """Omit each item that repeats the cause and circle of one with an earlier `since_s`.
+
+    Several of a region's tests can flag one position. Its acceptance waives them all.
+    """
+    kept: list[UnverifiedItem] = []
+    for item in sorted(items, key=lambda item: item.since_s):
+        differences_m = (
+            math.dist((item.x_m, item.y_m), (other.x_m, other.y_m))
+            + abs(item.radius_m - other.radius_m)
+            for other in kept
+            if other.cause is item.cause
+        )
+        if min(differences_m, default=math.inf) >= MIN_DISPLACEMENT_M:
+            kept.append(item)
+    return sorted(kept, key=items.index)
 
 
 def _build_revocation(acceptance: Acceptance, record: Record | None) -> Acceptance:
