@@ -297,3 +297,31 @@ def test_a_grouped_count_before_a_flag_is_reported(directory, cells):
     reader, readings = read_lines(directory, f"{LONG_HEADER},status,note", *rows)
     assert len(readings) == 9
     assert "line 6: 6 cells" in reader.notes[0]
+
+
+@pytest.mark.parametrize("header_end", ["status", "status,"])
+@pytest.mark.parametrize("code", [1, 12])
+def test_a_status_code_after_adjacent_counts_loses_no_row(directory, header_end, code):
+    rows = [f"{index},{300 + 7 * index},{310 + index}," for index in range(10)]
+    rows[4] = f"4,655,610,{code},"
+    reader, readings = read_lines(directory, f"time_s,d0,d1,{header_end}", *rows)
+    assert [reading.value for reading in readings if reading.time_s == 4] == [655, 610]
+    assert not any("skipped" in note for note in reader.notes)
+
+
+def test_a_status_code_in_a_long_table_loses_no_row(directory):
+    rows = [f"{row}," for row in list_rows()]
+    rows[4] = f"{FIRST_S + 4},d0,655,1,"
+    reader, readings = read_lines(directory, f"{LONG_HEADER},status", *rows)
+    assert (readings[4].value, reader.notes) == (655, [])
+
+
+@pytest.mark.parametrize(
+    ("level", "cells"), [(30, "1,523,24,"), (30, "1,523,0,"), (2, "1,523,1,"), (900, "950,1,023,")]
+)
+def test_a_shifted_count_is_not_taken_for_a_status_code(directory, level, cells):
+    rows = [f"{index},{level + index % 3},{level + index % 4}," for index in range(10)]
+    rows[4] = f"4,{cells}"
+    reader, readings = read_lines(directory, "time_s,d0,d1,status", *rows)
+    assert len(readings) == 18
+    assert any("line 6: 5 cells" in note for note in reader.notes)

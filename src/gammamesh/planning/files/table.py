@@ -29,6 +29,7 @@ MISSING_MARKERS = ("", "-", "na", "n/a", "#n/a", "nan", "null", "none", "\\n")
 FORMULA_PATTERN = re.compile(r"'*[=+\-@]")
 ADJACENT_NUMBERS_PATTERN = re.compile(r"(^|,)[-+.\d]+,[-+.\d]")
 NUMBER_START_PATTERN = re.compile(r"[-+.]?\d")
+STATUS_CODE_PATTERN = re.compile(r"[1-9]\d?")
 MAX_SAMPLE_ROW_COUNT = 100
 GROUPED_NUMBER_PATTERN = re.compile(r"-?[1-9]\d{0,2},\d{3}(\.\d+)?")
 THREE_NUMBERS_PATTERN = re.compile(r"(,[-+.\d]+){3},")
@@ -242,6 +243,7 @@ def count_cells(
     rows: list[Row],
     number_columns: Sequence[int],
     can_be_grouped: Callable[[list[list[str]]], bool],
+    has_counts: bool = False,
 ) -> list[int]:
     """Return each row's number of cells, without mere trailing delimiters past the header.
 
@@ -250,6 +252,7 @@ def count_cells(
     a number or text into a column that has none in those rows, unlike an optional last text.
     Where the header or the other rows are as long, it must start in one of `number_columns`. If
     all rows that exceed the header have one there, `can_be_grouped` decides on their cells.
+    With `has_counts`, `number_columns` hold counts, which a status code may follow.
     """
     width = len(table.header)
     shapes = [(len(cells), len(_strip_empty_cells(cells))) for _, cells in rows]
@@ -268,9 +271,14 @@ def count_cells(
 
     long_rows = [cells for _, cells in rows if len(cells) > table.header_cell_count]
     is_all_grouped = all(map(is_grouped, long_rows)) and can_be_grouped(long_rows)
+    has_status_codes = (
+        has_counts
+        and usual_filled - 1 in number_columns
+        and _has_status_codes(rows, usual_filled - 1)
+    )
     cell_counts = []
     for (_, cells), (count, filled) in zip(rows, shapes, strict=True):
-        is_longer = count > usual_count and filled > usual_filled
+        is_longer = count > usual_count and filled > usual_filled and not has_status_codes
         if count > table.header_cell_count:
             is_shifted = is_all_grouped or (
                 is_longer
@@ -282,6 +290,20 @@ def count_cells(
             is_shifted = is_longer and is_grouped(cells)
         cell_counts.append(count if is_shifted or filled > width else min(count, width))
     return cell_counts
+
+
+def _has_status_codes(rows: list[Row], count_column: int) -> bool:
+    """Return whether the cells after `count_column` are status codes, and no shifted counts.
+
+    A code is no group of thousands, and is under half of every count in that column of the
+    rows without one.
+    """
+    suffixes = [_strip_empty_cells(cells)[count_column:] for _, cells in rows]
+    codes = {cell for cells in suffixes for cell in cells[1:]}
+    if not codes or not all(map(STATUS_CODE_PATTERN.fullmatch, codes)):
+        return False
+    counts = [float(cells[0]) for cells in suffixes if len(cells) == 1 and cells[0].isdecimal()]
+    return 2 * max(map(int, codes)) < min(counts, default=0)
 
 
 def _classify_cell(cell: str) -> CellKind:

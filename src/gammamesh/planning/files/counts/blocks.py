@@ -111,7 +111,7 @@ def _split_block(table: Table, layout: Layout, lines: TextBlock) -> Block | None
     arrays = {column: pa.array([cells[column] for cells in padded]) for column in layout.columns}
     columns = [item.position for item in layout.values if item.position + 1 not in arrays]
     can_be_grouped = functools.partial(_has_steady_column, columns)
-    cell_counts = np.array(count_cells(table, rows, columns, can_be_grouped))
+    cell_counts = np.array(count_cells(table, rows, columns, can_be_grouped, has_counts=True))
     return Block(
         layout, arrays, len(rows), table.get_decimal_separator(), rows.__getitem__, cell_counts
     )
