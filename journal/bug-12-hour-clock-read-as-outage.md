@@ -24,6 +24,10 @@ A log from noon until after midnight still passed, if 01:00 began a file: its no
 The last row before the wrap now counts, whatever follows it. A log that lies within one half day, or is exactly 00:00 to 12:00 in
 several files, has the same times as a valid one, and is read on a 24-hour clock.
 
+A further tester had a valid log refused: 09:00 to 11:59, and 12:00 to 12:59 of the next day. A 12-hour logger that runs from 21:00 to 00:59
+writes the same bytes, so no reader can read both correctly, and the refusal stays. A `T` or an offset proves nothing, since `hh` for `HH` gives both.
+Parquet's timestamp and time types were refused too, with advice that cannot be followed. They are numbers, and are now trusted like Unix times.
+
 ## What failed
 
 - Testing a block's distinct times refused valid files: unordered rows, a table by detector that lacks one row, and loggers 1 s apart.
@@ -35,4 +39,5 @@ Independent testers showed both. `tests/planning/test_count_order.py` has their 
 ## Test
 
 `tests/planning/test_count_times.py`: `test_12_hour_clock_without_am_or_pm_is_refused`, and its control
-`test_log_or_outage_from_hour_1_to_hour_12_is_read`. The last two tests of `tests/planning/test_count_order.py` have several files.
+`test_log_or_outage_from_hour_1_to_hour_12_is_read`. The last four tests of `tests/planning/test_count_order.py` have several files,
+the two equal logs, and Parquet.

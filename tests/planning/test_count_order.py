@@ -3,6 +3,8 @@
 import random
 from datetime import datetime, timedelta
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from gammamesh.model.errors import InputError
@@ -102,3 +104,29 @@ def test_a_12_hour_clock_that_wraps_between_files_or_at_midnight_is_refused(tmp_
 )
 def test_morning_logs_on_a_24_hour_clock_are_read(tmp_path, file_minutes):
     assert read_files(tmp_path, PATTERNS[0], *file_minutes) == sum(map(len, file_minutes))
+
+
+AMBIGUOUS_MINUTES = [*range(540, 720), *range(2160, 2220)]
+"""09:00 to 11:59, and 12:00 to 12:59 of the next day."""
+
+
+def test_a_24_hour_log_with_the_text_of_a_12_hour_one_is_refused(tmp_path):
+    rows = [format_row(60 * minute, "d0", PATTERNS[0]) for minute in AMBIGUOUS_MINUTES]
+    night_rows = [format_row(60 * index, "d0", "%Y-%m-%d %I:%M:%S") for index in range(1260, 1500)]
+    assert rows == night_rows
+    with pytest.raises(InputError, match="AM or PM"):
+        read_lines(tmp_path, LONG_HEADER, *rows)
+
+
+@pytest.mark.parametrize("zone", [None, "UTC", "date column"])
+@pytest.mark.parametrize("minutes", [AMBIGUOUS_MINUTES, [*range(720, 780), *range(60, 120)]])
+def test_parquet_time_types_have_no_12_hour_clock(tmp_path, zone, minutes):
+    times = [datetime(2026, 3, 24) + timedelta(minutes=minute) for minute in minutes]
+    if zone == "date column":
+        columns = {"date": [t.date() for t in times], "time": [t.time() for t in times]}
+    else:
+        columns = {"timestamp": pa.array(times, pa.timestamp("ms", zone))}
+    path = tmp_path / "d0.parquet"
+    pq.write_table(pa.table({**columns, "count": [30] * len(times)}), path)
+    batches = CountReader([path], SITE, CountFormat()).read_batches()
+    assert sum(len(batch.times_s) for batch in batches) == len(times)

@@ -69,8 +69,10 @@ class ClockUsage:
 
 
 def _read_clocks(block: Block, rows: NDArray[np.intp]) -> tuple[pa.Array, Times]:
-    """Return the timestamps of `rows`, and their seconds since midnight."""
+    """Return the timestamps of `rows`, and their seconds since midnight, or NaN if not text."""
     texts = join_date(block, "timestamp").take(rows).cast(pa.string())
+    if pa.types.is_temporal(block.arrays[block.layout.positions["timestamp"]].type):
+        return texts, np.full(len(rows), np.nan)
     return texts, split_date_times(pc.utf8_trim_whitespace(texts), None).clock_s
 
 
