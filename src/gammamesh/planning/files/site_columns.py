@@ -27,20 +27,26 @@ UNIT_FACTORS = {
     "height_mm": 0.001,
     "efficiency_percent": 0.01,
 }
+LENGTH_UNITS = (("cm", 0.01), ("mm", 0.001), ("m", 1.0), ("ft", 0.3048), ("inch", 0.0254))
 CELL_UNITS = {
-    **dict.fromkeys(("x_m", "y_m"), (("m", 1.0),)),
+    **dict.fromkeys(("x_m", "y_m"), (*LENGTH_UNITS, ("km", 1000.0))),
     **dict.fromkeys(HEMISPHERES, (("deg", 1.0), ("degrees", 1.0), ("\N{DEGREE SIGN}", 1.0))),
-    "height_m": (("cm", 0.01), ("mm", 0.001), ("m", 1.0), ("ft", 0.3048)),
+    "height_m": LENGTH_UNITS,
     "efficiency": (("%", 0.01),),
 }
 """The units that may follow a field's number, and replace its column's."""
 UNIT_ALIASES = {
-    "feet": "ft",
+    **dict.fromkeys(("feet", "ftus", "usft"), "ft"),
+    "inches": "inch",
+    **dict.fromkeys(("kilometers", "kilometres"), "km"),
     **dict.fromkeys(("meters", "metres"), "m"),
     **dict.fromkeys(("centimeters", "centimetres"), "cm"),
     **dict.fromkeys(("millimeters", "millimetres"), "mm"),
     **dict.fromkeys(("percent", "pct"), "%"),
 }
+BRACKETED_ALIASES = {"in": "inch", "foot": "ft"}
+"""These are units only as the sole word in brackets."""
+CASE_BOUNDARY_PATTERN = re.compile(r"(?<=[a-z]{2})(?=[A-Z])")
 WORD_PATTERN = re.compile(r"[a-z]+|%")
 BRACKETS_PATTERN = re.compile(r"[(\[][^)\]]*")
 QUANTITY_PATTERN = re.compile(r"\b\d+ ?(?:[a-z]+|%)")
@@ -102,7 +108,10 @@ POINT_PATTERN = re.compile(
 
 @dataclass
 class SiteColumns:
-    """`numbers` and `texts` are keyed by field. `axes` are the fields of the position."""
+    """`numbers` and `texts` are keyed by field. `axes` are the fields of the position.
+
+    `nonmetric_axes` are the headers of `x` and `y` that state another length unit than meters.
+    """
 
     axes: tuple[str, str]
     numbers: dict[str, list[float]]
@@ -111,6 +120,7 @@ class SiteColumns:
     id_lines: dict[str, int] = field(default_factory=dict)
     srids: set[str] = field(default_factory=set)
     notes: list[str] = field(default_factory=list)
+    nonmetric_axes: list[str] = field(default_factory=list)
 
 
 def is_site_header(names: ColumnNames, header: Header) -> bool:
@@ -140,9 +150,12 @@ def read_columns(table: Table, names: ColumnNames, mapping: Mapping[str, str]) -
     factors = {
         name: unit_factors.get(table.normalized_names[columns[name]])
         or _read_header_factor(name, table.header[columns[name]])
-        for name in optional
+        for name in (*optional, *(axis for axis in axes if axis in ("x_m", "y_m")))
     }
     result = SiteColumns(axes, {name: [] for name in (*axes, *optional)}, {n: [] for n in texts})
+    if position == ("x", "y"):
+        headers = (table.header[columns[axis]] for axis in axes)
+        result.nonmetric_axes = [text for text in headers if _read_header_factor("x_m", text) != 1]
     parser, has_unit_row = NumberParser(table), False
     yard_cells: dict[int, str] = {}
     alternative_ids: dict[int, list[str]] = {
@@ -209,8 +222,9 @@ def _read_header_factor(name: str, header: str) -> float:
     That is the first unit in brackets, or else the last. One after a number does not count.
     """
     factors = dict(CELL_UNITS[name])
-    text = QUANTITY_PATTERN.sub(" ", header.casefold())
-    bracketed = WORD_PATTERN.findall(" ".join(BRACKETS_PATTERN.findall(text)))
+    text = QUANTITY_PATTERN.sub(" ", CASE_BOUNDARY_PATTERN.sub(" ", header).casefold())
+    parts = [BRACKETED_ALIASES.get(part[1:], part) for part in BRACKETS_PATTERN.findall(text)]
+    bracketed = WORD_PATTERN.findall(" ".join(parts))
     words = [UNIT_ALIASES.get(word, word) for word in bracketed + WORD_PATTERN.findall(text)[::-1]]
     return next((factors[word] for word in words if word in factors), 1.0)
 

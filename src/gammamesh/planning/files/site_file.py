@@ -66,6 +66,12 @@ def read_site(
     numbers = {name: np.array(values) for name, values in parsed.numbers.items()}
     x, y = (numbers[axis] for axis in parsed.axes)
     source_crs = _find_source_crs(table, parsed, x, y, crs, target_crs)
+    if parsed.nonmetric_axes and (source_crs is None or projection.has_meter_axes(source_crs)):
+        raise table.build_error(
+            table.header_line,
+            f"column {parsed.nonmetric_axes[0]!r} is not in meters; pass its --crs, or convert it "
+            "with --column x_m=NAME --column y_m=NAME",
+        )
     is_degrees = source_crs is not None and projection.parse_crs(source_crs).is_geographic
     _check_null_positions(table, parsed, x, y, is_degrees)
     if is_degrees:

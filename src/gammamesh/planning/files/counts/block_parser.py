@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from gammamesh.model.reading import MAX_COUNT, NO_READING
 from gammamesh.planning.files.counts import cells, time_columns
+from gammamesh.planning.files.counts.alternatives import check_alternatives
 from gammamesh.planning.files.counts.blocks import Block
 from gammamesh.planning.files.counts.cell_grid import CellGrid
 from gammamesh.planning.files.counts.cells import UNREADABLE, CellError, Times, Values, quote_cell
@@ -54,6 +55,7 @@ class BlockParser:
         row_units = self._rows.split_by_unit()
         self._omissions.row_count += int(np.count_nonzero(self._rows.is_kept))
         values = self._parse_values()
+        check_alternatives(self._block, self._times_s, detectors, self._rows.is_kept, values[0])
         durations_s = self._parse_durations(self._layout.duration, values)
         self._check_duration_unit(detectors, durations_s)
         if durations_s is None and "end_time" in self._layout.positions:

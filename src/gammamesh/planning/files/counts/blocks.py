@@ -40,7 +40,7 @@ MAX_PARQUET_ROW_COUNT = 1 << 18
 
 
 class Block(NamedTuple):
-    """Consecutive rows of one file. `arrays` has the cells of `layout.columns`.
+    """Consecutive rows of one file. `arrays` has the cells of `layout.loaded_columns`.
 
     `get_row` returns a row's line number and, for CSV, all its cells. `cell_counts` is None if
     each row is as wide as the header, and else has the number of cells in each row.
@@ -108,8 +108,11 @@ def _split_block(table: Table, layout: Layout, lines: TextBlock) -> Block | None
     if not rows:
         return None
     padded = [cells + [""] * (width - len(cells)) for _, cells in rows]
-    arrays = {column: pa.array([cells[column] for cells in padded]) for column in layout.columns}
-    columns = [item.position for item in layout.values if item.position + 1 not in arrays]
+    arrays = {
+        column: pa.array([cells[column] for cells in padded]) for column in layout.loaded_columns
+    }
+    read_columns = set(layout.columns)
+    columns = [item.position for item in layout.values if item.position + 1 not in read_columns]
     can_be_grouped = functools.partial(_has_steady_column, columns)
     cell_counts = np.array(count_cells(table, rows, columns, can_be_grouped, has_counts=True))
     return Block(
@@ -150,9 +153,9 @@ def _split_uniform_rows(table: Table, layout: Layout, lines: TextBlock) -> Block
         and (grid := split_cells(text, table.delimiter, width, lines.line_count))
     ):
         return Block(layout, grid, lines.line_count, separator, get_row)
-    if not (arrays := _split_in_arrow(table, layout.columns, text)):
+    if not (arrays := _split_in_arrow(table, layout.loaded_columns, text)):
         return None
-    row_count = len(arrays[layout.columns[0]])
+    row_count = len(arrays[layout.loaded_columns[0]])
     # Arrow takes the lines after an unclosed quote for the rest of its cell.
     if has_quotes and row_count != lines.line_count and row_count != _count_filled_lines(text):
         return None
@@ -200,10 +203,12 @@ def _read_parquet(path: Path, vocabulary: Vocabulary) -> Iterator[Block]:
             columns = first_rows.columns if first_rows else []
             first_cells = [str(column[0]) for column in columns]
             layout, row_offset = Layout(header, vocabulary, Metadata(), first_cells), 1
-            row_count = min(MAX_PARQUET_ROW_COUNT, PARQUET_CELL_COUNT // len(layout.columns) + 1)
-            selected = [cells[column] for column in layout.columns]
+            row_count = min(
+                MAX_PARQUET_ROW_COUNT, PARQUET_CELL_COUNT // len(layout.loaded_columns) + 1
+            )
+            selected = [cells[column] for column in layout.loaded_columns]
             for rows in source.iter_batches(row_count, columns=selected, use_threads=False):
-                arrays = dict(zip(layout.columns, rows.columns, strict=True))
+                arrays = dict(zip(layout.loaded_columns, rows.columns, strict=True))
                 yield Block(
                     layout, arrays, len(rows), ".", functools.partial(_number_row, row_offset)
                 )

@@ -38,8 +38,8 @@ COLUMN_NAMES = {
     "timestamp": (
         *("time_s", "timestamp", "time", "date_time", "unix_time", "unix_timestamp", "unix"),
         *("epoch", "epoch_time", "ts", "utc", "utc_time", "local_time", *START_NAMES),
-        *("created_at", "recorded_at", "measured_at", "elapsed", "elapsed_time"),
-        *("zeitstempel", "zeit", "uhrzeit", "tijd", "date", "datum"),
+        *("measured_at", "recorded_at", "elapsed", "elapsed_time"),
+        *("zeitstempel", "zeit", "uhrzeit", "tijd", "created_at", "date", "datum"),
     ),
     "date": ("date", "datum"),
     "end_time": ("end_time", "end", "time_end", "interval_end", "stop_time", "stop", "to"),

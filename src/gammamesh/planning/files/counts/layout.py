@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from typing import NamedTuple
 
 from gammamesh.model.errors import InputError
@@ -88,6 +89,7 @@ def is_unit_row(cells: Sequence[str]) -> bool:
 class Layout:
     """`positions` has the column of each field that is read, and `columns` all that are needed.
 
+    `alternatives` has a field's further columns, which `loaded_columns` includes for comparison.
     Where statements differ, a cell overrides its column's name, which overrides the metadata.
     `first_cells` are those of the first row.
     """
@@ -120,6 +122,43 @@ class Layout:
         self.columns = sorted(
             {*self.positions.values(), *(c.position for c in [*self.values, *durations] if c)}
         )
+        self.alternatives = self._find_alternatives()
+        self.loaded_columns = sorted(set(self.columns).union(*self.alternatives.values()))
+
+    def _find_alternatives(self) -> dict[str, list[int]]:
+        """Return the unread columns that could be a field which `--column` does not name."""
+        if self.is_wide:
+            positions = [column.position for column in self.values]
+            span = range(min(positions), max(positions))
+            times = [i for i, text in self._others if i in span and self._is_time_column(i, text)]
+            found = {"timestamp": times}
+        else:
+            counts = [label for label in self._labels["count"] if not is_dose_unit(label.qualifier)]
+            found = {
+                "detector_id": [label.position for label in self._labels["detector_id"]],
+                "count": [label.position for label in counts],
+            }
+        columns = set(self.columns)
+        return {
+            field: [position for position in positions if position not in columns]
+            for field, positions in found.items()
+            if field not in self.vocabulary.mapping
+        }
+
+    def _is_time_column(self, position: int, text: str) -> bool:
+        """Return whether `text` names one logger's times, as "Time.1" and "gate-7 time" do."""
+        is_complete = COMPLETE_TIME_PATTERN.search(self._first_cells.get(position, ""))
+        find_fields = self.vocabulary.labels.find_fields
+        return any(
+            "timestamp" in find_fields(name) or (is_complete and "timestamp" in find_fields(suffix))
+            for name, suffix in split_label(text)
+        )
+
+    def find_count_unit(self, position: int) -> StatedUnit:
+        """Return the unit of an alternative count column. A dose has none."""
+        with suppress(InputError):
+            return self._find_unit(position, self.header.header[position], has_alternative=True)
+        return UNSTATED
 
     def list_unread_names(self) -> list[str]:
         columns = set(self.columns)

@@ -11,7 +11,12 @@ from gammamesh.planning.files.counts.blocks import Block
 from gammamesh.planning.files.counts.cells import UNREADABLE, CellError, Times
 from gammamesh.planning.files.counts.layout import MIDNIGHT_PATTERN, DurationColumn
 from gammamesh.planning.files.counts.quantities import TIMESTAMP_PATTERN
-from gammamesh.planning.files.counts.timestamps import NUMERIC_ZONE_PATTERN, Instants, TimeParser
+from gammamesh.planning.files.counts.timestamps import (
+    NUMERIC_ZONE_PATTERN,
+    Instants,
+    TimeParser,
+    is_zone_name,
+)
 from gammamesh.planning.files.counts.zones import find_zones
 
 DAY_S = 86_400
@@ -35,8 +40,14 @@ def parse_instants(block: Block, parser: TimeParser, field: str = "timestamp") -
     if (zone_column := block.get_field("time_zone")) is None:
         return parser.parse_times(column, time_format)
     zones = pc.utf8_trim_whitespace(zone_column.cast(pa.string()).fill_null(""))
-    names = zones.unique().to_pylist()
-    names = [name for name in names if find_zones(name) or NUMERIC_ZONE_PATTERN.fullmatch(name)]
+    # An unknown name in one row only is a damaged cell.
+    names = [
+        name
+        for name, row_count in (item.values() for item in zones.value_counts().to_pylist())
+        if find_zones(name)
+        or NUMERIC_ZONE_PATTERN.fullmatch(name)
+        or (row_count > 1 and is_zone_name(name) and not time_format.zone_name)
+    ]
     codes = np.asarray(pc.index_in(zones, pa.array(names, pa.string())).fill_null(len(names)))
     instants = np.empty((2, len(column)))
     for code, name in enumerate([*names, time_format.zone_name]):

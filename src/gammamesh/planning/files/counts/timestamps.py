@@ -23,6 +23,7 @@ from gammamesh.planning.files.counts.zones import (
     is_repeated_in_any_zone,
 )
 from gammamesh.planning.files.numbers import AMBIGUOUS_PATTERN
+from gammamesh.planning.files.table import MISSING_MARKERS
 
 HOUR_S = 3600
 MAX_TIME_S = 2**33
@@ -191,12 +192,26 @@ class TimeParser:
             )
             check_cells(np.isnan(wall_s), texts, cause)
         if not zones:
+            self._record_unknown_zone(name, wall_s, texts)
             name, zones = self._given_name or "", self._given_zones
         instants = _convert_in_zones(wall_s, texts, name, zones) if zones else _pair_times(wall_s)
         self._record_zone(bool(zones), instants[0], texts)
         if not zones:
             _check_clock_change(wall_s, texts)
         return instants
+
+    def _record_unknown_zone(self, name: str, wall_s: Times, texts: pa.Array) -> None:
+        """Refuse a second `name` that is not recognized, unless a zone is given for all."""
+        if not is_zone_name(name) or np.isnan(wall_s).all():
+            return
+        self.zone_usage.unknown_names.setdefault(name.casefold(), name)
+        if len(self.zone_usage.unknown_names) > 1 and not self._given_zones:
+            row = int(np.isnan(wall_s).argmin())
+            raise CellError(
+                row,
+                f"the time zones {self.zone_usage.quote_names()} are not recognized, and may "
+                f"differ; write names {ZONE_EXAMPLES}, or pass --time-zone if they are one zone",
+            )
 
     def _record_zone(self, has_zone: bool, times_s: Times, texts: pa.Array) -> None:
         """Refuse times without a zone in a log of which another part names one for its clock."""
@@ -206,6 +221,11 @@ class TimeParser:
             kind = "a" if has_zone else "no known"
             cause = f"timestamp {{}} has {kind} time zone, unlike others; {ZONE_ADVICE}"
             check_cells(np.isnan(times_s), texts, cause)
+
+
+def is_zone_name(text: str) -> bool:
+    """Return whether `text` can name a zone, unlike a bare number or a missing value."""
+    return any(map(str.isalpha, text)) and text.casefold() not in MISSING_MARKERS
 
 
 def _pair_times(times_s: Times) -> Instants:

@@ -1,6 +1,7 @@
 """Which of a log's timestamps have a time zone, and whether the others can be UTC."""
 
 from datetime import UTC, datetime
+from itertools import islice
 
 import numpy as np
 
@@ -13,6 +14,7 @@ NO_ZONE_NOTE = (
     "The timestamps have no time zone, so time_s counts them as if they were UTC; "
     "--time-zone gives true Unix times"
 )
+MAX_LISTED_NAME_COUNT = 5
 OFFSET_STEP_S, MAX_OFFSET_S = 1800, 14 * 3600
 """Nearly all UTC offsets are multiples of the first, up to the second."""
 TOLERANCE_S = 120
@@ -25,6 +27,8 @@ class ZoneUsage:
     def __init__(self) -> None:
         self._spans_s: dict[bool, tuple[float, float]] = {}
         """The first and last time, by whether they have a zone."""
+        self.unknown_names: dict[str, str] = {}
+        """The stated zones that are not recognized, by their normalized name."""
 
     @property
     def is_mixed(self) -> bool:
@@ -61,10 +65,17 @@ class ZoneUsage:
                 )
 
     def list_notes(self) -> list[str]:
+        notes = [NO_ZONE_NOTE] * self.is_zoneless
         if self.is_mixed:
             span = self._describe_zoneless()
-            return [f"Timestamps without a time zone, taken as UTC: {span}; else {ZONE_ADVICE}"]
-        return [NO_ZONE_NOTE] * self.is_zoneless
+            notes = [f"Timestamps without a time zone, taken as UTC: {span}; else {ZONE_ADVICE}"]
+        if self.unknown_names:
+            notes.append(f"Time zones that are not recognized, so ignored: {self.quote_names()}")
+        return notes
+
+    def quote_names(self) -> str:
+        names = islice(self.unknown_names.values(), MAX_LISTED_NAME_COUNT)
+        return ", ".join(repr(name[:60]) for name in names)
 
     def _describe_zoneless(self) -> str:
         times = (datetime.fromtimestamp(time_s, UTC) for time_s in self._spans_s[False])

@@ -1,0 +1,122 @@
+"""A count table is refused, or read by its other column, if two columns compete for a field."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from gammamesh.model.errors import InputError
+from gammamesh.planning.files.counts.format import CountFormat
+from gammamesh.planning.files.counts.reader import CountReader
+from gammamesh.planning.files.site_file import read_site
+from tests.planning.readings import read_files, read_lines
+
+FIRST_S = 1_774_350_000
+COUNTS = np.random.default_rng(3700100).poisson(30, (40, 60))
+
+
+def read_numbered_site(directory, id_header, format_ids, **options):
+    """Return the detector of each row of 10 seconds, on a site with the ids 1 to 8."""
+    site_path, path = directory / "site.csv", directory / "counts.csv"
+    site_path.write_text("id,x_m,y_m\n" + "".join(f"{i},{35 * i},0\n" for i in range(1, 9)))
+    rows = [f"{FIRST_S + row // 8},{format_ids(row, row % 8 + 1)},30" for row in range(80)]
+    path.write_text("\n".join([f"timestamp,{id_header},count", *rows]))
+    batches = CountReader([path], read_site(site_path), CountFormat(**options)).read_batches()
+    return np.concatenate([batch.detectors for batch in batches]).tolist()
+
+
+@pytest.mark.parametrize("header", ["device_id,sensor_id", "name,id"])
+def test_id_columns_that_name_different_detectors_are_refused(tmp_path, header):
+    def format_ids(_, number):
+        return f"{number},{number % 8 + 1}"
+
+    with pytest.raises(InputError, match=r"line 2: .*different detectors.*--column detector_id="):
+        read_numbered_site(tmp_path, header, format_ids)
+    columns = {"detector_id": header.split(",")[0]}
+    assert read_numbered_site(tmp_path, header, format_ids, columns=columns) == [*range(8)] * 10
+
+
+@pytest.mark.parametrize(
+    "format_other",
+    [
+        lambda row, number: row + 3,
+        lambda row, number: row % 7,
+        lambda row, number: number,
+        lambda row, number: number // 4 + 1,
+        lambda row, number: f"gate {number}",
+    ],
+    ids=["row", "cycle", "equal", "gateway", "name"],
+)
+def test_a_further_id_column_that_names_no_other_detector_is_ignored(tmp_path, format_other):
+    detectors = read_numbered_site(
+        tmp_path, "detector_id,id", lambda row, number: f"{number},{format_other(row, number)}"
+    )
+    assert detectors == [*range(8)] * 10
+
+
+def test_a_binary_id_column_is_ignored(tmp_path):
+    columns = {"time_s": [0, 1], "detector_id": ["d0"] * 2, "count": [3, 4], "id": [b"\xff"] * 2}
+    pq.write_table(pa.table(columns), tmp_path / "counts.parquet")
+    assert len(read_files([tmp_path / "counts.parquet"])[1]) == 2
+
+
+@pytest.mark.parametrize("name", ["measured_at", "recorded_at", "timestamp", "Zeitstempel"])
+def test_the_time_of_an_upload_is_not_that_of_its_reading(tmp_path, name):
+    lines = f"created_at,{name},detector_id,count", f"{FIRST_S + 600},{FIRST_S},d0,30"
+    assert read_lines(tmp_path, *lines)[1][0].time_s == FIRST_S
+
+
+@pytest.mark.parametrize(
+    "header",
+    ["Time (d0),d0,Time (d1),d1", "Time,d0,Time 2,d1", "time,d0,time.1,d1", "time,d0,d1 time,d1"],
+)
+def test_loggers_side_by_side_need_equal_times(tmp_path, header):
+    rows = [f"{FIRST_S + index},30,{FIRST_S + index},31" for index in range(5)]
+    assert len(read_lines(tmp_path, header, *rows, f"{FIRST_S + 5},30,,")[1]) == 11
+    rows.append(f"{FIRST_S + 5},30,{FIRST_S + 65},31")
+    with pytest.raises(InputError, match=r"line 7: the times in .* differ.*--column timestamp="):
+        read_lines(tmp_path, header, *rows)
+    assert len(read_lines(tmp_path, header, *rows, columns={"timestamp": header.split(",")[0]})[1])
+
+
+def test_other_times_in_a_wide_table_are_ignored(tmp_path):
+    header = "timestamp,d0,d0 dead time,d1,created_at"
+    assert len(read_lines(tmp_path, header, f"{FIRST_S},30,0.01,31,{FIRST_S + 9}")[1]) == 2
+
+
+def read_two_columns(directory, header, step_s, values, others, **options):
+    rows = [
+        f"{FIRST_S + step_s * index},{value},{other}"
+        for index, (value, other) in enumerate(zip(values, others, strict=True))
+    ]
+    _, readings = read_lines(directory, f"timestamp,{header}", *rows, name="d0.csv", **options)
+    return [reading.value for reading in readings]
+
+
+@pytest.mark.parametrize("numbers", [range(1, 41), range(400, 0, -10), [10] * 40])
+def test_a_sample_number_is_not_read_in_place_of_a_rate(tmp_path, numbers):
+    arguments = tmp_path, "count,cps", 1, numbers, COUNTS[:, 0]
+    with pytest.raises(InputError, match="line 2: 'count' is constant or numbers the rows"):
+        read_two_columns(*arguments)
+    assert read_two_columns(*arguments, columns={"count": "cps"}) == COUNTS[:, 0].tolist()
+
+
+def test_one_second_is_not_read_in_place_of_its_minute(tmp_path):
+    arguments = tmp_path, "CPS,CPM", 60, COUNTS[:, -1], COUNTS.sum(axis=1)
+    with pytest.raises(InputError, match=r"'CPS' and 'CPM' give different rates.*--column count="):
+        read_two_columns(*arguments)
+    assert read_two_columns(*arguments, columns={"count": "CPM"}) == COUNTS.sum(axis=1).tolist()
+
+
+@pytest.mark.parametrize(
+    ("header", "step_s", "values", "others"),
+    [
+        ("cps,cpm", 1, COUNTS[:, 0], COUNTS.sum(axis=1)),
+        ("cps,cpm", 60, COUNTS.sum(axis=1) // 60, COUNTS.sum(axis=1)),
+        ("count,cps", 60, COUNTS.sum(axis=1), COUNTS.mean(axis=1)),
+        ("count,cps", 1, [0] * 40, [0] * 40),
+        ("count,value", 1, COUNTS[:, 0], ["ok"] * 40),
+    ],
+)
+def test_consistent_count_columns_are_read(tmp_path, header, step_s, values, others):
+    assert read_two_columns(tmp_path, header, step_s, values, others) == list(values)
