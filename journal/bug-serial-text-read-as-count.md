@@ -10,5 +10,6 @@
 - **Rejected:** A list of words such as `threshold` would silence a counter that prints `OVER THRESHOLD 900 CPS` beside a source. The words after CPS
   are not compared, because common counters change them with the rate.
 - **Cost:** A counter that changes those words loses one count, the first time.
-- **Limit:** A message is still read as a count if it is the first line, is printed twice in succession, changes its value, or has the form `LIMIT CPS: 500`.
+- **Limit:** A message is still read as a count if it is the first line, or is printed twice in succession.
+  One that changes its value, or has the form `LIMIT CPS: 500`, is [told by its timing](bug-status-number-replaces-count.md).
 - **Test:** The last two in `tests/runtime/test_instrument.py`.

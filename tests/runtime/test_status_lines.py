@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from gammamesh.model.reading import NO_READING
+from gammamesh.runtime.instrument.lines import parse_counts
 from gammamesh.runtime.instrument.timing import BurstAssembler
 from tests.runtime.test_stream_conversion import convert, draw_counts
 
@@ -84,3 +85,32 @@ def test_fast_lines_after_a_start_or_silence_are_no_backlog(step_s):
     arrivals_s = step_s * np.arange(800) + 40 * (np.arange(800) >= 400)
     times_s = date_events(zip(arrivals_s.tolist(), range(800), strict=True))
     assert convert(draw_counts(0, 15, len(times_s)), np.array(list(times_s.values()))) == {}
+
+
+def date_lines(events):
+    """Return (count, second) of each reading from `events`, which are (arrival time, line)."""
+    assembler, lines = BurstAssembler(0.0), []
+    events = sorted(events)
+    batches = parse_counts(f"{line}\n".encode() for _, line in events)
+    for (now, _), counts in zip(events, batches, strict=True):
+        if assembler.deadline <= now:
+            lines += assembler.release_counts()
+        lines += assembler.add_counts(counts, now)
+    return [(count, round(time_s)) for count, time_s in lines + assembler.release_counts()]
+
+
+@pytest.mark.parametrize("offset_s", [-0.45, -0.2, -0.02, 0.02, 0.4])
+@pytest.mark.parametrize(
+    ("line", "status"),
+    [("CPS: {}", "ALARM THRESHOLD CPS: 500"), ("CPS: {}", "Max. CPS: {}"), ("{}", "Max {} CPS")],
+)
+def test_a_labelled_number_beside_a_count_takes_no_second(offset_s, line, status):
+    events = [(second, line.format(second)) for second in range(1, 40)]
+    events += [(second + offset_s, status.format(70 + second)) for second in range(9, 39, 5)]
+    assert date_lines(events) == [(second, second) for second in range(1, 40)]
+
+
+@pytest.mark.parametrize("seconds", [(9, 14, 19), range(9, 30), range(9, 30, 2)])
+def test_a_labelled_count_in_place_of_a_usual_one_keeps_its_second(seconds):
+    events = [(second, f"{'ALARM ' * (second in seconds)}CPS: {second}") for second in range(1, 40)]
+    assert date_lines(events) == [(second, second) for second in range(1, 40)]

@@ -23,6 +23,7 @@ LABELLED_COUNT = re.compile(rb'(?<![a-z_])cps"?\s*[:=]|\d\s*cps')
 FIELD_SEPARATOR = re.compile(rb'[\s,;:="{}]+|(?<=\d)(?=cp[sm])')
 TIME_OF_DAY = re.compile(rb"\d\d:\d\d:\d\d\S*?(?=[\s,;])")
 LABEL = re.compile(rb"(?<!\S)((?:[a-z]+:? +)+)\d[\d.]* ?cps")
+ASSIGNMENT_LABEL = re.compile(rb'(?<![a-z_])((?:[a-z]+:?[ .]+)+)cps"?\s*[:=]')
 WHOLE_THOUSANDS = re.compile(rb"[1-9]\d{0,2}\.000")
 MAX_LABEL_COUNT = 64
 MAX_UNKNOWN_LINE_COUNT = 4
@@ -31,6 +32,30 @@ MAX_UNKNOWN_LINE_COUNT = 4
 
 class OtherUnitError(ValueError):
     """The line has only values in other units than counts per second."""
+
+
+class DoubtfulCount(int):
+    """Only its timing tells `Max CPS: 79` beside a count from `ALARM CPS: 79` in place of one."""
+
+
+class LabelHistory:
+    """The usual label is the last that two consecutive counts had."""
+
+    def __init__(self) -> None:
+        self._usual_label: bytes | None = None
+        self._previous_label: bytes | None = None
+        self._unusual_count = 0
+
+    def mark_count(self, line: bytes, count: int) -> int:
+        """Return `count`, as a DoubtfulCount in the first lines that have another label."""
+        match = LABEL.search(line.lower()) or ASSIGNMENT_LABEL.search(line.lower())
+        label = match[1].strip() if match else b""
+        if label == self._previous_label:
+            self._usual_label = label
+        self._previous_label = label
+        is_usual = self._usual_label in (None, label)
+        self._unusual_count = 0 if is_usual else self._unusual_count + 1
+        return DoubtfulCount(count) if 0 < self._unusual_count <= MAX_UNKNOWN_LINE_COUNT else count
 
 
 class LineParser:
@@ -120,7 +145,7 @@ def parse_counts(chunks: Iterable[bytes]) -> Iterator[list[int]]:
     An invalid line is NO_READING. A line in other units stands for no second, since some counters
     print one beside each count.
     """
-    parser, invalid_count, has_seen_count = LineParser(), 0, False
+    parser, labels, invalid_count, has_seen_count = LineParser(), LabelHistory(), 0, False
     for lines in _split_lines(chunks):
         counts = []
         for line in lines:
@@ -128,7 +153,7 @@ def parse_counts(chunks: Iterable[bytes]) -> Iterator[list[int]]:
                 counts.append(NO_READING)
                 continue
             try:
-                counts.append(parser.parse_line(line))
+                counts.append(labels.mark_count(line, parser.parse_line(line)))
                 has_seen_count = True
             except ValueError as error:
                 if not isinstance(error, OtherUnitError):

@@ -1,8 +1,10 @@
 """Dates a counter's lines, which may be held up and then arrive in a burst, byte by byte."""
 
 import math
+from typing import Self
 
 from gammamesh.model.reading import NO_READING
+from gammamesh.runtime.instrument.lines import DoubtfulCount
 from gammamesh.runtime.logs import log_event
 
 MAX_LATENESS_S = 0.5
@@ -14,6 +16,17 @@ MAX_PERIOD_ERROR_S = 0.12
 
 DatedCount = tuple[int, float]
 """(count, the monotonic time at which its second ended)."""
+
+
+class _DeferredCount(int):
+    """Equals NO_READING, and so is dated as a status line. With a second, it is `count`."""
+
+    count: int
+
+    def __new__(cls, count: int) -> Self:
+        result = super().__new__(cls, NO_READING)
+        result.count = int(count)
+        return result
 
 
 class BurstAssembler:
@@ -32,6 +45,7 @@ class BurstAssembler:
         self._has_status_lines = False
 
     def add_counts(self, counts: list[int], now: float) -> list[DatedCount]:
+        counts = [_DeferredCount(n) if isinstance(n, DoubtfulCount) else n for n in counts]
         if now >= self.deadline and set(self._counts) == {NO_READING}:
             return self.release_counts() + self.add_counts(counts, now)
         waiting_count, is_in_burst = len(self._counts), _has_counts(self._counts)
@@ -84,6 +98,7 @@ class BurstAssembler:
             self._known_ended_at = self._arrived_at
         self._last_ended_at = self._arrived_at
         first_ended_at = self._arrived_at - len(counts) + 1
+        counts = [count.count if isinstance(count, _DeferredCount) else count for count in counts]
         return [(count, first_ended_at + index) for index, count in enumerate(counts)]
 
     def _compute_lateness_s(self, now: float) -> float:
