@@ -13,7 +13,7 @@ from gammamesh.desk.wording import REASON_TEXTS
 from gammamesh.model.errors import InputError
 
 CLUSTER_FILE_NAME = "cluster.json"
-URL_VARIABLE = "GAMMAMESH_URL"
+URL_VARIABLE, TOKEN_VARIABLE = "GAMMAMESH_URL", "GAMMAMESH_TOKEN"
 
 DeskDataOption = Annotated[
     Path | None,
@@ -21,7 +21,7 @@ DeskDataOption = Annotated[
 ]
 UrlOption = Annotated[str | None, typer.Option(envvar=URL_VARIABLE, help="The desk's URL.")]
 TokenOption = Annotated[
-    str | None, typer.Option(envvar="GAMMAMESH_TOKEN", help="A shared token or a personal login's.")
+    str | None, typer.Option(envvar=TOKEN_VARIABLE, help="A shared token or a personal login's.")
 ]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 
@@ -32,10 +32,11 @@ def connect_desk(
     token: str | None,
     token_name: str = "viewer_token",
 ) -> DeskClient:
-    """`data_directory` takes precedence over `token`, and over a `url` from the environment."""
+    """`data_directory` replaces a `url` or `token` that is absent, or is the environment's."""
     if data_directory is not None:
-        contact_url, token = read_contact(data_directory, token_name)
-        url = contact_url if url in (None, os.environ.get(URL_VARIABLE)) else url
+        stored_url, stored_token = read_contact(data_directory, token_name)
+        url = stored_url if url in (None, os.environ.get(URL_VARIABLE)) else url
+        token = stored_token if token in (None, os.environ.get(TOKEN_VARIABLE)) else token
     if url is None or token is None:
         raise InputError("give --data DIR, or --url and --token (GAMMAMESH_URL, GAMMAMESH_TOKEN)")
     check_url(url, "--url")
