@@ -4,4 +4,6 @@
 - **Symptom:** Half of the files stated `(UTC+01:00) Amsterdam`, as Windows names it, and the others `(UTC) Coordinated Universal Time`. One source was two incidents, an hour apart.
 - **Cause:** A name that is no IANA zone, offset or abbreviation counted as no statement.
 - **Fix:** Such names in a title or a zone column are listed. Two different ones are refused, unless `--time-zone` is given. One alone shifts all readings alike, so it is read.
+  A known zone in brackets after a cell's time, as in `14:05:00 (UTC)`, was dropped too, and is now used.
+- **Limit:** `Time (Eastern)` cannot be told from a remark such as `Time (hh:mm)`, and is still no statement.
 - **Test:** `tests/planning/test_unknown_statements.py`.

@@ -1,10 +1,10 @@
-"""A stated time zone or length unit is used, reported or refused."""
+"""What a file states, such as a time zone or a length unit, is used, reported or refused."""
 
 import pytest
 
 from gammamesh.model.errors import InputError
 from gammamesh.planning.files.site_file import read_site
-from tests.planning.readings import read_files
+from tests.planning.readings import read_files, read_lines
 
 WINDOWS_NAMES = ("(UTC+01:00) Amsterdam", "(UTC) Coordinated Universal Time")
 
@@ -71,3 +71,28 @@ def test_a_mapped_height_has_the_unit_of_its_header(tmp_path, name, height_m):
     (tmp_path / "site.csv").write_text(f"id,x_m,y_m,{name}\na,0,0,20\nb,40,0,20\n")
     site = read_site(tmp_path / "site.csv", columns={"height_m": name})
     assert site.height_m[0] == pytest.approx(height_m)
+
+
+@pytest.mark.parametrize("suffix", ["(UTC)", "[Z]", "(GMT+00:00)"])
+def test_a_bracketed_zone_in_a_cell_precedes_the_given_one(tmp_path, suffix):
+    lines = "time,detector_id,count", f"2026-03-24 11:00:00 {suffix},d0,30"
+    assert read_lines(tmp_path, *lines, time_zone="+04:00")[1][0].time_s == 1_774_350_000
+
+
+def read_rows(directory, header, *rows):
+    (directory / "site.csv").write_text("\n".join([f"id,x_m,y_m,{header}", *rows]))
+    return read_site(directory / "site.csv")
+
+
+@pytest.mark.parametrize("marker", ["NULL", "NA", "\\N", "<Null>"])
+def test_a_missing_value_marks_no_yard(tmp_path, marker):
+    site = read_rows(tmp_path, "yard", "a,0,0,yes", f"b,40,0,{marker}", f"c,80,0,{marker}")
+    assert site.yards == (True, False, False)
+    site = read_rows(tmp_path, "yard", "a,0,0,North", f"b,40,0,{marker}", f"c,80,0,{marker}")
+    assert site.yards is None
+
+
+@pytest.mark.parametrize("name", ["Grand Total", "Total:", "Subtotal", "SUM:"])
+def test_a_summary_row_is_refused(tmp_path, name):
+    with pytest.raises(InputError, match="is a summary row"):
+        read_rows(tmp_path, "place", "a,0,0,", "Total Quay 1,40,0,", f"{name},40,0,")

@@ -84,18 +84,20 @@ VALUE_RANGES = {
     "efficiency": (0.001, 1000.0),
 }
 DEFAULT_VALUES = {"height_m": DEFAULT_HEIGHT_M, "efficiency": 1.0}
+NULL_MARKERS = (*MISSING_MARKERS, "<null>", "(null)", "<na>", "--")
 BOOLEAN_BY_TEXT = {
     **dict.fromkeys(("yes", "y", "true", "t", "on", "x", "\N{CHECK MARK}"), True),
     **dict.fromkeys(("1", "1.0", "1,0", "-1"), True),
     **dict.fromkeys(("ja", "j", "waar", "wahr", "oui", "vrai", "si", "sí", "verdadero"), True),
-    **dict.fromkeys(("no", "n", "false", "f", "off", "", "-", "0", "0.0", "0,0"), False),
+    **dict.fromkeys(("no", "n", "false", "f", "off", "0", "0.0", "0,0"), False),
+    **dict.fromkeys(NULL_MARKERS, False),
     **dict.fromkeys(("nee", "nein", "onwaar", "falsch", "non", "faux", "falso"), False),
 }
 """Spreadsheets translate TRUE and FALSE, and Access exports true as -1."""
-MISSING_MASTS = frozenset({*MISSING_MARKERS, "<null>", "(null)", "<na>", "--", "?", "unknown"})
+MISSING_MASTS = frozenset({*NULL_MARKERS, "?", "unknown"})
 SURVEY_HEADER = "id,x_m,y_m,height_m,region,name,efficiency,mast,place,yard"
 """Of a plan's survey/detectors.csv, whose `name` is that of a process."""
-SUMMARY_IDS = frozenset({"total", "totals", "sum", "average", "mean"})
+SUMMARY_PATTERN = re.compile(r"(?:(?:grand|sub)[ -]?)?totals?:?|(?:sum|average|mean):?", re.I)
 CONTROL_PATTERN = re.compile(r"[\x00-\x1f\x7f-\x9f]")
 ROUNDED_PATTERN = re.compile(r"-?\d[.,]\d\d?E\+0[4-7]")
 """How a spreadsheet saves a coordinate in its scientific format, or from a narrow column."""
@@ -255,8 +257,12 @@ def _check_alternative_ids(
 
 
 def _has_mostly_names(cells: Iterable[str]) -> bool:
-    """Return whether at least half of the cells that are not empty are neither yes nor no."""
-    is_name = [cell.casefold() not in BOOLEAN_BY_TEXT for cell in cells if cell]
+    """Return whether at least half of the cells that have a value are neither yes nor no."""
+    is_name = [
+        cell.casefold() not in BOOLEAN_BY_TEXT
+        for cell in cells
+        if cell.casefold() not in NULL_MARKERS
+    ]
     return any(is_name) and 2 * sum(is_name) >= len(is_name)
 
 
@@ -312,7 +318,7 @@ def _add_id(table: Table, line: int, detector_id: str, id_lines: dict[str, int])
         cause = f"id {detector_id!r} is not UTF-8; save the file as CSV UTF-8"
     elif not detector_id.isprintable():
         cause = f"id {detector_id!r} contains a non-printing character"
-    elif detector_id.casefold() in SUMMARY_IDS:
+    elif SUMMARY_PATTERN.fullmatch(detector_id):
         cause = f"{detector_id!r} is a summary row, not a detector; remove it"
     elif detector_id in id_lines:
         cause = f"duplicate id {detector_id!r}, first on line {id_lines[detector_id]}"

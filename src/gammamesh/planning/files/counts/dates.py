@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from gammamesh.planning.files.counts.cells import convert_numbers
 from gammamesh.planning.files.counts.format import DateOrder
-from gammamesh.planning.files.counts.zones import EPOCH, Times
+from gammamesh.planning.files.counts.zones import EPOCH, Times, find_zones
 
 COMPACT_PATTERN = r"^(\d{8}|[\d-]{10}[T_])[T_ -]?(\d\d)-?(\d\d)-?(\d\d)"
 """A time without colons, as in file names."""
@@ -22,7 +22,8 @@ DATE_TIME_PATTERN = (
     r"(?:[:.](?P<second>\d\d(?:[.,]\d+|:\d{3})?))?(?P<suffix>.*))?$"
 )
 SUFFIX_PATTERN = re.compile(
-    r"\s*(?:(?P<half>[ap])\.?m\b\.?)?\s*(?P<zone>\S*?)(?:\s*[\[(].*| [a-z]{3,5})?"
+    r"\s*(?:(?P<half>[ap])\.?m\b\.?)?\s*(?P<zone>\S*?)"
+    r"(?:\s*[\[(](?P<bracketed>[^\])]*).*| [a-z]{3,5})?"
     r"(?: ?(?<!\S)(?P<year>\d{4}))?",
     re.IGNORECASE,
 )
@@ -96,7 +97,9 @@ def _parse_day(key: str, given_order: DateOrder | None) -> tuple[Day, int]:
         for order, formats in ORDERED_FORMATS.items():
             if (start_s := _parse_date(words, formats)) is not None:
                 starts_s[order] = start_s
-    return Day(starts_s, match["zone"]), "ap".find((match["half"] or "-").lower())
+    bracketed = match["bracketed"] or ""
+    zone_name = match["zone"] or (bracketed if find_zones(bracketed) else "")
+    return Day(starts_s, zone_name), "ap".find((match["half"] or "-").lower())
 
 
 def _parse_date(words: str, formats: tuple[str, ...]) -> float | None:
