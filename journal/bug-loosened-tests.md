@@ -23,6 +23,13 @@ made a test cover less, or replaced it with one that did.
 `stacks` seed 0 has [a failed attempt](bug-departing-stacks-alarm.md).
 The fringe's bound is about its typical error: 52 of 100 fresh seeds (from 3680000) exceed it. Three times the iterations leave that at 52.
 Halving the smoothest prior gives the test's seed 3.17%, but 37 still exceed the bound, and that prior also decides first alarms. Neither was kept.
+Three of the four failures had an attempt each, which was not kept. [bug-departing-stacks-alarm.md](bug-departing-stacks-alarm.md) has those for the `stacks` seed.
+
+| Bound | Attempt | Result |
+|---|---|---|
+| Speed | One more ring of velocities, with rings at 1.3, 2.1 and 3.2 m/s | The bound holds. The search has 121 velocities for 99, and a drifting source in `test_motion.py` is 71 m off, against 70. |
+| Fringe | Half the prior deviation of the additive offset | The bound and all of `test_companions.py` hold. That offset was added against a ghost beside a second strong source, and the `hotspot` and `beside-hotspot` campaigns that would show its return were not run. |
+| 80 m | A reach of 1.35 spacings for 2 | The bound holds, and `stacks` seed 0 has the same 3 alarms in 52 departures. Four tests of `test_yards.py` fail: three of the present reach, and that of the ground between several stacks. |
 
 **Gates.** The scorecard has the gates of fcaf8eb again, beside the newer ones. CI does not run them. The last column is of 7545273.
 

@@ -120,3 +120,9 @@ def test_one_second_is_not_read_in_place_of_its_minute(tmp_path):
 )
 def test_consistent_count_columns_are_read(tmp_path, header, step_s, values, others):
     assert read_two_columns(tmp_path, header, step_s, values, others) == list(values)
+
+
+@pytest.mark.parametrize("header", ["counts,gross_counts", "count,Gamma count"])
+def test_gross_counts_precede_unnamed_ones(tmp_path, header):
+    gross = COUNTS[:, 0]
+    assert read_two_columns(tmp_path, header, 1, (gross - 30).clip(0), gross) == gross.tolist()

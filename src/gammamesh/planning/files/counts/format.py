@@ -48,7 +48,7 @@ COLUMN_NAMES = {
         *("detector_id", "detector", "sensor_id", "sensor", "device_id", "device", "id", "name"),
     ),
     "count": (
-        *("count", "counts", "gross_count", "gross_counts", "gamma_count", "gamma_counts"),
+        *("gross_count", "gross_counts", "gamma_count", "gamma_counts", "count", "counts"),
         *("pulses", "cps", "cpm", "kcps", "count_rate", "rate", "gross", "gamma", "value"),
     ),
     "unit": ("unit", "units", "count_unit", "uom", "unit_of_measure", "unit_of_measurement"),
