@@ -1,7 +1,5 @@
 # A source that others' changes absorbed could not be dated, and never alarmed
 
-**State.** Open: the fix below is `experiments/absorbed_arrival.patch`; apply it with `git apply`.
-
 **Found by** the `simultaneous` campaign, seeds 3622004, 3640076 and 3640100.
 
 **How it showed.** Four sources arrive in one second. One of 9 to 11 cps, 34 m or more from every detector, is only an `unverified` item after 15 minutes.
@@ -33,4 +31,4 @@ The fit showed 30 nats or more at those groups, and 14 or less at the absorbed s
 
 Only the runs in which the new condition can act were run both ways. Five of the seven runs that still fail have a gap, and none was traced.
 
-**Tests.** The three seeds in `tests/known_issues/test_campaign_seeds.py`.
+**Tests.** The three seeds in `tests/known_issues/test_campaign_seeds.py`, and 3640100 in `tests/evaluation/composed/test_recorded_seeds.py`.

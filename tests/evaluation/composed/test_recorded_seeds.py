@@ -21,6 +21,7 @@ SEEDS = {
     "late_arrival": ("false-clear", "fixed", "grid", 2_000_661),
     "newest_first_backlog": ("false-clear", "fixed", "harbor", 2_001_193),
     "late_departure": ("false-clear", "composed", "harbor", 2_001_531),
+    "absorbed_arrival": ("simultaneous", "composed", "harbor", 3_640_100),
 }
 
 
