@@ -19,4 +19,7 @@ Without asking the parent, an independent tester had a later source taken for an
 revocation. Of 40 with a second source, 32 alarm and none is `clear`. With 1,500 s, 21 are `clear`, and 2 alarm again on the
 halo's readings alone. A marginal cell just outside the circle keeps about 1 site in 20 `undecided`.
 
+**Open.** On real processes, with a source of 10 cps that was accepted before the split, the new region held a suspicion and was not `clear` within
+300 s in 1 of 3 runs. The same seed passed the next time. The cause was not isolated, no fix was tried, and no test repeats it.
+
 **Tests.** `tests/engine/test_split_acceptance.py`.
