@@ -20,7 +20,6 @@ made a test cover less, or replaced it with one that did.
 | `test_fringe_recovers_level_and_scatter_under_another_attenuation` | A median error of 4% at a scatter of 10% | 3.33% | **Fails**: 3.39% |
 | `test_one_stack_slows_no_alarm_beyond_80_m` | 120 m | 80 m | **Fails**: the graded margin of [yards.md](yards.md) is positive to 115 m |
 
-`stacks` seed 0 has [a failed attempt](bug-departing-stacks-alarm.md).
 The fringe's bound is about its typical error: 52 of 100 fresh seeds (from 3680000) exceed it. Three times the iterations leave that at 52.
 Halving the smoothest prior gives the test's seed 3.17%, but 37 still exceed the bound, and that prior also decides first alarms. Neither was kept.
 Three of the four failures had an attempt each, which was not kept. [bug-departing-stacks-alarm.md](bug-departing-stacks-alarm.md) has those for the `stacks` seed.
