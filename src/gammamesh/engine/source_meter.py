@@ -75,13 +75,6 @@ def compute_absence_nats(window: Measurement, signal: Floats) -> float:
     return float((window.reading_count > 0) * signal / variances @ (signal / 2 - window.excess))
 
 
-def compute_fit_nats(window: Measurement, signal: Floats) -> float:
-    """Return the log likelihood of `signal` [slots] in `window`, up to a constant."""
-    variances = window.variance + (PARAMETERS.source_scatter_sd * signal) ** 2
-    terms = (window.excess - signal) ** 2 / variances + np.log(variances)
-    return -float((window.reading_count > 0) @ terms) / 2
-
-
 class SourceMeter:
     def __init__(
         self, geometry: Geometry, state: EngineState, history: History, locator: Locator

@@ -78,8 +78,7 @@ class TrackReviewer:
         if self._separate_sources(fit) or any(self._review_track(t, fit) for t in standing):
             return True
         return fit.end_s % PAGE_S == 0 and (
-            any(self._end_with_obstruction(track, fit) for track in self._state.tracks)
-            or self._settle_parked_sources(fit)
+            self._settle_parked_sources(fit)
             or any(self._resume(track, fit) for track in self._state.tracks)
         )
 
@@ -141,17 +140,6 @@ class TrackReviewer:
         if sources := self._tracker.settle_parked_sources(tracks, self._companions, fit):
             self._rivals.withdraw_overloads(sources[0].window.reading_count > 0)
         return bool(sources)
-
-    def _end_with_obstruction(self, track: Track, fit: Fit) -> bool:
-        """End a listed source that has left together with an obstruction. Return whether it has."""
-        if track.state is not TrackState.MOVING or not self._incidents.is_published(track):
-            return False
-        first_s = fit.end_s - PAGE_S
-        if self._change_test.score_joint_departure(track, fit, first_s) < CHANGE_ODDS:
-            return False
-        self._tracker.end(track, (first_s - 1, first_s), fit)
-        self.unsettled_point = track.estimate.point
-        return True
 
     def _resume(self, track: Track, fit: Fit) -> bool:
         """Return whether later counts refute the end of an own source, and track it again if so."""
