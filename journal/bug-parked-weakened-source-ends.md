@@ -6,4 +6,4 @@
 - **Cause:** Not traced. Two fixes of other bugs made it more frequent, and were undone:
   [bug-late-beside-moving-source.md](bug-late-beside-moving-source.md) and [bug-departed-source-is-cited-again.md](bug-departed-source-is-cited-again.md).
 - **Fix:** None was tried.
-- **Test:** `tests/engine/test_parked_weakened_source.py`, expected to fail.
+- **Test:** `tests/engine/test_parked_weakened_source.py`, expected to fail. On its site, with 4 cps under a shadow of 30%, 11 of 12 seeds end with no source listed.
