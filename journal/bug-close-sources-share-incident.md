@@ -20,7 +20,8 @@ Every part is now tested.
 
 **Cost.** Of 90 unevenly shielded sources, 10 make an item, against 7. One gets a second incident, as before.
 
-**Open.** While two sources converge, one track ends or merges, so 13 of the 20 parked pairs have a third id. Among 6 to 8 sources that
+**Open.** The faint source at 78 m is still unlisted on 9 of those 45 sites, and on 2 of the test's first 8 seeds.
+While two sources converge, one track ends or merges, so 13 of the 20 parked pairs have a third id. Among 6 to 8 sources that
 arrive together, a weak one can be unlisted. 5 cps at 215 m from 5,000 cps are still unlisted.
 
 **Tests.** `test_two_sources_that_arrive_together_60_m_apart_are_listed`, `test_two_sources_that_park_70_m_apart_have_two_incidents` and

@@ -17,4 +17,7 @@ statistic of an unseen obstruction over to a remembered one. A step beyond the d
 | 25%, 200 s, 20 m | 18 | 4 |
 | 15%, 150 s, 25 m | 6 | 2 |
 
+**Open.** The last column is not 0. In seed 3430015 the rain field absorbs the drop, and its end still alarms. That case is an expected failure
+(`HIDDEN_DROP`).
+
 **Tests.** `tests/engine/test_restarts_and_dips.py`, and the recording in `tests/known_issues/test_open_engine.py`.

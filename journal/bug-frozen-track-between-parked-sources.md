@@ -21,7 +21,8 @@ simultaneous sources, and each certain source must also beat one shielded source
 **Result.** Of 100 fresh pairs (seeds from 3518000), none has an unlisted source; 17 had. One keeps a third incident where it entered the site, as before.
 No rate changed on 236 paired campaign seeds, which were run before that last rival was added.
 
-**Still open.** Sources that park within 70 m share an incident, and so do a few in a rising shower. A source that is first fitted as standing
+**Still open.** Sources that park within 70 m [now have two incidents](bug-close-sources-share-incident.md), but often a third id.
+A few in a rising shower shared an incident, which was not measured again. A source that is first fitted as standing
 beyond the site's edge can leave that incident behind.
 
 **Tried for the incident beyond the edge.** A moving track whose course leads back to a fading, distant incident continued it. Of 24 sources of 600 to 5,000 cps

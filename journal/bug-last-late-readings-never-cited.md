@@ -11,6 +11,6 @@ the source for known.
 
 **Fix.** If the readings around a track are over 2 minutes old, its window ends with them. All four test cases alarm within 25 m.
 
-**Still open.** Three of them keep the strength of the first detectors' readings, 5 to 10 cps.
+**Still open.** Three of them keep the strength of the first detectors' readings, 5 to 10 cps. No fix was tried.
 
-**Test.** `test_a_source_in_the_last_readings_of_stopped_counters_alarms` in `tests/engine/test_backfill.py`.
+**Test.** `test_a_source_in_the_last_readings_of_stopped_counters_alarms` in `tests/engine/test_backfill.py`. The strength is the expected failure after it.

@@ -22,7 +22,7 @@ made a test cover less, or replaced it with one that did.
 
 The fringe's bound is about its typical error: 52 of 100 fresh seeds (from 3680000) exceed it. Three times the iterations leave that at 52.
 Halving the smoothest prior gives the test's seed 3.17%, but 37 still exceed the bound, and that prior also decides first alarms. Neither was kept.
-Three of the four failures had an attempt each, which was not kept. [bug-departing-stacks-alarm.md](bug-departing-stacks-alarm.md) has those for the `stacks` seed.
+Three tests fail. The fringe and the 80 m had an attempt each, which was not kept, and so had the speed before its fix. [bug-departing-stacks-alarm.md](bug-departing-stacks-alarm.md) has those for the `stacks` seed.
 
 | Bound | Attempt | Result |
 |---|---|---|

@@ -14,7 +14,8 @@
   - If the threat's desk had its clock ahead, an escalated visit closed on leaving. It is now exempt only if the threat's `sequences` include its end.
   - The upgrade reopened a visit that an operator had closed after the threat. That disposition now holds.
 - **Not changed:** The upgrade reopens a visit that closed by itself after a threat that is still unresolved. Nobody has answered it, and it may be
-  that source. No record dates the upgrade, so exempting it would also exempt later visits.
+  that source. No record dates the upgrade, so exempting it would also exempt later visits. It is intended, so it has no expected failure.
+  The changelog's upgrade steps say to resolve such threats first.
 - **Tried:** Exempting an ended visit that release 2287582 had stored, which has no `decided_at`. On a cluster it stayed closed at the upgrade.
   Then one desk refilled its database and escalated it, while the other kept it closed. Not kept: the desks must agree.
 - **Test:** `tests/desk/test_returning_threat.py`.

@@ -13,7 +13,7 @@ The sources are then separated. On those sites all 84 are listed within 90 s, wi
 
 **What failed.** Waiting for the dispersion before the first quarantine. Among real 8-bit counters, 4 of 75 sources then got a second incident, against none.
 
-**Still open.** Of four sources of 300 cps that arrive together, about half are unlisted, and six of 1,000 cps are one misplaced incident. That is
-the same with every overload rule turned off, so the cause is in their separation. Of nine of 100 cps, 7 of 126 are unlisted.
+**Fixed later.** After this fix, of four sources of 300 cps that arrived together, about half were unlisted, and six of 1,000 cps were one misplaced incident.
+Of nine of 100 cps, 7 of 126 were unlisted. The cause was in [their separation](bug-strong-sources-fitted-as-one.md), and that file has what remains.
 
-**Tests.** `tests/engine/test_simultaneous_sources.py`. The open case is in `tests/engine/test_open_misses.py`.
+**Tests.** `tests/engine/test_simultaneous_sources.py`.

@@ -20,6 +20,7 @@ revocation. Of 40 with a second source, 32 alarm and none is `clear`. With 1,500
 halo's readings alone. A marginal cell just outside the circle keeps about 1 site in 20 `undecided`.
 
 **Open.** On real processes, with a source of 10 cps that was accepted before the split, the new region held a suspicion and was not `clear` within
-300 s in 1 of 3 runs. The same seed passed the next time. The cause was not isolated, no fix was tried, and no test repeats it.
+300 s in 1 of 3 runs. The same seed passed the next time. The cause was not isolated, no fix was tried, and no test repeats that run.
+In the test's scenario, 1 of seeds 0 to 23 is `undecided` after 15 minutes, although it was `clear` before. Whether the cause is the same is not known.
 
-**Tests.** `tests/engine/test_split_acceptance.py`.
+**Tests.** `tests/engine/test_split_acceptance.py`. That seed is an expected failure.

@@ -7,4 +7,5 @@
   In simulated streams with 20 ms of jitter, 0 of 600 such lines take a second, where all did, and flagged counts lose none.
 - **Cost:** A flagged count is sent 0.6 s later.
 - **Limit:** With 0.2 s of jitter, 3% of such lines still take a second, and 22% if one comes in every second. They fall halfway between two counts.
-- **Test:** The last two in `tests/runtime/test_status_lines.py`.
+  No fix was tried for that.
+- **Test:** The last three in `tests/runtime/test_status_lines.py`. The last one, with that jitter, is an expected failure.

@@ -46,8 +46,9 @@ that has no track after 90 s, if its own counts date it within 2 s of the step. 
 truck or faulty counters within 10 s of an arrival, the number of second incidents is unchanged: none for trucks, and 25 of 54 for
 [faults](bug-fault-taken-for-companion.md).
 
-**Open.** 4 cps that arrive 78 m from 35 cps, both between detectors, are listed on 5 of 15 sites (3 before) and an item on 4 more.
+**What this fix left.** 4 cps that arrive 78 m from 35 cps, both between detectors, were listed on 5 of 15 sites (3 before) and an item on 4 more.
 Of 15 such faint sources, each was listed or an item 5 minutes after the stronger one had left. Strong sources that arrive a few
 seconds apart left a ghost on 2 of 20 sites: the search for companions fits at most 110 cps, and runs before the sum has 9 s of counts.
+[The ghost](bug-staggered-strong-sources.md) was fixed later, and [the faint source](bug-close-sources-share-incident.md) in part.
 
-**Tests.** `tests/engine/test_simultaneous_sources.py`. The open case is in `tests/engine/test_open_misses.py`.
+**Tests.** `tests/engine/test_simultaneous_sources.py`. The faint source is an expected failure in `tests/engine/test_open_misses.py`.

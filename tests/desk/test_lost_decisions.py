@@ -191,6 +191,16 @@ def test_a_peer_lists_a_lost_threat_before_its_region_is_clear(desk_pair):
         second.restart()
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-active-lost-threat-on-one-desk.md")
+def test_a_resolved_lost_threat_closes_while_its_region_alarms_on_another_source(desk):
+    desk.publish(build_decision(0, 1, build_source("0-1")))
+    desk.post_action("/api/incidents/0-1/disposition", disposition="threat")
+    desk.replace_decisions(build_gap(1))
+    desk.publish(build_decision(0, 2, build_source("0-2", x_m=300.0), epoch=1))
+    desk.post_action("/api/incidents/0-1/disposition", disposition="resolved")
+    assert desk.get_json("/api/incidents/0-1")["state"] == "closed"
+
+
 @pytest.mark.parametrize("is_found_again", [False, True])
 @pytest.mark.parametrize("is_copied_first", [False, True])
 def test_a_peer_ends_its_copy_without_the_desk_that_saw_it(

@@ -93,9 +93,9 @@ def test_each_source_of_an_outage_has_its_own_incident_and_strength(seed):
         assert source.strength_cps == pytest.approx(20, rel=0.3)
 
 
-@pytest.mark.parametrize("seed", range(4))
-def test_a_source_in_the_last_readings_of_stopped_counters_alarms(seed):
-    site, point = SyntheticSite(270, seed, build_layout(5, seed=seed)), (95, 95)
+def list_sources_in_last_readings(seed, point):
+    """35 cps stand at `point` for the last minute of readings, which arrive 10 minutes late."""
+    site = SyntheticSite(270, seed, build_layout(5, seed=seed))
     site.add_source(point, 35.0, START_S + 210)
     counts, times_s = site.draw_counts(), np.arange(START_S + 150, site.end_s)
     monitor = site.create_monitor(counts)
@@ -106,8 +106,22 @@ def test_a_source_in_the_last_readings_of_stopped_counters_alarms(seed):
             np.full(len(times_s), slot), times_s, counts[times_s, slot].astype(int)
         )
         decisions += monitor.advance(START_S + 891 + index // 3)
-    (source,) = (decisions + monitor.advance(START_S + 1150))[-1].sources
+    return (decisions + monitor.advance(START_S + 1150))[-1].sources
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_source_in_the_last_readings_of_stopped_counters_alarms(seed):
+    point = (95, 95)
+    (source,) = list_sources_in_last_readings(seed, point)
     assert math.dist(point, (source.x_m, source.y_m)) < 25
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-last-late-readings-never-cited.md")
+def test_a_source_in_the_last_readings_of_stopped_counters_has_its_strength():
+    strengths_cps = [
+        list_sources_in_last_readings(seed, (95, 95))[0].strength_cps for seed in range(4)
+    ]
+    assert strengths_cps == pytest.approx([35] * 4, rel=0.4)
 
 
 def test_a_source_that_drives_slowly_past_in_an_outage_has_one_incident():

@@ -75,3 +75,12 @@ def test_a_source_stays_listed_when_an_unevenly_shielded_one_arrives_65_m_away()
         factors = (1 + 0.5 * np.cos(bearings - seed)) * site.generator.lognormal(0, 0.15, 100)
         site.rates[2100:] = earlier_cps + factors * (site.rates[2100] - earlier_cps)
         assert len(site.score_counts()[-1].sources) == 2
+
+
+@pytest.mark.xfail(reason="journal/bug-close-sources-share-incident.md", raises=AssertionError)
+@pytest.mark.parametrize("seed", [2, 4])
+def test_a_faint_source_that_arrives_78_m_from_a_stronger_one_is_listed(seed):
+    site, points = SyntheticSite(400, seed), [(156, 195), (234, 195)]
+    for point, strength_cps in zip(points, (35.0, 4.0), strict=True):
+        site.add_source(point, strength_cps, ONSET_S)
+    assert_each_is_listed(site.replay()[1][-1], points)

@@ -76,3 +76,9 @@ def test_a_source_that_arrives_beside_it_as_the_detectors_restart_alarms():
 def test_a_source_alarms_if_the_parent_has_seen_the_accepted_one_leave():
     _, decisions = replay_child(10.0, NODES_S + 150, is_watched=False)
     assert decisions[-1].verdict is Verdict.ALARM
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-split-misses-later-acceptance.md")
+def test_the_new_region_is_clear_15_minutes_after_its_detectors_restart():
+    _, decisions = replay_child(10.0, NODES_S + 150, seed=0)
+    assert decisions[-1].verdict is Verdict.CLEAR

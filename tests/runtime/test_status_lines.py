@@ -114,3 +114,13 @@ def test_a_labelled_number_beside_a_count_takes_no_second(offset_s, line, status
 def test_a_labelled_count_in_place_of_a_usual_one_keeps_its_second(seconds):
     events = [(second, f"{'ALARM ' * (second in seconds)}CPS: {second}") for second in range(1, 40)]
     assert date_lines(events) == [(second, second) for second in range(1, 40)]
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-status-number-replaces-count.md")
+def test_a_labelled_number_between_two_jittered_counts_takes_no_second():
+    generator, status_cps = np.random.default_rng(0), 5000
+    events = [(second + generator.uniform(-0.2, 0.2), "CPS: 30") for second in range(1, 3000)]
+    events += [
+        (second + generator.uniform(), f"Max. CPS: {status_cps}") for second in range(9, 2999, 5)
+    ]
+    assert [second for count, second in date_lines(events) if count == status_cps] == []
