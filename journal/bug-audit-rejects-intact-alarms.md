@@ -18,6 +18,10 @@ Each source is audited from its own citation, which has a 32-bit checksum and it
 A recomputed statistic above the logged one is no longer a mismatch: the engine widens its variances for what it has
 seen nearby, so its own can be far lower, and more evidence refutes no alarm.
 
+## Open, and not attempted
+
+The checksum was part of K60. `audit` still misses a forger who rewrites every copy and the decision. No expected failure shows that.
+
 ## Test
 
 `tests/desk/test_audit_sources.py`, `test_a_count_that_has_changed_by_any_amount_fails_the_audit`.

@@ -15,7 +15,7 @@
 - **Its cost:** A real source that stands through the change keeps its incident in 19 of 20 cases if the detectors restart together, and in 1 of 10 if they
   do so over 200 s. It is otherwise `unverified`. A detector's entry in a plan has one more field, which earlier releases ignore.
 - **Lead, no fix possible:** A further tester saw `clear` over a real source of 10 cps that stood when real detectors replaced simulated ones. No count from before it
-  exists, so it is a [source in the calibration](calibration-peaks.md). On the same counts (seeds from 3700000, levels that differ by 15%), a new region does no better:
+  exists, so it is a [source in the calibration](calibration-peaks.md) (K15). On the same counts (seeds from 3700000, levels that differ by 15%), a new region does no better:
 
   | `clear` after 25 minutes, of 12 | 5 cps | 10 cps | 30 cps |
   |---|---|---|---|
