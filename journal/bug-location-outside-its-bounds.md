@@ -6,4 +6,5 @@
   9.3 m (seed 13, 2,700 s). A source that passes within one 60 s row is one vague position.
 - **Cause:** Not isolated.
 - **State:** Open, and not attempted. [Wrong first estimates](bug-wrong-estimate-becomes-final.md) are now corrected, which was not aimed at these cases.
-- **Test:** None.
+  At 2450122, seed 4 is unchanged. Seed 13 is corrected after 272 s, to 5.8 m against 8.0 m.
+- **Test:** Seed 4 is an expected failure in `tests/known_issues/test_open_location.py`.
