@@ -216,6 +216,9 @@ def test_each_period_between_long_gaps_has_a_replay(nodes, tmp_path):
     [
         ("night --nodes . --from yesterday", "--from 'yesterday' is neither"),
         ("night --nodes . --from 9 --to 9", "--to 9 is not after"),
+        ("night --nodes . --from 20270110", "--from 20270110 may be a date or seconds"),
+        ("night --nodes . --to 20270110120000", "may be a date or seconds"),
+        ("night --nodes . --to 020270110", "no reading of that period"),
         ("night --nodes . --to 9", "no reading of that period"),
         ("night --nodes . --region 3", "regions are 0 to 2"),
         ("night --nodes plan --plan plan", "no node.sqlite there holds any region"),

@@ -1,5 +1,6 @@
 """`gammamesh export`."""
 
+import re
 import shlex
 from contextlib import closing
 from datetime import UTC, datetime
@@ -18,6 +19,7 @@ from gammamesh.runtime.export import ExportSummary, ReplayPeriod, write_export
 from gammamesh.storage.node_directories import NodeDirectories
 
 TIME_HELP = "Site time in seconds, or ISO 8601 (UTC without an offset)."
+COMPACT_DATE_PATTERN = re.compile(r"20\d\d(?:0[1-9]|1[0-2])[0-3]\d(?:\d{4}|\d{6})?")
 
 
 def run_command(
@@ -82,6 +84,11 @@ def run_command(
 
 
 def _parse_time(option: str, text: str) -> int:
+    if COMPACT_DATE_PATTERN.fullmatch(text):
+        raise InputError(
+            f"{option} {text} may be a date or seconds; write a date as 2026-03-01T22:00, and "
+            f"seconds as 0{text}"
+        )
     try:
         if text.isascii() and text.isdigit():
             return min(int(text), TIME_MASK)

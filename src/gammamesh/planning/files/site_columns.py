@@ -74,6 +74,16 @@ COLUMN_NAMES = {
     "place": ("place",),
     "yard": ("yard", "is_yard", "in_yard", "container_yard", "yard_y_n", "yard_yes_no"),
 }
+QUALIFIER_PATTERNS = {
+    **dict.fromkeys(
+        ("x", "y", "x_m", "y_m"), re.compile(r"(?:length|xy|x|y|coord\w*)?(?:units?|uom)")
+    ),
+    "height_m": re.compile(r"(?:length|\w*height)?(?:units?|uom)"),
+    "latitude": re.compile(r"ns|hemisphere|lat\w*(?:ns|hem\w*|dir\w*|ref)"),
+    "longitude": re.compile(r"ew|hemisphere|l(?:on|ng)\w*(?:ew|hem\w*|dir\w*|ref)"),
+}
+"""The normalized names of columns that can hold a field's unit or hemisphere."""
+NEGATIVE_HEMISPHERES = {"latitude": ("s", "south"), "longitude": ("w", "west")}
 POSITION_FIELDS = (("x_m", "y_m"), ("longitude", "latitude"), ("x", "y"), ("wkt",))
 """In order of preference."""
 VALUE_RANGES = {
@@ -163,12 +173,14 @@ def read_columns(table: Table, names: ColumnNames, mapping: Mapping[str, str]) -
     alternative_ids: dict[int, list[str]] = {
         column: [] for column in _list_id_columns(table, names) if column != columns["id"]
     }
+    qualifier_columns = _find_qualifier_columns(table, columns)
     for line, row in table.read_rows():
         cells = {name: row[column] for name, column in columns.items()}
         if not (result.id_lines or has_unit_row) and (
             units := _read_unit_row(cells, result.numbers)
         ):
             factors, has_unit_row = factors | units, True
+            qualifier_columns = [item for item in qualifier_columns if item[0] not in units]
             continue
         _add_id(table, line, clean_id(cells["id"]), result.id_lines)
         for column, ids in alternative_ids.items():
@@ -188,6 +200,8 @@ def read_columns(table: Table, names: ColumnNames, mapping: Mapping[str, str]) -
                 cause = f"{name} {cells[name][:40]} is outside the range {minimum:g} to {maximum:g}"
                 raise table.build_error(line, cause)
             values.append(value)
+        for name, column in qualifier_columns:
+            _check_qualifier(table, line, name, cells[name], column, row[column], result)
         for name, column_texts in result.texts.items():
             column_texts.append(_parse_text(table, line, name, cells[name]))
         if "yard" in cells:
@@ -218,8 +232,48 @@ def parse_mast(text: str) -> str:
     return "" if text.casefold() in MISSING_MASTS else text
 
 
-def _read_header_factor(name: str, header: str) -> float:
-    """Return the factor of the unit of field `name` in `header`, or 1.
+def _find_qualifier_columns(table: Table, columns: Mapping[str, int]) -> list[tuple[str, int]]:
+    """Return (field, column) for each unread column that may hold a unit or a hemisphere.
+
+    A length whose header has a unit needs none.
+    """
+    return [
+        (name, column)
+        for name, pattern in QUALIFIER_PATTERNS.items()
+        if name in columns
+        if name in HEMISPHERES
+        or not _read_header_factor("x_m", table.header[columns[name]], default=0)
+        for column, text in enumerate(table.normalized_names)
+        if pattern.fullmatch(text) and column not in columns.values()
+    ]
+
+
+def _check_qualifier(
+    table: Table, line: int, name: str, cell: str, column: int, text: str, result: SiteColumns
+) -> None:
+    """Raise InputError if `text`, the cell of `column`, would change `cell` of field `name`.
+
+    `x` and `y` are only added to `result.nonmetric_axes`, since their system may be in feet.
+    """
+    word, header = normalize_name(text), table.header[column]
+    if name in HEMISPHERES:
+        if word not in NEGATIVE_HEMISPHERES[name] or result.numbers[name][-1] <= 0:
+            return
+        advice = "write the angle with a minus sign, or remove that column"
+    else:
+        unit = (UNIT_ALIASES | BRACKETED_ALIASES).get(word, word)
+        if dict(CELL_UNITS["x_m"]).get(unit, 1) == 1 or not cell[-1:].isdecimal():
+            return
+        if name in ("x", "y"):
+            result.nonmetric_axes = result.nonmetric_axes or [header]
+            return
+        advice = "state the unit in the number's header, as in 'Height (ft)' or 'Easting (m)'"
+    cause = f"column {header!r} is not read, and has {text[:40]!r} for {name} {cell[:40]}"
+    raise table.build_error(line, f"{cause}; {advice}")
+
+
+def _read_header_factor(name: str, header: str, default: float = 1.0) -> float:
+    """Return the factor of the unit of field `name` in `header`, or `default`.
 
     That is the first unit in brackets, or else the last. One after a number does not count.
     """
@@ -228,7 +282,7 @@ def _read_header_factor(name: str, header: str) -> float:
     parts = [BRACKETED_ALIASES.get(part[1:], part) for part in BRACKETS_PATTERN.findall(text)]
     bracketed = WORD_PATTERN.findall(" ".join(parts))
     words = [UNIT_ALIASES.get(word, word) for word in bracketed + WORD_PATTERN.findall(text)[::-1]]
-    return next((factors[word] for word in words if word in factors), 1.0)
+    return next((factors[word] for word in words if word in factors), default)
 
 
 def _list_id_columns(table: Table, names: ColumnNames) -> list[int]:

@@ -18,6 +18,7 @@ from gammamesh.planning.files.counts.quantities import (
     parse_unit,
 )
 from gammamesh.planning.files.counts.timestamps import TimeFormat
+from gammamesh.planning.files.counts.zones import is_informal_zone_name
 from gammamesh.planning.files.table import Header, apply_mapping, normalize_name
 
 EXPECTED_HEADER = (
@@ -219,9 +220,10 @@ class Layout:
         self._check_meridiem_column()
         has_unit = any(text.casefold() in SECONDS_BY_UNIT for _, text in split_label(time.text))
         is_known = has_unit or zone_names[0] or SECONDS_QUALIFIER_PATTERN.fullmatch(time.qualifier)
+        is_informal = not is_known and is_informal_zone_name(time.qualifier)
         return TimeFormat(
             time.get_unit_s(),
-            next(filter(None, zone_names), self.metadata.zone_name),
+            next(filter(None, zone_names), self.metadata.zone_name or time.qualifier * is_informal),
             has_unit or normalize_name(time.text).startswith("elapsed"),
             "" if is_known else time.qualifier,
         )

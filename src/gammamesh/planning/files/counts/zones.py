@@ -19,6 +19,11 @@ OFFSET_PATTERN = re.compile(
 )
 """Three bare digits, as in -300, may be minutes."""
 ABBREVIATION_PATTERN = re.compile(r"([A-Z]{2,4}T)(/[A-Z]{2,4}T)?")
+INFORMAL_NAME_PATTERN = re.compile(
+    r"\b(?:[ECMP]T|eastern|central|mountain|pacific|atlantic|alaska|hawaii|europe(?:an)?"
+    r"|(?:standard|daylight|summer|winter) time)\b",
+    re.IGNORECASE,
+)
 TRANSLATED_ABBREVIATIONS = {"MEZ": "CET", "MESZ": "CEST"}
 SEASON_DATES = (datetime(2025, 1, 15), datetime(2025, 7, 15))
 """One is in daylight saving time in each hemisphere."""
@@ -45,6 +50,15 @@ def find_zones(name: str, preferred: Zones = (), *, is_exact: bool = False) -> Z
         return _expand_abbreviation(match[1], preferred, is_exact, has_pair=bool(match[2]))
     key = _index_zone_keys().get(upper.replace(" ", "_")) if "/" in upper else None
     return (zoneinfo.ZoneInfo(key),) if key else ()
+
+
+@functools.lru_cache(1024)
+def is_informal_zone_name(text: str) -> bool:
+    """Return whether `text` is a zone such as "Eastern" or "New York", unlike "hh:mm:ss"."""
+    suffix = "/" + text.upper().removesuffix(" TIME").replace(" ", "_")
+    return bool(INFORMAL_NAME_PATTERN.search(text)) or any(
+        key.endswith(suffix) for key in _index_zone_keys()
+    )
 
 
 def convert_wall_times(wall_s: Times, zone: tzinfo) -> tuple[Times, Times]:
