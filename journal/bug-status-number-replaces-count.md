@@ -9,3 +9,4 @@
 - **Limit:** With 0.2 s of jitter, 3% of such lines still take a second, and 22% if one comes in every second. They fall halfway between two counts.
   No fix was tried for that.
 - **Test:** The last three in `tests/runtime/test_status_lines.py`. The last one, with that jitter, is an expected failure.
+- **Test:** The two with "a_labelled" first in their names, in `tests/runtime/test_status_lines.py`.

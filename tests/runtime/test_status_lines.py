@@ -124,3 +124,11 @@ def test_a_labelled_number_between_two_jittered_counts_takes_no_second():
         (second + generator.uniform(), f"Max. CPS: {status_cps}") for second in range(9, 2999, 5)
     ]
     assert [second for count, second in date_lines(events) if count == status_cps] == []
+
+
+@pytest.mark.parametrize("offset_s", [-0.3, 0.01, 0.3, 0.55])
+@pytest.mark.parametrize("seconds", [(9, 14, 19), range(9, 30), range(9, 30, 2)])
+def test_text_beside_a_labelled_count_does_not_displace_it(seconds, offset_s):
+    events = [(second, f"{'ALARM ' * (second in seconds)}CPS: {second}") for second in range(1, 40)]
+    events += [(second + offset_s, "Battery 3.9 V") for second in range(5, 38)]
+    assert date_lines(events) == [(second, second) for second in range(1, 40)]

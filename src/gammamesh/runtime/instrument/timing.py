@@ -22,10 +22,11 @@ class _DeferredCount(int):
     """Equals NO_READING, and so is dated as a status line. With a second, it is `count`."""
 
     count: int
+    arrived_at: float
 
-    def __new__(cls, count: int) -> Self:
+    def __new__(cls, count: int, arrived_at: float) -> Self:
         result = super().__new__(cls, NO_READING)
-        result.count = int(count)
+        result.count, result.arrived_at = int(count), arrived_at
         return result
 
 
@@ -45,21 +46,22 @@ class BurstAssembler:
         self._has_status_lines = False
 
     def add_counts(self, counts: list[int], now: float) -> list[DatedCount]:
-        counts = [_DeferredCount(n) if isinstance(n, DoubtfulCount) else n for n in counts]
+        counts = [_DeferredCount(n, now) if isinstance(n, DoubtfulCount) else n for n in counts]
         if now >= self.deadline and set(self._counts) == {NO_READING}:
             return self.release_counts() + self.add_counts(counts, now)
         waiting_count, is_in_burst = len(self._counts), _has_counts(self._counts)
-        is_complete = is_in_burst and self._compute_lateness_s(self._arrived_at) <= MAX_LATENESS_S
-        if is_complete and NO_READING not in self._counts and not _has_counts(counts):
+        is_filled = waiting_count > 0 and NO_READING not in _resolve_counts(self._counts)
+        is_complete = is_filled and self._compute_lateness_s(self._arrived_at) <= MAX_LATENESS_S
+        if is_complete and not _has_counts(_resolve_counts(counts)):
             return []
         self._counts += counts
         # Text that leaves no second for itself is a status line.
         while NO_READING in self._counts and self._compute_lateness_s(now) < -MAX_LATENESS_S:
-            self._counts.remove(NO_READING)
+            self._remove_status_line()
             self._has_status_lines = True
         if _has_counts(counts):
             self._count_arrived_at, self.deadline = now, now + BURST_GAP_S
-        elif len(self._counts) > waiting_count:
+        elif len(self._counts) > waiting_count or now in self._list_deferred_arrivals():
             # Status lines between regular counts must not keep a burst open.
             self.deadline = min(self.deadline, now + BURST_GAP_S)
         else:
@@ -78,6 +80,8 @@ class BurstAssembler:
 
         Those before a NO_READING that may be a status line have no known second, and are dropped.
         """
+        self._count_arrived_at = max([self._count_arrived_at, *self._list_deferred_arrivals()])
+        self._counts = _resolve_counts(self._counts)
         lateness_s = self._compute_lateness_s(self._arrived_at)
         counts, self._counts, self.deadline = self._counts, [], math.inf
         has_counts = _has_counts(counts)
@@ -98,16 +102,30 @@ class BurstAssembler:
             self._known_ended_at = self._arrived_at
         self._last_ended_at = self._arrived_at
         first_ended_at = self._arrived_at - len(counts) + 1
-        counts = [count.count if isinstance(count, _DeferredCount) else count for count in counts]
         return [(count, first_ended_at + index) for index, count in enumerate(counts)]
+
+    def _remove_status_line(self) -> None:
+        """Remove the first line without a count, or else the last deferred count."""
+        if NO_READING in (resolved := _resolve_counts(self._counts)):
+            del self._counts[resolved.index(NO_READING)]
+        else:
+            del self._counts[-1 - self._counts[::-1].index(NO_READING)]
+
+    def _list_deferred_arrivals(self) -> list[float]:
+        return [count.arrived_at for count in self._counts if isinstance(count, _DeferredCount)]
 
     def _compute_lateness_s(self, now: float) -> float:
         """Return `now` less the time at which the last waiting line was due.
 
         Counts follow the last line that is known to have stood for a second.
         """
-        ended_at = self._known_ended_at if _has_counts(self._counts) else self._last_ended_at
+        has_counts = _has_counts(_resolve_counts(self._counts))
+        ended_at = self._known_ended_at if has_counts else self._last_ended_at
         return now - ended_at - len(self._counts)
+
+
+def _resolve_counts(counts: list[int]) -> list[int]:
+    return [count.count if isinstance(count, _DeferredCount) else count for count in counts]
 
 
 def _has_counts(counts: list[int]) -> bool:
