@@ -123,6 +123,56 @@ def test_consistent_count_columns_are_read(tmp_path, header, step_s, values, oth
 
 
 @pytest.mark.parametrize("header", ["counts,gross_counts", "count,Gamma count"])
-def test_gross_counts_precede_unnamed_ones(tmp_path, header):
+def test_net_counts_are_not_read_in_place_of_gross_ones(tmp_path, header):
     gross = COUNTS[:, 0]
-    assert read_two_columns(tmp_path, header, 1, (gross - 30).clip(0), gross) == gross.tolist()
+    arguments = tmp_path, header, 1, (gross - 30).clip(0), gross
+    with pytest.raises(InputError, match=r"line 2: .*net or neutron counts; --column count="):
+        read_two_columns(*arguments)
+    assert read_two_columns(*arguments, columns={"count": header.split(",")[1]}) == gross.tolist()
+
+
+@pytest.mark.parametrize(
+    ("header", "values", "others"),
+    [
+        ("counts,gamma_counts", COUNTS[:, 0], [""] * 40),
+        ("counts,gross_counts", COUNTS[:, 0], COUNTS[:, 0].cumsum()),
+        ("count,value", [0] * 40, COUNTS[:, 0] / 2),
+    ],
+    ids=["empty", "total", "dead"],
+)
+def test_a_column_that_is_no_better_count_is_ignored(tmp_path, header, values, others):
+    assert read_two_columns(tmp_path, header, 1, values, others) == list(values)
+
+
+def test_one_frozen_detector_is_no_sample_number(tmp_path):
+    rows = [
+        f"{FIRST_S + row},d{index},{count},{COUNTS[row, 9]}"
+        for row in range(40)
+        for index, count in enumerate((31, COUNTS[row, 0]))
+    ]
+    assert len(read_lines(tmp_path, "timestamp,detector_id,count,value", *rows)[1]) == 80
+
+
+def test_id_columns_of_all_files_are_judged_together(tmp_path):
+    (tmp_path / "site.csv").write_text(
+        "id,x_m,y_m\n" + "".join(f"{i},{35 * i},0\n" for i in range(1, 9))
+    )
+    paths = [tmp_path / f"log-{number}.csv" for number in range(1, 9)]
+
+    def read_logs(devices):
+        for number, (path, device) in enumerate(zip(paths, devices, strict=True), 1):
+            rows = [f"{FIRST_S + row},{device},{number},30" for row in range(10)]
+            path.write_text("\n".join(["timestamp,device,sensor_id,count", *rows]))
+        site = read_site(tmp_path / "site.csv")
+        return list(CountReader(paths, site, CountFormat()).read_batches())
+
+    assert len(read_logs([1, 1, 1, 2, 2, 2, 3, 3])) == 8
+    with pytest.raises(InputError, match=r"log-1\.csv, line 2: .*different detectors"):
+        read_logs([2, 3, 4, 5, 6, 7, 8, 1])
+
+
+def test_loggers_side_by_side_may_have_dates_and_fractions_of_a_second(tmp_path):
+    header, cells = "Date,Time,d0,Date.1,Time.1,d1", "2026-03-24,14:00:00.003,30"
+    assert len(read_lines(tmp_path, header, f"{cells},2026-03-24,14:00:00.120,31")[1]) == 2
+    with pytest.raises(InputError, match=r"the times in .* differ"):
+        read_lines(tmp_path, header, f"{cells},2026-03-25,14:00:00.003,31")

@@ -79,6 +79,11 @@ def test_a_bracketed_zone_in_a_cell_precedes_the_given_one(tmp_path, suffix):
     assert read_lines(tmp_path, *lines, time_zone="+04:00")[1][0].time_s == 1_774_350_000
 
 
+def test_a_lower_case_remark_in_a_cell_is_no_zone(tmp_path):
+    lines = "time,detector_id,count", "2026-03-24 11:00:00 (est),d0,30"
+    assert read_lines(tmp_path, *lines, time_zone="UTC")[1][0].time_s == 1_774_350_000
+
+
 def read_rows(directory, header, *rows):
     (directory / "site.csv").write_text("\n".join([f"id,x_m,y_m,{header}", *rows]))
     return read_site(directory / "site.csv")

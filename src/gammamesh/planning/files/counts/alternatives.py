@@ -7,11 +7,14 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
+from gammamesh.model.errors import InputError
 from gammamesh.planning.files.counts import cells
 from gammamesh.planning.files.counts.blocks import Block
 from gammamesh.planning.files.counts.cells import CellError, Times, Values
-from gammamesh.planning.files.counts.format import CountUnit
+from gammamesh.planning.files.counts.format import GROSS_COUNT_NAMES, CountUnit
+from gammamesh.planning.files.counts.labels import split_label
 from gammamesh.planning.files.counts.row_selector import Mask
+from gammamesh.planning.files.table import normalize_name
 
 Rows = NDArray[np.intp]
 
@@ -23,6 +26,55 @@ MIN_MINUTE_STEP_S = 57
 """A minute, less jitter."""
 MAX_DIFFERING_SHARE = 0.25
 """Of the rows in which two rates of one interval differ by more than their rounding."""
+SUBSECOND_PATTERN = r"(:\d\d:\d\d|^\d{9,})[.,]\d+"
+
+
+class IdUsage:
+    """Refuses a column that names another detector for each, unlike a row or gateway number.
+
+    All blocks are judged together, since one may hold only the detectors of one gateway.
+    """
+
+    def __init__(self) -> None:
+        self._ids: dict[str, tuple[set[int], set[int]]] = {}
+        """By the column's name: the detectors that are read, and those that it names."""
+        self._errors: dict[str, InputError] = {}
+
+    def add_block(self, block: Block, detectors: NDArray[np.int32], is_kept: Mask) -> None:
+        rows = np.flatnonzero(is_kept)
+        for position in block.layout.alternatives.get("detector_id", ()):
+            with suppress(pa.ArrowException):  # A Parquet column of bytes or lists is no field.
+                self._add_column(block, position, rows, detectors[rows])
+
+    def check_conflicts(self) -> None:
+        for name, error in self._errors.items():
+            detectors, others = self._ids[name]
+            if 2 * len(others) > len(detectors):
+                raise error
+
+    def _add_column(
+        self, block: Block, position: int, rows: Rows, detectors: NDArray[np.int32]
+    ) -> None:
+        find_row, ids = block.layout.vocabulary.ids.find_row, block.arrays[position].take(rows)
+        if len(ids.unique()) == len(ids):
+            return
+        others = cells.map_texts(
+            ids, lambda texts: np.fromiter(map(find_row, texts.to_pylist()), int)
+        )
+        is_known = others >= 0
+        rows, detectors, others = rows[is_known], detectors[is_known], others[is_known]
+        if not (is_different := others != detectors).any():
+            return
+        distinct = np.unique(detectors)
+        if len(np.unique(others << 32 | detectors)) >= min(len(others), 2 * len(distinct)):
+            return
+        name, row = block.layout.header.header[position], int(rows[is_different.argmax()])
+        all_detectors, all_others = self._ids.setdefault(name, (set(), set()))
+        all_detectors.update(distinct.tolist())
+        all_others.update(np.unique(others).tolist())
+        cause = "{} and {} name different detectors of the site"
+        error = _build_error(block, row, "detector_id", position, cause)
+        self._errors.setdefault(name, InputError(f"{block.locate_row(row)}: {error}"))
 
 
 def check_alternatives(
@@ -37,11 +89,9 @@ def check_alternatives(
             with suppress(pa.ArrowException):  # A Parquet column of bytes or lists is no field.
                 if field == "timestamp":
                     _check_times(block, position, rows)
-                elif field == "detector_id":
-                    _check_ids(block, position, rows, detectors[rows])
-                else:
-                    own = rows[(detectors[rows] == detectors[rows[0]]) & (values[rows] >= 0)]
-                    _check_counts(block, position, own, times_s[own], values[own])
+                elif field == "count":
+                    read = rows[values[rows] >= 0]
+                    _check_counts(block, position, read, times_s, detectors, values)
 
 
 def _build_error(block: Block, row: int, field: str, position: int, cause: str) -> CellError:
@@ -53,10 +103,21 @@ def _build_error(block: Block, row: int, field: str, position: int, cause: str) 
 
 
 def _check_times(block: Block, position: int, rows: Rows) -> None:
-    """Refuse the tables of several loggers side by side, unless their times are equal."""
+    """Refuse the tables of several loggers side by side, unless their seconds are equal."""
+    layout = block.layout
+    fields = (
+        field
+        for name, _ in split_label(layout.header.header[position])
+        for field in layout.vocabulary.labels.find_fields(name)
+    )
+    field = "date" if "date" in layout.positions and "date" in fields else "timestamp"
     texts, others = (
-        pc.utf8_trim_whitespace(block.arrays[item].take(rows).cast(pa.string()).fill_null(""))
-        for item in (block.layout.positions["timestamp"], position)
+        pc.replace_substring_regex(
+            pc.utf8_trim_whitespace(block.arrays[item].take(rows).cast(pa.string()).fill_null("")),
+            SUBSECOND_PATTERN,
+            r"\1",
+        )
+        for item in (layout.positions[field], position)
     )
     is_different = np.asarray(pc.and_(pc.not_equal(texts, others), pc.not_equal(others, "")))
     if is_different.any():
@@ -64,25 +125,17 @@ def _check_times(block: Block, position: int, rows: Rows) -> None:
         raise _build_error(block, int(rows[is_different.argmax()]), "timestamp", position, cause)
 
 
-def _check_ids(block: Block, position: int, rows: Rows, detectors: NDArray[np.int32]) -> None:
-    """Refuse a column that names another detector for each, unlike a row or gateway number."""
-    find_row, ids = block.layout.vocabulary.ids.find_row, block.arrays[position].take(rows)
-    if len(ids.unique()) == len(ids):
-        return
-    others = cells.map_texts(ids, lambda texts: np.fromiter(map(find_row, texts.to_pylist()), int))
-    is_known = others >= 0
-    if not (is_different := is_known & (others != detectors)).any():
-        return
-    detectors, others = detectors[is_known], others[is_known]
-    pair_count = len(np.unique(others << 32 | detectors))
-    detector_count, other_count = len(np.unique(detectors)), len(np.unique(others))
-    if pair_count < min(len(others), 2 * detector_count) and 2 * other_count > detector_count:
-        cause = "{} and {} name different detectors of the site"
-        raise _build_error(block, int(rows[is_different.argmax()]), "detector_id", position, cause)
-
-
-def _check_counts(block: Block, position: int, rows: Rows, times_s: Times, values: Values) -> None:
-    """Refuse a sample number, and one second's rate beside that of its minute."""
+def _check_counts(
+    block: Block,
+    position: int,
+    all_rows: Rows,
+    all_times_s: Times,
+    detectors: NDArray[np.int32],
+    all_values: Values,
+) -> None:
+    """Refuse a sample number, net counts, and one second's rate beside that of its minute."""
+    rows = all_rows[detectors[all_rows] == detectors[all_rows[:1]]]
+    times_s, values = all_times_s[rows], all_values[rows]
     others = np.full(len(rows), np.nan)
     with suppress(CellError):
         others = cells.parse_values(block.arrays[position].take(rows), block.decimal_separator)
@@ -90,10 +143,21 @@ def _check_counts(block: Block, position: int, rows: Rows, times_s: Times, value
         return
     values, others = values[is_read].astype(float), others[is_read].astype(float)
     layout, row = block.layout, int(rows[0])
-    is_index = _compute_step_share(values) >= MIN_INDEX_STEP_SHARE
+    is_alive = np.median(values) > 0
+    is_index = is_alive and _compute_step_share(values) >= MIN_INDEX_STEP_SHARE
     if is_index and _compute_step_share(others) < MAX_COUNT_STEP_SHARE:
-        cause = "{} is constant or numbers the rows, unlike {}"
-        raise _build_error(block, row, "count", position, cause)
+        # One detector alone may be frozen.
+        ordered = all_rows[np.argsort(detectors[all_rows], kind="stable")]
+        if _compute_step_share(all_values[ordered].astype(float)) >= MIN_INDEX_STEP_SHARE:
+            cause = "{} is constant or numbers the rows, unlike {}"
+            raise _build_error(block, row, "count", position, cause)
+    names = layout.header.normalized_names
+    is_gross = names[position] in map(normalize_name, GROSS_COUNT_NAMES)
+    if is_gross and names[layout.values[0].position] in ("count", "counts"):
+        is_total = np.mean(np.diff(others[np.argsort(times_s)]) >= 0) >= MIN_INDEX_STEP_SHARE
+        if not is_total and np.mean(others > values) > MAX_DIFFERING_SHARE:
+            cause = "{} is below {}, so it may hold net or neutron counts"
+            raise _build_error(block, row, "count", position, cause)
     unit, other_unit = layout.values[0].unit, layout.find_count_unit(position)
     is_rate_pair = (unit.unit, other_unit.unit) == (CountUnit.CPS, CountUnit.CPM)
     if is_rate_pair and np.median(np.abs(np.diff(times_s))) >= MIN_MINUTE_STEP_S:

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from gammamesh.model.reading import MAX_COUNT, NO_READING
 from gammamesh.planning.files.counts import cells, time_columns
-from gammamesh.planning.files.counts.alternatives import check_alternatives
+from gammamesh.planning.files.counts.alternatives import IdUsage, check_alternatives
 from gammamesh.planning.files.counts.blocks import Block
 from gammamesh.planning.files.counts.cell_grid import CellGrid
 from gammamesh.planning.files.counts.cells import UNREADABLE, CellError, Times, Values, quote_cell
@@ -50,7 +50,7 @@ class BlockParser:
         self._time_parser, self._instants, self._times_s = time_parser, instants, times_s
         self._rows = RowSelector(block, omissions)
 
-    def build_batches(self) -> Iterator[Batch]:
+    def build_batches(self, id_usage: IdUsage) -> Iterator[Batch]:
         """Yield one batch for each unit. Raise CellError with the row of an ambiguous cell."""
         self._rows.skip_untimed_rows(self._instants, self._times_s)
         detectors = self._rows.parse_detectors()
@@ -58,6 +58,7 @@ class BlockParser:
         row_units = self._rows.split_by_unit()
         self._omissions.row_count += int(np.count_nonzero(self._rows.is_kept))
         values = self._parse_values()
+        id_usage.add_block(self._block, detectors, self._rows.is_kept)
         check_alternatives(self._block, self._times_s, detectors, self._rows.is_kept, values[0])
         durations_s = self._parse_durations(self._layout.duration, values)
         self._check_duration_unit(detectors, durations_s)

@@ -3,7 +3,7 @@
 import functools
 import re
 from contextlib import suppress
-from datetime import datetime
+from datetime import UTC, datetime
 from typing import NamedTuple
 
 import numpy as np
@@ -98,7 +98,10 @@ def _parse_day(key: str, given_order: DateOrder | None) -> tuple[Day, int]:
             if (start_s := _parse_date(words, formats)) is not None:
                 starts_s[order] = start_s
     bracketed = match["bracketed"] or ""
-    zone_name = match["zone"] or (bracketed if find_zones(bracketed) else "")
+    zones = find_zones(bracketed)
+    # A lower-case word is a remark, as "est" for estimated is.
+    is_remark = bracketed.isalpha() and bracketed.islower() and zones != (UTC,)
+    zone_name = match["zone"] or (bracketed if zones and not is_remark else "")
     return Day(starts_s, zone_name), "ap".find((match["half"] or "-").lower())
 
 

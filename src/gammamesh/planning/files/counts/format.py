@@ -34,6 +34,7 @@ class DateOrder(StrEnum):
 
 
 START_NAMES = ("start_time", "start", "time_start", "interval_start", "begin", "from")
+GROSS_COUNT_NAMES = ("gross_count", "gross_counts", "gamma_count", "gamma_counts")
 COLUMN_NAMES = {
     "timestamp": (
         *("time_s", "timestamp", "time", "date_time", "unix_time", "unix_timestamp", "unix"),
@@ -48,7 +49,7 @@ COLUMN_NAMES = {
         *("detector_id", "detector", "sensor_id", "sensor", "device_id", "device", "id", "name"),
     ),
     "count": (
-        *("gross_count", "gross_counts", "gamma_count", "gamma_counts", "count", "counts"),
+        *("count", "counts", *GROSS_COUNT_NAMES),
         *("pulses", "cps", "cpm", "kcps", "count_rate", "rate", "gross", "gamma", "value"),
     ),
     "unit": ("unit", "units", "count_unit", "uom", "unit_of_measure", "unit_of_measurement"),

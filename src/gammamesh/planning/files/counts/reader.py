@@ -12,6 +12,7 @@ import pyarrow as pa
 
 from gammamesh.model.errors import InputError
 from gammamesh.model.site import Site
+from gammamesh.planning.files.counts.alternatives import IdUsage
 from gammamesh.planning.files.counts.block_parser import BlockParser
 from gammamesh.planning.files.counts.blocks import Block, read_blocks
 from gammamesh.planning.files.counts.cells import CellError
@@ -43,6 +44,7 @@ class CountReader:
         self._paths, self._detector_count, self._head_s = paths, len(site.ids), count_format.head_s
         self._vocabulary = Vocabulary(count_format.columns, self.ids)
         self._time_parser, self._clock_usage = TimeParser(count_format), ClockUsage()
+        self._id_usage = IdUsage()
 
     def get_zone(self) -> tzinfo | None:
         """Return the zone in which to show the times, or None if the timestamps have none."""
@@ -75,6 +77,7 @@ class CountReader:
                     break
             omissions.check_file(is_complete=True)
         omissions.check_log(is_empty)
+        self._id_usage.check_conflicts()
         self._time_parser.zone_usage.check_displacement()
         self._clock_usage.check_wraps()
         self.notes = omissions.list_notes() + self._time_parser.zone_usage.list_notes()
@@ -98,7 +101,7 @@ class CountReader:
         with _locate_errors(block):
             self._clock_usage.add_block(block, times_s)
             parser = BlockParser(block, self._time_parser, instants, times_s, omissions)
-            return list(parser.build_batches())
+            return list(parser.build_batches(self._id_usage))
 
     def _parse_instants(self, block: Block) -> Instants:
         with _locate_errors(block):
