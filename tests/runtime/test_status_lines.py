@@ -132,3 +132,10 @@ def test_text_beside_a_labelled_count_does_not_displace_it(seconds, offset_s):
     events = [(second, f"{'ALARM ' * (second in seconds)}CPS: {second}") for second in range(1, 40)]
     events += [(second + offset_s, "Battery 3.9 V") for second in range(5, 38)]
     assert date_lines(events) == [(second, second) for second in range(1, 40)]
+
+
+@pytest.mark.xfail(strict=True, reason="Of two unusual labels in a burst, the first is the count")
+def test_a_status_number_in_a_burst_does_not_displace_a_labelled_count():
+    events = [(second, f"CPS: {second}") for second in (*range(1, 9), *range(10, 20))]
+    events += [(9.997, "Max CPS: 79"), (9.998, "ALARM CPS: 9")]
+    assert date_lines(events) == [(second, second) for second in range(1, 20)]
