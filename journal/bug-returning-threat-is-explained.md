@@ -18,4 +18,4 @@
   The changelog's upgrade steps say to resolve such threats first.
 - **Tried:** Exempting an ended visit that release 2287582 had stored, which has no `decided_at`. On a cluster it stayed closed at the upgrade.
   Then one desk refilled its database and escalated it, while the other kept it closed. Not kept: the desks must agree.
-- **Test:** `tests/desk/test_returning_threat.py`.
+- **Test:** `tests/desk/test_returning_threat.py`. Its `test_the_upgrade_reopens_no_visit_that_closed_by_itself_after_the_threat` is expected to fail.

@@ -5,6 +5,7 @@ import time
 import pytest
 from msgspec.structs import replace
 
+from gammamesh.desk.incidents.known_sources import KnownSourceRegistry
 from tests.desk.scripted_desk import build_decision
 from tests.desk.test_known_sources import CLINIC, LANE, PATH
 from tests.desk.virtual_desk import VirtualDesk, build_estimate
@@ -154,6 +155,22 @@ def test_the_upgrade_reopens_no_visit_that_an_operator_closed_after_the_threat(v
     assert virtual_desk["b"].state == virtual_desk.build_restarted()["b"].state == "closed"
     virtual_desk.report("c", after_s=600)
     assert virtual_desk["c"].needs_attention
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-returning-threat-is-explained.md"
+)
+def test_the_upgrade_reopens_no_visit_that_closed_by_itself_after_the_threat(
+    virtual_desk, monkeypatch
+):
+    with monkeypatch.context() as patch:  # Release 2287582 did not test visits against threats.
+        patch.setattr(KnownSourceRegistry, "_test_threats", lambda *_: ())
+        lose_threat(virtual_desk)
+        virtual_desk.report("b", after_s=600)
+        virtual_desk.drop_all()
+        state_before_upgrade = virtual_desk["b"].state
+    virtual_desk.clock.time_s += 600
+    assert (state_before_upgrade, virtual_desk.build_restarted()["b"].state) == ("closed", "closed")
 
 
 UNDATED_UPGRADE = pytest.mark.xfail(
