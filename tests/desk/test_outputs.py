@@ -147,7 +147,22 @@ def test_csv_keeps_formulas_as_text_and_negative_numbers_as_numbers(desk):
         io.StringIO(desk.http.get("/api/incidents.csv").content.decode("utf-8-sig"))
     )
     assert (row["acknowledged_by"], row["x_m"]) == ("' =1+1", "-5.0")
-    assert row["notes"] == '\' =1+1: a,"b"\n@c'
+    assert row["notes"] == "' =1+1: a,\"b\"\n'@c"
+
+
+@pytest.mark.parametrize("delimiter", [",", ";", "\t"])
+def test_csv_has_no_formula_with_any_delimiter(desk, delimiter):
+    desk.publish(build_decision(0, 1, build_source("0-1")))
+    text = 'a;=1;; +2\n-3\n@4;""=5\t=6;\N{FULLWIDTH EQUALS SIGN}7; b-c=8'
+    desk.post_action("/api/incidents/0-1/acknowledge", "A;=9", text=text)
+    desk.post_action("/api/incidents/0-1/notes", "=10", text="d")
+    content = desk.http.get("/api/incidents.csv").content.decode("utf-8-sig")
+    rows = csv.reader(io.StringIO(content, newline=""), delimiter=delimiter)
+    cells = [cell for row in rows for cell in row]
+    assert [cell for cell in cells if re.match(r'[\s"]*[-=+@\uff1d]', cell)] == []
+    (row,) = csv.DictReader(io.StringIO(content, newline=""))
+    assert row["notes"].replace("'", "") == f"A;=9: {text}\n=10: d"
+    assert "; b-c=8" in row["notes"]
 
 
 def test_metrics_follow_the_desk_and_cover_the_alert_rules(desk):

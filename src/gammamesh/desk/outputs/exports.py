@@ -2,6 +2,7 @@
 
 import csv
 import io
+import re
 from collections.abc import Iterable
 from datetime import UTC, datetime
 from typing import Any
@@ -16,7 +17,11 @@ CSV_FIELDS = (
     *("x_m", "y_m", "latitude", "longitude", "radius_m", "nearest_detector"),
     *("strength_cps", "strength_low_cps", "strength_high_cps", "saturated", "first_s", "last_s"),
 )
-FORMULA_PREFIXES = ("=", "+", "-", "@", "\uff1d", "\uff0b", "\uff0d", "\uff20")
+FORMULA_PREFIX = r"[-=+@\uff1d\uff0b\uff0d\uff20]"
+FORMULA_START_PATTERN = re.compile(
+    rf'^(?=\s*{FORMULA_PREFIX})|(?<=[;\t\r\n])(?=(?:[^\S\t\r\n]|")*{FORMULA_PREFIX})'
+)
+"""With `;` or a tab as its delimiter, a spreadsheet also splits inside a quoted value."""
 
 
 def build_geojson(incidents: Iterable[Incident], geography: Geography) -> dict[str, Any]:
@@ -65,7 +70,5 @@ def build_csv(incidents: Iterable[Incident]) -> bytes:
 
 
 def _escape_formula(value: object) -> object:
-    """Prefix an apostrophe to text that a spreadsheet would evaluate."""
-    if isinstance(value, str) and value.lstrip().startswith(FORMULA_PREFIXES):
-        return "'" + value
-    return value
+    """Prefix an apostrophe to each part of `value` that a spreadsheet could evaluate."""
+    return FORMULA_START_PATTERN.sub("'", value) if isinstance(value, str) else value
