@@ -195,3 +195,17 @@ def test_a_desk_that_lost_its_disk_stores_a_repeated_request_once(isolated_pair)
         isolated_pair.exchange_records()
     assert read_state(first) == read_state(second)
     assert [item["id"] for item in second.get_json(INCIDENT)["records"]] == ["request-0"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-reused-key-undoes-resolution.md"
+)
+def test_a_desk_that_lost_its_disk_undoes_no_resolution_with_a_reused_key(isolated_pair):
+    (first, second), path = isolated_pair.desks, f"{INCIDENT}/disposition"
+    post_with_key(first, path, disposition="threat")
+    first.post_action(path, disposition="resolved")
+    isolated_pair.exchange_records()
+    replace_disk(first)
+    post_with_key(first, f"{INCIDENT}/notes", text="a")
+    isolated_pair.exchange_records()
+    assert [desk.get_json(INCIDENT)["disposition"] for desk in (first, second)] == ["resolved"] * 2
