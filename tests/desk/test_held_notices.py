@@ -4,7 +4,9 @@ import asyncio
 import time
 
 import pytest
+from fastapi import HTTPException
 
+from gammamesh.desk.api import incidents as incidents_api
 from gammamesh.desk.incidents.supervisor import Synchronization
 from gammamesh.desk.mirror.statuses import StatusBoard
 from gammamesh.desk.outputs.webhook import HOLD_CHECK_INTERVAL_S, WebhookSender
@@ -277,3 +279,36 @@ def test_an_all_clear_waits_while_a_peer_is_ahead_in_a_region_that_took_the_sour
     first.publish(successor)
     wait_until(lambda: not first.desk.webhook.held_ids and not first.desk.outbox.pending_keys)
     assert "AllClear" not in receiver.list_kept_payloads()[-1]["cap"]
+
+
+@pytest.mark.parametrize("is_answered", [True, False])
+def test_an_all_clear_waits_for_a_neighbors_other_incident_only_if_the_peer_cannot_tell(
+    webhook_pair, receiver, monkeypatch, is_answered
+):
+    def reject_request(*_):
+        raise HTTPException(503)
+
+    first, second = webhook_pair
+    ending = build_decision(0, 2)
+    second.publish(build_decision(1, 1, build_source("1-1", y_m=700.0)), ending)
+    first.publish(ending)
+    if not is_answered:
+        find_entry = incidents_api.require_entry
+        monkeypatch.setattr(
+            incidents_api,
+            "require_entry",
+            lambda desk, key: (reject_request if desk is second.desk else find_entry)(desk, key),
+        )
+    record_all_clear(first, receiver)
+    assert first.desk.webhook.held_ids == (set() if is_answered else {"0-1"})
+
+
+def test_an_all_clear_waits_while_a_peer_has_it_merged_into_a_neighbors_incident(
+    webhook_pair, receiver
+):
+    first, second = webhook_pair
+    ending, merged = build_decision(0, 2), build_source("0-1", merged_into="1-1")
+    second.publish(build_decision(1, 1, build_source("1-1"), merged), ending)
+    first.publish(ending)
+    record_all_clear(first, receiver)
+    assert first.desk.webhook.held_ids == {"0-1"}

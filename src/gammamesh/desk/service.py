@@ -320,17 +320,25 @@ class Desk:
     async def _detect_newer_decisions(self, incident_id: str) -> bool:
         """Ask each peer, and return whether one is ahead in the regions of `incident_id`.
 
-        If it has ended here, their neighbors count too: one may have taken it over.
+        If it has ended here, their neighbors count too: one may have taken it over. A peer that
+        lists the incident's regions narrows the neighbors to those.
         """
-        has_answered = await asyncio.gather(*(peer.refresh_sequences() for peer in self.peers))
+        has_answered, peer_regions = await asyncio.gather(
+            asyncio.gather(*(peer.refresh_sequences() for peer in self.peers)),
+            asyncio.gather(*(peer.fetch_incident_regions(incident_id) for peer in self.peers)),
+        )
         if (entry := self.incidents.find_entry(incident_id)) is None:
             return False
         regions = self.supervisor.list_involved_regions(entry.incident)
+        neighbors: set[int] = set()
         if not entry.evidence.is_active:
-            regions += [item for region in regions for item in self.plan.layouts[region].neighbors]
+            neighbors = {item for region in regions for item in self.plan.layouts[region].neighbors}
+        answers = itertools.compress(zip(self.peers, peer_regions, strict=True), has_answered)
         return any(
-            peer.is_ahead(self.list_sequences(), regions)
-            for peer in itertools.compress(self.peers, has_answered)
+            peer.is_ahead(
+                self.list_sequences(), [*regions, *neighbors.intersection(listed or neighbors)]
+            )
+            for peer, listed in answers
         )
 
     def list_peers(self) -> list[Peer]:

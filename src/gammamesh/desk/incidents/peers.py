@@ -32,6 +32,10 @@ class _RawPage(msgspec.Struct):
     sequences: list[int] | None = None
 
 
+class _IncidentRegions(msgspec.Struct):
+    regions: list[int]
+
+
 class PeerFollower:
     """Starts from the peer's first record after either desk restarts; merging is idempotent.
 
@@ -83,6 +87,16 @@ class PeerFollower:
             return False
         self._sequences = page.sequences or []
         return True
+
+    async def fetch_incident_regions(self, incident_id: str) -> list[int] | None:
+        """Return the regions of `incident_id` at the peer, or None if the request fails."""
+        url = f"{self.url.rstrip('/')}/api/incidents/{incident_id}"
+        try:
+            async with asyncio.timeout(SEQUENCES_TIMEOUT_S):
+                body = await self._client.send_request("GET", url, headers=self._headers)
+            return msgspec.json.decode(body, type=_IncidentRegions).regions
+        except (RequestError, msgspec.DecodeError, UnicodeDecodeError, TimeoutError):
+            return None
 
     async def run(self) -> None:
         async with self._client:
