@@ -8,5 +8,4 @@
 - **Cost:** A flagged count is sent 0.6 s later.
 - **Limit:** With 0.2 s of jitter, 3% of such lines still take a second, and 22% if one comes in every second. They fall halfway between two counts.
   No fix was tried for that.
-- **Test:** The last three in `tests/runtime/test_status_lines.py`. The last one, with that jitter, is an expected failure.
-- **Test:** The two with "a_labelled" first in their names, in `tests/runtime/test_status_lines.py`.
+- **Test:** Those with "a_labelled" in their names, in `tests/runtime/test_status_lines.py`. The one with that jitter is an expected failure.
