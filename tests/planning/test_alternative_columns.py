@@ -131,6 +131,20 @@ def test_net_counts_are_not_read_in_place_of_gross_ones(tmp_path, header):
     assert read_two_columns(*arguments, columns={"count": header.split(",")[1]}) == gross.tolist()
 
 
+@pytest.mark.parametrize(("row_count", "text"), [(40, "0"), (3, "0"), (40, "")])
+def test_net_counts_are_refused_after_a_dead_detector_and_in_short_files(tmp_path, row_count, text):
+    site_path, path = tmp_path / "site.csv", tmp_path / "counts.csv"
+    site_path.write_text("id,x_m,y_m\n" + "".join(f"d{i},{35 * i},0\n" for i in range(8)))
+    rows = [
+        f"{FIRST_S + second},d{index},{text},{COUNTS[second, index] if index else 0}"
+        for second in range(row_count)
+        for index in range(8)
+    ]
+    path.write_text("\n".join(["timestamp,detector_id,counts,gamma_counts", *rows]))
+    with pytest.raises(InputError, match=r"line 3: .*net or neutron counts; --column count="):
+        list(CountReader([path], read_site(site_path), CountFormat()).read_batches())
+
+
 @pytest.mark.parametrize(
     ("header", "values", "others"),
     [

@@ -90,6 +90,7 @@ def check_alternatives(
                 if field == "timestamp":
                     _check_times(block, position, rows)
                 elif field == "count":
+                    _check_gross_counts(block, position, rows, times_s, detectors, values)
                     read = rows[values[rows] >= 0]
                     _check_counts(block, position, read, times_s, detectors, values)
 
@@ -125,6 +126,38 @@ def _check_times(block: Block, position: int, rows: Rows) -> None:
         raise _build_error(block, int(rows[is_different.argmax()]), "timestamp", position, cause)
 
 
+def _parse_column(block: Block, position: int, rows: Rows) -> Values:
+    """Return the numbers of column `position` in `rows`, or NaN if it holds none."""
+    with suppress(CellError):
+        return cells.parse_values(block.arrays[position].take(rows), block.decimal_separator)
+    return np.full(len(rows), np.nan)
+
+
+def _check_gross_counts(
+    block: Block,
+    position: int,
+    all_rows: Rows,
+    times_s: Times,
+    detectors: NDArray[np.int32],
+    values: Values,
+) -> None:
+    """Refuse counts that are missing or lower where the gross counts at `position` are positive."""
+    names = block.layout.header.normalized_names
+    is_gross = names[position] in map(normalize_name, GROSS_COUNT_NAMES)
+    if not is_gross or names[block.layout.values[0].position] not in ("count", "counts"):
+        return
+    rows = all_rows[np.lexsort((times_s[all_rows], detectors[all_rows]))]
+    others = _parse_column(block, position, rows).astype(float)
+    rows, others = rows[others > 0], others[others > 0]
+    steps = np.diff(others)[np.diff(detectors[rows]) == 0]
+    if len(steps) and np.mean(steps >= 0) >= MIN_INDEX_STEP_SHARE:
+        return  # a running total
+    is_below = ~(values[rows] >= others)
+    if np.count_nonzero(is_below) > MAX_DIFFERING_SHARE * len(rows):
+        cause = "{} is empty or below {}, so it may hold net or neutron counts"
+        raise _build_error(block, int(rows[is_below].min()), "count", position, cause)
+
+
 def _check_counts(
     block: Block,
     position: int,
@@ -133,12 +166,10 @@ def _check_counts(
     detectors: NDArray[np.int32],
     all_values: Values,
 ) -> None:
-    """Refuse a sample number, net counts, and one second's rate beside that of its minute."""
+    """Refuse a sample number, and one second's rate beside that of its minute."""
     rows = all_rows[detectors[all_rows] == detectors[all_rows[:1]]]
     times_s, values = all_times_s[rows], all_values[rows]
-    others = np.full(len(rows), np.nan)
-    with suppress(CellError):
-        others = cells.parse_values(block.arrays[position].take(rows), block.decimal_separator)
+    others = _parse_column(block, position, rows)
     if np.count_nonzero(is_read := others >= 0) < MIN_ROW_COUNT:
         return
     values, others = values[is_read].astype(float), others[is_read].astype(float)
@@ -150,13 +181,6 @@ def _check_counts(
         ordered = all_rows[np.argsort(detectors[all_rows], kind="stable")]
         if _compute_step_share(all_values[ordered].astype(float)) >= MIN_INDEX_STEP_SHARE:
             cause = "{} is constant or numbers the rows, unlike {}"
-            raise _build_error(block, row, "count", position, cause)
-    names = layout.header.normalized_names
-    is_gross = names[position] in map(normalize_name, GROSS_COUNT_NAMES)
-    if is_gross and names[layout.values[0].position] in ("count", "counts"):
-        is_total = np.mean(np.diff(others[np.argsort(times_s)]) >= 0) >= MIN_INDEX_STEP_SHARE
-        if not is_total and np.mean(others > values) > MAX_DIFFERING_SHARE:
-            cause = "{} is below {}, so it may hold net or neutron counts"
             raise _build_error(block, row, "count", position, cause)
     unit, other_unit = layout.values[0].unit, layout.find_count_unit(position)
     is_rate_pair = (unit.unit, other_unit.unit) == (CountUnit.CPS, CountUnit.CPM)
