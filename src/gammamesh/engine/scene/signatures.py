@@ -1,0 +1,94 @@
+"""The rate that each kind of component adds at each detector, and its derivatives."""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from gammamesh.engine.arrays import Floats
+from gammamesh.engine.scene.detectors import Detectors
+from gammamesh.engine.scene.priors import Kind
+
+HARMONICS = np.arange(1, 7)
+"""[tuned] Of the bearing, in the log of a source's flux. They describe uneven shielding."""
+
+RADIAL_SDS = 0.4, 0.15
+"""[physics] Of the linear and quadratic terms of the range, for attenuation and build-up."""
+
+PIVOT_SPACINGS, RADIAL_SPACINGS = 0.64, 5.1
+"""[physics] The range at which those terms vanish, and their unit: 25 m and 200 m by design."""
+
+CORE_SPACINGS = 0.05
+"""[physics] Within this distance of a detector, a source has no bearing."""
+
+SOURCE_TERM_COUNT = len(RADIAL_SDS) + 2 * len(HARMONICS)
+
+RADII_SPACINGS = {Kind.SHADOW: 0.46, Kind.RAIN: 4.4}
+"""[physics] The median distance at which a shadow, or a shower, has half of its level."""
+
+PATCH_SDS = {Kind.SHADOW: np.array([0.45, 0.5, 0.5]), Kind.RAIN: np.array([0.4, 0.8, 0.8])}
+"""[tuned] Of the log radius, and of the two components of the ellipticity."""
+
+
+class Signature(NamedTuple):
+    """`rates_cps` [slots] at a level of 1, and `slopes` [len(shape), slots] of its logarithm.
+
+    `sds` are the prior standard deviations of the shape's terms after the position.
+    """
+
+    rates_cps: Floats
+    slopes: Floats
+    sds: Floats
+
+
+def compute_source_signature(detectors: Detectors, shape: Floats, beam_sd: float) -> Signature:
+    """Return flux(range) exp(a1 r + a2 r^2 + sum(c_k cos(k bearing) + s_k sin(k bearing))).
+
+    `shape` is x_m, y_m, a1, a2, the c_k and the s_k. r is the range in RADIAL_SPACINGS from
+    PIVOT_SPACINGS. The harmonic k has a prior standard deviation of `beam_sd` / k.
+    """
+    x, y = (detectors.points_m - shape[:2]).T
+    squares_m2, unit_m = x * x + y * y, RADIAL_SPACINGS * detectors.spacing_m
+    ranges_m = np.sqrt(squares_m2 + detectors.heights_m**2)
+    radial = (ranges_m - PIVOT_SPACINGS * detectors.spacing_m) / unit_m
+    angles = HARMONICS[:, None] * np.arctan2(y, x)
+    cosines, sines = np.cos(angles), np.sin(angles)
+    terms = np.vstack([radial, radial**2, cosines, sines])
+    cosine_terms, sine_terms = shape[4:].reshape(2, -1, 1)
+    decay_per_m = detectors.geometry.attenuation_per_m - (shape[2] + 2 * shape[3] * radial) / unit_m
+    slope = (2 / ranges_m + decay_per_m) / ranges_m
+    turn = HARMONICS @ (sine_terms * cosines - cosine_terms * sines)
+    turn /= squares_m2 + (CORE_SPACINGS * detectors.spacing_m) ** 2
+    return Signature(
+        detectors.compute_flux(ranges_m) * np.exp((shape[2:] @ terms).clip(-20, 20)),
+        np.vstack([slope * x + turn * y, slope * y - turn * x, terms]),
+        np.concatenate([RADIAL_SDS, beam_sd / HARMONICS, beam_sd / HARMONICS]),
+    )
+
+
+def compute_patch_signature(detectors: Detectors, kind: Kind, shape: Floats) -> Signature:
+    """Return -level / (1 + f) for a shadow, and response / (1 + f^2) for a shower.
+
+    f is the squared distance in radii, on an ellipse. `shape` is x_m, y_m, the log of the radius
+    over RADII_SPACINGS, and the ellipticity along the axes and along the diagonals.
+    """
+    x, y = (detectors.points_m - shape[:2]).T
+    squares_m2, (log_radius, plus, cross) = x * x + y * y, shape[2:]
+    scale = math.exp(-2 * log_radius) / (RADII_SPACINGS[kind] * detectors.spacing_m) ** 2
+    trace = math.sqrt(1 + plus**2 + cross**2)
+    form_m2 = trace * squares_m2 + plus * (x * x - y * y) + 2 * cross * x * y
+    form = scale * form_m2
+    declines = (2 * scale) * np.array(
+        [
+            (trace + plus) * x + cross * y,
+            (trace - plus) * y + cross * x,
+            form_m2,
+            (y * y - x * x - plus / trace * squares_m2) / 2,
+            -x * y - cross / trace * squares_m2 / 2,
+        ]
+    )
+    if kind is Kind.RAIN:
+        shares = 1 / (1 + form**2)
+        slopes = declines * 2 * form * shares
+        return Signature(detectors.responses_cps * shares, slopes, PATCH_SDS[kind])
+    return Signature(-detectors.levels_cps / (1 + form), declines / (1 + form), PATCH_SDS[kind])

@@ -1,0 +1,69 @@
+"""The bins of a window, and the steps that a change at a given time makes in them."""
+
+from collections.abc import Iterable
+from functools import cached_property
+from typing import NamedTuple
+
+import numpy as np
+
+from gammamesh.engine.arrays import Floats, Indexes, Span
+
+MIN_RAMP_S = 8
+"""[tuned] A shorter ramp is a step."""
+
+RAMP_LOG_RANGE = 5.0
+"""[physics] A ramp's duration is log-uniform over this range of its logarithm."""
+
+
+class Timings(NamedTuple):
+    """Every possible change: `spans_s` [changes, 2], `steps` [changes, bins] and its log mass.
+
+    The mass is the number of seconds that a change stands for. The first `step_count` are steps.
+    """
+
+    spans_s: Indexes
+    steps: Floats
+    log_masses: Floats
+    step_count: int
+
+
+class TimeAxis:
+    """A change is a linear ramp over a span of seconds, or a step if that span is empty.
+
+    Changes can begin and end at the inner `edges_s` and at `known_s`, the times within bins that
+    finer bins have established. Nothing begins in the first bin.
+    """
+
+    def __init__(self, edges_s: Indexes, known_s: Iterable[int] = ()) -> None:
+        self.edges_s, self.bin_count, self.end_s = edges_s, len(edges_s) - 1, int(edges_s[-1])
+        self.centers_s = (edges_s[1:] + edges_s[:-1]) / 2
+        self._widths_s = np.diff(edges_s)
+        self._known_s = np.array([s for s in known_s if edges_s[1] < s < self.end_s], np.int64)
+        self._profiles: dict[tuple[Span, ...], Floats] = {}
+
+    def build_ramps(self, spans_s: Indexes) -> Floats:
+        """Return the steps [spans, bins] of the bin means of a unit ramp over each of `spans_s`."""
+        ages_s, durations_s = self.edges_s - spans_s[:, :1], spans_s[:, 1:] - spans_s[:, :1]
+        integrals = np.minimum(ages_s.clip(0), durations_s) ** 2 / (2 * durations_s.clip(1))
+        integrals += (ages_s - durations_s).clip(0)
+        steps: Floats = np.diff(np.diff(integrals) / self._widths_s, prepend=0.0).round(12)
+        return steps
+
+    def get_profiles(self, changes: tuple[Span, ...]) -> Floats:
+        """Return the steps [len(`changes`) + 1, bins] of the indicator of each level."""
+        if (profiles := self._profiles.get(changes)) is None:
+            first_s = int(self.edges_s[0])
+            ramps = self.build_ramps(np.array([(first_s, first_s), *changes]))
+            profiles = self._profiles[changes] = -np.diff(ramps, axis=0, append=0.0)
+        return profiles
+
+    @cached_property
+    def timings(self) -> Timings:
+        times_s = np.union1d(self.edges_s[1:], self._known_s)
+        widths_s = np.gradient(times_s) if len(times_s) > 1 else np.ones(1)
+        starts, ends = np.nonzero(times_s - times_s[:, None] >= MIN_RAMP_S)
+        steps = np.arange(len(times_s) - 1)
+        ramp_masses = widths_s[starts] * widths_s[ends] / (times_s[ends] - times_s[starts])
+        masses = np.append(widths_s[steps], ramp_masses / RAMP_LOG_RANGE)
+        spans_s = times_s[np.column_stack([np.append(steps, starts), np.append(steps, ends)])]
+        return Timings(spans_s, self.build_ramps(spans_s), np.log(masses), len(steps))

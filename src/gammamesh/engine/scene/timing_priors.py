@@ -1,0 +1,50 @@
+"""The prior probability of the time of one change of a component."""
+
+import math
+
+import numpy as np
+
+from gammamesh.engine.arrays import Floats, Span
+from gammamesh.engine.scene.priors import ABSENT, Kind
+from gammamesh.engine.scene.window import Window
+
+NEAR_S, CROWD_EXPONENT, MAX_CROWD_COUNT = 60, 4, 3
+"""[tuned] The odds of an arrival grow with this power of the number of changes within NEAR_S."""
+
+MIN_RAIN_RISE_S, BRIEF_RAIN_NATS = 100, 12.0
+"""[physics] The cost of a shower that stops rising sooner."""
+
+
+def compute_timing_priors(
+    window: Window, kind: Kind, changes: tuple[Span, ...], index: int, anchors_s: list[int] | None
+) -> Floats:
+    """Return the log prior of each of `window.axis.timings` as the time of `changes[index]`.
+
+    An arrival has `anchors_s`, the times of the other changes that make it likelier. With n of
+    them within NEAR_S and m in its second, its rate is multiplied by
+    1 + (exp(relief[0]) - 1) n^CROWD_EXPONENT + exp(relief[1]) m^CROWD_EXPONENT / its seconds.
+    """
+    prior, (spans_s, _, log_masses, step_count) = window.priors[kind], window.axis.timings
+    starts_s, ends_s = spans_s.T
+    priors: Floats = log_masses - np.where(starts_s == ends_s, prior.step_nats, prior.ramp_nats)
+    if kind is Kind.RAIN:
+        is_brief = ends_s < np.minimum(starts_s + MIN_RAIN_RISE_S, window.axis.end_s)
+        priors -= BRIEF_RAIN_NATS * is_brief
+    if index > 0:
+        priors[starts_s <= changes[index - 1][0]] = ABSENT
+    if index + 1 < len(changes):
+        priors[starts_s >= changes[index + 1][0]] = ABSENT
+    if anchors_s is None:
+        return priors - (prior.change_nats if index else prior.removal_nats)
+    if anchors_s:
+        lags_s = np.abs(starts_s[:step_count, None] - np.array(anchors_s))
+        max_count = MAX_CROWD_COUNT if kind is Kind.SOURCE else 1
+        near, same = (
+            np.minimum((lags_s <= limit_s).sum(axis=1), max_count) ** CROWD_EXPONENT
+            for limit_s in (NEAR_S, 0)
+        )
+        ratios = math.expm1(prior.relief_nats[0]) * near
+        ratios += np.exp(prior.relief_nats[1] - log_masses[:step_count]) * same
+        priors[:step_count] += np.log1p(ratios)
+    priors -= prior.arrival_nats + prior.wet_nats * (starts_s >= window.rain_start_s)
+    return priors

@@ -1,0 +1,102 @@
+"""The scene's solver, against dense linear algebra, finite differences and known sources."""
+
+import math
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from gammamesh.engine.scene.components import Component, build_source
+from gammamesh.engine.scene.fit import SceneFit, finish_work, fit_scene
+from gammamesh.engine.scene.kernels import absorb_steps, compute_step_information
+from gammamesh.engine.scene.priors import ABSENT, Kind
+from tests.engine.scene.windows import build_window
+from tests.engine.synthetic import START_S, SyntheticSite
+
+ONSET_S = START_S + 60
+
+
+def test_kernels_equal_the_dense_normal_likelihood():
+    generator = np.random.default_rng(0)
+    rates, steps = generator.normal(size=(2, 6, 1))
+    weights, variances = generator.uniform(0.5, 2, (2, 6, 1))
+    sums = np.tril(np.ones((6, 6)))
+    covariance = sums * variances[:, 0] @ sums.T + np.diag(1 / weights[:, 0])
+
+    def compute_log_density(residuals, covariance):
+        squares = residuals @ np.linalg.solve(covariance, residuals)
+        return -(squares + np.linalg.slogdet(covariance)[1]) / 2
+
+    information, scores = compute_step_information(rates, weights, variances)
+    nats = absorb_steps(information, scores, steps, 0.7, np.array([0.3]))
+
+    term = sums @ steps[:, 0]
+    residuals, widened = rates[:, 0] - 0.7 * term, covariance + 0.3 * np.outer(term, term)
+    expected = compute_log_density(residuals, widened) - compute_log_density(
+        rates[:, 0], covariance
+    )
+    assert nats == pytest.approx(expected)
+    assert information[..., 0] == pytest.approx(sums.T @ np.linalg.solve(widened, sums))
+    assert scores[:, 0] == pytest.approx(sums.T @ np.linalg.solve(widened, residuals))
+
+
+@pytest.mark.parametrize("kind", [Kind.SOURCE, Kind.SHADOW, Kind.RAIN])
+def test_slopes_are_the_derivatives_of_the_log_signature(kind):
+    detectors = build_window(SyntheticSite(20)).detectors
+    terms = np.random.default_rng(0).normal(0, 0.1, 14 if kind is Kind.SOURCE else 3)
+    component = Component(
+        kind=kind,
+        shape=np.append((195.0, 195.0), terms),
+        changes=((ONSET_S, ONSET_S),),
+        log_levels=np.array([ABSENT, 0.0]),
+        scatter_sd=0.1,
+    )
+    rates_cps, slopes, _ = component.compute_signature(detectors)
+    for offsets, slope in zip(1e-6 * np.eye(len(slopes)), slopes, strict=True):
+        moved = replace(component, shape=component.shape + offsets).compute_signature(detectors)
+        assert np.log(moved.rates_cps / rates_cps) / 1e-6 == pytest.approx(slope, abs=1e-3)
+
+
+def test_joint_fit_locates_and_dates_two_overlapping_sources():
+    site, truths = SyntheticSite(300), [((150, 200), 200.0, ONSET_S), ((215, 215), 20.0, 1050)]
+    for truth in truths:
+        site.add_source(*truth)
+    scene = [
+        build_source((140, 190), 150.0, ONSET_S, 0.09),
+        build_source((225, 205), 10.0, 1020, 0.09),
+    ]
+    fit = finish_work(fit_scene(build_window(site, scene), scene, 20))
+    for component, (point, strength_cps, onset_s) in zip(fit.scene, truths, strict=True):
+        assert math.dist(component.point, point) < 4
+        assert math.exp(component.log_levels[1]) == pytest.approx(strength_cps, rel=0.15)
+        assert component.changes == ((onset_s, onset_s),)
+
+
+def test_a_source_that_is_not_there_lowers_the_objective():
+    scene = [build_source((150, 200), 3.5, ONSET_S, 0.09)]
+    window = build_window(SyntheticSite(300))
+    assert finish_work(fit_scene(window, scene, 10)).nats < SceneFit(window, []).nats - 15
+
+
+def test_dense_parameters_give_the_same_fit_as_separable_ones():
+    class DenseComponent(Component):
+        def linearize(self, window):
+            part = super().linearize(window)
+            dense = part.profiles[part.rows[1:], :, None] * part.columns[1:, None]
+            return part._replace(rows=part.rows[:1], columns=part.columns[:1], dense=dense)
+
+        def retime(self, posterior):
+            return 0.0, self
+
+    site = SyntheticSite(200)
+    site.add_source((150, 200), 20.0, ONSET_S)
+    scene = [build_source(point, 9.0, ONSET_S, 0.09) for point in ((145, 195), (250, 100))]
+    window = build_window(site, scene)
+    fields = {name: getattr(scene[0], name) for name in Component.__struct_fields__}
+    separable, dense = (
+        SceneFit(window, scene),
+        SceneFit(window, [DenseComponent(**fields), scene[1]]),
+    )
+    assert dense.scores == pytest.approx(separable.scores, abs=1e-6)
+    for one, other in zip(dense.posteriors, separable.posteriors, strict=True):
+        assert one.step == pytest.approx(other.step, abs=1e-6)
