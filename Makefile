@@ -6,16 +6,24 @@ INSTALLED := .venv/installed
 PIP_INSTALL := $(BIN)/pip install --quiet --no-compile
 # Unlike nproc, this honors a container's CPU quota.
 CORE_COUNT = $$($(BIN)/python -c "from gammamesh.runtime.resources import count_cores; print(count_cores())")
+CORES := $(BIN)/python .ci/cores
+PYTEST := $(BIN)/pytest -q --dist worksteal
 
-.PHONY: demo test lint lock
+.PHONY: demo test test-batch test-live lint lock
 
 demo: $(RUNNABLE)
 	$(BIN)/gammamesh demo $(DEMO_OPTIONS)
 
-# Live tests run in real time, so they do not share the cores with the CPU-bound tests.
+# Without this precompilation, each test worker would compile the kernels that an edit has outdated.
 test: $(INSTALLED)
-	$(BIN)/pytest -q -n $(CORE_COUNT) --dist worksteal -m "not live"
-	$(BIN)/pytest -q -n $$(( ($(CORE_COUNT) + 3) / 4 )) -m live
+	$(BIN)/python -m gammamesh.simulator.precompile
+	$(MAKE) --no-print-directory --keep-going --jobs $$($(CORES) jobs) test-batch test-live
+
+test-batch: $(INSTALLED)
+	taskset -c $$($(CORES) batch) sh -c '$(PYTEST) -n $(CORE_COUNT) -m "not live"'
+
+test-live: $(INSTALLED)
+	taskset -c $$($(CORES) live) sh -c '$(PYTEST) -n $$(( ($(CORE_COUNT) + 2) / 3 )) -m live'
 
 lint: $(INSTALLED)
 	$(BIN)/ruff check .

@@ -21,7 +21,7 @@ import pytest
 from gammamesh.planning.deployment.plan_files import read_calibration, read_process_plan
 from tests.planning.sites import build_lattice
 
-pytestmark = pytest.mark.live
+pytestmark = [pytest.mark.live, pytest.mark.long]
 
 PAGE_PATH = Path(__file__).parents[2] / "docs/deployment.md"
 HEADINGS = ("Try it on one machine", "1. Check", "2. Plan", "4. Change")
