@@ -8,6 +8,7 @@ from gammamesh.engine.arrays import Point
 from gammamesh.engine.companions import CompanionTest
 from gammamesh.engine.history import Fit
 from gammamesh.engine.incidents import REVISION_S, Incidents
+from gammamesh.engine.mover_tracker import MoverTracker
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.readings import PAGE_S, ReadingStore
 from gammamesh.engine.rivals import RivalChanges
@@ -43,6 +44,7 @@ class TrackReviewer:
         self,
         state: EngineState,
         tracker: Tracker,
+        movers: MoverTracker,
         incidents: Incidents,
         rivals: RivalChanges,
         change_test: ChangeTest,
@@ -52,6 +54,7 @@ class TrackReviewer:
         self._store = store
         self._state = state
         self._tracker = tracker
+        self._movers = movers
         self._incidents = incidents
         self._rivals = rivals
         self._change_test = change_test
@@ -137,7 +140,7 @@ class TrackReviewer:
             return False
         self._parking_tested_s, first_s = fit.end_s, fit.end_s - 2 * SETTLING_S
         tracks = [t for t in self._state.tracks if self._tracker.has_moved_since(t, first_s)]
-        if sources := self._tracker.settle_parked_sources(tracks, self._companions, fit):
+        if sources := self._movers.settle_parked_sources(tracks, self._companions, fit):
             self._rivals.withdraw_overloads(sources[0].window.reading_count > 0)
         return bool(sources)
 
@@ -186,7 +189,7 @@ class TrackReviewer:
         if result.obstruction is not None:
             self._rivals.add_obstruction(result.obstruction, fit)
         elif result.course is not None:
-            tracker.move(track, result.span, result.course, fit)
+            self._movers.move(track, result.span, result.course, fit)
         elif outcome is Outcome.ENDED:
             tracker.end(track, result.span, fit)
             if result.odds < CHANGE_ODDS and not is_unconfirmed and not is_foreign:
