@@ -2,13 +2,15 @@
 
 from gammamesh.desk.link.status import RegionStatus
 from gammamesh.model.decision import Cause, Decision, Reason, Verdict
+from gammamesh.model.outages import (
+    EVIDENCE_TIMEOUT_S,
+    UNCONFIRMED_TIMEOUT_S,
+    is_half_unused,
+    list_faulty_slots,
+)
 from gammamesh.model.site import RegionLayout
-from gammamesh.model.status import DetectorFault, EngineHealth
+from gammamesh.model.status import EngineHealth
 
-UNCONFIRMED_TIMEOUT_S = 20.0
-"""Longer than a failover, so that one node's death is no outage."""
-
-EVIDENCE_TIMEOUT_S = 30.0
 START_TIMEOUT_S = 60.0
 """For the first contact with a region, and for catching up with its log."""
 
@@ -66,15 +68,11 @@ def is_half_silent(status: RegionStatus, layout: RegionLayout) -> bool | None:
     if status.health is None:
         return status.is_half_silent
     engine = status.health.engine
-    overloaded = {s for s, fault in engine.detector_faults if fault is DetectorFault.OVERLOADED}
-    unused = set(engine.quarantined_slots) - overloaded
-    if status.is_half_silent or (status.is_half_silent is False and not unused):
+    if status.is_half_silent or (status.is_half_silent is False and not list_faulty_slots(engine)):
         return status.is_half_silent  # It is newer than the health report.
-    slots = {s for s in layout.list_owned_slots(layout.region) if not layout.detectors[s].retired}
-    is_half_unused = 2 * len(slots & unused.union(engine.silent_slots)) >= len(slots)
     if status.current_health is None:
-        return None if is_half_unused else status.is_half_silent
-    return is_half_unused
+        return None if is_half_unused(engine, layout) else status.is_half_silent
+    return is_half_unused(engine, layout)
 
 
 class OutageTracker:
