@@ -5,6 +5,7 @@ import threading
 
 import pytest
 
+from tests.desk.recording_server import RecordingServer
 from tests.desk.scripted_desk import IsolatedPair, ScriptedDesk, build_plan, start_clock, wait_until
 from tests.desk.virtual_desk import VirtualClock, VirtualDesk
 from tests.desk.webhook_receiver import WebhookReceiver
@@ -96,3 +97,18 @@ def receiver():
         threading.Thread(target=server.serve_forever, args=(0.05,)).start()
         yield server
         server.shutdown()
+
+
+@pytest.fixture
+def start_server():
+    servers = []
+
+    def start(tls_context=None, body=b""):
+        servers.append(RecordingServer(tls_context, body))
+        threading.Thread(target=servers[-1].serve_forever, args=(0.05,)).start()
+        return servers[-1]
+
+    yield start
+    for server in servers:
+        server.shutdown()
+        server.socket.close()

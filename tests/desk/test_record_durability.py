@@ -1,14 +1,13 @@
-"""A confirmed operator record survives a full disk, a restart and an upgrade."""
+"""A confirmed operator record survives a full disk and a restart."""
 
 import errno
 import os
 
 import pytest
-from msgspec.structs import replace
 
 from gammamesh.desk.mirror.reserve import RESERVE_BYTES, ReserveFile
 from gammamesh.desk.mirror.store import FILE_NAME, DeskStore
-from tests.desk.scripted_desk import build_decision, build_plan, build_source, wait_until
+from tests.desk.scripted_desk import build_decision, build_source, wait_until
 from tests.desk.test_store import fill_disk
 
 RESERVE_NAME = f"{FILE_NAME}-reserve"
@@ -66,35 +65,6 @@ def test_an_interrupted_write_to_the_reserve_loses_no_other_row(tmp_path, writte
     open_reserve().append_rows([b"last"])
     rows = open_reserve().rows
     assert (rows[0], rows[-1]) == (b"first", b"last")
-
-
-def test_a_record_of_an_unknown_kind_stops_only_the_confirmations(desk_pair):
-    first, second = desk_pair
-    first.merge_records([first.desk.log.build_record("later_kind", "", "system", "later")])
-    assert sign_handover(first, "request-1") == 202
-    assert wait_until(lambda: list_record_ids(second)) == ["request-1"]
-    (problem,) = second.get_json("/api/health")["problems"]
-    assert problem.startswith("Upgrade this desk. It cannot read 1 of")
-
-
-def test_an_upgraded_desk_copies_the_fields_and_records_that_it_had_omitted(create_desk):
-    first, second = create_desk().start(), create_desk(plan=build_plan(desk_index=1)).start()
-    first.publish(build_decision(0, 1, build_source("0-1")))
-    for key in ("request-1", "request-2"):
-        body = {"operator": "Operator 1", "text": "Granite"}
-        first.http.post("/api/incidents/0-1/accept", json=body, headers={"Idempotency-Key": key})
-    expected = first.get_json("/api/records")["records"]
-    assert [item["kind"] for item in expected] == ["acceptance", "repeat"]
-    record = first.desk.log.records[0]
-    acceptance = replace(record.acceptance, incidents=(), max_strength_cps=None)
-    second.merge_records([replace(record, acceptance=acceptance)])
-    first.merge_records(second.desk.log.records)
-    second.options["peer_urls"] = (first.url,)
-    second.restart()
-    wait_until(lambda: len(list_record_ids(second)) == 2)
-    first.stop()
-    second.restart()
-    assert second.get_json("/api/records")["records"] == expected
 
 
 def test_later_records_do_not_hide_that_a_record_has_no_copy(desk):

@@ -24,16 +24,6 @@ def test_a_neighbor_gets_only_the_revocation(virtual_desk, has_record):
     assert desk.supervisor.acceptances.requests == [(region, revocation) for region in regions]
 
 
-def test_a_node_that_ignores_the_limit_of_a_circles_acceptance_closes_no_alarm(virtual_desk):
-    desk, scoped = virtual_desk, replace(ACCEPTANCE, max_strength_cps=0.0)
-    desk.report(y_m=380.0)
-    desk.respond()
-    desk.append_record("acceptance", "circle", acceptance=scoped, regions=(1,))
-    desk.drop_all(acceptance=ACCEPTANCE)
-    assert desk["a"].state == "active"
-    assert desk.supervisor.acceptances.backgrounds["acceptance-7"].state == "revoking"
-
-
 def test_a_revocation_names_the_incident_that_its_acceptance_did_not(virtual_desk):
     desk = virtual_desk
     desk.report("0-1", y_m=380.0)

@@ -171,31 +171,3 @@ def test_the_upgrade_reopens_no_visit_that_closed_by_itself_after_the_threat(
         state_before_upgrade = virtual_desk["b"].state
     virtual_desk.clock.time_s += 600
     assert (state_before_upgrade, virtual_desk.build_restarted()["b"].state) == ("closed", "closed")
-
-
-UNDATED_UPGRADE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-old-desk-resolution-quiets-visit.md"
-)
-
-
-@pytest.mark.parametrize("has_left", [False, True])
-@pytest.mark.parametrize("has_sequences", [True, pytest.param(False, marks=UNDATED_UPGRADE)])
-def test_a_resolution_at_a_desk_of_an_earlier_release_quiets_no_open_alarm(
-    virtual_desk, clock, has_sequences, has_left
-):
-    """Only a threat from an upgraded desk `has_sequences`."""
-    virtual_desk.append_record("known_source", limits=AREA)
-    virtual_desk.report("a")
-    if has_sequences:
-        record_disposition(virtual_desk, "threat")
-    else:
-        virtual_desk.respond("a", "threat")
-    virtual_desk.drop_all()
-    virtual_desk.report("b", after_s=600)
-    if has_left:
-        virtual_desk.drop_all()
-    clock.time_s += 5
-    virtual_desk.respond("a", "resolved")
-    assert virtual_desk["b"].needs_attention
-    virtual_desk.report("c", after_s=600)
-    assert not virtual_desk["c"].needs_attention

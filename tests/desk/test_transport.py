@@ -1,12 +1,10 @@
 """TLS and proxies between a desk and its webhook receiver or peer, all on loopback."""
 
 import contextlib
-import http.server
 import select
 import socket
 import ssl
 import subprocess
-import threading
 
 import httpx
 import pytest
@@ -21,57 +19,11 @@ ALARM = build_decision(0, 1, build_source("0-1"))
 PROXY_VARIABLES = ("http_proxy", "https_proxy", "all_proxy", "no_proxy")
 
 
-class RecordingHandler(http.server.BaseHTTPRequestHandler):
-    def handle_request(self):
-        self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        self.server.methods.append(self.command)
-        self.send_response(502 if self.command == "CONNECT" else 200)
-        self.end_headers()
-        self.wfile.write(self.server.body)
-
-    do_CONNECT = do_GET = do_POST = handle_request  # noqa: N815
-
-
-class RecordingServer(http.server.ThreadingHTTPServer):
-    def __init__(self, tls_context, body):
-        super().__init__(("127.0.0.1", 0), RecordingHandler)
-        self.url = f"{'https' if tls_context else 'http'}://127.0.0.1:{self.server_port}"
-        self.methods, self.body, self._tls_context = [], body, tls_context
-
-    def finish_request(self, request, client_address):
-        if self._tls_context is None:
-            return super().finish_request(request, client_address)
-        with self._tls_context.wrap_socket(request, True, False) as connection:
-            try:
-                connection.do_handshake()
-            except ssl.SSLError:
-                # Closing with unread data would replace the TLS alert with a TCP reset.
-                with open(connection.fileno(), "rb", closefd=False) as stream:
-                    stream.read()
-            else:
-                super().finish_request(connection, client_address)
-
-
 @pytest.fixture(autouse=True)
 def clear_proxy_variables(monkeypatch):
     for name in PROXY_VARIABLES:
         monkeypatch.delenv(name, raising=False)
         monkeypatch.delenv(name.upper(), raising=False)
-
-
-@pytest.fixture
-def start_server():
-    servers = []
-
-    def start(tls_context=None, body=b""):
-        servers.append(RecordingServer(tls_context, body))
-        threading.Thread(target=servers[-1].serve_forever, args=(0.05,)).start()
-        return servers[-1]
-
-    yield start
-    for server in servers:
-        server.shutdown()
-        server.socket.close()
 
 
 @pytest.fixture

@@ -18,6 +18,7 @@ from gammamesh.model.decision import (
 )
 from gammamesh.model.site import Bounds
 from gammamesh.model.status import DetectorFault
+from gammamesh.model.version import PROTOCOL_VERSION
 
 IncidentState = Literal["active", "signal_lost", "closed"]
 Attention = Literal["escalated", "alarm", "threat", "acknowledged", "explained", "closed"]
@@ -412,6 +413,7 @@ class RecordPage(Struct):
     offset: int
     records: list[Record]
     sequences: list[int] | None = None
+    protocol_version: int = PROTOCOL_VERSION
 
 
 class DetectorReadings(Struct):

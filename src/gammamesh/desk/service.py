@@ -347,16 +347,11 @@ class Desk:
     def list_problems(self) -> list[str]:
         """Describe the faults of this desk itself."""
         problems = [
-            f"The other desk, at {peer.url}, does not answer. Its new records are missing here, "
-            f"and only this desk holds its own: {peer.last_error}"
+            f"The other desk, at {peer.url}, "
+            f"{'has another version' if peer.is_refused else 'does not answer'}. "
+            f"Its new records are missing here, and only this desk holds its own: {peer.last_error}"
             for peer in self.peers
             if peer.last_error is not None
-        ]
-        problems += [
-            f"Upgrade this desk. It cannot read {peer.unreadable_count} of the records at "
-            f"{peer.url}, so those do not apply here."
-            for peer in self.peers
-            if peer.unreadable_count
         ]
         if self.webhook is not None and self.webhook.last_error is not None:
             count = len(self.outbox.pending_keys)

@@ -29,6 +29,7 @@ from gammamesh.desk.incidents.records import Disposition, Record, sort_records
 from gammamesh.desk.schema import Handover, InspectionItem, RecordPage
 from gammamesh.desk.service import Desk
 from gammamesh.model.decision import Verdict
+from gammamesh.model.version import PROTOCOL_VERSION, describe_version_mismatch
 
 RECORD_PAGE_SIZE = 1000
 RECENT_HANDOVER_COUNT = 3
@@ -205,16 +206,23 @@ async def list_records(
     stored_by: Annotated[
         str | None, Query(description="Desks only: the epoch of one that stored all before offset.")
     ] = None,
+    protocol_version: Annotated[
+        int | None, Query(description="Desks only: one of another version gets no records.")
+    ] = None,
 ) -> Response:
     """The audit trail, in this desk's order of arrival. Desks copy each other's with this.
 
     Only an admin gets the records of logins.
     """
     log = desk.log
+    if protocol_version not in (None, PROTOCOL_VERSION):
+        return build_json_response(RecordPage(log.epoch, 0, []))  # The caller reports the mismatch.
     is_continued = epoch == log.epoch and offset <= len(log.records)
     offset *= is_continued
     if stored_by not in (None, log.epoch):
         require_role(desk, authorization, "admin")
+        if protocol_version is None:
+            raise HTTPException(409, describe_version_mismatch("the caller", None, "This desk"))
         await log.confirm_replication(offset)
     if is_continued:
         await log.wait_for_records(offset, wait_s)

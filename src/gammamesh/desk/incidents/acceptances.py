@@ -50,11 +50,7 @@ class AcceptanceRegistry:
             acceptances[key] = item.acceptance
             # A peer with a newer plan revision may name regions that this desk lacks.
             regions[key].update(one for one in item.regions if one < len(places.geography.layouts))
-        revoked_keys = {
-            item.key
-            for item in logged.values()
-            if item.is_revoked or _is_widened(acceptances[item.key], item)
-        }
+        revoked_keys = {item.key for item in logged.values() if item.is_revoked}
         for key, acceptance in acceptances.items():
             background_id, record = format_acceptance_id(key), records_by_key.get(key)
             is_revoked = background_id in revokers or key in revoked_keys
@@ -150,11 +146,6 @@ def _build_revocation(acceptance: Acceptance, record: Record | None) -> Acceptan
     if acceptance.max_strength_cps is None and record is not None and record.seen is not None:
         acceptance = structs.replace(acceptance, incidents=(record.subject,), max_strength_cps=0.0)
     return structs.replace(acceptance, is_revoked=True)
-
-
-def _is_widened(requested: Acceptance, logged: Acceptance) -> bool:
-    """Return whether a node of an earlier release logged one for no source as one for all."""
-    return requested.max_strength_cps == 0 and logged.max_strength_cps is None
 
 
 def _get_state(is_revoked: bool, is_logged: bool) -> AcceptanceState:

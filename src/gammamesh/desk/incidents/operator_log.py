@@ -15,7 +15,6 @@ from gammamesh.desk.incidents.records import (
     SYSTEM_OPERATOR,
     Record,
     RecordKind,
-    is_projection,
     sort_records,
 )
 from gammamesh.desk.incidents.reused_keys import find_reused_keys, qualify_id, qualify_record
@@ -60,9 +59,7 @@ class OperatorLog:
         self._reused_keys = find_reused_keys(records, {})
         self._index_records(records)
         self._initial_count = len(self.records)
-        # An earlier release stores a record again when its peer returns it under a qualified id.
-        duplicate_count = len(records) - len(self.records)
-        self.replicated_count = max(0, store.initial.replicated_count - duplicate_count)
+        self.replicated_count = store.initial.replicated_count
 
     async def append(
         self, kind: RecordKind, subject: str, operator: str, record_id: str | None, **fields: Any
@@ -143,14 +140,13 @@ class OperatorLog:
     async def merge(self, records: Iterable[Record]) -> None:
         """Store those of `records` that are new. They become visible after the write.
 
-        If two desks have each stored one request, both keep the earlier copy. A copy that
-        lacks fields, because an earlier release made it, is completed.
+        If two desks have each stored one request, both keep the earlier copy.
         """
         records = list(records)
         if keys := find_reused_keys(records, self.by_id) - self._reused_keys:
             self._separate_records(keys)
         records = [qualify_record(record, self._reused_keys) for record in records]
-        copies = [item for item in records if _is_better_copy(item, self.by_id.get(item.id))]
+        copies = [item for item in records if _is_earlier_copy(item, self.by_id.get(item.id))]
         new_records = [record for record in records if record.id not in self.by_id]
         if not (new_records or copies):
             return
@@ -198,18 +194,12 @@ class OperatorLog:
                 self.by_kind[record.kind].append(record)
 
 
-def _is_better_copy(record: Record, stored: Record | None) -> bool:
-    if stored is None or stored == record:
-        return False
-    return _is_earlier_copy(record, stored) or is_projection(stored, record)
-
-
-def _is_earlier_copy(record: Record, stored: Record) -> bool:
+def _is_earlier_copy(record: Record, stored: Record | None) -> bool:
     """Return whether `record` precedes `stored`, and differs only in what its desk filled in.
 
     Of a record that a desk wrote itself, that is all but its kind and subject.
     """
-    if (record.created_at, record.desk) >= (stored.created_at, stored.desk):
+    if stored is None or (record.created_at, record.desk) >= (stored.created_at, stored.desk):
         return False
     if record.operator == stored.operator == SYSTEM_OPERATOR:
         return (record.kind, record.subject) == (stored.kind, stored.subject)

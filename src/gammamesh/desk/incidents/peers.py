@@ -10,8 +10,9 @@ import msgspec
 
 from gammamesh.desk.change_signal import ChangeSignal
 from gammamesh.desk.incidents.operator_log import OperatorLog
-from gammamesh.desk.incidents.records import Record
 from gammamesh.desk.outbound import OutboundClient, RequestError
+from gammamesh.desk.schema import RecordPage
+from gammamesh.model.version import PROTOCOL_VERSION, describe_version_mismatch
 from gammamesh.runtime.logs import log_event
 from gammamesh.storage.errors import StorageError
 
@@ -23,13 +24,15 @@ CHECK_LIFETIME_S = 2 * (TIMEOUT_S + RETRY_INTERVAL_S)
 """A running desk ends the next request within this time of starting the previous one."""
 
 
-class _RawPage(msgspec.Struct):
-    """A `RecordPage` whose records are decoded one by one."""
+class _PageHeader(msgspec.Struct):
+    """The fields that a `RecordPage` of any release decodes as."""
 
     epoch: str
-    offset: int
-    records: list[msgspec.Raw]
-    sequences: list[int] | None = None
+    protocol_version: int | None = None
+
+
+class VersionMismatchError(RequestError):
+    """The peer uses another protocol version."""
 
 
 class _IncidentRegions(msgspec.Struct):
@@ -40,7 +43,7 @@ class PeerFollower:
     """Starts from the peer's first record after either desk restarts; merging is idempotent.
 
     Each request confirms that the records before its offset are on this desk's disk.
-    A record of a later release is skipped and ends the confirmations. An upgrade then copies it.
+    A peer of another protocol version is refused: `is_refused` is set, and `last_error` says why.
     """
 
     def __init__(
@@ -48,14 +51,14 @@ class PeerFollower:
     ) -> None:
         self.url = url
         self.last_error: str | None = None
-        self.unreadable_count = 0
+        self.is_refused = False
         self._log = log
         self._headers = {"Authorization": f"Bearer {token}"}
         self._client = OutboundClient(tls_context, TIMEOUT_S)
         self._checked_at = -math.inf
         self._checked = ChangeSignal()
         self._sequences: list[int] = []
-        self._page = _RawPage("", 0, [])
+        self._page = RecordPage("", 0, [])
 
     @property
     def is_checked(self) -> bool:
@@ -105,6 +108,7 @@ class PeerFollower:
                 try:
                     page = self._page = await self._copy_next_page(self._page)
                     self.last_error, self._sequences = None, page.sequences or []
+                    self.is_refused = False
                     if not page.records:
                         self._checked_at = started_at
                         self._checked.notify()
@@ -114,35 +118,33 @@ class PeerFollower:
                     UnicodeDecodeError,
                     StorageError,
                 ) as error:
-                    if self.last_error is None:
+                    is_refused = isinstance(error, VersionMismatchError)
+                    if self.last_error is None or is_refused != self.is_refused:
                         log_event("peer_failed", url=self.url, error=str(error))
+                    self.is_refused = is_refused
                     self.last_error, self._checked_at = str(error), started_at
                     self._checked.notify()
-                    self._page = _RawPage("", 0, [])
+                    self._page = RecordPage("", 0, [])
                     await asyncio.sleep(RETRY_INTERVAL_S)
 
-    async def _fetch_page(self, previous: _RawPage, wait_s: int) -> _RawPage:
+    async def _fetch_page(self, previous: RecordPage, wait_s: int) -> RecordPage:
         parameters = {"epoch": previous.epoch, "offset": previous.offset, "wait_s": wait_s}
-        if self._log.is_durable and not self.unreadable_count:
+        if self._log.is_durable:
             parameters["stored_by"] = self._log.epoch
+        parameters["protocol_version"] = PROTOCOL_VERSION
         body = await self._client.send_request(
             "GET",
             self.url.rstrip("/") + "/api/records",
             headers=self._headers,
             params=parameters,
         )
-        return msgspec.json.decode(body, type=_RawPage)
+        version = msgspec.json.decode(body, type=_PageHeader).protocol_version
+        if version != PROTOCOL_VERSION:
+            peer_name = f"the desk at {self.url}"
+            raise VersionMismatchError(describe_version_mismatch(peer_name, version, "this desk"))
+        return msgspec.json.decode(body, type=RecordPage)
 
-    async def _copy_next_page(self, previous: _RawPage) -> _RawPage:
+    async def _copy_next_page(self, previous: RecordPage) -> RecordPage:
         page = await self._fetch_page(previous, WAIT_S if self.is_checked else 0)
-        if page.epoch != previous.epoch:
-            self.unreadable_count = 0
-        records = []
-        for data in page.records:
-            try:
-                records.append(msgspec.json.decode(data, type=Record))
-            except msgspec.ValidationError as error:
-                self.unreadable_count += 1
-                log_event("record_unreadable", url=self.url, error=str(error))
-        await self._log.merge(records)
+        await self._log.merge(page.records)
         return page

@@ -3,7 +3,7 @@
 from collections.abc import Collection, Iterable
 from typing import Literal, get_args
 
-from msgspec import NODEFAULT, Struct, structs
+from msgspec import Struct
 
 from gammamesh.desk.incidents.limits import KnownSourceLimits
 from gammamesh.desk.incidents.revisions import Revision
@@ -86,18 +86,6 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
 def format_conflict_id(record_id: str) -> str:
     """Return the subject of the acknowledgements of the overruled record's conflict."""
     return f"conflict.{record_id}"
-
-
-def is_projection(part: object, whole: object) -> bool:
-    """Return whether `part` equals `whole`, except in nested fields that have their defaults."""
-    if not (isinstance(part, Struct) and isinstance(whole, Struct)):
-        return part == whole
-    for field in structs.fields(part):
-        value = getattr(part, field.name)
-        default = field.default if field.default_factory is NODEFAULT else field.default_factory()
-        if value != default and not is_projection(value, getattr(whole, field.name)):
-            return False
-    return True
 
 
 def sort_records(records: Iterable[Record]) -> list[Record]:

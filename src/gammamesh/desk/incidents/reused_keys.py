@@ -16,11 +16,10 @@ from gammamesh.desk.incidents.records import (
     SYSTEM_OPERATOR,
     Record,
     format_conflict_id,
-    is_projection,
 )
 
 DESK_SEPARATOR = ".desk-"
-REQUEST_FIELDS = ("kind", "subject", "operator", "text", "disposition")
+REQUEST_FIELDS = ("kind", "subject", "operator", "text", "disposition", "limits")
 
 
 def find_reused_keys(records: Iterable[Record], stored: Mapping[str, Record]) -> set[str]:
@@ -41,11 +40,8 @@ def find_reused_keys(records: Iterable[Record], stored: Mapping[str, Record]) ->
 
 
 def _is_other_request(first: Record, second: Record) -> bool:
-    return (first.desk, first.created_at) != (second.desk, second.created_at) and not (
-        all(getattr(first, name) == getattr(second, name) for name in REQUEST_FIELDS)
-        and (
-            is_projection(first.limits, second.limits) or is_projection(second.limits, first.limits)
-        )
+    return (first.desk, first.created_at) != (second.desk, second.created_at) and any(
+        getattr(first, name) != getattr(second, name) for name in REQUEST_FIELDS
     )
 
 
