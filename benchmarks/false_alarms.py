@@ -54,7 +54,7 @@ def draw_dry_totals(ground_truth, edges_s, generator):
 
 def learn_dry_time(monitor, edges_s, totals):
     """Return the state of `monitor` after `totals` [bins, slots], which it learns untested."""
-    history, state = monitor._history, monitor._state
+    history, state = monitor._review.history, monitor._state
     history.update_bins()
     for index, row in enumerate(totals):
         end = len(state.limits)

@@ -80,7 +80,7 @@ def test_the_odds_peak_at_the_time_of_a_removal(monkeypatch):
     site.add_source(POINT, 5, ONSET_S, REMOVAL_S)
     monitor, _ = site.replay()
     (change,) = monitor._state.changes.values()
-    fit = monitor._history.fit(site.end_s, is_fine=True)
+    fit = monitor._review.history.fit(site.end_s, is_fine=True)
     result = absence.compute_absence(change, [change], fit, (0, site.end_s))
     assert result.span[0] <= REMOVAL_S <= result.span[1] <= result.span[0] + 100
     # The ratio of a step between two unknown Poisson rates.

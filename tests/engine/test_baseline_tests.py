@@ -55,7 +55,7 @@ def test_an_obstruction_that_only_the_rain_showed_ends():
                 start=start,
             )
         )
-        monitor._history.reopen(start)
+        monitor._review.history.reopen(start)
 
     monitor, last = run_shower(0, add_obstruction)
     assert all(change.end is not None for change in monitor._state.changes.values())
@@ -74,12 +74,12 @@ def test_a_cell_closes_while_it_is_still_wet_unless_it_holds_a_source(
     monitor.add_counts(START_S, counts[START_S:])
     monitor.advance(SHOWER_S)
     state = monitor._state
-    baseline = find_baseline(state, monitor._history.fit_bins(), SHOWER_S)
+    baseline = find_baseline(state, monitor._review.history.fit_bins(), SHOWER_S)
     monitor.advance(site.end_s - 700)
     state.baselines = [baseline]
     add_open_cell(site, monitor)
     monitor.advance(site.end_s - 1)
-    assert monitor._fit.get_wetness() > MAX_WETNESS
+    assert monitor._review.fit.get_wetness() > MAX_WETNESS
     assert bool(state.open_cells) is is_open
 
 
@@ -87,7 +87,7 @@ def test_common_drift_at_a_sheltered_detector_is_within_the_error_of_the_compari
     site = SyntheticSite(1200)
     site.rates[START_S:] *= 1.05
     monitor, _ = site.replay()
-    fit = monitor._history.fit_bins()
+    fit = monitor._review.history.fit_bins()
     baseline = find_baseline(monitor._state, fit, START_S)
     baseline.time_s -= 12 * 3600
     baseline.rows[4, 44] *= 0.1  # its response to rain

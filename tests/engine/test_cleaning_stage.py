@@ -210,7 +210,11 @@ def test_a_checkpoint_keeps_the_faults_and_the_progress_of_a_recovery():
 def test_a_withdrawn_quarantine_restores_its_readings():
     site = SyntheticSite(400)
     monitor = site.replay()[0]
-    state, history, quarantines = monitor._state, monitor._history, monitor._quarantines
+    state, history, quarantines = (
+        monitor._state,
+        monitor._review.history,
+        monitor._review.quarantines,
+    )
     expected_sums = state.sums[:, :, 44].sum(axis=1)
     quarantines.add(44, DetectorFault.HIGH, ONSET_S)
     assert state.sums[1, :, 44].sum() < expected_sums[1] - 150

@@ -34,7 +34,7 @@ def test_a_cell_that_is_covered_in_dry_weather_is_not_waived_in_rain():
     monitor = site.create_monitor(counts)
     monitor.add_counts(START_S, counts[START_S:])
     monitor.advance(ONSET_S)
-    classes = monitor._verifier.classes
+    classes = monitor._review.verifier.classes
     was_covered = monitor.get_coverage().weakest_strength_cps.ravel() < 3.3
     monitor.advance(site.end_s - 1)
     assert (classes.predicted[was_covered] == CellClass.SLOW).any()

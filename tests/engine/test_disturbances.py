@@ -14,7 +14,11 @@ def test_an_overdue_rise_that_stands_out_at_no_detector_gets_a_change_that_takes
     site = SyntheticSite(1300)
     counts = site.draw_counts()
     monitor = site.create_monitor(counts)
-    history, reviewer, slots = monitor._history, monitor._reviewer, find_nearest(site, POINT, 9)
+    history, reviewer, slots = (
+        monitor._review.history,
+        monitor._review._reviewer,
+        find_nearest(site, POINT, 9),
+    )
     history.store.add_counts(START_S, counts[START_S:], 0)
     history.state.time_s = site.end_s - 1
     history.update_bins()

@@ -11,8 +11,8 @@ POINT, ONSET_S = (195.0, 234.0), START_S + 300
 
 def check_exclusion(site, point, span):
     monitor, _ = site.replay()
-    fit = monitor._history.fit(site.end_s, is_fine=True)
-    return monitor._verifier.is_excluded(fit, point, span)
+    fit = monitor._review.history.fit(site.end_s, is_fine=True)
+    return monitor._review.verifier.is_excluded(fit, point, span)
 
 
 @pytest.mark.parametrize(("age_s", "is_expected"), [(12, False), (300, True)])
@@ -35,5 +35,5 @@ def test_an_open_cell_behind_the_verified_time_holds_no_suspicion_that_the_count
     """A marginal cell may stay open for days, because drift grows faster than its information."""
     monitor, _ = SyntheticSite(600).replay()
     monitor._state.open_cells.append(OpenCell(*POINT, START_S - 300, 20.0, Cause.RAIN, -1))
-    fit = monitor._history.fit_bins()
-    assert monitor._verifier.is_excluded(fit, POINT, (START_S - 300, START_S - 200))
+    fit = monitor._review.history.fit_bins()
+    assert monitor._review.verifier.is_excluded(fit, POINT, (START_S - 300, START_S - 200))

@@ -57,7 +57,7 @@ EDITS = {
 @pytest.mark.parametrize("name", EDITS)
 def test_a_fit_is_reused_until_an_input_changes(name):
     site = SyntheticSite(300)
-    history = site.replay()[0]._history
+    history = site.replay()[0]._review.history
     excess, start = np.linspace(0, 5, 100), (site.end_s - 200, site.end_s - 190)
     change = history.state.changes[0] = Change(
         kind=ChangeKind.SOURCE, point=(0, 0), excess=excess, variance=excess**2, start=start

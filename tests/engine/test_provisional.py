@@ -47,6 +47,6 @@ def test_distant_late_readings_withdraw_nothing(monkeypatch):
     site, withdrawn_slots = SyntheticSite(1500), []
     site.rates[ONSET_S:, SLOT] += 50
     monitor = replay_partial_readings(site, 220, np.inf)
-    monkeypatch.setattr(monitor._quarantines, "withdraw", withdrawn_slots.append)
+    monkeypatch.setattr(monitor._review.quarantines, "withdraw", withdrawn_slots.append)
     monitor.advance(site.end_s - 1)
     assert withdrawn_slots == []

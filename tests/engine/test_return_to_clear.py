@@ -66,7 +66,7 @@ def run_wide_disturbance(site, counts):
             start=start,
         )
     )
-    monitor._history.reopen(start)
+    monitor._review.history.reopen(start)
     return [*decisions, *monitor.advance(site.end_s - 1)][-1]
 
 
@@ -85,20 +85,20 @@ def test_a_comparison_with_an_old_baseline_begins_no_excess():
     monitor = site.create_monitor(counts := site.draw_counts())
     monitor.add_counts(START_S, counts[START_S:])
     monitor.advance(START_S + 4000)
-    state, fit = monitor._state, monitor._history.fit_bins()
+    state, fit = monitor._state, monitor._review.history.fit_bins()
     baseline = build_baseline(state, fit, 0)
     baseline.time_s = START_S
     baseline.rows[[0, 2]] -= 2.5 * 625 / (((site.points - POINT) ** 2).sum(axis=1) + 16)
     state.baselines = [baseline]
-    table = monitor._tables
+    table = monitor._review.tables
     test = ExcessTest(
         table.geometry,
         table.field,
         table.cells,
         state,
-        LongTermBaseline(table.geometry, state, monitor._history),
+        LongTermBaseline(table.geometry, state, monitor._review.history),
     )
-    test.update(fit, monitor._verifier.classes, is_excluded=True)
+    test.update(fit, monitor._review.verifier.classes, is_excluded=True)
     assert state.site_memory.excess_items == []
 
 
@@ -108,7 +108,7 @@ def test_a_cell_that_clear_does_not_need_holds_the_verified_time_for_an_hour_at_
     monitor = site.create_monitor(counts := site.draw_counts())
     monitor.add_counts(START_S, counts[START_S:])
     monitor.advance(ONSET_S)
-    state, classes = monitor._state, monitor._verifier.classes
+    state, classes = monitor._state, monitor._review.verifier.classes
     cell = np.flatnonzero((classes.predicted > 0) & ~classes.is_required)[0]
     lower_limits = CellTable.lower_limits
 

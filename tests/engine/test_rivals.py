@@ -18,7 +18,7 @@ POINT, ONSET_S = (190.0, 200.0), START_S + 300
 
 def fit_without_review(site, counts):
     """Return the fit of `counts`, in which nothing has been accepted."""
-    history = site.create_monitor(counts)._history
+    history = site.create_monitor(counts)._review.history
     history.store.add_counts(START_S, counts[START_S:], 0)
     history.state.time_s = site.end_s - 1
     history.update_bins()
@@ -116,7 +116,7 @@ def test_a_vehicle_in_rising_rain_leaves_no_step(seed):
     site.add_shower(START_S + 200)
     site.rates[START_S + 300 : START_S + 320, 48] *= 0.7
     monitor, decisions = site.replay()
-    outputs = monitor._history.fit(site.end_s, is_fine=True).outputs[:, :, 48]
+    outputs = monitor._review.history.fit(site.end_s, is_fine=True).outputs[:, :, 48]
     assert (outputs[:, smoother.SCORE] < 3.5 * np.sqrt(outputs[:, smoother.INFORMATION])).all()
     assert not list_incidents(decisions)
 

@@ -163,10 +163,13 @@ def test_a_new_leader_keeps_the_suspicion_of_the_log_that_it_had_excluded_as_a_f
 def test_a_quarantine_does_not_move_the_suspicion_of_a_source():
     site = SyntheticSite(600)
     monitor, _ = site.replay()
-    suspicions, fit = monitor._suspicions, monitor._history.fit(site.end_s, is_fine=True)
+    suspicions, fit = (
+        monitor._review.suspicions,
+        monitor._review.history.fit(site.end_s, is_fine=True),
+    )
     point = tuple(site.points[44] + (30, 15))
     suspicions.update((point, Cause.POSSIBLE_SOURCE), fit)
-    monitor._quarantines.add(44, DetectorFault.HIGH, site.end_s - 100, 2.0)
+    monitor._review.quarantines.add(44, DetectorFault.HIGH, site.end_s - 100, 2.0)
     suspicions.update(None, fit)
     assert suspicions.get_newest()[:2] == (point, Cause.POSSIBLE_SOURCE)
 

@@ -25,7 +25,7 @@ def add_uniform_shower(site, first_s, responses, peak_fraction=0.35):
 
 
 def get_response_ratios(monitor):
-    history = monitor._history
+    history = monitor._review.history
     history.commit_bins(history.fit_bins(), len(history.state.limits))
     prior = history.state.prior
     return prior[smoother.RESPONSE] / prior[smoother.REFERENCE]
@@ -39,7 +39,7 @@ def test_the_field_follows_rain_that_rose_in_a_gap(seed):
     counts[START_S + 100 : START_S + 516] = NO_READING
     monitor, decisions = site.replay(counts)
     expected = site.rates[-1].sum() / site.background_cps.sum() - 1
-    fit = monitor._history.fit(site.end_s, is_fine=True)
+    fit = monitor._review.history.fit(site.end_s, is_fine=True)
     assert fit.states[-1, smoother.FIELD].mean() == pytest.approx(expected, abs=0.04)
     assert not list_incidents(decisions)
 
@@ -49,7 +49,7 @@ def test_predicted_rates_admit_any_rain_during_a_gap():
     counts = site.draw_counts()
     counts[START_S + 100 :] = NO_READING
     monitor, _ = site.replay(counts)
-    variances = monitor._history.fit(site.end_s, is_fine=True).predict_rates()[1]
+    variances = monitor._review.history.fit(site.end_s, is_fine=True).predict_rates()[1]
     assert (np.sqrt(variances) > 0.25 * site.background_cps).all()
 
 
@@ -59,7 +59,9 @@ def test_a_single_detector_in_a_gap_makes_no_rain(seed):
     counts = site.draw_counts()
     counts[START_S + 100 :, 1:] = NO_READING
     monitor, _ = site.replay(counts)
-    assert monitor._history.fit(site.end_s, is_fine=True).get_wetness() < PARAMETERS.dry_field
+    assert (
+        monitor._review.history.fit(site.end_s, is_fine=True).get_wetness() < PARAMETERS.dry_field
+    )
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -129,7 +131,7 @@ def test_responses_that_change_between_showers_are_learned_as_unrepeatable(seed)
     for first_s in range(START_S + 200, site.end_s, 3600):
         add_uniform_shower(site, first_s, usual * site.generator.lognormal(0, 0.2, 100), 0.3)
     monitor, decisions = site.replay()
-    assert monitor._history.get_variances()[1] ** 0.5 > PARAMETERS.repeat_sd
+    assert monitor._review.history.get_variances()[1] ** 0.5 > PARAMETERS.repeat_sd
     assert not list_incidents(decisions)
 
 

@@ -1,0 +1,258 @@
+"""The review of one second: the engine's parts, and the order in which they run."""
+
+import numpy as np
+
+from gammamesh.engine import smoother
+from gammamesh.engine.acceptances import (
+    adopt_acceptances,
+    restore_estimates,
+)
+from gammamesh.engine.alarm_test import AlarmTest
+from gammamesh.engine.arrays import NEVER_S, Point
+from gammamesh.engine.attribution import AttributionTest
+from gammamesh.engine.background import CALIBRATION_S, learn_bins
+from gammamesh.engine.calibration_removal import RemovalReviewer
+from gammamesh.engine.classifier import Classifier
+from gammamesh.engine.companions import CompanionTest
+from gammamesh.engine.fit import get_typical_strength
+from gammamesh.engine.history import FINE_PAGE_COUNT, Fit, History
+from gammamesh.engine.identity import IncidentRegistry
+from gammamesh.engine.incidents import Incidents
+from gammamesh.engine.late_review import LateReview
+from gammamesh.engine.long_term_baseline import LongTermBaseline
+from gammamesh.engine.long_term_reviewer import LongTermReviewer
+from gammamesh.engine.motion import MotionTest
+from gammamesh.engine.mover_tracker import MoverTracker
+from gammamesh.engine.parameters import PARAMETERS
+from gammamesh.engine.provisional import ProvisionalChanges
+from gammamesh.engine.publisher import Publisher
+from gammamesh.engine.quarantine import Quarantines
+from gammamesh.engine.readings import PAGE_S
+from gammamesh.engine.residual_rises import ResidualRiseTest
+from gammamesh.engine.retests import Retests
+from gammamesh.engine.reviewer import Reviewer
+from gammamesh.engine.rivals import RivalChanges
+from gammamesh.engine.screen import Screen
+from gammamesh.engine.sizes import infer_sizes
+from gammamesh.engine.source_changes import ChangeTest
+from gammamesh.engine.source_meter import SourceMeter
+from gammamesh.engine.state import EngineState
+from gammamesh.engine.succession import reset_superseded_slots
+from gammamesh.engine.suspicions import Suspicions
+from gammamesh.engine.tables import get_tables
+from gammamesh.engine.track import TrackState
+from gammamesh.engine.tracker import Tracker
+from gammamesh.engine.unverified import list_strong_starts
+from gammamesh.engine.verdict import Condition
+from gammamesh.engine.verification import Assessment, Verifier
+from gammamesh.model.config.detection import DetectionConfig
+from gammamesh.model.decision import Cause, EndReason
+from gammamesh.model.site import RegionLayout
+
+MAX_RETRACTION_COUNT = 4
+"""[spec] Bounds the time that one review spends on tracks that other sources explain."""
+MIN_SLOT_EXPOSURE_S = 56
+"""[tuned] A detector that the calibration lacks learns its level from this many readings."""
+WATCHED_SHARE = 0.2
+"""[tuned] The screen watches for a drop where a source adds this share of its highest excess."""
+
+
+class SecondReview:
+    """Builds the engine's parts around `state`, and runs them for the second `state.time_s`.
+
+    After `review_second`, `fit` and `assessment` are that second's, and `due_s` is the next second
+    that needs a review. Before `backlog_end_s`, the region has readings that are not scored.
+    """
+
+    def __init__(self, layout: RegionLayout, config: DetectionConfig, own: EngineState) -> None:
+        self._layout, self._config, self._state = layout, config, own
+        sized_layout = infer_sizes(layout, config, own.prior[smoother.REFERENCE])
+        self.tables = tables = get_tables(sized_layout, config)
+        self.geometry = geometry = tables.geometry
+        self.thresholds = thresholds = tables.thresholds
+        field, locator = tables.field, tables.locator
+        self.history = history = History(own, field, geometry.active)
+        self.screen = screen = Screen(tables.screen_cells, geometry.slot_count)
+        self.quarantines = quarantines = Quarantines(geometry, own, history)
+        typical_cps = get_typical_strength(geometry, config)
+        classifier = Classifier(geometry, field, own, typical_cps)
+        meter = SourceMeter(geometry, own, history, locator)
+        motion = MotionTest(geometry, meter, typical_cps)
+        change_test = ChangeTest(geometry, field, own, screen, classifier, meter, motion)
+        tracker = Tracker(geometry, own, history, locator, meter, quarantines)
+        self._tracker = tracker
+        registry = IncidentRegistry(geometry, own, tracker)
+        self.incidents = incidents = Incidents(layout, geometry, own, tracker, registry)
+        is_size_declared = geometry.efficiency == [spec.efficiency for spec in layout.detectors]
+        companions = CompanionTest(geometry, history, typical_cps, is_size_declared)
+        attribution = AttributionTest(geometry, history, companions)
+        self._retests = Retests(locator, tracker, registry, attribution)
+        alarm_test = AlarmTest(geometry, thresholds, history, screen, classifier)
+        rivals = RivalChanges(geometry, own, history, quarantines, alarm_test)
+        self._provisional = ProvisionalChanges(geometry, history, quarantines)
+        self._reviewer = Reviewer(
+            geometry,
+            thresholds,
+            own,
+            history,
+            screen,
+            classifier,
+            tracker,
+            MoverTracker(geometry, own, tracker, meter, motion),
+            incidents,
+            alarm_test,
+            rivals,
+            change_test,
+            motion,
+            companions,
+        )
+        self._late_review = LateReview(history, self._reviewer, geometry.own)
+        long_term = LongTermBaseline(geometry, own, history)
+        self._long_term_reviewer = LongTermReviewer(
+            tables, own, long_term, meter, tracker, incidents
+        )
+        self._removals = RemovalReviewer(
+            tables, history, long_term, quarantines, tracker, incidents
+        )
+        self.verifier = Verifier(geometry, field, tables.cells, own, history, long_term)
+        self._residual_rises = ResidualRiseTest(geometry, screen)
+        self.suspicions = Suspicions(geometry, own, tracker, self.verifier)
+        self.publisher = Publisher(layout, geometry, own, history, incidents)
+        self.assessment = Assessment()
+        self.fit: Fit | None = None
+        self.due_s, self.backlog_end_s = own.time_s + 1, 0
+
+    @property
+    def time_s(self) -> int:
+        return self._state.time_s
+
+    def is_calibrating(self) -> bool:
+        return self._state.learned_s < CALIBRATION_S
+
+    def count_unlearned_s(self) -> float:
+        return float(self._state.sums[1].max(axis=1, initial=0).sum())
+
+    def withhold_clear(self, cause: Cause) -> None:
+        """Replace an exclusion with `cause`, until the next page is assessed."""
+        if self.assessment.is_excluded:
+            self.assessment = self.assessment._replace(
+                is_excluded=False, limit_cps=None, cause=cause
+            )
+
+    def review_second(self, *, is_leader: bool) -> None:
+        """Review the second `time_s`. At the end of a page, also verify onsets and merge bins."""
+        state, history, end_s = self._state, self.history, self.time_s + 1
+        is_page_end = end_s % PAGE_S == 0
+        if is_page_end:
+            excess_cps = sum(
+                (
+                    c.excess
+                    for c in state.changes.values()
+                    if c.end is None or c.end[1] > end_s - FINE_PAGE_COUNT * PAGE_S
+                ),
+                np.zeros(self.geometry.slot_count),
+            )
+            self.quarantines.check_counters(end_s, excess_cps)
+        history.update_bins()
+        if self.is_calibrating():
+            history.store.late_pages.clear()
+            self.incidents.dequeue_due_reports(None)
+            self.incidents.has_pending_reports = False
+            self.due_s = NEVER_S
+            if state.learned_s + self.count_unlearned_s() < CALIBRATION_S or not is_page_end:
+                return
+            learn_bins(state, history)
+            state.raw_first_s = end_s
+            self.incidents.has_pending_reports = True
+            return
+        is_first = self.fit is None
+        may_learn = is_page_end and not is_first
+        if may_learn and history.initialize_slots(MIN_SLOT_EXPOSURE_S, self._tracker.end):
+            self.verifier.skip_blind_cells()
+        self.incidents.dequeue_due_reports(self.fit)
+        self._provisional.withdraw_outdated()
+        restore_estimates(state, self.geometry, self._tracker.assume_estimate)
+        self._late_review.review_pages(is_leader=is_leader)
+        if history.store.late_pages:  # a backfill comes in parts, so more is likely to follow
+            self.backlog_end_s = end_s + PAGE_S
+        coarse = fit = history.fit(end_s, is_fine=not is_page_end)
+        fit = self._reviewer.review(fit, is_fine=not is_page_end)
+        if self._removals.review_drops(fit):
+            coarse = history.fit(end_s, is_fine=False)
+            fit = self._reviewer.review(coarse, is_fine=False)
+        if self._long_term_reviewer.review(fit):
+            fit = history.fit(end_s, is_fine=True)
+        for _ in range(MAX_RETRACTION_COUNT):
+            if not self._retests.remove_explained_track(fit):
+                break
+            self.incidents.update()
+            fit = self._reviewer.review(history.fit(end_s, is_fine=True), is_fine=True)
+        adopt_acceptances(state, self.geometry, self.incidents.neighbors.list_watched_keys())
+        restore_estimates(state, self.geometry, self._tracker.assume_estimate)
+        self.suspicions.update(self._reviewer.suspect, fit)
+        self.incidents.update()
+        watched = sum(
+            (
+                t.signal > WATCHED_SHARE * t.signal.max()
+                for t in state.tracks
+                if t.state is TrackState.STANDING
+            ),
+            np.zeros(self.geometry.slot_count),
+        )
+        self.screen.restart(fit, self._reviewer.examined, np.minimum(watched, 1))
+        self.fit, self.due_s = fit, min(self._reviewer.due_s, self.incidents.get_recheck_s())
+        if is_page_end:
+            if fit is not coarse:
+                coarse = history.fit(end_s, is_fine=False)
+            history.learn_variances(coarse)
+            self.assessment = self.verifier.assess(coarse)
+            self._residual_rises.update(coarse)
+            if self._residual_rises.has_rise:
+                self.withhold_clear(Cause.POSSIBLE_SOURCE)
+            self.suspicions.end_excluded(coarse)
+            self.quarantines.release_recovered(coarse)
+            self.verifier.advance_verified_time(coarse)
+            history.merge_bins(coarse, self._config.target_strength_cps)
+            history.store.expire(self.time_s)
+            reset_superseded_slots(state, self._layout)
+        elif is_first:
+            self.verifier.classes.update(fit)
+            self.verifier.classes.demote(*np.zeros((2, len(self.tables.cells.points)), bool))
+            self.assessment = self.verifier.summarize_classes()._replace(
+                cause=self.assessment.cause, is_coverage_lost=False
+            )
+        else:
+            self.assessment = self.verifier.revise_assessment(self.assessment, fit)
+
+    def find_suspect(self) -> tuple[Point, Cause] | None:
+        assessment = self.assessment
+        if suspicion := self.suspicions.get_newest():
+            if self.time_s <= suspicion.last_s + PARAMETERS.covered_deadline_s:
+                return suspicion.point, suspicion.cause
+            # Its evidence has faded, so the verdict names what keeps the counts from excluding it.
+            if assessment.is_excluded or not (assessment.items or assessment.is_coverage_lost):
+                is_masked = assessment.cause in (Cause.RAIN, Cause.OUTAGE)
+                return suspicion.point, assessment.cause if is_masked else suspicion.cause
+        border = self.incidents.find_border_source()
+        if border and border.track and border.id is None:
+            return border.track.estimate.point, Cause.POSSIBLE_SOURCE
+        return None
+
+    def build_condition(self) -> Condition:
+        suspect, border = self.find_suspect(), self.incidents.find_border_source()
+        assessment, ended = self.assessment, self.publisher.list_ended()
+        is_limit_contradicted = suspect is not None and assessment.is_excluded
+        if is_limit_contradicted or border or self.time_s < self.backlog_end_s:
+            assessment = assessment._replace(limit_cps=None)
+        return Condition(
+            assessment,
+            is_calibrating=self.is_calibrating(),
+            has_lost_signal=any(item.reason is EndReason.SIGNAL_LOST for item in ended),
+            suspect_cause=suspect[1] if suspect else None,
+            has_border_source=border is not None,
+            has_strong_source=bool(
+                list_strong_starts(self._state, self._config.target_strength_cps)
+            ),
+            has_unscored_readings=self.time_s < self.backlog_end_s,
+            has_unresolved_drop=self._reviewer.has_unresolved_drop,
+        )
