@@ -18,12 +18,12 @@ from unittest import mock
 import numpy as np
 from msgspec.structs import replace
 
+from gammamesh.engine import PAGE_S
 from gammamesh.engine.alarm_test import AlarmTest
-from gammamesh.engine.offline import OfflineNetwork, calibrate_regions
-from gammamesh.engine.readings import PAGE_S
 from gammamesh.engine.state_codec import encode_state
 from gammamesh.evaluation.composed.campaigns import GROUND_TRUTHS, compose_scenario
 from gammamesh.model.config.detection import DetectionConfig
+from gammamesh.replay.network import OfflineNetwork, calibrate_regions
 from gammamesh.simulator.composed.events import CALIBRATION_S, Shower
 from gammamesh.simulator.composed.sites import CITY_DETECTOR_COUNT, SiteLayout
 

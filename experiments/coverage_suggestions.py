@@ -9,7 +9,7 @@ from unittest.mock import patch
 
 import numpy as np
 
-from gammamesh.engine.coverage import CellClass
+from gammamesh.engine import CellClass
 from gammamesh.model.config import Config
 from gammamesh.planning.topology import coverage_survey
 from gammamesh.planning.topology.regions import plan_regions

@@ -21,8 +21,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from gammamesh.engine.monitor import RegionMonitor, compile_kernels
-from gammamesh.engine.offline import calibrate_regions
+from gammamesh.engine import RegionMonitor, compile_kernels
 from gammamesh.evaluation.detection.statistics import format_quantiles, measure_share_within
 from gammamesh.model.address import get_replica_address
 from gammamesh.model.config import Config
@@ -33,6 +32,7 @@ from gammamesh.protocol.codec import mesh_uplink as uplink
 from gammamesh.protocol.codec.frame import ADDRESSES
 from gammamesh.protocol.codec.mesh_control import Ack, SlotAck, encode_ack
 from gammamesh.protocol.link.port import Priority, Radio
+from gammamesh.replay.network import calibrate_regions
 from gammamesh.simulator.channel import EmulatedHost
 from gammamesh.simulator.ground_truth.events import draw_shower, draw_source, get_site_bounds
 from gammamesh.simulator.ground_truth.layouts import generate_site

@@ -7,8 +7,8 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from gammamesh.engine import RegionMonitor
 from gammamesh.engine.lifecycle import State
-from gammamesh.engine.monitor import RegionMonitor
 from gammamesh.engine.state_codec import FORMAT_VERSION, decode_state, encode_state
 from gammamesh.model.citations import find_citation
 from gammamesh.model.decision import Verdict

@@ -13,7 +13,7 @@ import pytest
 
 from gammamesh.cli.node import select_runner
 from gammamesh.desk.client import DeskClient, parse_events
-from gammamesh.engine.monitor import RegionMonitor
+from gammamesh.engine import RegionMonitor
 from gammamesh.model.address import get_desk_address
 from gammamesh.planning.deployment.plan_files import read_calibration, read_process_plan
 from gammamesh.protocol.codec.frame import ADDRESSES

@@ -12,7 +12,6 @@ from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from gammamesh.cli.main import build_application
-from gammamesh.engine.offline import OfflineNetwork, calibrate_regions
 from gammamesh.model.config import Config
 from gammamesh.model.config.planner import PlannerConfig
 from gammamesh.model.errors import InputError
@@ -20,6 +19,7 @@ from gammamesh.model.reading import NO_READING
 from gammamesh.planning.deployment.plan_files import write_calibration, write_deployment
 from gammamesh.planning.deployment.planner import plan_deployment
 from gammamesh.region.store import RegionWrite
+from gammamesh.replay.network import OfflineNetwork, calibrate_regions
 from gammamesh.simulator.ground_truth.layouts import generate_site
 from gammamesh.simulator.ground_truth.scenario import Scenario, SourceTruth
 from gammamesh.simulator.ground_truth.world import World

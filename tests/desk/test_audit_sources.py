@@ -10,7 +10,7 @@ from gammamesh.desk.audit.evidence import Evidence, list_evidence_ranges
 from gammamesh.desk.audit.late_onsets import find_onset_delays
 from gammamesh.desk.audit.unlisted_sources import find_unlisted_sources
 from gammamesh.desk.audit.verification import compare_sources, verify_readings
-from gammamesh.engine.audit import LEAD_S, recompute_sources
+from gammamesh.engine import LEAD_S, recompute_sources
 from gammamesh.model.citations import attach_citations, find_citation
 from gammamesh.model.decision import Cause, EndedIncident, EndReason, Verdict
 from gammamesh.model.reading import NO_READING

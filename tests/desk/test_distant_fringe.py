@@ -4,11 +4,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.engine.offline import OfflineNetwork, calibrate_regions
 from gammamesh.model.config.planner import PlannerConfig
 from gammamesh.model.reading import NO_READING
 from gammamesh.model.site import Site
 from gammamesh.planning.topology.regions import plan_regions
+from gammamesh.replay.network import OfflineNetwork, calibrate_regions
 from tests.desk.virtual_desk import VirtualDesk
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite
 from tests.engine.test_companions import compute_excess

@@ -3,7 +3,7 @@
 import numpy as np
 from msgspec.structs import replace
 
-from gammamesh.engine.monitor import RegionMonitor, calibrate_region
+from gammamesh.engine import RegionMonitor, calibrate_region
 from gammamesh.model.reading import NO_READING
 from gammamesh.region.halo_subscriber import DROP_TIMEOUT_S
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite, build_layout

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from gammamesh.engine.monitor import RegionMonitor, calibrate_region
+from gammamesh.engine import RegionMonitor, calibrate_region
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.site import DetectorSpec, RegionLayout
 

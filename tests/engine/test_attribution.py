@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from gammamesh.engine import Geometry
 from gammamesh.engine.evidence import convert_to_source
 from gammamesh.engine.fit import Estimate
-from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.neighbors import Neighbors
 from gammamesh.engine.state import build_empty_state
 from gammamesh.model.decision import Decision, Reason, Verdict

@@ -5,7 +5,7 @@ import math
 import numpy as np
 import pytest
 
-from gammamesh.engine.readings import PAGE_S
+from gammamesh.engine import PAGE_S
 from tests.engine.synthetic import START_S, SyntheticSite, build_layout, list_incidents
 
 RUN_S = 45

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from gammamesh.engine.monitor import RegionMonitor, calibrate_region
+from gammamesh.engine import RegionMonitor, calibrate_region
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite, build_layout
 
 

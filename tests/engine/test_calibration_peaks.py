@@ -6,9 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.engine.calibration_peaks import find_calibration_peaks
-from gammamesh.engine.geometry import Geometry
-from gammamesh.engine.monitor import RegionMonitor
+from gammamesh.engine import Geometry, RegionMonitor, find_calibration_peaks
 from gammamesh.engine.state_codec import decode_state
 from gammamesh.model.decision import Acceptance, Cause, Reason, Verdict
 from gammamesh.model.reading import NO_READING

@@ -5,12 +5,12 @@ import math
 import numpy as np
 import pytest
 
+from gammamesh.engine import RegionMonitor
 from gammamesh.engine.calibration_removal import RemovalReviewer
-from gammamesh.engine.monitor import RegionMonitor
-from gammamesh.engine.offline import OfflineNetwork, calibrate_regions
 from gammamesh.model.config import Config
 from gammamesh.model.decision import Verdict
 from gammamesh.planning.topology.regions import plan_regions
+from gammamesh.replay.network import OfflineNetwork, calibrate_regions
 from tests.engine.synthetic import (
     CONFIG,
     START_S,

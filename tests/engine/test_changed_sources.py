@@ -6,8 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.engine import remnants
-from gammamesh.engine.monitor import RegionMonitor, calibrate_region
+from gammamesh.engine import RegionMonitor, calibrate_region, remnants
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.site import DetectorSpec, RegionLayout
 

@@ -9,11 +9,10 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
 
+from gammamesh.engine import Geometry, RegionMonitor
 from gammamesh.engine.counters.codes import mask_faults
 from gammamesh.engine.counters.stage import find_faults
 from gammamesh.engine.fit import Locator, Measurement
-from gammamesh.engine.geometry import Geometry
-from gammamesh.engine.monitor import RegionMonitor
 from gammamesh.model.decision import Verdict
 from gammamesh.model.reading import MAX_COUNT
 from gammamesh.model.status import DetectorFault

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from gammamesh.engine.monitor import RegionMonitor
+from gammamesh.engine import RegionMonitor
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite, list_incidents
 
 MAX_STATE_BYTES = 24_000

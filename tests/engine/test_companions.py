@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from gammamesh.engine import Geometry
 from gammamesh.engine.fit import Estimate, Measurement, predict_excess
 from gammamesh.engine.fringe import fit_fringe
-from gammamesh.engine.geometry import Geometry
 from gammamesh.model.decision import Verdict
 
 from .synthetic import (

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from gammamesh.engine.coverage import CellClass
+from gammamesh.engine import CellClass
 from gammamesh.model.decision import Verdict
 from tests.engine.synthetic import START_S, SyntheticSite, get_standing_decision
 from tests.engine.test_verified_history import assert_never_clear

@@ -5,7 +5,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from gammamesh.engine.counters.copies import find_cycles
+from gammamesh.engine import find_cycles
 from gammamesh.model.decision import Verdict
 from gammamesh.model.status import DetectorFault
 from tests.engine.misreporting import copy_rows, find_nearest

@@ -5,8 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from gammamesh.desk.audit.verification import list_source_mismatches
-from gammamesh.engine.audit import recompute_sources
-from gammamesh.engine.coverage import CellClass, compute_coverage
+from gammamesh.engine import CellClass, compute_coverage, recompute_sources
 from gammamesh.model.decision import Verdict
 from gammamesh.model.status import DetectorFault
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite, build_layout, list_incidents

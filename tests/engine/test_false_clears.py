@@ -5,11 +5,11 @@ import math
 import numpy as np
 import pytest
 
-from gammamesh.engine.monitor import RegionMonitor
-from gammamesh.engine.offline import OfflineNetwork, calibrate_regions
+from gammamesh.engine import RegionMonitor
 from gammamesh.model.config.planner import PlannerConfig
 from gammamesh.model.decision import Cause, Verdict
 from gammamesh.planning.topology.regions import plan_regions
+from gammamesh.replay.network import OfflineNetwork, calibrate_regions
 from tests.engine.synthetic import (
     CONFIG,
     START_S,

@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
+from gammamesh.engine import RegionMonitor
 from gammamesh.engine.changes import Change, ChangeKind
-from gammamesh.engine.monitor import RegionMonitor
 from gammamesh.engine.site_memory import ObstructionSite
 from gammamesh.engine.smoother import LEVEL, REFERENCE
 from gammamesh.engine.state import build_empty_state

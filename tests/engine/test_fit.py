@@ -3,8 +3,8 @@ import math
 import numpy as np
 import pytest
 
+from gammamesh.engine import Geometry
 from gammamesh.engine.fit import Estimate, Measurement, SourceFit
-from gammamesh.engine.geometry import Geometry
 from gammamesh.model.config import Config
 from gammamesh.planning.topology.regions import plan_regions
 from gammamesh.simulator.ground_truth.layouts import generate_site

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.engine.monitor import RegionMonitor
+from gammamesh.engine import RegionMonitor
 from gammamesh.engine.state_codec import decode_state, encode_state
 from gammamesh.model.decision import Acceptance, EndReason, Reason, Verdict
 from tests.engine.synthetic import (

@@ -7,8 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from gammamesh.desk.audit.verification import list_source_mismatches
-from gammamesh.engine.audit import recompute_sources
-from gammamesh.engine.monitor import RegionMonitor
+from gammamesh.engine import RegionMonitor, recompute_sources
 from gammamesh.model.checksum import compute_evidence_checksum
 from gammamesh.model.decision import Acceptance, EndReason, Reason, Verdict
 from gammamesh.model.reading import NO_READING

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from gammamesh.engine.monitor import RegionMonitor, calibrate_region
+from gammamesh.engine import RegionMonitor, calibrate_region
 from gammamesh.model.config import Config
 from gammamesh.model.decision import Reason, Verdict
 from gammamesh.planning.topology.regions import plan_regions

@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
+from gammamesh.engine import RegionMonitor
 from gammamesh.engine.history import History
-from gammamesh.engine.monitor import RegionMonitor
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite, list_incidents
 
 POINTS = (60, 60), (330, 330), (60, 330), (330, 60), (195, 195), (60, 195)

@@ -7,9 +7,9 @@ from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, invariant, precondition, rule
 from msgspec.structs import replace
 
+from gammamesh.engine import Geometry, mark_outage, restate_decision
 from gammamesh.engine.evidence import CitedReadings, convert_to_source
 from gammamesh.engine.fit import Estimate, predict_excess
-from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.identity import IncidentRegistry
 from gammamesh.engine.incidents import Incidents
 from gammamesh.engine.lifecycle import (
@@ -22,7 +22,7 @@ from gammamesh.engine.lifecycle import (
     State,
     apply_event,
 )
-from gammamesh.engine.publisher import Publisher, mark_outage, restate_decision
+from gammamesh.engine.publisher import Publisher
 from gammamesh.engine.state import build_empty_state
 from gammamesh.engine.state_codec import decode_state, encode_state
 from gammamesh.engine.track import Track, TrackState

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.engine.monitor import RegionMonitor, calibrate_region
+from gammamesh.engine import RegionMonitor, calibrate_region
 from gammamesh.model.decision import Reason, Verdict
 from tests.engine.synthetic import (
     CONFIG,

@@ -5,7 +5,7 @@ import math
 import numpy as np
 import pytest
 
-from gammamesh.engine.monitor import RegionMonitor
+from gammamesh.engine import RegionMonitor
 from gammamesh.engine.motion import fit_separable_excess
 from gammamesh.engine.source_meter import SourceMeter
 from gammamesh.model.decision import Verdict

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from gammamesh.engine.monitor import RegionMonitor, calibrate_region
+from gammamesh.engine import RegionMonitor, calibrate_region
 from gammamesh.model.config import Config
 from gammamesh.model.decision import Verdict
 from gammamesh.model.reading import MAX_COUNT, NO_READING

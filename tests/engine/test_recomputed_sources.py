@@ -6,7 +6,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gammamesh.desk.audit.verification import list_source_mismatches
-from gammamesh.engine.audit import recompute_sources
+from gammamesh.engine import recompute_sources
 from gammamesh.model.citations import attach_citations, find_citation
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite
 

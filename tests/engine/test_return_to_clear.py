@@ -4,9 +4,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from gammamesh.engine import CellClass
 from gammamesh.engine.baselines import build_baseline
 from gammamesh.engine.changes import Change, ChangeKind
-from gammamesh.engine.coverage import CellClass, CellTable
+from gammamesh.engine.coverage import CellTable
 from gammamesh.engine.excesses import ExcessTest
 from gammamesh.engine.long_term_baseline import LongTermBaseline
 from gammamesh.model.decision import Verdict

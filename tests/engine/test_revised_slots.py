@@ -2,9 +2,9 @@
 
 from msgspec.structs import replace
 
+from gammamesh.engine import Geometry
 from gammamesh.engine.association import Ownership
 from gammamesh.engine.evidence import convert_to_source
-from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.state import build_empty_state
 from tests.engine.synthetic import CONFIG
 from tests.engine.test_lifecycle import LAYOUT, ScriptedReplica, build_estimate

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from gammamesh.engine.monitor import RegionMonitor
+from gammamesh.engine import RegionMonitor
 from gammamesh.engine.state_codec import decode_state
 from gammamesh.model.decision import Verdict
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite, build_layout, restart_monitor

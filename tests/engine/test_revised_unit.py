@@ -5,7 +5,7 @@ import math
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.engine.monitor import RegionMonitor
+from gammamesh.engine import RegionMonitor
 from gammamesh.model.decision import Verdict
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite, build_layout, list_incidents
 from tests.engine.test_acceptances import accept_source

@@ -6,7 +6,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.engine.monitor import RegionMonitor, calibrate_region, load_state
+from gammamesh.engine import RegionMonitor, calibrate_region
+from gammamesh.engine.monitor import load_state
 from gammamesh.engine.smoother import REFERENCE
 from gammamesh.model.decision import Reason, Verdict
 from tests.engine.synthetic import (

@@ -3,8 +3,7 @@
 import numpy as np
 import pytest
 
-from gammamesh.engine import screen
-from gammamesh.engine.geometry import Geometry
+from gammamesh.engine import Geometry, screen
 from tests.engine.synthetic import CONFIG, build_layout
 
 

@@ -5,9 +5,9 @@ import math
 import numpy as np
 import pytest
 
+from gammamesh.engine import Geometry
 from gammamesh.engine.fit import Estimate, Measurement
 from gammamesh.engine.fringe import fit_fringe
-from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.groups import select_group
 from gammamesh.model.decision import EndReason
 from gammamesh.model.reading import NO_READING

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.engine.monitor import RegionMonitor, calibrate_region
+from gammamesh.engine import RegionMonitor, calibrate_region
 from gammamesh.model.decision import Acceptance, Verdict
 from gammamesh.model.neighbor_context import NeighborContext
 from gammamesh.model.reading import NO_READING

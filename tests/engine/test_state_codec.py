@@ -5,9 +5,8 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from gammamesh.engine import smoother
+from gammamesh.engine import Geometry, smoother
 from gammamesh.engine.background import calibrate_background
-from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.state import build_empty_state
 from gammamesh.engine.state_codec import decode_state, encode_state
 from gammamesh.model.errors import ProtocolError

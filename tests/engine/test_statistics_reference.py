@@ -5,12 +5,10 @@ import pytest
 from msgspec.structs import replace
 from scipy import stats
 
-from gammamesh.engine import hypotheses, smoother
+from gammamesh.engine import CellClass, Geometry, compute_coverage, hypotheses, smoother
 from gammamesh.engine.apollonius import intersect_circles
 from gammamesh.engine.contrast import Marginal, _marginalize
-from gammamesh.engine.coverage import CellClass, compute_coverage
 from gammamesh.engine.field import FieldModel
-from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.hypotheses import compute_log_density
 from gammamesh.engine.thresholds import compute_thresholds
 from tests.engine.synthetic import CONFIG, build_layout

@@ -5,8 +5,8 @@ import math
 import pytest
 from msgspec.structs import replace
 
+from gammamesh.engine import RegionMonitor
 from gammamesh.engine.changes import Change, ChangeKind
-from gammamesh.engine.monitor import RegionMonitor
 from gammamesh.engine.reviewer import Reviewer
 from gammamesh.model.decision import Cause, Reason, Verdict
 from gammamesh.model.status import DetectorFault

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.engine.monitor import RegionMonitor, calibrate_region, transfer_state
+from gammamesh.engine import RegionMonitor, calibrate_region, transfer_state
 from gammamesh.model.config import Config
 from gammamesh.model.decision import Verdict
 from gammamesh.planning.topology.regions import plan_regions

@@ -3,9 +3,8 @@
 import numpy as np
 import pytest
 
-from gammamesh.engine import smoother
+from gammamesh.engine import Geometry, smoother
 from gammamesh.engine.changes import Change, ChangeKind
-from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.hypotheses import IMPOSSIBLE
 from gammamesh.engine.uncovering import Levels, Uncovering, find_open_levels
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite, build_layout, list_incidents

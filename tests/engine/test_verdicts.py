@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.engine.monitor import CALIBRATION_S, RegionMonitor
+from gammamesh.engine import CALIBRATION_S, RegionMonitor
 from gammamesh.model.checksum import compute_evidence_checksum
 from gammamesh.model.decision import Reason, Verdict
 from gammamesh.model.reading import MAX_COUNT, NO_READING

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.engine.monitor import RegionMonitor
+from gammamesh.engine import RegionMonitor
 from gammamesh.model.decision import Acceptance, Cause, Reason, Verdict
 from gammamesh.model.reading import NO_READING
 from tests.engine.synthetic import (

@@ -6,11 +6,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.engine import smoother
+from gammamesh.engine import CellClass, Geometry, compute_coverage, smoother
 from gammamesh.engine.arrays import NEVER_S
 from gammamesh.engine.changes import Change, ChangeKind
-from gammamesh.engine.coverage import CellClass, compute_coverage
-from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.state import Quarantine, build_empty_state
 from gammamesh.engine.yards import MARGIN_NATS, OPEN_GROUND_NATS, Yards
 from gammamesh.model.decision import Verdict

@@ -8,9 +8,9 @@ import math
 import numpy as np
 import pytest
 
-from gammamesh.engine.offline import OfflineNetwork, calibrate_regions
 from gammamesh.model.config import Config
 from gammamesh.planning.topology.regions import plan_regions
+from gammamesh.replay.network import OfflineNetwork, calibrate_regions
 from tests.engine.synthetic import get_standing_decision, list_incidents
 from tests.planning.sites import build_site
 

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.engine.monitor import RegionMonitor
+from gammamesh.engine import RegionMonitor
 from gammamesh.evaluation.simulation.measurements import start_cluster
 from gammamesh.model.decision import Acceptance
 from gammamesh.region.store import SEGMENT_ENTRY_COUNT

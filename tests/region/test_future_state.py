@@ -2,7 +2,7 @@
 
 import pytest
 
-from gammamesh.engine.background import redate_state
+from gammamesh.engine import redate_state
 from gammamesh.evaluation.simulation import cluster as cluster_module
 from gammamesh.evaluation.simulation.site import START_S, SiteSpec, prepare_site
 from gammamesh.model.config.radio import RadioConfig

@@ -4,7 +4,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from gammamesh.engine.monitor import RegionMonitor
+from gammamesh.engine import RegionMonitor
 from gammamesh.evaluation.simulation.cluster import Cluster
 from gammamesh.model.config.radio import RadioConfig
 from gammamesh.model.reading import LogPosition

@@ -10,9 +10,8 @@ from msgspec.structs import replace
 
 from gammamesh.desk.audit.evidence import Evidence
 from gammamesh.desk.audit.verification import verify_readings
+from gammamesh.engine import Geometry, restate_decision
 from gammamesh.engine.evidence import CitedReadings, build_citation
-from gammamesh.engine.geometry import Geometry
-from gammamesh.engine.publisher import restate_decision
 from gammamesh.evaluation.simulation.measurements import start_cluster
 from gammamesh.model.citations import attach_citations, resolve_citations
 from gammamesh.model.decision import Reason

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.engine.monitor import RegionMonitor
+from gammamesh.engine import RegionMonitor
 from gammamesh.engine.publisher import Publisher
 from gammamesh.evaluation.simulation.measurements import (
     find_alarm_delay_s,

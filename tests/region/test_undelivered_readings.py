@@ -5,7 +5,7 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.engine.readings import PAGE_S
+from gammamesh.engine import PAGE_S
 from gammamesh.evaluation.simulation.measurements import (
     draw_source,
     is_acknowledged_through,

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from gammamesh.cli.main import build_application
-from gammamesh.engine.monitor import RegionMonitor
+from gammamesh.engine import RegionMonitor
 from gammamesh.model.errors import InputError
 from gammamesh.model.status import DetectorFault
 

@@ -16,12 +16,12 @@ from typer.testing import CliRunner
 from gammamesh.cli.main import build_application
 from gammamesh.consensus.limits import LOG_GAP_TERM_JUMP
 from gammamesh.consensus.types import Entry, Write
-from gammamesh.engine.offline import OfflineNetwork, calibrate_regions
 from gammamesh.model.decision import Verdict
 from gammamesh.model.errors import InputError
 from gammamesh.planning.deployment.master import read_master
 from gammamesh.planning.files.site_file import read_site, write_site
 from gammamesh.region.store import RegionWrite
+from gammamesh.replay.network import OfflineNetwork, calibrate_regions
 from gammamesh.simulator.ground_truth.scenario import Scenario, SourceTruth
 from gammamesh.simulator.ground_truth.world import World
 from gammamesh.storage.archive_writer import ArchiveWriter

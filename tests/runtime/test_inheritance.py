@@ -4,7 +4,7 @@ from contextlib import closing
 
 import pytest
 
-from gammamesh.engine.monitor import RegionMonitor, transfer_state
+from gammamesh.engine import RegionMonitor, transfer_state
 from gammamesh.model.config import Config
 from gammamesh.model.decision import Acceptance, Verdict
 from gammamesh.model.errors import InputError

@@ -19,7 +19,7 @@ from gammamesh.cli.desk_access import (
 from gammamesh.desk.audit.evidence import Evidence
 from gammamesh.desk.audit.files import NodeFiles
 from gammamesh.desk.audit.verification import AuditReport, compare_sources, verify_readings
-from gammamesh.engine.audit import LEAD_S
+from gammamesh.engine import LEAD_S
 from gammamesh.model.errors import InputError
 from gammamesh.planning.deployment.plan_files import read_calibration, read_desk_plan
 from gammamesh.region.archive import read_last_time_s

@@ -14,9 +14,7 @@ from numpy.typing import NDArray
 from gammamesh.cli import inputs
 from gammamesh.desk.geography import Geography
 from gammamesh.desk.site_map import Outline, read_outlines
-from gammamesh.engine.calibration_peaks import CalibrationPeak, merge_peaks
-from gammamesh.engine.counters.calibration import clean_calibration
-from gammamesh.engine.geometry import Geometry
+from gammamesh.engine import CalibrationPeak, Geometry, clean_calibration, merge_peaks
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.errors import InputError
 from gammamesh.model.site import RegionLayout

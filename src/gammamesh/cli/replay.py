@@ -13,13 +13,13 @@ from rich.progress import Progress
 
 from gammamesh.cli import inputs
 from gammamesh.desk.geography import Geography
-from gammamesh.engine.monitor import calibrate_region
-from gammamesh.engine.offline import CHUNK_S, OfflineNetwork
+from gammamesh.engine import CHUNK_S, calibrate_region
 from gammamesh.model.errors import InputError
 from gammamesh.model.record import build_decision_record
 from gammamesh.model.site import RegionLayout
 from gammamesh.planning.files.config_file import read_config
 from gammamesh.planning.topology.regions import list_unreachable_ids, plan_regions
+from gammamesh.replay.network import OfflineNetwork
 from gammamesh.report.conditions import ConditionLog
 from gammamesh.report.summary import ReplaySummary
 from gammamesh.report.text import list_summary_lines

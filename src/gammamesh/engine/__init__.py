@@ -1,1 +1,70 @@
-"""Turns a region's counts into its decisions."""
+"""Turns a region's counts into its decisions.
+
+Other packages import the engine only from this module; import-linter enforces that. A name is
+loaded at its first use, so a process loads only the modules, and Numba kernels, that it needs.
+To export a name, add it to the imports for the type checker and to `_EXPORTS`.
+"""
+
+# ruff: noqa: F401
+
+import importlib
+from typing import TYPE_CHECKING
+
+_EXPORTS = {
+    "arrays": ("Counts", "Floats", "Indexes"),
+    "audit": ("LEAD_S", "Recomputation", "find_group_onset_s", "recompute_sources"),
+    "background": ("CALIBRATION_S", "redate_state"),
+    "calibration_merging": ("merge_calibrations",),
+    "calibration_peaks": ("CalibrationPeak", "find_calibration_peaks", "merge_peaks"),
+    "cell_classes": ("SILENCE_S",),
+    "counters.blocks": ("Block", "judge_blocks"),
+    "counters.calibration": ("clean_calibration",),
+    "counters.codes": ("CATCH_UP", "COPIED", "USED", "Codes"),
+    "counters.copies": ("find_cycles",),
+    "counters.diagnosis": ("Finding", "is_beside_source", "list_findings"),
+    "coverage": ("CellClass", "Coverage", "compute_coverage"),
+    "evidence": ("ESTIMATE_WINDOW_S",),
+    "geometry": ("Geometry",),
+    "monitor": ("RegionMonitor", "calibrate_region", "transfer_state"),
+    "offline": ("CHUNK_S", "find_sources", "read_levels", "trace_background"),
+    "publisher": ("mark_outage", "restate_decision"),
+    "quarantine": ("LISTED_S",),
+    "readings": ("PAGE_S",),
+    "succession": ("MAX_CORRECTION_M",),
+    "warmup": ("compile_kernels",),
+}
+"""The exported names of each module."""
+
+if TYPE_CHECKING:
+    from gammamesh.engine.arrays import Counts, Floats, Indexes
+    from gammamesh.engine.audit import LEAD_S, Recomputation, find_group_onset_s, recompute_sources
+    from gammamesh.engine.background import CALIBRATION_S, redate_state
+    from gammamesh.engine.calibration_merging import merge_calibrations
+    from gammamesh.engine.calibration_peaks import (
+        CalibrationPeak,
+        find_calibration_peaks,
+        merge_peaks,
+    )
+    from gammamesh.engine.cell_classes import SILENCE_S
+    from gammamesh.engine.counters.blocks import Block, judge_blocks
+    from gammamesh.engine.counters.calibration import clean_calibration
+    from gammamesh.engine.counters.codes import CATCH_UP, COPIED, USED, Codes
+    from gammamesh.engine.counters.copies import find_cycles
+    from gammamesh.engine.counters.diagnosis import Finding, is_beside_source, list_findings
+    from gammamesh.engine.coverage import CellClass, Coverage, compute_coverage
+    from gammamesh.engine.evidence import ESTIMATE_WINDOW_S
+    from gammamesh.engine.geometry import Geometry
+    from gammamesh.engine.monitor import RegionMonitor, calibrate_region, transfer_state
+    from gammamesh.engine.offline import CHUNK_S, find_sources, read_levels, trace_background
+    from gammamesh.engine.publisher import mark_outage, restate_decision
+    from gammamesh.engine.quarantine import LISTED_S
+    from gammamesh.engine.readings import PAGE_S
+    from gammamesh.engine.succession import MAX_CORRECTION_M
+    from gammamesh.engine.warmup import compile_kernels
+else:
+
+    def __getattr__(name: str) -> object:
+        for module, names in _EXPORTS.items():
+            if name in names:
+                return getattr(importlib.import_module(f"{__name__}.{module}"), name)
+        raise AttributeError(f"module {__name__!r} has no attribute {name!r}")

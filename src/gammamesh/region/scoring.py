@@ -20,9 +20,7 @@ from typing import NamedTuple, Protocol
 import numpy as np
 from msgspec.structs import replace
 
-from gammamesh.engine.background import redate_state
-from gammamesh.engine.monitor import RegionMonitor
-from gammamesh.engine.publisher import mark_outage, restate_decision
+from gammamesh.engine import RegionMonitor, mark_outage, redate_state, restate_decision
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.decision import Acceptance, Cause, Decision, Reason, Source, Verdict
 from gammamesh.model.neighbor_context import NeighborContext

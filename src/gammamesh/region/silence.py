@@ -5,7 +5,7 @@ The engine tests that only at the end of each page, and only a leader's engine i
 
 import numpy as np
 
-from gammamesh.engine.cell_classes import SILENCE_S
+from gammamesh.engine import SILENCE_S
 from gammamesh.model.reading import NO_READING
 from gammamesh.model.site import RegionLayout
 from gammamesh.protocol.codec.packed import TIME_BITS, TIME_MASK, PackedReadings

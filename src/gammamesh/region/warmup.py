@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from gammamesh.engine import warmup as engine_warmup
+from gammamesh import engine
 from gammamesh.protocol.codec.packed import extend_span, map_slots, pack_readings
 from gammamesh.protocol.codec.reading_codec import decode_block, encode_block
 from gammamesh.region.ledger import Ledger
@@ -15,7 +15,7 @@ def compile_kernels() -> None:
 
 
 def compile_engine_kernels() -> None:
-    engine_warmup.compile_kernels()
+    engine.compile_kernels()
 
 
 def compile_log_kernels() -> None:

@@ -7,7 +7,7 @@ from typing import Literal, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from gammamesh.engine.quarantine import LISTED_S
+from gammamesh.engine import LISTED_S
 from gammamesh.model.site import DetectorSpec, RegionLayout
 from gammamesh.model.status import DetectorFault, EngineHealth
 from gammamesh.planning.files.counts.count_log import DroppedReadings, LoggedFault

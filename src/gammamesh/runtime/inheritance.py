@@ -9,7 +9,7 @@ from pathlib import Path
 
 from msgspec import structs
 
-from gammamesh.engine.monitor import transfer_state
+from gammamesh.engine import transfer_state
 from gammamesh.model.decision import Decision
 from gammamesh.model.errors import InputError
 from gammamesh.planning.deployment.master import MasterPlan

@@ -17,13 +17,16 @@ import numpy as np
 from msgspec import structs
 from numpy.typing import NDArray
 
-from gammamesh.engine.calibration_merging import merge_calibrations
-from gammamesh.engine.calibration_peaks import CalibrationPeak, find_calibration_peaks, merge_peaks
-from gammamesh.engine.geometry import Geometry
-from gammamesh.engine.monitor import calibrate_region
-from gammamesh.engine.offline import find_sources
-from gammamesh.engine.smoother import REFERENCE
-from gammamesh.engine.state_codec import decode_state
+from gammamesh.engine import (
+    CalibrationPeak,
+    Geometry,
+    calibrate_region,
+    find_calibration_peaks,
+    find_sources,
+    merge_calibrations,
+    merge_peaks,
+    read_levels,
+)
 from gammamesh.model.config import Config
 from gammamesh.model.decision import Source
 from gammamesh.model.errors import InputError
@@ -143,9 +146,8 @@ def calibrate_cluster(
         if (earlier := read_calibration(directory, layout.region)) is not None:
             state = merge_calibrations(layout, earlier, state)
         write_calibration(directory, layout.region, state)
-        levels_cps = decode_state(state).prior[REFERENCE]
         peaks = find_calibration_peaks(
-            Geometry(layout, config), levels_cps, config.target_strength_cps
+            Geometry(layout, config), read_levels(state), config.target_strength_cps
         )
         return peaks, find_sources(layout, config, counts) if should_find_arrivals else []
 

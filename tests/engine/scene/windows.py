@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from gammamesh.engine.geometry import Geometry
+from gammamesh.engine import Geometry
 from gammamesh.engine.scene.detectors import Background, Detectors
 from gammamesh.engine.scene.priors import build_priors
 from gammamesh.engine.scene.time_axis import TimeAxis

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.engine.coverage import CellClass
+from gammamesh.engine import CellClass
 from gammamesh.evaluation.composed import false_alarms, invariants, measurements
 from gammamesh.evaluation.composed.results import Findings
 from gammamesh.evaluation.composed.runner import Trace

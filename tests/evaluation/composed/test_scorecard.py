@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from gammamesh.evaluation.composed.campaigns import CAMPAIGNS, compose_scenario
-from gammamesh.evaluation.composed.engines import PACKAGE_DIRECTORY, locate_engine
+from gammamesh.evaluation.composed.engines import PACKAGE_DIRECTORY, locate_engine, start_workers
 from gammamesh.evaluation.composed.report import Comparison, format_report
 from gammamesh.evaluation.composed.results import Findings, SeedResult, read_results
 from gammamesh.evaluation.composed.scorecard import (
@@ -107,7 +107,7 @@ def test_reference_runs_its_own_engine_once_and_a_run_resumes(tmp_path):
     package = checkout / "src/gammamesh"
     ignore = shutil.ignore_patterns("evaluation", "simulator", "desk")
     shutil.copytree(PACKAGE_DIRECTORY, package, ignore=ignore)
-    with (package / "engine/offline.py").open("a") as file:
+    with (package / "replay/network.py").open("a") as file:
         file.write("\ncalibrate_regions = None\n")
     jobs = plan_jobs({"strong": 4}, 0)[:1]
 
@@ -143,3 +143,22 @@ def test_moving_sources_span_their_speeds():
     speeds_m_s = [math.dist(e.origin_m, e.position_m) / e.travel_s for e in emitters]
     assert 0.49 < min(speeds_m_s) < 0.7
     assert 10 < max(speeds_m_s) < 12.2
+
+
+def test_reference_without_the_engine_interface_gets_its_import_paths(tmp_path):
+    modules = {
+        "__init__": "",
+        "coverage": "CellClass = 1",
+        "monitor": "RegionMonitor = 2",
+        "offline": "OfflineNetwork = 3",
+    }
+    (tmp_path / "engine").mkdir()
+    for name, source in modules.items():
+        (tmp_path / f"engine/{name}.py").write_text(source)
+    program = (
+        "from gammamesh.engine import CellClass, RegionMonitor\n"
+        "from gammamesh.replay.network import OfflineNetwork\n"
+        "assert (CellClass, RegionMonitor, OfflineNetwork) == (1, 2, 3)"
+    )
+    with start_workers(tmp_path, 1) as workers:
+        workers.submit(exec, program, {}).result()

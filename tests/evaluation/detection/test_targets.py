@@ -9,7 +9,7 @@ from typing import Any
 
 import pytest
 
-from gammamesh.engine.coverage import CellClass
+from gammamesh.engine import CellClass
 from gammamesh.evaluation.detection.statistics import (
     Share,
     compute_quantile,

@@ -6,7 +6,7 @@ import pytest
 from gammamesh.consensus.node import RaftNode
 from gammamesh.consensus.recovery import Recovery
 from gammamesh.desk.link.status import StatusTracker
-from gammamesh.engine.monitor import RegionMonitor
+from gammamesh.engine import RegionMonitor
 from gammamesh.evaluation.history.checker import check_history
 from gammamesh.protocol.link.host import TICKS_PER_S
 from gammamesh.region.ledger import Ledger

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from gammamesh.engine.cell_classes import SILENCE_S
+from gammamesh.engine import SILENCE_S
 from gammamesh.model.address import is_detector
 from gammamesh.model.config.radio import RadioConfig
 from gammamesh.model.reading import LOG_START, MAX_COUNT

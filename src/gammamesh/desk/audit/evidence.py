@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from msgspec import Struct, structs
 
-from gammamesh.engine.audit import find_group_onset_s
+from gammamesh.engine import find_group_onset_s
 from gammamesh.model.citations import list_citations, list_cited_intervals
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.decision import Decision, Source

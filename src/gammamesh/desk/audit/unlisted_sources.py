@@ -7,8 +7,7 @@ from collections.abc import Awaitable, Callable
 from msgspec.structs import replace
 
 from gammamesh.desk.audit.evidence import Evidence
-from gammamesh.engine.audit import LEAD_S, find_group_onset_s
-from gammamesh.engine.evidence import ESTIMATE_WINDOW_S
+from gammamesh.engine import ESTIMATE_WINDOW_S, LEAD_S, find_group_onset_s
 from gammamesh.model.decision import Decision, EndReason, Source
 
 LogReader = Callable[[int, int], Awaitable[Decision | None]]

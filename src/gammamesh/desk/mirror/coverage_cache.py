@@ -63,7 +63,7 @@ class CoverageCache:
         return await asyncio.shield(self._grids[region][1])
 
     def _compute_grid(self, layout: RegionLayout, conditions: Conditions) -> CoverageGrid:
-        from gammamesh.engine.coverage import CellClass, compute_coverage
+        from gammamesh.engine import CellClass, compute_coverage
 
         live = np.array([not detector.retired for detector in layout.detectors], dtype=np.bool_)
         live[list(conditions.excluded_slots)] = False

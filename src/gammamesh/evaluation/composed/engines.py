@@ -4,6 +4,7 @@ This module imports nothing from the engine, because a worker loads it before `s
 """
 
 import hashlib
+import importlib
 import io
 import multiprocessing
 import subprocess
@@ -22,7 +23,7 @@ from gammamesh.model.errors import InputError
 PACKAGE_DIRECTORY = Path(gammamesh.__file__).parent
 HARNESS_PACKAGES = ("gammamesh.evaluation", "gammamesh.simulator")
 HARNESS_DIRECTORIES = ("evaluation/composed", "simulator/composed", "simulator/ground_truth")
-ENGINE_DIRECTORIES = ("engine", "model", "planning/topology", "protocol", "region")
+ENGINE_DIRECTORIES = ("engine", "model", "planning/topology", "protocol", "region", "replay")
 REPORTING_FILES = ("gates.py", "report.py", "scorecard.py", "summary.py")
 """The harness's files that cannot change a seed's result."""
 
@@ -66,6 +67,17 @@ def select_engine(package_directory: Path) -> None:
         if name.startswith("gammamesh.") and name not in HARNESS_PACKAGES:
             del sys.modules[name]
     gammamesh.__path__[:] = [str(package_directory)]
+    if not (package_directory / "replay").is_dir():
+        _alias_released_modules()
+
+
+def _alias_released_modules() -> None:
+    """Give an engine of 0.4.0 or earlier the import paths that the harness uses."""
+    interface = vars(importlib.import_module("gammamesh.engine"))
+    for name in ("coverage", "monitor"):
+        module = importlib.import_module(f"gammamesh.engine.{name}")
+        interface.update(item for item in vars(module).items() if not item[0].startswith("_"))
+    sys.modules["gammamesh.replay.network"] = importlib.import_module("gammamesh.engine.offline")
 
 
 def _list_sources(package_directory: Path, names: Iterable[str]) -> list[Path]:

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from gammamesh.engine.coverage import CellClass
+from gammamesh.engine import CellClass
 from gammamesh.evaluation.composed.invariants import describe_emitter
 from gammamesh.evaluation.composed.results import Findings
 from gammamesh.evaluation.composed.timeline import Timeline

@@ -7,7 +7,7 @@ from itertools import pairwise, product
 import numpy as np
 from msgspec.structs import replace
 
-from gammamesh.engine.monitor import RegionMonitor
+from gammamesh.engine import RegionMonitor
 from gammamesh.evaluation.composed.delivery import HALO_RETENTION_S, Delivery
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.decision import Acceptance, Decision, Source

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.cluster.hierarchy import DisjointSet
 
-from gammamesh.engine.coverage import CellClass
+from gammamesh.engine import CellClass
 from gammamesh.evaluation.composed.runner import Trace
 from gammamesh.model.decision import Source, Verdict
 from gammamesh.simulator.composed.composer import find_region

@@ -1,11 +1,11 @@
 """Runs the production engine on a scenario."""
 
-from gammamesh.engine.monitor import RegionMonitor
-from gammamesh.engine.offline import OfflineNetwork, calibrate_regions
+from gammamesh.engine import RegionMonitor
 from gammamesh.evaluation.detection.city import City
 from gammamesh.evaluation.detection.history import History
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.site import RegionLayout
+from gammamesh.replay.network import OfflineNetwork, calibrate_regions
 from gammamesh.simulator.ground_truth.scenario import Scenario
 
 _BLOCK_S = 3600

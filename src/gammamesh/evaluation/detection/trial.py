@@ -3,7 +3,7 @@
 import numpy as np
 from msgspec import Struct
 
-from gammamesh.engine.coverage import CellClass
+from gammamesh.engine import CellClass
 from gammamesh.evaluation.detection.city import surround_position
 from gammamesh.evaluation.detection.history import MATCH_DISTANCE_M, History, measure_error
 from gammamesh.evaluation.detection.methods.oracle import LocalOracle

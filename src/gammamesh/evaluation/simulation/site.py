@@ -4,7 +4,7 @@ from functools import cache
 from random import Random
 from typing import NamedTuple
 
-from gammamesh.engine.monitor import calibrate_region
+from gammamesh.engine import calibrate_region
 from gammamesh.model.config import Config
 from gammamesh.model.config.planner import PlannerConfig
 from gammamesh.model.site import Site

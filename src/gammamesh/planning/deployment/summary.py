@@ -7,7 +7,7 @@ from collections.abc import Iterator, Sequence
 from msgspec import structs
 from scipy.spatial.distance import pdist
 
-from gammamesh.engine.calibration_peaks import CalibrationPeak
+from gammamesh.engine import CalibrationPeak
 from gammamesh.model.config import Config
 from gammamesh.model.decision import Source
 from gammamesh.planning.deployment.master import MasterPlan

@@ -9,7 +9,7 @@ from matplotlib.colors import BoundaryNorm, ListedColormap
 from matplotlib.figure import Figure
 from numpy.typing import NDArray
 
-from gammamesh.engine.coverage import Coverage
+from gammamesh.engine import Coverage
 from gammamesh.model.errors import InputError
 from gammamesh.model.site import Bounds, RegionLayout, Site
 from gammamesh.planning.topology.coverage_survey import Suggestion

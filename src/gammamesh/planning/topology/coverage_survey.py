@@ -9,9 +9,15 @@ from numpy.typing import NDArray
 from scipy.ndimage import gaussian_filter
 from scipy.spatial import KDTree
 
-from gammamesh.engine.calibration_peaks import CalibrationPeak, find_calibration_peaks, merge_peaks
-from gammamesh.engine.coverage import CellClass, Coverage, compute_coverage
-from gammamesh.engine.geometry import Geometry
+from gammamesh.engine import (
+    CalibrationPeak,
+    CellClass,
+    Coverage,
+    Geometry,
+    compute_coverage,
+    find_calibration_peaks,
+    merge_peaks,
+)
 from gammamesh.model.config import Config
 from gammamesh.model.site import Bounds, DetectorSpec, RegionLayout
 from gammamesh.planning.topology.geometry import Points, get_points, measure_rectangle_distances

@@ -11,7 +11,7 @@ import numpy as np
 from msgspec import structs
 from scipy.spatial import KDTree
 
-from gammamesh.engine.succession import MAX_CORRECTION_M
+from gammamesh.engine import MAX_CORRECTION_M
 from gammamesh.model.config import Config
 from gammamesh.model.errors import InputError
 from gammamesh.model.site import DetectorSpec, RegionLayout, Site

@@ -4,7 +4,7 @@ import itertools
 
 import numpy as np
 
-from gammamesh.engine.offline import trace_background
+from gammamesh.engine import trace_background
 from gammamesh.evaluation.detection.city import expand_bounds
 from gammamesh.evaluation.detection.methods.backgrounds import MOVING_AVERAGES, WARM_UP_S
 from gammamesh.evaluation.detection.methods.practical import METHOD_NAMES, PracticalMethods

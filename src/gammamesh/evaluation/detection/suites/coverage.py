@@ -3,7 +3,7 @@
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gammamesh.engine.coverage import CellClass
+from gammamesh.engine import CellClass
 from gammamesh.evaluation.detection.methods.oracle import LocalOracle
 from gammamesh.evaluation.detection.placement import Conditions, draw_trials
 from gammamesh.evaluation.detection.report import Check, Report, Table

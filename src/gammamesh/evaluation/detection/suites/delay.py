@@ -3,7 +3,7 @@
 import itertools
 from collections.abc import Callable, Sequence
 
-from gammamesh.engine.coverage import CellClass
+from gammamesh.engine import CellClass
 from gammamesh.evaluation.detection.placement import Conditions
 from gammamesh.evaluation.detection.report import Check, Report, Table, build_delay_plot
 from gammamesh.evaluation.detection.statistics import (

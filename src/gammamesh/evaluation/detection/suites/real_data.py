@@ -10,7 +10,6 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gammamesh.engine.offline import OfflineNetwork, calibrate_regions
 from gammamesh.evaluation.detection.city import get_city
 from gammamesh.evaluation.detection.history import History
 from gammamesh.evaluation.detection.placement import draw_seed
@@ -23,6 +22,7 @@ from gammamesh.evaluation.detection.suites.false_alarms import Watch
 from gammamesh.planning.files.count_file import read_counts
 from gammamesh.planning.files.site_file import read_site
 from gammamesh.planning.topology.regions import plan_regions
+from gammamesh.replay.network import OfflineNetwork, calibrate_regions
 from gammamesh.simulator.ground_truth.scenario import RainSeries, Scenario
 
 OUTDOOR_CALIBRATION_S = 30

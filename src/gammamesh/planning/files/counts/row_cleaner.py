@@ -9,11 +9,20 @@ from collections.abc import Iterator
 import numpy as np
 from numpy.typing import NDArray
 
-from gammamesh.engine.arrays import Counts, Floats
-from gammamesh.engine.counters.blocks import Block, judge_blocks
-from gammamesh.engine.counters.codes import CATCH_UP, COPIED, USED, Codes
-from gammamesh.engine.counters.copies import find_cycles
-from gammamesh.engine.counters.diagnosis import Finding, is_beside_source, list_findings
+from gammamesh.engine import (
+    CATCH_UP,
+    COPIED,
+    USED,
+    Block,
+    Codes,
+    Counts,
+    Finding,
+    Floats,
+    find_cycles,
+    is_beside_source,
+    judge_blocks,
+    list_findings,
+)
 from gammamesh.model.reading import MAX_COUNT, NO_READING
 from gammamesh.model.signature import HEALTHY
 from gammamesh.model.site import Site

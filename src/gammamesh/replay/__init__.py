@@ -1,0 +1,1 @@
+"""Scores logged counts of a whole site without a cluster."""
