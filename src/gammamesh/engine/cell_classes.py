@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gammamesh.engine import smoother
-from gammamesh.engine.arrays import Flags, Floats, Singles, compile_kernel
+from gammamesh.engine.arrays import NEVER_S, Counts, Flags, Floats, Indexes, Singles, compile_kernel
 from gammamesh.engine.coverage import (
     DETECTION_MARGIN_SIGMAS,
     MAX_EXCLUDED_SHARE,
@@ -19,6 +19,7 @@ from gammamesh.engine.coverage import (
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.history import Fit, History
 from gammamesh.engine.parameters import PARAMETERS
+from gammamesh.engine.readings import join_pages
 from gammamesh.engine.state import EngineState
 from gammamesh.engine.yards import Yards
 from gammamesh.model.status import DetectorFault
@@ -70,6 +71,18 @@ def _compute_shares(delivery: Floats, is_live: Flags, is_outage: bool) -> tuple[
         # A detector that has returned is expected to stay.
         shares[_SLOW, slot] = 0 if is_missing[slot] else min(share + is_live_slot / 2, 1)
     return shares, is_missing
+
+
+@compile_kernel
+def _find_timeout_row(counts: Counts, first_row: int, timeouts_s: Indexes) -> int:
+    """Return the first row from `first_row` on that ends a slot's timeout, else `len(counts)`."""
+    silences_s = np.zeros(len(timeouts_s), np.int64)
+    for row in range(len(counts)):
+        for slot in range(len(timeouts_s)):
+            silences_s[slot] = (silences_s[slot] + 1) * (counts[row, slot] < 0)
+            if row >= first_row and silences_s[slot] >= timeouts_s[slot]:
+                return row
+    return len(counts)
 
 
 @compile_kernel
@@ -138,6 +151,8 @@ class CellClasses:
         self.predicted = self._classes = np.zeros(len(cells.points), np.uint8)
         self.deadlines_s = _DEADLINES_S[self.predicted]
         self.silent = np.zeros(geometry.slot_count, bool)
+        self._timeouts_s = np.full(geometry.slot_count, NEVER_S)
+        self._demotion = np.zeros((2, len(cells.points)), bool)
         self.is_half_silent, self.is_lost, self.lost_cell = False, True, 0
 
     def update(self, fit: Fit) -> None:
@@ -207,7 +222,24 @@ class CellClasses:
             is_paused &= find_live(MAX_PAUSE_S)
             delivery = np.maximum(delivery, is_paused * fit.measure_read_shares(PAUSE_WINDOW_S))
             is_live |= is_paused
+        timeouts_s = np.where(self.silent, MAX_PAUSE_S, SILENCE_S)
+        self._timeouts_s = np.where(geometry.own & is_live, timeouts_s, NEVER_S)
         return _compute_shares(delivery, is_live, silent_count > MAX_SILENT_COUNT)
+
+    def find_timeout_s(self, first_s: int, end_s: int) -> int:
+        """Return the first second from `first_s` on that outdates the classes, else `end_s`.
+
+        In that second, an own detector that `update` took for live has been silent for too long.
+        """
+        origin_s = min(max(first_s - MAX_PAUSE_S, self._state.raw_first_s), first_s)
+        pages, slot_count = self._history.store.pages, self._geometry.slot_count
+        counts = join_pages(pages.get, origin_s, end_s, end_s, slot_count)
+        return origin_s + _find_timeout_row(counts, first_s - origin_s, self._timeouts_s)
+
+    def revise(self, fit: Fit) -> None:
+        """Class the cells again within a page, whose unverified cells are those of `demote`."""
+        self.update(fit)
+        self.demote(*self._demotion)
 
     def find_open_deadlines(self, limits: Singles) -> Floats:
         """Return [2, bins]: the earliest deadline of an open cell, and of an untested one."""
@@ -225,6 +257,7 @@ class CellClasses:
         `is_marginal` adds to the cells that are marginal by their detectors. It does not apply to
         a cell that they cover in dry weather.
         """
+        self._demotion = np.array([is_unverified, is_marginal])
         is_covered, self._is_undemoted = self.predicted == CellClass.COVERED.value, False
         has_margin = self._is_dry_covered | (self._has_margin & ~(is_marginal & is_unverified))
         self.is_required = (is_covered | self._is_planned | has_margin) & (self.predicted > 0)
