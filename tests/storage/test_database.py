@@ -1,8 +1,11 @@
 import multiprocessing
 import os
 import re
+import shutil
 import signal
 import sqlite3
+import subprocess
+import sys
 from contextlib import closing, suppress
 from pathlib import Path
 from random import Random
@@ -325,6 +328,41 @@ def test_a_restored_backup_stays_incomplete_if_its_first_start_fails(tmp_path, m
         database.commit([RegionWrite(0, Write(2, None, []))])
     with closing(open_database(tmp_path)) as database:
         assert not database.get_store(0).load()[0].is_incomplete
+
+
+def test_a_read_only_error_keeps_the_lock_that_protects_the_wal(tmp_path):
+    read_script = (
+        "import sqlite3, sys; connection = sqlite3.connect(sys.argv[1]); "
+        "connection.execute('SELECT * FROM format').fetchall(); connection.close()"
+    )
+    with closing(open_database(tmp_path)) as database:
+        History(database).append_seconds(5)
+        database.file.writer.execute("PRAGMA query_only = ON")
+        with pytest.raises(StorageError, match="readonly"):
+            database.commit([RegionWrite(0, Write(2, None, []))])
+        subprocess.run([sys.executable, "-c", read_script, tmp_path / FILE_NAME], check=True)
+        assert (tmp_path / f"{FILE_NAME}-wal").exists()
+    assert not list(tmp_path.glob("*corrupt*"))
+
+
+@pytest.mark.parametrize(
+    ("free_bytes", "expected_error"), [(2**30, CorruptStorageError), (4096, DiskFullError)]
+)
+def test_damage_that_is_reported_as_a_full_disk_is_set_aside_if_space_is_free(
+    tmp_path, monkeypatch, free_bytes, expected_error
+):
+    usage = shutil.disk_usage(tmp_path)._replace(free=free_bytes)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
+    with closing(open_database(tmp_path)) as database:
+        history = History(database, slot_count=40)
+        database.file.writer.executescript(
+            "CREATE TABLE orphan (value); PRAGMA writable_schema = ON; "
+            "DELETE FROM sqlite_master WHERE name = 'orphan'; PRAGMA max_page_count = 1"
+        )
+        with pytest.raises(expected_error, match="full"):
+            history.append_seconds(200)
+    is_set_aside = (tmp_path / f"{FILE_NAME}.corrupt-1").exists()
+    assert is_set_aside == (expected_error is CorruptStorageError)
 
 
 def test_a_file_with_a_damaged_write_version_is_set_aside(tmp_path):

@@ -23,7 +23,9 @@ CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
 STATEMENT_CODES = (sqlite3.SQLITE_ERROR, sqlite3.SQLITE_CONSTRAINT, sqlite3.SQLITE_TOOBIG)
 """A damaged schema, index or row gives these, but so does a statement that this SQLite rejects."""
 
-WRITE_VERSION_OFFSET = 18
+WRITE_VERSION_OFFSET, MAX_WRITE_VERSION = 18, 2
+MIN_FREE_BYTES = 2**26
+"""More than any transaction needs. SQLite 3.30 reports one kind of damage as a full disk."""
 
 FORMAT_SCHEMA = "CREATE TABLE format (version, identity, checksum);"
 PRAGMAS = """
@@ -91,7 +93,7 @@ class SqliteFile:
         self.path = path
         self.failure: StorageError | None = None
         self.is_restored = False
-        self._is_locked = False
+        self._is_locked = self._has_invalid_write_version = False
         self._uri = None if path is None else _build_read_only_uri(path)
         self._immutable_mtime_ns: int | None = None
         self._expected_schema = FORMAT_SCHEMA
@@ -114,6 +116,7 @@ class SqliteFile:
         with file.close_on_error():
             path.parent.mkdir(parents=True, exist_ok=True)
             file._lock(path)
+            file._has_invalid_write_version = _read_write_version(path) > MAX_WRITE_VERSION
             file.writer = file._connect(str(path))
             is_empty = not file.writer.execute("SELECT 1 FROM sqlite_master").fetchall()
             version = file_format.version if is_empty else file._check_format(file_format, identity)
@@ -209,20 +212,18 @@ class SqliteFile:
             return DiskFullError(message) if is_full else StorageError(message)
         code = get_error_code(error)
         if code == sqlite3.SQLITE_FULL:
-            return DiskFullError(message)
-        if code == sqlite3.SQLITE_READONLY and self._has_invalid_write_version():
+            is_damaged = self._has_free_space() and self._is_damaged()
+            return CorruptStorageError(message) if is_damaged else DiskFullError(message)
+        if code == sqlite3.SQLITE_READONLY and self._has_invalid_write_version:
             return CorruptStorageError(f"{message}: its write version is invalid")
         if code in CORRUPTION_CODES or (code in STATEMENT_CODES and self._is_damaged()):
             return CorruptStorageError(message)
         return StorageError(f"{message} (SQLite {sqlite3.sqlite_version})")
 
-    def _has_invalid_write_version(self) -> bool:
-        """SQLite reports that header byte just as it does a read-only file system."""
-        with suppress(OSError), open(self.path or os.devnull, "rb") as file:
-            return any(
-                version > 2
-                for version in file.read(WRITE_VERSION_OFFSET + 1)[WRITE_VERSION_OFFSET:]
-            )
+    def _has_free_space(self) -> bool:
+        """A full disk is retried every few seconds, and `_is_damaged` reads the whole file."""
+        with suppress(OSError):
+            return self.path is not None and shutil.disk_usage(self.path).free >= MIN_FREE_BYTES
         return False
 
     def _is_damaged(self) -> bool:
@@ -315,6 +316,17 @@ class SqliteFile:
                 Path(f"{path}{suffix}").rename(f"{target}{suffix}")
         sync_directory(path.parent)
         logging.getLogger(__name__).error("%s; set aside as %s", self.failure, target)
+
+
+def _read_write_version(path: Path) -> int:
+    """Return the header byte whose damage SQLite reports just as a read-only file system.
+
+    Call this before connecting: closing any descriptor of a file drops the process's POSIX locks.
+    """
+    with suppress(FileNotFoundError), path.open("rb") as file:
+        file.seek(WRITE_VERSION_OFFSET)
+        return int.from_bytes(file.read(1))
+    return 0
 
 
 def _build_read_only_uri(path: Path) -> str:
