@@ -1,4 +1,4 @@
-# A delayed first beacon confirms a slow clock (partly fixed)
+# A delayed first beacon confirms a slow clock
 
 **Found by** the independent tester of the core.
 
@@ -19,10 +19,15 @@ withheld or not, that is over 2 s ahead of its time. Of 1,200 simulated restarts
 | 5% | 9 | | 0 |
 | 30% | 261 | 186 | 46 |
 
-**No fix** if all of the first beacons are late: the detector then sees what one with a clock 1 s slow sees. Only a round trip bounds the
-delay, and a relayed one takes longer than the error.
+**Second fix.** I had concluded that nothing helps if all of the first beacons are late, because the detector then sees what one with a
+clock 1 s slow sees. But it need not tell the two apart: no delay puts a beacon ahead, so both clocks are slow by at least the lead.
+`read_time` now adds whole seconds from a lead of 0.5 s on, and `bad_clock` is a flag of its own that still needs 2 s. With beacons up to 2 s late,
+no first stamp is over 2 s off in 500 generated cases.
+
+My first version followed such a lead at any time. Right clocks then followed a node whose oscillator gained 2 or 5%, and 3 of the 6 tests of
+that fault failed. So the rule ends once the clock has agreed with the beacons. A right clock that starts while its node is 0.5 to 2 s ahead
+still takes the node's time.
 
 **Cost.** With a clock 0.5 to 1 s slow, the first readings leave after 5.8 s at the median, not 3.1 s. None is lost, and a right clock is unaffected.
 
-**Tests.** `test_a_delayed_first_beacon_*` and `test_a_beacon_that_is_ahead_*` in `tests/protocol/mesh/test_parts.py`. Two late beacons are an
-expected failure in `tests/known_issues/test_open_mesh.py`.
+**Tests.** `test_a_delayed_first_beacon_*` and `test_a_beacon_that_is_ahead_*` in `tests/protocol/mesh/test_parts.py`, and `tests/protocol/mesh/test_stamping.py`.

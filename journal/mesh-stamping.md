@@ -43,7 +43,7 @@ ended, and the stamp is the nearest second, kept while the error stays within 0.
 The guard first used the clock's current estimate. In 1 of 1,000 random runs (seed 1157), a beacon
 that was delayed by 1.8 s matched a clock that was 1.5 s slow, shortened the guard, and a second was
 stamped twice. The guard now waits for two beacons and uses the least delayed. That makes the failure
-need two such delays, not none: a beacon carries no bound on its own delay.
+need two such delays, not none. [bug-second-stamped-twice.md](bug-second-stamped-twice.md) widens the guard by a count for those.
 
 **A backlog passed for a step back.** Two fault runs on overloaded machines stored 18 and 17 readings more than 2 s
 from their true second, although every clock was right. Neither kept the beacons, so the cause is inferred. A

@@ -3,8 +3,6 @@
 import pytest
 
 from gammamesh.evaluation.simulation.records import InvariantError
-from gammamesh.protocol.codec.mesh_control import SlotAck
-from gammamesh.protocol.mesh.recorder import Recorder
 from tests.region.test_log_gap import inject_triple_fault, start_cluster
 from tests.region.test_region_time import allow_wrong_time, restart_nodes, set_clock_errors
 
@@ -58,18 +56,3 @@ def test_decisions_have_the_true_time_while_all_node_clocks_are_ahead():
     restart_nodes(cluster)
     cluster.run_for(40)
     assert cluster.checker.regions[0].decisions[-1].time_s <= cluster.time_s
-
-
-@expect_failure("a detector has no durable state, and a beacon does not show its own delay")
-def test_a_quick_restart_with_a_changed_clock_and_delayed_beacons_stamps_no_second_twice():
-    def stamp_counts(start_s, read_clock, beacon_delay_s):
-        recorder = Recorder(read_clock, None, False, start_s)
-        for _ in range(2):
-            recorder.observe_beacon(-beacon_delay_s, start_s)
-        recorder.apply_ack(SlotAck(0, start_s - 4), start_s)
-        for now in range(start_s + 1, start_s + 11):
-            recorder.record_count(30, now, now)
-        return set(recorder.times_s)
-
-    first_stamps = stamp_counts(100, lambda now: now + 1.9 * (now > 105), 0)
-    assert not first_stamps & stamp_counts(110, lambda now: now - 1.9, 1.9)

@@ -3,7 +3,12 @@
 from collections.abc import Callable
 
 MAX_CLOCK_ERROR_S = 2.0
-"""The detector's own clock is used as it is while it is this close to the beacons."""
+"""A clock that is further from the beacons is bad. No stamp is further from the log time."""
+MAX_BEACON_LEAD_S = 0.5
+"""A clock is corrected from this lead on, until it has once agreed with the beacons.
+
+The first beacons may all be delayed, so their lead is only a lower bound of the clock's error.
+"""
 MAX_CORRECTED_ERROR_S = 0.9
 BEACON_TOLERANCE_S = 1.0
 STEP_TOLERANCE_S = 0.5
@@ -20,14 +25,17 @@ class BeaconClock:
 
     `offset_s` is log time minus `now`, or None until a beacon is confirmed by the wall clock or
     by a later beacon. `time_correction_s` is the region's log time less site time, and
-    `correction_s` what must be added to the wall clock beyond that.
+    `correction_s` what must be added to the wall clock beyond that. `is_bad` says that the wall
+    clock is over MAX_CLOCK_ERROR_S off.
     """
 
     __slots__ = (
+        "_has_agreed",
         "_read_clock",
         "_step_offset_s",
         "_step_seen_at",
         "correction_s",
+        "is_bad",
         "offset_s",
         "time_correction_s",
     )
@@ -38,6 +46,7 @@ class BeaconClock:
         self._step_seen_at = 0.0
         self.offset_s: float | None = None
         self.correction_s = self.time_correction_s = 0
+        self.is_bad = self._has_agreed = False
 
     def observe_beacon(self, offset_s: float, now: float) -> None:
         """Take in a beacon that gives the region's time as `now + offset_s`."""
@@ -74,8 +83,13 @@ class BeaconClock:
         own_time = self.read_own_time(now)
         error_s = now + self.offset_s - own_time
         tolerance_s = MAX_CORRECTED_ERROR_S if self.correction_s else MAX_CLOCK_ERROR_S
-        if abs(error_s - self.correction_s) > tolerance_s:
-            self.correction_s = round(error_s) if abs(error_s) > MAX_CLOCK_ERROR_S else 0
+        is_first = not (self._has_agreed or self.correction_s)
+        if is_first or abs(error_s - self.correction_s) > tolerance_s:
+            max_lead_s = MAX_CLOCK_ERROR_S if self._has_agreed else MAX_BEACON_LEAD_S
+            is_agreed = -MAX_CLOCK_ERROR_S <= error_s <= max_lead_s
+            self.correction_s, self.is_bad = 0 if is_agreed else round(error_s), False
+            self._has_agreed |= is_agreed
+        self.is_bad |= abs(error_s) > MAX_CLOCK_ERROR_S
         return own_time + self.correction_s
 
     def read_own_time(self, now: float) -> float:

@@ -20,7 +20,7 @@ MAX_JITTER_S = 0.75
 """A count that ends this close to the expected time takes the next stamp, despite jitter."""
 GUARD_BEACON_COUNT = 2
 RESTART_GUARD_S = MAX_CLOCK_ERROR_S + MAX_JITTER_S
-"""Bounds how far an earlier incarnation's stamps can lie beyond this one's start."""
+"""Bounds how far an earlier incarnation's seconds can end beyond this one's start, in log time."""
 
 
 class DetectorObserver(Protocol):
@@ -50,7 +50,6 @@ class Recorder:
         self._observer = observer
         self._guarded_until = None if is_first_start else now + RESTART_GUARD_S
         self._beacon_count = 0
-        self._max_offset_s = -math.inf
         self._claimed_offset_s = self._claim_expires_at = -math.inf
         self._held_end_times = array("d")
         self._held_counts = array("i")
@@ -73,9 +72,7 @@ class Recorder:
     def observe_beacon(self, offset_s: float, now: float) -> None:
         """Take in a beacon that gives the region's time as `now + offset_s`."""
         self.clock.observe_beacon(offset_s, now)
-        if not self.is_stamping:
-            self._beacon_count += 1
-            self._max_offset_s = max(self._max_offset_s, offset_s)
+        self._beacon_count += 1
 
     def observe_claimed_time(self, offset_s: float, now: float) -> None:
         """Take in any beacon, verified or not. It can only postpone the start of the stamping."""
@@ -121,10 +118,11 @@ class Recorder:
             return  # No delay puts a beacon ahead, so the ones that support `offset_s` were late.
         self.last_s = max(head_s, -1)
         if self._guarded_until is not None:
-            # A delayed beacon would shorten the guard, so it takes the least delayed of several.
             if self._beacon_count < GUARD_BEACON_COUNT:
                 return
-            self.last_s = max(self.last_s, math.floor(self._guarded_until + self._max_offset_s))
+            # The clock may be slow while the beacons are delayed, each by MAX_CLOCK_ERROR_S.
+            max_offset_s = max(offset_s, self.clock.offset_s) + MAX_CLOCK_ERROR_S
+            self.last_s = max(self.last_s, math.floor(self._guarded_until + max_offset_s) - 1)
         self.is_stamping = True
         for ended_at, count in zip(self._held_end_times, self._held_counts, strict=True):
             self._stamp_count(count, ended_at + offset_s)
