@@ -5,12 +5,12 @@
 **How it showed.** While the receiver answered 503, a duplicate was recorded as false and merged into a threat. The
 merge was delivered first, and the AllClear 27 s later.
 
-**Cause.** Since bug-webhook-retries-late.md each id has its own retries, and a survivor did not wait for a merged id
+**Cause.** Each id had its own retries, and a survivor did not wait for a merged id
 that had failed or was held.
 
 **Fix.** A notice waits for every earlier one of its merged ids. An all-clear is not held once its withdrawal is queued,
 under any id, so it cannot block that.
 
-**Cost.** After an outage a survivor can wait one retry interval longer.
+**Cost.** A survivor's alarm can wait [2 s](webhook-delivery.md).
 
 **Tests.** `tests/desk/test_held_notices.py`: `test_a_merged_ids_all_clear_precedes_its_withdrawal`.

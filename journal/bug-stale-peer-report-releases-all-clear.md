@@ -13,8 +13,6 @@ if an answer is ahead in the incident's regions, whatever the region's status.
 **Cost.** One request to each peer for each attempt, and two a second during such a hold. A peer that hangs delays each attempt by 2 s.
 A peer that has decisions which a `resume` lost holds the all-clear until it reaches the resumed log.
 
-**Not fixed.** An alarm can still overtake an all-clear that is in transit, or one from a desk whose peer does not answer. The withdrawal
-follows when that desk gets the decision. Preventing it needs a lock between the desks, under which a dead desk would delay alarms.
+An alarm can still overtake an all-clear that is in transit. It is then [repeated](webhook-delivery.md#order-between-desks).
 
-**Tests.** `tests/desk/test_held_notices.py`: `test_an_all_clear_does_not_follow_an_alarm_since_the_peers_last_report`, and the expected failure
-`test_an_all_clear_in_transit_does_not_follow_the_peers_alarm`.
+**Test.** `test_an_all_clear_does_not_follow_an_alarm_since_the_peers_last_report` in `tests/desk/test_held_notices.py`.

@@ -93,15 +93,15 @@ def failing_desk(create_desk, receiver):
 
 def test_a_merged_ids_all_clear_precedes_its_withdrawal(failing_desk, receiver):
     desk = failing_desk
+    receiver.choose_status = lambda payload: 503
     desk.publish(build_decision(0, 2, build_source("0-1", strength_cps=80.0)))
     desk.publish(build_decision(1, 2, build_source("1-1", merged_into="0-1")))
     desk.http.get("/api/incidents/0-1/cap")
-    request_count = len(receiver.requests)
-    wait_until(lambda: [item[0] for item in receiver.requests[request_count:]].count(503))
+    desk.stop()
     receiver.choose_status = lambda payload: 204
-    desk.publish(build_decision(2, 1, build_source("2-1")))  # A new notice ends each backoff.
+    desk.start()
     wait_until(lambda: not desk.desk.outbox.pending_keys)
-    payloads = [p for p in receiver.list_kept_payloads() if p["incident"]["incident"] != "2-1"]
+    payloads = receiver.list_kept_payloads()
     assert any("AllClear" in payload["cap"] for payload in payloads)
     assert "AllClear" not in payloads[-1]["cap"]
 
@@ -233,20 +233,37 @@ def test_a_peer_that_hangs_does_not_hold_an_own_all_clear(webhook_pair, receiver
     assert time.monotonic() - started_at < 20
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="desks do not order their requests")
-def test_an_all_clear_in_transit_does_not_follow_the_peers_alarm(
-    webhook_pair, receiver, monkeypatch
+@pytest.mark.parametrize("does_peer_answer", [True, False])
+def test_a_peers_alarm_is_repeated_after_an_all_clear_that_was_in_transit(
+    webhook_pair, receiver, monkeypatch, does_peer_answer
 ):
+    """The first desk never receives the rise, so it cannot withdraw its all-clear."""
+
+    def accept_all_clear_after_rise(payload):
+        if payload["event"] == "disposition":
+            announce_rise(second, receiver)
+        return 204
+
+    async def fail_request():
+        return False
+
     first, second = webhook_pair
-    deliver = first.desk.webhook._deliver
-
-    async def deliver_after_rise(client, key):
-        await asyncio.to_thread(announce_rise, second, receiver)
-        await deliver(client, key)
-
-    monkeypatch.setattr(first.desk.webhook, "_deliver", deliver_after_rise)
+    if not does_peer_answer:
+        monkeypatch.setattr(first.desk.peers[0], "refresh_sequences", fail_request)
+    receiver.choose_status = accept_all_clear_after_rise
     record_all_clear(first, receiver)
-    assert "AllClear" not in receiver.list_kept_payloads()[-1]["cap"]
+    wait_until(lambda: not first.desk.outbox.pending_keys)
+    assert "AllClear" in receiver.list_kept_payloads()[-1]["cap"]
+    second.merge_records(list(first.desk.log.records))
+    wait_until(lambda: "AllClear" not in receiver.list_kept_payloads()[-1]["cap"], 20)
+    assert receiver.list_kept_payloads()[-1]["incident"]["strength_cps"] == 80.0
+
+
+def test_an_all_clear_that_no_alarm_overtook_is_not_followed_by_a_repeat(webhook_pair, receiver):
+    first, _ = webhook_pair
+    record_all_clear(first, receiver)
+    wait_until(lambda: not first.desk.outbox.pending_keys)
+    assert [record.kind for record in first.desk.log.records] == ["disposition"]
 
 
 @pytest.mark.parametrize("is_merged", [False, True])

@@ -9,6 +9,7 @@ from gammamesh.desk.incidents.supervisor import Synchronization
 from gammamesh.desk.outputs.cap import RENEWAL_INTERVAL_S
 from gammamesh.model.config import Config
 from gammamesh.model.config.desk import DeskConfig
+from gammamesh.model.decision import Acceptance, EndedIncident, EndReason
 from tests.desk.scripted_desk import build_decision, build_plan, build_source, wait_until
 from tests.desk.test_known_sources import CLINIC
 from tests.desk.virtual_desk import CONFIG, VirtualDesk, build_estimate
@@ -244,3 +245,50 @@ def test_only_an_earlier_alarm_that_may_have_ended_waits_for_the_peers_records(
     assert ("opened" not in deliver_all(receiver, desk)) == is_delayed
     desk.supervisor._synchronization = synchronization
     assert deliver_all(receiver, desk)[0] == "opened"
+
+
+def accept_after_all_clear(desk, receiver):
+    acceptance = Acceptance(key=7, x_m=100, y_m=120, radius_m=30, time_s=9000, incidents=("a",))
+    desk.report()
+    deliver_all(receiver, desk)
+    desk.respond("a", "innocent")
+    assert deliver_all(receiver, desk) == ["opened", "disposition"]
+    seen = desk.board.find_entry("a").revision
+    desk.append_record("acceptance", "a", acceptance=acceptance, regions=(0,), seen=seen)
+    ending = EndedIncident(incident="a", reason=EndReason.ACCEPTED, acceptance_key=7)
+    desk.drop_all(acceptance=acceptance, ended=(ending,))
+
+
+def test_an_acceptance_after_an_all_clear_is_announced_and_its_revocation_is_no_all_clear(
+    virtual_desk,
+):
+    receiver = {}
+    accept_after_all_clear(virtual_desk, receiver)
+    assert deliver_all(receiver, virtual_desk)[2:] == ["disposition"]
+    payload = list(receiver.values())[-1]
+    assert (payload["incident"]["state"], "AllClear" in payload["cap"]) == ("closed", True)
+    virtual_desk.append_record("revocation", "acceptance-7")
+    assert deliver_all(receiver, virtual_desk)[3:] == []
+
+
+def test_an_old_acceptance_after_an_all_clear_is_not_announced_at_a_start(virtual_desk, clock):
+    receiver = {}
+    accept_after_all_clear(virtual_desk, receiver)
+    clock.time_s += 3600
+    assert deliver_all(receiver, virtual_desk.build_restarted()) == ["opened", "disposition"]
+
+
+def test_a_lagging_desks_withdrawal_is_kept_after_the_other_discarded_the_all_clear(clock):
+    desks, receiver = [VirtualDesk(clock, index) for index in range(2)], {}
+    for desk in desks:
+        desk.report(after_s=0)
+    deliver_all(receiver, *desks)
+    for disposition in ("false", "threat"):
+        clock.time_s += 10
+        desks[0].respond("a", disposition)
+        desks[1].copy_records(desks[0])
+        for desk in desks:
+            desk.update()
+    desks[0].outbox.pending_keys.popleft()
+    deliver_all(receiver, *desks)
+    assert list(receiver.values())[-1]["text"].startswith("Threat: ")

@@ -10,14 +10,19 @@ class WebhookHandler(http.server.BaseHTTPRequestHandler):
         status_code = self.server.choose_status(json.loads(body))
         self.server.requests.append((status_code, self.headers, body))
         self.send_response(status_code)
+        for name, value in self.server.response_headers.get(status_code, {}).items():
+            self.send_header(name, value)
         self.end_headers()
 
 
-class WebhookReceiver(http.server.HTTPServer):
+class WebhookReceiver(http.server.ThreadingHTTPServer):
+    request_queue_size = 128
+
     def __init__(self):
         super().__init__(("127.0.0.1", 0), WebhookHandler)
         self.url = f"http://127.0.0.1:{self.server_port}/hook"
         self.requests = []
+        self.response_headers = {}
         self.choose_status = lambda payload: 204
 
     def list_events(self):

@@ -22,6 +22,7 @@ from gammamesh.desk.process import run_desk
 from gammamesh.desk.server import open_listener
 from gammamesh.desk.service import DeskOptions
 from gammamesh.desk.site_map import read_outlines
+from gammamesh.model.config.desk import split_credentials
 from gammamesh.planning.deployment.exercise import is_exercise_plan
 from gammamesh.storage.errors import StorageError
 
@@ -64,7 +65,7 @@ def run_command(
     for url in peer or ():
         check_url(url, "--peer")
     if plan.config.desk.webhook_url is not None:
-        check_url(plan.config.desk.webhook_url, "[desk] webhook_url")
+        check_url(split_credentials(plan.config.desk.webhook_url)[0], "[desk] webhook_url")
     listener = open_listener(host, port, tls_certificate, tls_key)
     geography = Geography(plan.desk.layouts, plan.desk.crs)
     options = DeskOptions(

@@ -27,16 +27,21 @@ class DeskError(InputError):
 
 
 def check_url(url: str, option_name: str) -> None:
-    """Refuse a URL through which a secret would leave this machine unencrypted."""
+    """Refuse a URL through which a secret would leave this machine unencrypted.
+
+    A message never quotes the URL, which may contain a secret.
+    """
     try:
         parts = urlsplit(url)
         host, _ = parts.hostname, parts.port
-    except ValueError as error:
-        raise InputError(f"{option_name} {url}: {error}") from None
+    except ValueError:
+        raise InputError(f"{option_name}: the URL has an invalid host or port") from None
     if not host or parts.scheme not in ("http", "https"):
-        raise InputError(f"{option_name} {url}: expected a URL such as https://HOST:PORT")
+        raise InputError(f"{option_name}: expected a URL such as https://HOST:PORT")
+    if parts.username is not None:
+        raise InputError(f"{option_name}: remove user:password@, since a desk takes only a token")
     if parts.scheme == "http" and not is_loopback(host):
-        raise InputError(f"{option_name} {url}: only loopback may use http; use https")
+        raise InputError(f"{option_name}: only loopback may use http; use https for {host}")
 
 
 class DeskClient:

@@ -1,7 +1,11 @@
 """The desk's outgoing HTTP requests. No failure of a receiver, proxy or TLS ends the desk."""
 
 import asyncio
+import re
 import ssl
+import time
+from datetime import UTC
+from email.utils import parsedate_to_datetime
 from pathlib import Path
 from typing import Any, Self
 
@@ -10,10 +14,48 @@ import httpx
 from gammamesh.model.errors import InputError
 
 MAX_BODY_BYTES = 256 << 20
+GATEWAY_STATUS_CODES = (httpx.codes.BAD_GATEWAY, httpx.codes.GATEWAY_TIMEOUT)
+"""A proxy answers these when the server behind it has not."""
+UNANSWERED_ERRORS = (httpx.ReadError, httpx.WriteError, httpx.RemoteProtocolError)
 
 
 class RequestError(Exception):
-    """A request failed. The message is short and omits the URL, which may contain a secret."""
+    """A request failed. The message is short and omits the URL, which may contain a secret.
+
+    `may_have_arrived`: the server may have processed it. `is_pause_requested`: the server asks for
+    no further request, for `retry_after_s` if it said how long.
+    """
+
+    may_have_arrived = False
+    is_pause_requested = False
+    retry_after_s: float | None = None
+
+
+class UnansweredError(RequestError):
+    may_have_arrived = True
+
+
+class StatusError(RequestError):
+    def __init__(self, response: httpx.Response) -> None:
+        status_code = response.status_code
+        self.may_have_arrived = status_code in GATEWAY_STATUS_CODES
+        self.retry_after_s = parse_retry_after(response.headers.get("Retry-After", ""), time.time())
+        self.is_pause_requested = (
+            self.retry_after_s is not None or status_code == httpx.codes.TOO_MANY_REQUESTS
+        )
+        text = "" if self.retry_after_s is None else f", Retry-After {self.retry_after_s:.0f} s"
+        super().__init__(f"HTTP {status_code}{text}")
+
+
+def parse_retry_after(text: str, unix_time: float) -> float | None:
+    """Return the seconds to wait, from a number or an HTTP date, or None if `text` is neither."""
+    if re.fullmatch(r"[0-9]+(\.[0-9]+)?", text):
+        return float(text)
+    try:
+        date = parsedate_to_datetime(text)
+        return max(0.0, date.replace(tzinfo=date.tzinfo or UTC).timestamp() - unix_time)
+    except (ValueError, OverflowError):
+        return None
 
 
 class OutboundClient:
@@ -44,12 +86,14 @@ class OutboundClient:
                 self._get_client().stream(method, url, **options) as response,
             ):
                 if not response.is_success:
-                    raise RequestError(f"HTTP {response.status_code}")
+                    raise StatusError(response)
                 return await _read_body(response) if read_body else b""
         except RequestError:
             raise
         except TimeoutError:
-            raise RequestError(f"no response within {self._timeout_s:g} s") from None
+            raise UnansweredError(f"no response within {self._timeout_s:g} s") from None
+        except UNANSWERED_ERRORS as error:
+            raise UnansweredError(str(error) or type(error).__name__) from error
         except Exception as error:
             # httpx does not wrap all errors: ssl.SSLError for an alert after a TLS 1.3 handshake,
             # ImportError for a SOCKS proxy, OverflowError for a port and UnicodeError for a host.
@@ -61,6 +105,7 @@ class OutboundClient:
             self._client = httpx.AsyncClient(
                 verify=self._tls_context or httpx.create_ssl_context(),
                 timeout=httpx.Timeout(None, connect=self._timeout_s / 2),
+                limits=httpx.Limits(max_connections=None),  # The callers limit their requests.
                 trust_env=self._use_proxy,
             )
         return self._client

@@ -30,6 +30,7 @@ from gammamesh.desk.mirror.decision_mirror import Mirror
 from gammamesh.desk.mirror.readings import ReadingCache
 from gammamesh.desk.mirror.statuses import StatusBoard
 from gammamesh.desk.mirror.store import DeskStore
+from gammamesh.desk.outputs.delivery_order import DeliveryOrder
 from gammamesh.desk.outputs.notices import Outbox
 from gammamesh.desk.outputs.webhook import WebhookSender
 from gammamesh.desk.places import Places
@@ -159,14 +160,17 @@ class Desk:
         ]
         self.webhook: WebhookSender | None = None
         if config.desk.webhook_url is not None:
+            order = DeliveryOrder(
+                self.incidents,
+                self.supervisor,
+                self.log,
+                self.peers,
+                plan.layouts,
+                self.list_sequences,
+            )
+            secret, tls_context = credentials.webhook_secret, options.webhook_tls_context
             self.webhook = WebhookSender(
-                store,
-                self.outbox,
-                config.desk.webhook_url,
-                credentials.webhook_secret,
-                options.webhook_tls_context,
-                lambda incident_id: self.supervisor.may_be_outdated(incident_id, is_queued=True),
-                self._detect_newer_decisions,
+                store, self.outbox, config.desk, secret, tls_context, order
             )
 
     def _handle_sightings(self, sightings: Iterable[Sighting]) -> None:
@@ -316,30 +320,6 @@ class Desk:
     def list_sequences(self) -> list[int]:
         decisions = map(self.mirror.get_latest_decision, range(len(self.plan.layouts)))
         return [decision.sequence if decision else 0 for decision in decisions]
-
-    async def _detect_newer_decisions(self, incident_id: str) -> bool:
-        """Ask each peer, and return whether one is ahead in the regions of `incident_id`.
-
-        If it has ended here, their neighbors count too: one may have taken it over. A peer that
-        lists the incident's regions narrows the neighbors to those.
-        """
-        has_answered, peer_regions = await asyncio.gather(
-            asyncio.gather(*(peer.refresh_sequences() for peer in self.peers)),
-            asyncio.gather(*(peer.fetch_incident_regions(incident_id) for peer in self.peers)),
-        )
-        if (entry := self.incidents.find_entry(incident_id)) is None:
-            return False
-        regions = self.supervisor.list_involved_regions(entry.incident)
-        neighbors: set[int] = set()
-        if not entry.evidence.is_active:
-            neighbors = {item for region in regions for item in self.plan.layouts[region].neighbors}
-        answers = itertools.compress(zip(self.peers, peer_regions, strict=True), has_answered)
-        return any(
-            peer.is_ahead(
-                self.list_sequences(), [*regions, *neighbors.intersection(listed or neighbors)]
-            )
-            for peer, listed in answers
-        )
 
     def list_peers(self) -> list[Peer]:
         return [Peer(peer.url, peer.last_error is None) for peer in self.peers]

@@ -28,6 +28,7 @@ RecordKind = Literal[
     "repeat",
     "lost_sighting",
     "simulation_end",
+    "late_all_clear",
 ]
 Disposition = Literal["false", "innocent", "resolved", "threat"]
 """In order of severity. `resolved` is a threat that has been dealt with."""
@@ -56,6 +57,7 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
     no clock. `overruled_by` is the record for which a desk revoked a known source.
     A `repeat` has a request's digest as its `text`, and the id of its answer as its `subject`.
     `sighting` is one whose decisions a resume has lost, for the desks that never received them.
+    A `late_all_clear` `covers` an incident whose all-clear may have followed a peer's later notice.
     Only records of release 0.1.0 have `while_quiet` and `peak_strength_cps`, from which
     `migration.py` derives their `seen`.
     """

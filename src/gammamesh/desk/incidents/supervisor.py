@@ -21,7 +21,7 @@ from gammamesh.desk.incidents.reused_keys import spread_references
 from gammamesh.desk.incidents.revisions import REGION_HANDOVER_S
 from gammamesh.desk.incidents.sightings import Sighting, replace_open_end
 from gammamesh.desk.incidents.simulation import has_only_simulated_evidence, record_simulation_end
-from gammamesh.desk.outputs.notices import Outbox
+from gammamesh.desk.outputs.notices import HISTORY_AGE_S, Outbox
 from gammamesh.desk.places import Places
 from gammamesh.desk.schema import Incident
 from gammamesh.model.decision import Acceptance
@@ -29,8 +29,6 @@ from gammamesh.runtime.clock import SiteClock
 
 TICK_INTERVAL_S = 0.5
 RENEWAL_CHECK_INTERVAL_S = 60.0
-HISTORY_AGE_S = 300.0
-"""Evidence older than this is history, which a desk that refills an empty disk does not repeat."""
 
 
 class Synchronization(NamedTuple):
@@ -114,6 +112,9 @@ class IncidentSupervisor:
     def _handle_records(self, records: list[Record]) -> None:
         self._board.invalidate(record.subject for record in records)
         self._add_lost_sightings(records)
+        for record in records:
+            if record.kind == "late_all_clear" and record.desk != self._log.desk_index:
+                self.request_repeats(record.covers or ())
         kinds = {record.kind for record in records}
         has_threat_change = any(
             item.disposition == "threat" or (item.disposition and item.supersedes)
@@ -132,6 +133,13 @@ class IncidentSupervisor:
             self._index_acceptances()
         self._refresh_board()
         self.changed.notify()
+
+    def request_repeats(self, incident_ids: Iterable[str]) -> None:
+        """Have the next `announce_changes` repeat the state of those that have been announced."""
+        for entry in filter(None, map(self._board.find_entry, incident_ids)):
+            if self._outbox.find_latest_notice(entry.incident.incident) is not None:
+                self._outbox.repeated_ids.add(entry.incident.incident)
+                self._unannounced_ids.add(entry.incident.incident)
 
     def _add_lost_sightings(self, records: Iterable[Record]) -> None:
         """Index those that this desk lacks. Only a copy that is still active is replaced."""

@@ -62,7 +62,10 @@ TRANSITIONS = {
 
 
 class Assessment(NamedTuple):
-    """`changes` say why earlier responses do not cover an incident that needs attention."""
+    """`changes` say why earlier responses do not cover an incident that needs attention.
+
+    `is_accepted`: a logged acceptance covers it, even if an all-clear gives the `response`.
+    """
 
     response: Response
     state: IncidentState
@@ -70,6 +73,7 @@ class Assessment(NamedTuple):
     disposition: Record | None
     acknowledgement: Record | None
     changes: list[Change]
+    is_accepted: bool = False
 
 
 class Evidence(NamedTuple):
@@ -115,6 +119,8 @@ class Evidence(NamedTuple):
 def assess_incident(evidence: Evidence, records: Sequence[Record], is_accepted: bool) -> Assessment:
     """`records` are oldest first. `is_accepted`: its last regions have logged an acceptance."""
     dispositions = list_current_records(item for item in records if item.disposition is not None)
+    acceptances = [record for record in records if record.acceptance is not None]
+    is_accepted = is_accepted and (evidence.is_covered(acceptances) or not acceptances)
     response = _select_response(evidence, records, dispositions, is_accepted)
     row = TRANSITIONS[response]
     state, attention = row.present if evidence.is_active else row.gone
@@ -127,7 +133,8 @@ def assess_incident(evidence: Evidence, records: Sequence[Record], is_accepted: 
             responses = _list_loss_responses(records, dispositions)
         covering = (record for record in responses if evidence.is_covered([record]))
         acknowledgement = next(covering, responses[-1] if evidence.is_covered(records) else None)
-        return Assessment(response, state, attention, disposition, acknowledgement, [])
+        is_accepted &= response in (Response.ACCEPTED, Response.CLEARED)
+        return Assessment(response, state, attention, disposition, acknowledgement, [], is_accepted)
     changes = evidence.list_uncovered(records)
     if not evidence.is_active and any(record.seen for record in records):
         changes.append(evidence.build_loss())
@@ -157,8 +164,7 @@ def _select_response(
         return Response.THREAT_SEEN_ACTIVE if is_answered else Response.THREAT_UNANSWERED
     if evidence.is_covered(dispositions):
         return Response.CLEARED
-    acceptances = [record for record in records if record.acceptance is not None]
-    if is_accepted and (evidence.is_covered(acceptances) or not acceptances):
+    if is_accepted:
         return Response.ACCEPTED
     if (limits := evidence.match.limits) is not None:
         return Response.RECURRING if limits.is_recurring else Response.KNOWN

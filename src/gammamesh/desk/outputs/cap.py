@@ -63,7 +63,7 @@ def _add_info(
     response_type, urgency, severity, certainty = "Assess", "Immediate", "Unknown", "Likely"
     if incident.disposition == "threat":
         response_type, severity, certainty = "Execute", "Severe", "Observed"
-    elif notice.summary is not None and notice.summary.is_all_clear:
+    elif notice.is_all_clear:
         response_type, urgency, severity, certainty = "AllClear", "Past", "Minor", "Observed"
     elif incident.known_source is not None:
         response_type, urgency, severity = "Monitor", "Expected", "Minor"

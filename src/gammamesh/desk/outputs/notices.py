@@ -7,8 +7,9 @@ Every desk sends its own copies, and the receiver drops repeated keys. A key is 
 state and the time of its newest fact. If this desk's previous notice was not delivered before that
 time, it may have reached the receiver after another desk's copy of this one. The digest then
 includes the previous key, so this notice is dropped only if that one was too. The same holds for
-the notices of merged ids. So the last notice that a receiver keeps has the final state. See
-journal/notice-keys.md.
+the notices of merged ids. A notice that corrects an out-of-order delivery, or that withdraws an
+undelivered all-clear, has a key that no other desk uses. So the last notice that a receiver keeps
+has the final state. See journal/notice-keys.md.
 """
 
 import hashlib
@@ -29,13 +30,15 @@ from gammamesh.desk.mirror.store import DeskStore
 from gammamesh.desk.outputs.cap import RENEWAL_INTERVAL_S, build_cap_message, format_time
 from gammamesh.desk.outputs.summary import Notice, Summary
 from gammamesh.desk.schema import Incident
-from gammamesh.model.config.desk import DeskConfig, NoticeEvent
+from gammamesh.model.config.desk import DeskConfig, NoticeEvent, split_credentials
 from gammamesh.runtime.clock import SiteClock
 from gammamesh.runtime.logs import log_event
 
 CLOCK_TOLERANCE_S = 1.0
 DIGEST_LENGTH = 16
 EXERCISE_PREFIX = "exercise."
+HISTORY_AGE_S = 300.0
+"""Evidence older than this is history, which a desk that refills an empty disk does not repeat."""
 
 
 class NoticePayload(msgspec.Struct, kw_only=True):
@@ -77,7 +80,8 @@ class Outbox:
     ) -> None:
         self._store = store
         self._config = config
-        self._subscription_id = _compute_digest(config.webhook_url, sorted(config.webhook_events))
+        url = config.webhook_url and split_credentials(config.webhook_url)[0]
+        self._subscription_id = _compute_digest(url, sorted(config.webhook_events))
         self._deployment_id = deployment_id
         self.is_simulated = is_simulated
         self._desk_index = desk_index
@@ -86,6 +90,8 @@ class Outbox:
         self._started_at = time.time()
         self._by_incident: defaultdict[str, list[Notice]] = defaultdict(list)
         self._delivery_times: dict[str, float] = {}
+        self.repeated_ids: set[str] = set()
+        """The incidents whose current state the receiver has to get once more."""
         self.escalation_s = config.escalation_s / clock.speed
         self.notices: dict[str, Notice] = {}
         self.pending_keys = deque(store.initial.pending_notice_keys)
@@ -102,9 +108,13 @@ class Outbox:
         notices = (item for key in incident_ids for item in self._by_incident.get(key, ()))
         return sorted(notice.created_at for notice in notices if notice.event == "escalated")
 
-    def list_pending_notices(self, incident_id: str) -> list[Notice]:
-        notices = (self.notices[key] for key in self.pending_keys)
-        return [notice for notice in notices if notice.incident == incident_id]
+    def list_later_notices(self, notice: Notice) -> list[Notice]:
+        """Return the webhook's notices about its incident that follow `notice`, oldest first."""
+        newest_first = reversed(self.notices.values())
+        later = itertools.takewhile(lambda item: item.key != notice.key, newest_first)
+        return [
+            item for item in later if item.is_sent and notice.incident in item.list_incident_ids()
+        ][::-1]
 
     async def read_cap_message(self, key: str) -> str | None:
         payload = await self._store.read_notice_payload(key)
@@ -140,6 +150,7 @@ class Outbox:
         for event in self._list_due_events(announcement):
             built.append(self._build_notice(announcement, event, history, is_first=not built))
             history.append(built[-1][0])
+        self.repeated_ids.discard(entry.incident.incident)
         if not built:
             return
         await self._store.append_notices((item, msgspec.json.encode(body)) for item, body in built)
@@ -177,6 +188,8 @@ class Outbox:
         if not history and incident.state == "closed" and self._by_incident.get(incident.incident):
             return []  # It opened and closed within a drill.
         previous = history[-1].summary if history else None
+        if previous is not None and self._is_same_all_clear(previous, announcement):
+            previous = summary
         is_opened = bool(history) or self._was_closed_elsewhere(announcement)
         events: list[NoticeEvent] = [] if is_opened else ["opened"]
         if self._is_receiver_new(announcement, history):
@@ -192,6 +205,7 @@ class Outbox:
             summary != previous
             or alarm_id not in (None, history[-1].alarm_id)
             or _is_false_escalation(history[-1], incident)
+            or self._is_repeat_due(announcement)
         ):
             events.append("updated")
         if incident.escalated and not any(
@@ -200,6 +214,33 @@ class Outbox:
         ):
             events.append("escalated")
         return events
+
+    def _is_same_all_clear(self, previous: Summary, announcement: Announcement) -> bool:
+        """Return whether only an acceptance differs, which has been revoked or is history.
+
+        Release 0.4.0 did not announce an acceptance that followed an all-clear.
+        """
+        incident, summary, *_ = announcement
+        is_history = incident.updated_at < self._started_at - HISTORY_AGE_S
+        return (
+            previous.is_all_clear
+            and summary.is_all_clear
+            and msgspec.structs.replace(previous, outcome=summary.outcome) == summary
+            and (previous.outcome == "accepted" or (summary.outcome == "accepted" and is_history))
+        )
+
+    def _is_repeat_due(self, announcement: Announcement) -> bool:
+        """Return whether an outdated notice may have reached the receiver after this state."""
+        incident, summary, *_ = announcement
+        return incident.incident in self.repeated_ids and not summary.is_all_clear
+
+    def _withdraws_pending_all_clear(self, announcement: Announcement) -> bool:
+        ids = announcement.incident.incident, *announcement.incident.merged_incidents
+        pending = (self.notices[key] for key in self.pending_keys)
+        last_notices = {item.incident: item for item in pending if item.incident in ids}
+        return not announcement.summary.is_all_clear and any(
+            item.is_all_clear for item in last_notices.values()
+        )
 
     def _was_closed_elsewhere(self, announcement: Announcement) -> bool:
         """Return whether it was answered at another desk, or at this one before its start."""
@@ -275,6 +316,8 @@ class Outbox:
             for notices in self._list_merged_histories(announcement)
             if notices and not self._was_delivered_before(notices[-1].incident, fact_time)
         ]
+        if self._is_repeat_due(announcement) or self._withdraws_pending_all_clear(announcement):
+            late_keys.append(f"desk-{self._desk_index}")
         if not history:
             # Any other event has the key of the desk that had announced `opened`.
             state = (summary,) if event == "opened" else (summary, alarm_id)
@@ -317,6 +360,7 @@ class Outbox:
             and _has_unannounced_all_clear(announcement.incident, notices)
         )
         is_withdrawal = may_stand and not announcement.summary.is_all_clear
+        is_withdrawal |= self._is_repeat_due(announcement)
         return config.webhook_url is not None and (
             is_withdrawal or not events.isdisjoint(config.webhook_events)
         )
@@ -363,9 +407,8 @@ def _has_standing_all_clear(notices: Iterable[Notice]) -> bool:
     """Return whether the last of `notices` that was sent about some id is an all-clear."""
     is_all_clear: dict[str, bool] = {}
     for notice in notices:
-        if notice.is_sent and (summary := notice.summary) is not None:
-            ids = notice.incident, *summary.merged_incidents
-            is_all_clear |= dict.fromkeys(ids, summary.is_all_clear)
+        if notice.is_sent and notice.summary is not None:
+            is_all_clear |= dict.fromkeys(notice.list_incident_ids(), notice.is_all_clear)
     return any(is_all_clear.values())
 
 
@@ -393,7 +436,7 @@ def _list_references(notices: list[Notice]) -> list[str]:
 def _build_announcement(entry: Entry, clock: SiteClock, is_exercise: bool) -> Announcement:
     incident, revision, evidence, assessment = entry
     best = select_best_sighting(evidence.sightings)
-    is_accepted = assessment.response is Response.ACCEPTED
+    is_accepted = assessment.is_accepted
     is_all_clear = is_accepted or assessment.response is Response.CLEARED
     is_lost = not evidence.is_active and not is_all_clear
     start_times_s = [item.presences[0].start_s for item in evidence.sightings]

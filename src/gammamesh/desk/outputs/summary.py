@@ -45,3 +45,11 @@ class Notice(msgspec.Struct, frozen=True, kw_only=True):
     is_sent: bool = False
     is_simulated: bool = False
     subscription_id: str | None = None
+
+    @property
+    def is_all_clear(self) -> bool:
+        return self.summary is not None and self.summary.is_all_clear
+
+    def list_incident_ids(self) -> tuple[str, ...]:
+        """Return its incident, and the ids that have merged into that."""
+        return self.incident, *(self.summary.merged_incidents if self.summary else ())

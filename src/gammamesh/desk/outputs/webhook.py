@@ -3,25 +3,25 @@
 import asyncio
 import base64
 import hmac
-import itertools
 import ssl
 import time
-from collections.abc import Awaitable, Callable, Iterator
 from urllib.parse import urlsplit
 
 from gammamesh.desk.mirror.store import DeskStore
 from gammamesh.desk.outbound import OutboundClient, RequestError
+from gammamesh.desk.outputs.delivery_order import DeliveryOrder
+from gammamesh.desk.outputs.delivery_schedule import MAX_RETRY_S, DeliverySchedule
 from gammamesh.desk.outputs.notices import Outbox
 from gammamesh.desk.outputs.summary import Notice
+from gammamesh.model.config.desk import DeskConfig, split_credentials
 from gammamesh.planning.files.hosts_file import is_loopback
 from gammamesh.runtime.logs import log_event
 from gammamesh.storage.errors import StorageError
 
-REQUEST_TIMEOUT_S = 10.0
-FIRST_RETRY_S = 1.0
-MAX_RETRY_S = 30.0
+POLL_INTERVAL_S = 0.1
 HOLD_CHECK_INTERVAL_S = 0.5
-MAX_REQUEST_COUNT = 64
+ANSWER_ORDER_TOLERANCE_S = 0.5
+"""Answers that are closer in time do not show which request the receiver processed first."""
 
 
 def sign_payload(secret: str, key: str, timestamp: int, payload: bytes) -> str:
@@ -31,33 +31,32 @@ def sign_payload(secret: str, key: str, timestamp: int, payload: bytes) -> str:
 
 
 class WebhookSender:
-    """Retries without limit. The notices of an incident and its merged ids go in order.
+    """Retries without limit, at the times that a `DeliverySchedule` gives.
 
-    They wait for no other's. An all-clear with no withdrawal queued waits while `may_be_outdated`,
-    or while `detect_newer_decisions`, which asks the peers before each attempt, returns True.
+    A notice that a later one has overtaken is still delivered, and the incident's current state is
+    then repeated. An overtaken all-clear is discarded instead, because it has been withdrawn.
     """
 
     def __init__(
         self,
         store: DeskStore,
         outbox: Outbox,
-        url: str,
+        config: DeskConfig,
         secret: str,
         tls_context: ssl.SSLContext | None,
-        may_be_outdated: Callable[[str], bool],
-        detect_newer_decisions: Callable[[str], Awaitable[bool]],
+        order: DeliveryOrder,
     ) -> None:
+        assert config.webhook_url is not None
         self._store = store
         self._outbox = outbox
-        self._url = url
+        self._url, self._basic_auth = split_credentials(config.webhook_url)
+        self._timeout_s = config.webhook_timeout_s
         self._secret = secret
         self._tls_context = tls_context
-        self._may_be_outdated = may_be_outdated
-        self._detect_newer_decisions = detect_newer_decisions
+        self._order = order
+        self._schedule = DeliverySchedule()
         self._errors: dict[str, str] = {}
         self.held_ids: set[str] = set()
-        self._served_ids: set[str] = set()
-        self._requests = asyncio.Semaphore(MAX_REQUEST_COUNT)
 
     @property
     def last_error(self) -> str | None:
@@ -65,74 +64,85 @@ class WebhookSender:
 
     async def run(self) -> None:
         use_proxy = not is_loopback(urlsplit(self._url).hostname or "")
-        client = OutboundClient(self._tls_context, REQUEST_TIMEOUT_S, use_proxy=use_proxy)
+        client = OutboundClient(self._tls_context, self._timeout_s, use_proxy=use_proxy)
         outbox = self._outbox
         async with client, asyncio.TaskGroup() as tasks:
             while True:
                 revision = outbox.changed.revision
-                for key in outbox.pending_keys:
-                    if (incident_id := outbox.notices[key].incident) not in self._served_ids:
-                        self._served_ids.add(incident_id)
-                        tasks.create_task(self._serve_incident(client, incident_id))
-                await outbox.changed.wait_for_change(revision, MAX_RETRY_S)
+                pending = [outbox.notices[key] for key in outbox.pending_keys]
+                for notice in self._schedule.start_attempts(pending, time.monotonic()):
+                    tasks.create_task(self._run_attempt(client, notice))
+                timeout_s = POLL_INTERVAL_S if pending else MAX_RETRY_S
+                await outbox.changed.wait_for_change(revision, timeout_s)
 
-    async def _serve_incident(self, client: OutboundClient, incident_id: str) -> None:
-        """Deliver its pending notices. An interval runs from the start of the failed attempt."""
-        outbox, retry_s = self._outbox, FIRST_RETRY_S
-        while notices := outbox.list_pending_notices(incident_id):
-            revision, started_at = outbox.changed.revision, time.monotonic()
-            try:
-                if not await self._deliver_unless_held(client, notices[0]):
-                    await outbox.changed.wait_for_change(revision, HOLD_CHECK_INTERVAL_S)
-                    continue
-            except (RequestError, StorageError) as error:
-                self._errors[incident_id] = str(error)
-                log_event("webhook_failed", key=notices[0].key, error=str(error))
-                await outbox.changed.wait_for_change(
-                    revision, started_at + retry_s - time.monotonic()
-                )
-                retry_s = min(2 * retry_s, MAX_RETRY_S)
-            else:
-                self._errors.pop(incident_id, None)
-                retry_s = FIRST_RETRY_S
-        self._served_ids.remove(incident_id)
+    async def _run_attempt(self, client: OutboundClient, notice: Notice) -> None:
+        is_held = await self._should_hold(notice)
+        (self.held_ids.add if is_held else self.held_ids.discard)(notice.incident)
+        now = time.monotonic()
+        if is_held or now < self._schedule.backoff.paused_until:
+            self._schedule.record_hold(notice.key, now + HOLD_CHECK_INTERVAL_S)
+        elif notice.is_all_clear and any(self._test_later_arrivals(notice, now)):
+            await self._discard(notice)
+        else:
+            await self._send(client, notice, now)
+        self._outbox.changed.notify()
 
-    async def _deliver_unless_held(self, client: OutboundClient, notice: Notice) -> bool:
-        """Return whether `notice` was delivered. No wait separates its tests from its request."""
-        async with self._requests:
-            is_held = await self._is_held(notice)
-            (self.held_ids.add if is_held else self.held_ids.discard)(notice.incident)
-            if is_held or self._follows_merged_notices(notice):
-                return False
+    async def _should_hold(self, notice: Notice) -> bool:
+        """An all-clear whose withdrawal is queued is never held, since it would delay that."""
+        return (
+            notice.is_all_clear
+            and all(item.is_all_clear for item in self._outbox.list_later_notices(notice))
+            and await self._order.should_hold_all_clear(notice.incident)
+        )
+
+    async def _send(self, client: OutboundClient, notice: Notice, started_at: float) -> None:
+        try:
             await self._deliver(client, notice.key)
-            return True
+        except (RequestError, StorageError) as error:
+            await self._handle_failure(notice, error)
+            return
+        if any(self._test_later_arrivals(notice, time.monotonic())):
+            await asyncio.sleep(ANSWER_ORDER_TOLERANCE_S)
+        if any(self._test_later_arrivals(notice, started_at)[-1:]):
+            await self._order.repeat_notice(notice.incident)
+        if notice.is_all_clear:
+            await self._order.report_all_clear(notice.incident, is_delivered=True)
+        await self._remove(notice)
+        self._schedule.record_delivery(notice.key, time.monotonic())
 
-    async def _is_held(self, notice: Notice) -> bool:
-        """Return whether `notice` may be outdated, and only all-clears are queued from it on."""
-        return self._is_final_all_clear(notice) and (
-            self._may_be_outdated(notice.incident)
-            or await self._detect_newer_decisions(notice.incident)
-            or self._may_be_outdated(notice.incident)  # It now has the peers' new sequences.
+    async def _handle_failure(self, notice: Notice, error: RequestError | StorageError) -> None:
+        self._errors.pop(notice.key, None)
+        self._errors[notice.key] = str(error)
+        log_event("webhook_failed", key=notice.key, error=str(error))
+        if isinstance(error, RequestError) and error.is_pause_requested:
+            self._schedule.record_pause(notice.key, time.monotonic(), error.retry_after_s)
+            return
+        may_have_arrived = isinstance(error, RequestError) and error.may_have_arrived
+        if may_have_arrived and notice.is_all_clear:
+            await self._order.report_all_clear(notice.incident, is_delivered=False)
+        self._schedule.record_failure(
+            notice.key, time.monotonic(), may_have_arrived=may_have_arrived
         )
 
-    def _is_final_all_clear(self, notice: Notice) -> bool:
-        if notice.summary is None or not notice.summary.is_all_clear:
-            return False
-        later = itertools.dropwhile(lambda item: item is not notice, self._iterate_pending())
-        return all(
-            item.summary.is_all_clear
-            for item in later
-            if item.summary and notice.incident in (item.incident, *item.summary.merged_incidents)
-        )
+    async def _discard(self, notice: Notice) -> None:
+        """If a request for it got no answer, the receiver may have processed that last."""
+        log_event("webhook_discarded", key=notice.key)
+        if self._schedule.has_unanswered_attempt(notice.key):
+            await self._order.repeat_notice(notice.incident)
+        await self._remove(notice)
+        self._schedule.record_removal(notice.key)
 
-    def _follows_merged_notices(self, notice: Notice) -> bool:
-        """Return whether an earlier notice about an id that merged into its own is pending."""
-        merged_ids = notice.summary.merged_incidents if notice.summary else ()
-        earlier = itertools.takewhile(lambda item: item is not notice, self._iterate_pending())
-        return bool(merged_ids) and any(item.incident in merged_ids for item in earlier)
+    async def _remove(self, notice: Notice) -> None:
+        self._errors.pop(notice.key, None)
+        await self._outbox.mark_delivered(notice.key)
 
-    def _iterate_pending(self) -> Iterator[Notice]:
-        return (self._outbox.notices[key] for key in self._outbox.pending_keys)
+    def _test_later_arrivals(self, notice: Notice, started_at: float) -> list[bool]:
+        """Return whether each later notice may precede a request that began at `started_at`."""
+        return [
+            item.key not in self._outbox.pending_keys
+            or self._schedule.get_arrival_time(item.key) < started_at
+            for item in self._outbox.list_later_notices(notice)
+        ]
 
     async def _deliver(self, client: OutboundClient, key: str) -> None:
         payload = await self._store.read_notice_payload(key)
@@ -145,7 +155,5 @@ class WebhookSender:
             "webhook-timestamp": str(timestamp),
             "webhook-signature": sign_payload(self._secret, key, timestamp, payload),
         }
-        await client.send_request(
-            "POST", self._url, read_body=False, content=payload, headers=headers
-        )
-        await self._outbox.mark_delivered(key)
+        options = {"content": payload, "headers": headers, "auth": self._basic_auth}
+        await client.send_request("POST", self._url, read_body=False, **options)

@@ -58,6 +58,9 @@ def _explain_validation_error(path: Path, text: str, message: str) -> InputError
         } | {table: f"[{table}]" for table in Config.__struct_fields__}
         matches = get_close_matches(keys[-1], known_names, n=1)
         cause = "unknown key" + (f"; did you mean {known_names[matches[0]]}?" if matches else "")
+    elif named := re.fullmatch(r"(\w+): (.*)", cause):  # From a section's own check.
+        keys.append(named[1])
+        cause = named[2]
     offset = 0
     for key in keys:
         pattern = re.compile(rf"^[^#\n]*\b{re.escape(key)}[\"']?[ \t]*[=\].]", re.MULTILINE)
