@@ -80,7 +80,9 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "A link of region {{ $labels.region }} is over 90% loaded."}
       - alert: FramesRejected
-        expr: max by (region) (delta(gammamesh_region_rejected_frames[10m])) > 100
+        expr: >-
+          max by (region)
+          (sum by (instance, region) (increase(gammamesh_node_rejected_frames_total[10m]))) > 100
         labels: {severity: ticket}
         annotations: {summary: "Region {{ $labels.region }} rejects forged or damaged frames."}
 

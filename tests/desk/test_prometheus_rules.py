@@ -2,12 +2,14 @@
 
 import json
 import subprocess
+from collections import defaultdict
 from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
+from gammamesh.model.status import ReplicaState
 from tests.desk.scripted_desk import HEALTHY, build_decision
 
 DEPLOY_DIRECTORY = Path(__file__).parents[2] / "deploy"
@@ -55,16 +57,48 @@ def test_cut_off_desk_exports_no_stale_health(create_desk, tmp_path):
     check_query(tmp_path, metrics, query, expected)
 
 
+@pytest.mark.parametrize(
+    ("reports", "is_firing"),
+    [
+        pytest.param([(0, 0, 900, 0), (0, 0, None, 0), (0, 0, 900, 0)], False, id="node returns"),
+        pytest.param([(0, 900, 5, 0), (1, 890, 5, 0), (1, 901, 5, 0)], False, id="failover"),
+        pytest.param([(0, 0, 900, 0), (0, 0, None, 0), (0, 0, 0, 0)], False, id="quiet restart"),
+        pytest.param([(0, 0, 900, 0), (0, 0, None, 0), (0, 0, 240, 0)], True, id="restart"),
+        pytest.param([(0, 900, 0, 0), (1, 0, 0, 0), (1, 240, 0, 0)], True, id="leader restarts"),
+        pytest.param([(0, 0, 0, 0), (0, 50, 0, 0), (0, 50, 50, 50)], True, id="three nodes"),
+    ],
+)
+def test_the_alert_on_frames_follows_only_new_rejections(desk, tmp_path, reports, is_firing):
+    """A report is the leader's rank, and then each node's count."""
+    scrapes = []
+    for leader_rank, *counts in reports:
+        states = [ReplicaState.FOLLOWER] * 3
+        states[leader_rank] = ReplicaState.LEADER
+        desk.link.health[1] = replace(
+            HEALTHY, replica_states=tuple(states), rejected_frame_counts=tuple(counts)
+        )
+        scrapes.append(desk.http.get("/metrics").text)
+    scrapes[:1] = scrapes[:1] * 17
+    query = 'count by (region) (ALERTS{alertname="FramesRejected"})'
+    check_scrapes(tmp_path, [scrapes], query, [{"labels": '{region="1"}', "value": 1}] * is_firing)
+
+
 def check_query(directory, metrics_by_desk, query, expected_samples):
     """Evaluate `query` after each desk has returned the same metrics for 20 minutes."""
-    series = []
-    for index, metrics in enumerate(metrics_by_desk):
-        for family in text_string_to_metric_families(metrics + "up 1\n"):
-            for sample in family.samples:
-                labels = sample.labels | {"job": "gammamesh", "instance": index}
-                selector = ",".join(f'{name}="{value}"' for name, value in labels.items())
-                values = f"{sample.value}x25"
-                series.append({"series": f"{sample.name}{{{selector}}}", "values": values})
+    check_scrapes(directory, [[text] for text in metrics_by_desk], query, expected_samples)
+
+
+def check_scrapes(directory, scrapes_by_desk, query, expected_samples):
+    """Evaluate `query` after 20 minutes. Scrapes are a minute apart, and the last one repeats."""
+    values = defaultdict(list)
+    for index, scrapes in enumerate(scrapes_by_desk):
+        for text in scrapes:
+            for family in text_string_to_metric_families(text + "up 1\n"):
+                for sample in family.samples:
+                    labels = sample.labels | {"job": "gammamesh", "instance": index}
+                    selector = ",".join(f'{name}="{value}"' for name, value in labels.items())
+                    values[f"{sample.name}{{{selector}}}"].append(str(sample.value))
+    series = [{"series": key, "values": " ".join(items) + "x25"} for key, items in values.items()]
     case = {"expr": query, "eval_time": "20m", "exp_samples": expected_samples}
     document = {
         "rule_files": [str(DEPLOY_DIRECTORY / "prometheus-rules.yml")],

@@ -67,7 +67,7 @@ def build_region_health(plan: DeskPlan, region: int, status: RegionStatus) -> Re
         ],
         scoring_fault=health.scoring_fault,
         busiest_link_bytes_per_s=health.busiest_link_bytes_per_s,
-        rejected_frame_count=health.rejected_frame_count,
+        rejected_frame_count=sum(filter(None, health.rejected_frame_counts)),
         pending_reading_count=health.pending_reading_count,
     )
 

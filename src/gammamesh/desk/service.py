@@ -32,6 +32,7 @@ from gammamesh.desk.mirror.statuses import StatusBoard
 from gammamesh.desk.mirror.store import DeskStore
 from gammamesh.desk.outputs.delivery_order import DeliveryOrder
 from gammamesh.desk.outputs.notices import Outbox
+from gammamesh.desk.outputs.rejections import RejectionTotals
 from gammamesh.desk.outputs.webhook import WebhookSender
 from gammamesh.desk.places import Places
 from gammamesh.desk.schema import (
@@ -152,6 +153,7 @@ class Desk:
             plan, self.link, self.mirror, clock, wake_link, initial.evidence_times_s
         )
         self.readings = ReadingCache(plan.layouts, self.link, clock, wake_link)
+        self.rejections = RejectionTotals()
         self.coverage = CoverageCache(plan.layouts, config.detection)
         credentials = options.credentials
         self.peers = [

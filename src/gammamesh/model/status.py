@@ -69,6 +69,7 @@ class EngineHealth(Struct, frozen=True, kw_only=True):
 class RegionHealth(Struct, frozen=True, kw_only=True):
     """The leader's view. `replica_states` is indexed by rank.
 
+    So is `rejected_frame_counts`: each node's since its start, or None if it is unknown.
     `scoring_fault` names the exception that keeps the engine from scoring. `dropped_halo_regions`
     lists the neighbors whose readings do not reach the engine: they are silent or out of time sync.
     """
@@ -78,7 +79,7 @@ class RegionHealth(Struct, frozen=True, kw_only=True):
     bad_clock_slots: tuple[int, ...] = ()
     bad_clock_ranks: tuple[int, ...] = ()
     busiest_link_bytes_per_s: int = 0
-    rejected_frame_count: int = 0
+    rejected_frame_counts: tuple[int | None, ...] = ()
     pending_reading_count: int = 0
     scoring_fault: str | None = None
     dropped_halo_regions: tuple[int, ...] = ()

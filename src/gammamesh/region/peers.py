@@ -1,6 +1,7 @@
 """The occasional report of its local health that each replica sends to the others."""
 
 import math
+from collections.abc import Container
 
 import msgspec
 
@@ -52,6 +53,15 @@ class PeerExchange:
 
     def list_bad_clock_ranks(self) -> list[int]:
         return [rank for rank, report in self.reports.items() if report.has_bad_clock]
+
+    def list_rejected_frame_counts(self, live_ranks: Container[int]) -> tuple[int | None, ...]:
+        """Return each rank's count, or None if it has not reported or is not in `live_ranks`."""
+        return tuple(
+            report.rejected_frame_count
+            if rank in live_ranks and rank in self._reported_at
+            else None
+            for rank, report in sorted(self.reports.items())
+        )
 
     def list_revised_ranks(self) -> list[int]:
         """Return the ranks that have a later revision of this region's plan."""

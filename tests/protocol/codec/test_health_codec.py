@@ -14,9 +14,12 @@ ENGINES = st.builds(
 )
 
 
-@given(ENGINES, st.none() | st.text(min_size=1, max_size=20))
-def test_health_round_trip(engine, scoring_fault):
-    health = RegionHealth(engine=engine, scoring_fault=scoring_fault)
+FRAME_COUNTS = st.lists(st.none() | st.integers(0, 10**9), max_size=7).map(tuple)
+
+
+@given(ENGINES, st.none() | st.text(min_size=1, max_size=20), FRAME_COUNTS)
+def test_health_round_trip(engine, scoring_fault, counts):
+    health = RegionHealth(engine=engine, scoring_fault=scoring_fault, rejected_frame_counts=counts)
     assert decode_health(encode_health(health)) == health
 
 

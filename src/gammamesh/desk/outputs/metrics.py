@@ -50,7 +50,7 @@ HEALTH_GAUGES: dict[str, tuple[str, Callable[[RegionHealthRecord], float]]] = {
     ),
     "pending_readings": ("Readings that await commit.", lambda h: h.pending_reading_count),
     "rejected_frames": (
-        "Frames that the leader has rejected since it started.",
+        "Frames that the nodes which are up have rejected since they started.",
         lambda h: h.rejected_frame_count,
     ),
 }
@@ -63,7 +63,7 @@ class Snapshot(Collector):
     def __init__(self, desk: Desk, statuses: Sequence[RegionStatusRecord]) -> None:
         self._statuses = statuses
         self._health = [item for item in build_desk_health(desk).regions if item.is_current]
-        self._desk_metrics = list(_collect_desk_metrics(desk, statuses))
+        self._desk_metrics = [*_collect_desk_metrics(desk, statuses), _count_rejections(desk)]
 
     def collect(self) -> Iterator[Metric]:
         yield from self._desk_metrics
@@ -93,6 +93,21 @@ def _collect_region_gauges(
             if (value := get_value(item)) is not None:
                 gauge.add_metric([str(item.region)], value)
         yield gauge
+
+
+def _count_rejections(desk: Desk) -> Metric:
+    for region, status in enumerate(desk.statuses.list_link_statuses()):
+        if status.current_health is not None:
+            desk.rejections.add_report(region, status.current_health)
+    counter = CounterMetricFamily(
+        "gammamesh_node_rejected_frames",
+        "Forged or damaged frames that a node has rejected since this desk's first scrape.",
+        labels=["region", "node"],
+    )
+    for region, names in enumerate(desk.plan.node_names):
+        for rank, name in enumerate(names):
+            counter.add_metric([str(region), name], desk.rejections.totals[region, rank])
+    return counter
 
 
 def _collect_desk_metrics(desk: Desk, statuses: Sequence[RegionStatusRecord]) -> Iterator[Metric]:

@@ -38,7 +38,9 @@ def encode_health(health: RegionHealth) -> bytes:
     write_slots(writer, health.bad_clock_slots)
     write_slots(writer, health.bad_clock_ranks)
     writer.write_unsigned(health.busiest_link_bytes_per_s, 7)
-    writer.write_unsigned(health.rejected_frame_count)
+    writer.write_unsigned(len(health.rejected_frame_counts))
+    for count in health.rejected_frame_counts:
+        writer.write_unsigned(0 if count is None else count + 1)
     writer.write_unsigned(health.pending_reading_count, 7)
     has_limit = engine.excluded_strength_cps is not None
     has_fault = engine.detector_faults or health.dropped_halo_regions or health.scoring_fault
@@ -75,7 +77,10 @@ def decode_health(data: bytes) -> RegionHealth:
         bad_clock_slots=read_slots(reader),
         bad_clock_ranks=read_slots(reader),
         busiest_link_bytes_per_s=reader.read_unsigned(7),
-        rejected_frame_count=reader.read_unsigned(),
+        rejected_frame_counts=tuple(
+            code - 1 if (code := reader.read_unsigned()) else None
+            for _ in range(read_count(reader, MAX_REPLICA_COUNT))
+        ),
         pending_reading_count=reader.read_unsigned(7),
     )
     if not reader.read_extension_flag():
