@@ -9,14 +9,21 @@ import re
 import time
 from datetime import datetime
 from pathlib import Path
+from urllib.parse import urljoin
 
 import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
 from lxml import etree
+from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
+from gammamesh.desk.outputs.cap import build_atom_feed, build_cap_message
 from gammamesh.desk.site_map import Outline
 from gammamesh.model.config import Config
 from gammamesh.model.config.desk import DeskConfig
+from gammamesh.model.errors import InputError
+from gammamesh.planning.files.config_file import read_config
 from tests.desk.scripted_desk import (
     CREDENTIALS,
     build_decision,
@@ -24,6 +31,8 @@ from tests.desk.scripted_desk import (
     build_source,
     wait_until,
 )
+from tests.desk.test_known_sources import CLINIC
+from tests.desk.virtual_desk import VirtualClock, VirtualDesk
 
 REPOSITORY = Path(__file__).parents[2]
 CAP_SCHEMA_PATH = REPOSITORY.parent / "shared" / "data" / "CAP-v1.2.xsd"
@@ -87,7 +96,8 @@ def collect_cap_messages(desk):
     desk.post_action("/api/incidents/0-1/disposition", disposition="innocent", text=MARKUP)
     desk.http.get("/api/incidents/0-1/cap").raise_for_status()
     links = etree.fromstring(desk.http.get("/api/cap").content).findall(".//{*}link")
-    return [etree.fromstring(desk.http.get(link.get("href")).content) for link in links[::-1]]
+    urls = [urljoin(f"{desk.url}/api/cap", link.get("href")) for link in links[::-1]]
+    return [etree.fromstring(desk.http.get(url).content) for url in urls]
 
 
 @pytest.fixture(autouse=True)
@@ -103,6 +113,8 @@ def test_cap_all_clear_follows_only_the_disposition(create_desk, is_drill, statu
         return [message.findtext(f".//{{*}}{tag}") for message in messages]
 
     assert list_texts("status") == [status] * 4
+    assert list(map(bool, list_texts("note"))) == [is_drill] * 4
+    assert list_texts("instruction") == [DeskConfig().instruction] * 3 + [None]
     assert list_texts("msgType") == ["Alert", "Update", "Update", "Update"]
     assert list_texts("responseType") == ["Assess", "Assess", "Assess", "AllClear"]
     names = zip(*map(list_texts, ("sender", "identifier", "sent")), strict=True)
@@ -115,7 +127,7 @@ def test_cap_all_clear_follows_only_the_disposition(create_desk, is_drill, statu
 @pytest.mark.parametrize("plan", [build_plan(), build_plan(crs=None)], ids=["crs", "no-crs"])
 def test_cap_messages_are_valid_against_the_schema(create_desk, plan):
     schema = etree.XMLSchema(file=str(CAP_SCHEMA_PATH))
-    messages = collect_cap_messages(create_desk(plan=plan).start())
+    messages = collect_cap_messages(create_desk(plan=plan, is_drill=not plan.crs).start())
     assert [schema.validate(message) for message in messages] == [True] * 4
 
 
@@ -129,6 +141,57 @@ def test_cap_names_the_place_expires_and_has_plain_decimals_near_greenwich(creat
     assert all("Dock <1>" in find_text(f".//{{*}}{tag}") for tag in ("headline", "areaDesc"))
     expires_at = datetime.fromisoformat(find_text(".//{*}expires")).timestamp()
     assert expires_at - time.time() == pytest.approx(24 * 3600, abs=600)
+
+
+def test_the_feeds_links_resolve_under_a_proxys_prefix(desk):
+    desk.publish(ALARM)
+    key = etree.fromstring(desk.http.get("/api/incidents/0-1/cap").content).findtext(
+        "{*}identifier"
+    )
+    href = etree.fromstring(desk.http.get("/api/cap").content).find(".//{*}link").get("href")
+    assert urljoin("https://a.test/desk/api/cap", href) == f"https://a.test/desk/api/cap/{key}"
+
+
+def test_a_known_sources_message_has_an_instruction(virtual_desk):
+    virtual_desk.append_record("known_source", limits=CLINIC)
+    virtual_desk.report()
+    virtual_desk.update()
+    (payload,) = virtual_desk.store.payloads.values()
+    find_text = etree.fromstring(payload["cap"].encode()).findtext
+    assert find_text(".//{*}responseType") == "Monitor"
+    assert "No response is needed" in find_text(".//{*}instruction")
+
+
+@settings(max_examples=50, deadline=None, derandomize=True)
+@given(st.text(st.characters(exclude_categories=()) | st.sampled_from("\0\b\v\f\uffff<&")))
+def test_cap_and_its_feed_parse_whatever_text_they_contain(text):
+    with pytest.MonkeyPatch.context() as patch:
+        desk = VirtualDesk(VirtualClock(patch))
+        desk.report()
+        incident = replace(desk["a"], headline=text, location_text=text, violation=text)
+    notices = list(desk.outbox.notices.values())
+    config = DeskConfig(site_name=text, instruction=text)
+    message = etree.fromstring(build_cap_message(incident, notices[0], [], config, False).encode())
+    assert message.findtext(".//{*}instruction")
+    if text.isprintable():
+        assert message.findtext(".//{*}senderName", "") == text
+    assert etree.fromstring(build_atom_feed(notices, config, 0).encode()).findtext(".//{*}name")
+
+
+@pytest.mark.parametrize(
+    ("line", "expected_text"),
+    [
+        (r'instruction = "Open S:\forms"', r"desk.instruction: .* U\+000C. For a backslash"),
+        (r'site_name = "A\u000Bb"', r"desk.site_name: .* U\+000B"),
+    ],
+)
+def test_a_configuration_with_a_control_character_is_refused(tmp_path, line, expected_text):
+    path = tmp_path / "config.toml"
+    path.write_text(f"[desk]\n{line}")
+    with pytest.raises(InputError, match=f"line 2: {expected_text}"):
+        read_config(path)
+    path.write_text("[desk]\ninstruction = '''Call.\n\tOpen S:\\forms'''")
+    assert read_config(path).desk.instruction == "Call.\n\tOpen S:\\forms"
 
 
 def test_geojson_is_longitude_first_and_has_no_geometry_without_a_crs(create_desk):

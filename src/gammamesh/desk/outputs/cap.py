@@ -1,5 +1,6 @@
 """Common Alerting Protocol 1.2 messages, and the Atom feed that lists them."""
 
+import re
 from collections.abc import Iterable, Sequence
 from datetime import UTC, datetime
 from decimal import Decimal
@@ -16,6 +17,11 @@ CAP_MEDIA_TYPE = "application/cap+xml"
 RENEWAL_INTERVAL_S = 12 * 3600
 LIFETIME_S = 2 * RENEWAL_INTERVAL_S
 MAX_HEADLINE_LENGTH = 160
+EXERCISE_NOTE = "gammamesh exercise: this message is not about a real incident."
+MONITOR_INSTRUCTION = (
+    "The source is within its registered limits. No response is needed unless an update follows."
+)
+NON_XML_CHARACTER = re.compile("[^\t\n\r\x20-\ud7ff\ue000-\ufffd\U00010000-\U0010ffff]")
 
 
 def format_time(unix_time: float) -> str:
@@ -50,6 +56,7 @@ def build_cap_message(
         msgType="Update" if superseded_references else "Alert",
         scope="Restricted",
         restriction="Site security and radiation response staff",
+        note=EXERCISE_NOTE if is_exercise else "",
         references=" ".join(superseded_references),
         incidents=" ".join([incident.incident, *incident.merged_incidents]),
     )
@@ -61,12 +68,15 @@ def _add_info(
     info: ElementTree.Element, incident: Incident, notice: Notice, config: DeskConfig
 ) -> None:
     response_type, urgency, severity, certainty = "Assess", "Immediate", "Unknown", "Likely"
+    instruction = config.instruction.strip() or DeskConfig().instruction
     if incident.disposition == "threat":
         response_type, severity, certainty = "Execute", "Severe", "Observed"
     elif notice.is_all_clear:
         response_type, urgency, severity, certainty = "AllClear", "Past", "Minor", "Observed"
+        instruction = ""
     elif incident.known_source is not None:
         response_type, urgency, severity = "Monitor", "Expected", "Minor"
+        instruction = MONITOR_INSTRUCTION
     remarks = [
         f"Recorded as {record.disposition} by {record.operator}. {record.text}".rstrip()
         for record in incident.records
@@ -86,7 +96,7 @@ def _add_info(
         senderName=config.site_name,
         headline=incident.headline[:MAX_HEADLINE_LENGTH],
         description="\n".join([f"{incident.strength_text}.", STRENGTH_CAVEAT, *remarks]),
-        instruction=config.instruction if urgency == "Immediate" else "",
+        instruction=instruction,
     )
     for name in ("state", "x_m", "y_m", "radius_m", "strength_cps", "first_s", "last_s"):
         parameter = ElementTree.SubElement(info, "parameter")
@@ -110,7 +120,7 @@ def build_atom_feed(notices: Iterable[Notice], config: DeskConfig, unix_time: fl
         title=f"{config.site_name} CAP messages",
         updated=format_time(unix_time),
     )
-    _add_children(ElementTree.SubElement(feed, "author"), name=config.site_name)
+    _add_children(ElementTree.SubElement(feed, "author"), name=config.site_name or config.sender)
     for notice in notices:
         entry = ElementTree.SubElement(feed, "entry")
         _add_children(
@@ -119,7 +129,9 @@ def build_atom_feed(notices: Iterable[Notice], config: DeskConfig, unix_time: fl
             title=f"Incident {notice.incident}: {notice.event}",
             updated=format_time(notice.created_at),
         )
-        ElementTree.SubElement(entry, "link", type=CAP_MEDIA_TYPE, href=f"/api/cap/{notice.key}")
+        # It is relative to the feed, which a proxy may serve under any prefix.
+        href = f"../api/cap/{notice.key}"
+        ElementTree.SubElement(entry, "link", type=CAP_MEDIA_TYPE, href=href)
     return _serialize(feed)
 
 
@@ -130,6 +142,12 @@ def _add_children(parent: ElementTree.Element, **texts: str) -> None:
             ElementTree.SubElement(parent, tag).text = text
 
 
+def replace_non_xml_characters(text: str) -> str:
+    """ElementTree writes them unchanged, although XML 1.0 has no form for them."""
+    return NON_XML_CHARACTER.sub("\N{REPLACEMENT CHARACTER}", text)
+
+
 def _serialize(root: ElementTree.Element) -> str:
     ElementTree.indent(root)
-    return '<?xml version="1.0" encoding="UTF-8"?>\n' + ElementTree.tostring(root, "unicode")
+    text = replace_non_xml_characters(ElementTree.tostring(root, "unicode"))
+    return '<?xml version="1.0" encoding="UTF-8"?>\n' + text

@@ -27,7 +27,12 @@ from gammamesh.desk.incidents.board import Entry
 from gammamesh.desk.incidents.sighting_index import select_best_sighting
 from gammamesh.desk.incidents.transitions import Response
 from gammamesh.desk.mirror.store import DeskStore
-from gammamesh.desk.outputs.cap import RENEWAL_INTERVAL_S, build_cap_message, format_time
+from gammamesh.desk.outputs.cap import (
+    RENEWAL_INTERVAL_S,
+    build_cap_message,
+    format_time,
+    replace_non_xml_characters,
+)
 from gammamesh.desk.outputs.summary import Notice, Summary
 from gammamesh.desk.schema import Incident
 from gammamesh.model.config.desk import DeskConfig, NoticeEvent, split_credentials
@@ -117,8 +122,10 @@ class Outbox:
         ][::-1]
 
     async def read_cap_message(self, key: str) -> str | None:
-        payload = await self._store.read_notice_payload(key)
-        return None if payload is None else str(msgspec.json.decode(payload)["cap"])
+        """Release 0.4.0 stored messages with the configuration's control characters."""
+        if (payload := await self._store.read_notice_payload(key)) is None:
+            return None
+        return replace_non_xml_characters(msgspec.json.decode(payload)["cap"])
 
     async def mark_delivered(self, key: str) -> None:
         self._delivery_times[self.notices[key].incident] = time.time()

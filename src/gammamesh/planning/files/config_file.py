@@ -4,10 +4,12 @@ import re
 import tomllib
 from difflib import get_close_matches
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
 from gammamesh.model.config import Config
+from gammamesh.model.config.desk import DeskConfig
 from gammamesh.model.errors import InputError
 
 MAX_SIZE_BYTES = 1 << 20
@@ -15,6 +17,7 @@ MAX_LINE_DOT_COUNT = 100
 """tomllib's time and memory are quadratic in the parts of a dotted key, which is on one line."""
 KEY_DOT = re.compile(r"\.(?!\.)")
 MAX_KEY_LENGTH = 60
+CONTROL_CHARACTER = re.compile(r"[\x00-\x08\x0b\x0c\x0e-\x1f\x7f-\x9f\ufffe\uffff]")
 
 
 def read_config(path: Path | None, base: Config | None = None) -> Config:
@@ -33,6 +36,7 @@ def read_config(path: Path | None, base: Config | None = None) -> Config:
             if len(KEY_DOT.findall(line)) > MAX_LINE_DOT_COUNT:
                 raise InputError(f"{path}, line {number}: more than {MAX_LINE_DOT_COUNT} dots")
         tables = tomllib.loads(text)
+        _check_characters(tables)
         for name, values in msgspec.to_builtins(base or {}).items():
             if isinstance(stated := tables.get(name, {}), dict):
                 tables[name] = values | stated
@@ -43,6 +47,18 @@ def read_config(path: Path | None, base: Config | None = None) -> Config:
         raise _explain_validation_error(path, text, str(error)) from None
     except (ValueError, RecursionError) as error:
         raise InputError(f"{path}: invalid TOML: {error}") from None
+
+
+def _check_characters(tables: dict[str, Any]) -> None:
+    """`Config` itself must allow control characters, since a stored plan may have them."""
+    desk = tables.get("desk")
+    for key in DeskConfig.__struct_fields__ if isinstance(desk, dict) else ():
+        value = tables["desk"].get(key)
+        if isinstance(value, str) and (match := CONTROL_CHARACTER.search(value)):
+            raise msgspec.ValidationError(
+                f"has the control character U+{ord(match[0]):04X}. "
+                f"For a backslash, write two, or use single quotes - at `$.desk.{key}`"
+            )
 
 
 def _explain_validation_error(path: Path, text: str, message: str) -> InputError:
