@@ -47,7 +47,7 @@ QUERIES = (
     "/api/overview",
     "/api/health",
     "/metrics",
-    "/api/regions/60/decisions",
+    "/api/regions/1/decisions",
     "/api/regions/0/decisions?after=1000&limit=100",
     "/api/regions/0/decisions",
     "/api/incidents?all=true",
@@ -89,7 +89,7 @@ async def follow_stream(contact: DeskContact, delays_ms: list[float]) -> None:
     try:
         while line := await reader.readline():
             if line.startswith(b"data: "):
-                received_at = re.search(rb'"received_at":([0-9.]+)', line[-80:])[1]
+                received_at = re.search(rb'"received_at":([0-9.]+)', line[-1000:])[1]
                 delays_ms.append(1000 * (time.time() - float(received_at)))
     finally:
         writer.close()
@@ -197,7 +197,7 @@ def measure_desk(command: list[str], contact_path: Path, is_busy, duration_s: in
 
 
 def main(
-    detector_count: Annotated[int, typer.Option("--detectors", min=10_000)] = 20_000,
+    detector_count: Annotated[int, typer.Option("--detectors", min=400)] = 20_000,
     day_count: Annotated[int, typer.Option("--days", min=1)] = 30,
     duration_s: int = 20,
 ) -> None:

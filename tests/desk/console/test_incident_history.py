@@ -1,10 +1,13 @@
 """The table of an incident's decisions."""
 
+from datetime import date, timedelta
+
 import pytest
 from msgspec.structs import replace
 from playwright.sync_api import expect
 
 from gammamesh.model.decision import Acceptance, EndedIncident, EndReason
+from tests.desk.console.screen import build_alarm_source
 from tests.desk.scripted_desk import build_decision, build_source
 from tests.desk.test_acceptances import build_logged
 
@@ -38,3 +41,17 @@ def test_the_table_counts_the_decisions_that_it_omits(screen, decision_count, is
         section = screen.page.locator("section[data-key=Decisions]:visible")
         expect(section.locator("tbody tr")).to_have_count(row_count)
         expect(section.get_by_text("3 decisions of region 0")).to_have_count(int(is_cut))
+
+
+def test_the_period_limits_the_history_and_its_export(screen):
+    screen.publish(build_alarm_source(), time_s=3800 - 3 * 86_400)
+    screen.publish(build_alarm_source("1-2", y_m=600.0), region=1)
+    screen.open_view("history")
+    links = screen.page.locator("[data-key=Incidents] tbody td:first-child")
+    expect(links).to_have_count(2)
+    screen.page.get_by_label("Through").fill(str(date.today() - timedelta(days=2)))
+    expect(links).to_have_text(["0-2"])
+    with screen.page.expect_download() as download:
+        screen.get_button("Export CSV").click()
+    rows = download.value.path().read_text().splitlines()[1:]
+    assert [row.split(",")[0] for row in rows] == ['"0-2"']

@@ -19,12 +19,11 @@ from gammamesh.desk.api.actions import (
     resolve_revision,
 )
 from gammamesh.desk.api.incidents import require_entry
+from gammamesh.desk.api.search import Search
 from gammamesh.desk.api.support import (
     IncludeClosed,
-    SearchText,
     build_json_response,
     describe_route,
-    filter_by_words,
     read_body,
 )
 from gammamesh.desk.incidents.board import Entry
@@ -190,12 +189,12 @@ async def accept_unverified(author: Operator, item_id: str, request: Request) ->
 
 @router.get("/acceptances", **describe_route(list[AcceptedBackground]))
 async def list_acceptances(
-    desk: ViewerDesk, include_revoked: IncludeClosed = False, search_text: SearchText = ""
+    desk: ViewerDesk, search: Search, include_revoked: IncludeClosed = False
 ) -> Response:
     """The accepted backgrounds, until their regions have logged a revocation."""
     registry = desk.supervisor.acceptances
     items = registry.backgrounds.values() if include_revoked else registry.list_current()
-    return build_json_response(filter_by_words(items, search_text))
+    return build_json_response(search.select_items(items))
 
 
 @router.post("/acceptances/{acceptance_id}/revoke", **describe_action(Action))

@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
-from fastapi import FastAPI
+from fastapi import Depends, FastAPI
 from starlette.staticfiles import StaticFiles
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
@@ -22,6 +22,7 @@ from gammamesh.desk.api import (
     regions,
 )
 from gammamesh.desk.api.errors import EXCEPTION_HANDLERS
+from gammamesh.desk.api.parameters import check_query_parameters
 from gammamesh.desk.api.support import schema_components
 from gammamesh.desk.overview import OverviewCache
 from gammamesh.desk.service import Desk
@@ -68,6 +69,7 @@ def build_application(desk: Desk) -> ASGIApp:
         docs_url=None,  # Both documentation pages load scripts from the internet.
         redoc_url=None,
         generate_unique_id_function=lambda route: route.name,
+        dependencies=[Depends(check_query_parameters)],
         exception_handlers=EXCEPTION_HANDLERS,
     )
     application.state.desk = desk

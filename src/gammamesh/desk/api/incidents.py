@@ -10,12 +10,11 @@ from fastapi import APIRouter, HTTPException, Query, Response
 
 from gammamesh.desk.api.access import ViewerDesk
 from gammamesh.desk.api.regions import RETRY_HEADERS
+from gammamesh.desk.api.search import Search
 from gammamesh.desk.api.support import (
     IncludeClosed,
-    SearchText,
     build_json_response,
     describe_route,
-    filter_by_words,
 )
 from gammamesh.desk.incidents.board import Entry
 from gammamesh.desk.incidents.estimates import Estimate
@@ -51,7 +50,7 @@ def require_entry(desk: Desk, incident_id: str) -> Entry:
     return entry
 
 
-async def select_incidents(desk: Desk, include_closed: bool) -> list[Incident]:
+async def select_incidents(desk: Desk, search: Search, include_closed: bool) -> list[Incident]:
     await desk.statuses.wait_for_start(range(len(desk.plan.layouts)))
     if not desk.incidents.open_incidents:
         await desk.statuses.wait_for_first_fetch()
@@ -60,32 +59,38 @@ async def select_incidents(desk: Desk, include_closed: bool) -> list[Incident]:
         incidents = [entry.incident for entry in desk.incidents.entries.values()]
     if not incidents:
         require_published_decisions(desk)
-    return sorted(incidents, key=lambda incident: (incident.opened_at, incident.incident))
+    return sorted(search.select_items(incidents), key=lambda item: (item.opened_at, item.incident))
 
 
 @router.get("/incidents", **describe_route(list[Incident]))
 async def list_incidents(
     desk: ViewerDesk,
+    search: Search,
     include_closed: IncludeClosed = False,
-    search_text: SearchText = "",
     limit: Annotated[int | None, Query(ge=1, description="Only the newest.")] = None,
 ) -> Response:
     """The open incidents, oldest first."""
-    incidents = filter_by_words(await select_incidents(desk, include_closed), search_text)
+    incidents = await select_incidents(desk, search, include_closed)
     return build_json_response(incidents[-(limit or 0) :])
 
 
 @router.get("/incidents.geojson", **describe_route(dict[str, Any], None, "application/geo+json"))
-async def export_geojson(desk: ViewerDesk, include_closed: IncludeClosed = False) -> Response:
+async def export_geojson(
+    desk: ViewerDesk, search: Search, include_closed: IncludeClosed = False
+) -> Response:
     """The incidents as a FeatureCollection. Geometries are null if the site has no CRS."""
-    collection = build_geojson(await select_incidents(desk, include_closed), desk.geography)
+    collection = build_geojson(await select_incidents(desk, search, include_closed), desk.geography)
     return Response(msgspec.json.encode(collection), media_type="application/geo+json")
 
 
 @router.get("/incidents.csv", **describe_route(str, media_type="text/csv"))
-async def export_csv(desk: ViewerDesk, include_closed: IncludeClosed = False) -> Response:
+async def export_csv(
+    desk: ViewerDesk, search: Search, include_closed: IncludeClosed = False
+) -> Response:
     """The incidents as CSV. Text that a spreadsheet would evaluate starts with an apostrophe."""
-    return Response(build_csv(await select_incidents(desk, include_closed)), media_type="text/csv")
+    return Response(
+        build_csv(await select_incidents(desk, search, include_closed)), media_type="text/csv"
+    )
 
 
 @router.get("/incidents/{incident_id}", **describe_route(Incident))

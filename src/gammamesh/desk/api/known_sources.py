@@ -17,12 +17,11 @@ from gammamesh.desk.api.actions import (
     resolve_revision,
 )
 from gammamesh.desk.api.incidents import require_entry
+from gammamesh.desk.api.search import Search
 from gammamesh.desk.api.support import (
     IncludeClosed,
-    SearchText,
     build_json_response,
     describe_route,
-    filter_by_words,
     read_body,
 )
 from gammamesh.desk.incidents.board import Entry
@@ -140,12 +139,12 @@ def is_repeat(desk: Desk, known: KnownSource, action: Registration) -> bool:
 
 @router.get("", **describe_route(list[KnownSource]))
 async def list_known_sources(
-    desk: ViewerDesk, include_ended: IncludeClosed = False, search_text: SearchText = ""
+    desk: ViewerDesk, search: Search, include_ended: IncludeClosed = False
 ) -> Response:
     """The registrations that are valid now."""
     registry = desk.supervisor.known_sources
     items = registry.known_sources.values() if include_ended else registry.list_valid(time.time())
-    return build_json_response(filter_by_words(items, search_text))
+    return build_json_response(search.select_items(items))
 
 
 @router.post("", **describe_action(Registration))

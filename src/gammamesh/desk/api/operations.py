@@ -16,13 +16,12 @@ from gammamesh.desk.api.actions import (
     resolve_revision,
 )
 from gammamesh.desk.api.incidents import require_entry
+from gammamesh.desk.api.search import Search
 from gammamesh.desk.api.support import (
     IncludeClosed,
-    SearchText,
     build_json_response,
     check_region,
     describe_route,
-    filter_by_words,
     read_body,
 )
 from gammamesh.desk.incidents.records import Disposition, Record, sort_records
@@ -122,11 +121,11 @@ async def acknowledge_outage(author: Operator, request: Request) -> Response:
 
 @router.get("/inspections", **describe_route(list[InspectionItem]))
 async def list_inspections(
-    desk: ViewerDesk, include_closed: IncludeClosed = False, search_text: SearchText = ""
+    desk: ViewerDesk, search: Search, include_closed: IncludeClosed = False
 ) -> Response:
     """The open inspection items."""
     items = desk.inspections.list_items(include_closed)
-    return build_json_response(filter_by_words(items, search_text))
+    return build_json_response(search.select_items(items))
 
 
 @router.post("/inspections/{item_id}/close", **describe_action(Action))
@@ -171,9 +170,9 @@ async def get_handover(desk: ViewerDesk) -> Response:
 
 
 @router.get("/handovers", **describe_route(list[Record]))
-async def list_handovers(desk: ViewerDesk, search_text: SearchText = "") -> Response:
+async def list_handovers(desk: ViewerDesk, search: Search) -> Response:
     """Every signed handover, newest first."""
-    return build_json_response(filter_by_words(list_newest_handovers(desk), search_text))
+    return build_json_response(search.select_items(list_newest_handovers(desk)))
 
 
 @router.post("/handover", **describe_action(Action))

@@ -69,6 +69,8 @@ class Mirror:
         self._recent_json: list[dict[int, bytes]] = [{} for _ in regions]
         self._sightings: list[dict[str, Sighting]] = [{} for _ in regions]
         self._pending_receipts: list[Receipt] = []
+        self._pending_by_key: dict[tuple[int, int], Receipt] = {}
+        """The last of `_pending_receipts` with each (region, sequence)."""
         self._lost: list[defaultdict[int, list[Receipt]]] = [defaultdict(list) for _ in regions]
         self._lost_ids: set[tuple[int, str]] = set()
         self._searched_sequences: dict[tuple[str, int], int] = {}
@@ -85,7 +87,9 @@ class Mirror:
     def handle_decision(self, decision: Decision, now: float) -> None:
         received_at, received_s = time.time(), round(self._clock.read_site_time(), 3)
         decided_at = min(received_at, self._clock.convert_site_time(decision.time_s + 1))
-        self._pending_receipts.append(Receipt(decision, received_s, received_at, decided_at))
+        receipt = Receipt(decision, received_s, received_at, decided_at)
+        self._pending_receipts.append(receipt)
+        self._pending_by_key[decision.region, decision.sequence] = receipt
         self._received_count += 1
         self._has_receipts.set()
 
@@ -98,8 +102,10 @@ class Mirror:
         return self._read_receipt(region, sequence).decision
 
     def _read_receipt(self, region: int, sequence: int) -> Receipt:
-        for receipt in reversed([*self._recent[region], *self._pending_receipts]):
-            if (receipt.decision.region, receipt.decision.sequence) == (region, sequence):
+        if (pending := self._pending_by_key.get((region, sequence))) is not None:
+            return pending
+        for receipt in self._recent[region]:
+            if receipt.decision.sequence == sequence:
                 return receipt
         return self._store.read_receipt(region, sequence)
 
@@ -134,6 +140,9 @@ class Mirror:
         acceptances = _list_acceptance_changes(receipts, lost)
         await self._store.append_decisions(receipts, lost, sightings, acceptances, witnesses)
         del self._pending_receipts[: len(receipts)], self._pending_lost[: len(lost)]
+        self._pending_by_key = {
+            (item.decision.region, item.decision.sequence): item for item in self._pending_receipts
+        }
         self._pending_witnesses = dict(self._pending_witnesses.items() - witnesses.items())
         for key, acceptance in acceptances.items():
             if acceptance is None:

@@ -19,7 +19,7 @@ import {
 } from "./parts.js";
 import { renderRecord, renderRecords } from "./records.js";
 
-const { div, form, h1, input, p } = html;
+const { div, form, h1, input, label, p } = html;
 const MAX_ROW_COUNT = 200;
 
 /** Return the dispositions that stand, and the newest other record with a text. */
@@ -97,9 +97,17 @@ function renderHandovers(records) {
   return records.map((record) => renderRecord(record, formatDateTime));
 }
 
-function renderSearchResults(title, collection, renderItems, parameters = {}) {
-  const query = new URLSearchParams({ all: true, q: getDraft("search").text ?? "", ...parameters });
-  const path = `api/${collection}?${query}`;
+/** The search and the period apply to the lists and to the exports. Days are local ones. */
+function buildSearchPath(collection, parameters = { all: true }) {
+  const { text, from, to } = getDraft("search");
+  const query = new URLSearchParams({ ...parameters, q: text ?? "" });
+  if (from) query.set("from", Date.parse(`${from}T00:00`) / 1000);
+  if (to) query.set("to", Date.parse(`${to}T24:00`) / 1000);
+  return `api/${collection}?${query}`;
+}
+
+function renderSearchResults(title, collection, renderItems, parameters = { all: true }) {
+  const path = buildSearchPath(collection, parameters);
   const getTime = (item) => item.opened_at ?? item.created_at;
   return renderSection(
     title,
@@ -121,18 +129,20 @@ export function renderHistory() {
         input({
           type: "search",
           name: "text",
-          placeholder: "Search places, names, notes and findings",
+          placeholder: "Search places, positions, names and notes",
           "aria-label": "Search",
         }),
+        label("From", input({ type: "date", name: "from" })),
+        label("Through", input({ type: "date", name: "to" })),
       ),
       div({ class: "push" }),
-      renderDownloadButton("Export CSV", "api/incidents.csv?all=true", "incidents.csv"),
-      renderDownloadButton("Export GeoJSON", "api/incidents.geojson?all=true", "incidents.geojson"),
+      renderDownloadButton("Export CSV", buildSearchPath("incidents.csv"), "incidents.csv"),
+      renderDownloadButton("Export GeoJSON", buildSearchPath("incidents.geojson"), "incidents.geojson"),
     ),
-    renderSearchResults("Incidents", "incidents", renderIncidentTable, { limit: MAX_ROW_COUNT }),
+    renderSearchResults("Incidents", "incidents", renderIncidentTable, { all: true, limit: MAX_ROW_COUNT }),
     renderSearchResults("Inspections", "inspections", renderInspectionTable),
     renderSearchResults("Known sources", "known-sources", renderKnownSourceTable),
     renderSearchResults("Accepted backgrounds", "acceptances", renderAcceptanceTable),
-    renderSearchResults("Handovers", "handovers", renderHandovers),
+    renderSearchResults("Handovers", "handovers", renderHandovers, {}),
   ];
 }

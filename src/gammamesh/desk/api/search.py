@@ -1,0 +1,93 @@
+"""The parameters `q`, `from` and `to`, which select items of the history."""
+
+import math
+import re
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from datetime import UTC, datetime
+from typing import Annotated, TypeVar
+
+import msgspec
+from fastapi import Depends, HTTPException, Query
+
+from gammamesh.desk.incidents.records import Record
+from gammamesh.desk.schema import AcceptedBackground, Incident, InspectionItem, KnownSource
+
+UNSEARCHED_FIELDS = {"revision", "seen", "covers", "supersedes", "overruled_by", "login"}
+ID_FIELDS = {"id", "subject", "acceptance"}
+DEGREE_FIELDS = {"latitude", "longitude"}
+INCIDENT_ID_PATTERN = re.compile(r"\d+-\d+(\.\d+)*")
+TIME_DESCRIPTION = "Unix time, or an ISO 8601 date or time, in UTC unless it has an offset."
+
+Item = TypeVar("Item", bound=AcceptedBackground | Incident | InspectionItem | KnownSource | Record)
+
+
+@dataclass(frozen=True)
+class HistoryFilter:
+    """`words` are case-folded. `from_at` is inclusive and `to_at` exclusive."""
+
+    words: list[str]
+    from_at: float
+    to_at: float
+
+    def select_items(self, items: Iterable[Item]) -> list[Item]:
+        """Return the `items` that began in the period, and in whose texts every word occurs.
+
+        A word matches an id, or anything in the form of an incident's id, only as a whole.
+        """
+        return [
+            item
+            for item in items
+            if self.from_at <= _get_start_time(item) < self.to_at and self._has_words(item)
+        ]
+
+    def _has_words(self, item: object) -> bool:
+        fields = list(_list_texts(msgspec.to_builtins(item))) if self.words else []
+        return all(any(_has_word(*field, word) for field in fields) for word in self.words)
+
+
+async def parse_history_filter(
+    text: Annotated[
+        str, Query(alias="q", max_length=200, description="Words that must all occur, in any case.")
+    ] = "",
+    start: Annotated[datetime | None, Query(alias="from", description=TIME_DESCRIPTION)] = None,
+    end: Annotated[datetime | None, Query(alias="to", description="Exclusive; as from.")] = None,
+) -> HistoryFilter:
+    from_at, to_at = _convert_time(start, -math.inf), _convert_time(end, math.inf)
+    if from_at >= to_at:
+        raise HTTPException(422, "The parameter to must be later than the parameter from.")
+    return HistoryFilter(text.casefold().split(), from_at, to_at)
+
+
+Search = Annotated[HistoryFilter, Depends(parse_history_filter)]
+
+
+def _convert_time(value: datetime | None, default: float) -> float:
+    return default if value is None else value.replace(tzinfo=value.tzinfo or UTC).timestamp()
+
+
+def _get_start_time(item: Item) -> float:
+    return item.opened_at if isinstance(item, Incident | InspectionItem) else item.created_at
+
+
+def _has_word(field_name: str, text: str, word: str) -> bool:
+    if field_name in DEGREE_FIELDS:
+        return "." in word and text.startswith(word.rstrip(","))
+    if field_name in ID_FIELDS or word not in text:
+        return word == text
+    pattern = rf"(?<!\d){re.escape(word)}(?!\.?\d)"
+    return not INCIDENT_ID_PATTERN.fullmatch(word) or bool(re.search(pattern, text))
+
+
+def _list_texts(value: object, field_name: str = "") -> Iterator[tuple[str, str]]:
+    """Yield (field name, case-folded text). Degrees are also rounded as the console shows them."""
+    if isinstance(value, dict):
+        for name in value.keys() - UNSEARCHED_FIELDS:
+            yield from _list_texts(value[name], name)
+    elif isinstance(value, list | tuple):
+        for item in value:
+            yield from _list_texts(item, field_name)
+    elif isinstance(value, str):
+        yield field_name, value.casefold()
+    elif isinstance(value, float) and field_name in DEGREE_FIELDS:
+        yield from ((field_name, f"{value:.{digit_count}f}") for digit_count in (5, 7))

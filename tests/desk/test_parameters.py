@@ -1,0 +1,74 @@
+"""No query parameter is ignored, and the history can be limited to a period."""
+
+import csv
+import io
+from datetime import UTC, datetime, timedelta, timezone
+
+import pytest
+
+from tests.desk.scripted_desk import build_decision, build_source
+
+DAY_S = 86_400
+
+
+@pytest.fixture
+def history_desk(create_desk):
+    """Its incident 0-1 opened two days before its incident 1-1."""
+    desk = create_desk().start()
+    old_s = int(desk.clock.read_site_time()) - 2 * DAY_S
+    desk.publish(build_decision(0, 1, build_source("0-1"), time_s=old_s))
+    desk.publish(build_decision(1, 1, build_source("1-1", y_m=600.0)))
+    return desk
+
+
+def list_exported_ids(desk, **parameters):
+    """Return the ids, which the list and both exports must agree on."""
+    ids = [item["incident"] for item in desk.get_json("/api/incidents", **parameters)]
+    features = desk.get_json("/api/incidents.geojson", **parameters)["features"]
+    text = desk.http.get("/api/incidents.csv", params=parameters).content.decode("utf-8-sig")
+    assert [item["id"] for item in features] == ids
+    assert [row["incident"] for row in csv.DictReader(io.StringIO(text))] == ids
+    return ids
+
+
+def test_from_and_to_limit_the_list_and_the_exports(history_desk):
+    yesterday = datetime.now(UTC) - timedelta(days=1)
+    shifted = yesterday.astimezone(timezone(timedelta(hours=2)))
+    for value in yesterday.date().isoformat(), shifted.isoformat(), yesterday.timestamp():
+        assert list_exported_ids(history_desk, **{"from": value}) == ["1-1"]
+        assert list_exported_ids(history_desk, to=value) == ["0-1"]
+    assert list_exported_ids(history_desk, q="1-1") == ["1-1"]
+
+
+def test_the_period_applies_to_other_collections(desk):
+    created_at = desk.post_action("/api/handover")["created_at"]
+    counts = [len(desk.get_json("/api/handovers", to=created_at + step_s)) for step_s in (-1, 1)]
+    assert counts == [0, 1]
+
+
+def test_search_finds_a_position_as_the_console_shows_it(history_desk):
+    incident = history_desk.get_json("/api/incidents/1-1")
+    position = f"{incident['latitude']:.5f}, {incident['longitude']:.5f}"
+    assert list_exported_ids(history_desk, q=position) == ["1-1"]
+
+
+@pytest.mark.parametrize(
+    ("query", "cause"),
+    [
+        ("from=yesterday", "parameter from is invalid"),
+        ("from=2027-02-01&to=2027-01-01", "must be later"),
+        ("since=2027-01-01", "since is unknown. This request takes: all, from, q, to."),
+        ("all=true&all=false", "all may be given only once"),
+    ],
+)
+def test_an_export_refuses_a_parameter_that_it_cannot_apply(desk, query, cause):
+    response = desk.http.get(f"/api/incidents.csv?{query}")
+    assert (response.status_code, cause in response.json()["detail"]) == (422, True)
+
+
+def test_every_route_refuses_an_unknown_parameter(desk):
+    for template, operations in desk.get_json("/openapi.json")["paths"].items():
+        path = "/".join("0" if "{" in part else part for part in template.split("/"))
+        for method in operations:
+            response = desk.http.request(method, path, params={"lmit": 1})
+            assert "lmit is unknown" in response.json()["detail"], (method, template)
