@@ -1,12 +1,17 @@
-"""Writes the archive that test_released_files.py reads. Run it with the release's interpreter:
+"""Writes an archive that test_released_files.py reads. Run it with the release's sources:
 
-    RELEASE/.venv/bin/python tests/compatibility/record_release.py release-0.1.0.tar.xz
+    PYTHONPATH=RELEASE/src python tests/compatibility/record_release.py release-NAME.tar.xz
+
+Add `--first-release` for 0.1.0, which has no acceptances, logins or recurring known sources.
 
 The archive holds a stopped `up` directory, a deployment's plan directory, their inputs, and what
 the desk's API returned. Its keys and tokens protect nothing else.
 """
 
+import argparse
 import json
+import math
+import re
 import subprocess
 import sys
 import tarfile
@@ -29,6 +34,20 @@ SCENARIO = {
     ],
     "faults": [{"detector": 12, "kind": "hot", "start_s": 780, "excess_cps": 40}],
 }
+ACCEPTED = {"x_m": 40, "y_m": 230, "strength_cps": 12, "start_s": 980}
+VISITOR = {"x_m": 230, "y_m": 40, "strength_cps": 12, "start_s": 980, "end_s": 1060}
+MOVING = {"x_m": 20, "y_m": 110, "strength_cps": 25, "start_s": 1220, "end_s": 1330}
+EXTENDED_STOP_S = 1270
+EXTENDED_SCENARIO = SCENARIO | {
+    "duration_s": 2200,
+    "sources": [
+        *SCENARIO["sources"][:2],
+        ACCEPTED,
+        VISITOR,
+        MOVING | {"velocity_m_s": [2, 0]},
+        SCENARIO["sources"][2] | {"start_s": 1500},
+    ],
+}
 CONFIG = "[planner]\ndetectors_per_region = 25\n"
 HOSTS = """name,role,host,udp_port,failure_domain
 desk-0,desk,127.0.0.1,21000,
@@ -41,53 +60,102 @@ UP = "up --site site.csv --counts counts.npy --calibration-s 600 --config config
 PLAN = "plan site.csv plan --hosts hosts.csv --config config.toml --counts counts.npy"
 
 
-def operate_desk(cluster):
-    """Act as an operator until site time 960, and return the API's responses."""
-    headers = {"Authorization": f"Bearer {cluster['token']}"}
-    client = httpx.Client(base_url=cluster["desk_url"], headers=headers, trust_env=False)
-    clock = cluster["clock"]
+class Operator:
+    """Calls the API of a running cluster's first desk."""
 
-    def sleep_until(time_s):
-        elapsed_s = (time_s - clock["site_origin_s"]) / clock["speed"]
-        time.sleep(max(clock["unix_origin_s"] + elapsed_s - time.time(), 0))
+    def __init__(self, cluster):
+        headers = {"Authorization": f"Bearer {cluster['token']}"}
+        self.client = httpx.Client(base_url=cluster["desk_url"], headers=headers, trust_env=False)
+        self._clock = cluster["clock"]
 
-    def get_json(path):
-        return client.get(f"/api/{path}").raise_for_status().json()
+    def sleep_until(self, time_s):
+        elapsed_s = (time_s - self._clock["site_origin_s"]) / self._clock["speed"]
+        time.sleep(max(self._clock["unix_origin_s"] + elapsed_s - time.time(), 0))
 
-    def post_action(path, **fields):
+    def get_json(self, path):
+        return self.client.get(f"/api/{path}").raise_for_status().json()
+
+    def post_action(self, path, **fields):
         body = {"operator": "Operator 1", **fields}
-        return client.post(f"/api/{path}", json=body).raise_for_status().json()
+        return self.client.post(f"/api/{path}", json=body).raise_for_status().json()
 
-    sleep_until(840)
-    (first,) = get_json("incidents")
-    post_action(f"incidents/{first['incident']}/acknowledge")
-    post_action(f"incidents/{first['incident']}/disposition", disposition="innocent", text="Tiles")
-    cursor = client.get("/api/regions").headers["X-Cursor"]
-    cursor_sequences = [status["sequence"] for status in get_json("regions")]
+
+def record_dispositions(desk):
+    """Act until site time 960. Return a cursor from before the second incident."""
+    desk.sleep_until(840)
+    (first,) = desk.get_json("incidents")
+    path = f"incidents/{first['incident']}"
+    desk.post_action(f"{path}/acknowledge")
+    desk.post_action(f"{path}/disposition", disposition="innocent", text="Tiles")
+    cursor = desk.client.get("/api/regions").headers["X-Cursor"]
+    cursor_sequences = [status["sequence"] for status in desk.get_json("regions")]
     limits = {"x_m": 220, "y_m": 40, "radius_m": 20, "max_strength_cps": 5, "expires_at": 1e11}
-    post_action("known-sources", limits={"name": "Density gauge", **limits})
-    revoked = post_action("known-sources", limits={"name": "Radiography", **limits})
-    post_action(f"known-sources/{revoked['id']}/revoke")
-    sleep_until(950)
-    (second,) = get_json("incidents")
-    post_action(f"incidents/{second['incident']}/acknowledge")
-    post_action(f"incidents/{second['incident']}/notes", text="Café closed")
-    post_action(f"incidents/{second['incident']}/disposition", disposition="threat")
-    post_action("handover", text="One threat is open")
-    sleep_until(960)
+    desk.post_action("known-sources", limits={"name": "Density gauge", **limits})
+    revoked = desk.post_action("known-sources", limits={"name": "Radiography", **limits})
+    desk.post_action(f"known-sources/{revoked['id']}/revoke")
+    desk.sleep_until(950)
+    (second,) = desk.get_json("incidents")
+    path = f"incidents/{second['incident']}"
+    desk.post_action(f"{path}/acknowledge")
+    desk.post_action(f"{path}/notes", text="Café closed")
+    desk.post_action(f"{path}/disposition", disposition="threat")
+    desk.post_action("handover", text="One threat is open")
+    desk.sleep_until(960)
+    return {"cursor": cursor, "cursor_sequences": cursor_sequences}
+
+
+def accept_incident(desk, finding):
+    point = ACCEPTED["x_m"], ACCEPTED["y_m"]
+    active = [item for item in desk.get_json("incidents") if item["state"] == "active"]
+    incident = min(active, key=lambda item: math.dist((item["x_m"], item["y_m"]), point))
+    desk.post_action(f"incidents/{incident['incident']}/accept", text=finding)
+
+
+def record_acceptances(desk):
+    """Continue with `EXTENDED_SCENARIO`, until its moving source is on its way."""
+    limits = {"x_m": 230, "y_m": 40, "radius_m": 50, "max_strength_cps": 40, "expires_at": 1e11}
+    desk.post_action("known-sources", limits={"name": "Gate", "is_recurring": True, **limits})
+    logins = [
+        desk.client.post("/api/logins", json=body).raise_for_status().json()
+        for body in (
+            {"operator": "Operator 1", "name": name, "role": "operator"}
+            for name in ("Operator 2", "Operator 3")
+        )
+    ]
+    desk.post_action(f"logins/{desk.get_json('logins')[-1]['id']}/revoke")
+    desk.sleep_until(1100)
+    accept_incident(desk, "Granite")
+    desk.sleep_until(1130)
+    desk.post_action(f"acceptances/{desk.get_json('acceptances')[0]['id']}/revoke")
+    desk.sleep_until(1170)
+    accept_incident(desk, "Granite, surveyed again")
+    desk.sleep_until(EXTENDED_STOP_S)
+    assert any(item["is_moving"] for item in desk.get_json("incidents"))
     return {
-        "cursor": cursor,
-        "cursor_sequences": cursor_sequences,
-        "decisions": [get_json(f"regions/{region}/decisions") for region in range(2)],
-        "records": get_json("records")["records"],
-        "incidents": get_json("incidents?all=true"),
-        "known_sources": get_json("known-sources"),
-        "inspections": get_json("inspections"),
+        "acceptances": desk.get_json("acceptances?all=true"),
+        "handovers": desk.get_json("handovers"),
+        "logins": desk.get_json("logins"),
+        "login_tokens": [login["token"] for login in logins],
     }
 
 
-def record_release(directory):
-    (directory / "scenario.json").write_text(json.dumps(SCENARIO))
+def operate_desk(desk, is_first_release):
+    """Act as an operator, and return the API's last responses."""
+    responses = record_dispositions(desk) | ({} if is_first_release else record_acceptances(desk))
+    keys = re.findall(r"/cap/([^\"<]+)", desk.client.get("/api/cap").text)
+    return responses | {
+        "records": desk.get_json("records")["records"],
+        "incidents": desk.get_json("incidents?all=true"),
+        "known_sources": desk.get_json("known-sources"),
+        "inspections": desk.get_json("inspections"),
+        "cap_messages": {key: desk.client.get(f"/api/cap/{key}").text for key in keys},
+        "decisions": [desk.get_json(f"regions/{region}/decisions") for region in range(2)],
+    }
+
+
+def record_release(directory, is_first_release):
+    scenario = SCENARIO if is_first_release else EXTENDED_SCENARIO
+    (directory / "scenario.json").write_text(json.dumps(scenario))
     (directory / "config.toml").write_text(CONFIG)
     (directory / "hosts.csv").write_text(HOSTS)
     for command in ("generate scenario.json .", f"{PLAN} --calibration-s 600"):
@@ -98,7 +166,9 @@ def record_release(directory):
         try:
             while not cluster_path.exists() and launcher.poll() is None:
                 time.sleep(0.1)
-            responses = operate_desk(json.loads(cluster_path.read_text()))
+            responses = operate_desk(
+                Operator(json.loads(cluster_path.read_text())), is_first_release
+            )
         finally:
             launcher.terminate()
     cluster_path.unlink()
@@ -111,6 +181,10 @@ def select_member(member):
 
 
 if __name__ == "__main__":
-    with tempfile.TemporaryDirectory() as name, tarfile.open(sys.argv[1], "w:xz") as archive:
-        record_release(Path(name))
+    parser = argparse.ArgumentParser()
+    parser.add_argument("archive")
+    parser.add_argument("--first-release", action="store_true")
+    arguments = parser.parse_args()
+    with tempfile.TemporaryDirectory() as name, tarfile.open(arguments.archive, "w:xz") as archive:
+        record_release(Path(name), arguments.first_release)
         archive.add(name, ".", filter=select_member)

@@ -8,7 +8,8 @@ import msgspec
 
 from gammamesh.runtime.resources import PortAllocator
 
-ARCHIVE_PATH = Path(__file__).with_name("release-0.1.0.tar.xz")
+RELEASES = ("0.1.0", "fcaf8eb", "2287582", "0.4.0")
+"""The second and third release had the version 0.1.0 too, so they are named by their commits."""
 PLAN_HEADER = struct.Struct("<4sHI")
 
 
@@ -30,9 +31,9 @@ def assign_free_ports(plan_directory):
         path.write_bytes(PLAN_HEADER.pack(b"GMPL", 1, zlib.crc32(payload)) + payload)
 
 
-def extract_release(directory):
+def extract_release(directory, release="0.1.0"):
     """Copy the files that record_release.py archived, with their modification times."""
-    with tarfile.open(ARCHIVE_PATH) as archive:
+    with tarfile.open(Path(__file__).with_name(f"release-{release}.tar.xz")) as archive:
         archive.extractall(directory, filter="data")
     assign_free_ports(directory / "cluster" / "plan")
     assign_free_ports(directory / "plan")

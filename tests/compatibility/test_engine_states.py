@@ -1,84 +1,127 @@
 """A region continues from the engine states that releases wrote. See record_engine_state.py."""
 
 import math
-from pathlib import Path
 
-import msgspec
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.engine import RegionMonitor
-from gammamesh.engine.lifecycle import State
-from gammamesh.engine.state_codec import FORMAT_VERSION, decode_state, encode_state
-from gammamesh.model.citations import find_citation
 from gammamesh.model.decision import Verdict
-from gammamesh.protocol.codec.decision_codec import decode_decision
+from tests.compatibility.engine_states import (
+    COMPACT,
+    FULL,
+    find_incident,
+    read_recording,
+    resume_monitor,
+)
 from tests.compatibility.record_engine_state import (
     ACCEPTED_M,
+    HOT_SLOT,
+    MOVING_S,
     OPEN_M,
     RECORDED_S,
-    REPORT,
+    SCENARIOS,
     build_site,
+    get_moving_position,
 )
-from tests.engine.synthetic import CONFIG
+from tests.engine.synthetic import list_incidents
+
+each_release = pytest.mark.parametrize("release", ["fcaf8eb", "2287582", "0.4.0"])
+each_export = pytest.mark.parametrize("index", [FULL, COMPACT], ids=["full", "compact"])
 
 
-def restore_monitor(version, index):
-    """Return a monitor that has scored 500 s more, the release's decisions, and its own."""
-    path = Path(__file__).with_name(f"engine-state-{version}.msgpack")
-    recorded = msgspec.msgpack.decode(path.read_bytes())
-    state, site = recorded["states"][index], build_site()
-    assert state[0] == version
-    logged = [decode_decision(data, 0) for data in recorded["decisions"]]
-    monitor = RegionMonitor(site.layout, CONFIG, state)
-    monitor.apply_decision(logged[-1])
-    monitor.observe_neighbor(1, (REPORT,))
-    monitor.add_counts(monitor.resume_s, site.draw_counts()[monitor.resume_s :])
-    monitor.advance_as_follower(RECORDED_S)
-    return monitor, logged, monitor.advance(RECORDED_S + 500)
+def resume_release(release, scenario, index, site=None):
+    site = site or build_site(scenario)
+    states, logged = read_recording(release, scenario)
+    return resume_monitor(site, site.draw_counts(), states[index], logged[-1]), logged
 
 
-def find_incident(decisions, point):
-    sources = [source for decision in decisions for source in decision.sources]
-    (incident,) = {s.incident for s in sources if math.dist((s.x_m, s.y_m), point) < 25}
-    return incident
+def revoke_acceptance(monitor, logged):
+    acceptance = next(decision.acceptance for decision in logged if decision.acceptance)
+    return monitor.accept_background(replace(acceptance, is_revoked=True))
 
 
-def get_states(monitor):
-    data = monitor.export_state()
-    assert data[0] == FORMAT_VERSION == 3
-    return {incident.id: incident.state for incident in decode_state(data).incidents}
+def get_source(decision, incident):
+    (source,) = (source for source in decision.sources if source.incident == incident)
+    return source
 
 
-@pytest.mark.parametrize("index", [0, 1], ids=["full", "compact"])
-def test_version_2_keeps_open_accepted_and_remote_incidents(index):
-    monitor, logged, decisions = restore_monitor(2, index)
+@each_release
+@each_export
+@pytest.mark.parametrize("scenario", SCENARIOS)
+def test_open_incidents_keep_their_ids_and_an_accepted_one_stays_quiet(
+    request, release, scenario, index
+):
+    if (scenario, index) == ("rain", COMPACT) and release != "fcaf8eb":
+        reason = "After a snapshot in rising rain, a standing source absorbs the rain"
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    monitor, logged = resume_release(release, scenario, index)
     opened, accepted = find_incident(logged, OPEN_M), find_incident(logged, ACCEPTED_M)
-    assert all([source.incident for source in d.sources] == [opened] for d in decisions)
-    expected = {opened: State.OPEN, accepted: State.ACCEPTED, REPORT.incident: State.REMOTE}
-    assert get_states(monitor) == expected
-    acceptance = next(decision.acceptance for decision in logged if decision.acceptance)
-    revocation = monitor.accept_background(replace(acceptance, is_revoked=True))
-    assert {source.incident for source in revocation.sources} == {opened, accepted}
+    decisions = [logged[-1], *monitor.advance(RECORDED_S + 500)]
+    assert [d.sequence for d in decisions] == [*range(len(logged), len(logged) + len(decisions))]
+    assert list_incidents(decisions) == list_incidents(logged[-1:])
+    assert list_incidents(decisions[-1:]) == [opened]
+    for decision in decisions:
+        source = get_source(decision, opened)
+        assert math.dist((source.x_m, source.y_m), OPEN_M) < 25
+        assert 7 < source.strength_cps < 14
+    assert list_incidents([revoke_acceptance(monitor, logged)]) == sorted([opened, accepted])
 
 
-def test_version_1_keeps_the_incidents_of_its_log():
-    monitor, logged, decisions = restore_monitor(1, 0)
-    expected = {find_incident(logged, OPEN_M), find_incident(logged, ACCEPTED_M)}
+@each_release
+@each_export
+def test_moving_source_is_followed_under_its_id(release, index):
+    monitor, logged = resume_release(release, "moving", index)
+    (incident,) = set(list_incidents(logged[-1:])) - {find_incident(logged, OPEN_M)}
+    decision = monitor.advance(MOVING_S + 160)[-1]
+    source = get_source(decision, incident)
+    assert decision.time_s > MOVING_S + 130
+    assert source.is_moving
+    assert math.dist((source.x_m, source.y_m), get_moving_position(decision.time_s)) < 25
+
+
+@each_release
+@each_export
+def test_stored_background_reveals_an_arrival_and_a_departure(release, index):
+    site, arrival_m, change_s = build_site(), (250.0, 100.0), RECORDED_S + 1
+    site.add_source(OPEN_M, -10, change_s)
+    site.add_source(arrival_m, 6, change_s)
+    monitor, logged = resume_release(release, "standing", index, site)
+    decisions = monitor.advance(change_s + 90)
+    incident = find_incident(decisions, arrival_m)
+    assert incident not in list_incidents(logged)
+    decisions += monitor.advance(change_s + 500)
+    assert list_incidents(decisions[-1:]) == [incident]
+    ended = [item.incident for decision in decisions for item in decision.ended]
+    assert ended == [find_incident(logged, OPEN_M)]
+
+
+@pytest.mark.parametrize("release", ["2287582", "0.4.0"])
+@each_export
+def test_faulty_detector_stays_quarantined(release, index):
+    """The state of fcaf8eb has no quarantine."""
+    monitor, _ = resume_release(release, "rain", index)
+    monitor.advance(RECORDED_S + 1)
+    assert HOT_SLOT in monitor.get_health().quarantined_slots
+
+
+@each_release
+@pytest.mark.parametrize("export", ["export_state", "export_compact_state"])
+def test_migrated_state_survives_a_further_restart(release, export):
+    site = build_site()
+    counts = site.draw_counts()
+    states, logged = read_recording(release, "standing")
+    monitor = resume_monitor(site, counts, states[FULL], logged[-1])
+    last = [*logged, *monitor.advance(RECORDED_S + 100)][-1]
+    monitor = resume_monitor(site, counts, getattr(monitor, export)(), last, RECORDED_S + 100)
+    decisions = [last, *monitor.advance(RECORDED_S + 300)]
+    opened, accepted = find_incident(logged, OPEN_M), find_incident(logged, ACCEPTED_M)
+    assert all(list_incidents([decision]) == [opened] for decision in decisions)
+    assert list_incidents([revoke_acceptance(monitor, logged)]) == sorted([opened, accepted])
+
+
+def test_first_release_keeps_the_incidents_of_its_log():
+    monitor, logged = resume_release("0.1.0", "standing", FULL)
+    expected = sorted([find_incident(logged, OPEN_M), find_incident(logged, ACCEPTED_M)])
+    decisions = [logged[-1], *monitor.advance(RECORDED_S + 500)]
     assert all(decision.verdict is Verdict.ALARM for decision in decisions)
-    assert all({source.incident for source in d.sources} == expected for d in decisions)
-    assert get_states(monitor) == dict.fromkeys(expected, State.OPEN) | {"1-4": State.REMOTE}
-
-
-def test_a_revocation_does_not_repeat_a_citation_that_a_split_may_have_passed_on():
-    monitor, logged, _ = restore_monitor(2, 0)
-    state, site = decode_state(monitor.export_state()), build_site()
-    next(item for item in state.incidents if item.state is State.ACCEPTED).id = "2-1"
-    monitor = RegionMonitor(site.layout, CONFIG, encode_state(replace(state, reference_m=0.0)))
-    monitor.apply_decision(logged[-1])
-    monitor.add_counts(monitor.resume_s, site.draw_counts()[monitor.resume_s :])
-    monitor.advance(state.time_s + 60)
-    acceptance = next(decision.acceptance for decision in logged if decision.acceptance)
-    revocation = monitor.accept_background(replace(acceptance, is_revoked=True))
-    citation = find_citation(revocation, "2-1")
-    assert min(batch.first_s for batch in citation.batches) > acceptance.time_s
+    assert all(list_incidents([decision]) == expected for decision in decisions)

@@ -1,4 +1,4 @@
-"""Files that release 0.1.0 wrote open whole, and a cluster continues from them."""
+"""Files that each release wrote open whole, and a cluster continues from them."""
 
 import itertools
 import json
@@ -19,21 +19,23 @@ from gammamesh.planning.deployment.plan_files import read_calibration, read_proc
 from gammamesh.protocol.codec.frame import ADDRESSES
 from gammamesh.simulator.launched import LaunchedCluster
 from gammamesh.simulator.processes import GAMMAMESH_COMMAND
-from tests.compatibility.record_release import SCENARIO
-from tests.compatibility.release import extract_release
+from tests.compatibility.record_release import ACCEPTED, EXTENDED_STOP_S, SCENARIO
+from tests.compatibility.release import RELEASES, extract_release
 from tests.desk.scripted_desk import wait_until
 from tests.protocol.link.network import RecordingStation
 
 TIMEOUT_S = 180
 CALIBRATION_S = SCENARIO["calibration_s"]
-FIRST_SOURCE, _, LATER_SOURCE = SCENARIO["sources"]
+FIRST_SOURCE = SCENARIO["sources"][0]
+COMMITTED_S = EXTENDED_STOP_S - 10
+"""A follower may have stopped before it learned that a later decision was committed."""
 RECEIPT_FIELDS = ("received_s", "received_at")
 INCIDENT_FIELDS = ("incident", "opened_at", "first_s", "disposition", "acknowledged_by", "records")
 
 
-@pytest.fixture
-def release(tmp_path):
-    return extract_release(tmp_path)
+@pytest.fixture(params=RELEASES)
+def release(request, tmp_path):
+    return extract_release(tmp_path, request.param)
 
 
 @pytest.fixture
@@ -119,11 +121,21 @@ def test_calibration_finds_a_source_that_appears_after_40_s(release):
 @pytest.mark.parametrize("node_name", ["node-0", "node-1", "node-2"])
 def test_each_node_database_holds_the_readings_that_alarms_cite(release, responses, node_name):
     for decisions in responses["decisions"]:
-        alarm = [decision for decision in decisions if decision["sources"]][-1]
+        alarm = [item for item in decisions if item["sources"] and item["time_s"] < COMMITTED_S][-1]
         options = ["--plan", "cluster/plan", "--nodes", f"cluster/{node_name}", "--no-recompute"]
         report = run_gammamesh(release, "audit", alarm["region"], alarm["sequence"], *options)
         cited_count = sum(batch["last_s"] - batch["first_s"] + 1 for batch in alarm["batches"])
         assert f"{cited_count} cited readings, 0 missing" in report
+
+
+def test_export_returns_the_counts_that_the_detectors_sent(release, responses):
+    counts = np.load(release / "counts.npy")
+    end_s = max(decisions[-1]["time_s"] for decisions in responses["decisions"]) - 30
+    for name in ("node-0", "node-1", "node-2"):
+        options = ["--plan", "cluster/plan", "--from", CALIBRATION_S + 30, "--to", end_s]
+        run_gammamesh(release, "export", name, "--nodes", f"cluster/{name}", *options)
+        exported = np.genfromtxt(release / name / "counts.csv", int, delimiter=",", skip_header=1)
+        assert np.array_equal(exported[:, 1:], counts[CALIBRATION_S + 30 : end_s])
 
 
 def check_stored_desk(client, responses):
@@ -138,6 +150,37 @@ def check_stored_desk(client, responses):
         actual = client.get_json(f"/api/incidents/{incident['incident']}")
         assert select_like(actual, expected) == expected
         assert (actual["state"] == "closed") == (incident["state"] == "closed")
+    if "handovers" in responses:
+        assert_starts_with(client.get_json("/api/handovers"), responses["handovers"])
+        check_acceptances(client, responses["acceptances"])
+
+
+def check_acceptances(client, recorded):
+    """A revocation is sent to each region that can see its circle, so `regions` may grow."""
+
+    def list_settled_acceptances():
+        acceptances = client.get_json("/api/acceptances", all="true")
+        return all(item["state"] != "revoking" for item in acceptances) and acceptances
+
+    for actual, expected in zip(wait_until(list_settled_acceptances), recorded, strict=True):
+        assert set(actual["regions"]) >= set(expected["regions"])
+        # Before 0.4.0 the list read the clock a few milliseconds before the record did.
+        created_at = pytest.approx(expected["created_at"], abs=0.05)
+        expected = expected | {"regions": actual["regions"], "created_at": created_at}
+        assert select_like(actual, expected) == expected
+
+
+def check_logins_and_messages(url, operator_token, responses):
+    def request(path, token):
+        headers = {"Authorization": f"Bearer {token}"}
+        return httpx.get(f"{url}/api/{path}", headers=headers, trust_env=False, timeout=TIMEOUT_S)
+
+    for key, message in responses.get("cap_messages", {}).items():
+        assert request(f"cap/{key}", operator_token).text == message
+    if "logins" in responses:
+        assert_starts_with(request("logins", operator_token).json(), responses["logins"])
+        statuses = [request("session", token).status_code for token in responses["login_tokens"]]
+        assert statuses == [200, 401]
 
 
 def check_cursor(cluster, responses):
@@ -175,26 +218,33 @@ def check_refilled_desk(client, responses):
 
 
 @pytest.mark.live
+@pytest.mark.parametrize("release", ["0.1.0", "2287582", "0.4.0"], indirect=True)
 def test_cluster_continues_from_the_released_directory(release, responses):
     def find_later_alarm():
         incidents = client.get_json("/api/incidents")
-        return next((item for item in incidents if is_near(item, LATER_SOURCE)), None)
+        return next((item for item in incidents if is_near(item, later_source)), None)
 
+    later_source = json.loads((release / "scenario.json").read_text())["sources"][-1]
     shutil.rmtree(release / "cluster" / "desk-1")
     token = json.loads((release / "cluster" / "credentials.json").read_text())["viewer_token"]
     files = ["--site", release / "site.csv", "--counts", release / "counts.npy"]
     options = ["--config", release / "config.toml", "--calibration-s", CALIBRATION_S, "--speed", 6]
     with LaunchedCluster(release / "cluster", [*files, *options]) as cluster:
-        assert 960 <= cluster.clock.site_origin_s < LATER_SOURCE["start_s"]
-        client = DeskClient(cluster.description.desk_url, token)
-        check_stored_desk(client, responses)
+        assert 960 <= cluster.clock.site_origin_s < later_source["start_s"]
+        desk_url, operator_token = cluster.description.desk_url, cluster.description.token
+        client = DeskClient(desk_url, token)
+        check_stored_desk(DeskClient(desk_url, operator_token), responses)
+        check_logins_and_messages(desk_url, operator_token, responses)
         check_cursor(cluster, responses)
-        check_refilled_desk(DeskClient(cluster.processes["desk-1"].url, token), responses)
+        check_refilled_desk(DeskClient(cluster.processes["desk-1"].url, operator_token), responses)
         incident = wait_until(find_later_alarm, TIMEOUT_S)
         assert incident["needs_attention"]
         assert incident["incident"] not in {item["incident"] for item in responses["incidents"]}
-        threat = client.get_json(f"/api/incidents/{responses['incidents'][-1]['incident']}")
+        (threat,) = (item for item in responses["incidents"] if item["disposition"] == "threat")
+        threat = client.get_json(f"/api/incidents/{threat['incident']}")
         assert (threat["state"], threat["disposition"]) == ("active", "threat")
+        active = [item for item in client.get_json("/api/incidents") if item["state"] == "active"]
+        assert not any(is_near(item, ACCEPTED) for item in active)
         records = client.get_json("/api/regions/0/readings", first_s=850, last_s=860)
     counts = np.load(release / "counts.npy")
     archived = {int(record["detector"][1:]): record["counts"] for record in records}
