@@ -4,10 +4,9 @@ import numpy as np
 import pytest
 
 from gammamesh.evaluation.composed.campaigns import GROUND_TRUTHS, compose_scenario, run_seed
-from gammamesh.evaluation.composed.runner import BLOCK_S
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.replay.network import OfflineNetwork, calibrate_regions
-from gammamesh.simulator.composed.counters import ReportedCounts
+from gammamesh.simulator.composed.counters import BLOCK_S, ReportedCounts
 from gammamesh.simulator.composed.events import CALIBRATION_S
 from gammamesh.simulator.composed.sites import SiteLayout
 

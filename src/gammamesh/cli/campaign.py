@@ -4,7 +4,7 @@ import math
 import os
 import re
 from collections.abc import Iterator
-from itertools import groupby
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Annotated
 
@@ -15,36 +15,52 @@ from rich.progress import Progress
 from gammamesh.cli.shards import parse_shard
 from gammamesh.evaluation.composed.campaigns import (
     CAMPAIGNS,
+    COMPARISONS,
     GROUND_TRUTHS,
-    compose_scenario,
-    run_seed,
 )
-from gammamesh.evaluation.composed.engines import PACKAGE_DIRECTORY
-from gammamesh.evaluation.composed.report import format_report, format_violations
-from gammamesh.evaluation.composed.results import Job, SeedResult, read_results, store_results
+from gammamesh.evaluation.composed.engines import PACKAGE_DIRECTORY, locate_engine, start_workers
+from gammamesh.evaluation.composed.explanation import explain_job
+from gammamesh.evaluation.composed.report import (
+    format_regressions,
+    format_report,
+    format_violations,
+)
+from gammamesh.evaluation.composed.results import (
+    Job,
+    Observer,
+    SeedResult,
+    read_results,
+    store_results,
+)
 from gammamesh.evaluation.composed.scorecard import (
     STRATA,
     allocate_seeds,
+    list_observed_jobs,
     plan_jobs,
     run_jobs,
+    run_oracle_job,
     run_scorecard,
     select_shard,
 )
-from gammamesh.model.decision import Decision
 from gammamesh.model.errors import InputError
 from gammamesh.simulator.composed.sites import SiteLayout
 
 MERGE = "merge"
 SCORECARD = "scorecard"
+COMPARE = "compare"
 NO_REFERENCE = "none"
 FULL_SIZE = "full"
-RELEASE_COMMIT = "fcaf8eb"
+RELEASE_COMMIT = "fbafdb3"
 ONE_KIND = "One kind"
-SCORECARD_OPTIONS = "Scorecard"
+SCORECARD_OPTIONS = "Scorecard and compare"
+QUICK_SIZE = "quick"
+QUICK_FRACTION = 1 / 8
 
 
 def run_command(
-    kind: Annotated[str, typer.Argument(help=f"{SCORECARD}, {MERGE}, {', '.join(CAMPAIGNS)}.")],
+    kind: Annotated[
+        str, typer.Argument(help=f"{SCORECARD}, {COMPARE}, {MERGE}, {', '.join(CAMPAIGNS)}.")
+    ],
     files: Annotated[list[Path] | None, typer.Argument(help="Result files to merge.")] = None,
     workers: Annotated[
         int | None, typer.Option(min=1, help="Worker processes. Default: one per CPU.")
@@ -69,12 +85,13 @@ def run_command(
         ),
     ] = False,
     size: Annotated[
-        str,
+        str | None,
         typer.Option(
-            help=f"CPU-minutes for each engine, or {FULL_SIZE} for the trials that the gates need.",
+            help=f"CPU-minutes for each engine, {FULL_SIZE} for the trials that the gates need, or "
+            f"{QUICK_SIZE} for an eighth of those. Default: 5, or {QUICK_SIZE} for {COMPARE}.",
             rich_help_panel=SCORECARD_OPTIONS,
         ),
-    ] = "5",
+    ] = None,
     parts: Annotated[
         str | None,
         typer.Option(
@@ -95,20 +112,27 @@ def run_command(
             rich_help_panel=SCORECARD_OPTIONS,
         ),
     ] = RELEASE_COMMIT,
+    candidate: Annotated[
+        str | None,
+        typer.Option(help="The commit or checkout whose engine is judged. Default: this tree."),
+    ] = None,
     shard: Annotated[
         str, typer.Option(help="I/N: shard I of N, from 0.", rich_help_panel=SCORECARD_OPTIONS)
     ] = "0/1",
     cache_directory: Annotated[
         Path,
-        typer.Option(help="For the reference's results.", rich_help_panel=SCORECARD_OPTIONS),
+        typer.Option(
+            help="For the reference's and the oracle's results.", rich_help_panel=SCORECARD_OPTIONS
+        ),
     ] = Path("~/.cache/gammamesh/scorecard"),
 ) -> None:
     """Check the engine's promises on random scenarios, or merge the results of such runs.
 
     `scorecard` runs every kind on both ground truths and both layouts, beside a reference engine.
+    `compare` does so for the kinds in which sources meet, and lists only the regressions.
     Exits with status 1 if a gate fails.
     """
-    kinds = (SCORECARD, MERGE, *CAMPAIGNS)
+    kinds = (SCORECARD, COMPARE, MERGE, *CAMPAIGNS)
     if kind not in kinds:
         raise InputError(f"KIND: {kind!r} is not one of {', '.join(kinds)}")
     if ground_truth not in GROUND_TRUTHS:
@@ -121,31 +145,39 @@ def run_command(
     try:
         if output:
             output.touch()
-        if kind == SCORECARD:
-            jobs = plan_jobs(allocate_seeds(parse_parts(parts), parse_size(size)), first_seed)
+        cache_directory = cache_directory.expanduser()
+        if kind in (SCORECARD, COMPARE):
+            jobs = plan_jobs(count_seeds(kind, parts, size), first_seed)
             jobs = select_shard(jobs, *parse_shard(shard))
             other = None if reference == NO_REFERENCE else reference
-            stream = run_scorecard(jobs, other, worker_count, output, cache_directory.expanduser())
-            stream = show_progress(stream, len(jobs) * (2 if other else 1))
+            stream = run_scorecard(jobs, other, worker_count, output, cache_directory, candidate)
+            stream = show_progress(stream, len(list_observed_jobs(jobs, bool(other))))
         elif files:
             stream = store_results(read_results(files), output)
-        elif verbose:
-            stream = (explain_seed(kind, ground_truth, layout, n) for n in parse_seeds(seeds))
-            stream = store_results(stream, output)
         else:
             jobs = [Job(kind, seed, ground_truth, layout.value) for seed in parse_seeds(seeds)]
-            stream = run_jobs(jobs, {False: PACKAGE_DIRECTORY}, worker_count)
-            stream = show_progress(store_results(stream, output), len(jobs))
+            engine = PACKAGE_DIRECTORY
+            if candidate:
+                engine = locate_engine(candidate, cache_directory, "--candidate")
+            if verbose:
+                stream = store_results(explain_jobs(jobs, engine), output)
+            else:
+                stream = run_jobs(jobs, {Observer.CANDIDATE: engine}, worker_count)
+                stream = show_progress(store_results(stream, output), len(jobs))
         results = []
         for result in stream:
             results.append(result)
-            for line in () if result.is_reference else format_violations(result):
+            is_listed = result.job.observer is Observer.CANDIDATE and kind != COMPARE
+            for line in format_violations(result) if is_listed else ():
                 print(line, flush=True)
     except OSError as error:
         raise InputError(f"{error.filename}: {error.strerror}") from error
     if not results:
         raise InputError("the files hold no results" if files else "no seed is selected")
-    text, has_failure = format_report(sorted(results, key=lambda result: result.job))
+    results.sort(key=lambda result: result.job)
+    if kind == COMPARE:
+        print(*format_regressions(results), sep="\n")
+    text, has_failure = format_report(results)
     print(f"\n{text}")
     if has_failure:
         raise typer.Exit(1)
@@ -159,10 +191,28 @@ def parse_seeds(text: str) -> range:
     return seeds
 
 
+def count_seeds(kind: str, parts: str | None, size: str | None) -> dict[str, int]:
+    """Return the seed count of each part of a scorecard or a comparison."""
+    default_kinds = COMPARISONS if kind == COMPARE else CAMPAIGNS
+    seed_counts = parse_parts(parts)
+    size = size or (QUICK_SIZE if kind == COMPARE else "5")
+    if size == QUICK_SIZE:
+        seed_counts = {
+            name: seed_counts.get(name) or round(QUICK_FRACTION * CAMPAIGNS[name].seed_count)
+            for name in seed_counts or default_kinds
+        }
+        return allocate_seeds(seed_counts, 0)
+    if kind == COMPARE and not seed_counts:
+        seed_counts = dict.fromkeys(default_kinds)
+    return allocate_seeds(seed_counts, parse_size(size))
+
+
 def parse_size(text: str) -> float:
     """Return the CPU time in seconds."""
     if not re.fullmatch(rf"{FULL_SIZE}|[0-9]+(\.[0-9]+)?", text):
-        raise InputError(f"--size: {text!r} is neither {FULL_SIZE} nor a number of CPU-minutes")
+        raise InputError(
+            f"--size: {text!r} is not {FULL_SIZE}, {QUICK_SIZE} or a number of CPU-minutes"
+        )
     return math.inf if text == FULL_SIZE else 60 * float(text)
 
 
@@ -185,37 +235,16 @@ def show_progress(results: Iterator[SeedResult], result_count: int) -> Iterator[
         yield from progress.track(results, result_count, description="seeds")
 
 
-def explain_seed(kind: str, ground_truth: str, layout: SiteLayout, seed: int) -> SeedResult:
-    """Run `seed`, and print its regions, events and decisions."""
-    scenario = compose_scenario(kind, layout, seed)
-    sizes = "one size" if scenario.site.efficiency is None else "mixed sizes"
-    print(f"seed {seed}: {len(scenario.site.ids)} detectors of {sizes}, {scenario.end_s} s")
-    for region in scenario.layouts:
-        print(f"region {region.region}: {tuple(map(round, region.bounds_m))}")
-    for event in scenario.events:
-        text = re.sub(r"(\.\d\d)\d+", r"\1", repr(event))
-        print(re.sub(r"\((\d+, ){8,}\d+\)", lambda m: f"<{m[0].count(',') + 1} values>", text))
-    result, traces = run_seed(kind, ground_truth, layout, seed)
-    for title, trace in zip(("decisions:", "decisions without failovers:"), traces, strict=False):
-        print(title, *map(format_decision, trace.decisions), sep="\n")
-        for emitter, samples in trace.cell_classes.items():
-            changes = [next(run) for _, run in groupby(samples, lambda sample: sample[1])]
-            classes = ", ".join(f"{value.name.lower()} at {time_s} s" for time_s, value in changes)
-            print(f"cell of {tuple(map(round, emitter.position_m))}: {classes}")
-    return result
-
-
-def format_decision(decision: Decision) -> str:
-    parts = [
-        f"{decision.time_s:7} s region {decision.region} #{decision.sequence} {decision.verdict} "
-        f"{decision.reason} covered {decision.covered_fraction:.2f} "
-        f"blind {decision.blind_fraction:.2f} {decision.cause or ''}".rstrip()
-    ]
-    parts += [
-        f"{source.incident} ({source.x_m:.0f}, {source.y_m:.0f}) +-{source.radius_m:.0f} m "
-        f"{source.strength_cps:.1f} cps"
-        + (f" into {source.merged_into}" if source.merged_into else "")
-        for source in decision.sources
-    ]
-    parts += [f"unverified ({u.x_m:.0f}, {u.y_m:.0f}) {u.cause}" for u in decision.unverified]
-    return " | ".join(parts)
+def explain_jobs(jobs: list[Job], engine: Path) -> Iterator[SeedResult]:
+    """Print each job's events and decisions. This tree's engine runs in this process."""
+    with ExitStack() as stack:
+        is_own = engine == PACKAGE_DIRECTORY
+        mapper = map if is_own else stack.enter_context(start_workers(engine, 1)).map
+        for job, (result, text) in zip(jobs, mapper(explain_job, jobs), strict=True):
+            print(text)
+            metric = f"delay (s): {CAMPAIGNS[job.kind].group}"
+            if CAMPAIGNS[job.kind].group and metric in result.findings.samples:
+                oracle = run_oracle_job(job.select_observer(Observer.ORACLE))
+                for name, findings in (("engine", result.findings), ("oracle", oracle.findings)):
+                    print(f"{name}'s delay (s) of each threat:", *findings.samples[metric])
+            yield result

@@ -130,8 +130,12 @@ def test_exception_fails_the_campaign_and_names_its_seed(monkeypatch):
 @pytest.mark.parametrize("kind", CAMPAIGNS)
 def test_calibration_is_undisturbed(kind, layout):
     for seed in range(19):
-        for event in compose_scenario(kind, layout, seed).events:
+        scenario = compose_scenario(kind, layout, seed)
+        for event in scenario.events:
             assert event.first_s < event.end_s
+            if scenario.variant in ("moved", "after_removal") and event.first_s == 0:
+                assert event.is_neighbor
+                continue
             assert event.first_s >= CALIBRATION_S or (
                 isinstance(event, Obstruction) and event.first_s < 0 < event.end_s - CALIBRATION_S
             )

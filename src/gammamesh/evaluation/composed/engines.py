@@ -22,20 +22,34 @@ from gammamesh.model.errors import InputError
 
 PACKAGE_DIRECTORY = Path(gammamesh.__file__).parent
 HARNESS_PACKAGES = ("gammamesh.evaluation", "gammamesh.simulator")
-HARNESS_DIRECTORIES = ("evaluation/composed", "simulator/composed", "simulator/ground_truth")
+HARNESS_DIRECTORIES = (
+    "evaluation/composed",
+    "evaluation/detection/methods",
+    "simulator/composed",
+    "simulator/ground_truth",
+)
 ENGINE_DIRECTORIES = ("engine", "model", "planning/topology", "protocol", "region", "replay")
-REPORTING_FILES = ("gates.py", "report.py", "scorecard.py", "summary.py")
+REPORTING_FILES = ("explanation.py", "gates.py", "report.py", "scorecard.py", "summary.py")
 """The harness's files that cannot change a seed's result."""
+ORACLE_FILES = ("nuisances.py", "oracle.py")
+"""Those that can change only the oracle's."""
 
 
-def locate_engine(reference: str, cache_directory: Path) -> Path:
+def locate_engine(reference: str, cache_directory: Path, option: str = "--reference") -> Path:
     """Return the package directory of `reference`: a checkout, or a commit of this repository."""
     if (Path(reference) / "src/gammamesh").is_dir():
         return Path(reference).resolve() / "src/gammamesh"
-    commit = _run_git(reference, "rev-parse", "--verify", "--end-of-options", f"{reference}^0")
+    try:
+        commit = _run_git("rev-parse", "--verify", "--end-of-options", f"{reference}^0")
+    except (OSError, subprocess.CalledProcessError) as error:
+        raise InputError(
+            f"{option}: {reference!r} is neither a directory with src/gammamesh nor a commit "
+            f"of a repository at {PACKAGE_DIRECTORY.parents[1]}"
+        ) from error
     checkout = cache_directory / commit.decode().strip()
     if not checkout.exists():
-        archive = _run_git(reference, "archive", checkout.name, "src/gammamesh")
+        cache_directory.mkdir(parents=True, exist_ok=True)
+        archive = _run_git("archive", checkout.name, "src/gammamesh")
         with tempfile.TemporaryDirectory(dir=cache_directory) as directory:
             with tarfile.open(fileobj=io.BytesIO(archive)) as tar:
                 tar.extractall(Path(directory, "checkout"), filter="data")
@@ -46,12 +60,19 @@ def locate_engine(reference: str, cache_directory: Path) -> Path:
 
 def compute_revision(package_directory: Path) -> str:
     """Return a digest of the engine in `package_directory`, and of this tree's harness."""
+    engine_paths = _list_sources(package_directory, ENGINE_DIRECTORIES)
+    return _compute_digest(engine_paths, REPORTING_FILES + ORACLE_FILES)
+
+
+def compute_oracle_revision() -> str:
+    return _compute_digest([], REPORTING_FILES)
+
+
+def _compute_digest(paths: list[Path], excluded_names: tuple[str, ...]) -> str:
+    """Return a digest of `paths`, and of the harness without this package's `excluded_names`."""
     digest = hashlib.sha256()
-    for path in (
-        *_list_sources(package_directory, ENGINE_DIRECTORIES),
-        *_list_sources(PACKAGE_DIRECTORY, HARNESS_DIRECTORIES),
-    ):
-        if path.parent != Path(__file__).parent or path.name not in REPORTING_FILES:
+    for path in (*paths, *_list_sources(PACKAGE_DIRECTORY, HARNESS_DIRECTORIES)):
+        if path.parent != Path(__file__).parent or path.name not in excluded_names:
             digest.update(path.read_bytes())
     return digest.hexdigest()[:12]
 
@@ -84,12 +105,6 @@ def _list_sources(package_directory: Path, names: Iterable[str]) -> list[Path]:
     return [path for name in names for path in sorted((package_directory / name).rglob("*.py"))]
 
 
-def _run_git(reference: str, *arguments: str) -> bytes:
+def _run_git(*arguments: str) -> bytes:
     command = ["git", "-C", str(PACKAGE_DIRECTORY.parents[1]), *arguments]
-    try:
-        return subprocess.run(command, capture_output=True, check=True).stdout
-    except (OSError, subprocess.CalledProcessError) as error:
-        raise InputError(
-            f"--reference: {reference!r} is neither a directory with src/gammamesh nor a commit "
-            f"of a repository at {PACKAGE_DIRECTORY.parents[1]}"
-        ) from error
+    return subprocess.run(command, capture_output=True, check=True).stdout

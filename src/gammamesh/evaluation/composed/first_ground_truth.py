@@ -1,6 +1,7 @@
 """Turns a composed scenario into counts with the physics of `gammamesh generate`."""
 
 import math
+from itertools import pairwise
 
 import numpy as np
 from msgspec.structs import replace
@@ -15,29 +16,48 @@ RAMP_STEP_COUNT = 500
 
 
 class FixedPhysics:
-    """A `GroundTruth`. It has no beams, and its obstructions are round and arrive at once."""
+    """A `GroundTruth`. It has no beams or scatter. Its obstructions are round and abrupt."""
+
+    response_variation = 0.0
 
     def __init__(self, scenario: composed.Scenario) -> None:
-        generator, site = np.random.default_rng(scenario.seed), scenario.site
-        center_m = float(site.x_m.mean()), float(site.y_m.mean())
-        showers = [
-            _convert_shower(generator, center_m, item)
-            for item in scenario.list_events(composed.Shower)
-        ]
-        obstructions = map(_convert_obstruction, scenario.list_events(composed.Obstruction))
-        self._world = world = World(
-            site,
-            Scenario(seed=scenario.seed, showers=tuple(showers), obstructions=tuple(obstructions)),
-        )
-        if site.efficiency is not None:
-            world.detectors.efficiency *= site.efficiency
-            world.detectors.baseline_cps *= site.efficiency
-        for emitter in scenario.list_events(composed.Emitter):
-            for source in () if emitter.is_cancelled else _convert_emitter(generator, emitter):
-                world.add_source(source)
+        converted = convert_events(scenario, Scenario(seed=scenario.seed))
+        self._dead_time_s = converted.realism.dead_time_s
+        self._world = world = World(scenario.site, replace(converted, sources=()))
+        if (efficiency := scenario.site.efficiency) is not None:
+            world.detectors.efficiency *= efficiency
+            world.detectors.baseline_cps *= efficiency
+        for source in converted.sources:
+            world.add_source(source)
 
     def generate_counts(self, first_s: int, end_s: int) -> composed.Counts:
         return self._world.draw_counts(first_s, end_s - first_s)
+
+    def compute_mean_counts(self, first_s: int, end_s: int) -> composed.Floats:
+        rates_cps = self._world.compute_rates(first_s, end_s - first_s).astype(np.float64)
+        return rates_cps / (1 + self._dead_time_s * rates_cps)
+
+
+def convert_events(scenario: composed.Scenario, base: Scenario) -> Scenario:
+    """Return `base` with the emitters, showers and obstructions of `scenario` appended."""
+    generator, site = np.random.default_rng(scenario.seed), scenario.site
+    center_m = float(site.x_m.mean()), float(site.y_m.mean())
+    showers = [
+        _convert_shower(generator, center_m, item) for item in scenario.list_events(composed.Shower)
+    ]
+    obstructions = map(_convert_obstruction, scenario.list_events(composed.Obstruction))
+    sources = [
+        source
+        for emitter in scenario.list_events(composed.Emitter)
+        if not emitter.is_cancelled
+        for source in _convert_emitter(generator, emitter)
+    ]
+    return replace(
+        base,
+        sources=(*base.sources, *sources),
+        showers=(*base.showers, *showers),
+        obstructions=(*base.obstructions, *obstructions),
+    )
 
 
 def _convert_shower(
@@ -70,6 +90,8 @@ def _convert_obstruction(item: composed.Obstruction) -> Obstruction:
 
 def _convert_emitter(generator: np.random.Generator, item: composed.Emitter) -> list[SourceTruth]:
     standing = events.draw_source(generator, item.position_m, item.strength_cps, item.rest_s)
+    if isinstance(item, composed.Traveler):
+        return _convert_traveler(item, standing)
     sources = [replace(standing, end_s=item.end_s)] if item.rest_s < item.end_s else []
     if item.final_strength_cps is not None:
         edges_s = np.linspace(item.first_s, item.first_s + item.ramp_s, RAMP_STEP_COUNT, dtype=int)
@@ -98,3 +120,22 @@ def _convert_emitter(generator: np.random.Generator, item: composed.Emitter) -> 
             )
         )
     return sources
+
+
+def _convert_traveler(item: composed.Traveler, standing: SourceTruth) -> list[SourceTruth]:
+    """Return a source for each leg. Its anisotropy has the traveler's `shielding_ratio`."""
+    anisotropy = (item.shielding_ratio - 1) / (item.shielding_ratio + 1)
+    return [
+        replace(
+            standing,
+            x_m=x_m,
+            y_m=y_m,
+            start_s=first_s,
+            end_s=end_s,
+            velocity_m_s=((end_x_m - x_m) / (end_s - first_s), (end_y_m - y_m) / (end_s - first_s)),
+            strength_cps=item.strength_cps / (1 + anisotropy),
+            anisotropy=anisotropy,
+            bearing_rad=standing.bearing_rad + float(item.compute_headings(np.array(first_s))),
+        )
+        for (first_s, x_m, y_m), (end_s, end_x_m, end_y_m) in pairwise(item.waypoints)
+    ]

@@ -26,6 +26,12 @@ class Gate(NamedTuple):
             return Status.FAIL
         return Status.PASS if rate.exposure >= self.required_exposure else Status.TOO_FEW
 
+    def judge_ratio(self, ratio: Estimate) -> Status:
+        """A ratio passes at `limit` or above."""
+        return Gate(-self.limit, self.required_exposure).judge_rate(
+            ratio._replace(value=-ratio.value)
+        )
+
     def judge_difference(self, difference: Estimate) -> Status:
         """Fail if the upper bound is below 0, or if the value of enough trials is below `limit`."""
         if difference.high < -ROUNDING_ERROR:
@@ -61,6 +67,9 @@ GATES = {
     "alarms a departure: any, undeclared yard": Gate(0.01, 100),
     "dry time not clear": Gate(0.02),
     "dry time not clear: after a day": Gate(0.02),
+    "missed: interacting": Gate(0.055, 1000),
+    "trials with a wrong incident: interacting": Gate(0.015, 600),
+    **{f"false clear: {group}": Gate(0.005, 200) for group in ("port", "interacting", "lone")},
 }
 
 PAIRED_GATES = {
@@ -68,6 +77,9 @@ PAIRED_GATES = {
     for condition in ("dry", "rain", "beside_hotspot", "moving")
 }
 """Limits on the engine's share minus the reference's."""
+
+ORACLE_GATES = {"alarm in 90 s and 25 m: port": Gate(0.93, 1000)}
+"""Lower limits on the engine's share divided by the oracle's."""
 
 INVARIANTS = {
     "exception": Gate(0),

@@ -144,9 +144,7 @@ class ReplicaGroup:
             scorer.observe_neighbor(region, sources)
 
     def share_context(self, neighbors: "list[ReplicaGroup]") -> None:
-        """Send the leader's context to `neighbors`, unless a reference engine has none."""
-        has_context = self._is_serving and hasattr(self._leader, "build_context")
-        if has_context and (context := self._leader.build_context()) is not None:
+        if self._is_serving and (context := self._leader.build_context()) is not None:
             for group in neighbors:
                 for scorer in (group._leader, *group._followers):
                     scorer.observe_context(self.layout.region, context)
@@ -166,7 +164,7 @@ class ReplicaGroup:
         for decision in log.decisions[checkpoint.sequence :]:
             scorer.follow_decision(decision)
         scorer.add_halo_readings(halo_readings)
-        scorer.reports = list(getattr(previous, "reports", ()))  # A reference engine has none.
+        scorer.reports = list(previous.reports) if previous else []
         scorer.restore(len(log.decisions), log.time_s)
         return scorer
 
@@ -247,21 +245,17 @@ class ReplicatedNetwork:
     def _send_acceptance(
         self, survey: Survey, owner: ReplicaGroup, acceptance: Acceptance, source: Source
     ) -> None:
-        """A reference engine whose acceptances name no incident gets them only in `owner`."""
-        groups = [owner]
-        if hasattr(acceptance, "incidents"):
-            limit_cps = max(source.strength_high_cps, MIN_ACCEPTED_FACTOR * source.strength_cps)
-            acceptance = replace(
-                acceptance, incidents=(source.incident,), max_strength_cps=limit_cps
-            )
-            points = np.array([(source.x_m, source.y_m)])
-            groups += [
-                group
-                for group in self._groups
-                if group is not owner
-                and measure_rectangle_distances(points, group.layout.bounds_m)[0]
-                <= acceptance.radius_m + VISIBLE_REACH * group.layout.spacing_m
-            ]
+        """Send it to `owner`, and to each other region that can see `source`."""
+        limit_cps = max(source.strength_high_cps, MIN_ACCEPTED_FACTOR * source.strength_cps)
+        acceptance = replace(acceptance, incidents=(source.incident,), max_strength_cps=limit_cps)
+        points = np.array([(source.x_m, source.y_m)])
+        groups = [
+            group
+            for group in self._groups
+            if group is owner
+            or measure_rectangle_distances(points, group.layout.bounds_m)[0]
+            <= acceptance.radius_m + VISIBLE_REACH * group.layout.spacing_m
+        ]
         for group in groups:
             self._acceptances.append((survey, group, acceptance))
             group.pending_acceptances.append(acceptance)

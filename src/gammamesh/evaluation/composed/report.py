@@ -1,42 +1,46 @@
 """Tables of the engine's results, beside those of a reference engine if there are any."""
 
+import re
 import statistics
 from collections import Counter
 from collections.abc import Sequence
 from itertools import groupby
 
-from msgspec.structs import replace
-
 from gammamesh.evaluation.composed.gates import (
     GATES,
     INVARIANTS,
+    ORACLE_GATES,
     PAIRED_GATES,
     TARGET_LAYOUT,
     TARGETS,
     Status,
 )
-from gammamesh.evaluation.composed.results import SeedResult
+from gammamesh.evaluation.composed.results import Observer, SeedResult
 from gammamesh.evaluation.composed.scorecard import STRATA
-from gammamesh.evaluation.composed.summary import Estimate, estimate_differences, estimate_metrics
+from gammamesh.evaluation.composed.summary import (
+    Estimate,
+    estimate_differences,
+    estimate_metrics,
+    estimate_ratio,
+)
 from gammamesh.model.errors import InputError
 
 Row = list[str]
 
+CASE_PATTERN = re.compile(r": [^,]+, (?!p\d+$)")
+"""Matches a metric of one case of a group, such as "missed: port, near rain"."""
+
 
 class Comparison:
-    """Estimates for the engine, for the reference, and for their difference on shared seeds."""
+    """Estimates for the candidate, the reference and the oracle, paired on their shared seeds."""
 
     def __init__(self, results: Sequence[SeedResult]) -> None:
-        self._results = [result for result in results if not result.is_reference]
-        references = {replace(r.job, is_reference=False): r for r in results if r.is_reference}
-        pairs = [(r, references[r.job]) for r in self._results if r.job in references]
-        for result, reference in pairs:
-            if result.scenario_checksum != reference.scenario_checksum:
-                raise InputError(
-                    f"{result.kind} seed {result.seed}: the reference ran another scenario"
-                )
+        self._results = [r for r in results if r.job.observer is Observer.CANDIDATE]
+        pairs = pair_results(results, Observer.REFERENCE)
+        self._oracle_pairs = pair_results(results, Observer.ORACLE)
         self.estimates = estimate_metrics(self._results)
         self._references = estimate_metrics([reference for _, reference in pairs])
+        self._oracles = estimate_metrics([oracle for _, oracle in self._oracle_pairs])
         self._differences = estimate_differences(pairs)
 
     def judge_gates(self) -> dict[str, tuple[str, Status]]:
@@ -48,6 +52,10 @@ class Comparison:
         for metric, gate in PAIRED_GATES.items():
             if estimate := self._differences.get(metric):
                 outcomes[metric] = f"{gate.limit:{estimate.style}}", gate.judge_difference(estimate)
+        for metric, gate in ORACLE_GATES.items():
+            if ratio := estimate_ratio(self._oracle_pairs, metric):
+                limit = f"{gate.limit:.0%} of the oracle, is {ratio.format_value()}"
+                outcomes[metric] = limit, gate.judge_ratio(ratio)
         for _, group in groupby(self._results, lambda result: result.kind):
             results = list(group)
             if not is_complete(results):
@@ -58,14 +66,38 @@ class Comparison:
 
     def build_header(self, title: str) -> Row:
         row = [title, "trials", "value (95% bounds)"]
-        return row + ["trials", "reference", "paired difference"] * bool(self._references)
+        row += ["trials", "reference", "paired difference"] * bool(self._references)
+        return row + ["oracle"] * bool(self._oracles)
 
     def build_row(self, metric: str) -> Row:
         row = [metric, *_format_estimate(self.estimates, metric)]
         if self._references:
             row += _format_estimate(self._references, metric)
             row += _format_estimate(self._differences, metric)[1:]
-        return row
+            if (
+                difference := self._differences.get(metric)
+            ) and difference.low * difference.high > 0:
+                row[-1] += " *"
+        return row + _format_estimate(self._oracles, metric)[1:] * bool(self._oracles)
+
+
+def pair_results(
+    results: Sequence[SeedResult], observer: Observer
+) -> list[tuple[SeedResult, SeedResult]]:
+    """Return the (candidate's, `observer`'s) result of each seed that has both."""
+    by_job = {result.job: result for result in results}
+    pairs = [
+        (result, by_job[other_job])
+        for job, result in by_job.items()
+        if job.observer is Observer.CANDIDATE
+        and (other_job := job.select_observer(observer)) in by_job
+    ]
+    for result, other in pairs:
+        if result.scenario_checksum != other.scenario_checksum:
+            raise InputError(
+                f"{result.kind} seed {result.seed}: the {observer} ran another scenario"
+            )
+    return pairs
 
 
 def is_complete(results: Sequence[SeedResult]) -> bool:
@@ -81,17 +113,17 @@ def format_report(results: Sequence[SeedResult]) -> tuple[str, bool]:
     """Return the tables for `results`, sorted by job, and whether a gate or invariant fails."""
     pooled = Comparison(results)
     outcomes = pooled.judge_gates()
-    tables = [
-        _build_cost_table(results),
-        [pooled.build_header("measurement")]
-        + [pooled.build_row(metric) for metric in pooled.estimates if metric not in outcomes],
-    ]
+    tables = [_build_cost_table(results)]
+    for title, is_case in (("measurement by case", True), ("measurement", False)):
+        metrics = [m for m in pooled.estimates if bool(CASE_PATTERN.search(m)) == is_case]
+        rows = [pooled.build_row(metric) for metric in metrics if metric not in outcomes]
+        tables.append([pooled.build_header(title), *rows])
     grid = Comparison([result for result in results if result.layout == TARGET_LAYOUT])
     tables.append(
         [[*grid.build_header(f"target on {TARGET_LAYOUT}"), "aim"]]
         + [[*grid.build_row(name), aim] for name, aim in TARGETS.items() if name in grid.estimates]
     )
-    for title, gates in (("invariant", INVARIANTS), ("gate", GATES | PAIRED_GATES)):
+    for title, gates in (("invariant", INVARIANTS), ("gate", GATES | PAIRED_GATES | ORACLE_GATES)):
         tables.append(
             [[*pooled.build_header(title), "limit", "status"]]
             + [[*pooled.build_row(name), *outcomes[name]] for name in gates if name in outcomes]
@@ -113,17 +145,27 @@ def format_violations(result: SeedResult) -> list[str]:
     ]
 
 
+def format_regressions(results: Sequence[SeedResult]) -> list[str]:
+    """Return the candidate's violations of each metric that the reference keeps on that seed."""
+    lines = []
+    for result, reference in pair_results(results, Observer.REFERENCE):
+        known = {violation.metric for violation in reference.findings.violations}
+        texts = zip(result.findings.violations, format_violations(result), strict=True)
+        lines += [text for violation, text in texts if violation.metric not in known]
+    return sorted(lines)
+
+
 def _build_cost_table(results: Sequence[SeedResult]) -> list[Row]:
     """The engine's CPU time is a median over seeds, as a worker's first seed loads the kernels."""
     table = [["part", "engine", "seeds", "range", "CPU s a seed", "engine CPU ns a reading"]]
-    ordered = sorted(results, key=lambda result: (result.kind, result.is_reference))
-    for (kind, is_reference), group in groupby(ordered, lambda r: (r.kind, r.is_reference)):
+    ordered = sorted(results, key=lambda result: (result.kind, result.job.observer))
+    for (kind, observer), group in groupby(ordered, lambda r: (r.kind, r.job.observer)):
         part = list(group)
         costs_ns = [1e9 * r.engine_cpu_s / r.reading_count for r in part if r.reading_count]
         table.append(
             [
                 kind,
-                f"{'reference' if is_reference else 'this tree'} {part[0].revision}".rstrip(),
+                f"{observer} {part[0].revision}".rstrip(),
                 f"{len(part)} seeds" + ("" if is_complete(part) else ", incomplete"),
                 f"{part[0].seed}:{part[-1].seed + 1}",
                 f"{statistics.mean(result.cpu_s for result in part):.1f}",

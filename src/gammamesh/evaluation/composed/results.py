@@ -2,10 +2,12 @@
 
 import fcntl
 from collections.abc import Iterable, Iterator
+from enum import StrEnum
 from pathlib import Path
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from gammamesh.model.errors import InputError
 from gammamesh.simulator.composed.events import Point
@@ -41,12 +43,31 @@ class Findings(Struct, kw_only=True):
             self.violations.append(Violation(metric, time_s, position_m, detail))
 
 
+class Observer(StrEnum):
+    """What turns a scenario's counts into alarms."""
+
+    CANDIDATE = "candidate"
+    REFERENCE = "reference"
+    ORACLE = "oracle"
+
+
 class Job(Struct, frozen=True, order=True):
     kind: str
     seed: int
     ground_truth: str
     layout: str
     is_reference: bool = False
+    is_oracle: bool = False
+
+    @property
+    def observer(self) -> Observer:
+        if self.is_oracle:
+            return Observer.ORACLE
+        return Observer.REFERENCE if self.is_reference else Observer.CANDIDATE
+
+    def select_observer(self, observer: Observer) -> "Job":
+        is_reference, is_oracle = observer is Observer.REFERENCE, observer is Observer.ORACLE
+        return replace(self, is_reference=is_reference, is_oracle=is_oracle)
 
 
 class SeedResult(Struct, frozen=True, kw_only=True):
@@ -64,16 +85,17 @@ class SeedResult(Struct, frozen=True, kw_only=True):
     scenario_checksum: int = 0
     revision: str = ""
     is_reference: bool = False
+    is_oracle: bool = False
 
     @property
     def job(self) -> Job:
-        return Job(self.kind, self.seed, self.ground_truth, self.layout, self.is_reference)
+        return Job(*(getattr(self, name) for name in Job.__struct_fields__))
 
 
 def read_results(paths: Iterable[Path]) -> list[SeedResult]:
     """Return the results in `paths`. A seed that was run twice counts once."""
     results: dict[Job, SeedResult] = {}
-    revisions: dict[tuple[str, bool], str] = {}
+    revisions: dict[tuple[str, Observer], str] = {}
     for path in paths:
         try:
             lines = path.read_bytes().splitlines()
@@ -85,7 +107,7 @@ def read_results(paths: Iterable[Path]) -> list[SeedResult]:
             except msgspec.DecodeError as error:
                 raise InputError(f"{path}, line {number}: not a result: {error}") from error
             earlier = results.setdefault(result.job, result)
-            revision = revisions.setdefault((result.kind, result.is_reference), result.revision)
+            revision = revisions.setdefault((result.kind, result.job.observer), result.revision)
             if (earlier.findings, revision) != (result.findings, result.revision):
                 raise InputError(
                     f"{path}, line {number}: seed {result.seed} differs from earlier results of "

@@ -1,23 +1,39 @@
-"""Plans and runs the same seeds on this tree's engine and on a reference engine."""
+"""Plans and runs the same seeds on a candidate engine, a reference engine and the oracle."""
 
 import heapq
 import math
+import time
 from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from contextlib import ExitStack
 from itertools import product
 from pathlib import Path
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
-from gammamesh.evaluation.composed.campaigns import CAMPAIGNS, GROUND_TRUTHS, run_seed
+from gammamesh.evaluation.composed.campaigns import (
+    CAMPAIGNS,
+    GROUND_TRUTHS,
+    compose_scenario,
+    compute_checksum,
+    run_job,
+)
 from gammamesh.evaluation.composed.engines import (
     PACKAGE_DIRECTORY,
+    compute_oracle_revision,
     compute_revision,
     locate_engine,
     start_workers,
 )
-from gammamesh.evaluation.composed.results import Job, SeedResult, resume_results, store_results
+from gammamesh.evaluation.composed.oracle import measure_oracle
+from gammamesh.evaluation.composed.results import (
+    Findings,
+    Job,
+    Observer,
+    SeedResult,
+    resume_results,
+    store_results,
+)
 from gammamesh.model.errors import InputError
 from gammamesh.simulator.composed.sites import SiteLayout
 
@@ -80,49 +96,88 @@ def run_scorecard(
     worker_count: int,
     output: Path | None,
     cache_directory: Path,
+    candidate: str | None = None,
 ) -> Iterator[SeedResult]:
-    """Yield each job's result on both engines: from `output`, from the cache, or from a run."""
-    engines = {False: PACKAGE_DIRECTORY}
-    if reference:
-        cache_directory.mkdir(parents=True, exist_ok=True)
-        engines[True] = locate_engine(reference, cache_directory)
-    revisions = {is_reference: compute_revision(path) for is_reference, path in engines.items()}
-    jobs = [replace(job, is_reference=is_reference) for job in jobs for is_reference in engines]
+    """Yield the result of each of `list_observed_jobs`: from `output`, the cache, or a run.
+
+    `candidate` and `reference` are commits or checkouts. The default candidate is this tree.
+    """
+    cache_directory.mkdir(parents=True, exist_ok=True)
+    engines = {Observer.CANDIDATE: PACKAGE_DIRECTORY}
+    for observer, name in ((Observer.CANDIDATE, candidate), (Observer.REFERENCE, reference)):
+        if name:
+            engines[observer] = locate_engine(name, cache_directory, f"--{observer}")
+    revisions = {observer: compute_revision(path) for observer, path in engines.items()}
+    revisions[Observer.ORACLE] = compute_oracle_revision()
+    jobs = list_observed_jobs(jobs, has_reference=bool(reference))
     stored = {result.job: result for result in resume_results(output)} if output else {}
-    for result in stored.values():
-        if result.revision != revisions.get(result.is_reference, result.revision):
+    for job, result in stored.items():
+        if result.revision != revisions.get(job.observer, result.revision):
             raise InputError(f"--output: {output} has results of another revision; use a new file")
     yield from (stored[job] for job in jobs if job in stored)
     jobs = [job for job in jobs if job not in stored]
-    cache_path = cache_directory / f"{revisions[True]}.jsonl" if reference else None
-    cached = {result.job: result for result in resume_results(cache_path)} if cache_path else {}
+    cache_paths: dict[Observer, Path] = {
+        observer: cache_directory / f"{revision}.jsonl"
+        for observer, revision in revisions.items()
+        if observer is not Observer.CANDIDATE
+    }
+    cached = {r.job: r for path in cache_paths.values() for r in resume_results(path)}
     yield from store_results((cached[job] for job in jobs if job in cached), output)
     for result in run_jobs([job for job in jobs if job not in cached], engines, worker_count):
-        results = [replace(result, revision=revisions[result.is_reference])]
-        shared_path = cache_path if result.is_reference else None
-        yield from store_results(store_results(results, shared_path), output)
+        observer = result.job.observer
+        results = [replace(result, revision=revisions[observer])]
+        yield from store_results(store_results(results, cache_paths.get(observer)), output)
+
+
+def list_observed_jobs(jobs: Sequence[Job], has_reference: bool) -> list[Job]:
+    """Return each of `jobs` for the candidate, any reference, and any oracle of its kind."""
+    return [
+        job.select_observer(observer)
+        for job in jobs
+        for observer, is_included in zip(
+            Observer, (True, has_reference, CAMPAIGNS[job.kind].group), strict=True
+        )
+        if is_included
+    ]
 
 
 def run_jobs(
-    jobs: Sequence[Job], engines: Mapping[bool, Path], worker_count: int
+    jobs: Sequence[Job], engines: Mapping[Observer, Path], worker_count: int
 ) -> Iterator[SeedResult]:
-    """Yield each result as it completes. `engines[job.is_reference]` is its package directory."""
+    """Yield each result as it completes. `engines[job.observer]` is its package directory."""
     with ExitStack() as stack:
         pools = {
-            is_reference: stack.enter_context(start_workers(package_directory, worker_count))
-            for is_reference, package_directory in engines.items()
+            observer: stack.enter_context(start_workers(package_directory, worker_count))
+            for observer, package_directory in {
+                Observer.ORACLE: PACKAGE_DIRECTORY,
+                **engines,
+            }.items()
         }
         # Each thread waits for one job, which limits the busy workers of all pools together.
         threads = ThreadPoolExecutor(worker_count)
         stack.callback(threads.shutdown, cancel_futures=True)
 
         def wait_for_job(job: Job) -> SeedResult:
-            return pools[job.is_reference].submit(run_job, job).result()
+            function = run_oracle_job if job.is_oracle else run_job
+            return pools[job.observer].submit(function, job).result()
 
         for future in as_completed([threads.submit(wait_for_job, job) for job in jobs]):
             yield future.result()
 
 
-def run_job(job: Job) -> SeedResult:
-    result, _ = run_seed(job.kind, job.ground_truth, SiteLayout(job.layout), job.seed)
-    return replace(result, is_reference=job.is_reference)
+def run_oracle_job(job: Job) -> SeedResult:
+    findings, start_cpu_s = Findings(), time.process_time()
+    scenario, group = (
+        compose_scenario(job.kind, SiteLayout(job.layout), job.seed),
+        CAMPAIGNS[job.kind].group,
+    )
+    assert group is not None
+    measure_oracle(group, scenario, GROUND_TRUTHS[job.ground_truth], findings)
+    return SeedResult(
+        **asdict(job),
+        findings=findings,
+        region_seconds=0,
+        engine_cpu_s=0.0,
+        cpu_s=time.process_time() - start_cpu_s,
+        scenario_checksum=compute_checksum(scenario),
+    )

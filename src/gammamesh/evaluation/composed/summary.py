@@ -13,8 +13,8 @@ from gammamesh.evaluation.composed.results import SeedResult
 QUANTILES = (0.5, 0.95, 0.99)
 TAIL_PROBABILITY = 0.025
 RESAMPLE_COUNT = 1000
-POISSON_METRICS = ("false alarms a", "alarms a departure")
-TIME_METRICS = ("dry time not clear", "time clear:")
+POISSON_METRICS = ("false alarms a", "alarms a departure", "wrong incidents a")
+TIME_METRICS = ("dry time not clear", "time clear:", "time not clear:")
 
 
 class Estimate(NamedTuple):
@@ -52,7 +52,9 @@ def estimate_metrics(results: Sequence[SeedResult]) -> dict[str, Estimate]:
     for metric in sorted(samples):
         ordered = sorted(samples[metric])
         for quantile in QUANTILES:
-            estimates[f"{metric}, p{100 * quantile:.0f}"] = _estimate_quantile(ordered, quantile)
+            estimate = _estimate_quantile(ordered, quantile)
+            style = ".1f" if "(m)" in metric else estimate.style
+            estimates[f"{metric}, p{100 * quantile:.0f}"] = estimate._replace(style=style)
     return estimates
 
 
@@ -61,13 +63,7 @@ def estimate_differences(pairs: Sequence[tuple[SeedResult, SeedResult]]) -> dict
     metrics = {metric for pair in pairs for result in pair for metric in result.findings.tallies}
     differences = {}
     for metric in sorted(metrics):
-        tallies = np.array(
-            [
-                [result.findings.tallies.get(metric, (0, 0)) for result in pair]
-                for pair in pairs
-                if any(metric in result.findings.tallies for result in pair)
-            ]
-        )
+        tallies = _collect_tallies(pairs, metric)
         counts, exposures = tallies.sum(axis=0).T
         if exposures.all():
             rates = _resample_rates(tallies)
@@ -76,6 +72,30 @@ def estimate_differences(pairs: Sequence[tuple[SeedResult, SeedResult]]) -> dict
             style = "+.3g" if metric.startswith(POISSON_METRICS) else "+.2%"
             differences[metric] = Estimate(value, low, high, exposures.min(), style)
     return differences
+
+
+def estimate_ratio(pairs: Sequence[tuple[SeedResult, SeedResult]], metric: str) -> Estimate | None:
+    """Return the first results' rate of `metric` divided by the second's, unless that is 0."""
+    tallies = _collect_tallies(pairs, metric)
+    if not len(tallies) or not tallies[:, 1, 0].any():
+        return None
+    counts, exposures = tallies.sum(axis=0).T
+    rates = _resample_rates(tallies)
+    with np.errstate(invalid="ignore", divide="ignore"):
+        low, high = _compute_bounds(rates[:, 0] / rates[:, 1])
+        value = counts[0] / exposures[0] / (counts[1] / exposures[1])
+    return Estimate(value, low, high, exposures.min(), ".1%")
+
+
+def _collect_tallies(pairs: Sequence[tuple[SeedResult, SeedResult]], metric: str) -> np.ndarray:
+    """Return [seeds, 2, (count, exposure)] for the seeds that measure `metric`."""
+    return np.array(
+        [
+            [result.findings.tallies.get(metric, (0, 0)) for result in pair]
+            for pair in pairs
+            if any(metric in result.findings.tallies for result in pair)
+        ]
+    )
 
 
 def _estimate_rate(metric: str, tallies: list[tuple[float, float]]) -> Estimate:

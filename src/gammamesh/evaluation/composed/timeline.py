@@ -149,7 +149,7 @@ class Timeline:
     def _match_emitter(self, source: Source, time_s: int) -> Emitter | None:
         """Return the emitter whose path until `time_s` is nearest to `source`, if near enough."""
         nearest = None
-        limit_m = min(max(1.5 * source.radius_m, MIN_MATCH_DISTANCE_M), MAX_MATCH_DISTANCE_M)
+        limit_m = compute_match_distance(source)
         for emitter in self.emitters:
             if emitter.first_s <= time_s:
                 times_s = np.arange(emitter.first_s, min(time_s, emitter.rest_s) + 1)
@@ -158,6 +158,11 @@ class Timeline:
                 if distance_m <= limit_m:
                     nearest, limit_m = emitter, distance_m
         return nearest
+
+
+def compute_match_distance(source: Source) -> float:
+    """Return the distance in meters up to which `source` can describe an emitter."""
+    return min(max(1.5 * source.radius_m, MIN_MATCH_DISTANCE_M), MAX_MATCH_DISTANCE_M)
 
 
 def measure_error(source: Source, emitter: Emitter) -> float:

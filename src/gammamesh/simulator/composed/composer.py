@@ -7,7 +7,7 @@ from typing import TypeVar
 import numpy as np
 from numpy.random import Generator
 
-from gammamesh.model.site import RegionLayout
+from gammamesh.model.site import RegionLayout, Site
 from gammamesh.simulator.composed.events import (
     CALIBRATION_S,
     DAY_S,
@@ -59,25 +59,36 @@ def find_region(layouts: Sequence[RegionLayout], position_m: Point) -> int | Non
 
 
 class Composer:
-    """Each `add_` method appends events whose remaining parameters it draws."""
+    """Each `add_` method appends events whose remaining parameters it draws.
 
-    def __init__(self, generator: Generator, layout: SiteLayout) -> None:
-        self.generator = generator
-        self.site, self._water = draw_site(generator, layout)
+    `site` is a site without water, or the layout of one to draw. `draw_position` and
+    `draw_position_near` stay `margin_m` inside the outermost detectors, if that is positive.
+    """
+
+    def __init__(self, generator: Generator, site: SiteLayout | Site, margin_m: float = 0) -> None:
+        self.generator, self._margin_m = generator, margin_m
+        self.site, self._water = (
+            (site, ()) if isinstance(site, Site) else draw_site(generator, site)
+        )
         self.layouts = plan_city_regions(self.site)
         self.events: list[Event] = []
         self._points_m = np.column_stack([self.site.x_m, self.site.y_m])
 
-    def build_scenario(self, end_s: int) -> Scenario:
+    def build_scenario(self, end_s: int, variant: str = "") -> Scenario:
         events = sorted((e for e in self.events if e.first_s < end_s), key=lambda e: e.first_s)
         seed = int(self.generator.integers(2**62))
-        return Scenario(self.site, self._water, self.layouts, tuple(events), end_s, seed)
+        return Scenario(
+            self.site, self._water, self.layouts, tuple(events), end_s, seed, variant=variant
+        )
 
     def draw_integer(self, low: int, high: int) -> int:
         return int(self.generator.integers(low, high + 1))
 
     def draw_duration(self, low_s: int, high_s: int) -> int:
         return round(draw_log_uniform(self.generator, low_s, high_s))
+
+    def draw_log_uniform(self, low: float, high: float) -> float:
+        return draw_log_uniform(self.generator, low, high)
 
     def draw_boolean(self, probability: float) -> bool:
         return self.generator.random() < probability
@@ -95,16 +106,25 @@ class Composer:
         low_m, high_m = self._points_m.min(axis=0), self._points_m.max(axis=0)
         while True:
             x_m, y_m = self.generator.uniform(low_m, high_m).tolist()
-            if self._is_on_site((x_m, y_m)):
+            if self.is_on_site((x_m, y_m)):
                 return x_m, y_m
 
     def draw_position_near(self, center_m: Point, low_m: float, high_m: float) -> Point:
         """Return a position on the site between `low_m` and `high_m` from `center_m`."""
         for _ in range(MAX_ATTEMPT_COUNT):
-            position_m = self._draw_offset(center_m, self.generator.uniform(low_m, high_m))
-            if self._is_on_site(position_m):
+            position_m = self.draw_offset(center_m, self.generator.uniform(low_m, high_m))
+            if self.is_on_site(position_m):
                 return position_m
         raise ValueError(f"no land between {low_m} and {high_m} m from {center_m}")
+
+    def draw_spaced_positions(self, count: int, separation_m: float) -> list[Point]:
+        """Return `count` positions that are more than `separation_m` apart."""
+        positions_m: list[Point] = []
+        while len(positions_m) < count:
+            candidate_m = self.draw_position()
+            if all(math.dist(candidate_m, other_m) > separation_m for other_m in positions_m):
+                positions_m.append(candidate_m)
+        return positions_m
 
     def draw_separate_positions(self, count: int) -> list[Point]:
         """Return up to `count` positions in different regions, so that no alarm hides a miss."""
@@ -129,7 +149,12 @@ class Composer:
         strength_cps: float,
         first_s: int,
         end_s: int = FOREVER_S,
+        *,
+        is_neighbor: bool = False,
+        is_uneven: bool = False,
     ) -> None:
+        """If `is_uneven`, it has a beam of 2 to 10 times, or 25% of scatter on each path."""
+        has_beam = is_uneven and self.draw_boolean(0.5)
         self.events.append(
             Emitter(
                 first_s=first_s,
@@ -137,6 +162,9 @@ class Composer:
                 kind=kind,
                 position_m=position_m,
                 strength_cps=strength_cps,
+                beam_gain=self.draw_log_uniform(2, 10) if has_beam else 1.0,
+                scatter_sd=0.25 if is_uneven and not has_beam else 0.0,
+                is_neighbor=is_neighbor,
             )
         )
 
@@ -166,10 +194,10 @@ class Composer:
         strength_cps = draw_log_uniform(self.generator, 300, 20_000)
         self.add_emitter("hotspot", position_m, strength_cps, first_s, end_s)
 
-    def add_shower(self, first_s: int) -> Shower:
+    def add_shower(self, first_s: int, max_duration_s: int = 3600) -> Shower:
         shower = Shower(
             first_s=first_s,
-            end_s=first_s + self.draw_duration(300, 3600),
+            end_s=first_s + self.draw_duration(300, max_duration_s),
             peak_rise=draw_log_uniform(self.generator, 0.12, 0.6),
         )
         self.events.append(shower)
@@ -201,7 +229,7 @@ class Composer:
 
     def add_fault(self, kind: FaultKind, position_m: Point, first_s: int, end_s: int) -> None:
         """Add a fault to the detector, mast or row of detectors nearest to `position_m`."""
-        order = self._measure_distances(position_m).argsort().tolist()
+        order = self.measure_distances(position_m).argsort().tolist()
         columns = order[:1]
         if kind is FaultKind.MAST_STEP:
             masts = self.site.masts
@@ -222,16 +250,18 @@ class Composer:
             )
         )
 
-    def add_stack(self, position_m: Point, first_s: int, end_s: int) -> None:
-        """Add a container stack, or in 1 of 10 draws an object of a ship's size."""
+    def add_stack(
+        self, position_m: Point, first_s: int, end_s: int, ship_probability: float = 0.1
+    ) -> None:
+        """Add a container stack, or with `ship_probability` an object of a ship's size."""
         uniform = self.generator.uniform
-        is_ship = self.draw_boolean(0.1)
+        is_ship = self.draw_boolean(ship_probability)
         self.events.append(
             Obstruction(
                 first_s=first_s,
                 end_s=end_s,
                 start_m=position_m,
-                stop_m=self._draw_offset(
+                stop_m=self.draw_offset(
                     position_m, uniform(80, 250) if is_ship else uniform(6, 40)
                 ),
                 depth=uniform(0.1, 0.4),
@@ -243,14 +273,14 @@ class Composer:
     def add_low_background(self, position_m: Point) -> None:
         """Lower the ground's flux alike at the 3 to 6 detectors nearest to `position_m`."""
         depth = self.generator.uniform(0.15, 0.4)
-        for column in self._measure_distances(position_m).argsort()[: self.draw_integer(3, 6)]:
+        for column in self.measure_distances(position_m).argsort()[: self.draw_integer(3, 6)]:
             x_m, y_m = self._points_m[column].tolist()
             self.events.append(
                 Obstruction(
                     first_s=-FOREVER_S,
                     end_s=FOREVER_S,
                     start_m=(x_m, y_m),
-                    stop_m=self._draw_offset((x_m, y_m), 1),
+                    stop_m=self.draw_offset((x_m, y_m), 1),
                     depth=depth,
                     half_distance_m=6,
                     ramp_s=1,
@@ -264,7 +294,7 @@ class Composer:
                 first_s=first_s,
                 end_s=FOREVER_S,
                 start_m=position_m,
-                stop_m=self._draw_offset(position_m, 6),
+                stop_m=self.draw_offset(position_m, 6),
                 depth=self.generator.uniform(0.1, 0.4),
                 half_distance_m=self.generator.uniform(4, 12),
                 ramp_s=1,
@@ -321,19 +351,22 @@ class Composer:
         return self.list_columns(position_m, radius_m)
 
     def list_columns(self, position_m: Point, radius_m: float) -> tuple[int, ...]:
-        return tuple(np.flatnonzero(self._measure_distances(position_m) <= radius_m).tolist())
+        return tuple(np.flatnonzero(self.measure_distances(position_m) <= radius_m).tolist())
 
-    def _draw_offset(self, center_m: Point, distance_m: float) -> Point:
+    def draw_offset(self, center_m: Point, distance_m: float) -> Point:
         bearing = self.generator.uniform(0, 2 * math.pi)
         x_m, y_m = center_m
         return x_m + distance_m * math.cos(bearing), y_m + distance_m * math.sin(bearing)
 
-    def _measure_distances(self, position_m: Point) -> Floats:
+    def measure_distances(self, position_m: Point) -> Floats:
         return np.asarray(np.linalg.norm(self._points_m - position_m, axis=1))
 
-    def _is_on_site(self, position_m: Point) -> bool:
+    def is_on_site(self, position_m: Point) -> bool:
+        offsets_m = self._points_m - position_m
+        depth_m = min(offsets_m.max(axis=0).min(), -offsets_m.min(axis=0).max())
         return bool(
-            find_region(self.layouts, position_m) is not None
-            and self._measure_distances(position_m).min() <= MAX_DETECTOR_DISTANCE_M
+            (not self._margin_m or depth_m >= self._margin_m)
+            and find_region(self.layouts, position_m) is not None
+            and self.measure_distances(position_m).min() <= MAX_DETECTOR_DISTANCE_M
             and measure_water_distances(np.array([position_m]), self._water)[0] > 0
         )

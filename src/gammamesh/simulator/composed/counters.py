@@ -1,10 +1,13 @@
 """Turns healthy counts into the readings that detectors report, for any ground truth."""
 
+from collections.abc import Iterator
+
 import numpy as np
 from numpy.random import Generator
 from numpy.typing import NDArray
 
 from gammamesh.simulator.composed.events import (
+    CALIBRATION_S,
     CounterFault,
     Counts,
     FaultKind,
@@ -17,6 +20,7 @@ from gammamesh.simulator.composed.events import (
 NO_READING = -1
 MAX_READING = 2**31 - 1
 HISTORY_S = 60
+BLOCK_S = 500
 HEAT_PERIOD_S = 6 * 3600
 
 Integers = NDArray[np.int64]
@@ -112,3 +116,14 @@ class ReportedCounts:
             rows = slice(max(gap.first_s - first_s, 0), max(gap.end_s - first_s, 0))
             counts[rows, gap.columns] = NO_READING
         return counts
+
+
+def generate_blocks(scenario: Scenario, ground_truth: GroundTruth) -> Iterator[tuple[int, Counts]]:
+    """Yield (first second, reported counts) of the calibration, and then of each `BLOCK_S`.
+
+    The random draws depend on the blocks' edges, so every observer of a scenario reads it here.
+    """
+    detectors = ReportedCounts(scenario, ground_truth)
+    yield 0, detectors.generate_counts(0, CALIBRATION_S)
+    for first_s in range(CALIBRATION_S, scenario.end_s, BLOCK_S):
+        yield first_s, detectors.generate_counts(first_s, min(first_s + BLOCK_S, scenario.end_s))

@@ -41,6 +41,8 @@ class Emitter(Event, frozen=True, kw_only=True):
     excess at a nominal detector 25 m away in its weakest direction, and `beam_gain` times that in
     its strongest. If `is_cancelled`, its container removes exactly the counts that it adds.
     With `final_strength_cps`, its strength changes linearly to that in its first `ramp_s` seconds.
+    `scatter_sd` is the log spread of a further factor on its path to each detector.
+    If `is_neighbor`, it only disturbs the threats, and its own delay is not measured.
     """
 
     kind: str
@@ -52,6 +54,8 @@ class Emitter(Event, frozen=True, kw_only=True):
     is_cancelled: bool = False
     final_strength_cps: float | None = None
     ramp_s: int = 1
+    scatter_sd: float = 0.0
+    is_neighbor: bool = False
 
     @property
     def rest_s(self) -> int:
@@ -71,6 +75,30 @@ class Emitter(Event, frozen=True, kw_only=True):
         remaining = np.clip((self.rest_s - times_s) / max(self.travel_s, 1), 0, 1)
         offset_m = np.subtract(self.origin_m or self.position_m, self.position_m)
         return np.asarray(self.position_m + remaining[:, None] * offset_m)
+
+
+class Traveler(Emitter, frozen=True, kw_only=True):
+    """An emitter that moves at a constant velocity between `waypoints` of (time_s, x_m, y_m).
+
+    It stops where two consecutive waypoints have one position. `position_m` is one of them, and
+    `travel_s` is its whole duration. Its body or vehicle divides the flux in one sector, which
+    turns with it, by `shielding_ratio`. `strength_cps` holds outside that sector.
+    """
+
+    waypoints: tuple[tuple[int, float, float], ...]
+    shielding_ratio: float
+
+    def compute_positions(self, times_s: NDArray[np.int64]) -> Floats:
+        waypoint_times_s, *coordinates_m = np.array(self.waypoints).T
+        return np.column_stack([np.interp(times_s, waypoint_times_s, c) for c in coordinates_m])
+
+    def compute_headings(self, times_s: NDArray[np.int64]) -> Floats:
+        """Return the direction of travel in radians. A stop keeps that of the leg before it."""
+        waypoints = np.array(self.waypoints)
+        _, east_m, north_m = np.diff(waypoints, axis=0).T
+        is_moving = (east_m != 0) | (north_m != 0)
+        legs = waypoints[:-1, 0][is_moving].searchsorted(times_s, "right") - 1
+        return np.asarray(np.arctan2(north_m, east_m)[is_moving][legs.clip(0)])
 
 
 class Shower(Event, frozen=True, kw_only=True):
@@ -98,6 +126,16 @@ class Obstruction(Event, frozen=True, kw_only=True):
         offsets_m = points_m - self.start_m
         along = np.clip(offsets_m @ axis_m / (axis_m @ axis_m), 0, 1)
         return np.asarray(np.linalg.norm(offsets_m - along[:, None] * axis_m, axis=1))
+
+    def compute_shadow(self, points_m: Floats) -> Floats:
+        """Return the fraction of the ground's flux that it hides from each of `points_m`."""
+        distances_m = self.measure_distances(points_m)
+        return np.asarray(self.depth / (1 + (distances_m / self.half_distance_m) ** 2))
+
+    def compute_presence(self, times_s: Floats) -> Floats:
+        """Return the fraction of its shadow that exists at each of `times_s`."""
+        ages_s = np.minimum(times_s - self.first_s, self.end_s + self.ramp_s - times_s)
+        return np.clip(ages_s / self.ramp_s, 0, 1)
 
 
 class FaultKind(StrEnum):
@@ -179,6 +217,7 @@ class Scenario:
     """`water` lists rectangles without terrestrial background. `seed` is for the physics.
 
     If `is_yard`, the site file declares every detector as part of a container yard.
+    `variant` names the case, in a campaign that cycles through several.
     """
 
     site: Site
@@ -188,6 +227,7 @@ class Scenario:
     end_s: int
     seed: int
     is_yard: bool = False
+    variant: str = ""
 
     def list_events(self, event_type: type[EventType]) -> list[EventType]:
         return [event for event in self.events if isinstance(event, event_type)]
@@ -196,8 +236,14 @@ class Scenario:
 class GroundTruth(Protocol):
     """The physics of one scenario: its background, emitters, showers and obstructions."""
 
+    response_variation: float
+    """The relative spread of one detector's rain response between showers."""
+
     def generate_counts(self, first_s: int, end_s: int) -> Counts:
         """Return healthy detectors' counts [seconds, site columns]. Calls are consecutive."""
+
+    def compute_mean_counts(self, first_s: int, end_s: int) -> Floats:
+        """Return the expectation of those counts. `first_s` is a multiple of 10."""
 
 
 GroundTruthFactory = Callable[[Scenario], GroundTruth]

@@ -13,6 +13,7 @@ from gammamesh.simulator.composed.events import (
     Obstruction,
     Scenario,
     Shower,
+    Traveler,
 )
 from gammamesh.simulator.composed.fields import draw_factors, draw_field, draw_log_uniform
 from gammamesh.simulator.composed.poisson import draw_poisson
@@ -22,6 +23,10 @@ from gammamesh.simulator.composed.sites import measure_water_distances
 HOLD_S = 5
 """Backgrounds, rain and obstructions are constant for this long."""
 MAX_PASSAGE_S = 8
+SECTOR_EDGE_RAD = 0.12
+SCATTER_LENGTH_M = 30.0
+"""The part of a traveler's scatter that varies decorrelates over this much travel."""
+SCATTER_WAVE_COUNT = 4
 
 
 class Drift:
@@ -55,6 +60,8 @@ class Radiator:
         self._beam_bearing = generator.uniform(0, 2 * np.pi)
         self._beam_concentration = draw_log_uniform(generator, 1, 12)
         self._clutter = draw_factors(generator, generator.uniform(0, 0.12), len(detectors_m))
+        if emitter.scatter_sd:
+            self._clutter *= draw_factors(generator, emitter.scatter_sd, len(detectors_m))
 
     def compute_rates(self, times_s: NDArray[np.int64]) -> Floats:
         """Return the excess cps of nominal detectors, broadcastable to [times, detectors]."""
@@ -65,16 +72,51 @@ class Radiator:
         east_m = self._offsets_m[:, 0] - positions_m[:, :1]
         north_m = self._offsets_m[:, 1] - positions_m[:, 1:]
         distances_m = np.sqrt(east_m**2 + north_m**2 + self._offsets_m[:, 2] ** 2)
-        alignment = np.cos(np.arctan2(north_m, east_m) - self._beam_bearing)
-        beam = 1 + (emitter.beam_gain - 1) * np.exp(self._beam_concentration * (alignment - 1))
+        gains = self._compute_gains(times_s, positions_m, np.arctan2(north_m, east_m))
         flux = self._compute_flux(distances_m) / self._compute_flux(np.array(REFERENCE_DISTANCE_M))
         strengths_cps = emitter.compute_strengths(times_s)[:, None]
-        return np.asarray(strengths_cps * flux * beam * self._clutter)
+        return np.asarray(strengths_cps * flux * gains * self._clutter)
+
+    def _compute_gains(
+        self, times_s: NDArray[np.int64], positions_m: Floats, bearings: Floats
+    ) -> Floats:
+        """Return the shielding's factor on the flux toward each of `bearings`."""
+        beam = np.exp(self._beam_concentration * (np.cos(bearings - self._beam_bearing) - 1))
+        return np.asarray(1 + (self.emitter.beam_gain - 1) * beam)
 
     def _compute_flux(self, distances_m: Floats) -> Floats:
         """Return (1 + b r/L) exp(-r/L) / r^2: attenuation in air with linear scatter buildup."""
         depths = distances_m / self._mean_free_path_m
         return np.asarray((1 + self._buildup * depths) * np.exp(-depths) / distances_m**2)
+
+
+class TravelingRadiator(Radiator):
+    """A traveler's shielded sector is 90 to 180 degrees wide.
+
+    For half of the travelers, scatter of another `scatter_sd` changes as they move.
+    """
+
+    def __init__(self, generator: Generator, traveler: Traveler, detectors_m: Floats) -> None:
+        super().__init__(generator, traveler, detectors_m)
+        self._traveler = traveler
+        self._sector_cosine = np.cos(generator.uniform(np.pi / 4, np.pi / 2))
+        shape = SCATTER_WAVE_COUNT, len(detectors_m)
+        self._wave_vectors = generator.normal(0, 1 / SCATTER_LENGTH_M, (2, *shape))
+        self._wave_phases = generator.uniform(0, 2 * np.pi, shape)
+        self._varying_sd = traveler.scatter_sd * generator.integers(2)
+
+    def _compute_gains(
+        self, times_s: NDArray[np.int64], positions_m: Floats, bearings: Floats
+    ) -> Floats:
+        headings = self._traveler.compute_headings(times_s)[:, None]
+        alignment = np.cos(bearings - headings - self._beam_bearing)
+        sector = 1 / (1 + np.exp((self._sector_cosine - alignment) / SECTOR_EDGE_RAD))
+        gains = 1 - (1 - 1 / self._traveler.shielding_ratio) * sector
+        if self._varying_sd:
+            phases = np.tensordot(positions_m, self._wave_vectors, 1) + self._wave_phases
+            field = np.cos(phases.astype(np.float32)).sum(axis=1) * np.sqrt(2 / SCATTER_WAVE_COUNT)
+            gains *= np.exp(self._varying_sd * field - self._varying_sd**2 / 2)
+        return np.asarray(gains)
 
 
 class RandomPhysics:
@@ -101,16 +143,19 @@ class RandomPhysics:
         self._drift = Drift(generator, points_m)
         climate = RainClimate(generator, points_m)
         climate.responses *= land
+        self.response_variation = climate.response_variation
         self._deposits = [
             RainDeposit(generator, climate, shower) for shower in scenario.list_events(Shower)
         ]
         self._shadows = [
-            (obstruction, _compute_shadow(obstruction, points_m))
+            (obstruction, obstruction.compute_shadow(points_m))
             for obstruction in scenario.list_events(Obstruction)
         ]
         detectors_m = np.column_stack([points_m, site.height_m])
         self._radiators = [
-            Radiator(generator, emitter, detectors_m)
+            TravelingRadiator(generator, emitter, detectors_m)
+            if isinstance(emitter, Traveler)
+            else Radiator(generator, emitter, detectors_m)
             for emitter in scenario.list_events(Emitter)
             if not emitter.is_cancelled
         ]
@@ -118,8 +163,11 @@ class RandomPhysics:
     def generate_counts(self, first_s: int, end_s: int) -> Counts:
         rates_cps = self.compute_rates(first_s, end_s)
         self._add_vehicles(rates_cps)
-        rates_cps /= 1 + self._dead_time_s * rates_cps
-        return draw_poisson(self._generator, rates_cps)
+        return draw_poisson(self._generator, self._apply_dead_time(rates_cps))
+
+    def compute_mean_counts(self, first_s: int, end_s: int) -> Floats:
+        """Vehicles, which change a mean by under 0.5%, are left out."""
+        return self._apply_dead_time(self.compute_rates(first_s, end_s))
 
     def compute_rates(self, first_s: int, end_s: int) -> Floats:
         """Return the mean cps [seconds, detectors] without vehicles and dead time."""
@@ -134,16 +182,16 @@ class RandomPhysics:
                 rates_cps[times_s - first_s] += radiator.compute_rates(times_s) * self._efficiency
         return rates_cps
 
+    def _apply_dead_time(self, rates_cps: Floats) -> Floats:
+        return rates_cps / (1 + self._dead_time_s * rates_cps)
+
     def _compute_background(self, times_s: Floats) -> Floats:
         ground_cps = self._terrestrial_cps * self._drift.compute_factors(times_s)
         for deposit in self._deposits:
             if deposit.first_s <= times_s[-1] and times_s[0] < deposit.end_s:
                 ground_cps += self._mean_cps * deposit.compute_rise(times_s)
         for obstruction, shadow in self._shadows:
-            first_s, end_s, ramp_s = obstruction.first_s, obstruction.end_s, obstruction.ramp_s
-            presence = np.clip(
-                np.minimum(times_s - first_s, end_s + ramp_s - times_s) / ramp_s, 0, 1
-            )
+            presence = obstruction.compute_presence(times_s)
             if presence.any():
                 ground_cps *= 1 - presence[:, None] * shadow
         return ground_cps + self._cosmic_cps
@@ -161,9 +209,3 @@ class RandomPhysics:
         for offset in range(MAX_PASSAGE_S):
             is_passing = rows + offset < end_rows
             rates_cps[rows[is_passing] + offset, columns[is_passing]] *= factors[is_passing]
-
-
-def _compute_shadow(obstruction: Obstruction, points_m: Floats) -> Floats:
-    """Return the fraction of the ground's flux that `obstruction` hides from each point."""
-    distances_m = obstruction.measure_distances(points_m)
-    return np.asarray(obstruction.depth / (1 + (distances_m / obstruction.half_distance_m) ** 2))

@@ -29,6 +29,7 @@ STALE_S = 1800
 DRY_WATCH_S = 2 * 3600
 """Sources are watched for a false `clear` until this long after the last shower has decayed."""
 DELAY_WATCH_S = 900
+LONG_GAP_S = 2 * 3600
 FIRST_SHOWER_WATCH_S = 4 * 3600
 MAX_SHOWER_AGE_S = 4 * 3600
 """A longer dry spell is cut to this, to save its simulation."""
@@ -239,8 +240,20 @@ def compose_weather_sources(composer: Composer, index: int) -> Scenario:
         composer.add_emitter(condition.value, position_m, TARGET_STRENGTH_CPS, time_s)
     is_first_shower = condition is Condition.FIRST_SHOWER
     return composer.build_scenario(
-        end_s + (FIRST_SHOWER_WATCH_S if is_first_shower else DELAY_WATCH_S)
+        end_s + (FIRST_SHOWER_WATCH_S if is_first_shower else DELAY_WATCH_S), condition.value
     )
+
+
+def compose_long_gap(composer: Composer, index: int) -> Scenario:
+    """Target sources arrive while the whole site is unread for `LONG_GAP_S`, dry or in a shower."""
+    end_s, has_shower = READY_S + LONG_GAP_S, index % 2 == 1
+    composer.add_site_gap(READY_S, end_s)
+    if has_shower:
+        composer.add_shower(composer.draw_integer(READY_S, end_s - 1))
+    for position_m in composer.draw_separate_positions(4):
+        arrival_s = composer.draw_integer(READY_S, end_s - 1)
+        composer.add_emitter(Condition.GAP.value, position_m, TARGET_STRENGTH_CPS, arrival_s)
+    return composer.build_scenario(end_s + DELAY_WATCH_S, "first shower" if has_shower else "dry")
 
 
 def compose_any_weather(composer: Composer, index: int) -> Scenario:

@@ -15,6 +15,7 @@ from gammamesh.simulator.composed.fields import draw_field
 
 SPACING_M = 39.0
 ROW_COUNT = 20
+SINGLE_REGION_ROW_COUNT = 12
 CITY_DETECTOR_COUNT = 20_000
 CITY_REGION_COUNT = 200
 HARBOR_SIDE_M = 860.0
@@ -50,11 +51,20 @@ def draw_site(generator: Generator, layout: SiteLayout) -> tuple[Site, tuple[Bou
     return site, water
 
 
+def draw_single_region_site(generator: Generator) -> Site:
+    """Return a jittered lattice of `SINGLE_REGION_ROW_COUNT` squared detectors."""
+    x_m, y_m = _draw_lattice(generator, SINGLE_REGION_ROW_COUNT, SPACING_M).T.copy()
+    ids = tuple(f"d{column}" for column in range(len(x_m)))
+    return Site(ids, x_m, y_m, generator.uniform(3, 6, len(ids)))
+
+
 def plan_city_regions(site: Site) -> tuple[RegionLayout, ...]:
     """Return the regions of `site`, each with the false-alarm budget of a city's region."""
+    config = PlannerConfig()
+    if len(site.ids) <= SINGLE_REGION_ROW_COUNT**2:
+        config = replace(config, detectors_per_region=2 * config.detectors_per_region)
     return tuple(
-        replace(layout, budget_share=1 / CITY_REGION_COUNT)
-        for layout in plan_regions(site, PlannerConfig())
+        replace(layout, budget_share=1 / CITY_REGION_COUNT) for layout in plan_regions(site, config)
     )
 
 

@@ -87,6 +87,13 @@ class World:
         self._apply_shadows(rates, first_s)
         return rates
 
+    def compute_rates(self, first_s: int, second_count: int) -> Rates:
+        """Return the rates without faults and dead time, [seconds, detectors]."""
+        rates = self._interpolate_background(first_s, second_count)
+        self._add_source_rates(rates, first_s)
+        self._apply_shadows(rates, first_s)
+        return rates
+
     def compute_rain(self, times_s: Floats) -> Floats:
         """Return the rise (0.3 = +30%) at rain response 1 at ascending times, per detector."""
         detectors = self.detectors
@@ -119,9 +126,7 @@ class World:
             rates[rows] *= 1 - obstruction.fraction * overlap
 
     def _draw_block(self, first_s: int, second_count: int) -> NDArray[np.int32]:
-        rates = self._interpolate_background(first_s, second_count)
-        self._add_source_rates(rates, first_s)
-        self._apply_shadows(rates, first_s)
+        rates = self.compute_rates(first_s, second_count)
         faults = [
             (fault, _select_rows(fault.start_s, fault.end_s, first_s, second_count), column)
             for fault, column in self._faults
