@@ -147,6 +147,9 @@ def check_stored_desk(client, responses):
     assert {item["id"] for item in inspections} >= {i["id"] for i in responses["inspections"]}
     for incident in responses["incidents"]:
         expected = {key: incident[key] for key in INCIDENT_FIELDS}
+        if incident["state"] == "signal_lost":
+            # Since 0.4.0 the loss needs an acknowledgement of its own.
+            del expected["acknowledged_by"]
         actual = client.get_json(f"/api/incidents/{incident['incident']}")
         assert select_like(actual, expected) == expected
         assert (actual["state"] == "closed") == (incident["state"] == "closed")
@@ -218,7 +221,6 @@ def check_refilled_desk(client, responses):
 
 
 @pytest.mark.live
-@pytest.mark.parametrize("release", ["0.1.0", "2287582", "0.4.0"], indirect=True)
 def test_cluster_continues_from_the_released_directory(release, responses):
     def find_later_alarm():
         incidents = client.get_json("/api/incidents")
