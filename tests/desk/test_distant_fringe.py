@@ -10,8 +10,8 @@ from gammamesh.model.site import Site
 from gammamesh.planning.topology.regions import plan_regions
 from gammamesh.replay.network import OfflineNetwork, calibrate_regions
 from tests.desk.virtual_desk import VirtualDesk
+from tests.engine.builders.companions import compute_excess
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite
-from tests.engine.test_companions import compute_excess
 
 ONSET_S = START_S + 200
 REGION_SIZE_M = 6 * 39.0

@@ -21,14 +21,8 @@ from gammamesh.engine.track import TrackState
 from gammamesh.model.decision import EndReason, Reason
 from gammamesh.protocol.codec.decision_codec import decode_decision, encode_decision
 from tests.desk.virtual_desk import VirtualDesk
-from tests.engine.test_lifecycle import (
-    GEOMETRY,
-    LAYOUT,
-    ScriptedReplica,
-    add_cited_track,
-    build_estimate,
-    run_reviews,
-)
+from tests.engine.builders.lifecycle import GEOMETRY, LAYOUT, add_cited_track
+from tests.engine.internals.lifecycle_builders import ScriptedReplica, build_estimate, run_reviews
 
 REGION = LAYOUT.region
 POINTS = (100.0, 120.0), (128.0, 120.0)

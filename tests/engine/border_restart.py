@@ -6,8 +6,8 @@ from msgspec.structs import replace
 from gammamesh.engine import RegionMonitor, calibrate_region
 from gammamesh.model.reading import NO_READING
 from gammamesh.region.halo_subscriber import DROP_TIMEOUT_S
+from tests.engine.builders.acceptances import accept_source
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite, build_layout
-from tests.engine.test_acceptances import accept_source
 
 SITE_LAYOUT = build_layout(8)
 BORDER_X_M, HALO_M, SIZE_M = 156.0, 80.0, SITE_LAYOUT.bounds_m[2]

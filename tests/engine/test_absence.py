@@ -5,29 +5,9 @@ import math
 import numpy as np
 import pytest
 
-from gammamesh.engine import absence
-from gammamesh.engine.reviewer import Reviewer
-from gammamesh.engine.track_reviewer import TrackReviewer
 from gammamesh.model.decision import Reason, Verdict
+from tests.engine.builders.absence import ONSET_S, POINT, REMOVAL_S, add_first_shower, build_site
 from tests.engine.synthetic import START_S, SyntheticSite, get_standing_decision, list_incidents
-
-POINT, ONSET_S = (195.0, 195.0), START_S + 60
-REMOVAL_S = ONSET_S + 300
-
-
-def add_first_shower(site, first_s, responses):
-    """Add 9 cps times `responses` in 200 s, which then decays."""
-    ages_s = np.arange(site.end_s)[:, None] - first_s - site.points[:, 0] / 10
-    rise = np.sin(np.pi / 2 * np.clip(ages_s / 200, 0, 1)) ** 2
-    site.rates += 9 * responses * rise * np.exp(-np.maximum(ages_s - 200, 0) / 2800)
-
-
-def build_site(seed, end_s, duration_s=2000):
-    site = SyntheticSite(duration_s, seed)
-    site.add_source(POINT, 3.2, ONSET_S, end_s)
-    responses = site.generator.lognormal(0, 0.18, len(site.points))
-    add_first_shower(site, REMOVAL_S - 120, responses)
-    return site
 
 
 @pytest.mark.parametrize("seed", [4, 5, 6, 9, 11, 14])
@@ -71,20 +51,3 @@ def test_sheltered_detectors_do_not_end_an_old_source_in_a_first_shower(seed):
     _, decisions = site.replay()
     assert all(d.sources for d in decisions if d.time_s > ONSET_S + 300)
     assert len(list_incidents(decisions)) == 1
-
-
-def test_the_odds_peak_at_the_time_of_a_removal(monkeypatch):
-    monkeypatch.setattr(TrackReviewer, "accept_change", lambda *_: False)
-    monkeypatch.setattr(Reviewer, "_accept_drop", lambda *_: False)
-    site = SyntheticSite(600)
-    site.add_source(POINT, 5, ONSET_S, REMOVAL_S)
-    monitor, _ = site.replay()
-    (change,) = monitor._state.changes.values()
-    fit = monitor._review.history.fit(site.end_s, is_fine=True)
-    result = absence.compute_absence(change, [change], fit, (0, site.end_s))
-    assert result.span[0] <= REMOVAL_S <= result.span[1] <= result.span[0] + 100
-    # The ratio of a step between two unknown Poisson rates.
-    excess_cps = site.rates[REMOVAL_S - 1] - site.background_cps
-    exposure_s = 1 / (1 / (REMOVAL_S - ONSET_S) + 1 / (site.end_s - REMOVAL_S))
-    expected = exposure_s * (excess_cps**2 / site.rates[REMOVAL_S - 1]).sum() / 2
-    assert result.odds == pytest.approx(expected, rel=0.3)

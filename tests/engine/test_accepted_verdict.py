@@ -3,8 +3,8 @@
 import pytest
 
 from gammamesh.model.decision import Acceptance, Verdict
+from tests.engine.builders.acceptances import accept_source, start_monitor
 from tests.engine.synthetic import START_S, SyntheticSite
-from tests.engine.test_acceptances import accept_source, start_monitor
 
 
 def test_the_verdict_does_not_alternate_after_an_acceptance():

@@ -4,22 +4,12 @@ import math
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from gammamesh.engine import Geometry, RegionMonitor, find_calibration_peaks
-from gammamesh.engine.state_codec import decode_state
-from gammamesh.model.decision import Acceptance, Cause, Reason, Verdict
+from gammamesh.model.decision import Cause, Verdict
 from gammamesh.model.reading import NO_READING
+from tests.engine.builders.calibration_peaks import POINT, assert_listed
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite, build_layout
-
-POINT = (195.0, 234.0)
-
-
-def assert_listed(decision, point=POINT):
-    assert (decision.reason, decision.cause) == (Reason.UNVERIFIED, Cause.POSSIBLE_SOURCE)
-    assert decision.excluded_strength_cps is None
-    (item,) = decision.unverified
-    assert math.dist((item.x_m, item.y_m), point) < item.radius_m < 40
 
 
 @pytest.mark.parametrize("strength_cps", [35, 350, 5000])
@@ -37,31 +27,6 @@ def test_a_source_in_the_first_counts_is_never_under_clear(strength_cps, has_cal
     (item,) = decisions[-1].unverified
     assert item.cause is Cause.POSSIBLE_SOURCE
     assert math.dist((item.x_m, item.y_m), POINT) < item.radius_m < 40
-
-
-@pytest.mark.parametrize("is_compact", [False, True])
-def test_the_item_outlasts_a_restart_and_ends_with_a_survey(is_compact):
-    site = SyntheticSite(4000)
-    site.add_source(POINT, 35, 0)
-    counts, restart_s = site.draw_counts(), START_S + 3000
-    monitor = site.create_monitor(counts)
-    assert not decode_state(monitor.export_state()).site_memory.calibration_peaks, "as released"
-    monitor.add_counts(START_S, counts[START_S:restart_s])
-    last = monitor.advance(restart_s - 1)[-1]
-    assert_listed(last)
-    state = monitor.export_compact_state() if is_compact else monitor.export_state()
-    monitor = RegionMonitor(site.layout, CONFIG, state)
-    monitor.apply_decision(last)
-    monitor.add_counts(monitor.resume_s, counts[monitor.resume_s :])
-    decisions = [last, *monitor.advance(restart_s + 300)]
-    assert Verdict.CLEAR not in {decision.verdict for decision in decisions}
-    assert decisions[-1].unverified == last.unverified
-
-    acceptance = Acceptance(key=1, x_m=POINT[0], y_m=POINT[1], radius_m=25, time_s=monitor.time_s)
-    monitor.accept_background(acceptance)
-    assert monitor.advance(restart_s + 600)[-1].verdict is Verdict.CLEAR
-    monitor.accept_background(replace(acceptance, is_revoked=True))
-    assert_listed(monitor.advance(site.end_s - 1)[-1])
 
 
 def test_detectors_that_are_added_around_a_source_reveal_it():

@@ -6,11 +6,17 @@ import numpy as np
 import pytest
 
 from gammamesh.engine import RegionMonitor
-from gammamesh.engine.calibration_removal import RemovalReviewer
 from gammamesh.model.config import Config
 from gammamesh.model.decision import Verdict
 from gammamesh.planning.topology.regions import plan_regions
 from gammamesh.replay.network import OfflineNetwork, calibrate_regions
+from tests.engine.builders.calibration_removal import (
+    CALIBRATION_S,
+    ONSET_S,
+    REMOVAL_S,
+    build_removal_site,
+)
+from tests.engine.builders.yards import add_stack
 from tests.engine.synthetic import (
     CONFIG,
     START_S,
@@ -19,11 +25,9 @@ from tests.engine.synthetic import (
     get_standing_decision,
     list_incidents,
 )
-from tests.engine.test_yards import add_stack
 from tests.planning.sites import build_lattice, build_site
 
 POINT = 120.0, 120.0
-CALIBRATION_S, REMOVAL_S, ONSET_S = 1800, 2400, 6000
 OPEN_BUG = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-removed-calibration-source.md"
 )
@@ -51,14 +55,6 @@ def test_a_source_alarms_where_a_calibration_peak_was_removed(removed_cps):
     assert [math.dist((item.x_m, item.y_m), POINT) < 25 for item in decisions[-1].sources] == [True]
 
 
-def build_removal_site(removed_cps, removal_s, onset_s=ONSET_S, strength_cps=4.0):
-    """Return a site at which a source follows one of `removed_cps` in the calibration."""
-    site = SyntheticSite(onset_s + 90 - START_S)
-    site.add_source((195, 195), removed_cps, 0, removal_s)
-    site.add_source((195, 195), strength_cps, onset_s)
-    return site
-
-
 @pytest.mark.parametrize("removal_s", [START_S, REMOVAL_S])
 @pytest.mark.parametrize("removed_cps", [pytest.param(10, marks=DOUBTFUL_REMOVAL), 150, 1000])
 def test_a_faint_source_alarms_after_a_removal_of_any_strength(removed_cps, removal_s):
@@ -83,21 +79,6 @@ def test_a_source_alarms_after_a_removal_in_rain():
     site.add_shower(REMOVAL_S - 400)
     decisions = site.replay()[1]
     assert list_incidents(decisions) and find_first_alarm(decisions).time_s >= 14_000
-
-
-@pytest.mark.parametrize("removed_cps", [35, 1000])
-def test_a_removal_that_an_earlier_release_stored_is_corrected(removed_cps, monkeypatch):
-    site = build_removal_site(removed_cps, REMOVAL_S, 30_000)
-    counts = site.draw_counts()
-    monitor = site.create_monitor(counts)
-    with monkeypatch.context() as patch:
-        patch.setattr(RemovalReviewer, "review_drops", lambda *_: False)
-        monitor.add_counts(START_S, counts[START_S:28_000])
-        monitor.advance(27_999)
-    monitor = RegionMonitor(site.layout, CONFIG, monitor.export_state())
-    monitor.add_counts(28_000, counts[28_000:])
-    decisions = monitor.advance(site.end_s - 1)
-    assert list_incidents(decisions) and find_first_alarm(decisions).time_s >= 30_000
 
 
 def replay_with_restart(site, restart_s):

@@ -5,17 +5,11 @@ import zlib
 
 import numpy as np
 import pytest
-from hypothesis import given, settings
-from hypothesis import strategies as st
-from hypothesis.extra.numpy import arrays
 
-from gammamesh.engine import Geometry, RegionMonitor
-from gammamesh.engine.counters.codes import mask_faults
-from gammamesh.engine.counters.stage import find_faults
-from gammamesh.engine.fit import Locator, Measurement
+from gammamesh.engine import RegionMonitor
 from gammamesh.model.decision import Verdict
-from gammamesh.model.reading import MAX_COUNT
 from gammamesh.model.status import DetectorFault
+from tests.engine.builders.cleaning_stage import CENTER, ONSET_S, score_in_steps
 from tests.engine.misreporting import MISREPORTS, OVERLOADS, add_noise, find_nearest
 from tests.engine.synthetic import (
     CONFIG,
@@ -26,34 +20,13 @@ from tests.engine.synthetic import (
     list_incidents,
 )
 
-ONSET_S = START_S + 210
-CENTER = (180, 200)
 SPANS_S = {"calibration": (250, 550), "both": (700, ONSET_S), "after": (ONSET_S, ONSET_S + 250)}
-
-
-def score_in_steps(site, counts, step_s):
-    """Return the decisions and all (slot, fault) that the health listed."""
-    monitor, decisions, faults = site.create_monitor(counts), [], set()
-    for first_s in range(START_S, site.end_s, step_s):
-        monitor.add_counts(first_s, counts[first_s : first_s + step_s])
-        decisions += monitor.advance(min(first_s + step_s, site.end_s) - 1)
-        if (first_s - START_S) % 32 == 0:
-            faults.update(monitor.get_health().detector_faults)
-    return decisions, faults
 
 
 def draw_misreported_counts(site, name, slots, span_s):
     counts, rows = site.draw_counts(), slice(*span_s)
     counts[rows, slots] = MISREPORTS[name][1](counts[rows, slots], 1, site.generator)
     return counts
-
-
-def mask_counts(site, counts, interval_s=1):
-    positions = Geometry(site.layout, CONFIG).positions
-    levels, known_codes = interval_s * site.background_cps, np.zeros(len(positions), np.uint8)
-    return mask_faults(
-        counts, find_faults(counts, levels, known_codes, positions, interval_s, 1, False)
-    )
 
 
 @pytest.mark.parametrize("period", SPANS_S)
@@ -110,37 +83,6 @@ def test_a_step_within_the_calibration_is_not_learned(factor):
     )
     decisions = site.replay(counts)[1]
     assert {decision.verdict for decision in decisions[1:]} == {Verdict.CLEAR}
-
-
-@pytest.mark.parametrize("background_cps", [0.5, 30, 2000])
-def test_healthy_counters_in_a_shower_keep_their_readings_and_get_no_fault(background_cps):
-    site = SyntheticSite(3000, background_cps=background_cps)
-    site.add_shower(ONSET_S)
-    counts = site.draw_counts()
-    assert (mask_counts(site, counts) != counts).mean() < 0.001
-    assert site.replay(counts)[0].get_health().detector_faults == ()
-
-
-@pytest.mark.parametrize("interval_s", [1, 10, 60])
-@pytest.mark.parametrize(("strength_cps", "stay_s"), [(35, 10), (350, 3), (35, 300), (5000, 300)])
-def test_short_and_strong_sources_keep_their_counts(strength_cps, stay_s, interval_s):
-    for seed in range(5):
-        site = SyntheticSite(900, seed=seed)
-        site.add_source(CENTER, strength_cps, 1200, 1200 + stay_s)
-        sums = site.draw_counts().reshape(-1, interval_s, 100).sum(axis=1, dtype=np.int32)
-        rows = slice(1200 // interval_s, math.ceil((1200 + stay_s) / interval_s))
-        slots = find_nearest(site, CENTER, 4)
-        assert (mask_counts(site, sums, interval_s) == sums)[rows, slots].mean() > 0.99
-
-
-@pytest.mark.parametrize("speed_m_s", [2, 14])
-def test_a_passing_source_keeps_its_counts(speed_m_s):
-    site = SyntheticSite(300)
-    for index, x_m in enumerate(range(0, 390, speed_m_s)):
-        site.add_source((x_m, 200), 200, START_S + index, START_S + index + 1)
-    counts = site.draw_counts()
-    is_lifted = site.rates > 2 * site.background_cps
-    assert (mask_counts(site, counts) == counts)[is_lifted].mean() > 0.99
 
 
 @pytest.mark.parametrize("count", [9, 20, 100])
@@ -206,37 +148,6 @@ def test_a_checkpoint_keeps_the_faults_and_the_progress_of_a_recovery():
     assert dict(follower.get_health().detector_faults)[55] is DetectorFault.CORRUPT_READINGS
 
 
-def test_a_withdrawn_quarantine_restores_its_readings():
-    site = SyntheticSite(400)
-    monitor = site.replay()[0]
-    state, history, quarantines = (
-        monitor._state,
-        monitor._review.history,
-        monitor._review.quarantines,
-    )
-    expected_sums = state.sums[:, :, 44].sum(axis=1)
-    quarantines.add(44, DetectorFault.HIGH, ONSET_S)
-    assert state.sums[1, :, 44].sum() < expected_sums[1] - 150
-    quarantines.withdraw(44)
-    history.update_bins()
-    assert state.quarantines == {}
-    assert state.sums[:, :, 44].sum(axis=1) == pytest.approx(expected_sums, rel=0.001)
-
-
-@settings(max_examples=200, deadline=None, derandomize=True)
-@given(
-    arrays(
-        np.int32,
-        st.tuples(st.integers(0, 60), st.just(4)),
-        elements=st.sampled_from([-1, 0, 1, 29, 30, 60, 90, 1800, 65_535, MAX_COUNT]),
-    ),
-    st.sampled_from([1, 10, 60]),
-)
-def test_arbitrary_readings_are_kept_or_masked_but_never_changed(values, interval_s):
-    kept = mask_counts(SyntheticSite(0, layout=build_layout(2)), values, interval_s)
-    assert ((kept == values) | (kept == -1)).all()
-
-
 def test_counters_with_three_times_the_dispersion_are_named():
     site = SyntheticSite(700, seed=1)
     counts, slots = site.draw_counts(), find_nearest(site, CENTER, 5)
@@ -259,17 +170,6 @@ def test_most_counters_with_three_times_the_dispersion_are_named_in_4_minutes(se
     assert len(noisy) >= 0.75 * len(slots)
 
 
-@pytest.mark.parametrize("seed", range(8))
-def test_a_source_that_wraps_every_counter_is_located_within_its_radius(seed):
-    site = SyntheticSite(0, seed=seed)
-    site.add_source(CENTER, 200_000, 0)
-    means_cps, ones = (site.draw_counts()[:10] % 256).mean(axis=0), np.ones(100)
-    window = Measurement(means_cps - site.background_cps, 3 * ones, 10 * ones, site.background_cps)
-    locator = Locator(Geometry(site.layout, CONFIG), CONFIG)
-    estimate = locator.locate(window, tuple(site.points[means_cps.argmax()]))
-    assert math.dist(estimate.point, CENTER) < estimate.radius_m
-
-
 @pytest.mark.parametrize("seed", [*range(8), 12])
 def test_a_source_that_wraps_every_counter_alarms(seed):
     site = SyntheticSite(330, seed=seed)
@@ -286,18 +186,6 @@ def test_a_source_that_wraps_every_counter_is_reported_as_standing(seed):
     site.add_source(CENTER, 70_000, ONSET_S)
     _, decisions = site.replay(site.draw_counts() % 256)
     assert {source.is_moving for decision in decisions for source in decision.sources} == {False}
-
-
-def test_a_rising_shower_rarely_confirms_a_corrupt_row():
-    site = SyntheticSite(900, seed=1)
-    site.add_shower(START_S, edge_m=1e6)
-    sums, is_kept = site.draw_counts().reshape(-1, 60, 100).sum(axis=1, dtype=np.int32), []
-    for slot in range(100):
-        for row in (15, 16, 17):
-            corrupt = sums.copy()
-            corrupt[row, slot] += 1 << 15
-            is_kept.append(mask_counts(site, corrupt, 60)[row, slot] >= 0)
-    assert np.mean(is_kept) < 0.03
 
 
 @pytest.mark.parametrize(("seed", "strength_cps"), [(3_360_019, 300), (3_360_067, 20)])

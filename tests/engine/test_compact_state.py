@@ -3,10 +3,8 @@
 import numpy as np
 
 from gammamesh.engine import RegionMonitor
+from tests.engine.builders.compact_state import MAX_STATE_BYTES
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite, list_incidents
-
-MAX_STATE_BYTES = 24_000
-"""A follower gains about 90 B/s on its leader, and has 300 s to catch up."""
 
 
 def test_the_state_after_many_visits_is_small_and_keeps_the_standing_source():

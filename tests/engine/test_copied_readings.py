@@ -8,9 +8,9 @@ from hypothesis import strategies as st
 from gammamesh.engine import find_cycles
 from gammamesh.model.decision import Verdict
 from gammamesh.model.status import DetectorFault
+from tests.engine.builders.cleaning_stage import CENTER, score_in_steps
 from tests.engine.misreporting import copy_rows, find_nearest
 from tests.engine.synthetic import START_S, SyntheticSite, get_standing_decision, list_incidents
-from tests.engine.test_cleaning_stage import CENTER, mask_counts, score_in_steps
 
 ONSET_S = START_S + 330
 
@@ -29,15 +29,6 @@ def test_copies_of_a_brighter_detector_raise_no_alarm_and_spare_the_original(fir
     decisions, faults = score_in_steps(site, counts, 2)
     assert list_incidents(decisions) == []
     assert list_copies(faults) == set(slots)
-
-
-def test_both_detectors_are_masked_if_either_may_be_the_original():
-    site = SyntheticSite(0, seed=2)
-    site.rates[:, 7] = site.background_cps[7] = site.background_cps[8]
-    counts = copy_rows(site.draw_counts()[:200], 100, [7], [8], 0)
-    kept = mask_counts(site, counts)
-    assert (kept[100:, [7, 8]] == -1).all()
-    assert np.array_equal(kept[:98], counts[:98])
 
 
 @pytest.mark.parametrize(("lag_s", "is_cycle"), [(0, False), (7, True), (60, True), (300, True)])

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from gammamesh.model.reading import NO_READING
+from tests.engine.builders.weather import add_uniform_shower
 from tests.engine.synthetic import (
     START_S,
     SyntheticSite,
@@ -13,7 +14,6 @@ from tests.engine.synthetic import (
     find_first_alarm,
     list_incidents,
 )
-from tests.engine.test_weather import add_uniform_shower
 
 GAP_END_S = START_S + 800
 

@@ -2,76 +2,8 @@
 
 import pytest
 
-from gammamesh.engine.state import build_empty_state
-from gammamesh.engine.track import TrackState
-from tests.engine.border_restart import (
-    SITE_LAYOUT,
-    replay_with_stop,
-)
+from tests.engine.border_restart import SITE_LAYOUT, replay_with_stop
 from tests.engine.synthetic import START_S, SyntheticSite
-from tests.engine.test_lifecycle import (
-    GEOMETRY,
-    ScriptedReplica,
-    add_cited_track,
-    build_estimate,
-    run_reviews,
-)
-
-
-class BackfilledReplica(ScriptedReplica):
-    def is_awaiting_readings(self, track):
-        return False
-
-
-def replicate_reviews(leader, follower, duration_s):
-    for _ in range(duration_s // 2):
-        decisions = run_reviews(leader, 2)
-        follower.state.time_s = leader.state.time_s
-        follower.review()
-        for decision in decisions:
-            follower.apply_decision(decision)
-
-
-def add_past_track(replica, estimate, first_s, last_s):
-    track = add_cited_track(replica, estimate, first_s)
-    track.citation = track.citation._replace(first_s=last_s)
-    track.state, track.last_s, track.ended_s = TrackState.ENDED, last_s, replica.state.time_s
-
-
-def replicate_first_visit(estimate):
-    states = [build_empty_state(GEOMETRY.slot_count, 1020) for _ in range(2)]
-    leader, follower = replicas = list(map(BackfilledReplica, states))
-    tracks = [add_cited_track(replica, estimate, 1010) for replica in replicas]
-    replicate_reviews(leader, follower, 10)
-    for track in tracks:
-        track.state, track.ended_s = TrackState.ENDED, leader.state.time_s
-    replicate_reviews(leader, follower, 60)
-    return leader, follower
-
-
-def test_a_new_leader_lists_a_backfilled_visit_that_the_log_lacks():
-    estimate = build_estimate((200.0, 200.0))
-    leader, follower = replicate_first_visit(estimate)
-    add_past_track(follower, estimate, 770, 800)
-    for replica in (leader, follower):
-        add_past_track(replica, estimate, 870, 900)
-    replicate_reviews(leader, follower, 100)
-    decisions = run_reviews(follower, 30)
-    assert {source.last_s for decision in decisions for source in decision.sources} == {800}
-
-
-@pytest.mark.parametrize(("has_failover", "follower_delay_s"), [(False, 0), (True, 0), (True, 6)])
-def test_a_new_leader_does_not_list_a_backfilled_visit_again(has_failover, follower_delay_s):
-    estimate = build_estimate((200.0, 200.0))
-    leader, follower = replicate_first_visit(estimate)
-    sequence = leader.publisher.last.sequence
-    add_past_track(leader, estimate, 870, 900)
-    replicate_reviews(leader, follower, follower_delay_s)
-    add_past_track(follower, estimate, 870, 900)
-    replicate_reviews(leader, follower, 100)
-    assert leader.publisher.last.sequence > sequence
-    decisions = run_reviews(follower if has_failover else leader, 30)
-    assert [source.incident for decision in decisions for source in decision.sources] == []
 
 
 @pytest.mark.parametrize("is_neighbor_stopped", [False, True])

@@ -10,6 +10,8 @@ from gammamesh.model.config.planner import PlannerConfig
 from gammamesh.model.decision import Cause, Verdict
 from gammamesh.planning.topology.regions import plan_regions
 from gammamesh.replay.network import OfflineNetwork, calibrate_regions
+from tests.engine.builders.false_clears import assert_located
+from tests.engine.builders.verified_history import assert_never_clear
 from tests.engine.synthetic import (
     CONFIG,
     START_S,
@@ -17,7 +19,6 @@ from tests.engine.synthetic import (
     build_layout,
     get_standing_decision,
 )
-from tests.engine.test_verified_history import assert_never_clear
 from tests.planning.sites import build_site
 
 ONSET_S = START_S + 600
@@ -26,12 +27,6 @@ ONSET_S = START_S + 600
 def add_contained_source(site, point, share, first_s=ONSET_S):
     """Add a target source whose container takes away all but `share` of its excess."""
     site.add_source(point, 3.5 * share, first_s)
-
-
-def assert_located(decision, point):
-    circles = [(c.x_m, c.y_m, c.radius_m) for c in (*decision.sources, *decision.unverified)]
-    circles += [(*decision.suspect_m, 0)] if decision.suspect_m else []
-    assert any(math.dist((x_m, y_m), point) < max(r_m, 39) for x_m, y_m, r_m in circles)
 
 
 @pytest.mark.parametrize("seed", range(6))

@@ -1,50 +1,23 @@
 """Sources that grow or decay without a step, and the slow changes that are no source."""
 
-import math
-
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.engine import RegionMonitor
-from gammamesh.engine.state_codec import decode_state, encode_state
 from gammamesh.model.decision import Acceptance, EndReason, Reason, Verdict
-from tests.engine.synthetic import (
-    CONFIG,
-    START_S,
-    SyntheticSite,
-    build_layout,
-    get_standing_decision,
-    list_incidents,
+from tests.engine.builders.false_clears import assert_located
+from tests.engine.builders.gradual_sources import (
+    HOUR_S,
+    ONSET_S,
+    POINT,
+    add_course,
+    assert_estimate,
+    build_site,
+    replay_acceptance_in_rain,
+    run_until,
 )
-from tests.engine.test_false_clears import assert_located
-from tests.engine.test_verified_history import assert_never_clear
-
-HOUR_S = 3600
-POINT, ONSET_S = (156.0, 156.0), START_S + 600
-"""The point lies between four detectors."""
-
-
-def build_site(hour_count, seed=0):
-    return SyntheticSite(600 + round(hour_count * HOUR_S), seed, build_layout(8, seed=seed))
-
-
-def add_course(site, hours, strengths_cps, point=POINT):
-    """Add a source whose strength is linear between `hours` after ONSET_S, and 0 before them."""
-    times_h = (np.arange(site.end_s) - ONSET_S) / HOUR_S
-    squares_m2 = ((site.points - point) ** 2).sum(axis=1) + 16
-    site.rates += np.outer(np.interp(times_h, hours, strengths_cps, left=0), 625 / squares_m2)
-
-
-def run_until(monitor, counts, end_s):
-    monitor.add_counts(monitor.time_s + 1, counts[monitor.time_s + 1 : end_s])
-    return monitor.advance(end_s - 1)
-
-
-def assert_estimate(decision, strength_cps):
-    (source,) = decision.sources
-    assert math.dist((source.x_m, source.y_m), POINT) < 25
-    assert strength_cps / 1.6 < source.strength_cps < 1.6 * strength_cps
+from tests.engine.builders.verified_history import assert_never_clear
+from tests.engine.synthetic import get_standing_decision, list_incidents
 
 
 @pytest.mark.parametrize("seed", range(2))
@@ -56,26 +29,6 @@ def test_a_source_that_grows_over_hours_alarms_and_frees_its_detectors(seed):
     assert_estimate(decisions[-1], 20)
     assert decisions[-1].sources[0].onset_s < ONSET_S + HOUR_S
     assert monitor.get_health().quarantined_slots == ()
-
-
-@pytest.mark.parametrize("state", ["running", "compact", "earlier release"])
-def test_a_source_that_grows_over_a_day_is_located_and_never_cleared(state):
-    site = build_site(24)
-    add_course(site, (0, 24), (0, 4.5))
-    counts = site.draw_counts()
-    monitor = site.create_monitor(counts)
-    decisions = run_until(
-        monitor, counts, ONSET_S + (2 if state == "earlier release" else 10) * HOUR_S
-    )
-    if state != "running":
-        stored = decode_state(monitor.export_compact_state())
-        if state == "earlier release":
-            stored.long_term_rates = None
-        monitor = RegionMonitor(site.layout, CONFIG, encode_state(stored))
-        monitor.apply_decision(decisions[-1])
-    decisions += run_until(monitor, counts, site.end_s)
-    assert_never_clear(decisions, ONSET_S + round(24 * HOUR_S * 3.5 / 4.5))
-    assert_located(decisions[-1], POINT)
 
 
 def test_an_alarmed_source_that_grows_is_estimated_again_and_ends_with_its_removal():
@@ -149,27 +102,6 @@ def test_an_accepted_slow_excess_is_clear_until_it_grows_or_is_revoked(sequel):
     decisions += run_until(monitor, counts, site.end_s)
     assert_never_clear(decisions, ONSET_S + (21 if sequel == "revocation" else 37) * HOUR_S)
     assert_located(decisions[-1], POINT)
-
-
-def replay_acceptance_in_rain(final_cps):
-    """Return the decisions after the acceptance of 3.5 cps, which then grow to `final_cps`."""
-    site = build_site(32)
-    add_course(site, (0, 18, 20, 26), (0, 3.5, 3.5, final_cps))
-    for start_s in range(19 * HOUR_S, 26 * HOUR_S, 1800):
-        site.add_shower(ONSET_S + start_s, peak_fraction=0.15, edge_m=1e9)
-    counts = site.draw_counts()
-    monitor = site.create_monitor(counts)
-    (item,) = run_until(monitor, counts, ONSET_S + 19 * HOUR_S)[-1].unverified
-    run_until(monitor, counts, ONSET_S + 19 * HOUR_S + 600)
-    acceptance = Acceptance(
-        key=1,
-        x_m=item.x_m,
-        y_m=item.y_m,
-        radius_m=item.radius_m,
-        time_s=monitor.time_s,
-        max_strength_cps=0,
-    )
-    return [monitor.accept_background(acceptance), *run_until(monitor, counts, site.end_s)]
 
 
 @pytest.mark.parametrize("final_cps", [3.5, 8])

@@ -7,18 +7,13 @@ import pytest
 from msgspec.structs import replace
 
 from gammamesh.desk.audit.verification import list_source_mismatches
-from gammamesh.engine import RegionMonitor, recompute_sources
+from gammamesh.engine import recompute_sources
 from gammamesh.model.checksum import compute_evidence_checksum
 from gammamesh.model.decision import Acceptance, EndReason, Reason, Verdict
 from gammamesh.model.reading import NO_READING
-from tests.engine.synthetic import (
-    CONFIG,
-    START_S,
-    SyntheticSite,
-    find_first_alarm,
-    list_incidents,
-)
-from tests.engine.test_tracking import CORNER_M, build_source, start_replay
+from tests.engine.builders.incidents import restart_monitor
+from tests.engine.builders.tracking import CORNER_M, build_source, start_replay
+from tests.engine.synthetic import CONFIG, START_S, SyntheticSite, find_first_alarm, list_incidents
 
 POINT, ONSET_S = (195.0, 234.0), START_S + 100
 
@@ -34,13 +29,6 @@ def list_cited_readings(alarm, counts):
     checksum = compute_evidence_checksum(slots, times_s, counts[times_s, slots])
     assert checksum == alarm.evidence_checksum
     return set(cited)
-
-
-def restart_monitor(site, state, decision, counts):
-    monitor = RegionMonitor(site.layout, CONFIG, state)
-    monitor.apply_decision(decision)
-    monitor.add_counts(monitor.resume_s, counts[monitor.resume_s :])
-    return monitor
 
 
 @pytest.mark.parametrize("successor", ["leader", "follower", "compact state"])

@@ -2,8 +2,8 @@
 
 import pytest
 
+from tests.engine.builders.backfill import replay_with_outage
 from tests.engine.synthetic import START_S, SyntheticSite, list_incidents
-from tests.engine.test_backfill import replay_with_outage
 
 OUTAGE_S = START_S + 200, START_S + 400
 ABOVE_HALF_LEVEL = pytest.mark.xfail(

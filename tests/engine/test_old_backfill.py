@@ -5,8 +5,8 @@ import math
 import numpy as np
 import pytest
 
+from tests.engine.builders.backfill import add_passing_source
 from tests.engine.synthetic import START_S, SyntheticSite, build_layout, list_incidents
-from tests.engine.test_backfill import add_passing_source
 
 CUT_S, RECONNECTED_S = START_S + 50, START_S + 2700
 POINTS = [(70, 70), (200, 70), (70, 200), (175, 175), (135, 120), (60, 135)]

@@ -3,11 +3,11 @@
 import numpy as np
 import pytest
 
+from tests.engine.builders.changed_sources import AttenuatedSite, list_sources_beside_strong_one
+from tests.engine.builders.simultaneous_sources import assert_each_is_listed
+from tests.engine.builders.staggered_arrivals import add_staggered_sources
 from tests.engine.misreporting import find_nearest
 from tests.engine.synthetic import START_S, SyntheticSite, list_incidents
-from tests.engine.test_changed_sources import AttenuatedSite, list_sources_beside_strong_one
-from tests.engine.test_simultaneous_sources import assert_each_is_listed
-from tests.engine.test_staggered_arrivals import add_staggered_sources
 
 ONSET_S = START_S + 200
 

@@ -4,9 +4,9 @@ import math
 
 import pytest
 
+from tests.engine.builders.backfill import add_passing_source, replay_with_outage
+from tests.engine.builders.parked_source import PARKED_S, add_parking_source
 from tests.engine.synthetic import SyntheticSite, list_incidents
-from tests.engine.test_backfill import add_passing_source, replay_with_outage
-from tests.engine.test_parked_source import PARKED_S, add_parking_source
 
 pytestmark = pytest.mark.xfail(raises=AssertionError, reason="see the README")
 

@@ -5,9 +5,9 @@ import math
 import numpy as np
 import pytest
 
+from tests.engine.builders.parked_source import PARKED_S, POINT, add_parking_source
 from tests.engine.synthetic import START_S, SyntheticSite
 
-POINT, PARKED_S = (270, 200), START_S + 80
 OUTAGE_S, HEALED_S = START_S + 250, START_S + 302
 
 
@@ -33,13 +33,6 @@ def test_a_past_source_does_not_take_the_incident_of_a_parked_one(seed, strength
     for decision in decisions:
         (source,) = (item for item in decision.sources if item.incident == parked.incident)
         assert math.dist((source.x_m, source.y_m), POINT) < 20
-
-
-def add_parking_source(site, point, strength_cps, velocity_m_s, parked_s):
-    for offset_s in range(-40, 0):
-        position = np.add(point, np.multiply(velocity_m_s, offset_s))
-        site.add_source(position, strength_cps, parked_s + offset_s, parked_s + offset_s + 1)
-    site.add_source(point, strength_cps, parked_s)
 
 
 def assert_sources_stand(decision, expected):

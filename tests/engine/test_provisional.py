@@ -3,24 +3,8 @@
 import numpy as np
 import pytest
 
-from gammamesh.model.reading import NO_READING
-from tests.engine.synthetic import START_S, SyntheticSite, list_incidents
-
-SLOT, ONSET_S, BACKFILL_S = 44, START_S + 200, START_S + 1400
-
-
-def replay_partial_readings(site, low_m, high_m):
-    """Withhold the detectors between `low_m` and `high_m` from SLOT until BACKFILL_S."""
-    counts = site.draw_counts()
-    distances_m = np.hypot(*(site.points - site.points[SLOT]).T)
-    partial = counts[:BACKFILL_S].copy()
-    partial[ONSET_S - 60 :, (low_m < distances_m) & (distances_m < high_m)] = NO_READING
-    monitor = site.create_monitor(counts)
-    monitor.add_counts(START_S, partial[START_S:])
-    assert not list_incidents(monitor.advance(BACKFILL_S - 1))
-    assert monitor.get_health().quarantined_slots == (SLOT,)
-    monitor.add_counts(START_S, counts[START_S:])
-    return monitor
+from tests.engine.builders.provisional import ONSET_S, SLOT, replay_partial_readings
+from tests.engine.synthetic import SyntheticSite, list_incidents
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -41,12 +25,3 @@ def test_a_faulty_detector_is_quarantined_again_after_the_backfill():
     monitor = replay_partial_readings(site, 1, 130)
     assert not list_incidents(monitor.advance(site.end_s - 1))
     assert monitor.get_health().quarantined_slots == (SLOT,)
-
-
-def test_distant_late_readings_withdraw_nothing(monkeypatch):
-    site, withdrawn_slots = SyntheticSite(1500), []
-    site.rates[ONSET_S:, SLOT] += 50
-    monitor = replay_partial_readings(site, 220, np.inf)
-    monkeypatch.setattr(monitor._review.quarantines, "withdraw", withdrawn_slots.append)
-    monitor.advance(site.end_s - 1)
-    assert withdrawn_slots == []

@@ -3,13 +3,14 @@
 import numpy as np
 import pytest
 
-from gammamesh.engine.long_term_reviewer import PERIOD_S
 from gammamesh.model.decision import Acceptance, Cause, Verdict
+from tests.engine.builders.false_clears import assert_located
+from tests.engine.builders.gradual_sources import run_until
 from tests.engine.misreporting import find_nearest
 from tests.engine.synthetic import START_S, SyntheticSite, get_standing_decision
-from tests.engine.test_false_clears import assert_located
-from tests.engine.test_gradual_sources import run_until
 
+PERIOD_S = 512
+"""The engine compares long-term rates this often."""
 ONSET_S, END_S = START_S + 200, START_S + 2000
 
 
@@ -53,13 +54,6 @@ def test_a_pulsed_source_between_the_detectors_is_located(seed, jitter_s):
         assert_located(get_standing_decision(decisions, time_s), point)
 
 
-@pytest.mark.parametrize("duration_s", [10, 20, 60, 200])
-def test_one_visit_is_no_series_of_pulses(duration_s):
-    site, first_s = SyntheticSite(1200), 2 * PERIOD_S + 120
-    site.add_source((180, 200), 30.0, first_s, first_s + duration_s)
-    assert not site.replay()[0]._state.site_memory.long_term_excesses
-
-
 @pytest.mark.parametrize("is_earlier", [False, True])
 def test_only_an_acceptance_of_its_item_covers_a_pulsed_source(is_earlier):
     site, (x_m, y_m) = create_pulsed_site(5, 0)
@@ -71,23 +65,6 @@ def test_only_an_acceptance_of_its_item_covers_a_pulsed_source(is_earlier):
     )
     decisions += [monitor.accept_background(acceptance), *run_until(monitor, counts, site.end_s)]
     assert bool(decisions[-1].unverified) == is_earlier
-
-
-def assert_periodic_shadows_make_no_item(first_s):
-    site = SyntheticSite(2200)
-    times_s = np.arange(site.end_s)
-    depths = 0.25 * np.exp(-((site.points - (180, 200)) ** 2).sum(axis=1) / (2 * 20**2))
-    site.rates[(times_s % 46 > 12) & (times_s >= first_s)] *= 1 - depths
-    assert not site.replay()[0]._state.site_memory.long_term_excesses
-
-
-def test_the_seconds_between_periodic_shadows_are_no_pulses():
-    assert_periodic_shadows_make_no_item(ONSET_S)
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="the calibration holds the mean shadow")
-def test_periodic_shadows_that_the_calibration_includes_are_no_pulses():
-    assert_periodic_shadows_make_no_item(0)
 
 
 def replay_interference(seed, detector_count, excess_cps, duration_s):

@@ -2,33 +2,13 @@
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from gammamesh.engine import CellClass
-from gammamesh.engine.baselines import build_baseline
-from gammamesh.engine.changes import Change, ChangeKind
-from gammamesh.engine.coverage import CellTable
-from gammamesh.engine.excesses import ExcessTest
-from gammamesh.engine.long_term_baseline import LongTermBaseline
 from gammamesh.model.decision import Verdict
 from gammamesh.model.reading import NO_READING
+from tests.engine.builders.return_to_clear import ONSET_S, build_site_with_outer_pair
+from tests.engine.builders.verified_history import assert_never_clear
 from tests.engine.synthetic import START_S, SyntheticSite, build_layout
-from tests.engine.test_verified_history import assert_never_clear
-
-POINT, ONSET_S = (195.0, 234.0), START_S + 600
-
-
-def build_site_with_outer_pair(duration_s):
-    """Return a site whose slots 0 and 1 alone cover the cells between them."""
-    layout = build_layout()
-    pair = [
-        replace(layout.detectors[slot], x_m=-60.0, y_m=y_m)
-        for slot, y_m in enumerate((180.0, 205.0))
-    ]
-    layout = replace(
-        layout, detectors=(*pair, *layout.detectors[2:]), bounds_m=(-80.0, 0.0, 390.0, 390.0)
-    )
-    return SyntheticSite(duration_s, layout=layout)
 
 
 def test_a_planned_cell_that_one_detector_can_still_exclude_is_slow_and_clear():
@@ -48,79 +28,6 @@ def test_a_source_that_only_the_remaining_detector_sees_is_never_cleared():
     counts = site.draw_counts()
     counts[ONSET_S:, 0] = NO_READING
     assert_never_clear(site.replay(counts)[1], ONSET_S + 1290)
-
-
-def run_wide_disturbance(site, counts):
-    """Return the last decision after a disturbance of mean 0 over the whole region."""
-    monitor = site.create_monitor(counts)
-    monitor.add_counts(START_S, counts[START_S:])
-    decisions = monitor.advance(ONSET_S + 100)
-    variance = np.full(len(site.points), 25.0)
-    variance[0] *= 2  # its center, which has no readings, so that nothing ends the disturbance
-    start = ONSET_S, ONSET_S + 32
-    monitor._state.add_change(
-        Change(
-            kind=ChangeKind.DISTURBANCE,
-            point=POINT,
-            excess=0 * variance,
-            variance=variance,
-            start=start,
-        )
-    )
-    monitor._review.history.reopen(start)
-    return [*decisions, *monitor.advance(site.end_s - 1)][-1]
-
-
-@pytest.mark.parametrize(("strength_cps", "is_expected"), [(0, True), (3.5, False)])
-def test_an_unexplained_rise_keeps_only_a_source_unverified(strength_cps, is_expected):
-    site = SyntheticSite(3000)
-    site.add_source(POINT, strength_cps, ONSET_S + 10)
-    counts = site.draw_counts()
-    counts[ONSET_S:, 0] = NO_READING
-    assert (run_wide_disturbance(site, counts).verdict is Verdict.CLEAR) is is_expected
-
-
-def test_a_comparison_with_an_old_baseline_begins_no_excess():
-    """A baseline that an open cell keeps for hours differs from the counts by drift alone."""
-    site = SyntheticSite(5000)
-    monitor = site.create_monitor(counts := site.draw_counts())
-    monitor.add_counts(START_S, counts[START_S:])
-    monitor.advance(START_S + 4000)
-    state, fit = monitor._state, monitor._review.history.fit_bins()
-    baseline = build_baseline(state, fit, 0)
-    baseline.time_s = START_S
-    baseline.rows[[0, 2]] -= 2.5 * 625 / (((site.points - POINT) ** 2).sum(axis=1) + 16)
-    state.baselines = [baseline]
-    table = monitor._review.tables
-    test = ExcessTest(
-        table.geometry,
-        table.field,
-        table.cells,
-        state,
-        LongTermBaseline(table.geometry, state, monitor._review.history),
-    )
-    test.update(fit, monitor._review.verifier.classes, is_excluded=True)
-    assert state.site_memory.excess_items == []
-
-
-def test_a_cell_that_clear_does_not_need_holds_the_verified_time_for_an_hour_at_most(monkeypatch):
-    """Over a longer history, a detector's drift would pass for a step."""
-    site = build_site_with_outer_pair(7200)
-    monitor = site.create_monitor(counts := site.draw_counts())
-    monitor.add_counts(START_S, counts[START_S:])
-    monitor.advance(ONSET_S)
-    state, classes = monitor._state, monitor._review.verifier.classes
-    cell = np.flatnonzero((classes.predicted > 0) & ~classes.is_required)[0]
-    lower_limits = CellTable.lower_limits
-
-    def lower_other_limits(table, marginal, limits, shares):
-        lower_limits(table, marginal, limits, shares)
-        limits[cell] = 20
-
-    monkeypatch.setattr(CellTable, "lower_limits", lower_other_limits)
-    monitor.advance(site.end_s - 1)
-    assert site.end_s - 1.5 * 3600 < state.edges_s[0] <= site.end_s - 3600
-    assert len(state.open_cells) == 1
 
 
 @pytest.mark.parametrize("seed", [2, 7, 15])

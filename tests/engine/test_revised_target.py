@@ -2,8 +2,6 @@
 
 from msgspec.structs import replace
 
-from gammamesh.engine import RegionMonitor
-from gammamesh.engine.state_codec import decode_state
 from gammamesh.model.decision import Verdict
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite, build_layout, restart_monitor
 
@@ -19,11 +17,3 @@ def test_a_lowered_target_replaces_the_clear_of_the_old_target():
     monitor.add_counts(restart_s, counts[restart_s:])
     last = (decisions + monitor.advance(site.end_s - 1))[-1]
     assert last.verdict is not Verdict.CLEAR or last.excluded_strength_cps <= 3.5
-
-
-def test_a_lowered_target_reopens_the_onsets_of_a_checkpoint():
-    site = SyntheticSite(600)
-    monitor, decisions = site.replay(config=replace(CONFIG, target_strength_cps=7.0))
-    assert decisions[-1].verdict is Verdict.CLEAR
-    restarted = RegionMonitor(site.layout, CONFIG, monitor.export_state())
-    assert decode_state(restarted.export_state()).limits.min() >= 7.0

@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from gammamesh.engine import RegionMonitor
 from gammamesh.model.decision import Verdict
+from tests.engine.builders.acceptances import accept_source
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite, build_layout, list_incidents
-from tests.engine.test_acceptances import accept_source
 
 RESTART_S = START_S + 2200
 

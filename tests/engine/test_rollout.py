@@ -6,21 +6,18 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.engine import RegionMonitor, calibrate_region
-from gammamesh.engine.monitor import load_state
-from gammamesh.engine.smoother import REFERENCE
+from gammamesh.engine import RegionMonitor
 from gammamesh.model.decision import Reason, Verdict
+from tests.engine.builders.rollout import LAYOUT, retire_slots, revise_layout
 from tests.engine.synthetic import (
     CONFIG,
     START_S,
     SyntheticSite,
-    build_layout,
     find_first_alarm,
     get_standing_decision,
     list_incidents,
 )
 
-LAYOUT = build_layout(7)
 POINT = 120.0, 150.0
 NODES_S, DETECTORS_S = START_S + 300, START_S + 400
 """When the nodes and the detectors restart with the revised plan."""
@@ -30,18 +27,6 @@ ALL_SLOTS = list(range(len(LAYOUT.detectors)))
 def list_nearest_slots(count):
     specs = sorted(LAYOUT.detectors, key=lambda spec: math.dist(POINT, (spec.x_m, spec.y_m)))
     return [spec.index for spec in specs[:count]]
-
-
-def retire_slots(slots):
-    return [replace(spec, retired=spec.index in slots) for spec in LAYOUT.detectors]
-
-
-def revise_layout(slots, offset_m=0.2, **fields):
-    successors = [
-        replace(spec, index=100 + spec.index, x_m=spec.x_m + offset_m, **fields)
-        for spec in map(LAYOUT.detectors.__getitem__, slots)
-    ]
-    return replace(LAYOUT, detectors=(*retire_slots(slots), *successors))
 
 
 def replay_rollout(site, revised, slots, restarts_s=DETECTORS_S, downtime_s=0):
@@ -121,21 +106,6 @@ def test_a_source_that_arrives_while_moved_detectors_are_off_is_located(offset_m
     assert math.dist((item.x_m, item.y_m), POINT) < item.radius_m
 
 
-@pytest.mark.parametrize(
-    ("fields", "is_inherited"),
-    [
-        ({"region": 1}, True),
-        ({"region": 1, "height_m": 9.0}, False),
-        ({"region": 1, "efficiency": 2.0}, False),
-        ({}, False),
-    ],
-)
-def test_a_new_slot_at_the_same_position_inherits_only_in_a_split(fields, is_inherited):
-    counts = SyntheticSite(0, layout=LAYOUT).draw_counts()
-    state = load_state(revise_layout([3], 0, **fields), calibrate_region(LAYOUT, CONFIG, counts))
-    assert state.prior[REFERENCE, -1] == state.prior[REFERENCE, 3] * is_inherited
-
-
 @pytest.mark.parametrize("count", [8, len(ALL_SLOTS)])
 @pytest.mark.parametrize("efficiency", [1.0, 1.3, 2.0])
 def test_a_declared_efficiency_raises_no_alarm(count, efficiency):
@@ -189,22 +159,6 @@ def test_a_region_is_clear_soon_after_a_staggered_resurvey():
     site, restarts_s = SyntheticSite(700, layout=LAYOUT), DETECTORS_S + 2 * np.array(ALL_SLOTS)
     decisions = replay_rollout(site, revise_layout(ALL_SLOTS), ALL_SLOTS, restarts_s, 10)
     assert decisions[-1].verdict is Verdict.CLEAR
-
-
-@pytest.mark.parametrize(("offset_m", "is_continued"), [(0.4, True), (2.0, False)])
-def test_only_a_correction_of_the_position_keeps_the_background(offset_m, is_continued):
-    state = calibrate_region(LAYOUT, CONFIG, SyntheticSite(0, layout=LAYOUT).draw_counts())
-    assert (
-        load_state(revise_layout([3], offset_m), state).prior[REFERENCE, -1] > 0
-    ) == is_continued
-
-
-def test_a_detector_that_has_long_been_silent_learns_a_new_background():
-    site = SyntheticSite(300, layout=LAYOUT)
-    counts = site.draw_counts()
-    counts[START_S:, 3] = -1
-    state = load_state(revise_layout([3, 4]), site.replay(counts)[0].export_state())
-    assert (state.prior[REFERENCE, -2:] > 0).tolist() == [False, True]
 
 
 def test_a_source_that_leaves_as_detectors_relearn_was_last_seen_at_their_restart():

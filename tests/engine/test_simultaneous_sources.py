@@ -5,42 +5,23 @@ import math
 import numpy as np
 import pytest
 
-from gammamesh.engine import Geometry
-from gammamesh.engine.fit import Estimate, Measurement
-from gammamesh.engine.fringe import fit_fringe
-from gammamesh.engine.groups import select_group
 from gammamesh.model.decision import EndReason
-from gammamesh.model.reading import NO_READING
+from tests.engine.builders.companions import compute_excess
+from tests.engine.builders.false_clears import assert_located
+from tests.engine.builders.simultaneous_sources import (
+    ONSET_S,
+    assert_a_pair_is_listed,
+    assert_each_is_listed,
+    draw_points,
+)
 from tests.engine.misreporting import find_nearest
 from tests.engine.synthetic import (
-    CONFIG,
     START_S,
     SyntheticSite,
     build_layout,
     get_standing_decision,
     list_incidents,
 )
-from tests.engine.test_companions import compute_excess
-from tests.engine.test_false_clears import assert_located
-
-ONSET_S = START_S + 200
-
-
-def draw_points(site, count, min_distance_m):
-    """Return `count` positions between the detectors, `min_distance_m` or more apart."""
-    points = []
-    while len(points) < count:
-        point = site.generator.uniform(40, 350, 2)
-        is_separate = all(math.dist(point, other) > min_distance_m for other in points)
-        if is_separate and np.linalg.norm(site.points - point, axis=1).min() > 15:
-            points.append(point)
-    return points
-
-
-def assert_each_is_listed(decision, points):
-    assert len(decision.sources) == len(points)
-    for point in points:
-        assert min(math.dist(point, (s.x_m, s.y_m)) for s in decision.sources) < 25
 
 
 def assert_none_is_displaced(decisions, points):
@@ -48,32 +29,6 @@ def assert_none_is_displaced(decisions, points):
     assert sources
     for source in sources:
         assert min(math.dist(point, (source.x_m, source.y_m)) for point in points) < 100
-
-
-@pytest.mark.parametrize("seed", range(6))
-@pytest.mark.parametrize(("count", "strength_cps"), [(2, 20.0), (3, 7.0)])
-def test_sources_that_arrive_together_are_listed_without_a_quarantine(count, strength_cps, seed):
-    site = SyntheticSite(300, seed)
-    points = draw_points(site, count, 110)
-    for point in points:
-        site.add_source(point, strength_cps, ONSET_S)
-    monitor, decisions = site.replay()
-    assert_each_is_listed(get_standing_decision(decisions, ONSET_S + 90), points)
-    assert not monitor._state.quarantines
-
-
-@pytest.mark.parametrize("seed", range(6))
-@pytest.mark.parametrize("strength_cps", [20.0, 1000.0])
-def test_four_sources_that_arrive_during_one_outage_are_listed(strength_cps, seed):
-    site = SyntheticSite(800, seed)
-    points = draw_points(site, 4, 90)
-    for index, point in enumerate(points):
-        site.add_source(point, strength_cps, ONSET_S + 120 * index)
-    counts = site.draw_counts()
-    counts[ONSET_S - 20 : ONSET_S + 480] = NO_READING
-    monitor, decisions = site.replay(counts)
-    assert_each_is_listed(get_standing_decision(decisions, ONSET_S + 480 + 90), points)
-    assert not monitor._state.quarantines
 
 
 @pytest.mark.parametrize("seed", range(6))
@@ -114,15 +69,6 @@ def test_a_young_track_is_not_taken_for_the_fringe_of_sources_that_arrived_with_
         for delay_s in range(10):
             site.add_source(point, 2.0, ONSET_S + delay_s)
     assert_none_is_displaced(site.replay()[1], points)
-
-
-def test_a_group_is_connected_and_contains_its_first_detector():
-    positions = 39.0 * np.indices((10, 10)).reshape(2, -1).T
-    near, far = [11, 12, 21, 22], [16, 17, 26, 27]
-    rises = np.zeros(100)
-    rises[near], rises[far] = 0.5, 0.6
-    members, _ = select_group(rises, np.full(100, 1e4), positions, near[0])
-    assert sorted(members) == near
 
 
 @pytest.mark.parametrize("seed", [3430000, 3430002, 3430005])
@@ -179,13 +125,6 @@ def test_a_group_that_steps_after_a_source_is_no_part_of_its_sum(seed):
     assert len(list_incidents(site.replay()[1])) == 1
 
 
-def assert_a_pair_is_listed(strength_cps):
-    site, points = SyntheticSite(660), [(145, 195), (245, 195)]
-    for point in points:
-        site.add_source(point, strength_cps, START_S + 60)
-    assert_each_is_listed(site.replay()[1][-1], points)
-
-
 def test_two_strong_sources_that_arrive_together_100_m_apart_are_listed():
     assert_a_pair_is_listed(2000)
 
@@ -198,32 +137,12 @@ def test_a_likely_second_source_is_published_under_the_alarm_of_the_first(seed):
     assert_located(site.replay()[1][-1], faint_point)
 
 
-def test_one_of_five_sources_is_not_fitted_as_a_lobe_of_the_fringe():
-    site, ones = SyntheticSite(0, 10), np.ones(100)
-    geometry, points = Geometry(site.layout, CONFIG), draw_points(site, 5, 85)
-    excesses = np.array([compute_excess(site, point, 100, 0.1) for point in points])
-    variances = 0.5 + (excesses[1:4] ** 2).sum(axis=0)
-    steps = Measurement(excesses.sum(axis=0), variances, 60 * ones, 30 * ones)
-    cause = Estimate(tuple(points[0]), 5.0, 100.0, 0.1, 100.0, geometry.attenuation_per_m)
-    slots = excesses[4].argsort()[-20:]
-    assert fit_fringe(geometry, steps, cause).compute_log_ratios(slots, excesses[4, slots]) > 60
-
-
 @pytest.mark.parametrize("seed", range(4))
 def test_a_vehicle_that_leaves_as_a_source_arrives_is_no_second_incident(seed):
     site = SyntheticSite(400, seed)
     site.add_source((90, 90), 10.0, ONSET_S)
     site.rates[ONSET_S - 60 : ONSET_S, find_nearest(site, (280, 280), 2)] *= 0.72
     assert len(list_incidents(site.replay()[1])) == 1
-
-
-def test_the_item_of_a_likely_second_source_ends_with_the_first():
-    site = SyntheticSite(600, 2)
-    site.add_source((156, 195), 35.0, ONSET_S, ONSET_S + 300)
-    site.add_source((234, 195), 4.0, ONSET_S, ONSET_S + 300)
-    monitor, decisions = site.replay()
-    assert get_standing_decision(decisions, ONSET_S + 300).unverified
-    assert not monitor._state.site_memory.long_term_excesses
 
 
 def assert_simultaneous_rises_are_published(seed, lag_s, share):

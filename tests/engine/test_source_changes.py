@@ -4,9 +4,7 @@ import math
 
 import numpy as np
 import pytest
-from scipy.stats import multivariate_normal
 
-from gammamesh.engine.step_evidence import _add_step
 from gammamesh.model.decision import Verdict
 from gammamesh.model.reading import NO_READING
 from tests.engine.synthetic import START_S, SyntheticSite, get_standing_decision, list_incidents
@@ -18,21 +16,6 @@ def list_sources(decisions, first_s=0):
     """Return the records of the decision that stands at `first_s`, and of all later ones."""
     first = sum(decision.time_s <= first_s for decision in decisions) - 1
     return [source for decision in decisions[max(first, 0) :] for source in decision.sources]
-
-
-def test_a_step_with_signed_variances_has_the_ratio_of_two_normal_densities():
-    generator = np.random.default_rng(0)
-    loadings = generator.normal(size=(6, 2))
-    covariance = loadings @ loadings.T + np.eye(6)
-    steps, mean = generator.normal(size=(2, 6))
-    variances = np.array([-0.9, -0.3, 0, 0.5, 2, 7])
-    information = np.linalg.inv(covariance)
-    nats, scores, _ = _add_step(information @ steps, information, mean, variances)
-    changed = covariance + np.diag(variances)
-    expected = multivariate_normal(mean, changed).logpdf(steps)
-    expected -= multivariate_normal(0 * mean, covariance).logpdf(steps)
-    assert nats == pytest.approx(expected)
-    assert scores == pytest.approx(np.linalg.solve(changed, steps - mean))
 
 
 @pytest.mark.parametrize("stay_s", [12, 25, 40])

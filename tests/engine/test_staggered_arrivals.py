@@ -5,29 +5,10 @@ import math
 import numpy as np
 import pytest
 
-from gammamesh.engine.arrival_times import find_last_arrival_row, score_separate_arrival
+from tests.engine.builders.companions import compute_excess
+from tests.engine.builders.simultaneous_sources import assert_each_is_listed
+from tests.engine.builders.staggered_arrivals import add_staggered_sources
 from tests.engine.synthetic import SyntheticSite, list_incidents
-from tests.engine.test_companions import compute_excess
-from tests.engine.test_simultaneous_sources import ONSET_S, assert_each_is_listed
-
-
-def add_staggered_sources(site):
-    """Add 3 to 8 sources, 85 m or more apart, that arrive within 1 to 60 s. Return the points."""
-    generator, points = site.generator, []
-    count = generator.integers(3, 9)
-    range_cps = [(50, 3000), (50, 3000), (10, 300), (500, 3000)][generator.integers(4)]
-    max_lag_s, has_buildup = [1, 4, 9, 9, 20, 60][generator.integers(6)], generator.integers(2)
-    while len(points) < count:
-        point = generator.uniform(20, 370, 2)
-        if all(math.dist(point, other) > 85 for other in points):
-            points.append(point)
-    for point in points:
-        strength_cps = np.exp(generator.uniform(*np.log(range_cps)))
-        excess_cps = compute_excess(site, point, strength_cps, scatter_sd=0.15, path_m=100)
-        if has_buildup:
-            excess_cps *= (100 + np.hypot(*(site.points - point).T)) / 125
-        site.rates[ONSET_S + generator.integers(max_lag_s) :] += excess_cps
-    return points
 
 
 @pytest.mark.parametrize(
@@ -47,25 +28,6 @@ def test_each_staggered_source_keeps_one_incident(seed):
     assert_each_is_listed(decisions[-1], points)
     assert len(list_incidents(decisions)) == len(points)
     assert not any(source.risen_s for source in decisions[-1].sources)
-
-
-@pytest.mark.parametrize(("rows", "expected"), [([], 0), ([20], 20), ([5, 20, 23], 23)])
-def test_the_last_of_several_arrivals_is_found(rows, expected):
-    rates_cps = np.full((40, 100), 30.0)
-    for row in rows:
-        rates_cps[row:, row : row + 6] += 3000 / row
-    assert find_last_arrival_row(np.random.default_rng(0).poisson(rates_cps)) == expected
-
-
-@pytest.mark.parametrize("is_separate", [False, True])
-def test_scatter_that_ramps_with_its_source_is_no_separate_arrival(is_separate):
-    site = SyntheticSite(0)
-    cause_cps = compute_excess(site, (100, 100), 2000, scatter_sd=0.15)
-    excess_cps = compute_excess(site, (280, 280), 100, scatter_sd=0.15)
-    ramp = (np.arange(-4, 16) / 6).clip(0, 1)
-    shape = np.arange(20) >= 14 if is_separate else ramp
-    counts = site.generator.poisson(30 + np.outer(ramp, cause_cps) + np.outer(shape, excess_cps))
-    assert (score_separate_arrival(counts, excess_cps, cause_cps, []) > 25) == is_separate
 
 
 def test_a_later_source_is_not_fitted_as_the_cause_of_an_earlier_step():

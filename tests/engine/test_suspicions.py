@@ -6,19 +6,14 @@ import pytest
 from msgspec.structs import replace
 
 from gammamesh.engine import RegionMonitor
-from gammamesh.engine.changes import Change, ChangeKind
-from gammamesh.engine.reviewer import Reviewer
 from gammamesh.model.decision import Cause, Reason, Verdict
-from gammamesh.model.status import DetectorFault
-from tests.engine.synthetic import CONFIG, START_S, SyntheticSite, build_layout, list_incidents
-
-POINT, ONSET_S = (195.0, 234.0), START_S + 350
-
-
-def list_reasons(decisions):
-    """Return the reasons from the first suspicion on."""
-    reasons = [decision.reason for decision in decisions]
-    return reasons[reasons.index(Reason.SUSPECT) :]
+from tests.engine.builders.suspicions import (
+    ONSET_S,
+    POINT,
+    build_site_with_lone_detector,
+    list_reasons,
+)
+from tests.engine.synthetic import CONFIG, START_S, SyntheticSite, list_incidents
 
 
 def find_first_suspicion(decisions):
@@ -61,22 +56,6 @@ def test_a_suspicion_outlasts_a_restart_and_a_leader_change(successor):
     assert {d.reason for d in decisions if d.time_s < cleared.time_s} <= {Reason.SUSPECT}
 
 
-def test_repeated_suspicions_are_logged_as_one(monkeypatch):
-    """Every 40 s, a review reports a suspect that the counts exclude at once."""
-    review = Reviewer.review
-
-    def review_with_suspect(reviewer, fit, **options):
-        fit = review(reviewer, fit, **options)
-        reviewer.due_s = min(reviewer.due_s, (fit.end_s // 10 + 1) * 10 - 1)
-        if ONSET_S <= fit.end_s < ONSET_S + 2000 and fit.end_s % 40 == 0:
-            reviewer.suspect = POINT, Cause.POSSIBLE_SOURCE
-        return fit
-
-    monkeypatch.setattr(Reviewer, "review", review_with_suspect)
-    _, decisions = SyntheticSite(3400).replay()
-    assert list_reasons(decisions) == [Reason.SUSPECT, Reason.SOURCE_EXCLUDED]
-
-
 def test_a_faint_source_is_one_suspicion_until_its_alarm():
     """A source just strong enough to be suspected crosses that threshold again and again."""
     for seed in (2, 12, 16, 22, 29):
@@ -99,44 +78,11 @@ def test_the_neighbors_of_a_quarantined_detector_end_its_suspicion():
     assert decisions[-1].verdict is Verdict.CLEAR
 
 
-def build_site_with_lone_detector(seed):
-    """Return a site and a blind position that only slot 0 sees."""
-    layout = build_layout(seed=seed)
-    lone = replace(layout.detectors[0], x_m=-90.0, y_m=195.0)
-    layout = replace(
-        layout, detectors=(lone, *layout.detectors[1:]), bounds_m=(-130.0, 0.0, 390.0, 390.0)
-    )
-    return SyntheticSite(5400, seed, layout), (-90.0, 222.0)
-
-
 @pytest.mark.parametrize("seed", range(3))
 def test_a_suspected_source_in_a_blind_cell_is_not_cleared_as_a_disturbance(seed):
     site, point = build_site_with_lone_detector(seed)
     site.add_source(point, 3.5, ONSET_S)
     assert Reason.SOURCE_EXCLUDED not in list_reasons(site.replay()[1])
-
-
-def test_a_source_that_is_wrongly_ended_is_an_item():
-    """The end of its change is all that the verifier learns of a lost incident."""
-    site, point = build_site_with_lone_detector(0)
-    site.add_source(point, 3.5, ONSET_S)
-    monitor = site.create_monitor(counts := site.draw_counts())
-    monitor.add_counts(START_S, counts[START_S:])
-    monitor.advance(ONSET_S - 1)
-    excess = site.rates[-1] - site.rates[0]
-    change = Change(
-        kind=ChangeKind.SOURCE,
-        point=point,
-        excess=excess,
-        variance=0.01 * excess**2,
-        start=(ONSET_S, ONSET_S + 1),
-    )
-    monitor._state.add_change(change)
-    monitor.advance(ONSET_S + 1000)
-    change.end = ONSET_S + 700, ONSET_S + 701
-    last = monitor.advance(ONSET_S + 1040)[-1]
-    assert last.verdict is Verdict.UNDECIDED
-    assert [math.dist((item.x_m, item.y_m), point) < 1 for item in last.unverified] == [True]
 
 
 def test_a_new_leader_keeps_the_suspicion_of_the_log_that_it_had_excluded_as_a_follower():
@@ -158,20 +104,6 @@ def test_a_new_leader_keeps_the_suspicion_of_the_log_that_it_had_excluded_as_a_f
     monitor.advance_as_follower(takeover_s)
     assert monitor.advance(takeover_s + 10) == []
     assert monitor.advance(site.end_s - 1)[-1].verdict is Verdict.CLEAR
-
-
-def test_a_quarantine_does_not_move_the_suspicion_of_a_source():
-    site = SyntheticSite(600)
-    monitor, _ = site.replay()
-    suspicions, fit = (
-        monitor._review.suspicions,
-        monitor._review.history.fit(site.end_s, is_fine=True),
-    )
-    point = tuple(site.points[44] + (30, 15))
-    suspicions.update((point, Cause.POSSIBLE_SOURCE), fit)
-    monitor._review.quarantines.add(44, DetectorFault.HIGH, site.end_s - 100, 2.0)
-    suspicions.update(None, fit)
-    assert suspicions.get_newest()[:2] == (point, Cause.POSSIBLE_SOURCE)
 
 
 @pytest.mark.xfail(

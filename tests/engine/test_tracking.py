@@ -6,30 +6,19 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.evaluation.detection.city import City
 from gammamesh.evaluation.detection.history import History
-from gammamesh.evaluation.detection.replay import Calibration, Replay
-from gammamesh.model.config import Config
+from gammamesh.evaluation.detection.replay import Replay
 from gammamesh.model.decision import Reason, Verdict
 from gammamesh.model.reading import NO_READING
-from gammamesh.simulator.ground_truth.scenario import Scenario, Shower, SourceTruth
-
-START_S = 2000
-CITY = City("grid", 400, 1, Config().planner)
-CALIBRATION = Calibration(CITY, Config().detection, Scenario(seed=1), 1800)
-CORNER_M = CITY.regions[0].bounds_m[2:]
-
-
-def start_replay(*sources: SourceTruth) -> Replay:
-    scenario = replace(CALIBRATION.scenario, sources=sources)
-    replay = Replay(CALIBRATION, list(CITY.regions), scenario)
-    replay.advance(START_S)
-    return replay
-
-
-def build_source(x_m: float, y_m: float, strength_cps: float, **changes: object) -> SourceTruth:
-    source = SourceTruth(x_m=x_m, y_m=y_m, strength_cps=strength_cps, start_s=START_S)
-    return replace(source, **changes)
+from gammamesh.simulator.ground_truth.scenario import Shower
+from tests.engine.builders.tracking import (
+    CALIBRATION,
+    CITY,
+    CORNER_M,
+    START_S,
+    build_source,
+    start_replay,
+)
 
 
 def test_a_source_on_a_corner_keeps_its_incident_across_a_restart() -> None:

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from gammamesh.engine import RegionMonitor
 from gammamesh.model.decision import Acceptance, Cause, Reason, Verdict
 from gammamesh.model.reading import NO_READING
+from tests.engine.builders.verified_history import assert_never_clear
 from tests.engine.synthetic import (
     CONFIG,
     START_S,
@@ -19,14 +20,6 @@ from tests.engine.synthetic import (
 )
 
 POINT, ONSET_S = (195.0, 234.0), START_S + 300
-
-
-def assert_never_clear(decisions, first_s):
-    later = [
-        get_standing_decision(decisions, first_s),
-        *(d for d in decisions if d.time_s > first_s),
-    ]
-    assert Verdict.CLEAR not in {decision.verdict for decision in later}
 
 
 def compute_shadow(site, point, fraction):

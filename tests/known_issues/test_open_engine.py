@@ -12,9 +12,9 @@ from gammamesh.evaluation.composed.runner import run_scenario
 from gammamesh.evaluation.composed.timeline import Timeline
 from gammamesh.simulator.composed.events import Emitter
 from gammamesh.simulator.composed.sites import SiteLayout
+from tests.engine.builders.absence import REMOVAL_S, build_site
 from tests.engine.misreporting import find_nearest
 from tests.engine.synthetic import SyntheticSite
-from tests.engine.test_absence import REMOVAL_S, build_site
 from tests.planning.test_import_commands import list_alarms, run_gammamesh
 
 INTERVAL_S = 10

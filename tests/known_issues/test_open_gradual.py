@@ -2,12 +2,12 @@
 
 import pytest
 
-from tests.engine.test_gradual_mixtures import (
+from tests.engine.builders.gradual_mixtures import (
     assert_ring_resolved,
     build_ring,
     replay_growth_under_stack,
 )
-from tests.engine.test_gradual_sources import (
+from tests.engine.builders.gradual_sources import (
     HOUR_S,
     ONSET_S,
     POINT,
@@ -15,7 +15,7 @@ from tests.engine.test_gradual_sources import (
     build_site,
     replay_acceptance_in_rain,
 )
-from tests.engine.test_verified_history import assert_never_clear
+from tests.engine.builders.verified_history import assert_never_clear
 
 OPEN_BUG = pytest.mark.xfail(
     raises=(AssertionError, ValueError), reason="journal/bug-gradual-mixtures.md"

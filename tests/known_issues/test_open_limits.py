@@ -3,7 +3,7 @@
 import pytest
 
 from gammamesh.evaluation.simulation.records import InvariantError
-from tests.engine.test_simultaneous_sources import assert_a_pair_is_listed
+from tests.engine.builders.simultaneous_sources import assert_a_pair_is_listed
 from tests.region import test_region_time
 
 pytestmark = pytest.mark.xfail(

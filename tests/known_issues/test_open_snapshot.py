@@ -10,8 +10,8 @@ from gammamesh.evaluation.simulation.measurements import (
     start_cluster,
     wait_for_leader,
 )
+from tests.engine.builders.compact_state import MAX_STATE_BYTES
 from tests.engine.synthetic import START_S, SyntheticSite
-from tests.engine.test_compact_state import MAX_STATE_BYTES
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="each source of the last 30 minutes adds to it")

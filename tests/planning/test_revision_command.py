@@ -3,8 +3,7 @@
 import numpy as np
 import pytest
 
-from gammamesh.engine.smoother import REFERENCE
-from gammamesh.engine.state_codec import decode_state
+from gammamesh.engine import read_levels
 from gammamesh.model.address import get_replica_address, is_detector
 from gammamesh.model.errors import InputError
 from gammamesh.planning.deployment.master import read_master
@@ -105,7 +104,7 @@ def test_counts_of_some_detectors_keep_the_calibration_of_the_others(tmp_path, c
     table = np.column_stack([np.arange(600), generator.poisson(40, (600, counted_count))])
     np.savetxt(tmp_path / "some.csv", table, "%d", ",", header=header, comments="")
     run_plan("plan --revise --counts some.csv")
-    levels_cps = decode_state(read_calibration(tmp_path / "plan", 0)).prior[REFERENCE]
+    levels_cps = read_levels(read_calibration(tmp_path / "plan", 0))
     expected_cps = [40] * (counted_count - 1) + [30] * (DETECTOR_COUNT + 1 - counted_count) + [40]
     assert levels_cps == pytest.approx(expected_cps, rel=0.05)
 

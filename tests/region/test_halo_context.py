@@ -12,7 +12,7 @@ from gammamesh.model.neighbor_context import NeighborContext
 from gammamesh.protocol.codec.halo_messages import HALO_DECODER, HaloData
 from gammamesh.region.halo_context import decode_context, encode_context
 from gammamesh.region.scoring import Scorer
-from tests.engine.test_acceptances import accept_source
+from tests.engine.builders.acceptances import accept_source
 
 from .test_acceptance import log_acceptance
 from .test_region_time import TWO_REGIONS, start_cluster

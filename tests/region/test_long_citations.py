@@ -19,8 +19,8 @@ from gammamesh.model.reading import NO_READING
 from gammamesh.protocol.codec.decision_codec import decode_decision, encode_decision
 from gammamesh.region.timeline import correct_decision
 from gammamesh.simulator.ground_truth.scenario import SourceTruth
+from tests.engine.builders.incidents import restart_monitor
 from tests.engine.synthetic import CONFIG, START_S, SyntheticSite
-from tests.engine.test_incidents import restart_monitor
 from tests.protocol.codec.test_decision_codec import DECISIONS, VERSION_1_DECISIONS
 
 GEOMETRY = Geometry(SyntheticSite(1).layout, CONFIG)

@@ -7,11 +7,8 @@ from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, invariant, precondition, rule
 from msgspec.structs import replace
 
-from gammamesh.engine import Geometry, mark_outage, restate_decision
+from gammamesh.engine import mark_outage, restate_decision
 from gammamesh.engine.evidence import CitedReadings, convert_to_source
-from gammamesh.engine.fit import Estimate, predict_excess
-from gammamesh.engine.identity import IncidentRegistry
-from gammamesh.engine.incidents import Incidents
 from gammamesh.engine.lifecycle import (
     END_EVENTS,
     END_REASONS,
@@ -22,25 +19,21 @@ from gammamesh.engine.lifecycle import (
     State,
     apply_event,
 )
-from gammamesh.engine.publisher import Publisher
 from gammamesh.engine.state import build_empty_state
 from gammamesh.engine.state_codec import decode_state, encode_state
-from gammamesh.engine.track import Track, TrackState
-from gammamesh.engine.verdict import Condition
-from gammamesh.engine.verification import Assessment
+from gammamesh.engine.track import TrackState
 from gammamesh.model.decision import Acceptance, EndReason, Reason, Verdict
 from gammamesh.model.neighbor_context import NeighborContext
 from gammamesh.protocol.codec.decision_codec import decode_decision, encode_decision
-from tests.engine.synthetic import CONFIG, build_layout
-
-LAYOUT = replace(build_layout(), region=1)
-GEOMETRY = Geometry(LAYOUT, CONFIG)
-BORDER_LAYOUT = replace(
+from tests.engine.builders.lifecycle import (
+    BORDER_LAYOUT,
+    GEOMETRY,
     LAYOUT,
-    bounds_m=(0.0, 0.0, 351.0, 390.0),
-    detectors=tuple(replace(spec, region=1 + (spec.x_m > 351)) for spec in LAYOUT.detectors),
-    neighbors=(2,),
+    add_cited_track,
+    list_open_ids,
 )
+from tests.engine.internals.lifecycle_builders import ScriptedReplica, build_estimate, run_reviews
+
 POINTS = [(60.0, 60.0), (70.0, 75.0), (120.0, 60.0), (300.0, 300.0), (385.0, 150.0), (420.0, 150.0)]
 
 
@@ -67,78 +60,6 @@ def test_the_log_can_list_an_incident_after_any_events(events):
         apply_event(incident, event, time_s)
         assert incident.since_s == (before[1] if incident.state is before[0] else time_s)
     assert (incident.state in LISTED_STATES, incident.id) == (True, "1-2")
-
-
-def build_estimate(point):
-    return Estimate(point, 8.0, 10.0, 0.1, 50.0, GEOMETRY.attenuation_per_m)
-
-
-class ScriptedReplica:
-    """`Incidents` and `Publisher`, with a tracker and a history that the test controls."""
-
-    def __init__(self, state, layout=LAYOUT):
-        geometry = GEOMETRY if layout is LAYOUT else Geometry(layout, CONFIG)
-        self.state, self.fading = state, set()
-        registry = IncidentRegistry(geometry, state, self)
-        self.incidents = Incidents(layout, geometry, state, self, registry)
-        self.publisher = Publisher(layout, geometry, state, self, self.incidents)
-
-    @property
-    def end_s(self):
-        return self.state.time_s + 1
-
-    def read_counts(self, first_s, end_s):
-        return np.full((end_s - first_s, GEOMETRY.slot_count), 30, np.int32)
-
-    def add_track(self, estimate, steps, start, first_s, last_s, is_external=False):
-        signal, time_s = predict_excess(GEOMETRY, estimate), self.state.time_s
-        times_s = {"first_s": first_s, "last_s": last_s, "found_s": time_s, "changed_s": first_s}
-        track = Track(state=TrackState.STANDING, estimate=estimate, signal=signal, **times_s)
-        self.state.tracks.append(track)
-        return track
-
-    def support(self, track):
-        track.last_s = time_s = self.state.time_s
-        track.citation = CitedReadings(np.arange(3), time_s, np.full((1, 3), 30, np.int32))
-
-    def discard(self, track):
-        self.state.tracks.remove(track)
-
-    def replace_estimate(self, track, estimate, span, fit):
-        track.estimate, track.citation = estimate, None
-
-    def start_motion(self, track, velocity_m_s):
-        track.state = TrackState.MOVING
-
-    def find_start(self, estimate, fit, default):
-        return default
-
-    def is_fading(self, track):
-        return track in self.fading
-
-    def is_fringe(self, track, excess, onset):
-        return False
-
-    def is_halo_silent(self, point):
-        return False
-
-    def review(self):
-        self.incidents.dequeue_due_reports(self)
-        if self.incidents.has_pending_reports:
-            self.incidents.apply_neighbor_reports(self)
-        while self.incidents.merge_tracks():
-            pass
-        self.incidents.update()
-
-    def publish(self, reason):
-        self.incidents.assign_ownership(self)
-        if self.publisher.list_incidents():
-            return self.publisher.publish_alarm(Assessment(), reason)
-        return self.publisher.publish_condition(Condition(Assessment()), None, reason)
-
-    def apply_decision(self, decision):
-        self.publisher.last = decision
-        self.incidents.queue_decision(decision, self)
 
 
 class ReplicatedIncidents(RuleBasedStateMachine):
@@ -334,29 +255,6 @@ def test_a_standing_source_does_not_continue_a_distant_new_one(delay_s, is_withd
         replica.review()
         replica.publish(None)
     assert [source.incident for source in replica.publisher.last.sources] == ["1-1"]
-
-
-def add_cited_track(replica, estimate, first_s):
-    track = replica.add_track(estimate, None, None, first_s, first_s)
-    replica.support(track)
-    return track
-
-
-def run_reviews(replica, duration_s):
-    """Return the decisions of `duration_s` in which the counts support each standing track."""
-    decisions = []
-    for _ in range(duration_s // 2):
-        replica.state.time_s += 2
-        for track in replica.state.tracks:
-            if track.citation and track.state is TrackState.STANDING:
-                replica.support(track)
-        replica.review()
-        decisions += filter(None, [replica.publish(None)])
-    return decisions
-
-
-def list_open_ids(replica):
-    return [source.incident for source in replica.publisher.last.sources if not source.merged_into]
 
 
 def end_track(replica, track):

@@ -6,15 +6,8 @@ from msgspec.structs import replace
 from gammamesh.engine.evidence import convert_to_source
 from gammamesh.engine.state import build_empty_state
 from gammamesh.model.decision import EndReason
-from tests.engine.test_lifecycle import (
-    BORDER_LAYOUT,
-    GEOMETRY,
-    ScriptedReplica,
-    add_cited_track,
-    build_estimate,
-    list_open_ids,
-    run_reviews,
-)
+from tests.engine.builders.lifecycle import BORDER_LAYOUT, GEOMETRY, add_cited_track, list_open_ids
+from tests.engine.internals.lifecycle_builders import ScriptedReplica, build_estimate, run_reviews
 
 
 def create_replica_with_lost_source():

@@ -6,8 +6,9 @@ from gammamesh.engine import Geometry
 from gammamesh.engine.association import Ownership
 from gammamesh.engine.evidence import convert_to_source
 from gammamesh.engine.state import build_empty_state
+from tests.engine.builders.lifecycle import LAYOUT
+from tests.engine.internals.lifecycle_builders import ScriptedReplica, build_estimate
 from tests.engine.synthetic import CONFIG
-from tests.engine.test_lifecycle import LAYOUT, ScriptedReplica, build_estimate
 
 
 def test_a_split_region_releases_an_incident_among_the_detectors_that_it_gave_away():
