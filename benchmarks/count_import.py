@@ -12,8 +12,8 @@ from pathlib import Path
 
 import numpy as np
 
+from gammamesh.importers.count_file import open_counts
 from gammamesh.model.site import Site
-from gammamesh.planning.files.count_file import open_counts
 
 FORMATS = ("wide.csv", "wide.parquet", "long.csv", "long.csv.gz", "long.parquet")
 FIRST_S = 1_772_373_900

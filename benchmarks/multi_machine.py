@@ -29,10 +29,10 @@ from benchmarks.measurement import list_log_exceptions, measure_cpu, measure_mem
 from benchmarks.workload import WARM_UP_S, build_scenario, score_decisions, summarize_ages
 from gammamesh.desk.client import DeskClient
 from gammamesh.desk.credentials import CONTACT_FILE_NAME
+from gammamesh.importers.config_file import read_config
+from gammamesh.importers.site_file import read_site, write_site
 from gammamesh.planning.deployment.plan_files import get_plan_path, write_record
 from gammamesh.planning.deployment.planner import plan_deployment
-from gammamesh.planning.files.config_file import read_config
-from gammamesh.planning.files.site_file import read_site, write_site
 from gammamesh.runtime.clock import SiteClock
 from gammamesh.runtime.files import write_json
 from gammamesh.runtime.preparation import SiteInputs, calibrate_cluster

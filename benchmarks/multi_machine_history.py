@@ -29,9 +29,9 @@ from gammamesh.evaluation.chaos.run import DRAIN_S
 from gammamesh.evaluation.history.collection import build_manifest, collect_files
 from gammamesh.evaluation.history.events import Fault, Recovery
 from gammamesh.evaluation.history.files import EventWriter, write_truth
+from gammamesh.importers.site_file import read_site
 from gammamesh.model.address import get_desk_address, get_replica_address
 from gammamesh.planning.deployment.plan_files import read_process_plan
-from gammamesh.planning.files.site_file import read_site
 from gammamesh.runtime.clock import SiteClock
 from gammamesh.runtime.files import write_json
 from gammamesh.simulator.control import ControlDirectory, LinkCut

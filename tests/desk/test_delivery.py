@@ -10,10 +10,10 @@ import pytest
 
 from gammamesh.desk.client import check_url
 from gammamesh.desk.outbound import parse_retry_after
+from gammamesh.importers.config_file import read_config
 from gammamesh.model.config import Config
 from gammamesh.model.config.desk import DeskConfig
 from gammamesh.model.errors import InputError
-from gammamesh.planning.files.config_file import read_config
 from tests.desk.scripted_desk import build_decision, build_source, wait_until
 
 ALARM = build_decision(0, 1, build_source("0-1"))

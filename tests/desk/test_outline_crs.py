@@ -8,8 +8,8 @@ import pytest
 
 from gammamesh.desk.geography import Geography
 from gammamesh.desk.site_map import read_outlines
+from gammamesh.importers.site_file import write_site
 from gammamesh.model.errors import InputError
-from gammamesh.planning.files.site_file import write_site
 from tests.planning.sites import build_lattice, build_site
 from tests.planning.test_coverage_command import run_coverage
 

@@ -20,10 +20,10 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from gammamesh.desk.outputs.cap import build_atom_feed, build_cap_message
 from gammamesh.desk.site_map import Outline
+from gammamesh.importers.config_file import read_config
 from gammamesh.model.config import Config
 from gammamesh.model.config.desk import DeskConfig
 from gammamesh.model.errors import InputError
-from gammamesh.planning.files.config_file import read_config
 from tests.desk.scripted_desk import (
     CREDENTIALS,
     build_decision,

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.report.test_logged_strengths import compute_responses, create_site, replay_counts
+from tests.replay.test_logged_strengths import compute_responses, create_site, replay_counts
 
 OPEN_BUG = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-faint-source-far-from-strong-one.md"

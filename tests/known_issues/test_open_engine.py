@@ -15,7 +15,7 @@ from gammamesh.simulator.composed.sites import SiteLayout
 from tests.engine.builders.absence import REMOVAL_S, build_site
 from tests.engine.misreporting import find_nearest
 from tests.engine.synthetic import SyntheticSite
-from tests.planning.test_import_commands import list_alarms, run_gammamesh
+from tests.importers.test_import_commands import list_alarms, run_gammamesh
 
 INTERVAL_S = 10
 CALIBRATION_S = 1800

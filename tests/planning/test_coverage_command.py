@@ -8,8 +8,8 @@ import shapely
 from typer.testing import CliRunner
 
 from gammamesh.cli.main import build_application
+from gammamesh.importers.site_file import write_site
 from gammamesh.model.errors import InputError
-from gammamesh.planning.files.site_file import write_site
 from gammamesh.planning.topology.land import LandMask
 from tests.planning.sites import UNEVEN_SITES, build_lattice, build_site
 

@@ -11,8 +11,8 @@ import pytest
 
 from gammamesh.desk.client import parse_events
 from gammamesh.desk.credentials import load_credentials
+from gammamesh.importers.site_file import write_site
 from gammamesh.planning.deployment.master import read_master
-from gammamesh.planning.files.site_file import write_site
 from gammamesh.simulator.ground_truth.scenario import Scenario, SourceTruth
 from gammamesh.simulator.ground_truth.world import World
 from tests.planning.installation import Installation

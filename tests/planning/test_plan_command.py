@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from gammamesh.cli.main import build_application
+from gammamesh.importers.site_file import write_site
 from gammamesh.model.errors import InputError
 from gammamesh.planning.deployment.master import MASTER_FILE_NAME, read_master
 from gammamesh.planning.deployment.plan_files import (
@@ -16,7 +17,6 @@ from gammamesh.planning.deployment.plan_files import (
     read_process_plan,
     write_record,
 )
-from gammamesh.planning.files.site_file import write_site
 from gammamesh.simulator.ground_truth.layouts import generate_site
 from tests.planning.invariants import check_processes, list_link_keys
 from tests.planning.sites import build_lattice, build_site

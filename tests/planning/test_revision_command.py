@@ -4,11 +4,11 @@ import numpy as np
 import pytest
 
 from gammamesh.engine import read_levels
+from gammamesh.importers.site_file import write_site
 from gammamesh.model.address import get_replica_address, is_detector
 from gammamesh.model.errors import InputError
 from gammamesh.planning.deployment.master import read_master
 from gammamesh.planning.deployment.plan_files import read_calibration
-from gammamesh.planning.files.site_file import write_site
 from gammamesh.protocol.link.port import Radio
 from tests.planning.invariants import check_processes
 from tests.planning.sites import build_lattice, build_site

@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 
 from gammamesh.engine import RegionMonitor, calibrate_region
+from gammamesh.importers.site_file import write_site
 from gammamesh.model.errors import InputError
 from gammamesh.model.reading import NO_READING
 from gammamesh.planning.deployment.master import read_master
-from gammamesh.planning.files.site_file import write_site
 from tests.engine.synthetic import CONFIG
 from tests.planning.invariants import check_processes
 from tests.planning.sites import build_lattice, build_site

@@ -16,10 +16,10 @@ from typer.testing import CliRunner
 from gammamesh.cli.main import build_application
 from gammamesh.consensus.limits import LOG_GAP_TERM_JUMP
 from gammamesh.consensus.types import Entry, Write
+from gammamesh.importers.site_file import read_site, write_site
 from gammamesh.model.decision import Verdict
 from gammamesh.model.errors import InputError
 from gammamesh.planning.deployment.master import read_master
-from gammamesh.planning.files.site_file import read_site, write_site
 from gammamesh.region.store import RegionWrite
 from gammamesh.replay.network import OfflineNetwork, calibrate_regions
 from gammamesh.simulator.ground_truth.scenario import Scenario, SourceTruth

@@ -7,12 +7,12 @@ from contextlib import closing
 import numpy as np
 import pytest
 
+from gammamesh.importers.site_file import read_site, write_site
 from gammamesh.model.config import Config
 from gammamesh.model.config.desk import DeskConfig
 from gammamesh.model.config.storage import StorageConfig
 from gammamesh.model.errors import InputError
 from gammamesh.planning.deployment.plan_files import read_calibration
-from gammamesh.planning.files.site_file import read_site, write_site
 from gammamesh.planning.topology.regions import plan_regions
 from gammamesh.runtime import preparation
 from gammamesh.runtime.clock import SiteClock

@@ -15,13 +15,13 @@ from gammamesh.cli import inputs
 from gammamesh.desk.geography import Geography
 from gammamesh.desk.site_map import Outline, read_outlines
 from gammamesh.engine import CalibrationPeak, Geometry, clean_calibration, merge_peaks
+from gammamesh.importers.config_file import read_config
+from gammamesh.importers.counts.count_log import CountLog
+from gammamesh.importers.counts.head import MAX_HEAD_S, MIN_READING_COUNT
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.errors import InputError
 from gammamesh.model.site import RegionLayout
 from gammamesh.planning.deployment.summary import describe_calibration_peaks
-from gammamesh.planning.files.config_file import read_config
-from gammamesh.planning.files.counts.count_log import CountLog
-from gammamesh.planning.files.counts.head import MAX_HEAD_S, MIN_READING_COUNT
 from gammamesh.planning.topology.coverage_picture import draw_coverage
 from gammamesh.planning.topology.coverage_survey import CoverageSurvey
 from gammamesh.planning.topology.geometry import get_points

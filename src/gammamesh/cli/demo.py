@@ -9,9 +9,9 @@ from typing import Annotated, Literal
 
 import typer
 
+from gammamesh.importers.config_file import read_config
+from gammamesh.importers.site_file import write_site
 from gammamesh.model.errors import InputError
-from gammamesh.planning.files.config_file import read_config
-from gammamesh.planning.files.site_file import write_site
 from gammamesh.runtime.files import write_json
 from gammamesh.runtime.preparation import SiteInputs
 from gammamesh.simulator.cluster import (

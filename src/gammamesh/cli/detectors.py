@@ -10,12 +10,12 @@ import typer
 
 from gammamesh.cli import inputs
 from gammamesh.cli.node import ControlOption, NameOption, PlanOption, read_role_plan
+from gammamesh.importers.counts.count_log import CountLog, Counts
 from gammamesh.model.errors import InputError
 from gammamesh.model.plan import ProcessPlan
 from gammamesh.model.reading import NO_READING
 from gammamesh.model.site import Site
 from gammamesh.planning.deployment.exercise import require_exercise
-from gammamesh.planning.files.counts.count_log import CountLog, Counts
 from gammamesh.simulator.detectors import CountSource, run_detectors
 
 HISTORY_FILE_NAME = "history.csv"

@@ -17,8 +17,8 @@ from gammamesh.evaluation.detection.report import format_markdown, save_plot
 from gammamesh.evaluation.detection.runner import ResultLine
 from gammamesh.evaluation.detection.suite import Options, Task
 from gammamesh.evaluation.detection.suites import SUITES
+from gammamesh.importers.config_file import read_config
 from gammamesh.model.errors import InputError
-from gammamesh.planning.files.config_file import read_config
 from gammamesh.simulator.ground_truth.scenario import LayoutName
 
 _SUITE_HELP = "\n\n".join(f"{name}: {suite.description}" for name, suite in SUITES.items())

@@ -9,10 +9,10 @@ from typing import Annotated
 
 import typer
 
+from gammamesh.importers.site_file import read_site
 from gammamesh.model.errors import InputError
 from gammamesh.planning.deployment.plan_files import read_desk_plan
 from gammamesh.planning.deployment.summary import format_names
-from gammamesh.planning.files.site_file import read_site
 from gammamesh.protocol.codec.packed import TIME_MASK
 from gammamesh.runtime.archive_reader import ArchiveReader
 from gammamesh.runtime.export import ExportSummary, ReplayPeriod, write_export

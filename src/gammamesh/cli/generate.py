@@ -9,8 +9,8 @@ import typer
 from rich.console import Console
 from rich.progress import track
 
+from gammamesh.importers.site_file import write_site
 from gammamesh.model.errors import InputError
-from gammamesh.planning.files.site_file import write_site
 from gammamesh.simulator.ground_truth.layouts import Layout, generate_layout
 from gammamesh.simulator.ground_truth.presets import PRESETS, apply_preset
 from gammamesh.simulator.ground_truth.scenario import Scenario

@@ -7,14 +7,14 @@ from typing import Annotated
 
 import typer
 
+from gammamesh.importers import site_columns
+from gammamesh.importers.count_file import open_counts
+from gammamesh.importers.counts import format as count_format
+from gammamesh.importers.counts.count_log import CountLog
+from gammamesh.importers.counts.format import MAX_INTERVAL_S, CountFormat, CountUnit, DateOrder
+from gammamesh.importers.site_file import read_site
 from gammamesh.model.errors import InputError
 from gammamesh.model.site import Site
-from gammamesh.planning.files import site_columns
-from gammamesh.planning.files.count_file import open_counts
-from gammamesh.planning.files.counts import format as count_format
-from gammamesh.planning.files.counts.count_log import CountLog
-from gammamesh.planning.files.counts.format import MAX_INTERVAL_S, CountFormat, CountUnit, DateOrder
-from gammamesh.planning.files.site_file import read_site
 
 FIELDS = (*site_columns.COLUMN_NAMES, *count_format.COLUMN_NAMES)
 PANEL = "Input files"

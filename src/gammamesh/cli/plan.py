@@ -14,6 +14,10 @@ import typer
 from msgspec import structs
 
 from gammamesh.cli import inputs
+from gammamesh.importers.config_file import read_config
+from gammamesh.importers.counts.count_log import CountLog
+from gammamesh.importers.counts.format import MAX_INTERVAL_S
+from gammamesh.importers.hosts_file import Host, read_hosts
 from gammamesh.model.config import Config
 from gammamesh.model.errors import InputError
 from gammamesh.model.reading import NO_READING
@@ -47,10 +51,6 @@ from gammamesh.planning.deployment.summary import (
     format_names,
 )
 from gammamesh.planning.deployment.survey import write_hosts_template
-from gammamesh.planning.files.config_file import read_config
-from gammamesh.planning.files.counts.count_log import CountLog
-from gammamesh.planning.files.counts.format import MAX_INTERVAL_S
-from gammamesh.planning.files.hosts_file import Host, read_hosts
 from gammamesh.planning.topology.network import (
     SECRET_BYTES,
     DetectorKeys,

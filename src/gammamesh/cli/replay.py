@@ -14,15 +14,15 @@ from rich.progress import Progress
 from gammamesh.cli import inputs
 from gammamesh.desk.geography import Geography
 from gammamesh.engine import CHUNK_S, calibrate_region
+from gammamesh.importers.config_file import read_config
 from gammamesh.model.errors import InputError
 from gammamesh.model.record import build_decision_record
 from gammamesh.model.site import RegionLayout
-from gammamesh.planning.files.config_file import read_config
 from gammamesh.planning.topology.regions import list_unreachable_ids, plan_regions
+from gammamesh.replay.conditions import ConditionLog
 from gammamesh.replay.network import OfflineNetwork
-from gammamesh.report.conditions import ConditionLog
-from gammamesh.report.summary import ReplaySummary
-from gammamesh.report.text import list_summary_lines
+from gammamesh.replay.summary import ReplaySummary
+from gammamesh.replay.text import list_summary_lines
 
 HEALTH_SAMPLE_COUNT, MIN_CHUNK_S = 128, 32
 """Health is sampled after each chunk, so a short replay takes shorter chunks."""
@@ -103,7 +103,7 @@ def run_command(
     for line in list_summary_lines(summary, geography):
         inputs.print_note(line)
     if report_path is not None:
-        from gammamesh.report.page import ReplayInput, write_page  # Matplotlib is slow to import.
+        from gammamesh.replay.page import ReplayInput, write_page  # Matplotlib is slow to import.
 
         file_names = [path.name for path in (site_path, *counts_paths)]
         replay_input = ReplayInput(

@@ -11,8 +11,8 @@ import msgspec
 import typer
 
 from gammamesh.cli import inputs
-from gammamesh.planning.files.config_file import read_config
-from gammamesh.planning.files.site_file import write_site
+from gammamesh.importers.config_file import read_config
+from gammamesh.importers.site_file import write_site
 from gammamesh.runtime.preparation import SiteInputs
 from gammamesh.simulator.cluster import (
     Cluster,

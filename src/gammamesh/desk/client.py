@@ -9,8 +9,8 @@ from urllib.parse import urlsplit
 
 import httpx
 
+from gammamesh.importers.hosts_file import is_loopback
 from gammamesh.model.errors import InputError
-from gammamesh.planning.files.hosts_file import is_loopback
 
 TIMEOUT_S = 30.0
 STREAM_TIMEOUT_S = 10.0

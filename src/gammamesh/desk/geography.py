@@ -7,8 +7,8 @@ from typing import TYPE_CHECKING
 
 import numpy as np
 
+from gammamesh.importers.projection import WGS84, DatumError, build_transformer
 from gammamesh.model.site import DetectorSpec, RegionLayout
-from gammamesh.planning.files.projection import WGS84, DatumError, build_transformer
 from gammamesh.planning.topology.geometry import measure_rectangle_distances
 from gammamesh.runtime.logs import log_event
 

@@ -19,8 +19,8 @@ from starlette.types import ASGIApp, Message, Receive, Scope, Send
 from uvicorn.protocols.http.h11_impl import H11Protocol
 
 from gammamesh.desk.backpressure import BackpressureLimiter
+from gammamesh.importers.hosts_file import is_loopback
 from gammamesh.model.errors import InputError
-from gammamesh.planning.files.hosts_file import is_loopback
 from gammamesh.runtime.logs import log_event
 
 KEEP_ALIVE_S = 75

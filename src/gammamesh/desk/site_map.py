@@ -9,9 +9,9 @@ from msgspec import Struct
 
 from gammamesh.desk.credentials import read_json
 from gammamesh.desk.geography import Geography
+from gammamesh.importers.projection import WGS84, build_transformer, parse_crs
 from gammamesh.model.errors import InputError
 from gammamesh.model.site import Bounds
-from gammamesh.planning.files.projection import WGS84, build_transformer, parse_crs
 
 Point = tuple[float, float]
 

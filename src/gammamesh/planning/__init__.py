@@ -1,1 +1,1 @@
-"""Site, count and configuration files, and the region and mesh planner."""
+"""The region and mesh planner, and the files of a deployment."""

@@ -1,1 +1,1 @@
-"""Scores logged counts of a whole site without a cluster."""
+"""Scores logged counts of a whole site without a cluster, and reports the result."""

@@ -5,9 +5,9 @@ import ipaddress
 import socket
 from collections import defaultdict
 
+from gammamesh.importers.hosts_file import is_loopback
 from gammamesh.model.errors import InputError
 from gammamesh.model.plan import ProcessPlan
-from gammamesh.planning.files.hosts_file import is_loopback
 from gammamesh.runtime.logs import log_event
 from gammamesh.runtime.threads import run_in_daemon_thread
 

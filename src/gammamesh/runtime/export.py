@@ -12,6 +12,9 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from gammamesh.importers.counts.format import is_too_sparse
+from gammamesh.importers.site_file import write_site
+from gammamesh.importers.table import escape_formula
 from gammamesh.model.config import Config
 from gammamesh.model.errors import InputError
 from gammamesh.model.intervals import Interval
@@ -19,9 +22,6 @@ from gammamesh.model.plan import DeskPlan
 from gammamesh.model.reading import NO_READING
 from gammamesh.model.record import build_decision_record
 from gammamesh.model.site import DetectorSpec, RegionLayout, Site
-from gammamesh.planning.files.counts.format import is_too_sparse
-from gammamesh.planning.files.site_file import write_site
-from gammamesh.planning.files.table import escape_formula
 from gammamesh.planning.topology.network import list_active_specs
 from gammamesh.runtime.archive_reader import ArchiveReader, Block, DatedDecision
 

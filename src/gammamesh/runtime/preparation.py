@@ -27,6 +27,7 @@ from gammamesh.engine import (
     merge_peaks,
     read_levels,
 )
+from gammamesh.importers.site_columns import parse_mast
 from gammamesh.model.config import Config
 from gammamesh.model.decision import Source
 from gammamesh.model.errors import InputError
@@ -43,7 +44,6 @@ from gammamesh.planning.deployment.plan_files import (
     write_record,
 )
 from gammamesh.planning.deployment.planner import plan_deployment
-from gammamesh.planning.files.site_columns import parse_mast
 from gammamesh.region.archive import read_last_time_s
 from gammamesh.runtime import resources
 from gammamesh.runtime.clock import SiteClock

@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from gammamesh.cli.generate import read_scenario, run_command
+from gammamesh.importers.site_file import read_site
 from gammamesh.model.errors import InputError
-from gammamesh.planning.files.site_file import read_site
 from gammamesh.simulator.ground_truth.presets import PRESETS
 from gammamesh.simulator.ground_truth.world import World
 

@@ -13,8 +13,8 @@ from gammamesh.desk.outputs.delivery_order import DeliveryOrder
 from gammamesh.desk.outputs.delivery_schedule import MAX_RETRY_S, DeliverySchedule
 from gammamesh.desk.outputs.notices import Outbox
 from gammamesh.desk.outputs.summary import Notice
+from gammamesh.importers.hosts_file import is_loopback
 from gammamesh.model.config.desk import DeskConfig, split_credentials
-from gammamesh.planning.files.hosts_file import is_loopback
 from gammamesh.runtime.logs import log_event
 from gammamesh.storage.errors import StorageError
 

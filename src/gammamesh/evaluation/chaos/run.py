@@ -18,13 +18,13 @@ from gammamesh.evaluation.chaos.readers import Recording
 from gammamesh.evaluation.chaos.schedule import CALIBRATION_S, Episode, Schedule, draw_schedule
 from gammamesh.evaluation.history.collection import build_manifest, collect_files
 from gammamesh.evaluation.history.files import EventWriter, write_truth
+from gammamesh.importers.config_file import read_config
+from gammamesh.importers.site_file import write_site
 from gammamesh.model.errors import InputError
 from gammamesh.model.plan import ProcessPlan
 from gammamesh.model.reading import NO_READING
 from gammamesh.planning.deployment.plan_files import read_process_plan
 from gammamesh.planning.deployment.planner import pack_replicas
-from gammamesh.planning.files.config_file import read_config
-from gammamesh.planning.files.site_file import write_site
 from gammamesh.planning.topology.regions import plan_regions
 from gammamesh.runtime.resources import choose_node_limit, count_cores
 from gammamesh.simulator.ground_truth.layouts import generate_site

@@ -5,10 +5,10 @@ from pathlib import Path
 
 from msgspec import Raw, Struct
 
+from gammamesh.importers.hosts_file import Host, is_loopback
 from gammamesh.model.errors import InputError
 from gammamesh.model.plan import ProcessPlan
 from gammamesh.planning.deployment.plan_files import MASTER_FILE_NAME, get_plan_path, read_record
-from gammamesh.planning.files.hosts_file import Host, is_loopback
 
 
 class _MasterRoles(Struct):

@@ -4,6 +4,7 @@ from pathlib import Path
 
 from msgspec import Struct, structs
 
+from gammamesh.importers.hosts_file import Host
 from gammamesh.model.address import get_replica_address, is_desk, is_detector
 from gammamesh.model.errors import InputError
 from gammamesh.planning.deployment.exercise import has_simulated_detectors
@@ -21,7 +22,6 @@ from gammamesh.planning.deployment.restarts import Restarts, record_restarts
 from gammamesh.planning.deployment.retired_links import Revision, list_retired_links
 from gammamesh.planning.deployment.survey import write_survey
 from gammamesh.planning.deployment.units import write_units
-from gammamesh.planning.files.hosts_file import Host
 from gammamesh.planning.topology.network import Network
 
 

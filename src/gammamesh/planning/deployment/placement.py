@@ -8,11 +8,11 @@ import numpy as np
 from msgspec import structs
 from scipy.optimize import linear_sum_assignment
 
+from gammamesh.importers.hosts_file import Host, NodePositions
 from gammamesh.model.address import get_replica_address
 from gammamesh.model.errors import InputError
 from gammamesh.planning.deployment.planner import pack_detectors
 from gammamesh.planning.deployment.processes import Placement
-from gammamesh.planning.files.hosts_file import Host, NodePositions
 from gammamesh.planning.topology.network import Network, list_active_specs
 
 LOCAL_DETECTOR_HOST_SIZE = 2000

@@ -7,10 +7,10 @@ from typing import TextIO
 
 from msgspec import structs
 
+from gammamesh.importers.hosts_file import Host
+from gammamesh.importers.site_columns import SURVEY_HEADER
+from gammamesh.importers.table import escape_formula
 from gammamesh.planning.deployment.processes import Placement
-from gammamesh.planning.files.hosts_file import Host
-from gammamesh.planning.files.site_columns import SURVEY_HEADER
-from gammamesh.planning.files.table import escape_formula
 from gammamesh.planning.topology.network import Network, list_active_specs
 
 DEFAULT_UDP_PORT = 8610

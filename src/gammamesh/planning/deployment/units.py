@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from gammamesh.planning.files.hosts_file import HostRole
+from gammamesh.importers.hosts_file import HostRole
 
 UNIT_TEMPLATE = """\
 [Unit]

@@ -19,8 +19,8 @@ from gammamesh.evaluation.detection.statistics import measure_share_within
 from gammamesh.evaluation.detection.suite import Options, Suite, Task
 from gammamesh.evaluation.detection.suites import false_alarms
 from gammamesh.evaluation.detection.suites.false_alarms import Watch
-from gammamesh.planning.files.count_file import read_counts
-from gammamesh.planning.files.site_file import read_site
+from gammamesh.importers.count_file import read_counts
+from gammamesh.importers.site_file import read_site
 from gammamesh.planning.topology.regions import plan_regions
 from gammamesh.replay.network import OfflineNetwork, calibrate_regions
 from gammamesh.simulator.ground_truth.scenario import RainSeries, Scenario

@@ -1,0 +1,253 @@
+"""Turns one block's cells into batches of readings, and accounts for each cell that gives none."""
+
+import re
+from collections import defaultdict
+from collections.abc import Iterator
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from gammamesh.importers.counts import cells, time_columns
+from gammamesh.importers.counts.blocks import Block
+from gammamesh.importers.counts.cell_grid import CellGrid
+from gammamesh.importers.counts.cells import UNREADABLE, CellError, Times, Values, quote_cell
+from gammamesh.importers.counts.clock_wraps import check_clock_wraps
+from gammamesh.importers.counts.column_conflicts import IdUsage, check_alternatives
+from gammamesh.importers.counts.format import CountUnit
+from gammamesh.importers.counts.layout import (
+    DurationColumn,
+)
+from gammamesh.importers.counts.quantities import StatedUnit
+from gammamesh.importers.counts.row_selector import Mask, RowSelector
+from gammamesh.importers.counts.schema import Batch
+from gammamesh.importers.counts.skipped_rows import Omissions
+from gammamesh.importers.counts.timestamps import Instants, TimeParser
+from gammamesh.importers.counts.timing import JITTER_FRACTION, MIN_REGULAR_FRACTION
+from gammamesh.model.reading import MAX_COUNT, NO_READING
+
+MIN_LOG_ROW_COUNT, LOG_SPAN_TOLERANCE = 5, 0.25
+"""The starts of so many rows span a log's duration to within this fraction."""
+STEP_TOLERANCE = 0.05
+"""Of the step between rows, for jitter."""
+MIN_STEP_COUNT = 8
+"""Fewer steps between one detector's rows in a block can agree by chance."""
+
+
+class BlockParser:
+    """`times_s` has the rows' times: one of `instants`, or NaN if neither is certain."""
+
+    def __init__(
+        self,
+        block: Block,
+        time_parser: TimeParser,
+        instants: Instants,
+        times_s: Times,
+        omissions: Omissions,
+    ) -> None:
+        self._block, self._layout, self._omissions = block, block.layout, omissions
+        self._time_parser, self._instants, self._times_s = time_parser, instants, times_s
+        self._rows = RowSelector(block, omissions)
+
+    def build_batches(self, id_usage: IdUsage) -> Iterator[Batch]:
+        """Yield one batch for each unit. Raise CellError with the row of an ambiguous cell."""
+        self._rows.skip_untimed_rows(self._instants, self._times_s)
+        detectors = self._rows.parse_detectors()
+        check_clock_wraps(self._block, self._times_s, detectors, self._rows.is_kept)
+        row_units = self._rows.split_by_unit()
+        self._omissions.row_count += int(np.count_nonzero(self._rows.is_kept))
+        values = self._parse_values()
+        id_usage.add_block(self._block, detectors, self._rows.is_kept)
+        check_alternatives(self._block, self._times_s, detectors, self._rows.is_kept, values[0])
+        durations_s = self._parse_durations(self._layout.duration, values)
+        self._check_duration_unit(detectors, durations_s)
+        self._check_live_fraction(detectors, durations_s)
+        if durations_s is None and "end_time" in self._layout.positions:
+            spans_s = time_columns.compute_spans(self._block, self._time_parser, self._instants)
+            self._check_inclusive_ends(detectors, spans_s)
+            durations_s = self._remove_unmeasured(
+                self._layout.positions["end_time"], spans_s, values
+            )
+        groups = defaultdict(list)
+        for index, column in enumerate(self._layout.values):
+            groups[column.unit, column.duration].append(index)
+        for (column_unit, duration_column), indexes in groups.items():
+            part = values if len(groups) == 1 else values[indexes]
+            own_s = self._parse_durations(duration_column, part)
+            if self._layout.is_wide:
+                detectors = np.array([self._layout.values[i].detector for i in indexes], np.int32)
+            batch = Batch(
+                self._times_s,
+                detectors,
+                part if self._layout.is_wide else part[0],
+                None,
+                self._block.locate_row,
+                durations_s if own_s is None else own_s,
+            )
+            for row_unit, is_selected in row_units.items():
+                if is_selected.any():
+                    stated = self._apply_unit(batch, row_unit or column_unit)
+                    yield stated.select_rows(is_selected)
+
+    def _parse_values(self) -> Values:
+        """Return [value columns, rows]. Rows that are not kept have NO_READING."""
+        block, columns = self._block, self._layout.values
+        positions = np.array([column.position for column in columns])
+        joined, shape = _join_columns(block, positions, self._rows.is_kept)
+        is_grid = isinstance(block.arrays, CellGrid)
+        try:
+            values = cells.parse_values(joined, block.decimal_separator).reshape(shape)
+        except CellError as error:
+            major, minor = divmod(error.index, shape[1])
+            row, position = (major, minor) if is_grid else (minor, positions[major])
+            raise CellError(
+                row, f"{error} (column {self._layout.header.header[position]!r})"
+            ) from None
+        values = np.ascontiguousarray(values.take(positions, axis=1).T) if is_grid else values
+        for index in np.flatnonzero(values.min(axis=1) == UNREADABLE).tolist():
+            rows = np.flatnonzero(values[index] == UNREADABLE)
+            self._add_cells(
+                columns[index].position, rows, "count", f"a plain number from 0 to {MAX_COUNT}"
+            )
+            values[index, rows] = NO_READING
+        return values
+
+    def _add_cells(self, position: int, rows: NDArray[np.intp], name: str, expected: str) -> None:
+        array = self._block.arrays[position]
+        self._omissions.add_cells(
+            self._block,
+            position,
+            rows,
+            lambda row: f"{name} {quote_cell(array, row)} is not {expected}",
+        )
+
+    def _parse_durations(self, column: DurationColumn | None, values: Values) -> Times | None:
+        durations_s = time_columns.parse_duration_column(self._block, column) if column else None
+        if column is None or durations_s is None:
+            return None
+        return self._remove_unmeasured(column.position, durations_s, values)
+
+    def _remove_unmeasured(self, position: int, durations_s: Times, values: Values) -> Times:
+        """Set the `values` whose measuring time is unreadable or 0 to NO_READING."""
+        is_invalid = durations_s == UNREADABLE
+        rows = np.flatnonzero(is_invalid & (values != NO_READING).any(axis=0))
+        self._add_cells(position, rows, "measuring time", "a duration above 0 s and up to a day")
+        values[:, rows] = NO_READING
+        return np.where(is_invalid, np.nan, durations_s)
+
+    def _select_first_rows(self, detectors: NDArray[np.int32]) -> Mask:
+        """Return the kept rows of one detector."""
+        is_kept = self._rows.is_kept
+        if not self._layout.is_wide:
+            is_kept = is_kept & (detectors == detectors[is_kept.argmax()])
+        return is_kept
+
+    def _list_first_times(self, detectors: NDArray[np.int32]) -> Times:
+        return self._times_s[self._select_first_rows(detectors)]
+
+    def _check_inclusive_ends(self, detectors: NDArray[np.int32], spans_s: Times) -> None:
+        """Refuse rows that end 1 s before the next starts, unless `--column` names `end_time`."""
+        if "end_time" in self._layout.vocabulary.mapping:
+            return
+        rows = np.flatnonzero(self._select_first_rows(detectors) & (spans_s > 0))
+        starts_s, indexes = np.unique(self._times_s[rows], return_index=True)
+        rows = rows[indexes]
+        gaps_s = cells.round_times(np.diff(starts_s) - spans_s[rows[:-1]])
+        if len(gaps_s) >= MIN_STEP_COUNT and np.mean(gaps_s == 1) >= MIN_REGULAR_FRACTION:
+            raise CellError(
+                int(rows[0]),
+                "each row ends 1 s before the next starts; pass --column end_time= if that second "
+                "is counted too, or --column end_time=NAME if it is not",
+            )
+
+    def _check_live_fraction(self, detectors: NDArray[np.int32], durations_s: Times | None) -> None:
+        """Refuse a live time without a unit that may be a fraction of a step of over 1 s."""
+        column, vocabulary = self._layout.duration, self._layout.vocabulary
+        if column is None or durations_s is None or "live_time" in vocabulary.mapping:
+            return
+        name = self._layout.header.header[column.position]
+        if column.has_unit or "live_time" not in vocabulary.labels.find_fields(name):
+            return
+        rows = np.flatnonzero(self._select_first_rows(detectors) & (durations_s > 0))
+        steps_s = np.diff(np.unique(self._times_s[rows]))
+        if len(steps_s) < MIN_STEP_COUNT or not durations_s[rows].min() < 1:
+            return
+        array, step_s = self._block.arrays[column.position], np.median(steps_s)
+        is_plain = re.fullmatch(r"[\d.,\s]+", quote_cell(array, int(rows[0]))[1:-1])
+        is_regular = np.abs(steps_s - step_s) <= JITTER_FRACTION * step_s
+        is_sparse = round(step_s) > 1 and is_regular.mean() >= MIN_REGULAR_FRACTION
+        if is_plain and is_sparse and durations_s[rows].max() <= 1:
+            raise CellError(
+                int(rows[0]),
+                f"column {name!r} may be seconds, or a fraction of the {step_s:.3g} s between "
+                "rows; pass --column live_time=NAME for seconds, or --column live_time= to "
+                "ignore it",
+            )
+
+    def _check_duration_unit(self, detectors: NDArray[np.int32], durations_s: Times | None) -> None:
+        """Refuse a measuring time without a unit that, in minutes, is the step between rows."""
+        column, metadata = self._layout.duration, self._layout.metadata
+        row = int(self._rows.is_kept.argmax())
+        if column is None or durations_s is None:
+            number = metadata.duration_s if metadata.is_duration_unitless else None
+        else:
+            array = self._block.arrays[column.position]
+            is_plain = re.fullmatch(cells.NUMBER_PATTERN, quote_cell(array, row)[1:-1])
+            has_unit = column.has_unit or pa.types.is_duration(array.type)
+            number = durations_s[row] if is_plain and not has_unit else None
+        if number and len(steps_s := np.abs(np.diff(self._list_first_times(detectors)))):
+            step_s = np.median(steps_s)
+            if abs(step_s - 60 * number) < STEP_TOLERANCE * step_s:
+                cause = f"the measuring time {number:g} of rows every {step_s:g} s has no unit"
+                raise CellError(row, f"{cause}; add (s) or (min) to its name")
+
+    def _get_metadata_duration(self, batch: Batch) -> float | None:
+        """Return None if the duration is about the span of the rows, and so that of the log."""
+        if not (duration_s := self._layout.metadata.duration_s):
+            return None
+        times_s = self._list_first_times(batch.detectors)
+        is_span = abs(np.ptp(times_s) / duration_s - 1) <= LOG_SPAN_TOLERANCE
+        return None if is_span and len(times_s) >= MIN_LOG_ROW_COUNT else duration_s
+
+    def _apply_unit(self, batch: Batch, stated: StatedUnit) -> Batch:
+        """Scale the values to `stated.unit`, and sums to what they would be without dead time."""
+        values, durations_s = batch.values, batch.durations_s
+        dead_times = self._block.get_field("dead_time_percent")
+        if stated.factor != 1:
+            values = cells.scale_values(values, stated.factor)
+        elif (
+            dead_times is not None
+            and stated.unit in (None, CountUnit.SUM)
+            and values.dtype.kind == "i"
+        ):
+            live_fractions = 1 - cells.parse_percentages(dead_times) / 100
+            values = cells.narrow_type(np.rint(cells.scale_values(values, 1 / live_fractions)))
+        if default_s := stated.duration_s or self._get_metadata_duration(batch):
+            durations_s = (
+                np.full(len(batch.times_s), default_s)
+                if durations_s is None
+                else np.nan_to_num(durations_s, nan=default_s)
+            )
+        return batch._replace(values=values, unit=stated.unit, durations_s=durations_s)
+
+
+def _join_columns(
+    block: Block, positions: NDArray[np.intp], is_kept: Mask
+) -> tuple[pa.Array, tuple[int, int]]:
+    """Return the cells of the kept rows in `positions`, with nulls for others, and their shape.
+
+    That is [rows, all columns] for a CellGrid, and else [positions, rows].
+    """
+    if isinstance(block.arrays, CellGrid):
+        is_read = np.zeros(len(block.arrays), bool)
+        is_read[positions] = True
+        return block.arrays.select_cells(is_kept[:, None] & is_read), block.arrays.shape
+    parts = [block.arrays[position] for position in positions.tolist()]
+    if len({part.type for part in parts}) > 1:
+        common_type = pa.string() if any(map(cells.is_text, parts)) else pa.float64()
+        parts = [part.cast(common_type, safe=False) for part in parts]
+    joined = pa.concat_arrays(parts)
+    if not is_kept.all():
+        joined = pc.if_else(np.tile(is_kept, len(parts)), joined, None)
+    return joined, (len(parts), block.row_count)

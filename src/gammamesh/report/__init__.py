@@ -1,1 +1,0 @@
-"""What `replay` reports: a summary of its decisions and health, as text and as a page."""
