@@ -14,7 +14,7 @@ from gammamesh.importers.counts.blocks import Block
 from gammamesh.importers.counts.cell_grid import CellGrid
 from gammamesh.importers.counts.cells import UNREADABLE, CellError, Times, Values, quote_cell
 from gammamesh.importers.counts.clock_wraps import check_clock_wraps
-from gammamesh.importers.counts.column_conflicts import IdUsage, check_alternatives
+from gammamesh.importers.counts.column_conflicts import IdUsage, check_column_conflicts
 from gammamesh.importers.counts.format import CountUnit
 from gammamesh.importers.counts.layout import (
     DurationColumn,
@@ -22,7 +22,7 @@ from gammamesh.importers.counts.layout import (
 from gammamesh.importers.counts.quantities import StatedUnit
 from gammamesh.importers.counts.row_selector import Mask, RowSelector
 from gammamesh.importers.counts.schema import Batch
-from gammamesh.importers.counts.skipped_rows import Omissions
+from gammamesh.importers.counts.skipped_rows import SkippedRowCounter
 from gammamesh.importers.counts.timestamps import Instants, TimeParser
 from gammamesh.importers.counts.timing import JITTER_FRACTION, MIN_REGULAR_FRACTION
 from gammamesh.model.reading import MAX_COUNT, NO_READING
@@ -44,11 +44,11 @@ class BlockParser:
         time_parser: TimeParser,
         instants: Instants,
         times_s: Times,
-        omissions: Omissions,
+        skipped_rows: SkippedRowCounter,
     ) -> None:
-        self._block, self._layout, self._omissions = block, block.layout, omissions
+        self._block, self._layout, self._skipped_rows = block, block.layout, skipped_rows
         self._time_parser, self._instants, self._times_s = time_parser, instants, times_s
-        self._rows = RowSelector(block, omissions)
+        self._rows = RowSelector(block, skipped_rows)
 
     def build_batches(self, id_usage: IdUsage) -> Iterator[Batch]:
         """Yield one batch for each unit. Raise CellError with the row of an ambiguous cell."""
@@ -56,10 +56,10 @@ class BlockParser:
         detectors = self._rows.parse_detectors()
         check_clock_wraps(self._block, self._times_s, detectors, self._rows.is_kept)
         row_units = self._rows.split_by_unit()
-        self._omissions.row_count += int(np.count_nonzero(self._rows.is_kept))
+        self._skipped_rows.row_count += int(np.count_nonzero(self._rows.is_kept))
         values = self._parse_values()
         id_usage.add_block(self._block, detectors, self._rows.is_kept)
-        check_alternatives(self._block, self._times_s, detectors, self._rows.is_kept, values[0])
+        check_column_conflicts(self._block, self._times_s, detectors, self._rows.is_kept, values[0])
         durations_s = self._parse_durations(self._layout.duration, values)
         self._check_duration_unit(detectors, durations_s)
         self._check_live_fraction(detectors, durations_s)
@@ -115,7 +115,7 @@ class BlockParser:
 
     def _add_cells(self, position: int, rows: NDArray[np.intp], name: str, expected: str) -> None:
         array = self._block.arrays[position]
-        self._omissions.add_cells(
+        self._skipped_rows.add_cells(
             self._block,
             position,
             rows,

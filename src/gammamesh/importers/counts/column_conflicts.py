@@ -77,7 +77,7 @@ class IdUsage:
         self._errors.setdefault(name, InputError(f"{block.locate_row(row)}: {error}"))
 
 
-def check_alternatives(
+def check_column_conflicts(
     block: Block, times_s: Times, detectors: NDArray[np.int32], is_kept: Mask, values: Values
 ) -> None:
     """Raise CellError with the first such row. `values` are those of the first count column."""

@@ -44,13 +44,13 @@ SITE_WIDE_SHARE = 0.75
 MAX_LISTED_ID_COUNT = 10
 
 
-class Survey(NamedTuple):
+class DetectorSample(NamedTuple):
     """One detector's first timestamps and interval. Only some detectors' values are sampled."""
 
     times_s: Times
     interval_s: float | None
     has_fractions: bool
-    sample: units.Sample | None
+    unit_sample: units.Sample | None
     example_s: float
     stated_s: int | None
 
@@ -75,19 +75,19 @@ class Importer:
             if (times_s := batch.times_s).size:
                 self._min_s = min(self._min_s, times_s.min())
                 self._max_s = max(self._max_s, times_s.max())
-        surveys = self._survey_detectors()
-        silent_ids = self._list_silent_ids(surveys)
-        groups = self._group_detectors(surveys)
-        kinds = self._choose_units(surveys, groups)
+        samples = self._sample_detectors()
+        silent_ids = self._list_silent_ids(samples)
+        groups = self._group_detectors(samples)
+        kinds = self._choose_units(samples, groups)
         self._check_span(groups)
         # Alignment moves a reading by up to an interval.
         margin_s = 2 * max(max(group.interval_s, kind.exposure_s) for group, kind in kinds.items())
         log = TableLog(
             int(self._min_s) - margin_s, int(self._max_s) + margin_s, len(self._site.ids)
         )
-        formats = self._add_detectors(log, surveys, groups, kinds)
+        formats = self._add_detectors(log, samples, groups, kinds)
         log.notes += [_describe_format(*key, count) for key, count in formats.most_common()]
-        log.notes += self._describe_faults(log.faults, len(surveys))
+        log.notes += self._describe_faults(log.faults, len(samples))
         if log.dropped:
             log.notes.append(self._describe_dropped(log.dropped))
         for label, ids in (
@@ -103,8 +103,8 @@ class Importer:
         log.max_interval_s = max(group.interval_s for group in kinds)
         return log
 
-    def _survey_detectors(self) -> dict[int, Survey]:
-        surveys = {}
+    def _sample_detectors(self) -> dict[int, DetectorSample]:
+        samples = {}
         sample_counts: Counter[object] = Counter()
         for series in self._spool.read_series():
             with self._locate_errors(detector := series.detector):
@@ -114,17 +114,20 @@ class Importer:
             stated_s = None if durations_s is None else max(round(np.median(durations_s)), 1)
             has_fractions = values.dtype.kind == "f" and bool((values % 1).any())
             key = (round(interval_s or 0), self._get_named_unit(detector), has_fractions)
-            sample, example_s = None, times_s[np.argmax(values % 1 != 0) if has_fractions else 0]
+            unit_sample, example_s = (
+                None,
+                times_s[np.argmax(values % 1 != 0) if has_fractions else 0],
+            )
             if sample_counts[key] < SAMPLE_DETECTOR_COUNT and values.max() != NO_READING:
                 sample_counts[key] += 1
-                sample = units.measure_sample(
+                unit_sample = units.measure_sample(
                     values[values != NO_READING][: units.SAMPLE_VALUE_COUNT]
                 )
             first_times_s = times_s[:SURVEY_TIME_COUNT].copy()
-            surveys[detector] = Survey(
-                first_times_s, interval_s, has_fractions, sample, example_s, stated_s
+            samples[detector] = DetectorSample(
+                first_times_s, interval_s, has_fractions, unit_sample, example_s, stated_s
             )
-        return surveys
+        return samples
 
     def _get_named_unit(self, detector: int) -> CountUnit | None:
         named = self._stated_units.list_units(detector)
@@ -158,15 +161,15 @@ class Importer:
             "them to one unit"
         )
 
-    def _list_silent_ids(self, surveys: dict[int, Survey]) -> list[str]:
+    def _list_silent_ids(self, samples: dict[int, DetectorSample]) -> list[str]:
         """Return the ids without a row. Wide tables must have a column for each."""
-        silent_ids = [name for row, name in enumerate(self._site.ids) if row not in surveys]
-        if not surveys and self._ids.unknown_ids:
+        silent_ids = [name for row, name in enumerate(self._site.ids) if row not in samples]
+        if not samples and self._ids.unknown_ids:
             raise InputError(
                 f"{self._label}: no detector_id is in the site file; the counts have "
                 f"{_format_ids(list(self._ids.unknown_ids))} and the site {_format_ids(silent_ids)}"
             )
-        if not surveys:
+        if not samples:
             raise InputError(f"{self._label}: no counts follow the header")
         if silent_ids and not (self._has_long_table or self._format.is_partial):
             raise InputError(
@@ -176,49 +179,53 @@ class Importer:
             )
         return silent_ids
 
-    def _group_detectors(self, surveys: dict[int, Survey]) -> dict[int, units.Group]:
+    def _group_detectors(self, samples: dict[int, DetectorSample]) -> dict[int, units.Group]:
         votes: Counter[int] = Counter()
-        for survey in surveys.values():
-            if survey.interval_s and survey.interval_s >= 0.5:
-                votes[round(survey.interval_s)] += len(survey.times_s)
+        for sample in samples.values():
+            if sample.interval_s and sample.interval_s >= 0.5:
+                votes[round(sample.interval_s)] += len(sample.times_s)
         common_s = min(votes, key=lambda value: (-votes[value], value), default=None)
         groups = {}
-        for detector, survey in surveys.items():
+        for detector, sample in samples.items():
             interval_s = self._format.interval_s or self._choose_interval(
-                detector, survey, common_s
+                detector, sample, common_s
             )
-            stated_s = survey.stated_s
+            stated_s = sample.stated_s
             if stated_s and abs(stated_s - interval_s) <= exposures.OVERLAP_FRACTION * interval_s:
                 stated_s = interval_s
             named_unit = self._get_named_unit(detector)
-            groups[detector] = units.Group(interval_s, named_unit, survey.has_fractions, stated_s)
+            groups[detector] = units.Group(interval_s, named_unit, sample.has_fractions, stated_s)
             self._check_unstated_unit(detector, groups[detector])
         return groups
 
-    def _choose_interval(self, detector: int, survey: Survey, common_s: int | None) -> int:
+    def _choose_interval(self, detector: int, sample: DetectorSample, common_s: int | None) -> int:
         """Rows that state their durations need no regular interval."""
         with self._locate_errors(detector):
             try:
-                return timing.choose_interval(survey.times_s, survey.interval_s, common_s)
+                return timing.choose_interval(sample.times_s, sample.interval_s, common_s)
             except ReadingError:
-                if not (survey.stated_s and survey.interval_s and survey.interval_s >= 1):
+                if not (sample.stated_s and sample.interval_s and sample.interval_s >= 1):
                     raise
-                return min(round(survey.interval_s), MAX_INTERVAL_S)
+                return min(round(sample.interval_s), MAX_INTERVAL_S)
 
     def _choose_units(
-        self, surveys: dict[int, Survey], groups: dict[int, units.Group]
+        self, samples: dict[int, DetectorSample], groups: dict[int, units.Group]
     ) -> dict[units.Group, units.ValueKind]:
         members = defaultdict(list)
         for detector, group in groups.items():
             members[group].append(detector)
         kinds = {}
         for group, detectors in members.items():
-            samples = [sample for detector in detectors if (sample := surveys[detector].sample)]
+            unit_samples = [
+                unit_sample
+                for detector in detectors
+                if (unit_sample := samples[detector].unit_sample)
+            ]
             with self._locate_errors(detectors[0]):
                 kinds[group] = (
                     units.ValueKind(self._format.unit, group.stated_s or group.interval_s)
                     if self._format.unit
-                    else units.choose_unit(samples, group, surveys[detectors[0]].example_s)
+                    else units.choose_unit(unit_samples, group, samples[detectors[0]].example_s)
                 )
         return kinds
 
@@ -236,16 +243,16 @@ class Importer:
     def _add_detectors(
         self,
         log: TableLog,
-        surveys: dict[int, Survey],
+        samples: dict[int, DetectorSample],
         groups: dict[int, units.Group],
         kinds: dict[units.Group, units.ValueKind],
     ) -> Counter[tuple[int, units.ValueKind]]:
         """Add all readings to `log`. Return the detectors per format."""
         site, medians = self._site, defaultdict(list)
         efficiencies = np.ones(len(site.ids)) if site.efficiency is None else site.efficiency
-        for detector, survey in surveys.items():
-            if survey.sample:
-                medians[groups[detector]].append(survey.sample.median / efficiencies[detector])
+        for detector, sample in samples.items():
+            if sample.unit_sample:
+                medians[groups[detector]].append(sample.unit_sample.median / efficiencies[detector])
         typical_values = {group: float(np.median(values)) for group, values in medians.items()}
         formats: Counter[tuple[int, units.ValueKind]] = Counter()
         cleaners: dict[tuple[int, int, int], RowCleaner] = {}

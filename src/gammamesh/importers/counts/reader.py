@@ -21,7 +21,7 @@ from gammamesh.importers.counts.head import HeadFilter, is_sorted_by_detector
 from gammamesh.importers.counts.layout import Vocabulary
 from gammamesh.importers.counts.repeated_hour import RepeatedHours
 from gammamesh.importers.counts.schema import Batch
-from gammamesh.importers.counts.skipped_rows import Omissions
+from gammamesh.importers.counts.skipped_rows import SkippedRowCounter
 from gammamesh.importers.counts.time_columns import parse_instants
 from gammamesh.importers.counts.timestamps import AmbiguousDateError, Instants, TimeParser
 from gammamesh.model.errors import InputError
@@ -59,15 +59,15 @@ class CountReader:
         return self._read_files(HeadFilter(self._head_s, self._detector_count, head.first_s))
 
     def _read_files(self, head: HeadFilter | None) -> Iterator[Batch]:
-        omissions, is_empty = Omissions(), True
+        skipped_rows, is_empty = SkippedRowCounter(), True
         for index in range(len(self._paths)):
-            omissions.start_file()
+            skipped_rows.start_file()
             for first_number, block in self._number_blocks(index):
                 self.unread_columns |= dict.fromkeys(block.layout.list_unread_names())
-                batches = self._parse_block(first_number, block, omissions)
+                batches = self._parse_block(first_number, block, skipped_rows)
                 for batch in batches:
-                    omissions.add_batch(batch)
-                omissions.check_file(is_complete=False)
+                    skipped_rows.add_batch(batch)
+                skipped_rows.check_file(is_complete=False)
                 kept = [head.select_rows(batch) for batch in batches] if head else batches
                 kept = [batch for batch in kept if len(batch.times_s)]
                 yield from kept
@@ -75,12 +75,12 @@ class CountReader:
                 has_ids = "detector_id" in block.layout.positions
                 if batches and not kept and not (has_ids and is_sorted_by_detector(batches[0])):
                     break
-            omissions.check_file(is_complete=True)
-        omissions.check_log(is_empty)
+            skipped_rows.check_file(is_complete=True)
+        skipped_rows.check_log(is_empty)
         self._id_usage.check_conflicts()
         self._time_parser.zone_usage.check_displacement()
         self._clock_usage.check_wraps()
-        self.notes = omissions.list_notes() + self._time_parser.zone_usage.list_notes()
+        self.notes = skipped_rows.list_notes() + self._time_parser.zone_usage.list_notes()
 
     def _number_blocks(self, file_index: int) -> Iterator[tuple[int, Block]]:
         """Yield each block of a file with its first row's number among all files."""
@@ -93,14 +93,16 @@ class CountReader:
         for index in range(len(self._paths)):
             yield from self._number_blocks(index)
 
-    def _parse_block(self, first_number: int, block: Block, omissions: Omissions) -> list[Batch]:
+    def _parse_block(
+        self, first_number: int, block: Block, skipped_rows: SkippedRowCounter
+    ) -> list[Batch]:
         instants = self._parse_instants(block)
         times_s = instants[0]
         if np.any(instants[0] < instants[1]):
             times_s = self._repeated_hours.choose_times(first_number, instants)
         with _locate_errors(block):
             self._clock_usage.add_block(block, times_s)
-            parser = BlockParser(block, self._time_parser, instants, times_s, omissions)
+            parser = BlockParser(block, self._time_parser, instants, times_s, skipped_rows)
             return list(parser.build_batches(self._id_usage))
 
     def _parse_instants(self, block: Block) -> Instants:

@@ -20,7 +20,7 @@ from gammamesh.importers.counts.layout import (
 )
 from gammamesh.importers.counts.metadata import parse_metadata
 from gammamesh.importers.counts.quantities import StatedUnit, is_dose_unit, parse_unit
-from gammamesh.importers.counts.skipped_rows import Omission, Omissions
+from gammamesh.importers.counts.skipped_rows import SkippedRowCounter, SkipReason
 from gammamesh.importers.counts.timestamps import Instants
 from gammamesh.importers.table import MISSING_MARKERS, Header, describe_width, normalize_name
 from gammamesh.model.errors import InputError
@@ -37,16 +37,18 @@ Mask = NDArray[np.bool_]
 
 
 class RowSelector:
-    """Each public method clears `is_kept` for further rows, and adds them to `omissions`."""
+    """Each public method clears `is_kept` for further rows, and adds them to `skipped_rows`."""
 
-    def __init__(self, block: Block, omissions: Omissions) -> None:
-        self._block, self._layout, self._omissions = block, block.layout, omissions
+    def __init__(self, block: Block, skipped_rows: SkippedRowCounter) -> None:
+        self._block, self._layout, self._skipped_rows = block, block.layout, skipped_rows
         self.is_kept = np.ones(block.row_count, bool)
 
-    def _skip_rows(self, kind: Omission, is_skipped: Mask, get_cause: Callable[[int], str]) -> None:
+    def _skip_rows(
+        self, kind: SkipReason, is_skipped: Mask, get_cause: Callable[[int], str]
+    ) -> None:
         rows = np.flatnonzero(is_skipped & self.is_kept)
-        self._omissions.add_rows(kind, self._block, rows, get_cause)
-        self._omissions.row_count += len(rows)
+        self._skipped_rows.add_rows(kind, self._block, rows, get_cause)
+        self._skipped_rows.row_count += len(rows)
         self.is_kept[rows] = False
 
     def skip_untimed_rows(self, instants: Instants, times_s: Times) -> None:
@@ -59,17 +61,19 @@ class RowSelector:
                 cell_counts <= layout.columns[-1]
             )
             self._skip_rows(
-                Omission.ROW, is_ragged, lambda row: describe_width(layout.header, cell_counts[row])
+                SkipReason.ROW,
+                is_ragged,
+                lambda row: describe_width(layout.header, cell_counts[row]),
             )
         if (is_untimed := np.isnan(times_s)).any():
             texts = time_columns.join_date(block, "timestamp")
             self._skip_rows(
-                Omission.ROW,
+                SkipReason.ROW,
                 np.isnan(instants[0]),
                 lambda row: _describe_timestamp(quote_cell(texts, row)),
             )
             self._skip_rows(
-                Omission.REPEATED_HOUR,
+                SkipReason.REPEATED_HOUR,
                 is_untimed,
                 lambda row: f"timestamp {quote_cell(texts, row)} {REPEATED_HOUR_CAUSE}",
             )
@@ -115,10 +119,10 @@ class RowSelector:
             detectors = np.zeros(len(ids), np.int32)
             detectors[rows] = cells.map_texts(ids.take(rows), layout.vocabulary.ids.parse_ids)
         if detectors.min() < 0:
-            self._skip_rows(Omission.ROW, detectors == EMPTY_ID, lambda _: "detector_id is empty")
+            self._skip_rows(SkipReason.ROW, detectors == EMPTY_ID, lambda _: "detector_id is empty")
             rows = np.flatnonzero(detectors == UNKNOWN_DETECTOR)
-            self._omissions.add_rows(
-                Omission.OTHER_DETECTOR,
+            self._skipped_rows.add_rows(
+                SkipReason.OTHER_DETECTOR,
                 self._block,
                 rows,
                 lambda row: f"{quote_cell(ids, row)} is not in the site file",
@@ -152,7 +156,7 @@ class RowSelector:
             )
 
         row_codes = cells.map_texts(column, encode_units)
-        self._skip_rows(Omission.OTHER_UNIT, row_codes == UNREADABLE, describe_unit)
+        self._skip_rows(SkipReason.OTHER_UNIT, row_codes == UNREADABLE, describe_unit)
         return {unit: self.is_kept & (row_codes == code) for unit, code in codes.items()}
 
 

@@ -18,7 +18,7 @@ MIN_EARLY_ROW_COUNT = 10_000
 """A file is refused before its end if so many first rows are all unreadable."""
 
 
-class Omission(StrEnum):
+class SkipReason(StrEnum):
     ROW = "Unreadable rows, skipped"
     CELL = "Unreadable cells, taken as missing readings"
     OTHER_DETECTOR = "Rows of other detectors, skipped"
@@ -42,7 +42,7 @@ class Tally:
         )
 
 
-class Omissions:
+class SkippedRowCounter:
     """Of all files. A file that is mostly unreadable is refused.
 
     A dead detector's logger may write only `ERR`, so the cells of files that each hold one
@@ -50,14 +50,14 @@ class Omissions:
     """
 
     def __init__(self) -> None:
-        self._totals: dict[Omission, Tally] = defaultdict(Tally)
+        self._totals: dict[SkipReason, Tally] = defaultdict(Tally)
         self._single_cells, self._single_reading_count = Tally(), 0
         self.start_file()
 
     def start_file(self) -> None:
         self.row_count = 0
         """Of the current file, apart from blank rows and those of other detectors."""
-        self._file: dict[Omission, Tally] = defaultdict(Tally)
+        self._file: dict[SkipReason, Tally] = defaultdict(Tally)
         self._reading_count = 0
         self._detectors: set[int] = set()
 
@@ -68,7 +68,11 @@ class Omissions:
             self._detectors |= {int(batch.detectors.min()), int(batch.detectors.max())}
 
     def add_rows(
-        self, kind: Omission, block: Block, rows: NDArray[np.intp], get_cause: Callable[[int], str]
+        self,
+        kind: SkipReason,
+        block: Block,
+        rows: NDArray[np.intp],
+        get_cause: Callable[[int], str],
     ) -> None:
         for tally in (self._totals[kind], self._file[kind]) if len(rows) else ():
             tally.add_examples(rows, lambda row: (block.locate_row(row), get_cause(row)))
@@ -77,13 +81,15 @@ class Omissions:
         self, block: Block, position: int, rows: NDArray[np.intp], get_cause: Callable[[int], str]
     ) -> None:
         name = block.layout.header.header[position]
-        self.add_rows(Omission.CELL, block, rows, lambda row: f"{get_cause(row)} (column {name!r})")
+        self.add_rows(
+            SkipReason.CELL, block, rows, lambda row: f"{get_cause(row)} (column {name!r})"
+        )
 
     def check_file(self, is_complete: bool) -> None:
         """Raise InputError if most of the file, or before its end all of it, is unreadable."""
         if not is_complete and self.row_count < MIN_EARLY_ROW_COUNT:
             return
-        rows, others = self._file[Omission.ROW], self._file[Omission.OTHER_UNIT]
+        rows, others = self._file[SkipReason.ROW], self._file[SkipReason.OTHER_UNIT]
         row_count = self.row_count - others.count
         limit = row_count // 2 if is_complete else max(row_count - 1, MIN_EARLY_ROW_COUNT)
         if is_complete and others.count and not row_count:
@@ -92,7 +98,7 @@ class Omissions:
             raise _build_error(rows.examples[0], f"{rows.count:,} of {row_count:,} rows are")
         if not is_complete:
             return
-        cells = self._file[Omission.CELL]
+        cells = self._file[SkipReason.CELL]
         if len(self._detectors) > 1:
             _check_cells(cells, self._reading_count)
         else:
@@ -103,7 +109,7 @@ class Omissions:
     def check_log(self, is_empty: bool) -> None:
         """Raise InputError if single detectors' files are mostly unreadable or have no time."""
         _check_cells(self._single_cells, self._single_reading_count)
-        if is_empty and (tally := self._totals.get(Omission.REPEATED_HOUR)):
+        if is_empty and (tally := self._totals.get(SkipReason.REPEATED_HOUR)):
             raise InputError(": ".join(tally.examples[0]))
 
     def list_notes(self) -> list[str]:
