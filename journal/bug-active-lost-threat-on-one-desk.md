@@ -9,8 +9,8 @@
 - **What also failed:** Only the desk that saw the incident ended the copy. A tester of the clients removed that desk's disk, and the copy
   stayed `active` under `clear`. Each desk now applies the later epochs of its own log to the copy, and shares that end.
   Until then it also tells the region of that source, which the region would otherwise learn as background.
-- **Not fixed:** Once resolved, the incident stays `active` and `explained` until the region is clear, since no decision excludes its source.
-  No fix was tried. The expected failure is `test_a_resolved_lost_threat_closes_while_its_region_alarms_on_another_source`.
+- **A further fault:** Once resolved, the incident stayed `active` and `explained` until the region was clear, since no decision excluded its source.
+  A sighting now has `is_lost`, and an all-clear closes an incident that only such sightings keep active. If the region finds the source again, it sounds.
 - **Regression, found by a tester of that change:** A desk that was catching up applied the lost epoch's own decisions to the copy, and ended it
   with decision 1. The search now skips them: `test_a_peer_that_is_catching_up_ends_no_copy_with_a_decision_before_the_resume`.
 - **Test:** `tests/desk/test_lost_decisions.py`, `test_a_peer_lists_a_lost_threat_before_its_region_is_clear` and

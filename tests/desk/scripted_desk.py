@@ -116,6 +116,7 @@ class ScriptedLink:
         self.health = [HEALTHY for _ in regions]
         self.lost_regions: set[int] = set()
         self.request_count = 0
+        self.are_decisions_new = False
         self.acceptance_requests = []
         self.status_changes: dict[int, dict] = {}
 
@@ -126,7 +127,7 @@ class ScriptedLink:
         for decision in decisions:
             assert decision.sequence == self.get_sequence(decision.region) + 1
             self.latest[decision.region] = decision
-            self.mirror.handle_decision(decision, 0.0)
+            self.mirror.handle_decision(decision, 0.0, self.are_decisions_new)
 
     def replace_decisions(self, *decisions: Decision) -> None:
         """`decisions` end at the desk's newest sequence."""

@@ -162,13 +162,28 @@ def test_a_timely_visit_counts_beside_a_source_that_is_dated_ahead(desk, lead_s,
     assert [item["needs_attention"] for item in desk.get_json("/api/incidents")] == [lead_s > 0] * 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the desk's clock is still ahead")
-def test_a_visit_in_another_region_counts_after_a_step_back(virtual_desk):
-    register_sources(virtual_desk, 1)
-    publish_sources(virtual_desk, 14_000, 0)
-    virtual_desk.publish(1, build_estimate("b", 10_600, x_m=180.0), time_s=10_600)
-    virtual_desk.publish(1, time_s=10_700)
-    assert virtual_desk["b"].needs_attention
+@pytest.mark.parametrize("is_visitor_ahead", [False, True])
+@pytest.mark.parametrize("correction_s", [0, 3600])
+def test_a_new_visit_counts_while_the_desks_clock_and_one_regions_are_ahead(
+    desk, correction_s, is_visitor_ahead
+):
+    """Region 1 has the true time. The link knows that its decisions are not late."""
+    limits = replace(CLINIC, radius_m=150, expires_at=1e10)
+    record = desk.desk.log.build_record("known_source", "", "A", None, limits=limits)
+    desk.merge_records([replace(record, created_at=desk.clock.convert_site_time(0))])
+    desk.link.are_decisions_new = True
+    now_s, fields = int(desk.clock.read_site_time()), {"time_correction_s": correction_s}
+    arrivals = [
+        build_decision(0, 1, build_estimate("0-1", now_s)),
+        build_decision(1, 1, build_estimate("1-1", now_s - 3400, x_m=180.0), **fields),
+    ]
+    for decision in arrivals[:: -1 if is_visitor_ahead else 1]:
+        desk.publish(decision)
+    desk.publish(build_decision(1, 2, time_s=now_s - 3300, **fields))
+    for _ in range(2):
+        violations = [item["violation"] for item in desk.get_json("/api/incidents")]
+        assert violations == ["2 sources where Clinic has 1"] * 2
+        desk.restart()
 
 
 @pytest.mark.parametrize("correction_s", [0, 3600])

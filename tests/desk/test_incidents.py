@@ -125,7 +125,9 @@ def test_step_up_after_a_decline_sounds(virtual_desk):
     virtual_desk.report(strength_cps=4.0)
     assert not virtual_desk["a"].needs_attention
     virtual_desk.report(strength_cps=1500.0)
-    assert virtual_desk["a"].changes == ["The strength rose from 4 to 1,500 cps"]
+    assert virtual_desk["a"].changes == [
+        "The strength fell to 4 and came back to 1,500 cps, so it may be a new source"
+    ]
 
 
 def test_displacement_inside_a_wide_first_circle_sounds(virtual_desk):

@@ -323,3 +323,48 @@ def test_invalid_limits_are_refused_in_a_sentence(desk):
         assert response.status_code == 422
         assert expected in response.json()["detail"]
     assert desk.get_json(PATH, all=True) == []
+
+
+@pytest.mark.parametrize(("x_m", "is_counted"), [(145.0, True), (160.0, False)])
+def test_a_source_counts_until_its_whole_circle_is_outside_the_area(
+    virtual_desk, clock, x_m, is_counted
+):
+    virtual_desk.append_record("known_source", limits=CLINIC)
+    virtual_desk.report("a")
+    virtual_desk.report("a", x_m=x_m)
+    outside = virtual_desk.sightings[0]["a"].source
+    clock.time_s += 100
+    virtual_desk.publish(0, outside, build_estimate("b", clock.time_s, x_m=80.0))
+    assert virtual_desk["b"].needs_attention == is_counted
+
+
+@pytest.mark.parametrize("ending", ["rename", "revocation"])
+def test_the_end_of_a_version_that_never_explained_an_alarm_keeps_its_acknowledgement(desk, ending):
+    desk.publish(build_decision(0, 1, build_source("0-1")))
+    desk.post_action(f"{INCIDENT}/acknowledge")
+    limits = build_limits()
+    path = f"{PATH}/{post_limits(desk, limits).json()['id']}"
+    if ending == "rename":
+        post_limits(desk, limits | {"name": "Renamed"}, path).raise_for_status()
+    else:
+        desk.post_action(f"{path}/revoke")
+    incident = desk.get_json(INCIDENT)
+    assert (incident["attention"], incident["violation"]) == ("acknowledged", None)
+
+
+def test_an_exceeded_count_is_previewed_and_is_not_quoted_as_current_after_an_edit(desk):
+    def list_excess(limits):
+        response = desk.http.post(f"{PATH}/preview/excess", json={"limits": limits, **fields})
+        return [item["incident"] for item in response.json()]
+
+    desk.publish(build_decision(0, 1, build_source("0-1"), build_source("0-1.1", x_m=130.0)))
+    limits, fields = build_limits(), {"incident": "0-1"}
+    assert list_excess(limits) == ["0-1", "0-1.1"]
+    assert list_excess(limits | {"source_count": 2}) == list_excess(limits | {"radius_m": 25}) == []
+    path = f"{PATH}/{post_limits(desk, limits, **fields).json()['id']}"
+    assert desk.get_json(INCIDENT)["violation"] == "2 sources where Clinic has 1"
+    desk.post_action(f"{INCIDENT}/acknowledge")
+    post_limits(desk, limits | {"source_count": 2}, path).raise_for_status()
+    incident = desk.get_json(INCIDENT)
+    assert incident["violation"] == "2 sources where Clinic had 1 before its edit"
+    assert incident["attention"] == "acknowledged"

@@ -191,7 +191,6 @@ def test_a_peer_lists_a_lost_threat_before_its_region_is_clear(desk_pair):
         second.restart()
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-active-lost-threat-on-one-desk.md")
 def test_a_resolved_lost_threat_closes_while_its_region_alarms_on_another_source(desk):
     desk.publish(build_decision(0, 1, build_source("0-1")))
     desk.post_action("/api/incidents/0-1/disposition", disposition="threat")
@@ -199,6 +198,21 @@ def test_a_resolved_lost_threat_closes_while_its_region_alarms_on_another_source
     desk.publish(build_decision(0, 2, build_source("0-2", x_m=300.0), epoch=1))
     desk.post_action("/api/incidents/0-1/disposition", disposition="resolved")
     assert desk.get_json("/api/incidents/0-1")["state"] == "closed"
+    desk.restart()
+    assert desk.get_json("/api/incidents/0-1")["state"] == "closed"
+    desk.publish(build_decision(0, 3, build_source("0-3", first_s=3900, last_s=3910), epoch=1))
+    assert desk.get_json("/api/incidents/0-1")["needs_attention"]
+
+
+def test_a_resolved_lost_threat_closes_at_a_peer_that_has_only_a_copy(desk_pair):
+    first, second = desk_pair
+    first.publish(build_decision(0, 1, build_source("0-1")))
+    first.post_action("/api/incidents/0-1/disposition", disposition="threat")
+    first.replace_decisions(build_gap(1))
+    second.publish(build_gap(1))
+    wait_until(lambda: second.get_json("/api/incidents"), 20)
+    second.post_action("/api/incidents/0-1/disposition", disposition="resolved")
+    wait_until(lambda: not any(desk.get_json("/api/incidents") for desk in desk_pair), 20)
 
 
 @pytest.mark.parametrize("is_found_again", [False, True])

@@ -171,3 +171,25 @@ def test_the_upgrade_reopens_no_visit_that_closed_by_itself_after_the_threat(
         state_before_upgrade = virtual_desk["b"].state
     virtual_desk.clock.time_s += 600
     assert (state_before_upgrade, virtual_desk.build_restarted()["b"].state) == ("closed", "closed")
+
+
+@pytest.mark.parametrize("next_region", [0, 1])
+def test_a_threat_that_stands_in_view_beyond_the_lane_leaves_its_trucks_quiet(
+    virtual_desk, clock, next_region
+):
+    """It has the id of an earlier truck, whose signal had ended or had left the region."""
+    desk = virtual_desk
+    desk.append_record("known_source", limits=LANE)
+    desk.report("a", y_m=100.0)
+    desk.drop_all()
+    desk.report("a", region=next_region, y_m=300.0)
+    desk.respond("a", "threat")
+    standing = [desk.sightings[0]["a"].source] * (next_region == 0)
+    clock.time_s += 600
+    desk.publish(0, *standing, build_estimate("b", clock.time_s, y_m=100.0))
+    assert [desk[name].attention for name in "ab"] == ["threat", "explained"]
+    clock.time_s += 100
+    desk.publish(0, *standing)
+    desk.drop_all(next_region, after_s=100)
+    desk.report("c", after_s=600, y_m=100.0)
+    assert (desk["b"].state, "lost threat a" in desk["c"].violation) == ("closed", True)

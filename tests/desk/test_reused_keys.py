@@ -197,15 +197,30 @@ def test_a_desk_that_lost_its_disk_stores_a_repeated_request_once(isolated_pair)
     assert [item["id"] for item in second.get_json(INCIDENT)["records"]] == ["request-0"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-reused-key-undoes-resolution.md"
-)
-def test_a_desk_that_lost_its_disk_undoes_no_resolution_with_a_reused_key(isolated_pair):
+@pytest.mark.parametrize("resolver_index", [0, 1])
+def test_a_desk_that_lost_its_disk_undoes_no_resolution_with_a_reused_key(
+    isolated_pair, resolver_index
+):
+    (first, second), path = isolated_pair.desks, f"{INCIDENT}/disposition"
+    post_with_key(first, path, disposition="threat")
+    isolated_pair.exchange_records()
+    isolated_pair.desks[resolver_index].post_action(path, disposition="resolved")
+    isolated_pair.exchange_records()
+    replace_disk(first)
+    post_with_key(first, f"{INCIDENT}/notes", text="a")
+    isolated_pair.exchange_records()
+    for _ in range(2):
+        assert read_state(first) == read_state(second)
+        assert second.get_json(INCIDENT)["disposition"] == "resolved"
+        second.restart()
+
+
+def test_a_resolution_does_not_replace_a_later_threat_with_the_same_key(isolated_pair):
     (first, second), path = isolated_pair.desks, f"{INCIDENT}/disposition"
     post_with_key(first, path, disposition="threat")
     first.post_action(path, disposition="resolved")
     isolated_pair.exchange_records()
     replace_disk(first)
-    post_with_key(first, f"{INCIDENT}/notes", text="a")
+    post_with_key(first, path, disposition="threat", text="Another one")
     isolated_pair.exchange_records()
-    assert [desk.get_json(INCIDENT)["disposition"] for desk in (first, second)] == ["resolved"] * 2
+    assert [desk.get_json(INCIDENT)["disposition"] for desk in (first, second)] == ["threat"] * 2

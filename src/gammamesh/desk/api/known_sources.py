@@ -25,7 +25,7 @@ from gammamesh.desk.api.support import (
     read_body,
 )
 from gammamesh.desk.incidents.board import Entry
-from gammamesh.desk.incidents.known_sources import KnownSourceRegistry, find_mismatch
+from gammamesh.desk.incidents.known_sources import KnownSourceRegistry, Match, find_mismatch
 from gammamesh.desk.incidents.limits import KnownSourceLimits
 from gammamesh.desk.incidents.records import SYSTEM_OPERATOR, Record
 from gammamesh.desk.incidents.revisions import Revision
@@ -40,7 +40,10 @@ router = APIRouter(prefix="/api/known-sources", tags=["operations"])
 
 
 class Proposal(Struct, kw_only=True, forbid_unknown_fields=True):
+    """`incident` is the one for which they would be registered."""
+
     limits: KnownSourceLimits
+    incident: str | None = None
 
 
 class Registration(IncidentAction, kw_only=True):
@@ -166,17 +169,37 @@ async def register_known_source(author: Operator, request: Request) -> Response:
 @router.post("/preview", **describe_route(list[Incident], Proposal))
 async def preview_known_source(desk: OperatorDesk, request: Request) -> Response:
     """The open incidents that these limits would explain if `covers` named them. Stores nothing."""
-    limits = (await read_body(request, Proposal)).limits
-    check_limits(desk, limits)
-    record = desk.log.build_record("known_source", "", SYSTEM_OPERATOR, None, limits=limits)
-    registry = KnownSourceRegistry([record], [], desk.clock)
+    matches = match_proposal(desk, await read_body(request, Proposal))
+    return build_json_response([incident for incident, match in matches if match.limits])
+
+
+@router.post("/preview/excess", **describe_route(list[Incident], Proposal))
+async def preview_excess(desk: OperatorDesk, request: Request) -> Response:
+    """The open incidents that together exceed `source_count`, so that none would be quiet."""
+    matches = match_proposal(desk, await read_body(request, Proposal))
     incidents = [
         incident
-        for incident, _, evidence, _ in list_open_entries(desk)
-        if incident.disposition != "threat"
-        and registry.match_incident(evidence.sightings, desk.incidents.index, time.time()).limits
+        for incident, match in matches
+        if incident.state == "active" and any(key.endswith(".count") for key in match.violations)
     ]
     return build_json_response(incidents)
+
+
+def match_proposal(desk: Desk, proposal: Proposal) -> list[tuple[Incident, Match]]:
+    """Test the open incidents against the proposed limits. No limits explain a threat."""
+    check_limits(desk, proposal.limits)
+    seen = require_entry(desk, proposal.incident).revision if proposal.incident else None
+    fields = {"limits": proposal.limits, "seen": seen}
+    record = desk.log.build_record("known_source", "", SYSTEM_OPERATOR, None, **fields)
+    registry, index = KnownSourceRegistry([record], [], desk.clock), desk.incidents.index
+    matches = [
+        (incident, registry.match_incident(evidence.sightings, index, time.time()))
+        for incident, _, evidence, _ in list_open_entries(desk)
+    ]
+    return [
+        (incident, match._replace(limits=None) if incident.disposition == "threat" else match)
+        for incident, match in matches
+    ]
 
 
 @router.post("/{known_source_id}", **describe_action(Edit))

@@ -67,6 +67,20 @@ async function postRecord(path, fields, confirmation) {
 const describeIncident = (incident) =>
   `Incident ${incident.incident} (${incident.location_text}; ${formatStrength(incident)})`;
 
+/** Ask before saving `limits` whose area holds more open alarms than they allow. */
+async function confirmExcess(limits, incident) {
+  const alarms = await requestJson("api/known-sources/preview/excess", {
+    body: { limits, incident },
+  });
+  if (alarms.length === 0) return;
+  const lines = [
+    `${limits.name} allows ${formatCount(limits.source_count, "source")} at once, but its area has more, so it would quiet none of these:`,
+    ...alarms.map(describeIncident),
+    'Cancel to make the area smaller, or to raise "Sources at once".',
+  ];
+  await requireConfirmation("Save without quieting them", lines.join("\n"));
+}
+
 /**
  * Ask before `limits` quiet any open alarm but `incidentId`, and those that the `edited` known
  * source explains. Return the field `covers`.
@@ -168,6 +182,7 @@ export const actions = {
     const { limits } = fields;
     if (!id && findIncident(draft.incident))
       Object.assign(fields, { incident: draft.incident, revision: draft.revision });
+    await confirmExcess(limits, fields.incident);
     fields.covers = await confirmCoverage(limits, fields.incident, findKnownSource(id));
     const path = `api/known-sources${id ? `/${encodeURIComponent(id)}` : ""}`;
     const confirmation = `${limits.name} ${id ? "updated" : "registered"}`;

@@ -95,6 +95,9 @@ class AcceptanceRegistry:
         backgrounds = self._list_backgrounds(keys)
         return next((item for item in backgrounds if item.state in ("pending", "accepted")), None)
 
+    def find_revoker(self, keys: Iterable[int]) -> str | None:
+        return next(filter(None, (item.revoked_by for item in self._list_backgrounds(keys))), None)
+
     def is_any_revoking(self, keys: Iterable[int | None]) -> bool:
         return any(item.state == "revoking" for item in self._list_backgrounds(keys))
 

@@ -11,8 +11,9 @@ from gammamesh.desk.incidents.acceptances import AcceptanceRegistry, format_acce
 from gammamesh.desk.incidents.conflicts import find_void_causes, list_incident_conflicts
 from gammamesh.desk.incidents.estimates import compute_distance_m, is_displaced
 from gammamesh.desk.incidents.known_sources import KnownSourceRegistry
-from gammamesh.desk.incidents.records import Record, sort_records
+from gammamesh.desk.incidents.records import SYSTEM_OPERATOR, Record, sort_records
 from gammamesh.desk.incidents.revisions import (
+    REOPENED_TEXT,
     Revision,
     build_revision,
     describe_changes,
@@ -164,8 +165,8 @@ class IncidentBoard:
         records = sort_records(
             record for member in members for record in self._records_by_subject.get(member, ())
         )
-        keys: list[int | None] = [item.acceptance.key for item in records[::-1] if item.acceptance]
-        keys += _list_ending_keys(sightings)
+        accepted_keys = [item.acceptance.key for item in records[::-1] if item.acceptance]
+        keys = [*accepted_keys, *_list_ending_keys(sightings)]
         background = acceptances.find_in_force(keys)
         endings = [] if evidence.is_reopening else _list_endings(sightings)
         is_accepted = any(acceptances.is_logged(key, endings) for key in keys)
@@ -184,7 +185,7 @@ class IncidentBoard:
         subjects = {format_acceptance_id(key) for key in keys if key is not None}
         revocations = (item for key in subjects for item in self._records_by_subject.get(key, ()))
         incident = structs.replace(
-            incident,
+            _name_revoker(incident, acceptances.find_revoker(accepted_keys[:1])),
             related_records=sort_records((*known_sources.list_records(members), *revocations)),
             void_records=find_void_causes(records, assessment.disposition, acceptances),
         )
@@ -272,7 +273,7 @@ class IncidentBoard:
             disposition=disposition,
             disposition_by=assessment.disposition.operator if assessment.disposition else None,
             acceptance=background.id if background else None,
-            can_accept=evidence.is_active
+            can_accept=assessment.state == "active"
             and not all(item.is_past_source for item in sightings)
             and not (disposition == "threat" or revision.is_moving or is_awaiting_region),
             suggested_max_strength_cps=math.ceil(
@@ -296,6 +297,18 @@ def _list_endings(sightings: Sequence[Sighting]) -> list[Sighting]:
 
 def _list_ending_keys(sightings: Sequence[Sighting]) -> list[int | None]:
     return [item.acceptance_key for item in _list_endings(sightings)]
+
+
+def _name_revoker(incident: Incident, revoker: str | None) -> Incident:
+    """Say that an operator's revocation has reopened `incident`, if one has."""
+    if revoker in (None, SYSTEM_OPERATOR):
+        return incident
+    texts = {REOPENED_TEXT: f"{revoker} revoked its acceptance as background"}
+    return structs.replace(
+        incident,
+        changes=[texts.get(text, text) for text in incident.changes],
+        violation=incident.violation and texts.get(incident.violation, incident.violation),
+    )
 
 
 def _find_attention_time(incident: Incident, evidence: Evidence, assessment: Assessment) -> float:
@@ -332,6 +345,8 @@ def _describe_state(
 def _find_violation(
     evidence: Evidence, records: Sequence[Record], assessment: Assessment, revision: Revision
 ) -> str | None:
+    if assessment.state == "closed":
+        return None
     changes = sort_changes(evidence.match.violations.values())
     if not changes and assessment.disposition is None and evidence.match.limits is None:
         changes = evidence.list_uncovered([item for item in records if item.disposition])

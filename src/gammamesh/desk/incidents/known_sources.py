@@ -52,6 +52,11 @@ class Registration(NamedTuple):
     def valid_until(self) -> float:
         return min([self.limits.expires_at, *(item.created_at for item in self.endings)])
 
+    @property
+    def current_limits(self) -> KnownSourceLimits:
+        """The limits of its known source's last version."""
+        return [self.limits, *(item.limits for item in self.endings if item.limits)][-1]
+
 
 class Match(NamedTuple):
     """Either `limits` explain the incident, or `violations` says by key which it exceeded."""
@@ -192,15 +197,19 @@ class KnownSourceRegistry:
                 f"{registration.limits_id}.{name}": change
                 for name, change in (
                     *self._test_hours(registration, opened_at, present_at),
-                    *_test_estimates(registration.limits, estimates),
+                    *_test_estimates(registration, estimates),
                     *_test_count(registration, sightings, index),
                     *self._test_threats(registration, sightings, index),
                 )
             }
+            is_included = self._is_included(registration, sightings)
             if ended_at <= present_at or _has_outlasted(registration, sightings):
-                change = self._build_ending(registration, ended_at)
-                found = {f"{registration.record.id}.period": change} | found
-            if not found and self._is_included(registration, sightings):
+                # An edit changes nothing for an incident that its predecessor no longer explained.
+                has_exceeded = any(item.received_at < ended_at for item in found.values())
+                if is_included and not (has_exceeded and self._is_edited(registration)):
+                    change = self._build_ending(registration, ended_at)
+                    found = {f"{registration.record.id}.period": change} | found
+            elif not found and is_included:
                 return Match(registration.limits, {})
             if found:
                 violations[registration.known_source_id] = found
@@ -232,10 +241,15 @@ class KnownSourceRegistry:
             for item in sightings
         )
 
+    def _is_edited(self, registration: Registration) -> bool:
+        """Return whether it has ended through an edit that still stands."""
+        known = self.known_sources[registration.known_source_id]
+        return known.revoked_by is None and known.valid_until > registration.valid_until
+
     def _build_ending(self, registration: Registration, ended_at: float) -> Change:
-        name, known = registration.limits.name, self.known_sources[registration.known_source_id]
+        name = registration.limits.name
         text = f"The registration of {name} has ended"
-        if known.revoked_by is None and known.valid_until > registration.valid_until:
+        if self._is_edited(registration):
             text = f"An edit of {name} does not cover this incident"
         return Change(self._clock.convert_unix_time(ended_at), ended_at, text)
 
@@ -268,7 +282,7 @@ class KnownSourceRegistry:
                 continue
             members = index.list_members(threat.subject)
             others = index.list_sightings(threat.subject) if ids.isdisjoint(members) else []
-            if any(_may_succeed(first, item) for item in others) and any(
+            if any(_may_succeed(first, source) for source in _split_sources(others)) and any(
                 any(_test_area(limits, item.estimates)) for item in others
             ):
                 text = f"It may be the lost threat {members[0]}, and not {limits.name}"
@@ -310,14 +324,26 @@ def _get_arrival_s(sighting: Sighting) -> float:
     return min(opening.start_s, opening.first.time_s, sighting.first_s + MAX_ALARM_DELAY_S)
 
 
-def _may_succeed(sighting: Sighting, other: Sighting) -> bool:
-    """Return whether `sighting` arrived after a departure of `other`, which is logged late."""
-    return any(
-        max(item.start_s, item.end_s - MOTION_TIMEOUT_S) <= _get_arrival_s(sighting)
-        or (sighting.region == other.region and item.end_sequence <= sighting.opening.sequence)
-        for item in other.presences
-        if item.end_sequence is not None
-    )
+def _may_succeed(sighting: Sighting, source: Sequence[Sighting]) -> bool:
+    """Return whether `sighting` arrived while `source` had departed, which is logged late.
+
+    It has not if it returned, or went on in another region, before that arrival.
+    """
+    arrival_s, opening_sequence = _get_arrival_s(sighting), sighting.opening.sequence
+    departures = []
+    for other in source:
+        is_same_log = other.region == sighting.region
+        for item in other.presences:
+            has_departed = item.end_sequence is not None and (
+                max(item.start_s, item.end_s - MOTION_TIMEOUT_S) <= arrival_s
+                or (is_same_log and item.end_sequence <= opening_sequence)
+            )
+            is_earlier = item.start_s <= arrival_s and not (
+                is_same_log and item.first.sequence > opening_sequence
+            )
+            if has_departed or is_earlier:
+                departures.append(has_departed)
+    return bool(departures) and all(departures)
 
 
 def _precedes(sighting: Sighting, record: Record) -> bool | None:
@@ -402,15 +428,17 @@ def _test_area(limits: KnownSourceLimits, estimates: Sequence[Estimate]) -> list
 
 
 def _test_estimates(
-    limits: KnownSourceLimits, estimates: Sequence[Estimate]
+    registration: Registration, estimates: Sequence[Estimate]
 ) -> Iterator[tuple[str, Change]]:
-    max_cps = limits.max_strength_cps
+    limits, max_cps = registration.limits, registration.limits.max_strength_cps
+    strength_text = f"Above the {max_cps:g} cps registered for {limits.name}"
+    strength_text += " before its edit" * (registration.current_limits.max_strength_cps != max_cps)
     is_inside = _test_area(limits, estimates)
     outside = [item for item, inside in zip(estimates, is_inside, strict=True) if not inside]
     too_strong = [item for item in estimates if item.saturated or item.strength_cps > max_cps]
     for name, offending, text in (
         ("area", outside, f"Seen outside the area registered for {limits.name}"),
-        ("strength", too_strong, f"Above the {max_cps:g} cps registered for {limits.name}"),
+        ("strength", too_strong, strength_text),
     ):
         if offending:
             first = min(offending, key=lambda item: item.time_s)
@@ -436,6 +464,23 @@ def _find_departure_s(registration: Registration, sightings: Sequence[Sighting])
         return end_s
     times_s = registration.revocation_times_s
     return max(end_s, *(times_s.get(format_acceptance_id(key), math.inf) for key in keys))
+
+
+def _find_exit_s(limits: KnownSourceLimits, sightings: Sequence[Sighting]) -> float:
+    """Return since when a source has been outside the area with its whole 95% circle, or infinity.
+
+    A sighting that has ended inside it does not count if another has outlasted it.
+    """
+    last_end_s, exits_s = _get_interval_s(sightings)[1], []
+    for sighting in sightings:
+        distances_m = limits.measure_distances_m([(i.x_m, i.y_m) for i in sighting.estimates])
+        exit_s = sighting.end_s if sighting.end_s < last_end_s else math.inf
+        for item, distance_m in zip(sighting.estimates[::-1], distances_m[::-1], strict=True):
+            if distance_m <= item.radius_m:
+                break
+            exit_s = item.time_s
+        exits_s.append(exit_s)
+    return max(exits_s)
 
 
 def _list_counted_intervals(
@@ -502,24 +547,35 @@ def _test_count(
 ) -> Iterator[tuple[str, Change]]:
     """Count the incidents in the area at each arrival, then with each further rise as one more."""
     limits = registration.limits
-    start_s, end_s = _get_interval_s(sightings)
+    start_s = _get_interval_s(sightings)[0]
+    end_s = min(_get_interval_s(sightings)[1], _find_exit_s(limits, sightings))
     if registration.seen is not None and _was_seen(registration, sightings):
         start_s = max(start_s, registration.seen.estimate.time_s)
     visits, rises, onsets_s = [], dict[Estimate, float](), []
     incident_ids = index.list_nearby_in_time(start_s, end_s) | index.list_accepted_ids()
+    concurrent_keys = {key for item in sightings for key in item.concurrent_keys}
+    incident_ids |= {index.list_members(key.rpartition("@")[0])[0] for key in concurrent_keys}
     incidents = map(index.list_sightings, incident_ids)
     for other in (part for item in incidents for part in _split_sources(item)):
         stays = list(_list_counted_intervals(registration, other))
+        if any(item.key in concurrent_keys for item in other):
+            stays = [(start_s, end_s)]
         if stays := [item for item in stays if item[0] < end_s and start_s < item[1]]:
             estimates = _list_tested_estimates(registration, other)
             if any(_test_area(limits, estimates)):
                 received_at = min(item.opening.received_at for item in other)
-                visits += [(max(first, start_s), last, received_at) for first, last in stays]
-                rises |= _list_rises(registration, other)
+                exit_s = _find_exit_s(limits, other)
+                visits += [(max(a, start_s), min(b, exit_s), received_at) for a, b in stays]
+                rises |= {
+                    rise: min(last_s, exit_s)
+                    for rise, last_s in _list_rises(registration, other).items()
+                }
                 onsets_s.append(min(item.first_s for item in other))
     if excess := _find_excess(visits, limits.source_count):
         count, time_s, received_at = excess
         text = f"{count} sources where {limits.name} has {limits.source_count}"
+        if registration.current_limits.source_count != limits.source_count:
+            text = f"{count} sources where {limits.name} had {limits.source_count} before its edit"
         yield "count", Change(time_s, received_at, text)
         return
     for rise, last_s in rises.items():

@@ -55,8 +55,12 @@ class KnownSourceLimits(Struct, frozen=True, kw_only=True, forbid_unknown_fields
 
     def test_positions(self, positions_m: list[tuple[float, float]]) -> list[bool]:
         """Return whether each position is inside the area."""
+        return [distance_m == 0 for distance_m in self.measure_distances_m(positions_m)]
+
+    def measure_distances_m(self, positions_m: list[tuple[float, float]]) -> list[float]:
+        """Return how far each position is outside the area."""
         distances_m = shapely.distance(_build_geometry(self), shapely.points(positions_m))
-        return [distance_m <= self.radius_m for distance_m in distances_m.tolist()]
+        return [max(0.0, distance_m - self.radius_m) for distance_m in distances_m.tolist()]
 
 
 @functools.lru_cache(1024)

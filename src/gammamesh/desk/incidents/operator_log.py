@@ -17,7 +17,12 @@ from gammamesh.desk.incidents.records import (
     RecordKind,
     sort_records,
 )
-from gammamesh.desk.incidents.reused_keys import find_reused_keys, qualify_id, qualify_record
+from gammamesh.desk.incidents.reused_keys import (
+    add_origins,
+    find_reused_keys,
+    qualify_id,
+    qualify_record,
+)
 from gammamesh.desk.mirror.store import DeskStore
 from gammamesh.runtime.logs import log_event
 
@@ -32,6 +37,7 @@ DESK_FIELDS = (
     "supersedes",
     "login",
     "covers",
+    "origins",
 )
 
 
@@ -83,7 +89,7 @@ class OperatorLog:
     def build_record(
         self, kind: RecordKind, subject: str, operator: str, record_id: str | None, **fields: Any
     ) -> Record:
-        return Record(
+        record = Record(
             id=record_id or uuid.uuid4().hex,
             kind=kind,
             subject=subject,
@@ -92,6 +98,7 @@ class OperatorLog:
             desk=self.desk_index,
             **fields,
         )
+        return add_origins(record, self.by_id)
 
     def find_record(self, subject: str, kind: RecordKind) -> Record | None:
         """Return the oldest record of `kind` about `subject`."""

@@ -37,6 +37,7 @@ Role = Literal["viewer", "operator", "admin"]
 """Each role may do all that the earlier ones may."""
 
 SYSTEM_OPERATOR = "system"
+CONFLICT_PREFIX = "conflict."
 
 
 class LoginGrant(Struct, frozen=True, kw_only=True):
@@ -58,6 +59,8 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
     A `repeat` has a request's digest as its `text`, and the id of its answer as its `subject`.
     `sighting` is one whose decisions a resume has lost, for the desks that never received them.
     A `late_all_clear` `covers` an incident whose all-clear may have followed a peer's later notice.
+    `origins` has the `desk` and `created_at` of each operator's record that this one refers to,
+    which identify it even if its id is reused.
     Only records of release 0.1.0 have `while_quiet` and `peak_strength_cps`, from which
     `migration.py` derives their `seen`.
     """
@@ -81,13 +84,14 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
     regions: tuple[int, ...] = ()
     grant: LoginGrant | None = None
     sighting: Sighting | None = None
+    origins: dict[str, tuple[int, float]] = {}
     while_quiet: bool = False
     peak_strength_cps: float | None = None
 
 
 def format_conflict_id(record_id: str) -> str:
     """Return the subject of the acknowledgements of the overruled record's conflict."""
-    return f"conflict.{record_id}"
+    return CONFLICT_PREFIX + record_id
 
 
 def sort_records(records: Iterable[Record]) -> list[Record]:

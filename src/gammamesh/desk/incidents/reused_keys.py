@@ -1,11 +1,12 @@
 """Separates the records of different requests that cut-off desks stored under one key.
 
 A record's id is its request's Idempotency-Key. Once a key is known to be reused, "<key>.desk-<n>"
-replaces it in every record that desk n made, as an id and as a reference: until then, that desk
-held only its own record under the key. The result does not depend on the order of arrival.
+replaces it in each record that desk n made. A desk that lost its disk can store a key twice.
+"<key>.desk-<n>" is then a reused key too, and each of its records appends its own time.
 
-A desk that lost its disk can store a key twice. "<key>.desk-<n>" is then a reused key too, and each
-of its records appends its own time. A reference names none of them, like that of a third desk.
+A reference is renamed with its target, whose desk and time are in the record's `origins`. Records
+of 0.4.0 and earlier have none, so their references get their own desk, and may then name no record.
+The result does not depend on the order of arrival.
 """
 
 from collections.abc import Iterable, Mapping, Sequence, Set
@@ -13,9 +14,9 @@ from collections.abc import Iterable, Mapping, Sequence, Set
 from msgspec import structs
 
 from gammamesh.desk.incidents.records import (
+    CONFLICT_PREFIX,
     SYSTEM_OPERATOR,
     Record,
-    format_conflict_id,
 )
 
 DESK_SEPARATOR = ".desk-"
@@ -51,37 +52,60 @@ def qualify_id(record_id: str, desk_index: int, reused_keys: Set[str]) -> str:
 
 
 def qualify_record(record: Record, reused_keys: Set[str]) -> Record:
-    """Return `record` with its desk appended to each of `reused_keys` that it names."""
+    """Return `record` with a unique id in place of each of `reused_keys` that it names."""
     if not reused_keys:
         return record
 
-    def qualify_ids(ids: Iterable[str]) -> tuple[str, ...]:
-        return tuple(qualify_id(item, record.desk, reused_keys) for item in ids)
+    def qualify_reference(record_id: str) -> str:
+        if origin := record.origins.get(record_id):
+            return _build_unique_id(record_id, *origin, reused_keys)
+        return qualify_id(record_id, record.desk, reused_keys)
 
-    seen, subjects = record.seen, {*reused_keys, *map(format_conflict_id, reused_keys)}
-    if (record_id := qualify_id(record.id, record.desk, reused_keys)) in reused_keys:
-        record_id += f".{record.created_at * 1e6:.0f}"
+    def qualify_references(ids: Iterable[str]) -> tuple[str, ...]:
+        return tuple(map(qualify_reference, ids))
+
+    target_id = record.subject.removeprefix(CONFLICT_PREFIX)
     return structs.replace(
         record,
-        id=record_id,
-        subject=qualify_id(record.subject, record.desk, subjects),
-        supersedes=qualify_ids(record.supersedes),
-        overruled_by=record.overruled_by and qualify_ids([record.overruled_by])[0],
-        seen=seen
+        id=_build_unique_id(record.id, record.desk, record.created_at, reused_keys),
+        subject=record.subject.removesuffix(target_id) + qualify_reference(target_id),
+        supersedes=qualify_references(record.supersedes),
+        overruled_by=record.overruled_by and qualify_reference(record.overruled_by),
+        seen=record.seen
         and structs.replace(
-            seen,
-            dispositions=qualify_ids(seen.dispositions),
-            known_sources=qualify_ids(seen.known_sources),
+            record.seen,
+            dispositions=qualify_references(record.seen.dispositions),
+            known_sources=qualify_references(record.seen.known_sources),
         ),
+        origins={qualify_reference(key): origin for key, origin in record.origins.items()},
     )
+
+
+def _build_unique_id(key: str, desk_index: int, created_at: float, reused_keys: Set[str]) -> str:
+    record_id = qualify_id(key, desk_index, reused_keys)
+    return f"{record_id}.{created_at * 1e6:.0f}" if record_id in reused_keys else record_id
+
+
+def add_origins(record: Record, stored: Mapping[str, Record]) -> Record:
+    """Return the new `record` with the `origins` of the `stored` records that it refers to."""
+    ids = [record.subject.removeprefix(CONFLICT_PREFIX), *record.supersedes, record.overruled_by]
+    if record.seen is not None:
+        ids += [*record.seen.dispositions, *record.seen.known_sources]
+    origins = {
+        target.id: (target.desk, target.created_at)
+        for target in (stored[key] for key in ids if key is not None and key in stored)
+        if target.operator != SYSTEM_OPERATOR
+    }
+    return structs.replace(record, origins=origins)
 
 
 def spread_references(
     records: Iterable[Record], versions: Sequence[Record], stored: Mapping[str, Record]
 ) -> list[Record]:
-    """Apply each of `records` that a third desk made about a reused key to all its registrations.
+    """Apply each of `records` whose subject is an ambiguous reused key to all its registrations.
 
-    Nothing shows which one that desk held. `versions` are all records of known sources.
+    Without `origins`, nothing shows which one was meant.
+    `versions` are all records of known sources.
     """
     results = []
     for record in records:

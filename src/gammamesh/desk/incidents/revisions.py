@@ -27,6 +27,8 @@ REGION_HANDOVER_S = 5.0
 """A moving source may reach its next region's log this long after it left the last one's."""
 FURTHER_SOURCE_TEXT = "The counts have risen again, which may be a further source"
 
+REOPENED_TEXT = "Its acceptance as background no longer applies"
+
 
 class Revision(Struct, frozen=True, kw_only=True):
     """`sequences` maps each sighting's key to its newest decision. `estimate` is the one shown.
@@ -60,6 +62,7 @@ class Change(NamedTuple):
     """Evidence beyond a revision, with its site time and its Unix time of arrival.
 
     A rise or a displacement names its `kind`, and the estimate `before` it.
+    `follows_fall`: the strength had fallen to `before` since the revision.
     """
 
     time_s: float
@@ -67,6 +70,7 @@ class Change(NamedTuple):
     text: str
     kind: Literal["rise", "displacement"] | None = None
     before: Estimate | None = None
+    follows_fall: bool = False
 
 
 def build_revision(
@@ -146,7 +150,9 @@ def describe_changes(changes: Sequence[Change], shown: Estimate) -> list[str]:
         if before is None:
             texts[change.text] = change.text
         elif change.kind == "rise":
-            current = _build_rise(before, shown) if is_stronger(before, shown, False) else change
+            current = change
+            if is_stronger(before, shown, False):
+                current = _build_rise(before, shown, change.follows_fall)
             texts.setdefault("rise", current.text)
         elif is_displaced(before, shown):
             texts.setdefault("displacement", _build_displacement(before, shown).text)
@@ -156,12 +162,15 @@ def describe_changes(changes: Sequence[Change], shown: Estimate) -> list[str]:
     return list(texts.values())
 
 
-def _build_rise(before: Estimate, after: Estimate) -> Change:
+def _build_rise(before: Estimate, after: Estimate, follows_fall: bool) -> Change:
     old, new = format_strength(before.strength_cps), format_strength(after.strength_cps)
-    text = f"The strength rose from {old} to {'at least ' * after.saturated}{new} cps"
+    new_text = f"{'at least ' * after.saturated}{new} cps"
+    text = f"The strength rose from {old} to {new_text}"
+    if follows_fall:
+        text = f"The strength fell to {old} and came back to {new_text}, so it may be a new source"
     if not after.saturated and (old == new or after.strength_cps < before.strength_cps):
         text = FURTHER_SOURCE_TEXT
-    return Change(after.time_s, after.received_at, text, "rise", before)
+    return Change(after.time_s, after.received_at, text, "rise", before, follows_fall)
 
 
 def _build_displacement(before: Estimate, after: Estimate) -> Change:
@@ -206,7 +215,8 @@ def _list_returns(
                 linked.append((successor, other))
     for presence in presences:
         if any(presence is other for _, other in unlinked):
-            yield _build_change(presence.first, "The signal has returned")
+            text = REOPENED_TEXT if presence.follows_acceptance else "The signal has returned"
+            yield _build_change(presence.first, text)
 
 
 def _list_strength_rises(revision: Revision, estimates: Iterable[Estimate]) -> Iterator[Change]:
@@ -215,7 +225,7 @@ def _list_strength_rises(revision: Revision, estimates: Iterable[Estimate]) -> I
     for item in estimates:
         for before in (seen,) if revision.is_moving else (seen, weakest):
             if is_stronger(before, item, revision.is_moving):
-                yield _build_rise(before, item)
+                yield _build_rise(before, item, before.strength_high_cps < seen.strength_low_cps)
         weakest = min(weakest, item, key=lambda estimate: estimate.strength_high_cps)
 
 

@@ -6,7 +6,7 @@ different orders still reach the same sightings.
 
 import itertools
 import math
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from msgspec import Struct, field, structs
 
@@ -86,7 +86,10 @@ class Sighting(Struct, frozen=True, kw_only=True):
     `epoch` is that of the newest decision that listed it, and `epoch_sequence` is the first such
     decision of that epoch: from there on, an earlier epoch may have used the same sequences.
     `gaps` are the longest evidence gaps since it opened. `time_correction_s` is that of decision
-    `last_sequence`. `present_s` is a time before its opening's date at which it was already listed.
+    `last_sequence`. `concurrent_keys` are of other regions' sightings that were listed at the same
+    time, although their dates say otherwise. Release 0.4.0 stored `present_s` instead, a time
+    before the opening's date at which it was already listed.
+    `is_lost`: a resume has lost its decisions, and no later one has listed or excluded it.
     """
 
     region: int
@@ -106,6 +109,8 @@ class Sighting(Struct, frozen=True, kw_only=True):
     gaps: tuple[Gap, ...] = ()
     time_correction_s: int = 0
     present_s: int | None = None
+    concurrent_keys: tuple[str, ...] = ()
+    is_lost: bool = False
 
     @property
     def key(self) -> str:
@@ -224,20 +229,27 @@ def update_sightings(sightings: Mapping[str, Sighting], receipt: Receipt) -> Ite
         )
 
 
-def backdate_sightings(sightings: Iterable[Sighting], receipt: Receipt) -> list[Sighting]:
-    """Set `present_s` in other regions' active `sightings` that are dated after `receipt`.
+def link_concurrent_sightings(
+    changed: Sequence[Sighting], listed: Iterable[Sighting], decision: Decision
+) -> list[Sighting]:
+    """Return the sightings whose `concurrent_keys` grow through the new `decision`.
 
-    If this desk's clock agrees with its decision, their regions' clocks were ahead.
+    It has just `changed` those sightings. Any of the `listed` ones that opened well after its date
+    is therefore dated by a clock that is ahead of its region's.
     """
-    decision = receipt.decision
-    if receipt.delay_s > MAX_RECEIPT_DELAY_S:
-        return []
-    return [
-        structs.replace(item, present_s=decision.time_s)
-        for item in sightings
+    min_start_s = decision.time_s + 2 * MAX_RECEIPT_DELAY_S
+    ahead = [
+        item
+        for item in listed
         if item.is_active
         and item.region != decision.region
-        and (item.present_s or item.presences[0].start_s) > receipt.received_s + MAX_RECEIPT_DELAY_S
+        and item.presences[0].start_s > min_start_s
+    ]
+    return [
+        structs.replace(item, concurrent_keys=tuple(sorted({*item.concurrent_keys, *keys})))
+        for items, others in ((changed, ahead), (ahead, changed))
+        for item in items
+        if (keys := {other.key for other in others}.difference(item.concurrent_keys))
     ]
 
 
@@ -260,7 +272,7 @@ def _undo_lost_acceptance(sighting: Sighting, decision: Decision) -> Sighting:
 
 
 def _end_sighting(sighting: Sighting, receipt: Receipt) -> Iterator[Sighting]:
-    """Yield the ended `sighting`, unless the log has lost its incident and not yet decided anew."""
+    """Yield the ended `sighting`. If the log has lost it and not decided anew, only mark that."""
     decision, source, acceptance_key = receipt.decision, sighting.source, None
     if ended := next((item for item in decision.ended if item.incident == source.incident), None):
         acceptance_key = ended.acceptance_key
@@ -269,6 +281,8 @@ def _end_sighting(sighting: Sighting, receipt: Receipt) -> Iterator[Sighting]:
     elif successor := _find_successor(sighting, receipt):
         source = structs.replace(source, merged_into=source.merged_into or successor.incident)
     elif decision.verdict is not Verdict.CLEAR and not (source.is_moving and decision.sources):
+        if not sighting.is_lost:
+            yield structs.replace(sighting, is_lost=True)
         return
     presence = structs.replace(
         sighting.presences[-1], end_s=decision.time_s, end_sequence=decision.sequence
@@ -280,6 +294,7 @@ def _end_sighting(sighting: Sighting, receipt: Receipt) -> Iterator[Sighting]:
         presences=(*sighting.presences[:-1], presence),
         acceptance_key=acceptance_key,
         unseen_s=ended.unseen_s if ended else 0,
+        is_lost=False,
     )
 
 
@@ -333,7 +348,7 @@ def _extend_sighting(previous: Sighting | None, source: Source, receipt: Receipt
         return sighting
     source = structs.replace(source, merged_into=source.merged_into or previous.source.merged_into)
     if previous.is_active and source == previous.source:
-        return structs.replace(previous, last_sequence=decision.sequence)
+        return structs.replace(previous, last_sequence=decision.sequence, is_lost=False)
     estimates = (*previous.estimates, estimate)
     if len(estimates) > MAX_ESTIMATE_COUNT:
         estimates = remove_least_detour(estimates)
@@ -342,6 +357,7 @@ def _extend_sighting(previous: Sighting | None, source: Source, receipt: Receipt
         source=source,
         first_s=min(previous.first_s, source.onset_s),
         present_s=previous.present_s,
+        concurrent_keys=previous.concurrent_keys,
         peak_strength_cps=max(previous.peak_strength_cps, source.strength_cps),
         estimates=estimates,
     )

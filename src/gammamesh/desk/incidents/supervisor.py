@@ -6,6 +6,8 @@ import time
 from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple
 
+from msgspec import structs
+
 from gammamesh.desk.change_signal import ChangeSignal
 from gammamesh.desk.incidents.acceptances import AcceptanceRegistry
 from gammamesh.desk.incidents.board import Entry, IncidentBoard
@@ -147,7 +149,8 @@ class IncidentSupervisor:
         for item in filter(None, (record.sighting for record in records)):
             is_new = not index.has_sighting(item.source.incident, item.region)
             if item.region < region_count and (is_new or item.key in self.active_copies):
-                copy = self.active_copies[item.key] = replace_open_end(item, math.inf)
+                copy = structs.replace(replace_open_end(item, math.inf), is_lost=item.is_active)
+                self.active_copies[item.key] = copy
                 self._board.add_sightings([copy])
                 if not copy.is_active:
                     del self.active_copies[item.key]

@@ -91,6 +91,11 @@ class Evidence(NamedTuple):
     def is_active(self) -> bool:
         return self.is_reopening or any(item.is_active for item in self.sightings)
 
+    @property
+    def is_listed(self) -> bool:
+        """Whether it is active in a region's log, and not only in decisions that a resume lost."""
+        return self.is_reopening or any(s.is_active and not s.is_lost for s in self.sightings)
+
     def list_uncovered(self, records: Sequence[Record]) -> list[Change]:
         return self.list_unseen([record.seen for record in records if record.seen is not None])
 
@@ -123,7 +128,8 @@ def assess_incident(evidence: Evidence, records: Sequence[Record], is_accepted: 
     is_accepted = is_accepted and (evidence.is_covered(acceptances) or not acceptances)
     response = _select_response(evidence, records, dispositions, is_accepted)
     row = TRANSITIONS[response]
-    state, attention = row.present if evidence.is_active else row.gone
+    is_present = evidence.is_listed if response is Response.CLEARED else evidence.is_active
+    state, attention = row.present if is_present else row.gone
     disposition = find_most_severe(dispositions)
     if disposition and disposition.disposition != "threat" and response is not Response.CLEARED:
         disposition = None

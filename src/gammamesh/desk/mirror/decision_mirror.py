@@ -19,9 +19,10 @@ import msgspec
 from gammamesh.desk.change_signal import ChangeSignal
 from gammamesh.desk.geography import Geography
 from gammamesh.desk.incidents.sightings import (
+    MAX_RECEIPT_DELAY_S,
     Receipt,
     Sighting,
-    backdate_sightings,
+    link_concurrent_sightings,
     update_sightings,
 )
 from gammamesh.desk.link.reconciler import Replacement
@@ -75,6 +76,7 @@ class Mirror:
         self._lost_ids: set[tuple[int, str]] = set()
         self._searched_sequences: dict[tuple[str, int], int] = {}
         self._pending_lost: list[Receipt] = []
+        self._new_keys: set[tuple[int, int]] = set()
         self._pending_witnesses: dict[int, LogPosition] = {}
         self._has_receipts = asyncio.Event()
         self._stored_reads = asyncio.Semaphore(MAX_STORED_READ_COUNT)
@@ -84,7 +86,9 @@ class Mirror:
             store.initial.latest_receipts, store.initial.lost_receipts, store.initial.sightings
         )
 
-    def handle_decision(self, decision: Decision, now: float) -> None:
+    def handle_decision(self, decision: Decision, now: float, is_new: bool = False) -> None:
+        if is_new:
+            self._new_keys.add((decision.region, decision.sequence))
         received_at, received_s = time.time(), round(self._clock.read_site_time(), 3)
         decided_at = min(received_at, self._clock.convert_site_time(decision.time_s + 1))
         receipt = Receipt(decision, received_s, received_at, decided_at)
@@ -125,16 +129,18 @@ class Mirror:
         receipts, witnesses = list(self._pending_receipts), dict(self._pending_witnesses)
         if not receipts and not witnesses:
             return
+        new_keys, self._new_keys = self._new_keys, set()
         changes: dict[int, dict[str, Sighting]] = {}
         for receipt in map(self._restore_arrival_time, receipts):
             region = receipt.decision.region
             changed = changes.setdefault(region, {})
-            for sighting in update_sightings(self._sightings[region] | changed, receipt):
-                changed[sighting.source.incident] = sighting
-        alarms = [receipt for receipt in receipts if receipt.decision.sources]
-        if timeliest := min(alarms, key=lambda item: item.delay_s, default=None):
-            for sighting in backdate_sightings(self._iterate_listed_sightings(changes), timeliest):
-                changes.setdefault(sighting.region, {})[sighting.source.incident] = sighting
+            updated = list(update_sightings(self._sightings[region] | changed, receipt))
+            changed.update((item.source.incident, item) for item in updated)
+            is_new = (region, receipt.decision.sequence) in new_keys
+            if updated and (is_new or receipt.delay_s <= MAX_RECEIPT_DELAY_S):
+                listed = self._iterate_listed_sightings(changes)
+                for item in link_concurrent_sightings(updated, listed, receipt.decision):
+                    changes.setdefault(item.region, {})[item.source.incident] = item
         sightings = [sighting for changed in changes.values() for sighting in changed.values()]
         lost = list(self._pending_lost)
         acceptances = _list_acceptance_changes(receipts, lost)
