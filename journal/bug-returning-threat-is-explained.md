@@ -13,9 +13,9 @@
   - A second resolution reopened each visit since the first, because it supersedes every earlier threat. Only a threat's direct successors count now.
   - If the threat's desk had its clock ahead, an escalated visit closed on leaving. It is now exempt only if the threat's `sequences` include its end.
   - The upgrade reopened a visit that an operator had closed after the threat. That disposition now holds.
-- **Not changed:** The upgrade reopens a visit that closed by itself after a threat that is still unresolved. Nobody has answered it, and it may be
-  that source. No record dates the upgrade, so exempting it would also exempt later visits. It is intended, so it has no expected failure.
-  The changelog's upgrade steps say to resolve such threats first.
-- **Tried:** Exempting an ended visit that release 2287582 had stored, which has no `decided_at`. On a cluster it stayed closed at the upgrade.
-  Then one desk refilled its database and escalated it, while the other kept it closed. Not kept: the desks must agree.
-- **Test:** `tests/desk/test_returning_threat.py`. Its `test_the_upgrade_reopens_no_visit_that_closed_by_itself_after_the_threat` is expected to fail.
+- **The upgrade** to 0.4.0 reopened each visit that had closed by itself after a threat that was still unresolved.
+  - Tried: exempting an ended visit that release 2287582 had stored, which has no `decided_at`. On a cluster it stayed closed at the upgrade.
+    Then one desk refilled its database and escalated it, while the other kept it closed. Not kept: the desks must agree.
+  - Kept: the first upgraded desk lists those visits in an `upgrade` record, which its peer copies. A visit that 0.4.0 has already announced as an
+    alarm is left out. Only the earliest such record counts, because a desk that is upgraded later has closed visits that the first one has sounded.
+- **Test:** `tests/desk/test_returning_threat.py`.

@@ -1,5 +1,6 @@
 """A known source does not explain what may be a lost threat under a new id."""
 
+import contextlib
 import time
 
 import pytest
@@ -157,20 +158,56 @@ def test_the_upgrade_reopens_no_visit_that_an_operator_closed_after_the_threat(v
     assert virtual_desk["c"].needs_attention
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-returning-threat-is-explained.md"
-)
-def test_the_upgrade_reopens_no_visit_that_closed_by_itself_after_the_threat(
-    virtual_desk, monkeypatch
-):
-    with monkeypatch.context() as patch:  # Release 2287582 did not test visits against threats.
+@contextlib.contextmanager
+def use_release_2287582():
+    """It did not test visits against threats."""
+    with pytest.MonkeyPatch.context() as patch:
         patch.setattr(KnownSourceRegistry, "_test_threats", lambda *_: ())
+        yield
+
+
+def pass_visit(desk, name):
+    desk.report(name, after_s=600)
+    desk.drop_all()
+    return desk[name].state
+
+
+def test_the_upgrade_reopens_no_visit_that_closed_by_itself_after_the_threat(virtual_desk, clock):
+    with use_release_2287582():
         lose_threat(virtual_desk)
-        virtual_desk.report("b", after_s=600)
-        virtual_desk.drop_all()
-        state_before_upgrade = virtual_desk["b"].state
-    virtual_desk.clock.time_s += 600
-    assert (state_before_upgrade, virtual_desk.build_restarted()["b"].state) == ("closed", "closed")
+        assert pass_visit(virtual_desk, "b") == "closed"
+    clock.time_s += 600
+    upgraded = virtual_desk.build_restarted()
+    assert list(upgraded.board.open_incidents) == ["a"]
+    assert upgraded["b"].state == "closed"
+    assert upgraded.outbox.notices == virtual_desk.outbox.notices
+    assert pass_visit(upgraded, "c") == "signal_lost"
+    refilled = VirtualDesk(clock, 1, sightings=upgraded.sightings[0].values())
+    refilled.copy_records(upgraded)
+    for desk in refilled, upgraded.build_restarted():
+        assert [desk[name].needs_attention for name in "bc"] == [False, True]
+        assert len(desk.log.by_kind["upgrade"]) == 1
+    upgraded.report("b", after_s=600)
+    assert upgraded["b"].needs_attention
+
+
+def test_the_upgrade_closes_no_visit_that_release_0_4_0_has_sounded(virtual_desk):
+    lose_threat(virtual_desk)
+    assert pass_visit(virtual_desk, "b") == "signal_lost"
+    assert virtual_desk.build_restarted()["b"].needs_attention
+
+
+def test_the_second_desks_upgrade_closes_no_visit_that_the_first_has_sounded(virtual_desk, clock):
+    with use_release_2287582():
+        lose_threat(virtual_desk)
+    first = virtual_desk.build_restarted()
+    first.update()
+    with use_release_2287582():
+        assert pass_visit(virtual_desk, "b") == "closed"
+    second = virtual_desk.build_restarted()
+    second.update()
+    second.copy_records(first)
+    assert second["b"].needs_attention
 
 
 @pytest.mark.parametrize("next_region", [0, 1])

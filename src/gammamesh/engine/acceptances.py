@@ -16,9 +16,7 @@ from gammamesh.engine.lifecycle import Event, Incident, State, apply_event, get_
 from gammamesh.engine.state import EngineState
 from gammamesh.engine.track import Track, TrackState
 from gammamesh.model.decision import Acceptance
-
-LIMIT_RATIO = 1.3
-"""[spec] The usual `max_strength_cps` of an acceptance, over the strength that its author saw."""
+from gammamesh.model.tolerances import compute_max_accepted_cps
 
 
 def find_acceptance(state: EngineState, incident: Incident) -> Acceptance | None:
@@ -113,7 +111,7 @@ def restore_estimates(
         )
         if incident and track and 0 < distance_m < item.radius_m + geometry.spacing_m:
             incident.acceptance_key = key
-            strength_cps = item.max_strength_cps / LIMIT_RATIO
+            strength_cps = compute_max_accepted_cps(item.max_strength_cps)
             assume_estimate(
                 track,
                 track.estimate._replace(

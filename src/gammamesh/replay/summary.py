@@ -1,6 +1,5 @@
 """Accumulates a replay's decisions and health. Memory grows only with what happens in it."""
 
-import math
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -13,12 +12,12 @@ import numpy as np
 from gammamesh.model.decision import RISE_TOLERANCE_S, Decision, Source, UnverifiedItem, Verdict
 from gammamesh.model.site import RegionLayout
 from gammamesh.model.status import EngineHealth
+from gammamesh.model.tolerances import is_displaced
 from gammamesh.replay.conditions import ConditionLog, Span, merge_spans
 
 MAX_BIN_COUNT = 900
 MAX_TRACK_POINT_COUNT = 256
 SEVERITIES = (Verdict.CLEAR, Verdict.UNDECIDED, Verdict.ALARM)
-MIN_MOVE_M = 25.0
 MIN_SUSPECT_S = 60
 """A suspicion that ends sooner is chance, or the start of an alarm."""
 
@@ -58,9 +57,7 @@ class Incident:
 
     @property
     def has_moved(self) -> bool:
-        first, last = self.points[0].source, self.source
-        distance_m = math.hypot(first.x_m - last.x_m, first.y_m - last.y_m)
-        return distance_m > max(first.radius_m + last.radius_m, MIN_MOVE_M)
+        return is_displaced(self.points[0].source, self.source)
 
     def add_point(self, point: TrackPoint) -> None:
         self.best = max(point.source, self.best, key=attrgetter("strength_low_cps", "statistic"))

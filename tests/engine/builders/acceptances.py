@@ -1,6 +1,7 @@
 """Builders and checks that test_acceptances.py shares with other modules."""
 
 from gammamesh.model.decision import Acceptance
+from gammamesh.model.tolerances import compute_acceptance_limit_cps
 from tests.engine.synthetic import START_S
 
 
@@ -12,7 +13,9 @@ def accept_source(source, time_s, key=7):
         radius_m=max(source.radius_m, 15.0),
         time_s=time_s,
         incidents=(source.incident,),
-        max_strength_cps=max(source.strength_high_cps, 1.3 * source.strength_cps),
+        max_strength_cps=compute_acceptance_limit_cps(
+            source.strength_cps, source.strength_high_cps
+        ),
     )
 
 

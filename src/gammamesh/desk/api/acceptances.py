@@ -27,12 +27,16 @@ from gammamesh.desk.api.support import (
     read_body,
 )
 from gammamesh.desk.incidents.board import Entry
-from gammamesh.desk.incidents.estimates import MIN_DISPLACEMENT_M, MIN_STRENGTH_FACTOR, Estimate
+from gammamesh.desk.incidents.estimates import Estimate
 from gammamesh.desk.incidents.records import Record
 from gammamesh.desk.incidents.revisions import Revision
 from gammamesh.desk.schema import AcceptedBackground, UnverifiedRecord
 from gammamesh.desk.service import Desk
 from gammamesh.model.decision import Acceptance
+from gammamesh.model.tolerances import (
+    compute_acceptance_limit_cps,
+    compute_acceptance_radius_m,
+)
 
 router = APIRouter(prefix="/api", tags=["operations"])
 
@@ -58,7 +62,7 @@ def build_acceptance(
         key=zlib.crc32(request_id.encode()),
         x_m=circle.x_m,
         y_m=circle.y_m,
-        radius_m=max(circle.radius_m, MIN_DISPLACEMENT_M),
+        radius_m=compute_acceptance_radius_m(circle),
         time_s=get_evidence_time_s(author.desk, region),
         max_strength_cps=0.0,
     )
@@ -74,8 +78,8 @@ def build_incident_fields(
         acceptance,
         time_s=max(acceptance.time_s, estimate.time_s),
         incidents=tuple(sorted({item.source.incident for item in sightings})),
-        max_strength_cps=max(
-            estimate.strength_high_cps, MIN_STRENGTH_FACTOR * estimate.strength_cps
+        max_strength_cps=compute_acceptance_limit_cps(
+            estimate.strength_cps, estimate.strength_high_cps
         ),
     )
     regions = tuple(sorted({item.region for item in sightings}))

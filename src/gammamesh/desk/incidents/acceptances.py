@@ -6,12 +6,12 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from msgspec import structs
 
-from gammamesh.desk.incidents.estimates import MIN_DISPLACEMENT_M
 from gammamesh.desk.incidents.records import Record, sort_records
 from gammamesh.desk.incidents.sightings import Sighting
 from gammamesh.desk.places import Places
 from gammamesh.desk.schema import AcceptanceState, AcceptedBackground, UnverifiedRecord
 from gammamesh.model.decision import Acceptance, Decision, UnverifiedItem
+from gammamesh.model.tolerances import MIN_DISPLACEMENT_M
 from gammamesh.runtime.clock import SiteClock
 
 

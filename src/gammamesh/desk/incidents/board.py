@@ -9,7 +9,6 @@ from msgspec import structs
 
 from gammamesh.desk.incidents.acceptances import AcceptanceRegistry, format_acceptance_id
 from gammamesh.desk.incidents.conflicts import find_void_causes, list_incident_conflicts
-from gammamesh.desk.incidents.estimates import compute_distance_m, is_displaced
 from gammamesh.desk.incidents.known_sources import KnownSourceRegistry
 from gammamesh.desk.incidents.records import SYSTEM_OPERATOR, Record, sort_records
 from gammamesh.desk.incidents.revisions import (
@@ -30,6 +29,7 @@ from gammamesh.desk.incidents.transitions import Assessment, Evidence, Response,
 from gammamesh.desk.places import Places
 from gammamesh.desk.schema import AcceptedBackground, Conflict, Incident, TrackPoint
 from gammamesh.desk.wording import DISPOSITION_HEADLINES, describe_strength
+from gammamesh.model.tolerances import compute_distance_m, is_displaced
 
 MIN_TRACK_STEP_M = 3.0
 SUGGESTED_LIMIT_FACTOR = 2.0

@@ -9,9 +9,8 @@ from collections.abc import Sequence
 from msgspec import Struct
 
 from gammamesh.model.decision import RISE_TOLERANCE_S, Source
+from gammamesh.model.tolerances import MIN_STRENGTH_FACTOR, compute_distance_m
 
-MIN_DISPLACEMENT_M = 15.0
-MIN_STRENGTH_FACTOR = 1.3
 LIKELY_STRENGTH_FACTOR = 1.5
 CERTAIN_STRENGTH_FACTOR = 2.0
 MAX_SPEED_M_S = 20.0
@@ -58,16 +57,6 @@ class Estimate(Struct, frozen=True, kw_only=True, gc=False):
             saturated=source.saturated,
             risen_s=source.risen_s and source.risen_s - correction_s,
         )
-
-
-def compute_distance_m(first: Estimate, second: Estimate) -> float:
-    return math.hypot(first.x_m - second.x_m, first.y_m - second.y_m)
-
-
-def is_displaced(before: Estimate, after: Estimate) -> bool:
-    """Test the distance against both 95% radii, added in quadrature."""
-    tolerance_m = max(MIN_DISPLACEMENT_M, math.hypot(before.radius_m, after.radius_m))
-    return compute_distance_m(before, after) > tolerance_m
 
 
 def has_risen(before: Estimate, after: Estimate) -> bool:

@@ -10,7 +10,7 @@ from msgspec import structs
 
 from gammamesh.desk.incidents.acceptances import format_acceptance_id
 from gammamesh.desk.incidents.conflicts import build_conflict
-from gammamesh.desk.incidents.estimates import MOTION_TIMEOUT_S, Estimate, has_risen, is_displaced
+from gammamesh.desk.incidents.estimates import MOTION_TIMEOUT_S, Estimate, has_risen
 from gammamesh.desk.incidents.limits import KnownSourceLimits
 from gammamesh.desk.incidents.records import (
     Record,
@@ -22,6 +22,7 @@ from gammamesh.desk.incidents.revisions import Change, Revision, list_unseen_est
 from gammamesh.desk.incidents.sighting_index import SightingIndex
 from gammamesh.desk.incidents.sightings import Sighting, are_distinct
 from gammamesh.desk.schema import Conflict, KnownSource, VoidCause
+from gammamesh.model.tolerances import is_displaced
 from gammamesh.runtime.clock import SiteClock
 
 MAX_ALARM_DELAY_S = 90
@@ -76,7 +77,10 @@ class KnownSourceRegistry:
         find_record: Callable[[str], Record | None] = lambda _: None,
         dispositions: Sequence[Record] = (),
         records_by_subject: Mapping[str, Sequence[Record]] | None = None,
+        upgrades: Iterable[Record] = (),
     ) -> None:
+        # A desk that is upgraded later has closed visits that the first one has already sounded.
+        self._upgrade = next(iter(sort_records(upgrades)), None)
         self._records_by_subject = {} if records_by_subject is None else records_by_subject
         self._threats = [
             (threat, _list_direct_successors(threat, dispositions))
@@ -278,7 +282,7 @@ class KnownSourceRegistry:
             has_left = left_at < threat.created_at and not any(
                 _precedes(item, threat) is False for item in sightings
             )
-            if not is_standing or has_left or self._was_answered_before_upgrade(ids, threat):
+            if not is_standing or has_left or self._was_closed_before_upgrade(sightings, threat):
                 continue
             members = index.list_members(threat.subject)
             others = index.list_sightings(threat.subject) if ids.isdisjoint(members) else []
@@ -289,15 +293,22 @@ class KnownSourceRegistry:
                 received_at = max(first.opening.received_at, threat.created_at)
                 yield f"threat.{threat.subject}", Change(times_s[0], received_at, text)
 
-    def _was_answered_before_upgrade(self, incident_ids: set[str], threat: Record) -> bool:
-        """Return whether a disposition follows `threat`, from a release without its violation."""
-        return threat.sequences is None and any(
+    def _was_closed_before_upgrade(self, sightings: Sequence[Sighting], threat: Record) -> bool:
+        """Return whether a release without the test for `threat` saw it end, or saw it answered."""
+        if threat.sequences is not None:
+            return False
+        if (upgrade := self._upgrade) is not None and all(
+            item.source.incident in (upgrade.covers or ()) and _precedes(item, upgrade)
+            for item in sightings
+        ):
+            return True
+        return any(
             record.disposition is not None
             and record.created_at > threat.created_at
             and record.seen is not None
             and not any(key.endswith(f".threat.{threat.subject}") for key in record.seen.violations)
-            for incident_id in incident_ids
-            for record in self._records_by_subject.get(incident_id, ())
+            for item in sightings
+            for record in self._records_by_subject.get(item.source.incident, ())
         )
 
     def _test_hours(

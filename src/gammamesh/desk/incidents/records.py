@@ -29,6 +29,7 @@ RecordKind = Literal[
     "lost_sighting",
     "simulation_end",
     "late_all_clear",
+    "upgrade",
 ]
 Disposition = Literal["false", "innocent", "resolved", "threat"]
 """In order of severity. `resolved` is a threat that has been dealt with."""

@@ -10,18 +10,12 @@ from typing import Literal, NamedTuple
 import msgspec
 from msgspec import Struct, structs
 
-from gammamesh.desk.incidents.estimates import (
-    Estimate,
-    compute_distance_m,
-    has_risen,
-    is_displaced,
-    is_reachable,
-    is_stronger,
-)
+from gammamesh.desk.incidents.estimates import Estimate, has_risen, is_reachable, is_stronger
 from gammamesh.desk.incidents.sighting_index import select_best_sighting
 from gammamesh.desk.incidents.sightings import Presence, Sighting, are_distinct
 from gammamesh.desk.wording import format_strength
 from gammamesh.model.decision import RISE_TOLERANCE_S
+from gammamesh.model.tolerances import compute_distance_m, is_displaced
 
 REGION_HANDOVER_S = 5.0
 """A moving source may reach its next region's log this long after it left the last one's."""

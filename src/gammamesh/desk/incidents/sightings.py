@@ -13,8 +13,6 @@ from msgspec import Struct, field, structs
 from gammamesh.desk.incidents.estimates import (
     MOTION_TIMEOUT_S,
     Estimate,
-    compute_distance_m,
-    is_displaced,
     is_reachable,
     is_stronger,
     remove_least_detour,
@@ -22,6 +20,7 @@ from gammamesh.desk.incidents.estimates import (
 from gammamesh.desk.incidents.redating import Gap, add_gap, redate_source
 from gammamesh.desk.incidents.released_logs import infer_acceptance_key
 from gammamesh.model.decision import RISE_TOLERANCE_S, Decision, Source, Verdict
+from gammamesh.model.tolerances import compute_distance_m, is_displaced
 
 MAX_ESTIMATE_COUNT = 128
 SIMULTANEOUS_S = 10

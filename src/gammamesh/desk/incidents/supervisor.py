@@ -23,6 +23,7 @@ from gammamesh.desk.incidents.reused_keys import spread_references
 from gammamesh.desk.incidents.revisions import REGION_HANDOVER_S
 from gammamesh.desk.incidents.sightings import Sighting, replace_open_end
 from gammamesh.desk.incidents.simulation import has_only_simulated_evidence, record_simulation_end
+from gammamesh.desk.incidents.upgrade import record_upgrade
 from gammamesh.desk.outputs.notices import HISTORY_AGE_S, Outbox
 from gammamesh.desk.places import Places
 from gammamesh.desk.schema import Incident
@@ -79,6 +80,7 @@ class IncidentSupervisor:
         """By key, the lost sightings that another desk has shared, and that have not ended."""
         notices = () if outbox.is_simulated else outbox.notices.values()
         self._start_records = list(record_simulation_end(notices, log))
+        self._start_records += record_upgrade(board.index, log, clock, outbox.was_quiet)
         self._outbox_lock = asyncio.Lock()
         self._renewal_time = time.monotonic()
         # Consoles cache by this revision, so a restart must not repeat its values.
@@ -122,8 +124,10 @@ class IncidentSupervisor:
             item.disposition == "threat" or (item.disposition and item.supersedes)
             for item in records
         )
-        if has_threat_change or not kinds.isdisjoint(("known_source", "revocation")):
+        if has_threat_change or not kinds.isdisjoint(("known_source", "revocation", "upgrade")):
             self._index_known_sources()
+            for upgrade in self._log.by_kind["upgrade"]:
+                self._board.invalidate(upgrade.covers or ())
             # A peer's record may arrive long after it was made, and concerns all since then.
             first_s = self._clock.convert_unix_time(min(item.created_at for item in records))
             self._board.invalidate(self._board.index.list_nearby_in_time(first_s, float("inf")))
@@ -164,6 +168,7 @@ class IncidentSupervisor:
             self._log.by_id.get,
             by_kind["disposition"],
             self._log.by_subject,
+            [*by_kind["upgrade"], *(r for r in self._start_records if r.kind == "upgrade")],
         )
 
     def _index_acceptances(self) -> None:

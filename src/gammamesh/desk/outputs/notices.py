@@ -109,6 +109,11 @@ class Outbox:
         notices = self._by_incident.get(incident_id)
         return notices[-1] if notices else None
 
+    def was_quiet(self, incident_id: str) -> bool:
+        """Return False if its last notice says that no known source explains it."""
+        notice = self.find_latest_notice(incident_id)
+        return notice is None or notice.summary is None or notice.summary.known_source is not None
+
     def list_escalation_times(self, incident_ids: Iterable[str]) -> list[float]:
         notices = (item for key in incident_ids for item in self._by_incident.get(key, ()))
         return sorted(notice.created_at for notice in notices if notice.event == "escalated")

@@ -18,6 +18,7 @@ from pathlib import Path
 
 import gammamesh
 import gammamesh.simulator
+from gammamesh.model import tolerances
 from gammamesh.model.errors import InputError
 
 PACKAGE_DIRECTORY = Path(gammamesh.__file__).parent
@@ -88,6 +89,8 @@ def select_engine(package_directory: Path) -> None:
         if name.startswith("gammamesh.") and name not in HARNESS_PACKAGES:
             del sys.modules[name]
     gammamesh.__path__[:] = [str(package_directory)]
+    if not (package_directory / "model/tolerances.py").exists():
+        sys.modules[tolerances.__name__] = tolerances
     if not (package_directory / "replay").is_dir():
         _alias_released_modules()
 

@@ -12,6 +12,7 @@ from gammamesh.evaluation.composed.delivery import HALO_RETENTION_S, Delivery
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.decision import Acceptance, Decision, Source
 from gammamesh.model.site import RegionLayout
+from gammamesh.model.tolerances import compute_acceptance_limit_cps, compute_acceptance_radius_m
 from gammamesh.planning.topology.geometry import measure_rectangle_distances
 from gammamesh.protocol.codec.packed import (
     NO_READINGS,
@@ -37,7 +38,7 @@ CHECKPOINT_INTERVAL_S = 256
 EXCHANGE_INTERVAL_S = 2
 SHORT_BLOCK_S = 10
 """In blocks up to this long, neighbors exchange incidents every `EXCHANGE_INTERVAL_S`."""
-MIN_ACCEPTED_RADIUS_M, MIN_ACCEPTED_FACTOR, VISIBLE_REACH = 15.0, 1.3, 2.0
+VISIBLE_REACH = 2.0
 """As at the desk."""
 
 
@@ -237,7 +238,7 @@ class ReplicatedNetwork:
                         key=len(self._acceptances),
                         x_m=source.x_m,
                         y_m=source.y_m,
-                        radius_m=max(source.radius_m, MIN_ACCEPTED_RADIUS_M),
+                        radius_m=compute_acceptance_radius_m(source),
                         time_s=time_s - 1,
                     )
                     self._send_acceptance(survey, group, acceptance, source)
@@ -246,7 +247,7 @@ class ReplicatedNetwork:
         self, survey: Survey, owner: ReplicaGroup, acceptance: Acceptance, source: Source
     ) -> None:
         """Send it to `owner`, and to each other region that can see `source`."""
-        limit_cps = max(source.strength_high_cps, MIN_ACCEPTED_FACTOR * source.strength_cps)
+        limit_cps = compute_acceptance_limit_cps(source.strength_cps, source.strength_high_cps)
         acceptance = replace(acceptance, incidents=(source.incident,), max_strength_cps=limit_cps)
         points = np.array([(source.x_m, source.y_m)])
         groups = [

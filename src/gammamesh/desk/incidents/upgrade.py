@@ -1,0 +1,53 @@
+"""Keeps the visits closed that ended before desks tested them against lost threats.
+
+Releases up to 2287582 had no such test. Their threats have no `sequences`, and their presences no
+`decided_at`. The result is a record, so that a desk which later refills its database agrees.
+"""
+
+import math
+from collections.abc import Callable, Iterator
+
+from gammamesh.desk.incidents.operator_log import OperatorLog
+from gammamesh.desk.incidents.records import SYSTEM_OPERATOR, Record, list_current_records
+from gammamesh.desk.incidents.sighting_index import SightingIndex
+from gammamesh.runtime.clock import SiteClock
+
+
+def record_upgrade(
+    index: SightingIndex, log: OperatorLog, clock: SiteClock, was_quiet: Callable[[str], bool]
+) -> Iterator[Record]:
+    """Yield a record that `covers` those visits, if such a threat stands and `log` has none yet.
+
+    `was_quiet` is false for an incident that was last announced as unexplained, as is a visit that
+    release 0.4.0 has already reopened.
+    """
+    threat_times = [
+        record.created_at
+        for record in list_current_records(log.by_kind["disposition"])
+        if record.disposition == "threat" and record.sequences is None
+        if _was_in_registered_area(record.subject, index, log)
+    ]
+    if log.by_kind["upgrade"] or not threat_times:
+        return
+    covers, sequences = [], dict[int, int]()
+    first_s = clock.convert_unix_time(min(threat_times))
+    for incident_id in sorted(index.list_nearby_in_time(first_s, math.inf)):
+        sightings = index.list_sightings(incident_id)
+        if was_quiet(incident_id) and not any(
+            item.is_active or item.presences[-1].decided_at for item in sightings
+        ):
+            for item in sightings:
+                covers.append(item.source.incident)
+                sequences[item.region] = max(sequences.get(item.region, 0), item.newest_sequence)
+    fields = {"covers": tuple(sorted(set(covers))), "sequences": sequences}
+    yield log.build_record("upgrade", "", SYSTEM_OPERATOR, None, **fields)
+
+
+def _was_in_registered_area(incident_id: str, index: SightingIndex, log: OperatorLog) -> bool:
+    sightings = index.list_sightings(incident_id)
+    positions_m = [(item.x_m, item.y_m) for sighting in sightings for item in sighting.estimates]
+    return bool(positions_m) and any(
+        any(record.limits.test_positions(positions_m))
+        for record in log.by_kind["known_source"]
+        if record.limits is not None
+    )
