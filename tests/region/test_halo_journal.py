@@ -23,7 +23,9 @@ def test_a_restart_keeps_the_halo_readings_since_the_checkpoint(monkeypatch):
     assert node.database.get_store(0).read_halo_blocks() == []
     first_s, add_readings, actual = int(cluster.time_s), RegionMonitor.add_readings, set()
     cluster.run_for(200)
-    old_monitors = [item.replica._scorer._monitor for nodes in cluster.nodes for item in nodes]
+    old_monitors = [
+        item.replica._scorer._scorer._monitor for nodes in cluster.nodes for item in nodes
+    ]
 
     def record_readings(monitor, slots, times_s, counts):
         if monitor not in old_monitors:
@@ -72,9 +74,9 @@ def test_each_replica_meets_a_neighbors_incidents_in_the_same_second(monkeypatch
         follower.kill()
         follower.start()
     expected, actual = (
-        reports.get(node.replica._scorer._monitor, {}) for node in (leader, follower)
+        reports.get(node.replica._scorer._scorer._monitor, {}) for node in (leader, follower)
     )
-    first_s = follower.replica._scorer._checkpoint.time_s
+    first_s = follower.replica._scorer._scorer._checkpoint.time_s
     listed = [sources for sources in expected if sources]
     assert listed[-1] in actual
     for sources in listed:
@@ -137,7 +139,6 @@ def open_journal(halo_blocks):
     """Return a journal on a disk that holds `halo_blocks`, and its scorer at index 0."""
     store, scorer = Mock(), Mock()
     store.read_halo_blocks.side_effect = lambda: list(halo_blocks)
-    scorer.get_checkpoint_index.return_value = 0
     return HaloJournal(store, scorer), scorer
 
 
@@ -146,13 +147,13 @@ def test_the_halo_readings_of_a_queued_write_are_kept(has_checkpoint):
     (journal, scorer), readings = open_journal([]), [(9, 3700, 31), (9, 3701, 28)]
     journal.add_readings(pack_readings(readings[:1]))
     queued = RegionWrite(0)
-    journal.fill_write(queued, SEGMENT_ENTRY_COUNT - 1)
+    journal.fill_write(queued, SEGMENT_ENTRY_COUNT - 1, 0)
     assert queued.halo_block
     journal.add_readings(pack_readings(readings[1:]))
     if has_checkpoint:
         checkpoint = Checkpoint(LogPosition(1, SEGMENT_ENTRY_COUNT), b"", b"", None)
         write = RegionWrite(0, checkpoint=checkpoint)
-        journal.fill_write(write, SEGMENT_ENTRY_COUNT)
+        journal.fill_write(write, SEGMENT_ENTRY_COUNT, 0)
         _, scorer = open_journal([write.halo_block])
     else:
         journal.replay_readings()

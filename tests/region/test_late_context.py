@@ -37,9 +37,11 @@ class ScriptedLog:
         self.decisions += self.scorer.score([pack_readings(readings)], time_s)
         self.entries.append(readings)
 
-    def read_readings(self, first_s, last_s, last_index=None):
+    def read_packed_readings(self, first_s, last_s, last_index=None):
         entries = self.entries[:last_index]
-        return [item for entry in entries for item in entry if first_s <= item[1] <= last_s]
+        return pack_readings(
+            [item for entry in entries for item in entry if first_s <= item[1] <= last_s]
+        )
 
     def read_segment(self, after_index):
         assert after_index == len(self.entries)

@@ -12,8 +12,8 @@ from gammamesh.evaluation.simulation.measurements import (
 )
 from gammamesh.model.decision import BatchReference, Cause, Reason, Verdict
 from gammamesh.model.status import EngineHealth
+from gammamesh.region.log_prefix import LogPrefix
 from gammamesh.region.scoring import MAX_REPLAY_SEGMENT_COUNT, MAX_RETRY_DELAY_S, Scorer
-from gammamesh.region.state import AppliedState
 from gammamesh.simulator.ground_truth.scenario import SourceTruth
 
 
@@ -134,13 +134,13 @@ def test_a_rebuild_is_spread_over_entries_and_withholds_clear(cluster, monkeypat
         cluster.run_for(1400)
         source = add_source(cluster)
         cluster.run_for(60)
-    read_segment, calls = AppliedState.read_segment, []
+    read_segment, calls = LogPrefix.read_segment, []
 
-    def record_call(state, after_index):
-        calls.append((state, state.position))
-        return read_segment(state, after_index)
+    def record_call(log, after_index):
+        calls.append((log, log.last_index))
+        return read_segment(log, after_index)
 
-    monkeypatch.setattr(AppliedState, "read_segment", record_call)
+    monkeypatch.setattr(LogPrefix, "read_segment", record_call)
     assert wait_for_verdict(cluster, Verdict.ALARM, 200)
     assert max(map(calls.count, calls)) <= MAX_REPLAY_SEGMENT_COUNT < len(calls)
     assert Verdict.CLEAR not in [item.verdict for item in decisions[decision_count:]]

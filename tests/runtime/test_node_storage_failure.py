@@ -10,9 +10,11 @@ import pytest
 
 from gammamesh.consensus.types import Write
 from gammamesh.evaluation.simulation.site import SiteSpec, prepare_site
+from gammamesh.region.jobs import JobQueue, Scheduler
 from gammamesh.region.store import RegionWrite
 from gammamesh.runtime import node
 from gammamesh.runtime.clock import SiteClock
+from gammamesh.runtime.slices import LoopScheduler
 from gammamesh.storage.database import NodeDatabase
 from gammamesh.storage.errors import DiskFullError
 
@@ -22,6 +24,7 @@ class OneWriteReplica:
 
     def __init__(self):
         self.radio = SimpleNamespace(address=7, replica=self)
+        self.jobs = JobQueue(Scheduler())
 
     def poll(self, now):
         return now + 1
@@ -58,7 +61,9 @@ class NodeHarness:
 
     def start_node(self, directory):
         plan = prepare_site(SiteSpec(9, 9, node_link_count=1)).deployment.processes[0]
-        return asyncio.create_task(node._serve(plan, directory, self, self.create_replica))
+        return asyncio.create_task(
+            node._serve(plan, directory, self, LoopScheduler(self), self.create_replica)
+        )
 
     async def wait_for_event(self, event, count=1):
         async with asyncio.timeout(30):

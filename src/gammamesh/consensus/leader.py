@@ -31,7 +31,7 @@ class Leadership:
         contacts: PeerContacts,
         votes: dict[int, LogPosition],
         size_limits: limits.SizeLimits,
-        make_snapshot: Callable[[], Snapshot],
+        make_snapshot: Callable[[], Snapshot | None],
         now: float,
     ) -> None:
         self.streams: dict[int, FollowerStream] = {}

@@ -43,7 +43,7 @@ class FollowerStream:
         self,
         log: RaftLog,
         size_limits: SizeLimits,
-        make_snapshot: Callable[[], Snapshot],
+        make_snapshot: Callable[[], Snapshot | None],
         now: float,
     ) -> None:
         self.match_index = 0
@@ -92,7 +92,7 @@ class FollowerStream:
         if self._transfer is not None:
             self._resume_transfer(self._transfer, self._transfer.acknowledged_offset)
         elif reject.needs_snapshot:
-            self._start_transfer(self._make_snapshot())
+            self._send_snapshot()
         else:
             self.rewind(reject.hint)
 
@@ -130,16 +130,29 @@ class FollowerStream:
     def _choose_snapshot_or_log(self) -> None:
         log, previous_index = self._log, self._next_index - 1
         if previous_index < log.base.log_index:
-            self._start_transfer(self._make_snapshot())
+            self._send_snapshot()
         elif previous_index < log.applied_index:
             missing_bytes = log.count_bytes(previous_index, log.applied_index)
-            if missing_bytes > self._snapshot_threshold_bytes:
-                snapshot = self._make_snapshot()
+            if missing_bytes > self._snapshot_threshold_bytes and (
+                snapshot := self._request_snapshot()
+            ):
                 self._snapshot_threshold_bytes = max(
                     SNAPSHOT_COST_FACTOR * len(snapshot.data), self._size_limits.log_catch_up_bytes
                 )
                 if missing_bytes > self._snapshot_threshold_bytes:
                     self._start_transfer(snapshot)
+
+    def _request_snapshot(self) -> Snapshot | None:
+        """One whose export took so long that the log no longer continues it is useless."""
+        snapshot = self._make_snapshot()
+        return snapshot if snapshot and snapshot.position >= self._log.base else None
+
+    def _send_snapshot(self) -> None:
+        """Until there is one, send a heartbeat, whose rejection leads here again."""
+        if snapshot := self._request_snapshot():
+            self._start_transfer(snapshot)
+        else:
+            self.skip_to_end()
 
     def _start_attempt(self) -> None:
         self._attempt += 1

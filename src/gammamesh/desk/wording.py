@@ -35,6 +35,7 @@ REASON_TEXTS = {
     Reason.UNREACHABLE: "No fusion node answers this desk",
     Reason.CATCHING_UP: "Catching up with the decision log",
     Reason.SCORING_FAULT: "The detection engine has failed",
+    Reason.SCORING_LAG: "The detection engine is behind the readings",
     Reason.UNVERIFIED: "The counts cannot exclude a source at a marked position",
     Reason.BACKGROUND_ACCEPTED: "An operator accepted a position as background",
     Reason.ACCEPTANCE_REVOKED: "An operator revoked an accepted background",

@@ -27,9 +27,10 @@ _EXPORTS = {
     "geometry": ("Geometry",),
     "monitor": ("RegionMonitor", "calibrate_region", "transfer_state"),
     "offline": ("CHUNK_S", "find_sources", "read_levels", "trace_background"),
+    "pacing": ("PAUSE_HANDLER", "LogGate", "offer_pause"),
     "publisher": ("mark_outage", "restate_decision"),
     "quarantine": ("LISTED_S",),
-    "readings": ("PAGE_S",),
+    "readings": ("LATE_S", "PAGE_S"),
     "succession": ("MAX_CORRECTION_M",),
     "warmup": ("compile_kernels",),
 }
@@ -56,9 +57,10 @@ if TYPE_CHECKING:
     from gammamesh.engine.geometry import Geometry
     from gammamesh.engine.monitor import RegionMonitor, calibrate_region, transfer_state
     from gammamesh.engine.offline import CHUNK_S, find_sources, read_levels, trace_background
+    from gammamesh.engine.pacing import PAUSE_HANDLER, LogGate, offer_pause
     from gammamesh.engine.publisher import mark_outage, restate_decision
     from gammamesh.engine.quarantine import LISTED_S
-    from gammamesh.engine.readings import PAGE_S
+    from gammamesh.engine.readings import LATE_S, PAGE_S
     from gammamesh.engine.succession import MAX_CORRECTION_M
     from gammamesh.engine.warmup import compile_kernels
 else:

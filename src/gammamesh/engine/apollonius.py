@@ -10,6 +10,7 @@ from itertools import combinations
 import numpy as np
 
 from gammamesh.engine.arrays import Floats
+from gammamesh.engine.pacing import offer_pause
 
 DETECTOR_COUNT = 5
 
@@ -42,6 +43,7 @@ def intersect_circles(positions: Floats, excesses: Floats) -> Floats:
 
 def list_candidates(positions: Floats, excesses: Floats) -> Floats:
     """Return the roots of all triples among the detectors with the highest positive excess."""
+    offer_pause()
     highest = np.argsort(-excesses)[:DETECTOR_COUNT]
     triples = np.array(list(combinations(highest[excesses[highest] > 0], 3)), np.int64)
     if len(triples) == 0:

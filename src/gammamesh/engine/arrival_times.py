@@ -7,6 +7,7 @@ sources even where one adds less than the scatter of the other.
 import numpy as np
 
 from gammamesh.engine.arrays import Counts, Floats
+from gammamesh.engine.pacing import offer_pause
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.source_meter import TRAFFIC_SD
 
@@ -20,6 +21,7 @@ MIN_STEP_SHARE = 0.5
 
 def find_last_arrival_row(counts: Counts) -> int:
     """Return the row of the last sharp rise of several slots of `counts`, or 0 without one."""
+    offer_pause()
     if len(counts) < 2 or counts.shape[1] < STEP_SLOT_COUNT:
         return 0
     sums = np.pad(np.array([counts.clip(0), counts >= 0]).cumsum(axis=1), ((0, 0), (1, 0), (0, 0)))
@@ -47,6 +49,7 @@ def score_separate_arrival(
     counts: Counts, excess_cps: Floats, cause_cps: Floats, others_cps: list[Floats]
 ) -> float:
     """Return the nats of a step of `excess_cps` that the time course of `cause_cps` lacks."""
+    offer_pause()
     excesses_cps = np.array([excess_cps, cause_cps, *others_cps])
     _, amplitudes, variances = _fit_amplitudes(counts, excesses_cps)
     return _fit_step(amplitudes[0], variances[0], amplitudes[1:2])[1]

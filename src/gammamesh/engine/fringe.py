@@ -17,6 +17,7 @@ from gammamesh.engine.arrays import Flags, Floats, Indexes, Point
 from gammamesh.engine.counters.overload import MIN_FOLD_BACK_CPS, MISREAD_RATIO
 from gammamesh.engine.fit import Estimate, Measurement, predict_excess
 from gammamesh.engine.geometry import Geometry
+from gammamesh.engine.pacing import offer_pause
 from gammamesh.engine.parameters import PARAMETERS
 
 MIN_SLOT_COUNT = 40
@@ -105,6 +106,7 @@ def fit_fringe(
     outlier_sigmas: float = OUTLIER_SIGMAS,
 ) -> Fringe | None:
     """Fit the fringe of `source` to the slots of `steps` that have readings, if enough do."""
+    offer_pause()
     slots = np.flatnonzero(steps.reading_count)
     if len(slots) < MIN_SLOT_COUNT:
         return None
@@ -167,6 +169,7 @@ def score_single_source(geometry: Geometry, steps: Measurement, source: Estimate
 
     Where it adds MIN_FOLD_BACK_CPS, counters may fold back, so any lower step is equally likely.
     """
+    offer_pause()
     model_cps, is_read = predict_excess(geometry, source), steps.reading_count > 0
     is_folded = is_read & (model_cps > np.maximum(MIN_FOLD_BACK_CPS, MISREAD_RATIO * steps.excess))
     ranges_cps = model_cps.clip(max=max(steps.excess.max(), MIN_FOLD_BACK_CPS))

@@ -6,6 +6,7 @@ of another region may run meanwhile: no module-level buffer may be in use across
 
 from collections.abc import Callable
 from contextvars import ContextVar
+from dataclasses import dataclass
 
 PAUSE_HANDLER: ContextVar[Callable[[], None] | None] = ContextVar("pause_handler", default=None)
 
@@ -14,3 +15,16 @@ def offer_pause() -> None:
     """Call this between fits, at least once in 10 ms of CPU. Without a handler it does nothing."""
     if (handler := PAUSE_HANDLER.get()) is not None:
         handler()
+
+
+@dataclass(slots=True)
+class LogGate:
+    """Keeps a leader's decisions behind readings that they count, although its engine pauses.
+
+    The leader sets `is_overtaken` once its log has readings that the running call lacks. That call
+    then stops, and decides nothing. While `is_held`, the call is deciding or has decided, and the
+    leader appends no readings.
+    """
+
+    is_overtaken: bool = False
+    is_held: bool = False

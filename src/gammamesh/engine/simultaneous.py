@@ -14,6 +14,7 @@ from gammamesh.engine.arrays import Floats, Point
 from gammamesh.engine.contrast import Contrast, Marginal
 from gammamesh.engine.geometry import Geometry, build_grid
 from gammamesh.engine.hypotheses import integrate_strength, sum_logs
+from gammamesh.engine.pacing import offer_pause
 from gammamesh.engine.parameters import PARAMETERS
 
 MAX_SOURCE_COUNT = 12
@@ -103,6 +104,7 @@ class SimultaneousSources:
         self, marginal: Marginal, slot: int, others: list[FittedSource]
     ) -> FittedSource:
         """Return the likeliest source near `slot` that is separate from `others`."""
+        offer_pause()
         geometry = self._geometry
         points = geometry.positions[slot, :2] + geometry.spacing_m * _OFFSETS
         templates = geometry.compute_responses(points)

@@ -19,6 +19,7 @@ from gammamesh.engine.counters.diagnosis import OVERLOAD_CPS
 from gammamesh.engine.fit import ATTENUATIONS_PER_M, SCATTERS, Estimate, Measurement
 from gammamesh.engine.fringe import OFFSET_SD, SCATTER_SDS, build_offset_kernel
 from gammamesh.engine.geometry import Geometry
+from gammamesh.engine.pacing import offer_pause
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.simultaneous import (
     MAX_SOURCE_COUNT,
@@ -92,6 +93,7 @@ class _Likelihood:
         return residuals
 
     def fit_rows(self, rows: Floats, attenuation_per_m: float) -> Floats:
+        offer_pause()
         result = optimize.least_squares(
             self.compute_residuals,
             rows.ravel(),
@@ -107,6 +109,7 @@ class _Likelihood:
 
     def propose_row(self, rows: Floats, attenuation_per_m: float) -> Floats:
         """Return the further source that gains most, to first order in all parameters."""
+        offer_pause()
         geometry = self._geometry
         points = geometry.positions[self.slots, None, :2] + geometry.spacing_m * _START_OFFSETS
         points = points.reshape(-1, 2)

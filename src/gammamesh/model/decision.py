@@ -37,6 +37,7 @@ class Reason(StrEnum):
     LOG_GAP = "log_gap"
     AWAITING_NODES = "awaiting_nodes"
     FORGED_READINGS = "forged_readings"
+    SCORING_LAG = "scoring_lag"
 
 
 class Cause(StrEnum):

@@ -86,14 +86,11 @@ def _read_log_tail(store: RegionStore) -> tuple[bytes | None, list[bytes]]:
     return checkpoint.ledger_state if checkpoint else None, [entry.data for entry in log.entries]
 
 
-def read_archived_readings(
-    store: RegionStore, first_s: int, last_s: int, last_index: int | None = None
-) -> list[Reading]:
-    """Return the sorted readings of those seconds in the segments that start by `last_index`."""
+def read_archived_readings(store: RegionStore, first_s: int, last_s: int) -> list[Reading]:
+    """Return the sorted readings of those seconds."""
     readings: list[Reading] = []
     for segment in store.read_segments(first_s, last_s):
-        if last_index is None or segment.first_index <= last_index:
-            readings += decode_entries(*decode_segment(segment.data), first_s, last_s)
+        readings += decode_entries(*decode_segment(segment.data), first_s, last_s)
     return sort_distinct(readings)  # Segments overlap after a repair.
 
 

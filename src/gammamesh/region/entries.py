@@ -1,5 +1,7 @@
 """The kinds of log entry. The first byte tells them apart; a leader's no-op is empty."""
 
+from typing import NamedTuple
+
 import msgspec
 from msgspec.structs import replace
 
@@ -9,6 +11,14 @@ from gammamesh.region.timeline import Correction
 
 DECISION_PREFIX = b"\x80"
 CORRECTION_PREFIX = b"\x81"
+LAG_PREFIX = b"\x82"
+
+
+class ScoringLag(NamedTuple):
+    """The ledger's times at the last entry that a leader has scored, while its log runs ahead."""
+
+    time_s: int
+    evidence_time_s: int
 
 
 def is_reading_entry(data: bytes) -> bool:
@@ -47,3 +57,17 @@ def encode_correction_entry(correction: Correction) -> bytes:
 
 def decode_correction_entry(data: bytes) -> Correction:
     return msgspec.msgpack.decode(data[len(CORRECTION_PREFIX) :], type=Correction)
+
+
+def is_lag_entry(data: bytes) -> bool:
+    return data.startswith(LAG_PREFIX)
+
+
+def encode_lag_entry(lag: ScoringLag | None) -> bytes:
+    """None ends the lag."""
+    return LAG_PREFIX + msgspec.msgpack.encode(lag)
+
+
+def decode_lag_entry(data: bytes) -> ScoringLag | None:
+    lag: ScoringLag | None = msgspec.msgpack.decode(data[len(LAG_PREFIX) :], type=ScoringLag | None)
+    return lag

@@ -12,7 +12,8 @@ from gammamesh.protocol.codec.packed import PackedReadings, drop_duplicates, joi
 from gammamesh.protocol.codec.reading_codec import decode_block, encode_block
 from gammamesh.region.halo_publisher import HISTORY_ENTRY_COUNT
 from gammamesh.region.neighbor_reports import NeighborReport
-from gammamesh.region.scoring import MAX_BUFFERED_HALO_BLOCK_COUNT, Scorer
+from gammamesh.region.scoring import MAX_BUFFERED_HALO_BLOCK_COUNT
+from gammamesh.region.scoring_queue import ScoringQueue
 from gammamesh.region.store import SEGMENT_ENTRY_COUNT, RegionStore, RegionWrite
 
 FLUSH_ENTRY_COUNT = HISTORY_ENTRY_COUNT // 4
@@ -30,7 +31,7 @@ class _Record(msgspec.Struct, array_like=True):
 class HaloJournal:
     """Passes the stored readings and reports to `scorer`, which must not be restored yet."""
 
-    def __init__(self, store: RegionStore, scorer: Scorer) -> None:
+    def __init__(self, store: RegionStore, scorer: ScoringQueue) -> None:
         self._scorer = scorer
         self._records = store.read_halo_blocks()
         """What the store holds once its queued writes are durable."""
@@ -54,16 +55,17 @@ class HaloJournal:
         """Pass all readings to the scorer again. Call before it restores its checkpoint."""
         self._scorer.add_halo_readings(self._join_all_readings())
 
-    def fill_write(self, write: RegionWrite, log_index: int) -> None:
+    def fill_write(self, write: RegionWrite, log_index: int, engine_index: int) -> None:
         """Add what is not stored to `write` every `FLUSH_ENTRY_COUNT` entries, or with a report.
 
-        A checkpoint deletes all records, so it needs the reports again. It includes the readings,
-        unless it has kept an older engine state.
+        A checkpoint deletes all records, so it needs the reports again. Its engine state, which is
+        that of `engine_index`, includes the readings that came before its export.
         """
         reports = list(self._unstored_reports)
         if write.checkpoint is not None:
-            lag = write.checkpoint.position.log_index - self._scorer.get_checkpoint_index()
+            lag = write.checkpoint.position.log_index - engine_index
             kept = [self._join_all_readings()] if 0 < lag <= MAX_ENGINE_LAG_ENTRY_COUNT else []
+            kept = kept or list(self._scorer.unexported_halo)
             self._records.clear()
             self._unstored_blocks.clear()
             self._unstored_blocks.extend(kept)

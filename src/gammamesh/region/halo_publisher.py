@@ -29,7 +29,7 @@ from gammamesh.protocol.link.port import Priority, Radio
 from gammamesh.region import messages
 from gammamesh.region.halo_context import encode_context
 from gammamesh.region.pins import build_pin_update
-from gammamesh.region.scoring import Scorer
+from gammamesh.region.scoring_queue import ScoringQueue
 from gammamesh.region.store import RegionStore
 from gammamesh.region.timeline import Timeline, correct_decision
 
@@ -62,7 +62,9 @@ class _Subscriber:
 class HaloPublisher:
     """A subscriber that is more than `HISTORY_ENTRY_COUNT` entries behind misses the older ones."""
 
-    def __init__(self, plan: ReplicaPlan, radio: Radio, scorer: Scorer, store: RegionStore) -> None:
+    def __init__(
+        self, plan: ReplicaPlan, radio: Radio, scorer: ScoringQueue, store: RegionStore
+    ) -> None:
         self._store = store
         self._scorer = scorer
         self._halo_slots = {

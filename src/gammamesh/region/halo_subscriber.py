@@ -26,7 +26,8 @@ from gammamesh.region import messages
 from gammamesh.region.halo_context import decode_context
 from gammamesh.region.halo_journal import HaloJournal
 from gammamesh.region.pins import PinTracker
-from gammamesh.region.scoring import FOLLOWER_PERIOD_S, Scorer
+from gammamesh.region.scoring import FOLLOWER_PERIOD_S
+from gammamesh.region.scoring_queue import ScoringQueue
 from gammamesh.region.timeline import Timeline, shift_sources
 
 RENEWAL_INTERVAL_S = 60.0
@@ -58,7 +59,7 @@ class HaloSubscriber:
         self,
         plan: ReplicaPlan,
         radio: Radio,
-        scorer: Scorer,
+        scorer: ScoringQueue,
         journal: HaloJournal,
         pins: PinTracker,
         now: float,

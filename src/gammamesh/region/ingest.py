@@ -88,9 +88,15 @@ class Ingest:
 
     def poll(self, log_time: float, now: float) -> float:
         """Forward or append the last second if it is due. Return the next deadline."""
-        raft = self._raft
         time_s = math.floor(log_time) - 1
         self._track_leadership(time_s, now)
+        deadline, tail = self._appender.poll(now), self._appender.tail
+        if tail is not None and not self._appender.can_append(tail, now):
+            return deadline  # The end of a scoring job also causes a poll.
+        return min(self._handle_second(time_s, log_time, now), self._appender.poll(now))
+
+    def _handle_second(self, time_s: int, log_time: float, now: float) -> float:
+        raft = self._raft
         ended_at = now - log_time + time_s + 1
         deadline_s = APPEND_DEADLINE_S if raft.is_leader else FORWARD_DEADLINE_S
         if now < self._forward_from:
@@ -122,7 +128,11 @@ class Ingest:
             self._forward_from = -math.inf if raft.is_leader else now + NO_OP_TIMEOUT_S
         if now < self._forward_from and raft.last_position.term == raft.term:
             self._forward_from = min(self._forward_from, now + FIRST_FORWARD_DELAY_S)
-        if raft.is_leader and self._appender.tail is None and (tail := self._appender.take_over()):
+        if (
+            raft.is_leader
+            and self._appender.tail is None
+            and (tail := self._appender.take_over(now))
+        ):
             self._is_requeue_urgent, self._handled_s = True, tail.time_s
 
     def _requeue(self, time_s: int, now: float) -> None:

@@ -39,7 +39,14 @@ from gammamesh.protocol.codec.packed import (
     unpack_readings,
 )
 from gammamesh.region import ledger_kernels
-from gammamesh.region.entries import decode_correction_entry, is_correction_entry, is_reading_entry
+from gammamesh.region.entries import (
+    ScoringLag,
+    decode_correction_entry,
+    decode_lag_entry,
+    is_correction_entry,
+    is_lag_entry,
+    is_reading_entry,
+)
 from gammamesh.region.forks import Fork
 from gammamesh.region.timeline import Timeline
 
@@ -56,6 +63,7 @@ class _State(msgspec.Struct, array_like=True):
     timeline: Timeline = Timeline()
     forks: tuple[Fork, ...] = ()
     term_ends: tuple[Fork, ...] = ()
+    scoring_lag: ScoringLag | None = None
 
 
 class Ledger:
@@ -72,6 +80,7 @@ class Ledger:
         self.timeline = Timeline()
         self.forks: tuple[Fork, ...] = ()
         self.term_ends: tuple[Fork, ...] = ()
+        self.scoring_lag: ScoringLag | None = None
         self._heads: Integers = np.empty(0, np.int64)
         self._holes: Integers = np.empty((0, 2), np.int64)
         self._count_models: Integers = np.empty((0, MODEL_SIZE), np.int64)
@@ -86,7 +95,7 @@ class Ledger:
             ledger.time_s, ledger.evidence_time_s = fields.time_s, fields.evidence_time_s
             ledger.reading_total = fields.reading_total
             ledger.timeline, ledger.forks = fields.timeline, fields.forks
-            ledger.term_ends = fields.term_ends
+            ledger.term_ends, ledger.scoring_lag = fields.term_ends, fields.scoring_lag
             ledger._heads = np.array(fields.heads, np.int64)
             ledger._holes = np.array(fields.holes, np.int64).reshape(-1, 2)
             ledger._count_models = np.array(fields.count_models, np.int64).T.copy()
@@ -103,6 +112,7 @@ class Ledger:
             self.timeline,
             self.forks,
             self.term_ends,
+            self.scoring_lag,
         )
         return zlib.compress(msgspec.msgpack.encode(fields))
 
@@ -155,6 +165,8 @@ class Ledger:
         if not is_reading_entry(data):
             if is_correction_entry(data):
                 self.timeline = self.timeline.add_correction(decode_correction_entry(data))
+            elif is_lag_entry(data):
+                self.scoring_lag = decode_lag_entry(data)
             return NO_READINGS
         stream = open_reader(data)
         readings = self._code_entry(stream, self.time_s, NO_KEYS, NO_KEYS, NO_KEYS)

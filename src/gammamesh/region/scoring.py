@@ -20,11 +20,19 @@ from typing import NamedTuple, Protocol
 import numpy as np
 from msgspec.structs import replace
 
-from gammamesh.engine import RegionMonitor, mark_outage, redate_state, restate_decision
+from gammamesh.engine import (
+    LogGate,
+    RegionMonitor,
+    mark_outage,
+    offer_pause,
+    redate_state,
+    restate_decision,
+)
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.decision import Acceptance, Cause, Decision, Reason, Source, Verdict
+from gammamesh.model.intervals import Interval
 from gammamesh.model.neighbor_context import NeighborContext
-from gammamesh.model.reading import MAX_FUTURE_S, Reading
+from gammamesh.model.reading import MAX_FUTURE_S
 from gammamesh.model.site import RegionLayout
 from gammamesh.model.status import EngineHealth, RegionHealth
 from gammamesh.protocol.codec.decision_codec import decode_decision, encode_decision
@@ -36,7 +44,6 @@ from gammamesh.protocol.codec.packed import (
     PackedReadings,
     join_readings,
     map_slots,
-    pack_readings,
 )
 from gammamesh.region.engine_checkpoint import EngineCheckpoint
 from gammamesh.region.neighbor_reports import (
@@ -77,9 +84,9 @@ class LogSegment(NamedTuple):
 
 
 class CommittedLog(Protocol):
-    def read_readings(
+    def read_packed_readings(
         self, first_s: int, last_s: int, last_index: int | None = None
-    ) -> list[Reading]: ...
+    ) -> PackedReadings: ...
 
     def read_segment(self, after_index: int) -> LogSegment:
         """Raise `LookupError` if the archive lacks the entry after `after_index`."""
@@ -110,6 +117,9 @@ class Scorer:
         self._decisions: list[Decision] = []
         """The log's decisions from the checkpoint's `sequence` on, uncommitted ones included."""
         self._adopted_count = 0
+        self._late_spans: list[Interval] = []
+        """The seconds since the checkpoint that a lagging leader has passed without all tests."""
+        self._marked_span_count = 0
         self._replayed_index: int | None = None
         """The log index that a rebuild has reached, or None if there is no rebuild."""
         self._has_readings = False
@@ -119,17 +129,18 @@ class Scorer:
         self._first_unscored_s = self._fault_time_s = self._retry_delay_s = 0
         self._retry_time_s = -1
 
+    @property
+    def is_rebuilding(self) -> bool:
+        """Whether the engine, or the log's last decision, is behind the log after a fault."""
+        return self._get_current_monitor() is None or self._is_log_unscored()
+
     # Checkpoints
 
     def load(self, checkpoint: EngineCheckpoint, log: CommittedLog) -> None:
         """Replace the checkpoint and the decisions. Call `restore` next."""
-        self._checkpoint, self._log = checkpoint, log
+        self._checkpoint, self._log, self._monitor = checkpoint, log, None
         region = self._layout.region
         self._decisions = [decode_decision(data, region) for data in checkpoint.decisions]
-
-    def get_checkpoint_index(self) -> int:
-        """Return the log index of the engine state from which a rebuild starts."""
-        return self._checkpoint.log_index
 
     def restore(self, sequence: int, time_s: int) -> None:
         """Rebuild the engine for a committed log that ends at decision `sequence` and `time_s`."""
@@ -148,7 +159,9 @@ class Scorer:
         if self._get_sequence() == sequence and (monitor := self._get_current_monitor()):
             with self._catch_fault("export"):
                 self._flush_readings(monitor)
-                state, compact_state = monitor.export_state(), monitor.export_compact_state()
+                state = monitor.export_state()
+                offer_pause()
+                compact_state = monitor.export_compact_state()
                 adopted = self._decisions[: self._adopted_count][-1:]
                 self._decisions = adopted + self._decisions[self._adopted_count :]
                 self._adopted_count = len(adopted)
@@ -161,6 +174,8 @@ class Scorer:
                     decisions=tuple(map(encode_decision, self._decisions)),
                 )
                 self.reports = drop_replaced_reports(self.reports, monitor.time_s)
+                del self._late_spans[: self._marked_span_count]
+                self._marked_span_count = 0
                 return self._checkpoint
         return self._extend_checkpoint(sequence)
 
@@ -202,9 +217,12 @@ class Scorer:
     def add_halo_readings(self, readings: PackedReadings) -> None:
         self._halo_blocks.append(readings)
 
-    def observe_neighbor(self, region: int, sources: tuple[Source, ...]) -> None:
-        """The engine meets `sources` at the log's present end, even if it is behind that."""
-        self.reports.append(report := NeighborReport(region, sources, self._log_time_s))
+    def observe_neighbor(
+        self, region: int, sources: tuple[Source, ...], time_s: int | None = None
+    ) -> None:
+        """The engine meets `sources` at `time_s`, by default the end of the log, not earlier."""
+        report = NeighborReport(region, sources, self._log_time_s if time_s is None else time_s)
+        self.reports.append(report)
         if len(self.reports) > MAX_REPORT_COUNT:
             first_s = self.reports[MAX_REPORT_COUNT // 2].time_s + 1
             self.reports = drop_replaced_reports(self.reports, first_s)
@@ -245,6 +263,11 @@ class Scorer:
     def follow_decision(self, decision: Decision) -> None:
         self._decisions.append(correct_decision(decision, 0))  # The engine works in log time.
 
+    def mark_late_seconds(self, first_s: int, last_s: int) -> None:
+        """Have the engine test those seconds like a backfill, once it has passed them."""
+        if first_s <= last_s:
+            self._late_spans.append((first_s, last_s))
+
     # The leader
 
     def take_over(self, unapplied: Sequence[PackedReadings], time_s: int) -> None:
@@ -259,14 +282,29 @@ class Scorer:
                 self._catch_up(monitor, time_s)
                 self._adopt_remaining(monitor)
 
-    def score(self, unapplied: Sequence[PackedReadings], time_s: int) -> list[Decision]:
+    def catch_up(self, readings: PackedReadings, time_s: int) -> None:
+        """Take new `readings`, and reach `time_s` at the least cost. `score` then decides."""
+        self._set_log_time(time_s)
+        if monitor := self._get_current_monitor():
+            self._blocks.append(readings)
+            with self._catch_fault("advance"):
+                self._flush_readings(monitor)
+                self._adopt_remaining(monitor)
+                monitor.catch_up(time_s)
+                self._engine_time_s = time_s
+
+    def score(
+        self, unapplied: Sequence[PackedReadings], time_s: int, gate: LogGate | None = None
+    ) -> list[Decision]:
         """Score the last of the `unapplied` reading entries, which is new."""
         self._set_log_time(time_s)
         decision_count = len(self._decisions)
         if monitor := self._get_current_monitor():
             self._blocks.append(unapplied[-1])
             with self._catch_fault("advance"):
-                self._advance(monitor, time_s)
+                self._advance(monitor, time_s, gate=gate)
+            if gate is not None and gate.is_overtaken:
+                return []
         elif time_s >= self._retry_time_s:
             with self._catch_fault("restore"):
                 self._rebuild_as_leader(unapplied, time_s)
@@ -445,8 +483,10 @@ class Scorer:
     def _load_monitor(self) -> RegionMonitor:
         checkpoint = self._checkpoint
         monitor = self._create_monitor(checkpoint.state)
-        readings = self._log.read_readings(monitor.resume_s, checkpoint.time_s + MAX_FUTURE_S)
-        self._blocks, self._has_readings = [pack_readings(readings)], bool(readings)
+        readings = self._log.read_packed_readings(
+            monitor.resume_s, checkpoint.time_s + MAX_FUTURE_S
+        )
+        self._blocks, self._has_readings = [readings], readings.size > 0
         return monitor
 
     def _create_monitor(self, state: bytes) -> RegionMonitor:
@@ -457,7 +497,7 @@ class Scorer:
             state = redate_state(state, self._log_time_s)
             monitor = RegionMonitor(self._layout, self._config, state)
         self._monitor, self._replayed_index, self._engine_time_s = monitor, checkpoint.log_index, -1
-        self._blocks, self._adopted_count = [], 0
+        self._blocks, self._adopted_count, self._marked_span_count = [], 0, 0
         if self._decisions and self._decisions[0].sequence <= checkpoint.sequence:
             self._adopt_next(monitor)
         for report in self.reports:
@@ -467,14 +507,23 @@ class Scorer:
 
     # Engine calls
 
-    def _advance(self, monitor: RegionMonitor, time_s: int, *, is_last: bool = True) -> None:
+    def _advance(
+        self,
+        monitor: RegionMonitor,
+        time_s: int,
+        *,
+        is_last: bool = True,
+        gate: LogGate | None = None,
+    ) -> None:
         """Score through `time_s`. `is_last` if that is the end of the log."""
         self._flush_readings(monitor)
         self._adopt_remaining(monitor)
         if self._may_inherit_backlog:
             self._may_inherit_backlog = False
             monitor.mark_unscored_readings()
-        decisions = monitor.advance(time_s)
+        decisions = monitor.advance(time_s, gate)
+        if gate is not None and gate.is_overtaken:
+            return
         self._engine_time_s, self._first_unscored_s = time_s, time_s + 1
         if self._replayed_index is None:
             self._record_adopted(decisions)
@@ -526,12 +575,17 @@ class Scorer:
         monitor.add_readings(slots, times_s, counts)
         if len(slots) < readings.shape[1]:
             monitor.mark_unscored_readings()
+        for span_s in self._late_spans[self._marked_span_count :]:
+            if span_s[1] > monitor.time_s:
+                break
+            monitor.mark_late_seconds(*span_s)
+            self._marked_span_count += 1
         monitor.restore_context(self._read_fed_readings)
 
     def _read_fed_readings(self, first_s: int, last_s: int) -> tuple[Integers, Integers, Integers]:
         """A rebuild must meet the log's later readings as new ones, so that it tests them."""
-        readings = self._log.read_readings(first_s, last_s, self._replayed_index)
-        return self._split_readings(pack_readings(readings))
+        readings = self._log.read_packed_readings(first_s, last_s, self._replayed_index)
+        return self._split_readings(readings)
 
     def _split_readings(self, readings: PackedReadings) -> tuple[Integers, Integers, Integers]:
         # During a plan revision, the log may hold slots that this replica's plan lacks.

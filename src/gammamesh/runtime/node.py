@@ -19,6 +19,7 @@ from gammamesh.region.replica import Replica
 from gammamesh.region.store import RegionWrite
 from gammamesh.runtime.kernels import load_kernels, release_compiler_pages
 from gammamesh.runtime.logs import log_event
+from gammamesh.runtime.slices import LoopScheduler
 from gammamesh.runtime.udp import RunnerFactory, UdpRunner, run_process
 from gammamesh.storage.database import NodeDatabase
 from gammamesh.storage.errors import StorageError
@@ -125,6 +126,7 @@ def run_node(
     load_kernels()
     release_compiler_pages()
     runner = create_runner(plan)
+    scheduler = LoopScheduler(runner)
 
     def create_replica(replica_plan: ReplicaPlan, database: NodeDatabase) -> Replica:
         region = replica_plan.layout.region
@@ -137,11 +139,18 @@ def run_node(
             calibrations[region],
             runner.create_clock_reader(address),
             partial(_log_scoring_fault, region),
+            scheduler,
             runner.clock.get_now(),
         )
 
     servers = [
-        _serve(msgspec.structs.replace(plan, replicas=group), directory, runner, create_replica)
+        _serve(
+            msgspec.structs.replace(plan, replicas=group),
+            directory,
+            runner,
+            scheduler,
+            create_replica,
+        )
         for directory, group in _group_replicas(plan, data_directory).items()
     ]
     run_process(plan.name, runner.run(), *servers)
@@ -164,6 +173,7 @@ async def _serve(
     plan: ProcessPlan,
     data_directory: Path,
     runner: UdpRunner,
+    scheduler: LoopScheduler,
     create_replica: Callable[[ReplicaPlan, NodeDatabase], Replica],
 ) -> None:
     identity = f"{plan.deployment_id}/{plan.name}"
@@ -172,7 +182,7 @@ async def _serve(
             with closing(
                 NodeDatabase.open(data_directory, identity, plan.config.storage)
             ) as database:
-                await _run_replicas(plan, database, runner, create_replica)
+                await _run_replicas(plan, database, runner, scheduler, create_replica)
         except StorageError as error:
             log_event("storage_failed", process=plan.name, error=str(error))
         # The failed replicas are cyclic garbage, which an idle process would never collect.
@@ -184,18 +194,24 @@ async def _run_replicas(
     plan: ProcessPlan,
     database: NodeDatabase,
     runner: UdpRunner,
+    scheduler: LoopScheduler,
     create_replica: Callable[[ReplicaPlan, NodeDatabase], Replica],
 ) -> None:
     """Run until the disk fails. Return only once no commit uses `database`."""
     committer = GroupCommitter(database, runner, len(plan.replicas))
-    replicas = [create_replica(replica_plan, database) for replica_plan in plan.replicas]
+    replicas: list[Replica] = []
     try:
-        for replica in replicas:
-            runner.add_station(DurableReplica(replica, committer))
+        for replica_plan in plan.replicas:
+            replicas.append(replica := create_replica(replica_plan, database))
+            station = scheduler.stations[replica.jobs] = DurableReplica(replica, committer)
+            runner.add_station(station)
+            await asyncio.sleep(0)
         await committer.run()
     except StorageError as error:
         log_event("storage_failed", process=plan.name, error=str(error))
     finally:
         for replica in replicas:
             runner.host.remove_station(replica.radio.address)
+            replica.jobs.cancel()
+            del scheduler.stations[replica.jobs]
         await committer.close()

@@ -6,6 +6,7 @@ import math
 import os
 import random
 import signal
+import time
 from collections import defaultdict
 from collections.abc import Callable, Coroutine
 
@@ -20,6 +21,7 @@ from gammamesh.runtime.clock import SiteClock
 from gammamesh.runtime.datagram import pack_datagrams, unpack_datagram
 from gammamesh.runtime.endpoints import RouteTable, bind_socket
 from gammamesh.runtime.logs import log_event
+from gammamesh.runtime.turns import TurnMeter
 
 RECEIVE_BYTES = 2048
 MAX_DATAGRAMS_PER_READ = 2048
@@ -41,6 +43,8 @@ class UdpRunner:
         self.clock = clock or SiteClock()
         self.host = host or StationHost(random.Random())
         self.sent_frame_count = self.sent_bytes = self.send_error_count = 0
+        self.turns = TurnMeter()
+        self.handle_turn_start: Callable[[], None] = lambda: None
         self._plan = plan
         self._socket = bind_socket(plan)
         self._route_table = RouteTable(plan.routes, self._socket.family)
@@ -95,18 +99,28 @@ class UdpRunner:
                 send_error_count=self.send_error_count,
                 unroutable_frame_count=self.host.unroutable_frame_count,
             )
+            log_event(
+                "turn_totals",
+                turn_count=self.turns.counts.total(),
+                p999_ms=self.turns.compute_quantile_ms(0.999),
+                longest_ms=max(self.turns.counts, default=0),
+            )
 
-    async def _maintain(self) -> None:
-        """Do the background work of `run`."""
-        await self._route_table.follow_names()
-
-    def _call_guarded(self, handle_event: Callable[[], None]) -> None:
+    def run_turn(self, handle_event: Callable[[], None]) -> None:
+        """Call `handle_event` and record its CPU time. An exception in it ends `run`."""
         if self._failure is None or self._failure.done():
             return
+        started_s = time.thread_time()
+        self.handle_turn_start()
         try:
             handle_event()
         except Exception as error:
             self._failure.set_exception(error)
+        self.turns.record_turn(time.thread_time() - started_s, time.monotonic())
+
+    async def _maintain(self) -> None:
+        """Do the background work of `run`."""
+        await self._route_table.follow_names()
 
     def _handle_tick(self) -> None:
         """Send what is due. A busy process then lets the other senders' datagrams arrive."""
@@ -116,7 +130,7 @@ class UdpRunner:
             self._run_stations()
         else:
             delay_s = READ_DELAY_S / self.clock.speed
-            asyncio.get_running_loop().call_later(delay_s, self._call_guarded, self._run_stations)
+            asyncio.get_running_loop().call_later(delay_s, self.run_turn, self._run_stations)
 
     def _run_stations(self) -> None:
         self._receive_frames()
@@ -131,7 +145,7 @@ class UdpRunner:
             self._is_watching_socket = is_watching
             if is_watching:
                 asyncio.get_running_loop().add_reader(
-                    self._socket, self._call_guarded, self._run_stations
+                    self._socket, self.run_turn, self._run_stations
                 )
             else:
                 asyncio.get_running_loop().remove_reader(self._socket)
@@ -193,9 +207,7 @@ class UdpRunner:
         delay_s = (deadline - self.clock.get_now()) / self.clock.speed
         # uvloop rounds to the nearest millisecond; firing early would cost a second wake-up.
         delay_s = delay_s + TIMER_RESOLUTION_S if delay_s > 0 else 0
-        self._timer = self._failure.get_loop().call_later(
-            delay_s, self._call_guarded, self._handle_tick
-        )
+        self._timer = self._failure.get_loop().call_later(delay_s, self.run_turn, self._handle_tick)
 
 
 RunnerFactory = Callable[[ProcessPlan], UdpRunner]

@@ -35,13 +35,13 @@ def run_simulate(*arguments: str, hash_seed: int = 0) -> subprocess.CompletedPro
 
 @pytest.mark.parametrize("seed", range(8))
 def test_cluster_keeps_its_promises_under_random_faults(seed):
-    result = run_seed(seed, can_replace=False, can_omit=False)
+    result = run_seed(seed, can_replace=False, can_omit=False, can_charge=False)
     assert result.failure is None, "\n".join(result.events)
 
 
 @pytest.mark.parametrize("seed", [1437, 12888])
 def test_a_halo_is_published_across_a_log_gap(seed):
-    result = run_seed(seed, can_delay=False, can_replace=False, can_omit=False)
+    result = run_seed(seed, can_delay=False, can_replace=False, can_omit=False, can_charge=False)
     assert result.failure is None, result.failure
 
 
@@ -86,36 +86,36 @@ REGRESSION_SEEDS = {
 
 @pytest.mark.parametrize("seed", [seed for seeds in REGRESSION_SEEDS.values() for seed in seeds])
 def test_a_seed_that_once_failed_keeps_the_promises(seed):
-    result = run_seed(seed, can_delay=False, can_replace=False, can_omit=False)
+    result = run_seed(seed, can_delay=False, can_replace=False, can_omit=False, can_charge=False)
     assert result.failure is None, result.failure
 
 
 @pytest.mark.parametrize("seed", [1180022, 1180024, 1180214])
 def test_delayed_beacons_do_not_shift_the_stamps(seed):
-    result = run_seed(seed, can_omit=False)
+    result = run_seed(seed, can_omit=False, can_charge=False)
     assert any("delay frames" in event for event in result.events)
     assert result.failure is None, result.failure
 
 
 def test_a_delayed_acknowledgement_may_arrive_after_a_resume():
-    result = run_seed(1182977, can_omit=False)
+    result = run_seed(1182977, can_omit=False, can_charge=False)
     assert result.failure is None, result.failure
 
 
 @pytest.mark.parametrize("seed", [2006390, 2006859], ids=["damaged key", "void entries"])
 def test_a_region_recovers_from_disk_faults_that_once_blocked_it(seed):
-    result = run_seed(seed, can_omit=False)
+    result = run_seed(seed, can_omit=False, can_charge=False)
     assert result.failure is None, result.failure
 
 
 def test_a_source_on_a_low_background_alarms_after_full_disks():
-    result = run_seed(2002594, can_replace=False, can_omit=False)
+    result = run_seed(2002594, can_replace=False, can_omit=False, can_charge=False)
     assert result.failure is None, result.failure
 
 
 @pytest.mark.parametrize("seed", [3100015, 3100069, 3100122, 3100204])
 def test_a_node_replacement_never_forks_the_log(seed):
-    result = run_seed(seed, can_omit=False)
+    result = run_seed(seed, can_omit=False, can_charge=False)
     assert any("replace node" in event for event in result.events)
     assert result.failure is None, result.failure
 

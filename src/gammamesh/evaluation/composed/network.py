@@ -55,14 +55,18 @@ class RegionLog:
         self.decisions.append(replace(decision, log_index=len(self.entries)))
         return self.decisions[-1]
 
+    def read_packed_readings(
+        self, first_s: int, last_s: int, last_index: int | None = None
+    ) -> PackedReadings:
+        readings = join_readings(self.entries[:last_index])
+        times_s = readings[0] & TIME_MASK
+        return sort_readings(readings[:, (first_s <= times_s) & (times_s <= last_s)])
+
     def read_readings(
         self, first_s: int, last_s: int, last_index: int | None = None
     ) -> list[tuple[int, int, int]]:
-        readings = join_readings(self.entries[:last_index])
-        times_s = readings[0] & TIME_MASK
-        return unpack_readings(
-            sort_readings(readings[:, (first_s <= times_s) & (times_s <= last_s)])
-        )
+        """What the `Scorer` of a reference engine up to 0.4.0 calls."""
+        return unpack_readings(self.read_packed_readings(first_s, last_s, last_index))
 
     def read_segment(self, after_index: int) -> LogSegment:
         readings = join_readings(self.entries[after_index:])

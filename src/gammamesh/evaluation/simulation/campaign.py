@@ -1,5 +1,6 @@
 """One seed's run: a small cluster, random overlapping faults, then a liveness phase."""
 
+import itertools
 import traceback
 from collections.abc import Callable
 from functools import partial
@@ -8,7 +9,12 @@ from typing import NamedTuple
 
 from gammamesh.consensus.limits import DEFAULT_SIZE_LIMITS, SizeLimits
 from gammamesh.evaluation.simulation.cluster import Cluster
-from gammamesh.evaluation.simulation.faults import Fault, FaultInjector, delay_frames
+from gammamesh.evaluation.simulation.faults import (
+    Fault,
+    FaultInjector,
+    delay_frames,
+    slow_down_nodes,
+)
 from gammamesh.evaluation.simulation.liveness import MAX_STAMP_ERROR_S, wait_for_recovery
 from gammamesh.evaluation.simulation.measurements import plant_source
 from gammamesh.evaluation.simulation.records import InvariantError
@@ -36,6 +42,8 @@ MISSING_RUN_FRACTION = 0.25
 MISSING_FRACTIONS = (0.05, 0.1, 0.35)
 REPLACEMENT_RUN_FRACTION = 0.15
 MAX_DELAY_DURATION_S = 60
+CORE_SHARES = (1.0, 0.125, 0.08)
+OVERLOAD_RUN_FRACTION = 0.4
 SOURCE_STRENGTH_CPS = 30.0
 ALARM_DEADLINE_S = 90
 
@@ -66,11 +74,16 @@ class SeededRun:
 
     The delay of frames and the replacement of a node have their own random streams, so `can_delay`
     and `can_replace` change no draw of the faults before them. Nor does `can_omit`, with which
-    some runs have seconds without a count.
+    some runs have seconds without a count, or `can_charge`, without which scoring takes no time.
     """
 
     def __init__(
-        self, seed: int, can_delay: bool = True, can_replace: bool = True, can_omit: bool = True
+        self,
+        seed: int,
+        can_delay: bool = True,
+        can_replace: bool = True,
+        can_omit: bool = True,
+        can_charge: bool = True,
     ) -> None:
         self._replacement_random = Random(f"replacement {seed}")
         self._has_replacement = (
@@ -88,6 +101,13 @@ class SeededRun:
         if can_omit and missing_random.random() < MISSING_RUN_FRACTION:
             self.cluster.missing_fraction = missing_random.choice(MISSING_FRACTIONS)
             self.events.append(f"{self.cluster.missing_fraction:.0%} of the counts are missing")
+        self._cpu_random = Random(f"cpu {seed}")
+        self._has_overload = can_charge and self._cpu_random.random() < OVERLOAD_RUN_FRACTION
+        if can_charge:
+            share = self._cpu_random.choice(CORE_SHARES)
+            for node in itertools.chain(*self.cluster.nodes):
+                node.scheduler.set_core_share(share)
+            self.events.append(f"each node has {share:.1%} of a core")
         self._injector = FaultInjector(self.cluster, random)
         self._active_faults: list[Fault] = []
         self._source: SourceTruth | None = None
@@ -116,6 +136,9 @@ class SeededRun:
             time_s = start_s + self._replacement_random.uniform(0, FAULT_PHASE_S)
             replace_node = partial(self._injector.replace_node, self._replacement_random)
             cluster.schedule(time_s, lambda: self._start_fault(replace_node))
+        if self._has_overload:
+            time_s = start_s + self._cpu_random.uniform(0, FAULT_PHASE_S)
+            cluster.schedule(time_s, self._start_overload)
         cluster.schedule(0.5, self._read_desks)
         cluster.schedule(0.5, self._check_stamps)
         cluster.run_for(start_s + FAULT_PHASE_S + 1)
@@ -138,10 +161,15 @@ class SeededRun:
             self.cluster.schedule(fault.min_duration_s + duration_s, lambda: self._end_fault(fault))
 
     def _start_delay(self) -> None:
-        fault = delay_frames(self.cluster, self._delay_random)
+        self._keep_fault(delay_frames(self.cluster, self._delay_random), self._delay_random)
+
+    def _start_overload(self) -> None:
+        self._keep_fault(slow_down_nodes(self.cluster, self._cpu_random), self._cpu_random)
+
+    def _keep_fault(self, fault: Fault, random: Random) -> None:
         self._log_event(fault.description)
         self._active_faults.append(fault)
-        duration_s = self._delay_random.uniform(0, MAX_DELAY_DURATION_S)
+        duration_s = random.uniform(0, MAX_DELAY_DURATION_S)
         self.cluster.schedule(duration_s, lambda: self._end_fault(fault))
 
     def _check_stamps(self) -> None:
@@ -186,10 +214,14 @@ class SeededRun:
 
 
 def run_seed(
-    seed: int, can_delay: bool = True, can_replace: bool = True, can_omit: bool = True
+    seed: int,
+    can_delay: bool = True,
+    can_replace: bool = True,
+    can_omit: bool = True,
+    can_charge: bool = True,
 ) -> SeedResult:
     """Run `seed`. A violated invariant or a crash of the production code is its `failure`."""
-    run = SeededRun(seed, can_delay, can_replace, can_omit)
+    run = SeededRun(seed, can_delay, can_replace, can_omit, can_charge)
     failure = recovery_s = None
     try:
         recovery_s = run.run()

@@ -14,6 +14,7 @@ from gammamesh.protocol.codec.frame import ADDRESSES, MAX_FRAME_BYTES
 
 FORGED_FRAME_COUNT = 40
 DELAY_RANGE_S = (2.0, 20.0)
+SLOW_STEP_DURATIONS_S = (0.1, 0.4, 1.5)
 
 
 class Fault(NamedTuple):
@@ -62,6 +63,23 @@ def delay_frames(cluster: Cluster, random: Random) -> Fault:
     delay_s = round(random.uniform(*DELAY_RANGE_S), 2)
     cluster.delays_s.update(dict.fromkeys(addresses, delay_s))
     return Fault(f"delay frames to detectors {addresses} by {delay_s} s", cluster.delays_s.clear)
+
+
+def slow_down_nodes(cluster: Cluster, random: Random) -> Fault:
+    """Overload one node of a region, or all."""
+    nodes = random.choice(cluster.nodes)
+    nodes = random.sample(nodes, random.choice([1, len(nodes), len(nodes)]))
+    durations_s = {node: node.scheduler.step_duration_s for node in nodes}
+    duration_s = random.choice(SLOW_STEP_DURATIONS_S)
+    for node in nodes:
+        node.scheduler.step_duration_s = duration_s
+
+    def end() -> None:
+        for node in nodes:
+            node.scheduler.step_duration_s = durations_s[node]
+
+    names = ", ".join(node.name for node in nodes)
+    return Fault(f"make each step of the engine on {names} take {duration_s} s", end)
 
 
 def _choose_detectors(cluster: Cluster, random: Random, region: int) -> list[int]:
