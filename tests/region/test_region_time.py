@@ -244,7 +244,7 @@ def test_a_resume_keeps_a_time_correction_that_only_the_lost_log_held():
     assert all(item.time_s <= cluster.time_s for item in cluster.checker.regions[0].decisions)
 
 
-@pytest.mark.parametrize("rate", [0.02, -0.02, 0.05])
+@pytest.mark.parametrize("rate", [0.02, -0.02, 0.05, 0.2])
 @pytest.mark.parametrize("is_leader", [True, False])
 def test_one_fast_drifting_oscillator_moves_no_stamp_and_is_the_one_reported(is_leader, rate):
     cluster = start_cluster()
@@ -255,6 +255,21 @@ def test_one_fast_drifting_oscillator_moves_no_stamp_and_is_the_one_reported(is_
     assert get_health(cluster).bad_clock_ranks == (bad.plan.rank,)
     assert all(abs(node.get_time_error_s()) < 2 for node in cluster.nodes[0])
     assert not list_misdated_readings(cluster, bad.replica.read_readings(0, 2**31))
+
+
+@pytest.mark.parametrize("rate", [0.2, -0.15])
+@pytest.mark.parametrize("is_leader", [True, False])
+def test_an_oscillator_that_fails_between_rare_samples_is_followed_from_the_next(is_leader, rate):
+    cluster = start_cluster()
+    allow_wrong_time(cluster)
+    cluster.run_for(75)
+    bad = next(node for node in cluster.nodes[0] if (node is cluster.find_leader(0)) == is_leader)
+    step_s = math.copysign(1 / TICKS_PER_S, rate)
+    ramp_clocks(cluster, {bad.address: step_s}, step_s / rate, is_drift=True)
+    cluster.run_for(30)
+    for _ in range(150):
+        cluster.run_for(1)
+        assert all(abs(node.get_time_error_s()) < 2 for node in cluster.nodes[0])
 
 
 def test_monotonic_time_includes_a_suspend_of_the_machine(monkeypatch):

@@ -11,9 +11,6 @@ from gammamesh.protocol.link.port import Priority, Radio
 from gammamesh.region import messages
 from gammamesh.region.clock import ClockSample, ReplicaClock
 
-SAMPLE_INTERVAL_S = 20.0
-"""An oscillator that is 5% off drifts by 1 s between two samples."""
-
 DISPUTE_INTERVAL_S = 10.0
 RETRY_INTERVAL_S = 5.0
 START_INTERVAL_S = 1.5
@@ -35,7 +32,7 @@ class ClockReply(msgspec.Struct, array_like=True, frozen=True, tag=1):
     sent_ms: Milliseconds
     wall_time_ms: Milliseconds
     log_lead_ms: Milliseconds | None
-    monotonic_ms: Milliseconds | None = None
+    monotonic_ms: Milliseconds
 
 
 CLOCK_DECODER: "msgspec.msgpack.Decoder[ClockRequest | ClockReply]" = msgspec.msgpack.Decoder(
@@ -73,8 +70,7 @@ class ClockExchange:
         elif 0 <= (round_trip_s := now - message.sent_ms / 1000) <= MAX_ROUND_TRIP_S:
             answered_at = now - round_trip_s / 2
             wall_offset_s = message.wall_time_ms / 1000 - answered_at
-            lead_ms, monotonic_ms = message.log_lead_ms, message.monotonic_ms
-            monotonic_s = None if monotonic_ms is None else monotonic_ms / 1000 - answered_at
+            lead_ms, monotonic_s = message.log_lead_ms, message.monotonic_ms / 1000 - answered_at
             log_offset_s = None if lead_ms is None else wall_offset_s + lead_ms / 1000
             sample = ClockSample(wall_offset_s, log_offset_s, round_trip_s / 2, now, monotonic_s)
             if self._clock.observe_sample(rank, sample, leader_rank):
@@ -83,13 +79,12 @@ class ClockExchange:
                 self.request_sample(rank)
 
     def poll(self, now: float) -> None:
-        interval_s = SAMPLE_INTERVAL_S
-        if self._clock.is_disputed or self._clock.is_drifting(now):
-            interval_s = DISPUTE_INTERVAL_S
-        retry_s = RETRY_INTERVAL_S
+        max_interval_s = DISPUTE_INTERVAL_S if self._clock.is_disputed else math.inf
         if self._clock.offset_s is None:
-            interval_s = retry_s = START_INTERVAL_S
+            max_interval_s = START_INTERVAL_S
         for rank in self._peer_addresses:
+            interval_s = min(self._clock.drift.get_sample_interval_s(rank), max_interval_s)
+            retry_s = min(interval_s, RETRY_INTERVAL_S)
             due_at = max(self._sampled_at[rank] + interval_s, self._requested_at[rank] + retry_s)
             if now >= due_at and self._send(rank, ClockRequest(math.floor(now * 1000)), now):
                 self._requested_at[rank] = now

@@ -2,14 +2,26 @@
 
 from typing import NamedTuple
 
+MIN_SAMPLE_INTERVAL_S, MAX_SAMPLE_INTERVAL_S = 2.0, 20.0
+INTERVAL_GROWTH = 1.5
+"""The interval restarts at its minimum when a sample shows drift, and grows after any other.
+
+So it settles at about the time in which the two clocks move apart by a sample's error.
+"""
+
+MAX_UNCONFIRMED_DRIFT_S = 2.0
+"""The errors of two samples can leave this much of a common drift uncorrected."""
+
 
 class _PeerDrift(NamedTuple):
     """`drift_s` is what the peer's clock has gained on this one's, and no correction covers yet."""
 
     offset_s: float
     error_s: float
+    taken_at: float
     drift_s: float = 0.0
     deadband_s: float = 0.0
+    interval_s: float = MIN_SAMPLE_INTERVAL_S
 
 
 class DriftEstimator:
@@ -21,13 +33,25 @@ class DriftEstimator:
         """Call at a new session: the peer's clock may have another origin."""
         self._peers.pop(rank, None)
 
-    def observe_offset(self, rank: int, offset_s: float, error_s: float) -> None:
+    def observe_offset(self, rank: int, offset_s: float, error_s: float, now: float) -> None:
         """Take in a peer's monotonic time less this replica's, to within `error_s`."""
-        previous = self._peers.get(rank, _PeerDrift(offset_s, error_s))
-        # Earlier drift beyond the deadband was the peer's own, or a majority would have shown it.
-        kept_s = min(max(previous.drift_s, -previous.deadband_s), previous.deadband_s)
-        drift_s = kept_s + offset_s - previous.offset_s
-        self._peers[rank] = _PeerDrift(offset_s, error_s, drift_s, max(error_s, previous.error_s))
+        previous = self._peers.get(rank, _PeerDrift(offset_s, error_s, now))
+        drift_s, gained_s = previous.drift_s, offset_s - previous.offset_s
+        later_count = sum(peer.taken_at >= previous.taken_at for peer in self._peers.values())
+        if later_count >= self._quorum_size:
+            # A majority would have shown the earlier drift by now, so it was the peer's own.
+            drift_s = min(max(drift_s, -MAX_UNCONFIRMED_DRIFT_S), MAX_UNCONFIRMED_DRIFT_S)
+        interval_s = min(INTERVAL_GROWTH * previous.interval_s, MAX_SAMPLE_INTERVAL_S)
+        deadband_s = max(error_s, previous.error_s)
+        if abs(gained_s) > deadband_s:
+            interval_s = MIN_SAMPLE_INTERVAL_S
+        self._peers[rank] = _PeerDrift(
+            offset_s, error_s, now, drift_s + gained_s, deadband_s, interval_s
+        )
+
+    def get_sample_interval_s(self, rank: int) -> float:
+        peer = self._peers.get(rank)
+        return MIN_SAMPLE_INTERVAL_S if peer is None else peer.interval_s
 
     def take_correction_s(self) -> float:
         """Return what a majority of the clocks has gained on this one since the last call."""
