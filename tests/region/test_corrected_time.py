@@ -16,9 +16,13 @@ from gammamesh.desk.incidents.sightings import Receipt, update_sightings
 from gammamesh.evaluation.simulation.cluster import Cluster
 from gammamesh.evaluation.simulation.measurements import plant_source
 from gammamesh.evaluation.simulation.site import START_S
+from gammamesh.model.citations import attach_citations
 from gammamesh.model.config.radio import RadioConfig
+from gammamesh.model.decision import BatchReference, Citation, Decision, Reason, Source, Verdict
+from gammamesh.model.record import build_decision_record
+from gammamesh.protocol.codec.decision_codec import decode_decision, encode_decision
 from gammamesh.protocol.codec.packed import TIME_MASK
-from gammamesh.region.timeline import CURRENT_DATING
+from gammamesh.region.timeline import CURRENT_DATING, Correction, Timeline, correct_decision
 from gammamesh.runtime.archive_reader import ArchiveReader
 from gammamesh.runtime.export import write_export
 from tests.region.test_region_time import (
@@ -191,7 +195,58 @@ def test_an_incident_keeps_its_times_when_its_alarm_is_restated_after_a_correcti
     assert (sighting.first_s, sighting.source) == (source.onset_s, source)
 
 
-@pytest.mark.xfail(strict=True, reason="a decision has one time_correction_s for all its times")
 def test_an_alarm_that_is_restated_after_a_correction_shows_the_true_seconds(restated_alarm):
-    _, original, restated = restated_alarm
+    cluster, original, restated = restated_alarm
     assert restated.batches == original.batches
+    records = [build_decision_record(item, cluster.layouts[0]) for item in (original, restated)]
+    assert records[1]["sources"] == records[0]["sources"]
+
+
+def test_export_dates_the_batches_of_an_alarm_that_was_restated_under_the_wrong_time(tmp_path):
+    cluster = Cluster(ONE_REGION, 0, RadioConfig(loss_fraction=0))
+    allow_wrong_time(cluster)
+    cluster.run_for(60)
+    plant_source(cluster, Random(0), 0, 100.0)
+    cluster.run_for(100)
+    _, original = cluster.desks[0].decisions[0][-1]
+    set_clock_errors(cluster, cluster.nodes[0], 900)
+    cluster.run_for(120)
+    restart_nodes(cluster, downtime_s=20)
+    cluster.run_for(30)
+    set_clock_errors(cluster, cluster.nodes[0], 0)
+    cluster.run_for(120)
+    _, records = export_period(cluster, tmp_path, (0, TIME_MASK))
+    restated = next(record for record in records if record["time_shift_s"])
+    assert restated["evidence_checksum"] == original.evidence_checksum
+    assert restated["corrected_batches"] == records[original.sequence - 1]["batches"]
+    assert "corrected_batches" not in records[original.sequence - 1]
+
+
+@pytest.mark.parametrize(
+    ("step_s", "expected_intervals_s"),
+    [(900, [(950, 969)]), (1015, [(965, 969), (1000, 1014)]), (2000, [(1000, 1019)])],
+)
+def test_batches_have_the_site_seconds_of_each_side_of_a_step_back(step_s, expected_intervals_s):
+    timeline = Timeline().add_correction(Correction(step_s, 50, 0))
+    source = Source(
+        incident="0-1",
+        first_s=1000,
+        last_s=1019,
+        **dict.fromkeys(("x_m", "y_m", "radius_m", "statistic"), 5.0),
+        **dict.fromkeys(("strength_cps", "strength_low_cps", "strength_high_cps"), 5.0),
+    )
+    decision = Decision(
+        region=0,
+        sequence=1,
+        time_s=3000,
+        verdict=Verdict.ALARM,
+        reason=Reason.THRESHOLD_CROSSED,
+        covered_fraction=1.0,
+        slow_fraction=0.0,
+        blind_fraction=0.0,
+        sources=(source,),
+    )
+    logged = attach_citations(decision, [Citation(1, 7, (BatchReference(3, 1000, 1019),))])
+    published = decode_decision(encode_decision(timeline.date_decision(logged, 50)), 0)
+    assert [(item.first_s, item.last_s) for item in published.batches] == expected_intervals_s
+    assert correct_decision(published, 0) == logged

@@ -20,6 +20,7 @@ from gammamesh.desk.audit.evidence import Evidence
 from gammamesh.desk.audit.files import NodeFiles
 from gammamesh.desk.audit.verification import AuditReport, compare_sources, verify_readings
 from gammamesh.engine import LEAD_S
+from gammamesh.model.citations import list_uniform_batches
 from gammamesh.model.errors import InputError
 from gammamesh.planning.deployment.plan_files import read_calibration, read_desk_plan
 from gammamesh.region.archive import read_last_time_s
@@ -98,10 +99,11 @@ def run_command(
 
 def _check_cited_regions(evidence: Evidence, nodes: NodeDirectories) -> None:
     """Raise InputError if batches are incomplete only for lack of a neighbor's current copy."""
+    batches = list_uniform_batches(evidence.decision)
     keys = {(slot, time_s) for slot, time_s, _ in evidence.readings}
     lacking_regions = {
         evidence.layout.detectors[batch.slot].region
-        for batch in evidence.decision.batches
+        for batch in batches
         if any((batch.slot, at_s) not in keys for at_s in range(batch.first_s, batch.last_s + 1))
     }
     copies = [nodes.open_stores(region) for region in lacking_regions]
@@ -112,7 +114,7 @@ def _check_cited_regions(evidence: Evidence, nodes: NodeDirectories) -> None:
         )
     missing_s = {
         evidence.layout.detectors[batch.slot].region: batch.last_s
-        for batch in sorted(evidence.decision.batches, key=lambda batch: batch.last_s)
+        for batch in sorted(batches, key=lambda batch: batch.last_s)
         if (batch.slot, batch.last_s) not in keys
     }
     if not missing_s or evidence.decision.region in missing_s:

@@ -175,6 +175,8 @@ class Decision(Struct, frozen=True, kw_only=True):
     `acceptance` is the operator action that this decision logs. `split_count` is the number of
     splits of the region in its leader's plan, which selects the rectangle that it speaks for.
     Adding `time_correction_s` to any of its times gives log time, which `evidence_checksum` uses.
+    Only `batches` differs, if it has `earlier_corrections`: each item is (end_log_s, correction_s)
+    for the cited seconds before `end_log_s`, and `batches` has the site seconds that these give.
     `epoch` counts the log gaps that operators had accepted when it was appended.
     """
 
@@ -202,3 +204,4 @@ class Decision(Struct, frozen=True, kw_only=True):
     epoch: int = 0
     ended: tuple[EndedIncident, ...] = ()
     citations: tuple[Citation, ...] = ()
+    earlier_corrections: tuple[tuple[int, int], ...] = ()

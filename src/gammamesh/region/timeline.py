@@ -6,13 +6,14 @@ is 0 unless a majority of the clocks was once ahead. journal/region-time.md has 
 """
 
 from collections.abc import Callable, Iterator
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gammamesh.model.citations import shift_batches
+from gammamesh.model.citations import attach_citations, list_uniform_batches, shift_batches
 from gammamesh.model.decision import Decision, Source
 from gammamesh.model.intervals import Interval, merge_intervals
 from gammamesh.model.reading import NO_READING
@@ -109,6 +110,21 @@ class Timeline(Struct, frozen=True, array_like=True):
         earlier = (item for item in reversed(self.corrections) if item.first_log_s <= log_s)
         return next(earlier, NO_CORRECTION).correction_s
 
+    def date_decision(self, decision: Decision, correction_s: int) -> Decision:
+        """Return `decision` under `correction_s`, with the corrections of its earlier evidence."""
+        decision = correct_decision(decision, correction_s)
+        if not decision.citations:
+            return decision
+        onset_log_s = min(source.onset_s for source in decision.sources) + correction_s
+        earlier = tuple(
+            (following.first_log_s, item.correction_s)
+            for item, following in pairwise(self.corrections)
+            if onset_log_s < following.first_log_s
+        )
+        if all(earlier_s == correction_s for _, earlier_s in earlier):
+            return decision
+        return attach_citations(replace(decision, earlier_corrections=earlier), decision.citations)
+
     def read_site_readings(
         self,
         read_readings: Callable[[int, int], PackedReadings],
@@ -195,7 +211,7 @@ def shift_sources(sources: tuple[Source, ...], shift_s: int) -> tuple[Source, ..
 def correct_decision(decision: Decision, correction_s: int) -> Decision:
     """Return `decision` with all its times under `correction_s`. Under 0 they are log time."""
     shift_s = decision.time_correction_s - correction_s
-    if not shift_s:
+    if not (shift_s or decision.earlier_corrections):
         return decision
     gap_s, acceptance = decision.gap_s, decision.acceptance
     return replace(
@@ -203,7 +219,8 @@ def correct_decision(decision: Decision, correction_s: int) -> Decision:
         time_correction_s=correction_s,
         time_s=decision.time_s + shift_s,
         sources=shift_sources(decision.sources, shift_s),
-        batches=shift_batches(decision.batches, shift_s),
+        batches=shift_batches(list_uniform_batches(decision), shift_s),
+        earlier_corrections=(),
         citations=tuple(
             replace(item, batches=shift_batches(item.batches, shift_s))
             for item in decision.citations

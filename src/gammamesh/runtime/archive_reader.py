@@ -19,7 +19,7 @@ from gammamesh.region.archive import (
     read_stored_readings,
     read_timeline,
 )
-from gammamesh.region.timeline import Dating, correct_decision
+from gammamesh.region.timeline import Dating
 from gammamesh.storage.node_directories import NodeDirectories
 from gammamesh.storage.region_store import SqliteRegionStore
 
@@ -104,7 +104,7 @@ class ArchiveReader:
             timeline.get_correction_s(item.time_s + item.time_correction_s) for item in decisions
         )
         return [
-            DatedDecision(decision, correct_decision(decision, correction_s))
+            DatedDecision(decision, timeline.date_decision(decision, correction_s))
             for decision, correction_s in zip(decisions, corrections_s, strict=True)
         ]
 

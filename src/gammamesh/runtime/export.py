@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 from gammamesh.importers.counts.format import is_too_sparse
 from gammamesh.importers.site_file import write_site
 from gammamesh.importers.table import escape_formula
+from gammamesh.model.citations import shift_batches
 from gammamesh.model.config import Config
 from gammamesh.model.errors import InputError
 from gammamesh.model.intervals import Interval
@@ -238,11 +239,17 @@ def _select_decisions(log: list[DatedDecision], period_s: Interval) -> list[Date
 
 
 def _build_record(decision: DatedDecision, layout: RegionLayout) -> dict[str, Any]:
-    """Adding `time_shift_s` to the record's times gives the seconds of the exported counts."""
+    """Adding `time_shift_s` to the record's times gives the seconds of the exported counts.
+
+    If some of its batches have another shift, `corrected_batches` has the seconds of all of them.
+    """
     published, corrected = decision
     if published.split_count > len(layout.earlier_bounds_m):
         raise InputError(
             f"--plan predates a split of region {layout.region}; pass the current revision"
         )
     record = build_decision_record(published, layout)
-    return record | {"time_shift_s": corrected.time_s - published.time_s}
+    shift_s = record["time_shift_s"] = corrected.time_s - published.time_s
+    if corrected.batches != shift_batches(published.batches, shift_s):
+        record["corrected_batches"] = build_decision_record(corrected, layout)["batches"]
+    return record

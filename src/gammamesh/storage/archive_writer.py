@@ -4,7 +4,7 @@ import sqlite3
 from collections.abc import Sequence
 from typing import Any
 
-from gammamesh.model.citations import list_cited_intervals
+from gammamesh.model.citations import list_cited_intervals, list_uniform_batches
 from gammamesh.model.decision import Decision
 from gammamesh.model.intervals import Interval
 from gammamesh.protocol.codec.decision_codec import encode_decision
@@ -48,7 +48,7 @@ class ArchiveWriter:
             "REPLACE INTO decisions VALUES (?, ?, ?, ?)", (*key, compute_checksum(*key, data), data)
         )
         correction_s = decision.time_correction_s
-        for first_s, last_s in list_cited_intervals(decision.batches, CONTEXT_S):
+        for first_s, last_s in list_cited_intervals(list_uniform_batches(decision), CONTEXT_S):
             self.insert_pin((first_s + correction_s, last_s + correction_s))
 
     def insert_pin(self, interval_s: Interval) -> None:

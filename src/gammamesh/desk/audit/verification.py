@@ -12,7 +12,7 @@ from msgspec import Struct
 from gammamesh.desk.audit.evidence import Evidence, backdate_onsets
 from gammamesh.engine import Recomputation, recompute_sources
 from gammamesh.model.checksum import MODULUS, SHORT_MODULUS, compute_evidence_checksum
-from gammamesh.model.citations import attach_citations, list_citations
+from gammamesh.model.citations import attach_citations, list_citations, list_uniform_batches
 from gammamesh.model.decision import BatchReference, Citation, Decision, Source
 from gammamesh.model.reading import NO_READING, Reading
 
@@ -41,7 +41,7 @@ def verify_readings(evidence: Evidence) -> AuditReport:
     """Report cited readings that are missing or that differ from those the engine used."""
     decision = evidence.decision
     counts = {(slot, time_s): count for slot, time_s, count in evidence.readings}
-    cited = _list_cited_readings(decision.batches, counts)
+    cited = _list_cited_readings(list_uniform_batches(decision), counts)
     missing = [reading for reading in cited if reading[2] == NO_READING]
     mismatches = []
     if missing:

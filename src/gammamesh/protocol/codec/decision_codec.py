@@ -9,7 +9,8 @@ trailing extension. A decision without them ends before it, so it keeps the byte
 The epoch, the ended incidents, the sources' motion and prior duration, and the acceptance's scope
 each follow a flag after that extension, and a message that ends earlier reads as having none. So do
 the citations, which replace the batches. One that an earlier decision encodes is only a reference.
-The sources' `risen_s` and the ended incidents' `unseen_s` come last, each after another flag.
+The sources' `risen_s`, the ended incidents' `unseen_s` and the earlier corrections come last, each
+after another flag.
 """
 
 import re
@@ -214,12 +215,17 @@ def _write_extension(writer: BitWriter, decision: Decision) -> None:
         for source, citation in zip(decision.sources, decision.citations, strict=True):
             _write_citation(writer, citation, decision.sequence, source.last_s)
         _write_rise_times(writer, decision.sources)
-    if has_unseen_times:
+    corrections = decision.earlier_corrections if decision.citations else ()
+    if has_unseen_times or corrections:
         if not (decision.citations and any(source.risen_s for source in decision.sources)):
             writer.write_bits(0, 1)  # The flag of the citations, or else that of the rises.
-        writer.write_bits(1, 1)
-        for ended in decision.ended:
+        writer.write_bits(has_unseen_times, 1)
+        for ended in decision.ended if has_unseen_times else ():
             writer.write_unsigned(ended.unseen_s)
+    for end_log_s, correction_s in corrections:
+        writer.write_bits(1, 1)
+        write_integer(writer, decision.time_s - end_log_s)
+        writer.write_unsigned(correction_s)
 
 
 def _read_extension(reader: BitReader, decision: Decision) -> Decision:
@@ -241,10 +247,16 @@ def _read_extension(reader: BitReader, decision: Decision) -> Decision:
     acceptance = decision.acceptance
     decision = replace(decision, acceptance=acceptance and _read_scope(reader, acceptance))
     decision = _read_citations(reader, decision)
-    if not reader.read_extension_flag():
+    if reader.read_extension_flag():
+        ended = tuple(replace(item, unseen_s=reader.read_unsigned()) for item in decision.ended)
+        decision = replace(decision, ended=ended)
+    corrections = tuple(
+        (decision.time_s - read_integer(reader), reader.read_unsigned())
+        for _ in iter(reader.read_extension_flag, False)
+    )
+    if not (corrections and decision.citations):
         return decision
-    ended = tuple(replace(item, unseen_s=reader.read_unsigned()) for item in decision.ended)
-    return replace(decision, ended=ended)
+    return attach_citations(replace(decision, earlier_corrections=corrections), decision.citations)
 
 
 def _read_citations(reader: BitReader, decision: Decision) -> Decision:
