@@ -17,6 +17,7 @@ from gammamesh.engine import RegionMonitor
 from gammamesh.model.address import get_desk_address
 from gammamesh.planning.deployment.plan_files import read_calibration, read_process_plan
 from gammamesh.protocol.codec.frame import ADDRESSES
+from gammamesh.protocol.mesh.tags import derive_detector_key
 from gammamesh.simulator.launched import LaunchedCluster
 from gammamesh.simulator.processes import GAMMAMESH_COMMAND
 from tests.compatibility.record_release import ACCEPTED, EXTENDED_STOP_S, SCENARIO
@@ -85,6 +86,17 @@ def test_master_file_writes_the_same_stations_and_keys_again(release):
         path.unlink()
     run_gammamesh(release, "plan", "site.csv", "plan", "--revise")
     assert read_identities() == expected
+
+
+def test_one_revision_gives_every_detector_its_end_to_end_key(release):
+    run_gammamesh(release, "plan", "site.csv", "plan", "--revise")
+    plans = [read_process_plan(path.parent, path.stem) for path in release.glob("plan/*.plan")]
+    keys = {item.layout.region: item.region_key for plan in plans for item in plan.replicas}
+    detectors = [detector for plan in plans for detector in plan.detectors]
+    assert len(set(keys.values()) - {b""}) == 2
+    assert len(detectors) == 49
+    for detector in detectors:
+        assert detector.tag_key == derive_detector_key(keys[detector.region], detector.slot, 0)
 
 
 def test_released_deployment_plan_drops_no_frame(release):

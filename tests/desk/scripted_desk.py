@@ -110,6 +110,7 @@ class ScriptedLink:
 
     def __init__(self, mirror: Mirror) -> None:
         self.lost_sources = []
+        self.refusals = []
         regions = range(len(mirror.sequences))
         self.mirror = mirror
         self.latest = [mirror.get_latest_decision(region) for region in regions]
@@ -119,6 +120,9 @@ class ScriptedLink:
         self.are_decisions_new = False
         self.acceptance_requests = []
         self.status_changes: dict[int, dict] = {}
+
+    def describe_refusals(self, now):
+        return self.refusals
 
     def get_sequence(self, region) -> int:
         return self.latest[region].sequence if self.latest[region] else 0

@@ -46,3 +46,9 @@ def test_a_desk_of_another_version_gets_and_confirms_no_record(desk):
         page = desk.get_json("/api/records", **fields)
         assert (page["protocol_version"], page["records"]) == (PROTOCOL_VERSION, [])
     assert desk.get_json("/api/overview")["unreplicated_record_ids"] == [record_id]
+
+
+def test_nodes_of_another_version_are_a_fault_of_the_desk(desk):
+    desk.link.refusals = ["Upgrade replica 0 of region 1.", "Upgrade replica 1 of region 1."]
+    expected = ["Nodes of another version (2): Upgrade replica 0 of region 1."]
+    wait_until(lambda: desk.get_json("/api/health")["problems"] == expected)

@@ -23,25 +23,6 @@ def site_directory(tmp_path, monkeypatch):
     write_site(tmp_path / "site.csv", build_site(build_lattice(5, 4)))
 
 
-def test_detector_keys_are_adopted_in_stages(tmp_path):
-    def read_stages():
-        processes = read_processes(tmp_path).values()
-        replicas = [plan for process in processes for plan in process.replicas]
-        detectors = [plan for process in processes for plan in process.detectors]
-        return {plan.requires_tags for plan in replicas}, {plan.tag_key for plan in detectors}
-
-    assert "--detector-keys issued" in run_plan("plan --local --detector-keys none")
-    run_plan("plan --revise")
-    assert read_stages() == ({False}, {b""})
-    with pytest.raises(InputError, match="in the order none, issued, required"):
-        run_plan("plan --revise --detector-keys required")
-    assert "--detector-keys required" in run_plan("plan --revise --detector-keys issued")
-    requirements, keys = read_stages()
-    assert (requirements, len(keys)) == ({False}, DETECTOR_COUNT)
-    assert "--detector-keys" not in run_plan("plan --revise --detector-keys required")
-    assert read_stages() == ({True}, keys)
-
-
 def test_a_replaced_nodes_region_key_is_revoked(tmp_path):
     def read_keys():
         processes = read_processes(tmp_path)

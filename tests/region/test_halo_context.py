@@ -31,12 +31,6 @@ def test_a_context_arrives_in_the_receivers_log_time():
     assert decode_context(received, 30) == build_context(930)
 
 
-def test_a_message_of_an_earlier_release_has_no_context():
-    assert (
-        HALO_DECODER.decode(msgspec.msgpack.encode([5, 900, 0, b"", None, [1, 2]])).context is None
-    )
-
-
 def test_every_replica_of_a_neighbor_hears_of_an_acceptance_and_its_revocation(monkeypatch):
     keys, observe_context = {}, Scorer.observe_context
 

@@ -4,24 +4,20 @@ from types import SimpleNamespace
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
-from msgspec.structs import replace
 
-from gammamesh.consensus.types import Entry, Write
 from gammamesh.model.address import get_replica_address
 from gammamesh.model.config import Config
 from gammamesh.model.config.radio import RadioConfig
 from gammamesh.model.config.storage import StorageConfig
-from gammamesh.model.decision import EndedIncident, EndReason
 from gammamesh.model.errors import ProtocolError
 from gammamesh.protocol.link.port import Radio
 from gammamesh.region.archive import read_archived_readings
-from gammamesh.region.entries import encode_decision_entry
 from gammamesh.region.messages import REPAIR
 from gammamesh.region.repair import ArchiveRepair
 from gammamesh.region.store import ArchiveGaps, RegionWrite
 from gammamesh.storage.database import NodeDatabase
 from tests.protocol.link.network import Network
-from tests.storage.history import History, create_decision
+from tests.storage.history import History
 
 ADDRESSES = [get_replica_address(0, rank) for rank in range(3)]
 
@@ -157,17 +153,3 @@ def test_random_messages_write_nothing(data):
     with contextlib.suppress(ProtocolError):
         stations[1].receive(ADDRESSES[0], REPAIR + data, 0.0)
     assert not stations[1].repair.has_write
-
-
-def test_a_decision_that_an_earlier_release_stored_incompletely_is_rewritten():
-    databases = create_databases()
-    history = History(databases[1])
-    logged = create_decision(1, ended=(EndedIncident(incident="0-1", reason=EndReason.MERGED),))
-    history.log_index, history.decisions = 1, [replace(logged, ended=())]
-    write = Write(1, None, [Entry(1, 1, encode_decision_entry(logged))])
-    databases[1].commit([RegionWrite(0, write, decisions=history.decisions)])
-    history.append_seconds(15)
-    network, _ = start_stations(databases, ranks=(1,))
-    network.run_for(5)
-    history.append_seconds(16)
-    assert databases[1].get_store(0).read_decisions(0, 5) == [logged]

@@ -12,6 +12,7 @@ import uvloop
 from gammamesh.model.config import Config
 from gammamesh.model.config.radio import RadioConfig
 from gammamesh.model.plan import ProcessPlan
+from gammamesh.protocol.codec.frame import seal_frame
 from gammamesh.protocol.link.port import Priority
 from gammamesh.runtime import endpoints
 from gammamesh.runtime.clock import SiteClock
@@ -99,6 +100,17 @@ def test_only_a_simulated_site_applies_the_plans_loss(tmp_path):
     plans, control = build_plans(loss_fraction=1.0), ControlDirectory(tmp_path)
     assert exchange_message([UdpRunner(plan, CLOCK) for plan in plans])
     assert not exchange_message([SimulatedRunner(plan, CLOCK, control) for plan in plans], 1)
+
+
+def test_a_process_logs_a_peer_of_another_version_once(monkeypatch, capsys):
+    def seal_as_release_0_4_0(authenticator, counter, body):
+        return seal_frame(authenticator, counter, body[:8] + bytes(2) + body[10:])
+
+    monkeypatch.setattr("gammamesh.protocol.link.handshake.seal_frame", seal_as_release_0_4_0)
+    monkeypatch.setattr("gammamesh.runtime.udp.REFUSAL_CHECK_INTERVAL_S", 0.05)
+    assert not exchange_message([UdpRunner(plan, CLOCK) for plan in build_plans()], 2)
+    log = capsys.readouterr().err
+    assert log.count("runs release 0.4.0 or earlier. Upgrade the detector with address 0.") == 1
 
 
 def test_simulated_site_follows_the_faults_file(tmp_path):

@@ -7,7 +7,7 @@ import time
 from collections.abc import Iterable
 from functools import partial
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 import numpy as np
 import typer
@@ -53,7 +53,6 @@ from gammamesh.planning.deployment.summary import (
 from gammamesh.planning.deployment.survey import write_hosts_template
 from gammamesh.planning.topology.network import (
     SECRET_BYTES,
-    DetectorKeys,
     Network,
     list_active_specs,
 )
@@ -118,7 +117,8 @@ def run_command(
         bool, typer.Option("--relink", help="Revise: let added detectors relay for earlier ones.")
     ] = False,
     detector_keys: Annotated[
-        DetectorKeys | None, typer.Option(help="End-to-end keys. Revise: the next stage.")
+        Literal["required"] | None,
+        typer.Option(help="Revise: require the newest keys, and revoke those of replaced nodes."),
     ] = None,
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Report; write nothing.")] = False,
     crs: inputs.CrsOption = None,
@@ -162,10 +162,10 @@ def run_command(
             config=config,
             reset_ids=real_ids,
         )
-        if detector_keys:
-            detector_names = set(previous.placement.detector_names.values())
-            can_revoke = detector_names.isdisjoint(list_pending_restarts(directory))
-            network = _revise_detector_keys(network, detector_keys, can_revoke)
+        # After an interrupted revision, detectors may still lack the newest keys.
+        detector_names = set(previous.placement.detector_names.values())
+        if detector_keys and detector_names.isdisjoint(list_pending_restarts(directory)):
+            network = network.revoke_earlier_region_keys()
         _check_changes(site_path, changes, len(previous.placement.detector_names), force)
         _check_unit(previous.network.config, network.config, force)
         _print_lines(describe_changes(previous, network, changes), template)
@@ -181,7 +181,6 @@ def run_command(
             check_unplanned(directory)
         site, secret = inputs.load_site(site_path, crs, columns), secrets.token_bytes(SECRET_BYTES)
         network = plan_network(site, read_config(config_path), secret, count_cores())
-        network = structs.replace(network, detector_keys=detector_keys or network.detector_keys)
         hosts = list_local_hosts(network, allocate_port) if local else hosts
     master = None
     if template:
@@ -256,24 +255,6 @@ def _check_unit(old: Config, new: Config, force: bool) -> None:
             "The desks do not convert the limits of known sources and of responses, so one could "
             "cover a stronger source. Pass --force, and then enter those again"
         )
-
-
-def _revise_detector_keys(network: Network, stage: DetectorKeys, can_revoke: bool) -> Network:
-    """Nodes restart before detectors, so any other step would cut the detectors off meanwhile.
-
-    `can_revoke` is False if detectors lack the newest keys, because a revision was interrupted.
-    """
-    current = network.detector_keys
-    if stage not in (current, current.next_stage):
-        raise InputError(
-            f"--detector-keys {stage}: the plan is at the stage {current}, and the stages follow "
-            f"in the order {', '.join(DetectorKeys)}"
-        )
-    if stage is DetectorKeys.REQUIRED and can_revoke:
-        regions = range(len(network.layouts))
-        counts = {region: network.list_region_key_generations(region)[-1] for region in regions}
-        network = structs.replace(network, revoked_region_key_counts=counts)
-    return structs.replace(network, detector_keys=stage)
 
 
 def _check_changes(site_path: Path, changes: Changes, detector_count: int, force: bool) -> None:

@@ -99,7 +99,7 @@ def build_table(statuses: list[dict[str, Any]]) -> Table:
     table = Table("Region", "Status", "Reason", "Evidence age", "Covered", "Leader", box=None)
     for status in sorted(statuses, key=lambda item: list(VERDICT_STYLES).index(item["verdict"])):
         age_s = status["evidence_age_s"]
-        cause = status.get("cause")  # A desk that awaits its upgrade may name none.
+        cause = status["cause"]
         table.add_row(
             str(status["region"]),
             Text(status["verdict"], VERDICT_STYLES[status["verdict"]]),

@@ -335,6 +335,8 @@ class Desk:
             for peer in self.peers
             if peer.last_error is not None
         ]
+        if refusals := self.link.describe_refusals(self.clock.get_now()):
+            problems.append(f"Nodes of another version ({len(refusals)}): {refusals[0]}")
         if self.webhook is not None and self.webhook.last_error is not None:
             count = len(self.outbox.pending_keys)
             problems.insert(0, f"Webhook failing ({count} queued): {self.webhook.last_error}")

@@ -18,6 +18,15 @@ def get_desk_address(desk_index: int) -> int:
     return DESK_BASE + desk_index
 
 
+def describe_address(address: int) -> str:
+    if is_detector(address):
+        return f"the detector with address {address}"
+    if is_desk(address):
+        return f"desk {address - DESK_BASE}"
+    region, rank = split_replica_address(address)
+    return f"replica {rank} of region {region}"
+
+
 def is_detector(address: int) -> bool:
     return address < REPLICA_BASE
 

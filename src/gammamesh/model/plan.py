@@ -18,8 +18,8 @@ class DetectorPlan(Struct, frozen=True, kw_only=True):
 
     `depth` is the planned hop count to a replica, and `height` that of the deepest descendant
     to this detector. A detector of a later revision can link through `join_key`,
-    unless it is in `revoked_addresses`. It shares `tag_key` with its region's replicas only, and
-    without one it trusts its relays.
+    unless it is in `revoked_addresses`. It shares `tag_key` with its region's replicas only. A plan
+    that was stored without end-to-end keys has none, and the detector then trusts its relays.
     """
 
     address: int
@@ -58,7 +58,6 @@ class ReplicaPlan(Struct, frozen=True, kw_only=True):
     region_key: bytes = b""
     """With `slot_generations`, which omits zeros, it yields each own detector's `tag_key`."""
     slot_generations: dict[int, int] = {}
-    requires_tags: bool = False
     earlier_region_keys: tuple[bytes, ...] = ()
     """Those that detectors and peers may have until a key rotation is complete, oldest first."""
 

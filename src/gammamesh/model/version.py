@@ -1,7 +1,17 @@
 """The version of all messages between processes, over the radio and between desks."""
 
+from gammamesh.model.errors import ProtocolError
+
 PROTOCOL_VERSION = 1
 """Increment it in a release that changes a message. Releases up to 0.4.0 send none."""
+
+
+class PeerVersionError(ProtocolError):
+    """An authentic handshake has another `version`, which is None if the peer sent none."""
+
+    def __init__(self, version: int | None) -> None:
+        super().__init__(f"protocol version {version} differs from {PROTOCOL_VERSION}")
+        self.version = version
 
 
 def describe_version_mismatch(peer_name: str, peer_version: int | None, own_name: str) -> str:

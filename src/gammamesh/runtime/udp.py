@@ -27,6 +27,7 @@ RECEIVE_BYTES = 2048
 MAX_DATAGRAMS_PER_READ = 2048
 MAX_LEARNED_ROUTE_COUNT = 4096
 READ_DELAY_S = 0.003
+REFUSAL_CHECK_INTERVAL_S = 5.0
 TIMER_RESOLUTION_S = 0.001
 GC_THRESHOLDS = (20_000, 20, 100)
 
@@ -120,7 +121,17 @@ class UdpRunner:
 
     async def _maintain(self) -> None:
         """Do the background work of `run`."""
-        await self._route_table.follow_names()
+        await asyncio.gather(self._route_table.follow_names(), self._log_refusals())
+
+    async def _log_refusals(self) -> None:
+        """Log each refusal of a peer's protocol version once, when it begins."""
+        logged: set[str] = set()
+        while True:
+            await asyncio.sleep(REFUSAL_CHECK_INTERVAL_S)
+            messages = set(self.host.describe_refusals(self.clock.get_now()))
+            for message in sorted(messages - logged):
+                log_event("peer_refused", message=message)
+            logged = messages
 
     def _handle_tick(self) -> None:
         """Send what is due. A busy process then lets the other senders' datagrams arrive."""

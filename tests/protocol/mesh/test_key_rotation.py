@@ -18,12 +18,12 @@ def start_region():
     return region
 
 
-def restart_replicas(region, earlier_keys, requires_tags=True):
+def restart_replicas(region, earlier_keys):
     """Restart each with `NEW_KEY`, and assert that all verify each other's witnesses meanwhile."""
     for rank, plan in enumerate(region.replica_plans):
         region.stop_replica(rank)
         region.replica_plans[rank] = replace(
-            plan, region_key=NEW_KEY, earlier_region_keys=earlier_keys, requires_tags=requires_tags
+            plan, region_key=NEW_KEY, earlier_region_keys=earlier_keys
         )
         region.start_replica(rank)
         region.run_for(30)
@@ -34,11 +34,10 @@ def restart_replicas(region, earlier_keys, requires_tags=True):
             assert all(verifier.verify_witness(witness) for verifier in authenticators)
 
 
-@pytest.mark.parametrize("requires_tags", [True, False])
 @pytest.mark.parametrize("skipped_keys", [(), (bytes(16),)])
-def test_a_key_rotation_loses_no_reading_and_no_witness(skipped_keys, requires_tags):
+def test_a_key_rotation_loses_no_reading_and_no_witness(skipped_keys):
     region = start_region()
-    restart_replicas(region, (region.replica_plans[0].region_key, *skipped_keys), requires_tags)
+    restart_replicas(region, (region.replica_plans[0].region_key, *skipped_keys))
     region.drain(timeout_s=16)
     for address, plan in region.detector_plans.items():
         tag_key = derive_detector_key(NEW_KEY, plan.slot, 0)

@@ -191,13 +191,10 @@ def test_one_linked_detector_cannot_advance_the_time_of_restarted_replicas():
     assert report_time(forger, 102.4, 90) == pytest.approx((102.6, 0), abs=0.1)
 
 
-@pytest.mark.parametrize("keyless_step", [1, 2])
-def test_detectors_with_and_without_keys_relay_for_each_other_until_tags_are_required(keyless_step):
+def test_a_region_whose_stored_plans_have_no_keys_keeps_reporting():
     replicas, detectors = plan_region(8, 8, 100.0)
-    replicas = [replace(plan, requires_tags=False) for plan in replicas]
-    detectors = [
-        plan if plan.slot % keyless_step else replace(plan, tag_key=b"") for plan in detectors
-    ]
+    replicas = [replace(plan, region_key=b"") for plan in replicas]
+    detectors = [replace(plan, tag_key=b"") for plan in detectors]
     region = Region((replicas, detectors))
     region.run_for(30)
     region.drain()

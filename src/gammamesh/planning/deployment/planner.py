@@ -14,7 +14,6 @@ from gammamesh.planning.deployment.processes import Placement, build_deployment
 from gammamesh.planning.topology.geometry import get_points
 from gammamesh.planning.topology.network import (
     SECRET_BYTES,
-    DetectorKeys,
     Network,
     list_active_specs,
 )
@@ -83,7 +82,6 @@ def plan_network(site: Site, config: Config, secret: bytes, worker_count: int = 
         unreachable_ids=list_unreachable_ids(site, layouts),
         index_count=len(site.ids),
         region_revisions=(0,) * len(layouts),
-        detector_keys=DetectorKeys.REQUIRED,
     )
 
 

@@ -12,7 +12,7 @@ from gammamesh.model.address import get_desk_address, get_replica_address
 from gammamesh.model.config.desk import DeskConfig
 from gammamesh.model.plan import DeskPlan, DetectorPlan, LinkKeys, ProcessPlan, ReplicaPlan, Role
 from gammamesh.model.site import RegionLayout
-from gammamesh.planning.topology.network import DetectorKeys, Network, list_active_specs
+from gammamesh.planning.topology.network import Network, list_active_specs
 from gammamesh.planning.topology.routes import measure_tree
 from gammamesh.protocol.mesh.tags import derive_detector_key
 
@@ -189,8 +189,7 @@ def _build_replica_plans(
                 for link in network.retired_links.get(get_replica_address(layout.region, rank), ())
             ),
             region_key=region_key,
-            slot_generations=slot_generations if region_key else {},
-            requires_tags=network.detector_keys is DetectorKeys.REQUIRED,
+            slot_generations=slot_generations,
             earlier_region_keys=tuple(earlier_region_keys),
         )
         for rank, position_m in enumerate(network.topologies[layout.region].node_positions)
@@ -221,8 +220,7 @@ def _build_detector_plans(
                 for address in network.joined_addresses.get(spec.index, ())
                 if address in network.key_generations or spec.index not in links.get(address, ())
             ),
-            tag_key=region_key
-            and derive_detector_key(
+            tag_key=derive_detector_key(
                 region_key, slots[spec.index], network.get_tag_generation(spec)
             ),
         )

@@ -49,12 +49,7 @@ def describe_network(network: Network, master: MasterPlan | None) -> Iterator[st
             "Rows with nothing to run, so without a plan",
             [host.name for host in master.hosts if host.name not in used_names],
         )
-    if stage := network.detector_keys.next_stage:
-        yield (
-            "One detector's keys can still forge its region's readings. Once every process runs "
-            f"this release and this plan, revise with --detector-keys {stage}"
-        )
-    elif master is not None:
+    if master is not None:
         generations = map(master.network.list_region_key_generations, range(len(network.layouts)))
         yield from format_names(
             "Once every process runs this plan, revise with --detector-keys required to revoke a "

@@ -1,10 +1,8 @@
 """The planned radio network, independent of the processes that run it."""
 
-from enum import StrEnum
 from hashlib import blake2b
-from itertools import pairwise
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from gammamesh.model.address import get_replica_address
 from gammamesh.model.config import Config
@@ -13,18 +11,6 @@ from gammamesh.planning.topology.region_topology import Topology
 from gammamesh.protocol.link.joining import KEY_BYTES, derive_joined_key
 
 SECRET_BYTES = 32
-
-
-class DetectorKeys(StrEnum):
-    """The stages in which a running deployment adopts end-to-end tags, in order."""
-
-    NONE = "none"
-    ISSUED = "issued"
-    REQUIRED = "required"
-
-    @property
-    def next_stage(self) -> "DetectorKeys | None":
-        return dict(pairwise(DetectorKeys)).get(self)
 
 
 class RetiredLink(Struct, frozen=True, array_like=True):
@@ -62,7 +48,6 @@ class Network(Struct, frozen=True, kw_only=True):
     """By the node's address."""
     fenced_generations: dict[int, int] = {}
     """As `key_generations`, without replacements before 0.4.0, which no node's disk records."""
-    detector_keys: DetectorKeys = DetectorKeys.NONE
     revoked_region_key_counts: dict[int, int] = {}
 
     def derive_deployment_id(self) -> str:
@@ -78,10 +63,13 @@ class Network(Struct, frozen=True, kw_only=True):
         newest = sum(self.fenced_generations.get(address, 0) for address in addresses)
         return range(self.revoked_region_key_counts.get(region, 0), newest + 1)
 
+    def revoke_earlier_region_keys(self) -> "Network":
+        regions = range(len(self.layouts))
+        counts = {region: self.list_region_key_generations(region)[-1] for region in regions}
+        return structs.replace(self, revoked_region_key_counts=counts)
+
     def derive_region_keys(self, region: int) -> list[bytes]:
         """Return the keys that are not revoked, oldest first."""
-        if self.detector_keys is DetectorKeys.NONE:
-            return [b""]
         return [
             self._derive_secret(b"region %d" % region + (b" %d" % number if number else b""))
             for number in self.list_region_key_generations(region)

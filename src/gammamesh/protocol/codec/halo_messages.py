@@ -51,8 +51,8 @@ class HaloData(Struct, array_like=True, omit_defaults=True, gc=False):
     """Committed readings through `log_index`, as a block whose slots are export positions.
 
     `sent_s` is the sender's site time. `sources` are its encoded open incidents, or None if
-    unchanged. `pins` cover its citations of the receiver's readings. `cited_s` is unused.
-    `context` is None if unchanged, and from a sender of an earlier release.
+    unchanged. `pins` cover its citations of the receiver's readings.
+    `context` is None if unchanged.
     """
 
     log_index: Unsigned
@@ -60,7 +60,6 @@ class HaloData(Struct, array_like=True, omit_defaults=True, gc=False):
     leader_rank: Unsigned | None
     block: bytes
     sources: bytes | None = None
-    cited_s: tuple[Unsigned, Unsigned] | None = None
     context: EncodedContext | None = None
     pins: PinUpdate | None = None
 

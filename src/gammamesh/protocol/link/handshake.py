@@ -8,6 +8,8 @@ Each end uses its nonce in at most one session, and accepts a session only on pr
 has seen that nonce: the echo in WELCOME, or a data frame under the candidate key. Replayed frames
 therefore never establish a session. Simultaneous handshakes derive the same key.
 
+Both handshake frames have the protocol version in place of a counter. Any other one is refused.
+
 A replayed HELLO cannot be told from a new one. So that it cannot displace one either, each WELCOME
 goes to the least recently answered nonce since the last one, and several candidates stay valid.
 Of the unanswered nonces, the one that first arrived last has priority, so a replay is new once.
@@ -18,6 +20,7 @@ from collections.abc import Callable
 from hashlib import blake2s
 
 from gammamesh.model.errors import ProtocolError
+from gammamesh.model.version import PROTOCOL_VERSION, PeerVersionError
 from gammamesh.protocol.codec.frame import (
     HEADER,
     HEADER_BYTES,
@@ -95,10 +98,12 @@ class Handshake:
         """Handle HELLO or WELCOME. Return the peer's nonce if that is now proven fresh."""
         payload = frame[HEADER_BYTES:-MAC_BYTES]
         expected_size = NONCE_BYTES if descriptor == HELLO else 2 * NONCE_BYTES
-        if len(payload) != expected_size or not is_authentic(
-            create_authenticator(self._link_key), 0, frame
-        ):
+        if not is_authentic(create_authenticator(self._link_key), 0, frame):
             raise ProtocolError(f"handshake frame from {self._peer} is not authentic")
+        if (version := HEADER.unpack_from(frame)[2]) != PROTOCOL_VERSION:
+            raise PeerVersionError(version or None)
+        if len(payload) != expected_size:
+            raise ProtocolError(f"handshake frame from {self._peer} has {len(payload)} bytes")
         peer_nonce = payload[:NONCE_BYTES]
         own_session_nonce, peer_session_nonce = self._session_nonces
         if descriptor == HELLO:
@@ -153,5 +158,5 @@ class Handshake:
         return self._sort_keys.get(peer_nonce, UNSEEN_SORT_KEY)
 
     def _seal(self, descriptor: int, payload: bytes) -> bytes:
-        header = HEADER.pack(self._peer, self._address, 0, 0, 0, descriptor)
+        header = HEADER.pack(self._peer, self._address, PROTOCOL_VERSION, 0, 0, descriptor)
         return seal_frame(create_authenticator(self._link_key), 0, header + payload)

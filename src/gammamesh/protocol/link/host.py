@@ -113,6 +113,10 @@ class StationHost:
         entry = self._entries.get(address)
         return -INFINITY if entry is None else entry.radio.get_last_heard(peer)
 
+    def describe_refusals(self, now: float) -> list[str]:
+        entries = self._entries.values()
+        return [message for entry in entries for message in entry.radio.describe_refusals(now)]
+
     def get_deadline(self) -> float:
         """Return the time of the next `advance`, or inf."""
         if self._ready:

@@ -10,6 +10,7 @@ import math
 from hashlib import blake2s
 
 from gammamesh.model.errors import ProtocolError
+from gammamesh.model.version import PeerVersionError
 from gammamesh.protocol.codec.frame import (
     ACK_ONLY,
     HEADER,
@@ -179,7 +180,14 @@ class Link:
         self.deadline = -INFINITY
 
     def _receive_handshake(self, descriptor: int, frame: bytes, now: float) -> None:
-        if peer_nonce := self._handshake.receive(descriptor, frame, now):
+        try:
+            peer_nonce = self._handshake.receive(descriptor, frame, now)
+        except PeerVersionError:
+            if self._authenticator is None and descriptor == HELLO:
+                self._is_hello_requested = True  # It shows the peer this end's version.
+                self._update_deadline(may_send=True)
+            raise
+        if peer_nonce:
             self._start_session(peer_nonce, now)
             self._add_probe()
         self._update_deadline(may_send=True)

@@ -5,14 +5,15 @@ from collections.abc import Callable
 from enum import IntEnum
 from typing import Protocol
 
-from gammamesh.model.address import is_detector
+from gammamesh.model.address import describe_address, is_detector
 from gammamesh.model.config.radio import RadioConfig
 from gammamesh.model.errors import ProtocolError
 from gammamesh.model.plan import LinkKeys
+from gammamesh.model.version import PeerVersionError, describe_version_mismatch
 from gammamesh.protocol.codec.frame import FRAME_OVERHEAD_BYTES, MAX_FRAME_PAYLOAD_BYTES
 from gammamesh.protocol.link.handshake import Handshake
 from gammamesh.protocol.link.joining import JoinFilter
-from gammamesh.protocol.link.link import Link
+from gammamesh.protocol.link.link import SESSION_TIMEOUT_S, Link
 from gammamesh.protocol.link.streams import MAX_MESSAGE_BYTES
 
 __all__ = [
@@ -30,6 +31,8 @@ MAX_UNRELIABLE_BACKLOG_BYTES = 2 * 1024
 MAX_DETECTOR_LINK_COUNT = 8
 LOAD_WINDOW_S = 10.0
 PROPAGATION_DELAY_S = 0.035
+REFUSAL_LIFETIME_S = 60.0
+"""A refused peer is reported for this long after its last handshake frame."""
 
 
 class Priority(IntEnum):
@@ -70,6 +73,8 @@ class Radio:
         self.bytes_per_s = config.bytes_per_s
         self.nonce_source = nonce_source
         self._links: dict[int, Link] = {}
+        self._refusals: dict[int, tuple[int | None, float]] = {}
+        """Each peer's other protocol version, and when it last sent that."""
         self._busy_until = -INFINITY
         self._load_measured_at = -INFINITY
         self._load_marks: dict[int, float] = {}
@@ -115,6 +120,16 @@ class Radio:
         link = self._links.get(peer)
         return -INFINITY if link is None else link.last_heard
 
+    def describe_refusals(self, now: float) -> list[str]:
+        """Return a message for each peer that has no session because of its protocol version."""
+        return [
+            describe_version_mismatch(
+                describe_address(peer), version, describe_address(self.address)
+            )
+            for peer, (version, refused_at) in sorted(self._refusals.items())
+            if now - refused_at < REFUSAL_LIFETIME_S and self.get_last_heard(peer) < refused_at
+        ]
+
     def estimate_transit_s(self, payload_size: int) -> float:
         """Return the usual time from the start of a frame with one message to its arrival."""
         return (payload_size + FRAME_OVERHEAD_BYTES) / self.bytes_per_s + PROPAGATION_DELAY_S
@@ -148,9 +163,12 @@ class Radio:
         session_count = link.session_count
         try:
             messages = link.receive_frame(frame, now)
-        except ProtocolError:
+        except ProtocolError as error:
             self.rejected_frame_count += 1
             messages = []
+            # A recorded frame of an earlier release says nothing about a peer that is heard.
+            if isinstance(error, PeerVersionError) and now - link.last_heard > SESSION_TIMEOUT_S:
+                self._refusals[peer] = error.version, now
         if link.deadline < INFINITY:
             self.active_links[peer] = link
         if link.session_count == session_count:

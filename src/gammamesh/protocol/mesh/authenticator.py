@@ -45,7 +45,6 @@ class RegionAuthenticator:
                 for tagger in self._create_taggers(slot, step)
             ]
             for slot, generation in plan.slot_generations.items()
-            if plan.requires_tags
         }
         self._ambiguous_times_s: dict[tuple[int, int], int] = {}
         self._slots = {plan.layout.detectors[slot].index: slot for slot in slots}
@@ -94,7 +93,7 @@ class RegionAuthenticator:
     def verify_witness(self, witness: Witness) -> bool:
         """A false witness names no link, since detectors pass witnesses on across subtrees."""
         tags = [tagger.compute_witness_tag(witness.position) for tagger in self._region_taggers]
-        if witness.tag in tags or not self._plan.requires_tags:
+        if witness.tag in tags:
             return True
         self._radio.rejected_frame_count += 1
         return False
@@ -123,7 +122,6 @@ class RegionAuthenticator:
         if key_indexes := [index for index, valid_tag in enumerate(valid_tags) if tag == valid_tag]:
             self._matched_key_indexes[slot] = key_indexes
             self._witness_key_index = max(self._witness_key_index, key_indexes[0])
-        if key_indexes or not self._plan.requires_tags:
             return True
         self._radio.rejected_frame_count += 1
         taggers = [*self._revoked_taggers.get(slot, ()), *self._create_taggers(slot, 1)]
