@@ -13,7 +13,11 @@ On seeds 3410000 to 3410015, with all nodes restarting before their checkpoints,
 **A further cause.** The one-sided estimate can leave two tracks, since `restore_estimates` needs the accepted strength, which the old log lacks.
 The neighbor left only the first to the owner. Now it leaves all that the acceptance covered. Of the first 12 of those seeds, 1 has a further id, against 3.
 
-**Still open.** That one is opened by the owner, and is gone after 150 s. The owner must list a second covered track, because an old acceptance
-has no limit and can cover a second source.
+**The owner's second track.** The owner must list a second covered track, because an old acceptance has no limit and can cover a second source.
+So it must not get one. It has the strength that the acceptance lacks, in the accepted incident's last record, and `restore_estimates` now uses that.
+On seeds 4420200 to 4420239, further ids fell from 5 to 1, and there is none on the next 20. In that one (4420224) the accepted estimate
+was itself 13 m off, so restoring it leaves an excess. That seed gets a second id with an acceptance of this release too.
 
-**Tests.** `tests/desk/test_released_acceptances.py` and `tests/engine/test_released_border_acceptance.py`, with an expected failure.
+Giving the stored acceptance an id and a limit was not tried: it would stop covering the other sources in its circle.
+
+**Tests.** `tests/desk/test_released_acceptances.py` and `test_released_border_acceptance.py` in `tests/engine`.

@@ -7,10 +7,8 @@ from tests.engine import border_restart
 from tests.engine.border_restart import accept_source, create_site, replay_restart
 from tests.engine.synthetic import list_incidents
 
-XFAIL = pytest.mark.xfail(raises=AssertionError, reason="journal/bug-old-acceptance-opens-ids.md")
 
-
-@pytest.mark.parametrize("seed", [3410000, 3410006, pytest.param(3410001, marks=XFAIL)])
+@pytest.mark.parametrize("seed", [3410000, 3410006, 3410001, 4420216])
 def test_a_revocation_that_names_the_incident_reopens_no_other(seed, monkeypatch):
     revocations = []
 

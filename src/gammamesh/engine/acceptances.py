@@ -90,7 +90,7 @@ def restore_estimates(
     would then pass for a second source.
     """
     for key, item in state.acceptances.items():
-        if item.is_revoked or not item.incidents or item.max_strength_cps is None:
+        if item.is_revoked or not (strength_cps := _find_seen_strength_cps(state, item)):
             continue
         point = item.x_m, item.y_m
         slots = geometry.compute_distances_m(point).argsort()
@@ -111,13 +111,24 @@ def restore_estimates(
         )
         if incident and track and 0 < distance_m < item.radius_m + geometry.spacing_m:
             incident.acceptance_key = key
-            strength_cps = compute_max_accepted_cps(item.max_strength_cps)
             assume_estimate(
                 track,
                 track.estimate._replace(
                     point=point, radius_m=item.radius_m, strength_cps=strength_cps, mode=None
                 ),
             )
+
+
+def _find_seen_strength_cps(state: EngineState, acceptance: Acceptance) -> float | None:
+    """Return the strength of the accepted source, or None if that is unknown or there is none.
+
+    An acceptance of an earlier release has no limit, so the source's last record stands in.
+    """
+    if acceptance.max_strength_cps is not None:
+        strength_cps = compute_max_accepted_cps(acceptance.max_strength_cps)
+        return strength_cps if acceptance.incidents else None
+    records = [i.source for i in state.incidents if i.source and _is_bound(i, acceptance)]
+    return records[0].strength_cps if len(records) == 1 else None
 
 
 def _was_unobserved(state: EngineState, geometry: Geometry, track: Track, time_s: int) -> bool:
