@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.desk.incidents.supervisor import Synchronization
+from gammamesh.desk.incidents.replication import ReplicationStatus
 from tests.desk.test_notices import deliver_all
 from tests.desk.test_repeated_alarms_and_revisions import PAGER_CONFIG
 from tests.desk.virtual_desk import CONFIG, VirtualDesk
@@ -58,8 +58,8 @@ def test_a_new_receiver_is_told_only_after_the_peers_records_are_read(clock):
     desk, peer = escalate_alarm(clock, EARLIER_CONFIGS[1])
     peer.respond("a", "innocent")
     desk = desk.build_restarted()
-    desk.supervisor._synchronization = Synchronization(are_peers_checked=lambda: False)
+    desk.replication = ReplicationStatus(are_peers_checked=False)
     assert deliver_all({}, desk) == []
     desk.copy_records(peer)
-    desk.supervisor._synchronization = Synchronization()
+    desk.replication = ReplicationStatus()
     assert deliver_all({}, desk) == ["disposition"]

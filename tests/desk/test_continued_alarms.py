@@ -4,8 +4,8 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from gammamesh.desk.incidents.replication import ReplicationStatus
 from gammamesh.desk.incidents.sightings import Sighting
-from gammamesh.desk.incidents.supervisor import Synchronization
 from gammamesh.desk.outputs.notices import _compute_digest
 from tests.desk.scripted_desk import build_decision, build_source
 from tests.desk.test_known_sources import CLINIC
@@ -90,7 +90,7 @@ def test_an_alarm_stays_escalated_while_the_restarted_desk_awaits_its_peer(clock
         desk.report()
         desk.update()
     desk = desk.build_restarted()
-    desk.supervisor._synchronization = Synchronization(are_peers_checked=lambda: False)
+    desk.replication = ReplicationStatus(are_peers_checked=False)
     assert desk["a"].attention == ("alarm" if is_new_alarm else "escalated")
 
 

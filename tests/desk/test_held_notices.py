@@ -7,7 +7,7 @@ import pytest
 from fastapi import HTTPException
 
 from gammamesh.desk.api import incidents as incidents_api
-from gammamesh.desk.incidents.supervisor import Synchronization
+from gammamesh.desk.incidents.replication import ReplicationStatus
 from gammamesh.desk.mirror.statuses import StatusBoard
 from gammamesh.desk.outputs.webhook import HOLD_CHECK_INTERVAL_S, WebhookSender
 from gammamesh.model.config import Config
@@ -32,12 +32,12 @@ def desks(clock):
 def test_peers_all_clear_waits_for_the_regions_decisions_but_an_own_one_does_not(desks):
     first, second = desks
     for desk in desks:
-        desk.supervisor._synchronization = Synchronization(is_region_current=lambda _: False)
+        desk.replication = ReplicationStatus(is_current=False)
     second.respond("a", "innocent")
     first.copy_records(second)
     assert deliver_all({}, first) == ["opened"]
     assert deliver_all({}, second) == ["opened", "disposition"]
-    first.supervisor._synchronization = Synchronization()
+    first.replication = ReplicationStatus()
     assert deliver_all({}, first) == ["disposition"]
 
 
@@ -46,13 +46,13 @@ def test_own_all_clear_that_returns_from_the_peer_after_a_restore_waits(desks, c
     desks[0].respond("a", "innocent")
     clock.time_s += 30
     restored = restored_from.build_restarted()
-    restored.supervisor._synchronization = Synchronization(is_region_current=lambda _: False)
+    restored.replication = ReplicationStatus(is_current=False)
     restored.copy_records(desks[0])
     assert deliver_all({}, restored) == ["opened"]
 
 
 def test_escalation_waits_for_the_peers_records(desks, clock):
-    desks[0].supervisor._synchronization = Synchronization(are_peers_checked=lambda: False)
+    desks[0].replication = ReplicationStatus(are_peers_checked=False)
     clock.time_s += 70
     assert deliver_all({}, desks[0]) == ["opened"]
 
@@ -112,7 +112,7 @@ def test_a_restart_without_quorum_retries_an_own_all_clear_or_names_it(
 ):
     failing_desk.stop()
     monkeypatch.setattr(StatusBoard, "is_current", lambda *_: False)
-    monkeypatch.setattr("gammamesh.desk.incidents.supervisor.HISTORY_AGE_S", 300 * is_recent)
+    monkeypatch.setattr("gammamesh.desk.outputs.deferral.HISTORY_AGE_S", 300 * is_recent)
     receiver.choose_status = lambda payload: 204
     failing_desk.options["peer_urls"] = (receiver.url,)  # a peer that gives no valid answer
     desk = failing_desk.start().desk
@@ -132,7 +132,7 @@ def test_an_old_own_all_clear_is_retried_without_quorum_unless_a_peer_is_ahead(
         peer.publish(*(build_decision(region, n + 1, source) for n in range(peer_sequence)))
         failing_desk.options["peer_urls"] = (peer.url,)
     monkeypatch.setattr(StatusBoard, "is_current", lambda *_: False)
-    monkeypatch.setattr("gammamesh.desk.incidents.supervisor.HISTORY_AGE_S", 0)
+    monkeypatch.setattr("gammamesh.desk.outputs.deferral.HISTORY_AGE_S", 0)
     receiver.choose_status = lambda payload: 204
     desk = failing_desk.start().desk
     if peer_sequence == 2:
@@ -275,12 +275,12 @@ def test_a_peers_all_clear_waits_for_a_region_that_only_the_peer_has_heard(clock
         if is_merged:
             desk.report("1-1", after_s=0, region=1, merged_into="0-1")
             desk.drop_all(region=1, after_s=0)
-    second.supervisor._synchronization = Synchronization(is_region_current=lambda item: item == 1)
+    second.read_replication = lambda regions: ReplicationStatus(is_current=0 not in regions)
     second.update()
     first.respond("1-1", "innocent")
     second.copy_records(first)
     assert "disposition" not in deliver_all({}, second)
-    second.supervisor._synchronization = Synchronization()
+    del second.read_replication
     assert deliver_all({}, second) == ["disposition"]
 
 

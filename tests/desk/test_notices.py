@@ -5,7 +5,7 @@ from xml.etree import ElementTree
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.desk.incidents.supervisor import Synchronization
+from gammamesh.desk.incidents.replication import ReplicationStatus
 from gammamesh.desk.outputs.cap import RENEWAL_INTERVAL_S
 from gammamesh.model.config import Config
 from gammamesh.model.config.desk import DeskConfig
@@ -185,13 +185,13 @@ def test_a_desk_announces_an_answered_incident_only_after_its_catch_up(clock, is
     ending = build_decision(0, 2, time_s=clock.time_s + 10)
     first.respond("a", "false")
     clock.time_s += 200
-    second.supervisor._synchronization = Synchronization(is_catching_up=lambda region: True)
+    second.replication = ReplicationStatus(is_catching_up=True)
     second.copy_records(first)
     assert second["a"].needs_attention
     assert deliver_all(receiver, second) == []
     if is_closed:
         second.receive(ending)
-    second.supervisor._synchronization = Synchronization()
+    second.replication = ReplicationStatus()
     assert deliver_all(receiver, second)[0] == ("disposition" if is_closed else "opened")
 
 
@@ -212,14 +212,14 @@ def test_a_refilling_desk_does_not_open_an_incident_whose_all_clear_it_has_yet_t
     refilled = VirtualDesk(clock, 1)
     if not is_record_late:
         refilled.copy_records(peer)
-    refilled.supervisor._synchronization = Synchronization(
-        is_catching_up=lambda region: True, are_peers_checked=lambda: not is_record_late
+    refilled.replication = ReplicationStatus(
+        is_catching_up=True, are_peers_checked=not is_record_late
     )
     for decision in alarm, ending:
         refilled.receive(decision)
         deliver_all(receiver, refilled)
     refilled.copy_records(peer)
-    refilled.supervisor._synchronization = Synchronization()
+    refilled.replication = ReplicationStatus()
     assert deliver_all(receiver, refilled) == ["disposition"]
 
 
@@ -237,13 +237,13 @@ def test_only_an_earlier_alarm_that_may_have_ended_waits_for_the_peers_records(
     clock, age_s, is_catching_up, has_ended, is_delayed
 ):
     desk, receiver = VirtualDesk(clock, 1), {}
-    synchronization = Synchronization(is_catching_up=lambda region: is_catching_up)
-    desk.supervisor._synchronization = synchronization._replace(are_peers_checked=lambda: False)
+    replication = ReplicationStatus(is_catching_up=is_catching_up)
+    desk.replication = replication._replace(are_peers_checked=False)
     desk.publish(0, build_estimate("a", clock.time_s - age_s))
     if has_ended:
         desk.drop_all()
     assert ("opened" not in deliver_all(receiver, desk)) == is_delayed
-    desk.supervisor._synchronization = synchronization
+    desk.replication = replication
     assert deliver_all(receiver, desk)[0] == "opened"
 
 

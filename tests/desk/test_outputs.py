@@ -102,7 +102,7 @@ def collect_cap_messages(desk):
 
 @pytest.fixture(autouse=True)
 def skip_handover_delay(monkeypatch):
-    monkeypatch.setattr("gammamesh.desk.incidents.supervisor.REGION_HANDOVER_S", 0.0)
+    monkeypatch.setattr("gammamesh.desk.outputs.announcer.REGION_HANDOVER_S", 0.0)
 
 
 @pytest.mark.parametrize(("is_drill", "status"), [(False, "Actual"), (True, "Exercise")])

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from gammamesh.desk.incidents.peers import PeerFollower
-from gammamesh.desk.incidents.supervisor import Synchronization
+from gammamesh.desk.incidents.replication import ReplicationStatus
 from gammamesh.model.decision import Reason
 from tests.desk.scripted_desk import build_decision, build_source
 from tests.desk.test_known_sources import CLINIC
@@ -16,7 +16,7 @@ from tests.desk.test_logins import create_login
 from tests.desk.test_notices import deliver_all
 from tests.desk.virtual_desk import CONFIG, VirtualDesk
 
-AWAITING_FETCH = Synchronization(is_awaiting_first_fetch=lambda region: True)
+AWAITING_FETCH = ReplicationStatus(is_awaiting_first_fetch=True)
 
 
 @pytest.mark.parametrize("is_resolved", [False, True])
@@ -49,7 +49,7 @@ def test_a_visit_from_before_the_start_pages_only_if_the_fetch_does_not_end_it(c
     ending = build_decision(0, 2, time_s=clock.time_s + 20)
     clock.time_s += 200
     desk = desk.build_restarted()
-    desk.supervisor._synchronization = AWAITING_FETCH
+    desk.replication = AWAITING_FETCH
     assert deliver_all(receiver, desk) == ["opened"]
     if outcome == "left":
         desk.receive(ending)
@@ -59,14 +59,14 @@ def test_a_visit_from_before_the_start_pages_only_if_the_fetch_does_not_end_it(c
     elif outcome == "response":
         desk.respond("a", "threat")
     else:
-        desk.supervisor._synchronization = Synchronization()
+        desk.replication = ReplicationStatus()
     assert len(deliver_all(receiver, desk)) > 1
     is_paged = any(item["text"].startswith(("Alarm", "Threat")) for item in receiver.values())
     assert is_paged == (outcome != "left")
 
 
 def test_an_alarm_without_a_notice_does_not_wait_for_the_fetch(virtual_desk, clock):
-    virtual_desk.supervisor._synchronization = AWAITING_FETCH
+    virtual_desk.replication = AWAITING_FETCH
     virtual_desk.report(last_s=clock.time_s - 10)
     assert deliver_all({}, virtual_desk) == ["opened"]
 

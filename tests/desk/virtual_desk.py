@@ -7,8 +7,10 @@ from types import SimpleNamespace
 from gammamesh.desk.geography import Geography
 from gammamesh.desk.incidents.board import IncidentBoard
 from gammamesh.desk.incidents.operator_log import OperatorLog
+from gammamesh.desk.incidents.replication import ReplicationStatus
 from gammamesh.desk.incidents.sightings import Receipt, update_sightings
-from gammamesh.desk.incidents.supervisor import IncidentSupervisor, Synchronization
+from gammamesh.desk.incidents.supervisor import IncidentSupervisor
+from gammamesh.desk.outputs.announcer import Announcer
 from gammamesh.desk.outputs.notices import Outbox
 from gammamesh.desk.places import Places
 from gammamesh.model.config.desk import DeskConfig
@@ -25,7 +27,12 @@ class VirtualClock:
     def __init__(self, patch) -> None:
         self.time_s = 10_000
         module = SimpleNamespace(time=lambda: float(self.time_s), monotonic=lambda: self.time_s)
-        for name in ("incidents.supervisor", "incidents.operator_log", "outputs.notices"):
+        for name in (
+            "incidents.supervisor",
+            "incidents.operator_log",
+            "outputs.announcer",
+            "outputs.notices",
+        ):
             patch.setattr(f"gammamesh.desk.{name}.time", module)
             patch.setattr(f"gammamesh.desk.{name}.log_event", lambda *_, **__: None, raising=False)
 
@@ -86,6 +93,7 @@ class VirtualDesk:
         self.sightings = collections.defaultdict(dict)
         self.sequences = collections.Counter()
         self.acceptances = {}
+        self.replication = ReplicationStatus()
         if previous is not None:
             self.store.payloads.update(previous.store.payloads)
             self.store.attention_times.update(previous.store.attention_times)
@@ -106,8 +114,14 @@ class VirtualDesk:
             self.acceptances,
             PLACES,
             SiteClock(),
-            Synchronization(),
+            lambda regions: self.read_replication(regions),
         )
+        self.announcer = Announcer(
+            self.board, self.supervisor, self.log, self.outbox, SiteClock(), lambda region: 0
+        )
+
+    def read_replication(self, regions) -> ReplicationStatus:
+        return self.replication
 
     def build_restarted(self, config=CONFIG) -> "VirtualDesk":
         sightings = [item for region in self.sightings.values() for item in region.values()]
@@ -150,7 +164,7 @@ class VirtualDesk:
         run_coroutine(self.log.merge(other.log.records))
 
     def update(self) -> None:
-        run_coroutine(self.supervisor.update_incidents())
+        run_coroutine(self.announcer.update_and_announce())
 
     def deliver_notices(self, receiver, count=None) -> None:
         for key in list(self.outbox.pending_keys)[:count]:

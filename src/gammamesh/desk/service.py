@@ -20,8 +20,9 @@ from gammamesh.desk.incidents.inspections import InspectionBoard
 from gammamesh.desk.incidents.migration import migrate_records
 from gammamesh.desk.incidents.operator_log import OperatorLog
 from gammamesh.desk.incidents.peers import PeerFollower
+from gammamesh.desk.incidents.replication import ReplicationStatus
 from gammamesh.desk.incidents.sightings import Sighting
-from gammamesh.desk.incidents.supervisor import IncidentSupervisor, Synchronization
+from gammamesh.desk.incidents.supervisor import IncidentSupervisor
 from gammamesh.desk.link.station import DeskLink
 from gammamesh.desk.link.status import RegionStatus
 from gammamesh.desk.logins import LoginDirectory
@@ -30,6 +31,7 @@ from gammamesh.desk.mirror.decision_mirror import Mirror
 from gammamesh.desk.mirror.readings import ReadingCache
 from gammamesh.desk.mirror.statuses import StatusBoard
 from gammamesh.desk.mirror.store import DeskStore
+from gammamesh.desk.outputs.announcer import Announcer
 from gammamesh.desk.outputs.delivery_order import DeliveryOrder
 from gammamesh.desk.outputs.notices import Outbox
 from gammamesh.desk.outputs.rejections import RejectionTotals
@@ -127,25 +129,22 @@ class Desk:
         self.incidents.add_sightings(initial.sightings)
         self.inspections = InspectionBoard(self.places, self.log)
         self.mirror = Mirror(store, geography, clock, self._handle_sightings)
-        self.supervisor: IncidentSupervisor = IncidentSupervisor(
+        self.supervisor = IncidentSupervisor(
             self.incidents,
             self.log,
             self.outbox,
             self.mirror.acceptances,
             self.places,
             clock,
-            Synchronization(
-                self._is_catching_up,
-                lambda region: self.statuses.is_current(region),
-                lambda: all(peer.is_checked for peer in self.peers),
-                lambda region: self.statuses.evidence_times_s.get(region, 0),
-                lambda: any(peer.may_be_ahead(self.list_sequences()) for peer in self.peers),
-                lambda regions: self.statuses.is_refetching(regions),
-                lambda regions: any(
-                    peer.is_ahead(self.list_sequences(), regions) for peer in self.peers
-                ),
-                lambda region: self.statuses.is_awaiting_first_fetch(region),
-            ),
+            self._read_replication,
+        )
+        self.announcer = Announcer(
+            self.incidents,
+            self.supervisor,
+            self.log,
+            self.outbox,
+            clock,
+            lambda region: self.statuses.evidence_times_s.get(region, 0),
         )
         self.link, wake_link = create_link(self.mirror)
         self._wake_link = wake_link
@@ -165,6 +164,7 @@ class Desk:
             order = DeliveryOrder(
                 self.incidents,
                 self.supervisor,
+                self.announcer,
                 self.log,
                 self.peers,
                 plan.layouts,
@@ -183,7 +183,7 @@ class Desk:
         """Run until cancelled. If any task fails, all stop, so that no part dies unnoticed."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.mirror.run_writer())
-            tasks.create_task(self.supervisor.run())
+            tasks.create_task(self.announcer.run())
             tasks.create_task(self._run_inspections())
             tasks.create_task(self._send_acceptances())
             tasks.create_task(self._share_lost_sightings())
@@ -294,6 +294,18 @@ class Desk:
             for item in self.supervisor.acceptances.list_unverified(decision, self.places)
         ]
 
+    def _read_replication(self, regions: Sequence[int]) -> ReplicationStatus:
+        statuses, peers, sequences = self.statuses, self.peers, self.list_sequences()
+        return ReplicationStatus(
+            is_current=all(map(statuses.is_current, regions)),
+            is_catching_up=any(map(self._is_catching_up, regions)),
+            is_refetching=statuses.is_refetching(regions),
+            is_awaiting_first_fetch=any(map(statuses.is_awaiting_first_fetch, regions)),
+            are_peers_checked=all(peer.is_checked for peer in peers),
+            is_peer_ahead=any(peer.is_ahead(sequences, regions) for peer in peers),
+            may_peer_be_ahead=any(peer.may_be_ahead(sequences) for peer in peers),
+        )
+
     def _is_catching_up(self, region: int) -> bool:
         return self.get_link_status(region).reason is Reason.CATCHING_UP
 
@@ -320,8 +332,8 @@ class Desk:
         return sorted(conflicts, key=lambda item: (item.overruled.created_at, item.id))
 
     def list_sequences(self) -> list[int]:
-        decisions = map(self.mirror.get_latest_decision, range(len(self.plan.layouts)))
-        return [decision.sequence if decision else 0 for decision in decisions]
+        sequences: list[int] = self.mirror.sequences.tolist()
+        return sequences
 
     def list_peers(self) -> list[Peer]:
         return [Peer(peer.url, peer.last_error is None) for peer in self.peers]

@@ -140,7 +140,7 @@ async def list_incident_history(
 @router.get("/incidents/{incident_id}/escalations", **describe_route(list[float]))
 async def list_escalation_times(desk: ViewerDesk, incident_id: str) -> Response:
     """The Unix times at which this desk escalated an incident."""
-    await desk.supervisor.announce_changes()
+    await desk.announcer.announce_changes()
     incident = require_entry(desk, incident_id).incident
     ids = incident.incident, *incident.merged_incidents
     return build_json_response(desk.outbox.list_escalation_times(ids))
@@ -213,7 +213,7 @@ async def _select_plot_slots(
 @router.get("/incidents/{incident_id}/cap", **describe_route(str, media_type=CAP_MEDIA_TYPE))
 async def get_latest_cap_message(desk: ViewerDesk, incident_id: str) -> Response:
     """The newest CAP 1.2 message about an incident."""
-    await desk.supervisor.announce_changes()
+    await desk.announcer.announce_changes()
     notice = desk.outbox.find_latest_notice(require_entry(desk, incident_id).incident.incident)
     return await get_cap_message(desk, notice.key if notice else incident_id)
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import operator
 import ssl
 import time
 from collections.abc import Iterable
@@ -74,7 +75,7 @@ class PeerFollower:
     def may_be_ahead(self, sequences: list[int]) -> bool:
         """Return False only if the peer has just said that it has no decision after `sequences`."""
         is_known = self.last_error is None and len(self._sequences) == len(sequences)
-        return not is_known or self.is_ahead(sequences, range(len(sequences)))
+        return not is_known or any(map(operator.gt, self._sequences, sequences))
 
     def is_ahead(self, sequences: list[int], regions: Iterable[int]) -> bool:
         """Return whether the peer's last answer exceeded `sequences` in one of `regions`."""

@@ -11,6 +11,7 @@ from gammamesh.desk.incidents.operator_log import OperatorLog
 from gammamesh.desk.incidents.peers import PeerFollower
 from gammamesh.desk.incidents.records import SYSTEM_OPERATOR
 from gammamesh.desk.incidents.supervisor import IncidentSupervisor
+from gammamesh.desk.outputs.announcer import Announcer
 from gammamesh.model.site import RegionLayout
 
 
@@ -25,6 +26,7 @@ class DeliveryOrder:
 
     board: IncidentBoard
     supervisor: IncidentSupervisor
+    announcer: Announcer
     log: OperatorLog
     peers: Sequence[PeerFollower]
     layouts: Sequence[RegionLayout]
@@ -33,10 +35,10 @@ class DeliveryOrder:
     async def should_hold_all_clear(self, incident_id: str) -> bool:
         """Return whether a decision or record that this desk lacks may contradict it."""
         return (
-            self.supervisor.may_be_outdated(incident_id, is_queued=True)
+            self.announcer.may_queued_all_clear_be_outdated(incident_id)
             or (await self._compare_with_peers(incident_id)).is_any_ahead
             # It now has the peers' new sequences.
-            or self.supervisor.may_be_outdated(incident_id, is_queued=True)
+            or self.announcer.may_queued_all_clear_be_outdated(incident_id)
         )
 
     async def report_all_clear(self, incident_id: str, *, is_delivered: bool) -> None:
@@ -51,8 +53,8 @@ class DeliveryOrder:
             await self.log.append("late_all_clear", "", SYSTEM_OPERATOR, None, covers=covers)
 
     async def repeat_notice(self, incident_id: str) -> None:
-        self.supervisor.request_repeats([incident_id])
-        await self.supervisor.announce_changes()
+        self.announcer.request_repeats([incident_id])
+        await self.announcer.announce_changes()
 
     async def _compare_with_peers(self, incident_id: str) -> PeerComparison:
         """Ask each peer whether it has newer decisions in the regions of `incident_id`.

@@ -143,26 +143,14 @@ class Outbox:
         if changes := {key: times.get(key) for key, _ in previous.items() ^ times.items()}:
             await self._store.write_attention_times(changes)
 
-    def is_only_loss_due(self, entry: Entry, was_simulated: bool) -> bool:
-        announcement = self._prepare_announcement(entry, was_simulated)
-        return self._list_due_events(announcement) == ["signal_lost"]
-
-    def is_reminder_due(self, entry: Entry, was_simulated: bool) -> bool:
-        """Return whether `entry` is due to be escalated, or to be repeated for a new receiver."""
-        announcement = self._prepare_announcement(entry, was_simulated)
-        history = self._list_history(entry.incident.incident, announcement.is_exercise)
-        is_escalation_due = "escalated" in self._list_due_events(announcement)
-        return is_escalation_due or self._is_receiver_new(announcement, history)
-
-    async def announce_changes(self, entry: Entry, was_simulated: bool) -> None:
-        """`was_simulated`: all evidence of `entry` is from before the site became real."""
-        announcement = self._prepare_announcement(entry, was_simulated)
-        history = self._list_history(entry.incident.incident, announcement.is_exercise)
+    async def announce_changes(self, announcement: Announcement) -> None:
+        incident_id = announcement.incident.incident
+        history = self._list_history(incident_id, announcement.is_exercise)
         built: list[tuple[Notice, NoticePayload]] = []
-        for event in self._list_due_events(announcement):
+        for event in self.list_due_events(announcement):
             built.append(self._build_notice(announcement, event, history, is_first=not built))
             history.append(built[-1][0])
-        self.repeated_ids.discard(entry.incident.incident)
+        self.repeated_ids.discard(incident_id)
         if not built:
             return
         await self._store.append_notices((item, msgspec.json.encode(body)) for item, body in built)
@@ -171,16 +159,23 @@ class Outbox:
             self._index_notice(notice)
             if notice.is_sent:
                 self.pending_keys.append(notice.key)
-        self._delivery_times[entry.incident.incident] = time.time()
+        self._delivery_times[incident_id] = time.time()
         self.changed.notify()
 
-    def _prepare_announcement(self, entry: Entry, was_simulated: bool) -> Announcement:
-        """On a real site, an incident that has been announced as real stays so."""
+    def prepare_announcement(self, entry: Entry, was_simulated: bool) -> Announcement:
+        """`was_simulated`: all evidence of `entry` is from before the site became real.
+
+        On a real site, an incident that has been announced as real stays so.
+        """
         is_announced = bool(self._list_history(entry.incident.incident, is_exercise=False))
         is_exercise = self._is_exercise or (was_simulated and not is_announced)
         announcement = _build_announcement(entry, self._clock, is_exercise)
         history = self._list_history(entry.incident.incident, is_exercise)
         return announcement._replace(alarm_id=_select_alarm_id(announcement, history))
+
+    def is_receiver_new(self, announcement: Announcement) -> bool:
+        history = self._list_history(announcement.incident.incident, announcement.is_exercise)
+        return self._is_receiver_new(announcement, history)
 
     def _list_merged_histories(self, announcement: Announcement) -> list[list[Notice]]:
         ids = announcement.incident.merged_incidents
@@ -194,7 +189,7 @@ class Outbox:
             if is_exercise or not notice.key.startswith(EXERCISE_PREFIX)
         ]
 
-    def _list_due_events(self, announcement: Announcement) -> list[NoticeEvent]:
+    def list_due_events(self, announcement: Announcement) -> list[NoticeEvent]:
         incident, summary, alarm_id, *_ = announcement
         history = self._list_history(incident.incident, announcement.is_exercise)
         if not history and incident.state == "closed" and self._by_incident.get(incident.incident):

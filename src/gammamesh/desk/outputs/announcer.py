@@ -1,0 +1,132 @@
+"""Hands each changed incident to the outbox, unless its notice has to wait."""
+
+import asyncio
+import time
+from collections.abc import Callable, Iterable
+
+from gammamesh.desk.incidents.board import Entry, IncidentBoard
+from gammamesh.desk.incidents.operator_log import OperatorLog
+from gammamesh.desk.incidents.records import Record
+from gammamesh.desk.incidents.revisions import REGION_HANDOVER_S
+from gammamesh.desk.incidents.simulation import has_only_simulated_evidence, record_simulation_end
+from gammamesh.desk.incidents.supervisor import IncidentSupervisor
+from gammamesh.desk.outputs.deferral import DeferralStatus, find_deferral_reason, may_be_outdated
+from gammamesh.desk.outputs.notices import Announcement, Outbox
+from gammamesh.runtime.clock import SiteClock
+
+TICK_INTERVAL_S = 0.5
+RENEWAL_CHECK_INTERVAL_S = 60.0
+
+
+class Announcer:
+    """`get_evidence_time_s` returns the site time of a region's newest known reading."""
+
+    def __init__(
+        self,
+        board: IncidentBoard,
+        supervisor: IncidentSupervisor,
+        log: OperatorLog,
+        outbox: Outbox,
+        clock: SiteClock,
+        get_evidence_time_s: Callable[[int], float],
+    ) -> None:
+        self._board = board
+        self._supervisor = supervisor
+        self._log = log
+        self._outbox = outbox
+        self._clock = clock
+        self._get_evidence_time_s = get_evidence_time_s
+        self._unannounced_ids = supervisor.unannounced_ids
+        self._simulated_ids: set[str] = set()
+        notices = () if outbox.is_simulated else outbox.notices.values()
+        self._start_records = list(record_simulation_end(notices, log))
+        self._lock = asyncio.Lock()
+        self._renewal_time = time.monotonic()
+        log.listeners.append(self._handle_records)
+
+    async def run(self) -> None:
+        changed = self._supervisor.changed
+        while True:
+            revision = changed.revision
+            await self.update_and_announce()
+            await changed.wait_for_change(revision, TICK_INTERVAL_S)
+
+    async def update_and_announce(self) -> None:
+        """Apply and announce what no request causes, such as escalations and renewals."""
+        await self._supervisor.update_incidents()
+        if time.monotonic() >= self._renewal_time:
+            self._renewal_time = time.monotonic() + RENEWAL_CHECK_INTERVAL_S
+            self._unannounced_ids.update(self._board.open_incidents)
+        await self.announce_changes()
+
+    async def announce_changes(self) -> None:
+        async with self._lock:
+            await self._log.merge(self._start_records)
+            self._unannounced_ids |= self._simulated_ids
+            self._simulated_ids = set()
+            for incident_id in sorted(self._unannounced_ids):
+                if (entry := self._board.entries.get(incident_id)) is None:
+                    self._unannounced_ids.discard(incident_id)
+                    continue
+                was_simulated = self._was_simulated(entry)
+                if was_simulated and entry.evidence.is_active:
+                    self._simulated_ids.add(incident_id)  # It can become real without a decision.
+                announcement = self._outbox.prepare_announcement(entry, was_simulated)
+                status = self._build_status(entry, announcement)
+                if find_deferral_reason(status) is None:
+                    self._unannounced_ids.discard(incident_id)
+                    if not self._is_closed_history(status):
+                        await self._outbox.announce_changes(announcement)
+            await self._outbox.store_attention_times(self._board.attention_times)
+
+    def request_repeats(self, incident_ids: Iterable[str]) -> None:
+        """Have the next `announce_changes` repeat the state of those that have been announced."""
+        for entry in filter(None, map(self._board.find_entry, incident_ids)):
+            if self._outbox.find_latest_notice(entry.incident.incident) is not None:
+                self._outbox.repeated_ids.add(entry.incident.incident)
+                self._unannounced_ids.add(entry.incident.incident)
+
+    def may_queued_all_clear_be_outdated(self, incident_id: str) -> bool:
+        if (entry := self._board.find_entry(incident_id)) is None:
+            return False
+        announcement = self._outbox.prepare_announcement(entry, self._was_simulated(entry))
+        return may_be_outdated(self._build_status(entry, announcement), is_queued=True)
+
+    def _handle_records(self, records: list[Record]) -> None:
+        for record in records:
+            if record.kind == "late_all_clear" and record.desk != self._log.desk_index:
+                self.request_repeats(record.covers or ())
+
+    def _was_simulated(self, entry: Entry) -> bool:
+        return has_only_simulated_evidence(entry, self._log, self._clock, self._get_evidence_time_s)
+
+    def _build_status(self, entry: Entry, announcement: Announcement) -> DeferralStatus:
+        incident, supervisor = entry.incident, self._supervisor
+        replication = involved_replication = supervisor.get_replication_status(incident.regions)
+        if (regions := supervisor.list_involved_regions(incident)) != incident.regions:
+            involved_replication = supervisor.get_replication_status(regions)
+        return DeferralStatus(
+            incident=incident,
+            is_active=entry.evidence.is_active,
+            evidence_at=self._clock.convert_site_time(incident.last_s),
+            is_announced=self._outbox.find_latest_notice(incident.incident) is not None,
+            is_receiver_new=self._outbox.is_receiver_new(announcement),
+            due_events=self._outbox.list_due_events(announcement),
+            replication=replication,
+            involved_replication=involved_replication,
+            desk_index=self._log.desk_index,
+            handover_s=REGION_HANDOVER_S / self._clock.speed,
+            started_at=supervisor.started_at,
+            now=time.time(),
+        )
+
+    def _is_closed_history(self, status: DeferralStatus) -> bool:
+        """Return true if another desk, or this one before a migration, has announced its end."""
+        incident = status.incident
+        if incident.state != "closed":
+            return False
+        ids = incident.incident, *incident.merged_incidents
+        if previous := next(filter(None, map(self._outbox.find_latest_notice, ids)), None):
+            return previous.summary is None
+        times = status.evidence_at, *(item.created_at for item in incident.records)
+        return not any(map(status.is_recent, times))
