@@ -116,3 +116,31 @@ def test_local_times_are_shown_as_logged(directory, options, expected_zone, expe
     assert detector_id == IDS[DEAD_ROW]
     assert seen.startswith(f"from 2027-01-15 09:33:20{expected_zone} to ")
     assert f"Site outage: no detector works {period}." in result.stderr
+
+
+def test_a_source_among_dead_detectors_is_unwatched(directory):
+    rows = list(csv.reader((directory / "counts.csv").read_text("utf-8").splitlines()))
+    for row in rows[1 + 1400 : 1 + 2000]:
+        row[1:36] = [""] * 35
+    with (directory / "counts.csv").open("w", newline="", encoding="utf-8") as file:
+        csv.writer(file).writerows(rows)
+    result = run_replay(directory, "--report", directory / "report.html")
+    page = lxml.html.parse(directory / "report.html").getroot()
+    period = "from 2027-01-15 08:23:20 UTC to 2027-01-15 08:33:19 UTC"
+    assert "unwatched 50.0%" in result.stderr
+    assert f"Region 0 is unwatched {period}" in result.stderr
+    assert page.xpath("//div[b='50.0%']")[0].text_content().endswith("unwatched in some region")
+    assert [(row[0], row[-1]) for row in list_rows(page, "//*[@id='unwatched']")] == [("0", period)]
+
+
+def test_outlines_name_the_place_of_an_incident(directory):
+    ring = np.add(ORIGIN_M, [(60, 30), (180, 30), (180, 150), (60, 150), (60, 30)]).tolist()
+    geometry = {"type": "Polygon", "coordinates": [ring]}
+    feature = {"type": "Feature", "properties": {"name": MARKUP}, "geometry": geometry}
+    (directory / "outlines.json").write_text(json.dumps(feature))
+    options = ["--report", directory / "report.html", "--outlines", directory / "outlines.json"]
+    result = run_replay(directory, *options)
+    page = lxml.html.parse(directory / "report.html").getroot()
+    ((*_, location, _),) = list_rows(page, "//*[@id='incidents']")
+    assert location.startswith(f"{MARKUP}, ") and f" cps, {location}; " in result.stderr
+    assert not page.xpath("//script")

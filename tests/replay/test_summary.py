@@ -5,6 +5,7 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from gammamesh.desk.geography import Geography
+from gammamesh.desk.places import Places
 from gammamesh.importers.counts.count_log import LoggedFault
 from gammamesh.model.decision import Decision, Reason, Source, Verdict
 from gammamesh.model.site import DetectorSpec, RegionLayout
@@ -59,7 +60,7 @@ def create_summary(layouts, start_s, end_s, interval_s=1, counts=None, logged_fa
 
 def list_lines(summary):
     summary.finish()
-    return list(list_summary_lines(summary, Geography(LAYOUTS, None)))
+    return list(list_summary_lines(summary, Places(Geography(LAYOUTS, None), [])))
 
 
 @given(st.dictionaries(st.integers(100, 2799), st.sampled_from(Verdict), max_size=20))
@@ -71,7 +72,7 @@ def test_totals_and_bins_equal_those_of_each_seconds_verdict(verdicts):
         expected[time_s - 100 :] = SEVERITIES.index(verdict)
     summary.finish()
     totals = [summary.verdict_seconds[verdict] for verdict in SEVERITIES]
-    assert totals == np.bincount(expected, minlength=3).tolist()
+    assert totals == np.bincount(expected, minlength=len(SEVERITIES)).tolist()
     assert summary.severities[0].tolist() == expected.reshape(-1, 3).max(axis=1).tolist()
 
 
@@ -131,7 +132,8 @@ def test_site_outage_is_one_line_and_a_dead_detector_has_its_true_time(death_s):
 def test_outage_of_one_gateway_hides_no_other_detector():
     counts = draw_counts(1000)
     counts[400:600, :30], counts[200:, 7], counts[100:200, 50], counts[700:780, 50] = -1, -1, -1, -1
-    dead, gateway, intermittent = list_silence_lines(counts)
+    unwatched, dead, gateway, intermittent = list_silence_lines(counts)
+    assert unwatched.startswith("Region 0 is unwatched from 400 s to 599 s")
     assert dead == "Detector d7 sends no readings (seen from 200 s to 999 s)."
     assert gateway.startswith("Each of 29 detectors sends no readings (seen from 400 s to 599 s)")
     assert intermittent.endswith("(seen from 100 s to 199 s, from 700 s to 779 s).")
@@ -231,3 +233,75 @@ def test_a_suspicion_that_lasts_is_listed():
     assert list_lines(summary)[1:] == [
         "Possible source 8 m N of detector d3, not confirmed from 100 s to 519 s."
     ]
+
+
+def list_unwatched_spans(counts):
+    summary = create_summary(LAYOUTS, 0, len(counts), counts=counts)
+    summary.finish()
+    return summary.unwatched_spans
+
+
+@pytest.mark.parametrize(
+    ("dead_count", "duration_s", "value", "is_unwatched"),
+    [
+        (24, 300, -1, False),
+        (25, 300, -1, True),
+        (49, 300, -1, True),
+        (25, 38, -1, False),
+        (25, 39, -1, True),
+        (50, 30, -1, False),
+        (50, 31, -1, True),
+        (25, 300, 0, True),
+    ],
+)
+def test_a_region_is_unwatched_by_the_desks_rule(dead_count, duration_s, value, is_unwatched):
+    """A detector is silent from its 18th second on, and the desk then waits for 20 s."""
+    counts = draw_counts(1000)
+    counts[199] += 100
+    counts[200 : 200 + duration_s, :dead_count] = value
+    expected = {0: [(200, 199 + duration_s)]} if is_unwatched else {}
+    assert list_unwatched_spans(counts) == expected
+
+
+def test_a_region_is_unwatched_once_the_last_of_half_its_detectors_has_stopped():
+    counts = draw_counts(1000)
+    for index in range(30):
+        counts[100 + 10 * index : 700 + 10 * index, index] = -1
+    assert list_unwatched_spans(counts) == {0: [(340, 749)]}
+
+
+@pytest.mark.parametrize(
+    ("fault", "expected"), [(DetectorFault.HIGH, {0: [(200, 399)]}), (DetectorFault.OVERLOADED, {})]
+)
+def test_quarantined_detectors_are_unused_unless_a_source_overloads_them(fault, expected):
+    conditions, counts = ConditionLog(LAYOUTS, 0), draw_counts(600)
+    summary = ReplaySummary(LAYOUTS, 0, 600, conditions)
+    counts[199, :25] += 100
+    for first_s in range(0, 600, 100):
+        conditions.add_counts(first_s, counts[first_s : first_s + 100])
+        slots = tuple(range(25 * (100 <= first_s < 300)))
+        faults = tuple((slot, fault) for slot in slots)
+        summary.add_health(
+            0, first_s + 99, EngineHealth(quarantined_slots=slots, detector_faults=faults)
+        )
+    summary.finish()
+    assert summary.unwatched_spans == expected
+
+
+def test_an_unwatched_region_hides_no_alarm_and_is_never_clear():
+    counts = draw_counts(1000)
+    counts[500:, 50:] = -1
+    summary = create_summary(LAYOUTS, 0, 1000, counts=counts)
+    for time_s, verdict, region in ((0, "clear", 0), (0, "clear", 1), (800, "alarm", 0)):
+        summary.add_decision(build_decision(time_s, Verdict(verdict), region))
+    summary.finish()
+    expected = {"unwatched": 500, "alarm": 200, "undecided": 0, "clear": 500}
+    assert summary.count_site_seconds() == expected
+    assert [SEVERITIES[index] for index in summary.severities[1, [0, -1]]] == ["clear", "unwatched"]
+
+
+def test_a_move_is_one_by_the_desks_rule():
+    summary = create_summary(LAYOUTS, 0, 100)
+    summary.add_decision(build_decision(10, Verdict.ALARM))
+    summary.add_decision(build_decision(70, Verdict.ALARM, source=replace(SOURCE, x_m=48.0)))
+    assert summary.incidents["0-1"].has_moved

@@ -13,6 +13,8 @@ from rich.progress import Progress
 
 from gammamesh.cli import inputs
 from gammamesh.desk.geography import Geography
+from gammamesh.desk.places import Places
+from gammamesh.desk.site_map import read_outlines
 from gammamesh.engine import CHUNK_S, calibrate_region
 from gammamesh.importers.config_file import read_config
 from gammamesh.model.errors import InputError
@@ -44,6 +46,10 @@ def run_command(
         Path | None,
         typer.Option("--report", metavar="FILE.html", help="Also write a self-contained report."),
     ] = None,
+    outlines_path: Annotated[
+        Path | None,
+        typer.Option("--outlines", help="GeoJSON that names places, and is drawn in the report."),
+    ] = None,
     crs: inputs.CrsOption = None,
     columns: inputs.ColumnsOption = None,
     interval_s: inputs.IntervalOption = None,
@@ -60,6 +66,8 @@ def run_command(
     )
     start_s = inputs.find_start_time(log, counts_paths, calibration_s, "test")
     layouts = plan_regions(site, config.planner)
+    geography = Geography(layouts, site.crs)
+    outlines = read_outlines(outlines_path, geography) if outlines_path else []
     notes = list(log.notes)
     if unreachable_ids := list_unreachable_ids(site, layouts):
         notes.append(f"Out of radio range, not scored: {', '.join(unreachable_ids)}")
@@ -99,17 +107,25 @@ def run_command(
             for region, monitor in network.monitors.items():
                 summary.add_health(region, first_s + len(counts) - 1, monitor.get_health())
     summary.finish()
-    geography = Geography(layouts, site.crs)
-    for line in list_summary_lines(summary, geography):
+    places = Places(geography, outlines)
+    for line in list_summary_lines(summary, places):
         inputs.print_note(line)
     if report_path is not None:
         from gammamesh.replay.page import ReplayInput, write_page  # Matplotlib is slow to import.
 
         file_names = [path.name for path in (site_path, *counts_paths)]
+        coverages = [monitor.get_coverage() for monitor in network.monitors.values()]
         replay_input = ReplayInput(
-            file_names, notes, len(site.ids), log.first_s, log.read_seconds, config.detection
+            file_names,
+            notes,
+            len(site.ids),
+            log.first_s,
+            log.read_seconds,
+            config.detection,
+            outlines,
+            coverages,
         )
-        write_page(report_path, summary, geography, replay_input)
+        write_page(report_path, summary, places, replay_input)
         inputs.print_note(f"Wrote {report_path}.")
 
 

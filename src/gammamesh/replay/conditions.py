@@ -1,7 +1,7 @@
 """When each detector of a replay was silent or faulty, and when the whole site was."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from typing import Literal, NamedTuple
 
 import numpy as np
@@ -11,6 +11,8 @@ from gammamesh.engine import LISTED_S
 from gammamesh.importers.counts.count_log import DroppedReadings, LoggedFault
 from gammamesh.model.site import DetectorSpec, RegionLayout
 from gammamesh.model.status import DetectorFault, EngineHealth
+from gammamesh.replay.spans import Span, merge_spans
+from gammamesh.replay.unwatched import UnwatchedLog
 
 MIN_SILENCE_S = 60
 MIN_SILENCE_INTERVALS = 1.5
@@ -27,11 +29,6 @@ OUTAGE_CONDITIONS: tuple[DetectorCondition, ...] = (
     DetectorFault.CATCH_UP_SUMS,
 )
 """In an outage, a gateway writes nothing, zeros or the last values, and after it the backlog."""
-
-
-class Span(NamedTuple):
-    first_s: int
-    last_s: int
 
 
 class Finding(NamedTuple):
@@ -59,7 +56,11 @@ class ConditionLog:
         self._layouts, self._logged_faults, self._dropped = layouts, logged_faults, dropped
         self._specs = {spec.index: spec for layout in layouts for spec in layout.detectors}
         self._indexes = np.array(sorted(self._specs))
-        self._min_silence_s = max(MIN_SILENCE_S, round(MIN_SILENCE_INTERVALS * interval_s))
+        pause_s = round(MIN_SILENCE_INTERVALS * interval_s)
+        self._min_silence_s = max(MIN_SILENCE_S, pause_s)
+        self.unwatched_logs = [
+            UnwatchedLog(layout, first_s, pause_s, self._min_silence_s) for layout in layouts
+        ]
         self._last_readings_s = np.full(len(self._indexes), first_s - 1)
         self._last_counts = np.full((1, len(self._indexes)), -1, np.int32)
         self._last_change_s = first_s - 1
@@ -72,6 +73,8 @@ class ConditionLog:
 
     def add_counts(self, first_s: int, counts: NDArray[np.int32]) -> None:
         """`counts` [seconds, site detectors] follow those of the previous call."""
+        for log in self.unwatched_logs:
+            log.add_counts(first_s, counts)
         counts = counts.take(self._indexes, axis=1)
         is_present = counts >= 0
         is_changed = (counts > 0) & (counts != np.vstack([self._last_counts, counts[:-1]]))
@@ -91,6 +94,7 @@ class ConditionLog:
         self._last_readings_s[columns] = first_s + last_rows[-1]
 
     def add_health(self, region: int, time_s: int, health: EngineHealth) -> None:
+        self.unwatched_logs[region].add_health(time_s, health)
         previous_s = self._samples_s.get(region, time_s)
         self._samples_s[region] = time_s
         self.tolerance_s = max(self.tolerance_s, time_s - previous_s)
@@ -180,12 +184,3 @@ def group_findings(findings: Sequence[Finding], tolerance_s: int) -> list[list[F
 
 def _is_within(span: Span, extents: Sequence[Span]) -> bool:
     return any(first_s <= span.first_s and span.last_s <= last_s for first_s, last_s in extents)
-
-
-def merge_spans(spans: Iterable[Span]) -> list[Span]:
-    merged: list[Span] = []
-    for span in sorted(spans):
-        if merged and span.first_s <= merged[-1].last_s + 1:
-            span = Span(merged[-1].first_s, max(merged.pop().last_s, span.last_s))
-        merged.append(span)
-    return merged

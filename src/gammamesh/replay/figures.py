@@ -8,14 +8,20 @@ from datetime import UTC, datetime, tzinfo
 
 import numpy as np
 from matplotlib import dates, rc_context
+from matplotlib.artist import Artist
 from matplotlib.axes import Axes
+from matplotlib.collections import LineCollection
 from matplotlib.colors import ListedColormap
 from matplotlib.figure import Figure
 from matplotlib.patches import Circle, Patch, Rectangle
 from matplotlib.ticker import MaxNLocator
 from numpy.typing import ArrayLike, NDArray
 
+from gammamesh.desk.site_map import Outline
+from gammamesh.engine import CellClass, Coverage
 from gammamesh.model.site import DetectorSpec
+from gammamesh.planning.topology.coverage_picture import build_raster
+from gammamesh.planning.topology.geometry import compute_bounds
 from gammamesh.replay.summary import SEVERITIES, Incident, ReplaySummary
 from gammamesh.replay.text import UNIX_TIMES_S
 
@@ -24,6 +30,8 @@ CountReader = Callable[[int, int, Sequence[int]], NDArray[np.int32]]
 
 ALARM_COLOR, UNDECIDED_COLOR, CLEAR_COLOR = "#c62828", "#f2b544", "#cfe8dc"
 DETECTOR_COLOR, FAULT_COLOR, RAIN_COLOR = "#7b8794", "#6a3d9a", "#2b6cb0"
+OUTLINE_COLOR, SUSPECT_COLOR = "#3e4c59", "#b7791f"
+CELL_COLORS = {CellClass.BLIND: "#b8c2cc", CellClass.SLOW: "#e8ecf0"}
 SERIES_COLORS = ("#0072b2", "#d55e00", "#009e73", "#cc79a7")
 RATE_POINT_COUNT = 90
 PLOT_MARGIN_S, MAX_PLOT_DURATION_S = 300, 3600
@@ -31,7 +39,10 @@ MAX_LABEL_COUNT = 30
 WIDTH_IN = 11.0
 
 
-def draw_site_map(summary: ReplaySummary) -> str:
+def draw_site_map(
+    summary: ReplaySummary, coverages: Sequence[Coverage], outlines: Sequence[Outline]
+) -> str:
+    """`coverages` has each region's cells at the end."""
     detectors = [
         spec
         for layout in summary.layouts
@@ -42,6 +53,9 @@ def draw_site_map(summary: ReplaySummary) -> str:
     height_in = float(np.clip(WIDTH_IN * np.ptp(y_m) / max(np.ptp(x_m), 1), 3, 7))
     figure = Figure((WIDTH_IN, height_in), layout="constrained")
     axes = figure.subplots()
+    handles = _draw_cells(axes, summary, coverages)
+    lines = [points for outline in outlines for points in outline.paths]
+    axes.add_collection(LineCollection(lines, colors=OUTLINE_COLOR, linewidths=0.7), autolim=False)
     for layout in summary.layouts:
         min_x_m, min_y_m, max_x_m, max_y_m = layout.bounds_m
         size_m = max_x_m - min_x_m, max_y_m - min_y_m
@@ -58,14 +72,41 @@ def draw_site_map(summary: ReplaySummary) -> str:
     for index, (_, item) in enumerate(summary.list_unverified_items()):
         circle = Circle((item.x_m, item.y_m), item.radius_m, color=UNDECIDED_COLOR, alpha=0.5)
         axes.add_patch(circle).set_label("" if index else "unverified")
+    if suspects_m := [(item.x_m, item.y_m) for item in summary.list_suspects()]:
+        axes.plot(*np.transpose(suspects_m), "D", color=SUSPECT_COLOR, label="possible source")
     for index, (name, incident) in enumerate(summary.incidents.items()):
         source = incident.source
+        if incident.has_moved:
+            axes.plot(*_list_track_points(incident).T, color=ALARM_COLOR, linewidth=1.2)
         axes.plot(source.x_m, source.y_m, "o", color=ALARM_COLOR, label="" if index else "incident")
         if index < MAX_LABEL_COUNT:
             _label_point(axes, name, source.x_m, source.y_m, ALARM_COLOR)
     _format_map(axes)
-    figure.legend(loc="outside upper right", ncols=4, frameon=False)
+    handles = [*axes.get_legend_handles_labels()[0], *handles]
+    figure.legend(handles=handles, loc="outside upper right", ncols=len(handles), frameon=False)
     return _encode_figure(figure)
+
+
+def _draw_cells(axes: Axes, summary: ReplaySummary, coverages: Sequence[Coverage]) -> list[Artist]:
+    """Shade the blind and the slow cells, and return their entries in the legend."""
+    bounds = compute_bounds(np.reshape([layout.bounds_m for layout in summary.layouts], (-1, 2)))
+    axes.imshow(
+        build_raster(bounds, summary.layouts, coverages, [item.classes for item in coverages]),
+        ListedColormap([CELL_COLORS.get(cell_class, "white") for cell_class in sorted(CellClass)]),
+        vmin=min(CellClass),
+        vmax=max(CellClass),
+        origin="lower",
+        interpolation="nearest",
+        interpolation_stage="data",
+        extent=(bounds[0], bounds[2], bounds[1], bounds[3]),
+    )
+    return [
+        Patch(color=c, label=f"{key.name.lower()} at the end") for key, c in CELL_COLORS.items()
+    ]
+
+
+def _list_track_points(incident: Incident) -> NDArray[np.float64]:
+    return np.array([(point.source.x_m, point.source.y_m) for point in incident.points])
 
 
 def draw_timeline(summary: ReplaySummary) -> str:
@@ -75,7 +116,7 @@ def draw_timeline(summary: ReplaySummary) -> str:
     verdict_axes, rain_axes = figure.subplots(2, sharex=True, height_ratios=(verdict_height_in, 1))
     edges_s = np.linspace(summary.start_s, summary.end_s, bin_count + 1)
     edges = _convert_times(rain_axes, edges_s, summary.zone)
-    colors = CLEAR_COLOR, UNDECIDED_COLOR, ALARM_COLOR
+    colors = CLEAR_COLOR, UNDECIDED_COLOR, FAULT_COLOR, ALARM_COLOR
     verdict_axes.imshow(
         summary.severities,
         ListedColormap(colors),
@@ -88,7 +129,7 @@ def draw_timeline(summary: ReplaySummary) -> str:
     verdict_axes.set_ylabel("region")
     verdict_axes.yaxis.set_major_locator(MaxNLocator(integer=True, min_n_ticks=1))
     handles = [Patch(color=c, label=verdict) for c, verdict in zip(colors, SEVERITIES, strict=True)]
-    figure.legend(handles=handles, loc="outside upper right", ncols=3, frameon=False)
+    figure.legend(handles=handles, loc="outside upper right", ncols=len(handles), frameon=False)
     is_sampled = np.isfinite(summary.rain_fractions)
     percentages = 100 * summary.rain_fractions[is_sampled]
     rain_axes.fill_between(edges[1:][is_sampled], percentages, color=RAIN_COLOR, alpha=0.6)
@@ -118,11 +159,16 @@ def draw_incident(
 
 
 def compute_mean_rates(counts: NDArray[np.int32], bin_s: int) -> NDArray[np.float64]:
-    """Return the mean of the readings in each `bin_s` rows of `counts`, or NaN without any."""
+    """Return the mean of the readings in each `bin_s` rows of `counts`.
+
+    A bin with under half of the readings of its column's fullest is NaN: its noise looks like a
+    signal.
+    """
     starts = np.arange(0, len(counts), bin_s)
     totals = np.add.reduceat(np.maximum(counts, 0), starts, dtype=np.float64)
     reading_counts = np.add.reduceat(counts >= 0, starts, dtype=np.float64)
-    rates: NDArray[np.float64] = totals / np.where(reading_counts > 0, reading_counts, np.nan)
+    is_filled = 2 * reading_counts >= reading_counts.max(axis=0).clip(1)
+    rates: NDArray[np.float64] = totals / np.where(is_filled, reading_counts, np.nan)
     return rates
 
 
@@ -131,7 +177,7 @@ def _draw_incident_map(axes: Axes, incident: Incident, detectors: Sequence[Detec
     for index, spec in enumerate(detectors):
         color = SERIES_COLORS[index] if index < len(SERIES_COLORS) else DETECTOR_COLOR
         axes.plot(spec.x_m - source.x_m, spec.y_m - source.y_m, "s", color=color, markersize=5)
-    track_m = np.array([(point.source.x_m, point.source.y_m) for point in incident.points])
+    track_m = _list_track_points(incident)
     axes.plot(*(track_m - (source.x_m, source.y_m)).T, color=ALARM_COLOR, linewidth=0.7, alpha=0.6)
     axes.add_patch(Circle((0, 0), source.radius_m, color=ALARM_COLOR, alpha=0.2))
     axes.plot(0, 0, "+", color=ALARM_COLOR, markersize=10)
@@ -144,6 +190,8 @@ def _draw_rates(
     axes: Axes, counts: NDArray[np.int32], first_s: int, incident: Incident, zone: tzinfo | None
 ) -> None:
     bin_s = math.ceil(len(counts) / RATE_POINT_COUNT)
+    skipped_s = len(counts) % bin_s  # So that the last bin is whole.
+    counts, first_s = counts[skipped_s:], first_s + skipped_s
     rates_cps = compute_mean_rates(counts, bin_s)
     times = _convert_times(axes, first_s + bin_s * (np.arange(len(rates_cps)) + 0.5), zone)
     for column_cps, color in zip(rates_cps.T, SERIES_COLORS, strict=False):

@@ -1,18 +1,20 @@
 """The report as one HTML page that loads nothing else."""
 
 from collections.abc import Sequence
-from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 import jinja2
 
 from gammamesh.desk import wording
-from gammamesh.desk.geography import Geography
+from gammamesh.desk.places import Places
+from gammamesh.desk.site_map import Outline
+from gammamesh.engine import Coverage
 from gammamesh.model.config.detection import DetectionConfig
+from gammamesh.model.decision import Verdict
 from gammamesh.model.errors import InputError
 from gammamesh.replay import figures, text
-from gammamesh.replay.summary import SEVERITIES, ReplaySummary
+from gammamesh.replay.summary import ReplaySummary
 
 MAX_PLOTTED_INCIDENT_COUNT = 50
 MAPPED_DETECTOR_COUNT = 16
@@ -27,19 +29,19 @@ class ReplayInput(NamedTuple):
     first_s: int
     read_counts: figures.CountReader
     config: DetectionConfig
+    outlines: Sequence[Outline]
+    coverages: Sequence[Coverage]
 
 
-def write_page(
-    path: Path, summary: ReplaySummary, geography: Geography, inputs: ReplayInput
-) -> None:
-    page = render_page(summary, geography, inputs)
+def write_page(path: Path, summary: ReplaySummary, places: Places, inputs: ReplayInput) -> None:
+    page = render_page(summary, places, inputs)
     try:
         path.write_text(page, encoding="utf-8", errors="replace")
     except OSError as error:
         raise InputError(f"--report {path}: {error.strerror}") from None
 
 
-def render_page(summary: ReplaySummary, geography: Geography, inputs: ReplayInput) -> str:
+def render_page(summary: ReplaySummary, places: Places, inputs: ReplayInput) -> str:
     environment = jinja2.Environment(
         loader=jinja2.PackageLoader(__package__, "."),
         autoescape=True,
@@ -50,7 +52,7 @@ def render_page(summary: ReplaySummary, geography: Geography, inputs: ReplayInpu
     plots = {}
     for name, incident in list(summary.incidents.items())[:MAX_PLOTTED_INCIDENT_COUNT]:
         source = incident.source
-        detectors = geography.find_nearest_detectors(
+        detectors = places.geography.find_nearest_detectors(
             incident.region, source.x_m, source.y_m, MAPPED_DETECTOR_COUNT
         )
         span_s = inputs.first_s, summary.end_s
@@ -59,12 +61,12 @@ def render_page(summary: ReplaySummary, geography: Geography, inputs: ReplayInpu
     return environment.get_template("page.html").render(
         summary=summary,
         inputs=inputs,
-        geography=geography,
+        places=places,
+        geography=places.geography,
         text=text,
         wording=wording,
-        verdicts=SEVERITIES,
-        describe_position=partial(text.describe_position, geography),
-        site_map=figures.draw_site_map(summary),
+        verdicts=(Verdict.CLEAR, Verdict.UNDECIDED, Verdict.ALARM),
+        site_map=figures.draw_site_map(summary, inputs.coverages, inputs.outlines),
         timeline=figures.draw_timeline(summary),
         plots=plots,
     )

@@ -13,11 +13,13 @@ from gammamesh.model.decision import RISE_TOLERANCE_S, Decision, Source, Unverif
 from gammamesh.model.site import RegionLayout
 from gammamesh.model.status import EngineHealth
 from gammamesh.model.tolerances import is_displaced
-from gammamesh.replay.conditions import ConditionLog, Span, merge_spans
+from gammamesh.replay.conditions import ConditionLog
+from gammamesh.replay.spans import Span, clip_spans, count_seconds, merge_spans
 
 MAX_BIN_COUNT = 900
 MAX_TRACK_POINT_COUNT = 256
-SEVERITIES = (Verdict.CLEAR, Verdict.UNDECIDED, Verdict.ALARM)
+UNWATCHED = "unwatched"
+SEVERITIES = (Verdict.CLEAR, Verdict.UNDECIDED, UNWATCHED, Verdict.ALARM)
 MIN_SUSPECT_S = 60
 """A suspicion that ends sooner is chance, or the start of an alarm."""
 
@@ -87,8 +89,9 @@ class ReplaySummary:
 
     `severities` [regions, bins] holds the highest index in SEVERITIES that stood in each bin, and
     `rain_fractions` the highest sampled rise of any region, or NaN. `verdict_seconds` and
-    `undecided_seconds` (by cause, or else reason) sum over regions. Times are shown in `zone`,
-    or as the files have them if it is None.
+    `undecided_seconds` (by cause, or else reason) sum over regions. `unwatched_spans` has the
+    regions that were ever unwatched. Times are shown in `zone`, or as the files have them if it is
+    None.
     """
 
     def __init__(
@@ -109,6 +112,7 @@ class ReplaySummary:
         self.incidents: dict[str, Incident] = {}
         self.last_decisions: dict[int, Decision] = {}
         self.last_health: dict[int, EngineHealth] = {}
+        self.unwatched_spans: dict[int, list[Span]] = {}
         self._spans: dict[Verdict, list[Span]] = {Verdict.UNDECIDED: [], Verdict.ALARM: []}
         self._suspects: dict[int, list[Suspect]] = {layout.region: [] for layout in layouts}
 
@@ -144,8 +148,15 @@ class ReplaySummary:
 
     def finish(self) -> None:
         self.conditions.finish(self.end_s)
-        for layout in self.layouts:
-            self._close_verdict(layout.region, self.end_s)
+        for region, log in enumerate(self.conditions.unwatched_logs):
+            self._close_verdict(region, self.end_s)
+            spans = merge_spans([*log.list_spans(), *self.conditions.outages])
+            for span in clip_spans(spans, self.start_s):
+                self.unwatched_spans.setdefault(region, []).append(span)
+                self._mark_bins(region, span, UNWATCHED)
+
+    def is_unwatched_at_end(self, region: int) -> bool:
+        return any(span.last_s == self.end_s - 1 for span in self.unwatched_spans.get(region, ()))
 
     def list_unverified_items(self) -> list[tuple[int, UnverifiedItem]]:
         """Return (region, item) for the items that stand at the end."""
@@ -153,24 +164,21 @@ class ReplaySummary:
         return [(region, item) for region, decision in decisions for item in decision.unverified]
 
     def count_site_seconds(self) -> dict[str, int]:
-        """Return the seconds of a site outage, and the others by their most severe verdict."""
-        scored = Span(self.start_s, self.end_s - 1)
-        outages = [
-            Span(max(first_s, scored.first_s), last_s)
-            for first_s, last_s in self.conditions.outages
-            if last_s >= scored.first_s
-        ]
-        seconds: dict[str, int] = {}
-        spans: list[Span] = []
-        for name, added in (
-            ("unwatched", outages),
-            (Verdict.ALARM, self._spans[Verdict.ALARM]),
-            (Verdict.UNDECIDED, self._spans[Verdict.UNDECIDED]),
-            (Verdict.CLEAR, [scored]),
-        ):
-            spans = merge_spans(spans + added)
-            seconds[name] = sum(b - a + 1 for a, b in spans) - sum(seconds.values())
-        return seconds
+        """Return the seconds in which some region was unwatched, and those of each worst verdict.
+
+        An alarm also counts while a region is unwatched, except in an outage of the whole site.
+        """
+        outages = clip_spans(self.conditions.outages, self.start_s)
+        unwatched = [span for spans in self.unwatched_spans.values() for span in spans]
+        alarms, undecided = self._spans[Verdict.ALARM], self._spans[Verdict.UNDECIDED]
+        severe_s = count_seconds(unwatched + alarms)
+        unclear_s = count_seconds(unwatched + alarms + undecided)
+        return {
+            UNWATCHED: count_seconds(unwatched),
+            Verdict.ALARM: count_seconds(alarms + outages) - count_seconds(outages),
+            Verdict.UNDECIDED: unclear_s - severe_s,
+            Verdict.CLEAR: self.end_s - self.start_s - unclear_s,
+        }
 
     def measure_blind_share(self) -> float:
         """Return the blind share of the regions' area at the end."""
@@ -214,8 +222,11 @@ class ReplaySummary:
             self._add_suspect(region, last.suspect_m, span)
         if verdict is Verdict.UNDECIDED:
             self.undecided_seconds[(last.cause or last.reason) if last else "startup"] += duration_s
-        bins = self.severities[region, self._get_bin(first_s) : self._get_bin(end_s - 1) + 1]
-        np.maximum(bins, SEVERITIES.index(verdict), out=bins)
+        self._mark_bins(region, span, verdict)
+
+    def _mark_bins(self, region: int, span: Span, state: str) -> None:
+        bins = self.severities[region, self._get_bin(span.first_s) : self._get_bin(span.last_s) + 1]
+        np.maximum(bins, SEVERITIES.index(state), out=bins)
 
     def _get_bin(self, time_s: int) -> int:
         bin_count = len(self.rain_fractions)

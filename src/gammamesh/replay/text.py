@@ -3,13 +3,13 @@
 from collections.abc import Iterator, Sequence
 from datetime import UTC, datetime, tzinfo
 
-from gammamesh.desk.geography import Geography
-from gammamesh.desk.wording import describe_location
+from gammamesh.desk.places import Places
 from gammamesh.model.decision import Verdict
 from gammamesh.model.limit import round_limit
 from gammamesh.model.status import FAULT_DESCRIPTIONS
-from gammamesh.replay.conditions import DetectorCondition, Span, group_findings
-from gammamesh.replay.summary import Incident, ReplaySummary
+from gammamesh.replay.conditions import DetectorCondition, group_findings
+from gammamesh.replay.spans import Span, count_seconds
+from gammamesh.replay.summary import UNWATCHED, Incident, ReplaySummary
 
 UNIX_TIMES_S = range(10**8, 10**11)
 """Site times in this range (from 1973 on) are shown as dates."""
@@ -18,7 +18,7 @@ MAX_LINE_COUNT = 10
 """Further incidents, and further detectors with one condition, are counted."""
 
 SITE_STATES = {
-    "unwatched": "unwatched",
+    UNWATCHED: "some region unwatched",
     Verdict.ALARM: "an alarm in some region",
     Verdict.UNDECIDED: "undecided in some region",
     Verdict.CLEAR: "clear in every region",
@@ -51,7 +51,7 @@ def format_spans(spans: Sequence[Span], zone: tzinfo | None) -> str:
     ranked = sorted(spans, key=lambda span: span.first_s - span.last_s)
     text = ", ".join(format_span(*span, zone) for span in sorted(ranked[:MAX_SPAN_COUNT]))
     if others := ranked[MAX_SPAN_COUNT:]:
-        total_s = sum(span.last_s - span.first_s + 1 for span in others)
+        total_s = count_seconds(others)
         text += (
             f", and for {format_duration(total_s)} in {format_count(len(others), 'other period')}"
         )
@@ -81,11 +81,6 @@ def format_limit(limit_cps: float | None) -> str:
     return "not known" if rounded_cps is None else f"{rounded_cps:g} cps"
 
 
-def describe_position(geography: Geography, region: int, x_m: float, y_m: float) -> str:
-    (detector,) = geography.find_nearest_detectors(region, x_m, y_m, 1)
-    return describe_location(x_m, y_m, detector)
-
-
 def describe_outcome(incident: Incident, summary: ReplaySummary) -> str:
     if incident.source.merged_into is not None:
         return f"merged into {incident.source.merged_into}"
@@ -97,13 +92,13 @@ def describe_outcome(incident: Incident, summary: ReplaySummary) -> str:
     return "still in alarm at the end"
 
 
-def describe_path(geography: Geography, incident: Incident, zone: tzinfo | None) -> str:
+def describe_path(places: Places, incident: Incident, zone: tzinfo | None) -> str:
     """Return the last position, and before it that of the alarm if the source has moved."""
     (_, first), (time_s, last) = incident.points[0], incident.points[-1]
-    text = describe_position(geography, incident.region, last.x_m, last.y_m)
+    text = places.describe_position(incident.region, last.x_m, last.y_m)
     if not incident.has_moved:
         return text
-    origin = describe_position(geography, incident.first_region, first.x_m, first.y_m)
+    origin = places.describe_position(incident.first_region, first.x_m, first.y_m)
     return f"{origin}, and at {format_time(time_s, zone)} {text}"
 
 
@@ -115,7 +110,7 @@ def describe_shares(summary: ReplaySummary) -> str:
     )
 
 
-def list_summary_lines(summary: ReplaySummary, geography: Geography) -> Iterator[str]:
+def list_summary_lines(summary: ReplaySummary, places: Places) -> Iterator[str]:
     yield (
         f"Scored {format_duration(summary.end_s - summary.start_s)} in "
         f"{format_count(len(summary.layouts), 'region')}: {describe_shares(summary)} of the time; "
@@ -127,20 +122,38 @@ def list_summary_lines(summary: ReplaySummary, geography: Geography) -> Iterator
         yield (
             f"Incident {name} at {format_time(incident.alarm_s, summary.zone)}: "
             f"{'at least ' if source.saturated else ''}{source.strength_cps:,.1f} cps, "
-            f"{describe_path(geography, incident, summary.zone)}; "
+            f"{describe_path(places, incident, summary.zone)}; "
             f"{describe_outcome(incident, summary)}."
         )
     if (omitted_count := len(summary.incidents) - MAX_LINE_COUNT) > 0:
         yield f"{format_count(omitted_count, 'further incident')}: --report lists all."
     suspects = summary.list_suspects()
     for region, x_m, y_m, span in suspects[:MAX_LINE_COUNT]:
-        position = describe_position(geography, region, x_m, y_m)
+        position = places.describe_position(region, x_m, y_m)
         yield f"Possible source {position}, not confirmed {format_span(*span, summary.zone)}."
     if (omitted_count := len(suspects) - MAX_LINE_COUNT) > 0:
         yield f"{format_count(omitted_count, 'further possible source')}: --report lists all."
     if items := summary.list_unverified_items():
         yield f"{format_count(len(items), 'position')} unverified at the end: --report lists all."
+    yield from _list_unwatched_lines(summary)
     yield from _list_condition_lines(summary)
+
+
+def _list_unwatched_lines(summary: ReplaySummary) -> Iterator[str]:
+    """Omit the regions that were unwatched only in site outages, which have their own line."""
+    outages, tolerance_s = summary.conditions.outages, summary.conditions.tolerance_s
+    own_spans = {
+        region: spans
+        for region, spans in summary.unwatched_spans.items()
+        if count_seconds(spans + outages) - count_seconds(outages) > tolerance_s * len(outages)
+    }
+    for region, spans in list(own_spans.items())[:MAX_LINE_COUNT]:
+        yield (
+            f"Region {region} is unwatched {format_spans(spans, summary.zone)}: "
+            "at least half of its detectors are silent or faulty."
+        )
+    if (omitted_count := len(own_spans) - MAX_LINE_COUNT) > 0:
+        yield f"{format_count(omitted_count, 'further region')} unwatched: --report lists all."
 
 
 def _list_condition_lines(summary: ReplaySummary) -> Iterator[str]:

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 from matplotlib.collections import LineCollection
@@ -40,8 +41,10 @@ def draw_coverage(
     figure.subplots_adjust(0.09, 0.65 / height_inches, 0.99, 1 - 0.45 / height_inches)
     axes = figure.add_subplot(xlabel="x (m)", ylabel="y (m)")
     levels_cps = target_strength_cps * np.array(TARGET_RATIOS)
+    # Matplotlib leaves an infinite value blank, like the area outside all regions.
+    strengths_cps = [np.minimum(coverage.weakest_strength_cps, 1e30) for coverage in maps]
     image = axes.imshow(
-        _build_raster(bounds, layouts, maps),
+        build_raster(bounds, layouts, maps, strengths_cps),
         extent=(left, right, bottom, top),
         origin="lower",
         interpolation="nearest",
@@ -77,20 +80,21 @@ def draw_coverage(
         raise InputError(f"{path}: {error.strerror}") from None
 
 
-def _build_raster(
-    bounds: Bounds, layouts: Sequence[RegionLayout], maps: Sequence[Coverage]
+def build_raster(
+    bounds: Bounds,
+    layouts: Sequence[RegionLayout],
+    maps: Sequence[Coverage],
+    values: Sequence[NDArray[Any]],
 ) -> NDArray[np.float32]:
-    """Sample each region's nearest cell at the pixel centers. Pixels in no region are NaN."""
+    """Return each pixel's nearest cell of its region's `values`. Pixels in no region are NaN."""
     fractions = (np.arange(RASTER_SIZE) + 0.5) / RASTER_SIZE
     pixels_m = [bounds[axis] + fractions * (bounds[axis + 2] - bounds[axis]) for axis in (0, 1)]
     raster = np.full((RASTER_SIZE, RASTER_SIZE), np.nan, np.float32)
-    for layout, coverage in zip(layouts, maps, strict=True):
+    for layout, coverage, cell_values in zip(layouts, maps, values, strict=True):
         spans, cells = [], []
         for axis, centers_m in enumerate((coverage.x_m, coverage.y_m)):
             spans.append(slice(*np.searchsorted(pixels_m[axis], layout.bounds_m[axis::2])))
             edges_m = (centers_m[1:] + centers_m[:-1]) / 2
             cells.append(np.searchsorted(edges_m, pixels_m[axis][spans[axis]]))
-        strengths_cps = coverage.weakest_strength_cps[np.ix_(cells[1], cells[0])]
-        # Matplotlib leaves an infinite value blank, like the area outside all regions.
-        raster[spans[1], spans[0]] = np.minimum(strengths_cps, 1e30)
+        raster[spans[1], spans[0]] = cell_values[np.ix_(cells[1], cells[0])]
     return raster
