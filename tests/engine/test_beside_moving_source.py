@@ -1,26 +1,69 @@
-"""A standing source that arrives in the same second as a stronger moving one."""
+"""A moving source is subtracted, so it hides no standing one, and lends none its id."""
 
 import math
 
+import numpy as np
 import pytest
 
-from tests.engine.synthetic import START_S, SyntheticSite
+from tests.engine.builders.backfill import add_passing_source
+from tests.engine.synthetic import START_S, SyntheticSite, list_incidents
 
 ONSET_S = START_S + 200
-POINT = (260.0, 310.0)
-LATE = pytest.mark.xfail(reason="journal/bug-late-beside-moving-source.md", raises=AssertionError)
-LATE_SEEDS = [pytest.param(seed, marks=LATE) for seed in (24, 43, 52, 53, 108)]
 
 
-@pytest.mark.parametrize("seed", [0, *LATE_SEEDS])
-def test_a_source_that_arrives_with_a_moving_one_alarms_within_90_s(seed):
-    site = SyntheticSite(420, seed)
-    site.add_source(POINT, 10.0, ONSET_S)
-    for time_s in range(ONSET_S, ONSET_S + 200):
-        site.add_source((164, 350 - 2 * (time_s - ONSET_S)), 30.0, time_s, time_s + 1)
-    assert any(
-        math.dist((source.x_m, source.y_m), POINT) < 35
-        for decision in site.replay()[1]
-        if decision.time_s <= ONSET_S + 90
+def list_ids_near(decisions, point, end_s, radius_m=25):
+    return {
+        source.incident
+        for decision in decisions
+        if ONSET_S <= decision.time_s <= end_s
         for source in decision.sources
-    )
+        if math.dist((source.x_m, source.y_m), point) < radius_m
+    }
+
+
+@pytest.mark.parametrize("seed", [0, 24, 43, 52, 53, 108])
+def test_a_source_that_arrives_with_a_moving_one_alarms_within_90_s(seed):
+    site, point = SyntheticSite(291, seed), (260.0, 310.0)
+    site.add_source(point, 10.0, ONSET_S)
+    add_passing_source(site, (164, 350), (0, -2), 30.0, ONSET_S, 91)
+    assert list_ids_near(site.replay()[1], point, ONSET_S + 90, 35)
+
+
+def build_site_with_walker(seed):
+    """Return a site on which 20 cps pass at 70 m, 30 s after ONSET_S, and that position."""
+    site = SyntheticSite(291, seed)
+    point = site.generator.uniform(180, 220, 2)
+    add_passing_source(site, np.add(point, (-70, -108)), (0, 1.2), 20.0, ONSET_S - 60, 151)
+    return site, point
+
+
+def test_a_target_source_alarms_within_90_s_while_a_patient_walks_past():
+    timely_count = 0
+    for seed in range(8):
+        site, point = build_site_with_walker(seed)
+        site.add_source(point, 3.5, ONSET_S)
+        decisions = site.replay()[1]
+        timely_count += bool(list_ids_near(decisions, point, ONSET_S + 90))
+        assert len(list_incidents(decisions)) <= 2
+    assert timely_count >= 7
+
+
+def test_a_detector_that_steps_up_beside_a_patient_rarely_alarms():
+    """The corroboration threshold lets about one fault in 50 through, also without a patient."""
+    alarm_count = 0
+    for seed in range(12):
+        site, point = build_site_with_walker(seed)
+        site.rates[ONSET_S:, np.hypot(*(site.points - point).T).argmin()] += 6 * (1 + seed % 4)
+        alarm_count += len(list_incidents(site.replay()[1])) - 1
+    assert alarm_count <= 1
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_source_off_the_lane_of_a_truck_that_has_left_gets_a_new_id(seed):
+    site, point = SyntheticSite(300, seed), (220, 230)
+    add_passing_source(site, (40, 116), (4, 0), 12.0, ONSET_S - 140, 70)
+    site.add_source(point, 5.0, ONSET_S)
+    decisions = site.replay()[1]
+    (truck_id,) = list_incidents(item for item in decisions if item.time_s < ONSET_S)
+    (source_id,) = list_ids_near(decisions, point, site.end_s, 30)
+    assert source_id != truck_id

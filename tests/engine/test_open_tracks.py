@@ -1,4 +1,4 @@
-"""Known issues: moving sources that are unlisted, or have several incidents."""
+"""Each moving source is listed, with one incident."""
 
 import math
 
@@ -8,9 +8,10 @@ from tests.engine.builders.backfill import add_passing_source, replay_with_outag
 from tests.engine.builders.parked_source import PARKED_S, add_parking_source
 from tests.engine.synthetic import SyntheticSite, list_incidents
 
-pytestmark = pytest.mark.xfail(raises=AssertionError, reason="see the README")
+KNOWN_ISSUE = pytest.mark.xfail(raises=AssertionError, reason="see the README", strict=True)
 
 
+@KNOWN_ISSUE
 def test_a_strong_source_that_drives_in_from_afar_leaves_no_incident_outside():
     site = SyntheticSite(300, 3511351)
     add_parking_source(site, (196, 105), 2346, (7.6, 0.2), PARKED_S)
@@ -24,6 +25,7 @@ def test_a_passage_whose_first_heading_is_wrong_has_one_incident():
     assert len(list_incidents(replay_with_outage(site, 1040, 1167))) == 1
 
 
+@KNOWN_ISSUE
 def test_a_source_that_another_passes_in_an_outage_is_located():
     site, point = SyntheticSite(400), (166, 276)
     add_passing_source(site, (-39, 329), (6.6, -2.1), 19.0, 1062, 64)

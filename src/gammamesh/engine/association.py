@@ -7,12 +7,9 @@ import math
 
 import numpy as np
 
-from gammamesh.engine.arrays import Floats
 from gammamesh.engine.classifier import PEAK_REACH
 from gammamesh.engine.fit import Estimate
 from gammamesh.engine.geometry import Geometry
-from gammamesh.engine.lifecycle import Incident, State
-from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.smoother import REFERENCE
 from gammamesh.engine.state import EngineState
 from gammamesh.engine.track import Track, TrackState
@@ -44,15 +41,12 @@ OUTSIDE_ERROR_RATIO = 0.6
 """[tuned] The position error per metre outside the bounds, of an estimate from one side."""
 SETTLING_S = 45
 """[tuned] A source that has been seen for less than this may be moving."""
-MAX_SPEED_RATIO, MIN_SPEED_M_S = 1.5, 0.5
-"""[tuned] How much faster than its last estimate a source may move while it is not tracked:
-by this factor, and then by this much."""
-MAX_UNTRACKED_S, MAX_UNTRACKED_REACH = 180, 10.0
-"""[tuned] The longest interruption after which a track continues an incident, and its distance."""
+MAX_VELOCITY_ERROR = 0.5
+"""[tuned] Of a course, relative to its speed."""
+MAX_UNTRACKED_S = 180
+"""[tuned] The longest interruption after which a track continues an incident."""
 MIN_HEADING_COSINE = 0.8
 """[tuned] Between two fits of one straight path."""
-VISIBLE_NATS_PER_S = 3.0
-"""[physics] A source that gives this much without its nearest detector alarms within a spacing."""
 ONSET_ERROR_S = 8
 """[tuned] Of an estimated onset."""
 MAX_STRENGTH_RATIO = 4.0
@@ -229,54 +223,6 @@ def is_refinement(before: Source, after: Source) -> bool:
     return is_overlapping and distance_m <= math.hypot(before.radius_m, after.radius_m)
 
 
-def get_speed_bound(geometry: Geometry, incident: Incident) -> float:
-    """Return the speed in m/s that the source of `incident` may have had when it was last listed.
-
-    One that vanished after a brief stay, never seen as moving, went at most a spacing each way.
-    The cited readings of one that was found in a backfill do not bound its stay.
-    """
-    source, moving = incident.source, incident.moving_source
-    if source and moving and source.last_s <= moving.last_s + MAX_UNTRACKED_S:
-        speed_m_s = MAX_SPEED_RATIO * math.hypot(*moving.velocity_m_s) + MIN_SPEED_M_S
-        return speed_m_s if any(moving.velocity_m_s) else PARAMETERS.max_speed_m_s
-    is_gone = incident.state is State.ENDED and incident.live_track is None
-    if (track := incident.track) and track.last_s < track.found_s - LATE_S:
-        return 0.0
-    if source and is_gone and (duration_s := source.last_s - source.onset_s + 1) < SETTLING_S:
-        return min(2 * geometry.spacing_m / duration_s, PARAMETERS.max_speed_m_s)
-    return 0.0
-
-
-def is_on_course(geometry: Geometry, source: Source, track: Track) -> bool:
-    """Return whether the moving `track`, extrapolated back, was at `source` when that was seen.
-
-    A passage that one detector shows first is estimated as a standing source.
-    """
-    elapsed_s = track.last_s - (source.first_s + source.last_s) / 2
-    if track.state is not TrackState.MOVING or not 0 < elapsed_s < MAX_UNTRACKED_S:
-        return False
-    travel_m = np.multiply(track.velocity_m_s, elapsed_s)
-    error_m = math.dist(track.estimate.point - travel_m, (source.x_m, source.y_m))
-    is_near = _is_near_path(geometry, error_m, math.hypot(*travel_m))
-    is_brief = source.last_s - source.onset_s < SETTLING_S
-    return is_brief and is_near and _has_similar_strength(source.strength_cps, track)
-
-
-def is_off_course(geometry: Geometry, source: Source, track: Track, levels_cps: Floats) -> bool:
-    """Return whether the moving `source` would have had to turn, and pass unseen, to park there."""
-    if track.state is not TrackState.STANDING:
-        return False
-    nats_per_s = np.sort(track.signal**2 * (levels_cps > 0) / (2 * levels_cps + 1))[:-1].sum()
-    speed_m_s = math.hypot(*source.velocity_m_s)
-    if not (source.is_moving and speed_m_s) or nats_per_s < VISIBLE_NATS_PER_S:
-        return False
-    offset_m = np.subtract(track.estimate.point, (source.x_m, source.y_m))
-    heading = np.divide(source.velocity_m_s, speed_m_s)
-    travel_m = max(float(offset_m @ heading), 0)
-    slack_m = geometry.spacing_m + source.radius_m + track.estimate.radius_m
-    return not _is_near_path(geometry, math.dist(offset_m, travel_m * heading) - slack_m, travel_m)
-
-
 def is_separate(geometry: Geometry, track: Track, report: Source) -> bool:
     """Return whether `track` and `report` stand too far apart to be one source.
 
@@ -346,7 +292,7 @@ def _is_on_path(geometry: Geometry, track: Track, moving: Track) -> bool:
 
 
 def _is_near_path(geometry: Geometry, error_m: float, travel_m: float) -> bool:
-    return error_m < geometry.spacing_m + (MAX_SPEED_RATIO - 1) * travel_m
+    return error_m < geometry.spacing_m + MAX_VELOCITY_ERROR * travel_m
 
 
 def _has_similar_strength(strength_cps: float, track: Track) -> bool:
@@ -354,29 +300,13 @@ def _has_similar_strength(strength_cps: float, track: Track) -> bool:
     return 1 / MAX_STRENGTH_RATIO < ratio < MAX_STRENGTH_RATIO
 
 
-def can_continue(geometry: Geometry, incident: Incident, track: Track) -> bool:
-    """Return whether the source of `incident` can have become `track`."""
-    source, speed_m_s = incident.source, get_speed_bound(geometry, incident)
-    assert source is not None
+def is_same_stay(geometry: Geometry, source: Source, track: Track) -> bool:
+    """Return whether `track` is `source` again, without a move."""
     if measure_mismatch(geometry, track, source, is_confirmed=True) < 1:
         return True
-    distance_m = math.dist(track.estimate.point, (source.x_m, source.y_m))
+    # In a backfill, each may have been fitted to a part of the readings.
     is_late = track.ended_s or track.last_s < track.found_s - LATE_S
-    if is_late and track.first_s <= source.last_s and source.onset_s <= track.last_s:
-        # Both are of one stay, and each may have been fitted to a part of a backfill.
-        return distance_m < PEAK_REACH * geometry.spacing_m + source.radius_m
-    is_similar = _has_similar_strength(source.strength_cps, track)
-    earliest_s = source.onset_s + (-ONSET_ERROR_S if source.is_moving else ONSET_ERROR_S)
-    is_later = earliest_s <= track.first_s <= source.last_s + MAX_UNTRACKED_S
-    # Unless the source is known to move, a standing track has been in place since its onset.
-    is_stationary = track.state is TrackState.STANDING and not source.is_moving
-    arrival_s = track.first_s + ONSET_ERROR_S if is_stationary else track.found_s
-    if is_stationary and not incident.moving_source and arrival_s > source.last_s + SETTLING_S:
-        return False  # neither was seen to move, and no detector in between saw a passage
-    elapsed_s = min(max(arrival_s - source.last_s, ONSET_ERROR_S), MAX_UNTRACKED_S)
-    if incident.report and source.is_moving and track.state is TrackState.STANDING:
-        # Its owner still lists it, and publishes no update while it rests.
-        speed_m_s = MAX_SPEED_RATIO * math.hypot(*source.velocity_m_s) + MIN_SPEED_M_S
-        elapsed_s = min(elapsed_s, LATE_S)
-    reach = min(1 + speed_m_s * elapsed_s / geometry.spacing_m, MAX_UNTRACKED_REACH)
-    return is_similar and is_later and distance_m < reach * geometry.spacing_m
+    is_concurrent = track.first_s <= source.last_s and source.onset_s <= track.last_s
+    distance_m = math.dist(track.estimate.point, (source.x_m, source.y_m))
+    is_near = distance_m < PEAK_REACH * geometry.spacing_m + source.radius_m
+    return bool(is_late and is_concurrent and is_near)

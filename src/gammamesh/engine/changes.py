@@ -16,6 +16,9 @@ from gammamesh.engine.smoother import (
     TRANSIENT_VARIANCE,
 )
 
+MASK_RATIO = 4.0
+"""[tuned] The variance of a rate that may hold any part of an excess, over that excess squared."""
+
 
 class ChangeKind(StrEnum):
     SOURCE = "source"
@@ -29,7 +32,8 @@ class Change(Struct, eq=False, kw_only=True, omit_defaults=True):
 
     It stands until it has an `end`. One whose `end` equals its `start` is a transient: the
     readings of that span may hold any part of the excess. A `correction` [4, slots] holds the
-    smoother's CORRECTED_INPUTS at its start.
+    smoother's CORRECTED_INPUTS at its start. A transient with a `passage` [2, slots] is a moving
+    source, whose part is known: `passages` subtracts it, and its `excess` is only a bound.
     """
 
     kind: ChangeKind
@@ -39,6 +43,7 @@ class Change(Struct, eq=False, kw_only=True, omit_defaults=True):
     start: Span
     end: Span | None = None
     correction: Floats | None = None
+    passage: Floats | None = None
 
     def is_standing(self, time_s: int) -> bool:
         return self.start[0] < time_s and (self.end is None or self.end[0] >= time_s)
@@ -87,7 +92,7 @@ def build_inputs(changes: list[Change], edges_s: Indexes, slot_count: int) -> Fl
         is_open = edges_s[0] < span[1] and span[0] < edges_s[-1]
         if is_open:
             bins = find_bins(edges_s, span)
-            inputs[bins, TRANSIENT_VARIANCE] += 4 * (change.excess**2 + change.variance)
+            inputs[bins, TRANSIENT_VARIANCE] += MASK_RATIO * (change.excess**2 + change.variance)
         is_jump = is_open and edges_s[0] <= span[0]
         if is_jump and change.correction is not None:
             inputs[bins.start, CORRECTED_INPUTS] += change.correction

@@ -1,72 +1,234 @@
-"""Follows each moving source, until it ends or stands again."""
+"""Follows each moving source, until it ends or stands again.
+
+A sequential test of the straight paths from a source's course decides whether it is still there.
+Once it is, the paths of all moving sources are fitted together, and each gives a new course.
+"""
 
 import math
 
 import numpy as np
-from scipy.optimize import linear_sum_assignment
 
 from gammamesh.engine.absence import CHANGE_ODDS
-from gammamesh.engine.arrays import Floats, Point, Span
+from gammamesh.engine.arrays import Point, Span
 from gammamesh.engine.association import GRACE_S
-from gammamesh.engine.companions import CompanionTest
 from gammamesh.engine.course import Course
 from gammamesh.engine.fit import Estimate
 from gammamesh.engine.geometry import Geometry
-from gammamesh.engine.history import Fit
+from gammamesh.engine.history import Fit, History
 from gammamesh.engine.motion import MotionTest
+from gammamesh.engine.pacing import offer_pause
 from gammamesh.engine.parameters import PARAMETERS
-from gammamesh.engine.parked_sources import ParkedSource, find_parked_sources
 from gammamesh.engine.paths import CELL_SPACINGS
-from gammamesh.engine.source_changes import MIN_SPEED_M_S
+from gammamesh.engine.scene.priors import Priors
 from gammamesh.engine.source_meter import SourceMeter
-from gammamesh.engine.state import EngineState
 from gammamesh.engine.step_evidence import MAX_PATH_S
 from gammamesh.engine.track import Track, TrackState
 from gammamesh.engine.track_changes import assume_estimate
-from gammamesh.engine.tracker import (
-    ESTIMATE_NATS,
-    SETTLING_S,
-    SIMULTANEOUS_S,
-    STEP_S,
-    Tracker,
-    compute_velocity,
-    is_displaced,
-)
+from gammamesh.engine.track_paths import TrackPaths
+from gammamesh.engine.tracker import ESTIMATE_NATS, SETTLING_S, STEP_S, Tracker
+
+MAX_STEP_S = MAX_PATH_S // 4
+"""[tuned] A source is followed through a longer interval in steps of this length."""
 
 SETTLING_SPACINGS = 0.3
 """[tuned] A source that stays within this distance is at one position."""
 
+BRAKING_S = 12
+"""[physics] A walker who has come within that distance of a position stands after this long."""
+
 CONCLUSIVE_NATS = 4 * ESTIMATE_NATS
-"""[tuned] Where a fit and a course disagree, one with this much evidence replaces the other."""
+"""[tuned] A course with this much evidence replaces an estimate that it disagrees with."""
 
 READ_SHARE = 3 / 4
-"""[physics] This share of those detectors surrounds a source."""
+"""[physics] This share of the nearest detectors surrounds a source."""
 
 
 class MoverTracker:
     def __init__(
         self,
         geometry: Geometry,
-        state: EngineState,
+        history: History,
         tracker: Tracker,
         meter: SourceMeter,
         motion: MotionTest,
+        priors: Priors,
     ) -> None:
-        self._geometry = geometry
-        self._state = state
+        self._geometry, self._history, self._state = geometry, history, history.state
         self._tracker = tracker
-        self._changes = tracker.changes
         self._meter = meter
         self._motion = motion
+        self._paths = TrackPaths(geometry, history, tracker.changes, priors)
 
     def add_moving_track(self, course: Course, fit: Fit) -> Track:
         if self._is_beyond_site(course.point):
             course = self._rewind_course(course)
         estimate = assume_estimate(self._geometry, course.point, course.strength_cps)
         track = self._tracker.create_track(estimate, course.since_s, course.time_s - 1)
-        self.move(track, (course.since_s - SIMULTANEOUS_S, course.since_s + 1), course, fit)
-        track.first_course = course
+        self.move(track, (course.since_s, course.since_s + 1), course, fit)
+        track.first_course = track.course or course
         return track
+
+    def move(self, track: Track, span: Span, course: Course, fit: Fit) -> None:
+        """Follow a source that started to move within `span`, and has reached `course`."""
+        span = self._tracker.changes.end_change(track, span)
+        track.state, track.changed_s = TrackState.MOVING, span[1]
+        fit = self._start_path(track, course, fit)
+        self._advance(track, span[0], ESTIMATE_NATS, fit)
+
+    def follow_motion(self, tracks: list[Track], fit: Fit) -> None:
+        """Continue the tests of the moving `tracks`, and their paths, up to the end of `fit`."""
+        for track in tracks:
+            if track.course is None:
+                self._tracker.start_motion(track, track.velocity_m_s)
+            if track.path is None and track.course and track.course.time_s <= fit.end_s:
+                fit = self._start_path(track, track.course, fit)
+        while ends_s := {t: t.path.end_s for t in tracks if t.path and t.path.end_s < fit.end_s}:
+            end_s = min(min(ends_s.values()) + MAX_STEP_S, fit.end_s)
+            self._follow_paths([track for track in ends_s if ends_s[track] < end_s], fit, end_s)
+
+    def _start_path(self, track: Track, course: Course, fit: Fit) -> Fit:
+        """Fit the path of `track` up to `course`. Return `fit` with that path subtracted."""
+        self._paths.start_path(track, course, fit)
+        assert track.path is not None
+        if track.path.first_s < course.time_s:
+            self._paths.extend_path(track, fit, course.time_s)
+            self._paths.fit_paths({track: course}, fit, course.time_s)
+            course = track.path.build_course(course.time_s, course.since_s)
+            self._paths.accept_path(track, fit, course)
+            track.velocity_m_s = course.velocity_m_s
+        return self._history.repeat_fit(fit)
+
+    def _follow_paths(self, tracks: list[Track], fit: Fit, end_s: int) -> None:
+        """Test each of `tracks` up to `end_s`, beside the others, and end it or accept its path."""
+        for track in tracks:
+            self._paths.extend_path(track, fit, end_s)
+        courses: dict[Track, Course] = {}
+        supports: dict[Track, float] = {}
+        for track in tracks:
+            course = track.course
+            assert course is not None
+            courses[track] = course
+            if end_s < course.time_s + STEP_S:
+                continue
+            nats, courses[track], _ = self._motion.continue_course(track, course, fit, end_s)
+            offer_pause()
+            # A path out of the detectors' sight is never excluded, so the boundary closes in.
+            share = (end_s - course.time_s) / MAX_PATH_S
+            if nats >= CHANGE_ODDS:
+                supports[track] = nats
+            elif share < 1 and nats > PARAMETERS.support_nats * (share - 1):
+                self._paths.extend_path(track, fit, end_s, courses[track])
+            else:
+                del courses[track]
+                self._end(track, course, fit, end_s)
+        if not supports:
+            return
+        if any(self._paths.is_due(track, courses[track]) for track in supports):
+            self._paths.fit_paths(courses, fit, end_s)
+        previous = {track: track.course for track in courses if track.course}
+        for track, course in previous.items():
+            if track in supports and track.path:
+                course = track.path.build_course(end_s, course.since_s)
+            self._paths.accept_path(
+                track, fit, course._replace(rest_point=previous[track].rest_point)
+            )
+        for track, nats in supports.items():
+            self._advance(track, previous[track].time_s, nats, fit)
+
+    def _end(self, track: Track, course: Course, fit: Fit, end_s: int) -> None:
+        """End a source that the counts since `course` exclude. Without them, it may stand there."""
+        shares = self._tracker.compute_read_shares(course.point, course.time_s, end_s)
+        if shares.mean() > 1 / 2:
+            self._paths.end_path(track, fit, has_left=True)
+            self._tracker.end(track, (end_s - 1, end_s), fit)
+        else:
+            self._paths.end_path(track, fit, has_left=False)
+            self._settle(track, end_s)
+
+    def _settle(self, track: Track, end_s: int) -> None:
+        """Leave `track` to the tests of standing sources, from `end_s` on."""
+        track.state, track.course, track.velocity_m_s = TrackState.STANDING, None, (0.0, 0.0)
+        self._tracker.changes.add_standing_change(track, (end_s - 1, end_s), None)
+
+    def _advance(self, track: Track, first_s: int, nats: float, fit: Fit) -> None:
+        """Estimate `track` at its course, for which the readings since `first_s` gave `nats`."""
+        spacing_m, course = self._geometry.spacing_m, track.course
+        assert course is not None
+        track.velocity_m_s = course.velocity_m_s
+        reach_m = SETTLING_SPACINGS * spacing_m + 2 * course.sd_m
+        if course.rest_point is None or math.dist(course.rest_point, course.point) >= reach_m:
+            track.course, track.changed_s = (
+                course._replace(rest_point=course.point),
+                course.time_s - 1,
+            )
+        read_s = self._find_read_end_s(course, min(max(first_s, course.since_s), course.time_s - 1))
+        if read_s > track.changed_s + SETTLING_S:
+            self._park(track, course, read_s, fit)
+        else:
+            length_s = (course.time_s - first_s) * ESTIMATE_NATS / nats
+            length_s = min(length_s, spacing_m / (course.get_speed_m_s() + 1e-9))
+            length_s = max(min(length_s, read_s - course.since_s), 1)
+            self._locate_moving(track, course, (read_s - int(length_s), read_s), nats, fit)
+
+    def _park(self, track: Track, course: Course, end_s: int, fit: Fit) -> None:
+        """Estimate a source that has rested at `course` for the SETTLING_S before `end_s`."""
+        first_s = end_s - SETTLING_S
+        window = self._meter.measure_mean(track, fit, first_s, end_s, first_s)
+        expected = self._assume_estimate(course, course.point)
+        estimate = self._meter.locate_source(window, course.point, track.estimate.attenuation_per_m)
+        if estimate is None or not self._tracker.is_consistent(estimate, expected):
+            estimate = expected
+        self._tracker.set_estimate(track, estimate, window, course.point, first_s, end_s)
+        rest_s = max(first_s + BRAKING_S, self._state.edges_s.item(0) + 1)
+        excess_cps, variances = self._paths.rest_path(track, fit, rest_s)
+        self._settle(track, rest_s)
+        change = self._state.changes[track.change_id]
+        change.excess, change.variance, track.signal = excess_cps, variances, excess_cps
+
+    def _locate_moving(
+        self, track: Track, course: Course, span: Span, nats: float, fit: Fit
+    ) -> None:
+        """Fit a standing source to the readings of `span`, so that an audit can repeat that.
+
+        Its position is brought up to their end. A course can run ahead of them.
+        """
+        spacing_m, (first_s, end_s) = self._geometry.spacing_m, span
+        window = self._meter.measure_mean(track, fit, first_s, end_s, first_s)
+        point, end_point = course.get_point((first_s + end_s) / 2), course.get_point(end_s)
+        expected = self._assume_estimate(course, point)
+        estimate = self._meter.locate_source(
+            window, point, track.estimate.attenuation_per_m, PARAMETERS.support_nats / 2
+        )
+        if estimate is None or not self._tracker.is_consistent(estimate, expected):
+            # A few detectors locate no source, so a well supported course is the estimate.
+            # Away from all detectors its distance trades against its strength without limit.
+            is_among = self._geometry.compute_distances_m(point).min() < spacing_m
+            is_stale = not self._tracker.is_consistent(track.estimate, expected)
+            is_stale = is_stale and is_among and nats > CONCLUSIVE_NATS
+            if not is_stale and (track.citation or track.is_external):
+                return
+            estimate = expected
+        x_m, y_m = np.add(estimate.point, end_point) - point
+        blur_m = course.get_speed_m_s() * ((end_s - first_s) / 2 + STEP_S)
+        estimate = estimate._replace(
+            point=(float(x_m), float(y_m)) if estimate.radius_m < spacing_m / 2 else end_point,
+            radius_m=math.hypot(estimate.radius_m, blur_m),
+        )
+        if not self._is_leaving_unlisted(track, estimate):
+            self._tracker.set_estimate(track, estimate, window, point, first_s, end_s)
+
+    def _assume_estimate(self, course: Course, point: Point) -> Estimate:
+        radius_m = max(2 * course.sd_m, CELL_SPACINGS * self._geometry.spacing_m)
+        estimate = assume_estimate(self._geometry, point, course.strength_cps)
+        return estimate._replace(radius_m=radius_m)
+
+    def _find_read_end_s(self, course: Course, first_s: int) -> int:
+        """Return the end of the newest second of `course` that has most readings around it.
+
+        If none since `first_s` has, that is the newest of those that have the most.
+        """
+        shares = self._tracker.compute_read_shares(course.point, first_s, course.time_s)
+        return course.time_s - int(np.argmax(shares[::-1].clip(max=READ_SHARE)))
 
     def _is_beyond_site(self, point: Point) -> bool:
         """Return whether `point` is outside the bounds, and in no neighbor's area."""
@@ -81,180 +243,9 @@ class MoverTracker:
                 return course._replace(point=point, time_s=time_s)
         return course
 
-    def move(self, track: Track, span: Span, course: Course, fit: Fit) -> None:
-        """Follow a source that started to move within `span`, and has reached `course`."""
-        span = self._changes.end_change(track, span)
-        track.state, track.changed_s = TrackState.MOVING, span[1]
-        self._advance(track, course, span[0], ESTIMATE_NATS, fit)
-
-    def follow_motion(self, track: Track, fit: Fit) -> None:
-        """Continue the sequential test of a moving source's presence, and restart it on success."""
-        while track.state is TrackState.MOVING:
-            if track.course is None:
-                self._tracker.start_motion(track, track.velocity_m_s)
-            course = track.course
-            assert course is not None
-            if fit.end_s < course.time_s + STEP_S:
-                self._changes.add_passage(track, course, (course.time_s - 1, fit.end_s), None)
-                return
-            is_behind = fit.end_s > course.time_s + MAX_PATH_S
-            for length_s in (MAX_PATH_S // 4, MAX_PATH_S)[not is_behind :]:
-                end_s = min(course.time_s + length_s, fit.end_s)
-                nats, following, _ = self._motion.continue_course(track, course, fit, end_s)
-                if nats >= CHANGE_ODDS:
-                    self._advance(track, following, course.time_s, nats, fit)
-                    break
-            else:
-                self._changes.add_passage(track, following, (course.time_s, end_s), None)
-                # A path out of the detectors' sight is never excluded, so the boundary closes in.
-                boundary = PARAMETERS.support_nats * ((end_s - course.time_s) / MAX_PATH_S - 1)
-                if nats > boundary and not is_behind:
-                    return
-                if self._is_observed(course, end_s):
-                    self._tracker.end(track, (end_s - 1, end_s), fit)
-                else:  # no reading has shown it to leave, so the change test takes over
-                    self._settle(track, end_s, None)
-
-    def settle_parked_sources(
-        self, tracks: list[Track], companions: CompanionTest, fit: Fit
-    ) -> list[ParkedSource]:
-        """Give each source that stands in the counts of `tracks` a standing track, if one lacks it.
-
-        Return those sources, or none if the model is unchanged.
-        """
-        first_s, end_s = span = fit.end_s - SETTLING_S, fit.end_s
-        live = [track for track in tracks if track.state is not TrackState.ENDED]
-        sources = find_parked_sources(self._meter, companions, tracks, fit, first_s) if live else []
-        if not sources:
-            return []
-        distances_m = np.array(
-            [[math.dist(s.estimate.point, t.estimate.point) for t in live] for s in sources]
-        )
-        is_near = distances_m < PARAMETERS.separation_spacings * self._geometry.spacing_m
-        is_allowed = is_near | [[source.is_certain or len(sources) == 1] for source in sources]
-        pairs = zip(*linear_sum_assignment(distances_m + 1e9 * ~is_allowed), strict=True)
-        matches = {row: live[column] for row, column in pairs if is_allowed[row, column]}
-        is_unlisted = any(
-            source.is_certain
-            and (row not in matches or is_displaced(matches[row].estimate, source.estimate))
-            for row, source in enumerate(sources)
-        )
-        is_stale = any(track.course and track.last_s < first_s for track in matches.values())
-        if not (is_unlisted or is_stale):
-            return []
-        for row, source in enumerate(sources):
-            if row in matches or source.is_certain:
-                track = matches.get(row) or self._tracker.create_track(
-                    source.estimate, first_s, end_s - 1
-                )
-                self._park(track, source, span)
-        return sources
-
-    def _park(self, track: Track, source: ParkedSource, span: Span) -> None:
-        estimate, window, is_certain = source
-        self._changes.end_change(track, (span[1] - 1, span[1]))
-        self._tracker.set_estimate(track, estimate, window, estimate.point, *span)
-        self._settle(track, span[1], window.excess)
-        track.is_companion |= is_certain
-
-    def _is_observed(self, course: Course, end_s: int) -> bool:
-        """Return whether most readings around `course` are known, from its time up to `end_s`."""
-        return bool(
-            self._tracker.compute_read_shares(course.point, course.time_s, end_s).mean() > 1 / 2
-        )
-
-    def _find_read_end_s(self, course: Course, first_s: int) -> int:
-        """Return the end of the newest second of `course` that has most readings around it.
-
-        If none since `first_s` has, that is the newest of those that have the most.
-        """
-        shares = self._tracker.compute_read_shares(course.point, first_s, course.time_s)
-        return course.time_s - int(np.argmax(shares[::-1].clip(max=READ_SHARE)))
-
-    def _settle(self, track: Track, end_s: int, steps: Floats | None) -> None:
-        track.state, track.course, track.velocity_m_s = TrackState.STANDING, None, (0.0, 0.0)
-        self._changes.add_standing_change(track, (end_s - 1, end_s), steps)
-
-    def _advance(self, track: Track, course: Course, first_s: int, nats: float, fit: Fit) -> None:
-        """Accept `course`, for which the readings since `first_s` gave `nats`.
-
-        The estimate is a standing source's fit to the newest readings, so that an audit can repeat
-        it. Its position is brought up to their end. A course can run ahead of them.
-        """
-        spacing_m, speed_m_s = self._geometry.spacing_m, course.get_speed_m_s()
-        end_s = course.time_s
-        read_s = self._find_read_end_s(course, min(max(first_s, course.since_s), end_s - 1))
-        length_s = min((end_s - first_s) * ESTIMATE_NATS / nats, spacing_m / (speed_m_s + 1e-9))
-        length_s = int(min(max(length_s, 1), read_s - course.since_s))
-        window = self._meter.measure_mean(track, fit, read_s - length_s, read_s, read_s - length_s)
-        point, read_point = course.get_point(read_s - length_s / 2), course.get_point(read_s)
-        radius_m = max(2 * course.sd_m, CELL_SPACINGS * spacing_m)
-        expected = assume_estimate(self._geometry, point, course.strength_cps)
-        expected = expected._replace(radius_m=radius_m)
-        estimate = self._meter.locate_source(
-            window, point, track.estimate.attenuation_per_m, PARAMETERS.support_nats / 2
-        )
-        if estimate is None or not self._tracker.is_consistent(estimate, expected):
-            if estimate and track.citation and _is_conclusive(estimate, course, spacing_m):
-                # The fringe of a strong source sustains any weaker course near it.
-                course = course._replace(
-                    point=estimate.point, strength_cps=estimate.strength_cps, since_s=end_s - 1
-                )
-                point = read_point = estimate.point
-            else:
-                # A few detectors locate no source, so a well supported course is the estimate.
-                # Away from all detectors its distance trades against its strength without limit.
-                is_among = self._geometry.compute_distances_m(point).min() < spacing_m
-                is_stale = (
-                    is_among
-                    and nats > CONCLUSIVE_NATS
-                    and not self._tracker.is_consistent(track.estimate, expected)
-                )
-                estimate = (
-                    expected if is_stale or not (track.citation or track.is_external) else None
-                )
-        if estimate is not None:
-            x_m, y_m = np.add(estimate.point, read_point) - point
-            is_precise = estimate.radius_m < spacing_m / 2
-            blur_m = speed_m_s * (length_s / 2 + STEP_S)
-            estimate = estimate._replace(
-                point=(float(x_m), float(y_m)) if is_precise else read_point,
-                radius_m=math.hypot(estimate.radius_m, blur_m),
-            )
-            if not self._is_leaving_unlisted(track, estimate):
-                self._tracker.set_estimate(
-                    track, estimate, window, point, read_s - length_s, read_s
-                )
-        rest_point = track.course.rest_point if track.course else None
-        # A strong source's posterior is a single cell, whose error is uniform.
-        sd_m = max(course.sd_m, CELL_SPACINGS * spacing_m / math.sqrt(12))
-        reach_m = SETTLING_SPACINGS * spacing_m + 2 * sd_m
-        is_resting = rest_point is not None and math.dist(rest_point, course.point) < reach_m
-        track.course = course._replace(rest_point=rest_point if is_resting else course.point)
-        if max(speed_m_s, math.hypot(*track.velocity_m_s)) >= MIN_SPEED_M_S:
-            track.velocity_m_s = course.velocity_m_s
-        elif rest_point is not None and not is_resting:  # too slow for the paths' velocities
-            track.velocity_m_s = compute_velocity(rest_point, course.point, end_s - track.changed_s)
-        self._changes.add_passage(track, course, (first_s, end_s), window.excess)
-        if not is_resting:
-            track.changed_s = end_s - 1
-        elif track.last_s >= max(track.changed_s + SETTLING_S, read_s - 1):
-            self._settle(track, end_s, window.excess)
-        elif read_s > track.changed_s + 2 * SETTLING_S:  # the readings show it, but give no fit
-            radius_m = math.hypot(track.estimate.radius_m, math.dist(track.estimate.point, point))
-            estimate = track.estimate._replace(radius_m=radius_m, statistic=0.0)
-            self._tracker.set_estimate(track, estimate, window, point, read_s - length_s, read_s)
-            self._settle(track, end_s, window.excess)
-
     def _is_leaving_unlisted(self, track: Track, estimate: Estimate) -> bool:
         """Return whether `estimate` would take a new `track` off the site before it can alarm."""
         is_new = self._state.time_s <= track.found_s + GRACE_S and track.citation is not None
         is_late = track.last_s < track.found_s - STEP_S
         is_inside = self._geometry.get_distance_outside_m(track.estimate.point) <= 0
         return is_new and is_late and is_inside and self._is_beyond_site(estimate.point)
-
-
-def _is_conclusive(estimate: Estimate, course: Course, spacing_m: float) -> bool:
-    """Return whether `estimate` is a precise fit of a stronger source than `course` has."""
-    is_precise = estimate.radius_m < spacing_m / 2 and estimate.statistic > CONCLUSIVE_NATS
-    return is_precise and estimate.strength_cps > course.strength_cps

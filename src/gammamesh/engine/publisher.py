@@ -325,8 +325,7 @@ class Publisher:
         estimate = widen_estimate(self._geometry, track)
         source = convert_to_source(estimate, incident.id, first_s, readings.last_s)
         is_moving = track.state is TrackState.MOVING
-        velocity_m_s = track.refine_velocity(self._state.changes) if record else track.velocity_m_s
-        x_m_s, y_m_s = (round(float(speed), 1) * is_moving or 0.0 for speed in velocity_m_s)
+        x_m_s, y_m_s = (round(float(speed), 1) * is_moving or 0.0 for speed in track.velocity_m_s)
         return replace(
             source,
             is_moving=is_moving,

@@ -33,7 +33,11 @@ class Retests:
                 continue
             self._due_s[track] = fit.end_s + INTERVAL_S
             for cause in causes:
-                if self._is_within(track, cause) and self._has_arrived_with(track, cause, fit):
+                if (
+                    cause.path is None
+                    and self._is_within(track, cause)
+                    and self._has_arrived_with(track, cause, fit)
+                ):
                     self._registry.absorb_track(track, cause)
                     return True
             if track.is_external and track.citation is None:

@@ -32,6 +32,7 @@ from gammamesh.engine.residual_rises import ResidualRiseTest
 from gammamesh.engine.retests import Retests
 from gammamesh.engine.reviewer import Reviewer
 from gammamesh.engine.rivals import RivalChanges
+from gammamesh.engine.scene.priors import build_priors
 from gammamesh.engine.screen import Screen
 from gammamesh.engine.sizes import infer_sizes
 from gammamesh.engine.source_changes import ChangeTest
@@ -98,7 +99,9 @@ class SecondReview:
             screen,
             classifier,
             tracker,
-            MoverTracker(geometry, own, tracker, meter, motion),
+            MoverTracker(
+                geometry, history, tracker, meter, motion, build_priors(thresholds, typical_cps)
+            ),
             incidents,
             alarm_test,
             rivals,

@@ -25,6 +25,9 @@ TRAFFIC_SD = 0.03
 DWELL_S = 12
 """[physics] For how long a moving source faces the same error of a detector's background."""
 
+MAX_VARIANCE_RATIO = 3.0
+"""[tuned] Of a second beside a moving source, to the least of that slot's seconds."""
+
 
 class Seconds(NamedTuple):
     """`excess` [seconds, slots] from `first_s` on, over `rates_cps`, with `variances` [slots]."""
@@ -97,6 +100,10 @@ class SourceMeter:
         counts = self._history.read_counts(first_s, end_s)
         totals, exposures = sum_rows(counts, np.array([0, len(counts)]))[:, 0]
         rates_cps, variances = self._predict_background(tracks, fit, first_s, end_s, known_s)
+        (passing_cps,), (errors,) = self._history.passages.predict(
+            np.array([first_s, end_s]), exposures[None], self._list_changes(tracks)
+        )
+        rates_cps, variances = rates_cps + passing_cps, variances + errors
         exposures *= variances < UNKNOWN_VARIANCE
         shares = 1 / np.maximum(exposures, 1)
         variances += fit.dispersion * (rates_cps + MIN_NOISE_CPS) * shares
@@ -115,6 +122,13 @@ class SourceMeter:
         excess = counts - rates_cps - rises * fit.states[index, smoother.RESPONSE]
         is_read = (counts >= 0) & (variances < UNKNOWN_VARIANCE)
         variances = DWELL_S * variances + fit.dispersion * (rates_cps + MIN_NOISE_CPS)
+        passing_cps, errors = self._history.passages.predict(
+            np.arange(first_s, end_s + 1), np.ones(counts.shape), self._list_changes(tracks)
+        )
+        excess, errors = excess - passing_cps, errors + fit.dispersion * passing_cps
+        # A slot has one variance, so its seconds with a far larger one are left out.
+        is_read &= errors < MAX_VARIANCE_RATIO * (variances + errors.min(axis=0, initial=np.inf))
+        variances += (errors * is_read).sum(axis=0) / is_read.sum(axis=0).clip(1)
         return Seconds(first_s, excess, is_read, rates_cps + MIN_NOISE_CPS, variances)
 
     def find_arrival_s(self, track: Track, fit: Fit, first_s: int, end_s: int) -> int:
@@ -144,19 +158,19 @@ class SourceMeter:
         estimate = self._locator.locate(window.restrict(slots), point, attenuation_per_m)
         return estimate if estimate and estimate.statistic >= min_nats else None
 
+    def _list_changes(self, tracks: list[Track]) -> list[Change]:
+        keys = [key for track in tracks for key in (track.change_id, *track.earlier_change_ids)]
+        return [self._state.changes[key] for key in keys if key in self._state.changes]
+
     def _predict_background(
         self, tracks: list[Track], fit: Fit, first_s: int, end_s: int, known_s: int
     ) -> tuple[Floats, Floats]:
-        """Return the mean rates without `tracks`, and their variance.
+        """Return the mean rates without `tracks` or any passage, and their variance.
 
         Only the counts before `known_s` are used: later ones may hold an unknown part of it.
         """
-        changes, edge_s = (
-            list(self._state.changes.values()),
-            int(fit.edges_s[fit.find_bin(known_s)]),
-        )
-        keys = [key for track in tracks for key in (track.change_id, *track.earlier_change_ids)]
-        own = [self._state.changes[key] for key in keys if key in self._state.changes]
+        changes = [change for change in self._state.changes.values() if change.passage is None]
+        own, edge_s = self._list_changes(tracks), int(fit.edges_s[fit.find_bin(known_s)])
         absent = [c for c in changes if c.start[0] >= end_s or (c.end and c.end[1] <= first_s)]
         rates_cps, variances, _ = predict_without(
             list(dict.fromkeys(own + absent)), changes, fit, first_s, known_s
@@ -172,6 +186,10 @@ class SourceMeter:
                     rates_cps = rates_cps + (share - is_known) * change.excess
             elif not is_known:
                 rates_cps, variances = rates_cps + change.excess, variances + change.variance
+        for track in tracks:
+            if track.steps_cps is not None:
+                rates_cps = rates_cps + track.steps_cps
+                variances = variances + (PARAMETERS.source_scatter_sd * track.steps_cps) ** 2
         references_cps = fit.states[-1, smoother.REFERENCE]
         variances = np.where(references_cps > 0, variances, UNKNOWN_VARIANCE)
         return np.maximum(rates_cps, references_cps / 20), variances

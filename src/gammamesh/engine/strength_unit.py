@@ -33,6 +33,7 @@ def convert_strengths(state: EngineState, config: DetectionConfig) -> None:
         )
         if course := track.course:
             track.course = course._replace(strength_cps=factor * course.strength_cps)
+        track.path = None
         track.is_external |= track.citation is not None
         track.citation = None
 

@@ -1,6 +1,5 @@
 """A source as the counts show it. Its incident is in `lifecycle`."""
 
-import math
 from enum import StrEnum
 
 import numpy as np
@@ -11,11 +10,7 @@ from gammamesh.engine.changes import Change
 from gammamesh.engine.course import Course
 from gammamesh.engine.evidence import CitedReadings
 from gammamesh.engine.fit import Estimate
-
-MIN_BASELINE_S, MAX_BASELINE_S = 12, 48
-"""[tuned] The age of a recorded position whose displacement refines a velocity."""
-MAX_VELOCITY_ERROR = 0.45
-"""[spec] Of the speed: about the spacing of the velocities that `paths` tests."""
+from gammamesh.engine.scene.path import Path
 
 
 class TrackState(StrEnum):
@@ -31,7 +26,9 @@ class Track(Struct, eq=False, kw_only=True):
     moved at `changed_s`, and was found to have left at `ended_s`.
     At `risen_s`, unless that is 0, its counts rose again by enough for the alarm of a new source.
     The counts exclude that it left before `present_s`.
-    `course` is set while it moves. `earlier_change_ids` are its past positions and passages.
+    `course` is set while it moves, and `path` from its next review on. `earlier_change_ids` are its
+    past positions and passages, and `passage_ids` those that `path` still revises, by page.
+    `steps_cps` [slots] is the excess beside its path that no accepted change explains yet.
     `first_course` is the path on which it, or another part of its passage, was found.
     `is_doubtful`: it may be the fringe of a larger source whose own readings are late.
     `is_companion`: it was tested against the scatter of a strong source that arrived with it.
@@ -61,6 +58,9 @@ class Track(Struct, eq=False, kw_only=True):
     risen_s: int = 0
     compared_s: int = 0
     first_course: Course | None = None
+    path: Path | None = None
+    steps_cps: Floats | None = None
+    passage_ids: dict[int, int] = field(default_factory=dict)
 
     def get_possible_stay(self, changes: dict[int, Change]) -> Span:
         """Return the earliest second in which it may have arrived, and the latest it may have left.
@@ -70,22 +70,6 @@ class Track(Struct, eq=False, kw_only=True):
         own = [changes[key] for key in changes.keys() & {self.change_id, *self.earlier_change_ids}]
         first_s = min([self.first_s, *(change.start[0] for change in own)])
         return first_s, max([self.last_s, *(change.end[1] for change in own if change.end)])
-
-    def refine_velocity(self, changes: dict[int, Change]) -> Point:
-        """Return the mean velocity since a recorded position, if `velocity_m_s` agrees with it.
-
-        Only coarsely spaced velocities are tested. A larger difference is a turn or a stop.
-        """
-        if (course := self.course) is None:
-            return self.velocity_m_s
-        tolerance_m_s = MAX_VELOCITY_ERROR * math.hypot(*self.velocity_m_s)
-        for change in filter(None, map(changes.get, reversed(self.earlier_change_ids))):
-            elapsed_s = course.time_s - change.start[1]
-            if change.end == change.start and MIN_BASELINE_S <= elapsed_s <= MAX_BASELINE_S:
-                x_m_s, y_m_s = (np.subtract(course.point, change.point) / elapsed_s).tolist()
-                is_straight = math.dist((x_m_s, y_m_s), self.velocity_m_s) < tolerance_m_s
-                return (x_m_s, y_m_s) if is_straight else self.velocity_m_s
-        return self.velocity_m_s
 
     def interpolate_position(self, changes: dict[int, Change], time_s: int) -> Point:
         """Return where it was at `time_s`: on its recorded path if it was found moving."""

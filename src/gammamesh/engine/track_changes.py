@@ -4,21 +4,15 @@ import numpy as np
 
 from gammamesh.engine.arrays import Floats, Point, Span
 from gammamesh.engine.changes import Change, ChangeKind, build_transient
-from gammamesh.engine.course import Course
 from gammamesh.engine.fit import Estimate, Locator, Measurement
 from gammamesh.engine.geometry import Geometry
 from gammamesh.engine.history import History
-from gammamesh.engine.readings import PAGE_S
 from gammamesh.engine.source_prior import (
     MAX_LOG_SD,
-    MAX_MISFIT_RATIO,
     compute_prior,
 )
 from gammamesh.engine.state import EngineState
 from gammamesh.engine.track import Track
-
-PASSAGE_POINT_COUNT = 5
-"""[tuned] The positions on a course whose highest excess bounds that of a passage."""
 
 
 def assume_estimate(geometry: Geometry, point: Point, strength_cps: float) -> Estimate:
@@ -85,25 +79,3 @@ class TrackChanges:
             track.estimate.point,
             np.maximum(change.variance / 2, variance),
         )
-
-    def add_passage(self, track: Track, course: Course, span: Span, steps: Floats | None) -> None:
-        """Record that the readings of `span` may hold a source on `course`."""
-        changes = self._state.changes
-        estimate = assume_estimate(self._geometry, course.point, course.strength_cps)
-        excess = np.max(
-            [
-                self._locator.predict_ceiling(estimate._replace(point=course.get_point(time_s)))
-                for time_s in np.linspace(*span, PASSAGE_POINT_COUNT)
-            ],
-            axis=0,
-        )
-        if steps is not None:
-            excess = np.clip(steps, excess, MAX_MISFIT_RATIO * excess)
-        last = changes.get(track.earlier_change_ids[-1]) if track.earlier_change_ids else None
-        # Bins end up as pages, so one transient for each page keeps the state small.
-        if last and last.end == last.start and last.start[0] // PAGE_S == span[0] // PAGE_S:
-            last.excess, last.point = np.maximum(excess, last.excess), course.point
-            last.start = last.end = min(last.start[0], span[0]), max(last.start[1], span[1])
-            return
-        passage = build_transient(course.point, excess, span)
-        self.remember_change(track, self._state.add_change(passage))

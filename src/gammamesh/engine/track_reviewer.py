@@ -21,7 +21,7 @@ from gammamesh.engine.source_changes import (
 from gammamesh.engine.state import EngineState
 from gammamesh.engine.step_evidence import MAX_PATH_S
 from gammamesh.engine.track import Track, TrackState
-from gammamesh.engine.tracker import SETTLING_S, STEP_S, WINDOW_S, Tracker, is_past
+from gammamesh.engine.tracker import STEP_S, WINDOW_S, Tracker, is_past
 
 MIN_INTERVAL_S, MAX_INTERVAL_S = 4, 16
 """[spec] Between the reviews of an own standing source. The interval grows with its age."""
@@ -60,7 +60,6 @@ class TrackReviewer:
         self._change_test = change_test
         self._companions = companions
         self._refined_s: dict[Track, int] = {}
-        self._parking_tested_s = 0
         self.delay_s = math.inf
         self.unsettled_point: Point | None = None
 
@@ -80,10 +79,7 @@ class TrackReviewer:
         standing.sort(key=lambda track: -track.signal.max())
         if self._separate_sources(fit) or any(self._review_track(t, fit) for t in standing):
             return True
-        return fit.end_s % PAGE_S == 0 and (
-            self._settle_parked_sources(fit)
-            or any(self._resume(track, fit) for track in self._state.tracks)
-        )
+        return fit.end_s % PAGE_S == 0 and any(self._resume(t, fit) for t in self._state.tracks)
 
     def refine(self, track: Track, fit: Fit) -> None:
         if track.state is TrackState.MOVING:
@@ -133,16 +129,6 @@ class TrackReviewer:
             if not self._incidents.has_incident(track):
                 self._tracker.discard(track)
         return True
-
-    def _settle_parked_sources(self, fit: Fit) -> bool:
-        """Test the tracks that have moved lately, once for `fit.end_s`."""
-        if fit.end_s == self._parking_tested_s:
-            return False
-        self._parking_tested_s, first_s = fit.end_s, fit.end_s - 2 * SETTLING_S
-        tracks = [t for t in self._state.tracks if self._tracker.has_moved_since(t, first_s)]
-        if sources := self._movers.settle_parked_sources(tracks, self._companions, fit):
-            self._rivals.withdraw_overloads(sources[0].window.reading_count > 0)
-        return bool(sources)
 
     def _resume(self, track: Track, fit: Fit) -> bool:
         """Return whether later counts refute the end of an own source, and track it again if so."""

@@ -1,0 +1,87 @@
+"""What the moving sources add to any bins, and how uncertain that is.
+
+A *passage* is one source's excess within one page. Its change keeps the sums over its seconds.
+Its running sums are a cache, for the bins that divide a page.
+"""
+
+from collections.abc import Collection
+
+import numpy as np
+
+from gammamesh.engine.arrays import Counts, Floats, Indexes
+from gammamesh.engine.changes import MASK_RATIO, Change
+from gammamesh.engine.readings import RETENTION_S
+from gammamesh.engine.smoother import REFERENCE
+from gammamesh.engine.state import EngineState
+from gammamesh.model.reading import NO_READING
+
+MEAN, NOISE, SQUARE = range(3)
+"""The rows of a passage: the counts that it adds, the variance of their error, and their square."""
+
+
+class Passages:
+    def __init__(self, state: EngineState) -> None:
+        self._state = state
+        self._seconds: dict[Change, Floats] = {}
+
+    def store_seconds(self, change: Change, seconds: Floats) -> None:
+        """Make `seconds` [MEAN and NOISE, seconds, slots] the passage of `change`."""
+        oldest_s = min(self._state.time_s, change.start[0]) - RETENTION_S
+        self._seconds = {
+            key: item for key, item in self._seconds.items() if key.start[1] > oldest_s
+        }
+        totals = np.zeros((SQUARE + 1, seconds.shape[1] + 1, seconds.shape[2]))
+        np.cumsum([*seconds, seconds[MEAN] ** 2], axis=1, out=totals[:, 1:])
+        self._seconds[change], change.passage = totals, totals[:SQUARE, -1].copy()
+
+    def subtract(self, first_s: int, counts: Counts) -> Counts:
+        """Return `counts` [seconds, slots] less all passages, rounded so that the sums are right.
+
+        A count is left out if a passage's error outweighs the counting error of its background.
+        """
+        edges_s = np.arange(first_s, first_s + len(counts) + 1)
+        if not self._list_changes(edges_s):
+            return counts
+        means_cps, variances = self.predict(edges_s, np.ones(counts.shape))
+        is_usable = (counts >= 0) & (variances + means_cps < self._state.prior[REFERENCE])
+        totals = np.diff(np.rint(means_cps.cumsum(axis=0)), axis=0, prepend=0)
+        return np.where(is_usable, (counts - totals).clip(0), NO_READING).astype(np.int32)
+
+    def _list_changes(self, edges_s: Indexes) -> list[tuple[Change, Floats]]:
+        """Return the changes between `edges_s` that have a passage, each with that passage."""
+        first_s, end_s = edges_s.item(0), edges_s.item(-1)
+        return [
+            (change, change.passage)
+            for change in self._state.changes.values()
+            if change.passage is not None and first_s < change.start[1] and change.start[0] < end_s
+        ]
+
+    def predict(
+        self, edges_s: Indexes, exposures_s: Floats, excluded: Collection[Change] = ()
+    ) -> tuple[Floats, Floats]:
+        """Return the mean rate [bins, slots] of all passages but `excluded`, and its variance.
+
+        The rate is that of the `exposures_s` seconds with a reading. Which seconds those are is not
+        known, so a share q of missing ones adds q / (1 - q) times the variance of the excess.
+        Without its seconds, a passage may have any part of its excess in a bin that divides it.
+        """
+        sums, masks = np.zeros((SQUARE + 1, *exposures_s.shape)), np.zeros(exposures_s.shape)
+        for change, passage in self._list_changes(edges_s):
+            if change in excluded:
+                continue
+            first_s, end_s = change.start
+            rows = edges_s.clip(first_s, end_s) - first_s
+            bins = np.flatnonzero(np.diff(rows))
+            if (seconds := self._seconds.get(change)) is not None and (
+                len(bins) > 1 or rows[-1] - rows[0] < end_s - first_s
+            ):
+                sums[:, bins] += seconds[:, rows[bins + 1]] - seconds[:, rows[bins]]
+                continue
+            shares = np.diff(rows)[bins, None] / (end_s - first_s)
+            sums[:SQUARE, bins] += shares * passage[:, None]
+            sums[SQUARE, bins] += shares * passage[MEAN] * change.excess
+            masks[bins] += MASK_RATIO * change.excess**2 * (shares < 1)
+        widths_s, exposures_s = np.diff(edges_s)[:, None], exposures_s.clip(1)
+        means_cps = sums[MEAN] / widths_s
+        spreads = (sums[SQUARE] / widths_s - means_cps**2).clip(0) * (widths_s / exposures_s - 1)
+        return means_cps, sums[NOISE] / (widths_s * exposures_s) + spreads + masks

@@ -1,0 +1,340 @@
+"""A source on a path: a component whose signature depends on time.
+
+    cps[t, slot] = strength flux(range) exp(radial depth + beams(t) . harmonics + scatter[slot])
+
+The position is a linear spline. `depth` is the range in attenuation lengths, and the harmonics are
+those of the slot's bearing. The beams drift, because a shield turns with its carrier. A slot's
+scatter has a constant term, and two that vary with the bearing, because what stands between a
+detector and the source changes along the path. A path of one knot is a standing source.
+"""
+
+import functools
+import math
+from typing import NamedTuple
+
+import numpy as np
+from msgspec import Struct
+from msgspec.structs import replace
+
+from gammamesh.engine.arrays import NEVER_S, Floats, Indexes, Point
+from gammamesh.engine.course import Course
+from gammamesh.engine.scene.detectors import Detectors
+from gammamesh.engine.scene.priors import Prior
+
+KNOT_S, BEAM_KNOT_S = 4, 16
+"""[tuned] Between the knots of the position, and of the beams."""
+
+ACCELERATION_M, ACCELERATION_PER_M, MAX_TRAVEL_M = 0.9, 0.14, 60.0
+"""[tuned] The scale of a knot's second difference is the first value, plus the second for each
+metre between knots, up to the third."""
+
+SPEED_SD_M_S = 8.0
+"""[physics] Of a velocity that no reading determines."""
+
+BEAM_CORRELATION_S = 120.0
+"""[physics] For how long a carrier keeps its heading."""
+
+RADIAL_SD = 0.3
+"""[physics] Of the attenuation, relative to the site's."""
+
+ANCHOR_LOG_SD = 0.5
+"""[tuned] Of the strength about its anchor's. Far from all detectors it trades against range."""
+
+VELOCITY_S = 8
+"""[tuned] A path's velocity is its mean over this long."""
+
+MIN_EXPONENT, MAX_EXPONENT = -30.0, 10.0
+MIN_LOG_STRENGTH, MAX_LOG_STRENGTH = -12.0, 21.0
+
+X, Y, STRENGTH, RADIAL, BEAMS, TERM_COUNT = 0, 1, 2, 3, 4, 8
+"""The terms of a signature. Each parameter belongs to one."""
+
+SCATTER_TERMS = STRENGTH, BEAMS, BEAMS + 1
+"""The terms of which each slot has a value of its own."""
+
+
+class Spreads(NamedTuple):
+    """Standard deviations of log(cps), which a fit learns for each path.
+
+    `scatter` is of a slot's constant term, `bearing` of its other two, and `beam` and `lobe` of
+    the first and second harmonics. `flicker` is of the error that is independent between bins.
+    """
+
+    scatter: float
+    bearing: float
+    beam: float
+    lobe: float
+    flicker: float
+
+
+MOVING_SPREADS = Spreads(0.15, 0.08, 0.15, 0.06, 0.07)
+STANDING_SPREADS = Spreads(0.15, 0.0, 0.08, 0.03, 0.0)
+"""[tuned] The modes of their priors."""
+
+
+class PathPrior(NamedTuple):
+    """The log density is `log_normalizer` - `cost`, plus log(2 pi) / 2 for each parameter.
+
+    `gradient` is that of the cost, and `precision` a positive definite approximation of its
+    Hessian.
+    """
+
+    cost: float
+    log_normalizer: float
+    gradient: Floats
+    precision: Floats
+
+
+def build_basis(offsets: Floats, knot_count: int) -> Floats:
+    """Return the weights [offsets, knots] of a linear spline at `offsets`, in units of knots."""
+    distances = np.abs(offsets.clip(0, knot_count - 1)[:, None] - np.arange(knot_count))
+    basis: Floats = np.maximum(1 - distances, 0)
+    return basis
+
+
+def join_blocks(blocks: list[Floats]) -> Floats:
+    """Return `scipy.linalg.block_diag` of square `blocks`, in a tenth of its time."""
+    matrix, first = np.zeros((sum(map(len, blocks)),) * 2), 0
+    for block in blocks:
+        matrix[first : first + len(block), first : first + len(block)] = block
+        first += len(block)
+    return matrix
+
+
+class Path(Struct, eq=False, kw_only=True):
+    """A source that is present from `first_s` up to `end_s`. Its knots begin at `origin_s`.
+
+    `points_m` is [knots, 2], with the standard deviations `sds_m`. `beams` is [4, beam knots], and
+    `scatter` [terms, slots] is in units of `scatter_sds`. `accelerations_m` holds the scale of each
+    inner knot's second difference. A moving source's `anchor` is where it is known to have been,
+    from readings that a fit may lack. One that `has_stood` before `first_s` cannot be retimed.
+    The path was last fitted to the counts before `fitted_s`.
+    """
+
+    origin_s: int
+    first_s: int
+    points_m: Floats
+    sds_m: Floats
+    accelerations_m: Floats
+    strength_cps: float
+    beams: Floats
+    scatter: Floats
+    spreads: Spreads
+    radial: float = 0.0
+    end_s: int = NEVER_S
+    fitted_s: int = 0
+    anchor: Course | None = None
+    has_stood: bool = False
+
+    @property
+    def knot_times_s(self) -> Indexes:
+        return self.origin_s + KNOT_S * np.arange(len(self.points_m))
+
+    @property
+    def scatter_sds(self) -> Floats:
+        scatter, bearing, *_ = self.spreads
+        return np.array([scatter, bearing, bearing][: len(self.scatter)])
+
+    @property
+    def terms(self) -> Indexes:
+        """The term of each parameter."""
+        counts = [len(self.points_m)] * 2 + [1, 1] + [self.beams.shape[1]] * len(self.beams)
+        return np.arange(TERM_COUNT).repeat(counts)
+
+    def locate(self, times_s: Floats | Indexes) -> Floats:
+        """Return the positions [times, 2]. Beyond its knots a path keeps its velocity."""
+        offsets = (times_s - self.origin_s) / KNOT_S
+        points_m: Floats = build_basis(offsets, len(self.points_m)) @ self.points_m
+        if len(self.points_m) > 1:
+            first_m, last_m = np.diff(self.points_m, axis=0)[[0, -1]]
+            points_m += np.outer(offsets.clip(max=0), first_m)
+            points_m += np.outer((offsets - len(self.points_m) + 1).clip(0), last_m)
+        return points_m
+
+    def get_point(self, time_s: float) -> Point:
+        x_m, y_m = self.locate(np.array([time_s]))[0].tolist()
+        return x_m, y_m
+
+    def build_course(self, time_s: int, since_s: int) -> Course:
+        elapsed_s = min(max(time_s - self.first_s, 1), VELOCITY_S)
+        earlier_m, point_m = self.locate(np.array([time_s - elapsed_s, time_s]))
+        x_m_s, y_m_s = ((point_m - earlier_m) / elapsed_s).tolist()
+        sd_m = float(np.interp(time_s, self.knot_times_s, self.sds_m))
+        point = self.get_point(time_s)
+        return Course(point, sd_m, (x_m_s, y_m_s), self.strength_cps, time_s, since_s)
+
+    def resample(self, first_s: int, end_s: int) -> "Path":
+        """Return the moving source with knots that cover `first_s` to `end_s`, and no more."""
+        origin_s = first_s // BEAM_KNOT_S * BEAM_KNOT_S
+        times_s = np.arange(origin_s, max(end_s, origin_s + 2 * KNOT_S) + KNOT_S, KNOT_S)
+        beam_times_s = np.arange(origin_s, times_s[-1] + BEAM_KNOT_S, BEAM_KNOT_S)
+        basis = build_basis((beam_times_s - self.origin_s) / BEAM_KNOT_S, self.beams.shape[1])
+        sds_m = np.interp(times_s, self.knot_times_s, self.sds_m)
+        path = replace(self, origin_s=origin_s, sds_m=sds_m, beams=self.beams @ basis.T)
+        return path.replace_points(self.locate(times_s))
+
+    def replace_points(self, points_m: Floats) -> "Path":
+        """Return the source on the knots `points_m`, with the accelerations that they allow."""
+        travels_m = np.hypot(*np.diff(points_m, axis=0).T).clip(max=MAX_TRAVEL_M)
+        scales_m = ACCELERATION_M + ACCELERATION_PER_M * np.maximum(travels_m[1:], travels_m[:-1])
+        return replace(self, points_m=points_m, accelerations_m=scales_m)
+
+    def replace_spreads(self, spreads: Spreads) -> "Path":
+        """Return the same rates under the prior `spreads`."""
+        path = replace(self, spreads=spreads)
+        return replace(path, scatter=self.scatter * (self.scatter_sds / path.scatter_sds)[:, None])
+
+    def redirect(self, course: Course, branch_s: int) -> "Path":
+        """Return the source that leaves its path at `branch_s`, in a straight line to `course`."""
+        times_s, elapsed_s = self.knot_times_s, max(course.time_s - branch_s, 1)
+        start_m = np.array(self.get_point(branch_s))
+        line_m = start_m + np.outer((times_s - branch_s) / elapsed_s, course.point - start_m)
+        return self.replace_points(np.where(times_s[:, None] > branch_s, line_m, self.points_m))
+
+    def apply_step(self, step: Floats, scatter_step: Floats) -> "Path":
+        """Return the path after `step` [parameters] and `scatter_step` [terms, slots]."""
+        count = self.points_m.size
+        log_strength = math.log(self.strength_cps) + step.item(count)
+        return replace(
+            self,
+            points_m=self.points_m + step[:count].reshape(2, -1).T,
+            strength_cps=math.exp(min(max(log_strength, MIN_LOG_STRENGTH), MAX_LOG_STRENGTH)),
+            radial=self.radial + step.item(count + 1),
+            beams=self.beams + step[count + 2 :].reshape(self.beams.shape),
+            scatter=self.scatter + scatter_step,
+        )
+
+    def build_bases(self, times_s: Floats) -> list[Floats]:
+        """Return, for each term, the weights [times, its parameters] of its value."""
+        points = build_basis((times_s - self.origin_s) / KNOT_S, len(self.points_m))
+        beams = build_basis((times_s - self.origin_s) / BEAM_KNOT_S, self.beams.shape[1])
+        return [points] * 2 + [np.ones((len(times_s), 1))] * 2 + [beams] * len(self.beams)
+
+    def compute_presence(self, edges_s: Indexes) -> Floats:
+        """Return the share [bins, 1] of each bin in which the source is present."""
+        shares: Floats = np.diff(edges_s.clip(self.first_s, self.end_s)) / np.diff(edges_s)
+        return shares[:, None]
+
+    def compute_signature(self, detectors: Detectors, times_s: Floats) -> tuple[Floats, Floats]:
+        """Return the cps [times, slots] while present, and d log(cps) / d term [terms, ...].
+
+        A standing source has one row for all times.
+        """
+        geometry, times_s = detectors.geometry, times_s if self.anchor else times_s[:1]
+        bases = self.build_bases(times_s)
+        x_m, y_m = (bases[X] @ self.points_m).T[..., None]
+        beams: list[Floats] = list((self.beams @ bases[BEAMS].T)[..., None])
+        scatter = self.scatter * self.scatter_sds[:, None]
+        for index, row in enumerate(scatter[1:]):
+            beams[index] = beams[index] + row
+        east_m, north_m = detectors.points_m[:, 0] - x_m, detectors.points_m[:, 1] - y_m
+        ranges_m = np.sqrt(east_m * east_m + north_m * north_m + detectors.heights_m**2)
+        inverses = 1 / ranges_m
+        slopes = np.empty((TERM_COUNT, *ranges_m.shape))
+        slopes[STRENGTH] = 1
+        slopes[RADIAL] = (ranges_m - geometry.reference_m) * geometry.attenuation_per_m
+        cos, sin, cos2, sin2 = slopes[BEAMS:]
+        cos[:], sin[:] = east_m * inverses, north_m * inverses
+        cos2[:], sin2[:] = cos * cos - sin * sin, 2 * cos * sin
+        first, second = beams[0] * cos + beams[1] * sin, beams[2] * cos2 + beams[3] * sin2
+        outward = (2 + first + 2 * second) * inverses
+        outward += (1 - self.radial) * geometry.attenuation_per_m
+        slopes[X] = outward * cos - (beams[0] + 2 * (beams[2] * cos + beams[3] * sin)) * inverses
+        slopes[Y] = outward * sin - (beams[1] + 2 * (beams[3] * cos - beams[2] * sin)) * inverses
+        exponents = scatter[0] + self.radial * slopes[RADIAL] + first + second
+        factors = np.exp(exponents.clip(MIN_EXPONENT, MAX_EXPONENT))
+        return self.strength_cps * detectors.compute_flux(ranges_m) * factors, slopes
+
+    def compute_prior(self, detectors: Detectors, prior: Prior) -> PathPrior:
+        """Return the prior of the parameters and the scatter, given that of a source's strength."""
+        if self.anchor is None:
+            motion = np.eye(1) / (2 * detectors.spacing_m) ** 2  # it only damps the steps
+            cost, gradients = 0.0, np.zeros((1, 2))
+            log_normalizer = detectors.evaluate_position(self.points_m[0])
+        else:
+            cost, gradients, motion = self._compute_motion_prior(self.anchor)
+            log_normalizer = -2 * float(np.log(self.accelerations_m).sum())
+            prior = prior._replace(levels=((1, self.anchor.strength_cps, ANCHOR_LOG_SD),))
+        log_density, slope, strength = prior.evaluate_level(math.log(self.strength_cps))
+        correlation, log_determinant = _invert_correlation(self.beams.shape[1])
+        sds = np.repeat([self.spreads.beam, self.spreads.lobe], 2)
+        beam_gradients = self.beams @ correlation / sds[:, None] ** 2
+        cost += (self.beams * beam_gradients).sum() / 2 + (self.scatter**2).sum() / 2
+        cost += (self.radial / RADIAL_SD) ** 2 / 2 - log_density
+        log_normalizer += len(sds) * log_determinant / 2 - len(correlation) * np.log(sds).sum()
+        gradient = [
+            gradients.T.ravel(),
+            np.array([-slope, self.radial / RADIAL_SD**2]),
+            *beam_gradients,
+        ]
+        blocks = [motion, motion, np.diag([strength, RADIAL_SD**-2])]
+        blocks += [correlation / sd**2 for sd in sds]
+        return PathPrior(
+            float(cost),
+            float(log_normalizer - math.log(RADIAL_SD)),
+            np.concatenate(gradient),
+            join_blocks(blocks),
+        )
+
+    def _compute_motion_prior(self, anchor: Course) -> tuple[float, Floats, Floats]:
+        """Return the cost of the knots, its gradient [knots, 2], and its precision for one axis.
+
+        A second difference a of scale s has Student's density with 2 degrees of freedom,
+        (1 + |a|^2 / (2 s^2))^-2, so a path is straight except for a few turns and stops.
+        """
+        identity = np.eye(len(self.points_m))
+        differences = np.diff(identity, 2, axis=0)
+        squares = ((differences @ self.points_m) ** 2).sum(axis=1) / (2 * self.accelerations_m**2)
+        bending = differences.T * (2 / self.accelerations_m**2 / (1 + squares)) @ differences
+        offset = np.array([(anchor.time_s - self.origin_s) / KNOT_S])
+        rows = np.vstack(
+            [
+                build_basis(offset, len(identity)) / anchor.sd_m,
+                (identity[-1] - identity[-2]) / (KNOT_S * SPEED_SD_M_S),
+            ]
+        )
+        errors = rows @ self.points_m - [np.divide(anchor.point, anchor.sd_m), (0, 0)]
+        cost = 2 * np.log1p(squares).sum() + (errors**2).sum() / 2
+        return float(cost), bending @ self.points_m + rows.T @ errors, bending + rows.T @ rows
+
+
+@functools.cache
+def _invert_correlation(knot_count: int) -> tuple[Floats, float]:
+    """Return the inverse of the beams' correlation exp(-|t - t'| / T), and its log determinant."""
+    times_s = BEAM_KNOT_S * np.arange(knot_count)
+    inverse = np.linalg.inv(np.exp(-np.abs(times_s[:, None] - times_s) / BEAM_CORRELATION_S))
+    return inverse, float(np.linalg.slogdet(inverse)[1])
+
+
+def build_standing_path(point: Point, strength_cps: float, first_s: int, slot_count: int) -> Path:
+    return Path(
+        origin_s=first_s,
+        first_s=first_s,
+        points_m=np.array([point]),
+        sds_m=np.zeros(1),
+        accelerations_m=np.zeros(0),
+        strength_cps=strength_cps,
+        beams=np.zeros((TERM_COUNT - BEAMS, 1)),
+        scatter=np.zeros((1, slot_count)),
+        spreads=STANDING_SPREADS,
+    )
+
+
+def build_moving_path(
+    course: Course, waypoints: dict[int, Point], first_s: int, slot_count: int
+) -> Path:
+    """Return a source that has passed the `waypoints` at their times, and then kept `course`."""
+    since_s = max([first_s, *(time_s + 1 for time_s in waypoints)])
+    end_s = max(course.time_s, since_s) + 2 * KNOT_S
+    waypoints = waypoints | {time_s: course.get_point(time_s) for time_s in (since_s, end_s)}
+    times_s = sorted(waypoints)
+    knots_s = np.arange(first_s, end_s, KNOT_S)
+    points = np.interp(knots_s, times_s, [complex(*waypoints[time_s]) for time_s in times_s])
+    return replace(
+        build_standing_path(course.point, course.strength_cps, first_s, slot_count),
+        points_m=np.column_stack([points.real, points.imag]),
+        sds_m=np.full(len(knots_s), course.sd_m),
+        scatter=np.zeros((len(SCATTER_TERMS), slot_count)),
+        spreads=MOVING_SPREADS,
+        anchor=course,
+    ).resample(first_s, course.time_s)
