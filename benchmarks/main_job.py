@@ -30,8 +30,16 @@ from benchmarks.measurement import (
     subtract_cpu,
     sum_sent_bytes,
 )
-from benchmarks.workload import WARM_UP_S, build_scenario, score_decisions, summarize_ages
+from benchmarks.workload import (
+    NO_TRAFFIC,
+    WARM_UP_S,
+    build_scenario,
+    build_working_port,
+    score_decisions,
+    summarize_ages,
+)
 from gammamesh.desk.client import DeskClient
+from gammamesh.evaluation.traffic import Traffic
 from gammamesh.simulator.ground_truth.scenario import Scenario
 from gammamesh.simulator.launched import LaunchedCluster
 from gammamesh.simulator.processes import GAMMAMESH_COMMAND
@@ -90,10 +98,16 @@ def observe_cluster(
 
 
 def run_cluster(
-    directory: Path, scenario: Scenario, up_arguments: list, *, captures: bool, kills_leaders: bool
+    directory: Path,
+    scenario: Scenario,
+    traffic: Traffic,
+    up_arguments: list,
+    *,
+    captures: bool,
+    kills_leaders: bool,
 ) -> dict:
     scenario_path, capture_path = directory / "scenario.json", directory / "cluster.pcap"
-    scenario_path.write_bytes(msgspec.json.encode(scenario))
+    scenario_path.write_bytes(msgspec.json.encode(traffic.extend_scenario(scenario)))
     subprocess.run([*GAMMAMESH_COMMAND, "generate", scenario_path, directory], check=True)
     counts = np.load(directory / "counts.npy", mmap_mode="r")
     arguments = ["--site", directory / "site.csv", "--counts", directory / "counts.npy"]
@@ -116,7 +130,7 @@ def run_cluster(
     result["radio_bytes_per_reading"] = round(sent_bytes / reading_count, 1)
     if captures:
         result["capture"] = summarize_capture(capture_path, cluster.clock.speed)
-    result |= score_decisions(cluster.decisions, scenario, counts)
+    result |= score_decisions(cluster.decisions, scenario, counts, traffic)
     if status:
         result["errors"].append(f"`up` ended with status {status}")
     if captures and not result["capture"]["is_within_budget"]:
@@ -137,6 +151,9 @@ def run_benchmark(
     speed: float = 1.0,
     config: Path | None = None,
     storm: Annotated[bool, typer.Option(help="A +60% front crosses the site.")] = False,
+    working_port: Annotated[
+        bool, typer.Option(help="Add cargo, patients, stacks, hotspots and gaps.")
+    ] = False,
     capture: Annotated[bool, typer.Option(help="Measure every link with tcpdump.")] = False,
     kill: Annotated[bool, typer.Option(help="Kill leaders as sources appear.")] = False,
     keep: Annotated[Path | None, typer.Option(help="A new directory to keep the run in.")] = None,
@@ -150,13 +167,16 @@ def run_benchmark(
         duration_s=calibration_s + duration_s,
     )
     scenario = build_scenario(base, sources, strength_cps, has_storm=storm)
+    traffic = NO_TRAFFIC
+    if working_port:
+        scenario, traffic = build_working_port(scenario, sources, strength_cps)
     options = {"--speed": speed, "--nodes": nodes, "--config": config}
     up_arguments = [item for pair in options.items() if pair[1] is not None for item in pair]
     with tempfile.TemporaryDirectory() as temporary_directory:
         directory = keep or Path(temporary_directory)
         directory.mkdir(parents=True, exist_ok=True)
         result = run_cluster(
-            directory, scenario, up_arguments, captures=capture, kills_leaders=kill
+            directory, scenario, traffic, up_arguments, captures=capture, kills_leaders=kill
         )
     print(json.dumps({"seed": seed, "detector_count": detectors, **result}))
     raise typer.Exit(1 if result["errors"] else 0)

@@ -8,6 +8,8 @@ import msgspec
 import numpy as np
 from scipy.stats import binomtest
 
+from gammamesh.evaluation.matching import compute_match_distance, find_nearest_source
+from gammamesh.evaluation.traffic import Traffic, draw_traffic
 from gammamesh.simulator.ground_truth.events import draw_position, draw_source, get_site_bounds
 from gammamesh.simulator.ground_truth.layouts import generate_layout
 from gammamesh.simulator.ground_truth.scenario import Scenario, Shower, SourceTruth
@@ -15,14 +17,16 @@ from gammamesh.simulator.ground_truth.scenario import Scenario, Shower, SourceTr
 WARM_UP_S = 30
 DETECTION_TIME_S = 150
 """The last source appears this long before the end."""
+TRAFFIC_LEAD_S = 300
+"""On a working port, the first threat appears this long after the traffic has begun."""
 SOURCES_PER_DISTRICT = 10
 DISTRICT_HALF_WIDTH_M = 400.0
 MIN_SEPARATION_M = 150.0
 PLACEMENT_ATTEMPT_COUNT = 200
-MATCH_DISTANCE_M = 75.0
 SOURCE_FREE_DISTANCE_M = 300.0
 LOCATION_LIMIT_M = 25.0
 DEADLINE_S = 90.0
+NO_TRAFFIC = Traffic()
 
 
 def build_scenario(
@@ -61,6 +65,26 @@ def build_scenario(
     return msgspec.structs.replace(base, sources=tuple(sources), showers=(storm,) * has_storm)
 
 
+def build_working_port(
+    base: Scenario, source_count: int, strength_cps: float
+) -> tuple[Scenario, Traffic]:
+    """Return `base` with only the threats as its sources, and the traffic around them."""
+    generator = np.random.default_rng([base.seed, 1])
+    site = generate_layout(base.layout, base.detector_count, base.seed).site
+    traffic, positions_m = draw_traffic(
+        site, base.seed, base.calibration_s, base.duration_s, source_count
+    )
+    last_s = max(base.duration_s - DETECTION_TIME_S, base.calibration_s + WARM_UP_S)
+    first_s = min(base.calibration_s + TRAFFIC_LEAD_S, last_s)
+    sources = tuple(
+        draw_source(
+            generator, position_m, strength_cps, int(generator.integers(first_s, last_s + 1))
+        )
+        for position_m in positions_m
+    )
+    return msgspec.structs.replace(base, sources=sources), traffic
+
+
 def summarize_values(values: list[float]) -> dict:
     """Return order statistics. An infinite value, such as a missed source's delay, is null."""
     ordered = sorted(values)
@@ -84,20 +108,23 @@ def summarize_share(successes: list[bool]) -> dict:
     return {"count": sum(successes), "of": len(successes), "ci95": np.round(interval, 3).tolist()}
 
 
-def match_sources(decisions: list[dict], sources: tuple[SourceTruth, ...]) -> tuple[list, list]:
-    """Return each true source's (decision, reported source) pairs, and the unexplained pairs."""
-    matches, unexplained = [[] for _ in sources], []
+def match_sources(
+    decisions: list[dict], sources: tuple[SourceTruth, ...], traffic: Traffic
+) -> tuple[list, set[str], set[str]]:
+    """Return each source's (decision, report) pairs, the traffic's ids, and the other ids."""
+    matches, beside_traffic, unexplained = [[] for _ in sources], set(), set()
     for decision in decisions:
         for reported in decision["sources"]:
-            errors_m = [
-                measure_error(reported, truth) if truth.start_s <= decision["time_s"] else math.inf
-                for truth in sources
-            ]
-            if min(errors_m, default=math.inf) <= MATCH_DISTANCE_M:
-                matches[np.argmin(errors_m)].append((decision, reported))
+            position_m, time_s = (reported["x_m"], reported["y_m"]), decision["time_s"]
+            index, error_m = find_nearest_source(position_m, time_s, sources)
+            limit_m = compute_match_distance(reported["radius_m"])
+            if error_m <= min(limit_m, traffic.measure_distance(position_m, time_s)):
+                matches[index].append((decision, reported))
+            elif traffic.can_cause_incident(position_m, time_s):
+                beside_traffic.add(reported["incident"])
             else:
-                unexplained.append((decision, reported))
-    return matches, unexplained
+                unexplained.add(reported["incident"])
+    return matches, beside_traffic, unexplained
 
 
 def measure_error(reported: dict, truth: SourceTruth) -> float:
@@ -132,18 +159,23 @@ def is_source_free(bounds_m: list[float], sources: tuple[SourceTruth, ...]) -> b
     return bool((np.hypot(*offsets_m.T) > SOURCE_FREE_DISTANCE_M).all())
 
 
-def score_decisions(decisions: list[dict], scenario: Scenario, counts: np.ndarray) -> dict:
-    """Return delays and accuracy, and in `errors` every wrong answer."""
-    matches, unexplained = match_sources(decisions, scenario.sources)
+def score_decisions(
+    decisions: list[dict], scenario: Scenario, counts: np.ndarray, traffic: Traffic = NO_TRAFFIC
+) -> dict:
+    """Return delays and accuracy, and in `errors` every wrong answer.
+
+    The `working-port` campaign judges the incidents beside `traffic`, so they are only counted.
+    """
+    matches, beside_traffic, unexplained = match_sources(decisions, scenario.sources, traffic)
     errors = list_log_errors(decisions, counts)
     merged = {s["incident"] for d in decisions for s in d["sources"] if s.get("merged_into")}
     explained = {reported["incident"] for pairs in matches for _, reported in pairs}
-    for incident in sorted({reported["incident"] for _, reported in unexplained} - explained):
-        errors.append(f"incident {incident} is not within {MATCH_DISTANCE_M:.0f} m of a source")
+    for incident in sorted(unexplained - explained - beside_traffic):
+        errors.append(f"incident {incident} matches no source")
     delays_s, transport_s, errors_m = [], [], []
     for truth, pairs in zip(scenario.sources, matches, strict=True):
         incidents = {reported["incident"] for _, reported in pairs} - merged
-        if len(incidents) > 1:
+        if len(incidents) > 1 and not traffic.is_near(truth, set(), scenario.duration_s):
             errors.append(f"({truth.x_m:.0f}, {truth.y_m:.0f}) has incidents {sorted(incidents)}")
         if not pairs:
             delays_s.append(math.inf)
@@ -167,11 +199,22 @@ def score_decisions(decisions: list[dict], scenario: Scenario, counts: np.ndarra
         "found": summarize_share([math.isfinite(delay_s) for delay_s in delays_s]),
         "within_90_s": summarize_share([delay_s <= DEADLINE_S for delay_s in delays_s]),
         "within_25_m": summarize_share([error_m <= LOCATION_LIMIT_M for error_m in errors_m]),
+        "within_90_s_and_25_m": summarize_share(
+            [
+                any(
+                    decision["received_s"] - truth.start_s <= DEADLINE_S
+                    and measure_error(reported, truth) <= LOCATION_LIMIT_M
+                    for decision, reported in pairs
+                )
+                for truth, pairs in zip(scenario.sources, matches, strict=True)
+            ]
+        ),
+        "traffic_incident_count": len(beside_traffic),
         "source_free_regions_clear": summarize_share(
             [
                 decision["verdict"] == "clear"
                 for decision in final
-                if is_source_free(decision["bounds_m"], scenario.sources)
+                if is_source_free(decision["bounds_m"], scenario.sources + traffic.legs)
             ]
         ),
         "decision_count": len(decisions),

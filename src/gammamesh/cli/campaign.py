@@ -18,7 +18,11 @@ from gammamesh.evaluation.composed.campaigns import (
     COMPARISONS,
     GROUND_TRUTHS,
 )
-from gammamesh.evaluation.composed.engines import PACKAGE_DIRECTORY, locate_engine, start_workers
+from gammamesh.evaluation.composed.engines import (
+    PACKAGE_DIRECTORY,
+    locate_engine,
+    start_engine_workers,
+)
 from gammamesh.evaluation.composed.explanation import explain_job
 from gammamesh.evaluation.composed.report import (
     format_regressions,
@@ -239,7 +243,7 @@ def explain_jobs(jobs: list[Job], engine: Path) -> Iterator[SeedResult]:
     """Print each job's events and decisions. This tree's engine runs in this process."""
     with ExitStack() as stack:
         is_own = engine == PACKAGE_DIRECTORY
-        mapper = map if is_own else stack.enter_context(start_workers(engine, 1)).map
+        mapper = map if is_own else stack.enter_context(start_engine_workers(engine, 1)).map
         for job, (result, text) in zip(jobs, mapper(explain_job, jobs), strict=True):
             print(text)
             metric = f"delay (s): {CAMPAIGNS[job.kind].group}"

@@ -42,6 +42,9 @@ def run_command(
     standing_sources: Annotated[
         int, typer.Option(min=0, max=9, help="Strong sources that stay in region 0.")
     ] = 0,
+    working_port: Annotated[
+        bool, typer.Option("--working-port", help="Add cargo, patients, stacks, hotspots and gaps.")
+    ] = False,
     node_count: NodesOption = None,
     speed: SpeedOption = 1.0,
     config_path: ConfigOption = None,
@@ -67,6 +70,7 @@ def run_command(
             drain_timeout_s=drain_timeout_s,
             missing_fraction=missing_fraction,
             standing_source_count=standing_sources,
+            has_traffic=working_port,
             node_count=node_count,
             speed=speed,
             config_path=config_path,

@@ -2,7 +2,6 @@
 
 import os
 from collections.abc import Callable, Iterator
-from multiprocessing import Pool
 from typing import Annotated, TypeVar
 
 import typer
@@ -12,6 +11,7 @@ from rich.progress import Progress
 from gammamesh.evaluation.simulation.campaign import SeedResult, run_seed
 from gammamesh.evaluation.simulation.measurements import Samples
 from gammamesh.evaluation.simulation.scenarios import SCENARIOS, summarize_trials
+from gammamesh.evaluation.workers import start_workers
 from gammamesh.model.errors import InputError
 from gammamesh.region.warmup import compile_kernels
 
@@ -61,8 +61,11 @@ def map_seeds(run: Callable[[int], T], seeds: range, worker_count: int | None) -
     compile_kernels()
     worker_count = min(worker_count or len(os.sched_getaffinity(0)), len(seeds))
     console = Console(stderr=True)
-    with Pool(worker_count) as pool, Progress(console=console, redirect_stdout=False) as progress:
-        results = pool.imap(run, seeds)
+    with (
+        start_workers(worker_count) as pool,
+        Progress(console=console, redirect_stdout=False) as progress,
+    ):
+        results = pool.map(run, seeds)
         for seed in progress.track(seeds, description="Simulating"):
             try:
                 yield next(results)

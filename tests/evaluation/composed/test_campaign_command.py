@@ -1,6 +1,7 @@
 """`gammamesh campaign`: gates, merging and bad input."""
 
 import math
+import re
 
 import msgspec
 import pytest
@@ -9,7 +10,7 @@ from typer.testing import CliRunner
 from gammamesh.cli.main import build_application
 from gammamesh.evaluation.composed.campaigns import CAMPAIGNS, GROUND_TRUTHS, compose_scenario
 from gammamesh.evaluation.composed.report import Comparison
-from gammamesh.evaluation.composed.results import Findings, SeedResult, Violation
+from gammamesh.evaluation.composed.results import Findings, SeedResult, Violation, read_results
 from gammamesh.model.errors import InputError
 from gammamesh.simulator.composed.events import CALIBRATION_S, Obstruction
 from gammamesh.simulator.composed.sites import SiteLayout
@@ -101,6 +102,7 @@ def test_merge_refuses_conflicting_and_truncated_results(tmp_path):
         ["scorecard", "--size", "0", "--reference", "none"],
         ["scorecard", "--first-seed", "3"],
         ["scorecard", "--shard", "2/2"],
+        ["compare", "--candidate", "no-such-commit"],
     ],
 )
 def test_bad_arguments_are_refused(arguments):
@@ -116,6 +118,16 @@ def test_worker_and_verbose_runs_give_the_same_result(tmp_path):
     assert "#1 undecided" in outcome.stdout
     assert len(path.read_bytes().splitlines()) == 2
     assert "1 seeds" in run_campaign("merge", path).stdout
+
+
+def test_comparison_runs_the_oracle_once_and_shows_it(tmp_path):
+    options = ["--parts", "lone=4", "--reference", "none", "--cache-directory", tmp_path]
+    outputs = [run_campaign("compare", *options, "--workers", 1).stdout for _ in range(2)]
+    (cache_path,) = tmp_path.iterdir()
+    assert [result.is_oracle for result in read_results([cache_path])] == [True] * 4
+    assert len(cache_path.read_bytes().splitlines()) == 4
+    for output in outputs:
+        assert re.search(r"alarm in 90 s and 25 m: lone +\d / 4( +\S+ \(.*?\)){2}\n", output)
 
 
 def test_exception_fails_the_campaign_and_names_its_seed(monkeypatch):

@@ -9,9 +9,13 @@ import pytest
 from msgspec.structs import replace
 
 from gammamesh.evaluation.composed.campaigns import CAMPAIGNS, compose_scenario
-from gammamesh.evaluation.composed.engines import PACKAGE_DIRECTORY, locate_engine, start_workers
-from gammamesh.evaluation.composed.report import Comparison, format_report
-from gammamesh.evaluation.composed.results import Findings, SeedResult, read_results
+from gammamesh.evaluation.composed.engines import (
+    PACKAGE_DIRECTORY,
+    locate_engine,
+    start_engine_workers,
+)
+from gammamesh.evaluation.composed.report import Comparison, format_regressions, format_report
+from gammamesh.evaluation.composed.results import Findings, SeedResult, Violation, read_results
 from gammamesh.evaluation.composed.scorecard import (
     STRATA,
     allocate_seeds,
@@ -91,6 +95,25 @@ def test_results_with_missing_seeds_pass_no_gate(kept, status):
     assert outcomes["standing source lost"][1] == status
 
 
+@pytest.mark.parametrize(("timely_count", "status"), [(93, "pass"), (92, "FAIL")])
+def test_share_is_gated_against_the_oracle(timely_count, status):
+    metric = "alarm in 90 s and 25 m: port"
+    results = build_results(metric, [(timely_count, 125)] * 8)
+    results += [replace(r, is_oracle=True) for r in build_results(metric, [(100, 125)] * 8)]
+    assert Comparison(results).judge_gates()[metric][1] == status
+
+
+def test_only_violations_that_the_reference_lacks_are_regressions():
+    def add_violations(result, *metrics):
+        violations = [Violation(metric, 0, (0, 0), "") for metric in metrics]
+        return replace(result, findings=Findings(violations=violations))
+
+    (result,) = build_results(TIMELY, [(4, 4)])
+    reference = add_violations(replace(result, is_reference=True), "ghost", "stale")
+    (line,) = format_regressions([add_violations(result, "ghost", "missed"), reference])
+    assert line.startswith("missed at")
+
+
 def test_reference_must_have_run_the_same_scenario():
     (result,) = build_results(TIMELY, [(4, 4)])
     with pytest.raises(InputError, match="another scenario"):
@@ -160,5 +183,5 @@ def test_reference_without_the_engine_interface_gets_its_import_paths(tmp_path):
         "from gammamesh.replay.network import OfflineNetwork\n"
         "assert (CellClass, RegionMonitor, OfflineNetwork) == (1, 2, 3)"
     )
-    with start_workers(tmp_path, 1) as workers:
+    with start_engine_workers(tmp_path, 1) as workers:
         workers.submit(exec, program, {}).result()

@@ -14,6 +14,7 @@ from gammamesh.evaluation.history.report import Report
 from gammamesh.evaluation.history.scoring import find_detectable_time
 from gammamesh.evaluation.history.tables import NEVER, unpack_keys
 from gammamesh.evaluation.history.views import list_events
+from gammamesh.evaluation.traffic import Traffic
 from gammamesh.model.errors import InputError
 from tests.evaluation.history.simulated import SimulatedRun
 
@@ -138,6 +139,7 @@ def split_incident(history):
 def move_incident_to_a_second_source(history):
     source = history.manifest.sources[0]
     history.manifest.sources.append(structs.replace(source, x_m=source.x_m + 200))
+    history.manifest.excess_cps.append({})
     west, south, east, north = history.manifest.region_bounds_m[0]
     history.manifest.region_bounds_m[0] = (west, south, east + 200, north)
     move_incident(history)
@@ -325,3 +327,13 @@ def test_percentile_fails_only_beyond_chance(late_count, expected_count):
     report.check_limits()
     assert len(report.violations) == expected_count
     assert report.list_wrong_answers() == []
+
+
+@pytest.mark.parametrize(("offset_m", "is_false_alarm"), [(0, False), (290, False), (400, True)])
+def test_incident_is_no_false_alarm_only_beside_traffic(correct_history, offset_m, is_false_alarm):
+    history = copy.deepcopy(correct_history)
+    (source,) = history.manifest.sources
+    history.manifest.sources, history.manifest.excess_cps = [], []
+    history.manifest.traffic = Traffic((structs.replace(source, x_m=source.x_m + offset_m),))
+    rules = {violation.rule for violation in check_history(history).violations}
+    assert rules == ({"P5 false alarm"} if is_false_alarm else set())

@@ -1,12 +1,12 @@
 """One chaos run: generate a site, start `up`, inject the scheduled faults and record a history."""
 
-import multiprocessing
 import os
 import re
 import threading
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack, closing
 from dataclasses import dataclass
+from itertools import repeat
 from pathlib import Path
 from random import Random
 
@@ -18,6 +18,8 @@ from gammamesh.evaluation.chaos.readers import Recording
 from gammamesh.evaluation.chaos.schedule import CALIBRATION_S, Episode, Schedule, draw_schedule
 from gammamesh.evaluation.history.collection import build_manifest, collect_files
 from gammamesh.evaluation.history.files import EventWriter, write_truth
+from gammamesh.evaluation.traffic import Traffic, draw_traffic
+from gammamesh.evaluation.workers import start_workers
 from gammamesh.importers.config_file import read_config
 from gammamesh.importers.site_file import write_site
 from gammamesh.model.errors import InputError
@@ -51,6 +53,7 @@ class ChaosOptions:
     drain_timeout_s: int
     missing_fraction: float = 0.0
     standing_source_count: int = 0
+    has_traffic: bool = False
     node_count: int | None = None
     speed: float = 1.0
     config_path: Path | None = None
@@ -86,7 +89,10 @@ def run_chaos(directory: Path, options: ChaosOptions, report: Callable[[str], No
         duration_s=schedule.end_s,
     )
     write_site(directory / "site.csv", site)
-    world = World(site, scenario)
+    traffic = Traffic()
+    if options.has_traffic:
+        traffic, _ = draw_traffic(site, options.seed, CALIBRATION_S, schedule.end_s)
+    world = World(site, traffic.extend_scenario(scenario))
     counts = world.draw_counts(0, schedule.end_s)
     played = counts[CALIBRATION_S:]
     is_missing = np.random.default_rng(options.seed).random(played.shape) < options.missing_fraction
@@ -100,6 +106,7 @@ def run_chaos(directory: Path, options: ChaosOptions, report: Callable[[str], No
         plans = [read_process_plan(cluster.directory / "plan", name) for name in cluster.processes]
         desk_plan = next(plan.desk for plan in plans if plan.desk)
         manifest = build_manifest(desk_plan, scenario, world, config.detection.target_strength_cps)
+        manifest.traffic = traffic
         urls = [record.url for record in cluster.processes.values() if record.url]
         token = cluster.description.viewer_token
         with (
@@ -110,10 +117,9 @@ def run_chaos(directory: Path, options: ChaosOptions, report: Callable[[str], No
             write_truth(history_directory, manifest, counts[CALIBRATION_S:])
             _Director(injector, plans, options, report).run_schedule(schedule)
     report("Reading the disks")
-    jobs = [(plan, cluster.directory / plan.name, history_directory) for plan in plans]
-    worker_count = min(count_cores(), MAX_COLLECTOR_COUNT, 1 + len(layouts) // 10)
-    with multiprocessing.get_context("spawn").Pool(worker_count) as pool:
-        pool.starmap(collect_files, jobs, chunksize=1)
+    data_directories = [cluster.directory / plan.name for plan in plans]
+    with start_workers(min(count_cores(), MAX_COLLECTOR_COUNT, 1 + len(layouts) // 10)) as pool:
+        list(pool.map(collect_files, plans, data_directories, repeat(history_directory)))
     return history_directory
 
 

@@ -7,13 +7,12 @@ from typing import NamedTuple
 import numpy as np
 from scipy.optimize import linear_sum_assignment
 
-from gammamesh.evaluation.composed.threats import LISTED_ERROR_M
-from gammamesh.evaluation.composed.timeline import Timeline, compute_match_distance
+from gammamesh.evaluation.composed.threats import LINGER_S, LISTED_ERROR_M
+from gammamesh.evaluation.composed.timeline import MAX_MATCH_DISTANCE_M, Timeline
+from gammamesh.evaluation.matching import compute_match_distance
 from gammamesh.model.decision import Source
 from gammamesh.simulator.composed.events import Emitter, Floats
 
-LINGER_S = 180
-"""An incident can describe a source for this long after the source has left."""
 MAX_LAG_S = 60
 """An estimate can describe where a moving source was up to this long before."""
 LAG_COST_M_S = 0.3
@@ -107,7 +106,8 @@ def _match_estimates(
     """Beyond `LISTED_ERROR_M`, an estimate can have only its nearest emitter."""
     gains = np.zeros((len(estimates), len(emitters)))
     for row, (source, distances_m, costs_m) in enumerate(estimates):
-        is_in_reach = is_eligible & (distances_m <= compute_match_distance(source))
+        limit_m = compute_match_distance(source.radius_m, MAX_MATCH_DISTANCE_M)
+        is_in_reach = is_eligible & (distances_m <= limit_m)
         if is_in_reach.any():
             is_in_reach &= distances_m <= max(LISTED_ERROR_M, distances_m[is_in_reach].min())
             gains[row, is_in_reach] = np.exp(-costs_m[is_in_reach] / LISTED_ERROR_M)

@@ -6,7 +6,6 @@ from enum import StrEnum
 import numpy as np
 
 from gammamesh.evaluation.composed.assignment import (
-    LINGER_S,
     Listing,
     assign_incidents,
     find_predecessor,
@@ -15,6 +14,8 @@ from gammamesh.evaluation.composed.invariants import HANDOVER_S, describe_emitte
 from gammamesh.evaluation.composed.results import Findings, Violation
 from gammamesh.evaluation.composed.threats import (
     ALARM_ERROR_M,
+    GHOST_REACH_M,
+    LINGER_S,
     LISTED_ERROR_M,
     MISSED,
     TIMELY,
@@ -28,8 +29,8 @@ from gammamesh.simulator.composed.events import CALIBRATION_S, Emitter
 
 GHOST_S = 30
 """An incident is wrong once it has listed no source for this long in total."""
-GHOST_REACH_M = 300.0
 STARTUP_S = 300
+"""A region needs this long after the calibration for its first `clear`."""
 SOURCE_REACH_M = 100.0
 """A region need not be `clear` while a source is this near to its rectangle."""
 WRONG_INCIDENT = "trials with a wrong incident"

@@ -6,26 +6,28 @@ This module imports nothing from the engine, because a worker loads it before `s
 import hashlib
 import importlib
 import io
-import multiprocessing
 import subprocess
 import sys
 import tarfile
 import tempfile
 from collections.abc import Iterable
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import suppress
+from contextlib import AbstractContextManager, suppress
+from functools import partial
 from pathlib import Path
 
 import gammamesh
 import gammamesh.simulator
+from gammamesh.evaluation.workers import start_workers
 from gammamesh.model import tolerances
 from gammamesh.model.errors import InputError
 
 PACKAGE_DIRECTORY = Path(gammamesh.__file__).parent
 HARNESS_PACKAGES = ("gammamesh.evaluation", "gammamesh.simulator")
-HARNESS_DIRECTORIES = (
+HARNESS_PATHS = (
     "evaluation/composed",
     "evaluation/detection/methods",
+    "evaluation/matching.py",
     "simulator/composed",
     "simulator/ground_truth",
 )
@@ -72,15 +74,16 @@ def compute_oracle_revision() -> str:
 def _compute_digest(paths: list[Path], excluded_names: tuple[str, ...]) -> str:
     """Return a digest of `paths`, and of the harness without this package's `excluded_names`."""
     digest = hashlib.sha256()
-    for path in (*paths, *_list_sources(PACKAGE_DIRECTORY, HARNESS_DIRECTORIES)):
+    for path in (*paths, *_list_sources(PACKAGE_DIRECTORY, HARNESS_PATHS)):
         if path.parent != Path(__file__).parent or path.name not in excluded_names:
             digest.update(path.read_bytes())
     return digest.hexdigest()[:12]
 
 
-def start_workers(package_directory: Path, worker_count: int) -> ProcessPoolExecutor:
-    context = multiprocessing.get_context("spawn")
-    return ProcessPoolExecutor(worker_count, context, select_engine, (package_directory,))
+def start_engine_workers(
+    package_directory: Path, worker_count: int
+) -> AbstractContextManager[ProcessPoolExecutor]:
+    return start_workers(worker_count, partial(select_engine, package_directory))
 
 
 def select_engine(package_directory: Path) -> None:
@@ -105,7 +108,13 @@ def _alias_released_modules() -> None:
 
 
 def _list_sources(package_directory: Path, names: Iterable[str]) -> list[Path]:
-    return [path for name in names for path in sorted((package_directory / name).rglob("*.py"))]
+    """Return the files among `names`, and the sources in the directories among them."""
+    paths = (package_directory / name for name in names)
+    return [
+        file
+        for path in paths
+        for file in sorted(path.rglob("*.py") if path.is_dir() else path.parent.glob(path.name))
+    ]
 
 
 def _run_git(*arguments: str) -> bytes:

@@ -7,6 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gammamesh.simulator.composed import events as composed
+from gammamesh.simulator.composed.physics import compute_efficiency_error
 from gammamesh.simulator.ground_truth import events
 from gammamesh.simulator.ground_truth.scenario import Obstruction, Scenario, Shower, SourceTruth
 from gammamesh.simulator.ground_truth.world import World
@@ -22,7 +23,7 @@ class FixedPhysics:
 
     def __init__(self, scenario: composed.Scenario) -> None:
         converted = convert_events(scenario, Scenario(seed=scenario.seed))
-        self._dead_time_s = converted.realism.dead_time_s
+        self._realism = converted.realism
         self._world = world = World(scenario.site, replace(converted, sources=()))
         if (efficiency := scenario.site.efficiency) is not None:
             world.detectors.efficiency *= efficiency
@@ -35,7 +36,12 @@ class FixedPhysics:
 
     def compute_mean_counts(self, first_s: int, end_s: int) -> composed.Floats:
         rates_cps = self._world.compute_rates(first_s, end_s - first_s).astype(np.float64)
-        return rates_cps / (1 + self._dead_time_s * rates_cps)
+        return rates_cps / (1 + self._realism.dead_time_s * rates_cps)
+
+    def get_scatter_sd(self, emitter: composed.Emitter) -> float:
+        return compute_efficiency_error(
+            self._realism.efficiency_spread, self._realism.siting_spread
+        )
 
 
 def convert_events(scenario: composed.Scenario, base: Scenario) -> Scenario:

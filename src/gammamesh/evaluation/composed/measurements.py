@@ -6,10 +6,10 @@ import numpy as np
 
 from gammamesh.evaluation.composed.results import Findings
 from gammamesh.evaluation.composed.timeline import (
-    MIN_MATCH_DISTANCE_M,
     Timeline,
     measure_error,
 )
+from gammamesh.evaluation.matching import MIN_MATCH_DISTANCE_M
 from gammamesh.simulator.composed.conditions import Condition
 from gammamesh.simulator.composed.events import DAY_S, DRYING_S, Gap, Shower
 from gammamesh.simulator.composed.scenarios import FIRST_SHOWER_WATCH_S, READY_S

@@ -4,6 +4,7 @@ It knows the times and the approximate positions of the events, and the shape of
 """
 
 import dataclasses
+import math
 from collections.abc import Iterator
 from functools import cached_property
 
@@ -11,6 +12,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from gammamesh.evaluation.composed.threats import get_detector_points
 from gammamesh.evaluation.detection.methods.geometry import compute_responses
 from gammamesh.simulator.composed.events import (
     Emitter,
@@ -30,8 +32,6 @@ RAIN_FIELD_SD, RAIN_FIELD_M, RAIN_KNOT_BINS = 0.1, 160.0, 8
 """The rise varies by `RAIN_FIELD_SD` over `RAIN_FIELD_M`, and over `RAIN_KNOT_BINS` bins."""
 DEPTH_SD, SHADOW_SD = 0.35, 0.2
 """The relative spread of a stack's whole shadow, and of that at each detector."""
-SCATTER_SD = 0.12
-"""Efficiencies and clutter. An emitter's own `scatter_sd` adds to it."""
 SCATTER_S = 20.0
 """The scatter of a moving source decorrelates in this time."""
 SHIELDING_SD, HARMONIC_COUNT = 0.25, 3
@@ -90,31 +90,55 @@ class Nuisances:
         self._rises_cps = [
             compute_background(shower) - self._dry_cps for shower in scenario.list_events(Shower)
         ]
-        self._response_variation = build_ground_truth(scenario).response_variation
+        self._ground_truth = build_ground_truth(scenario)
+        self._scenario, self._build_ground_truth = scenario, build_ground_truth
+        self._gains: dict[Emitter, Floats] = {}
 
-    def build_design(
-        self, window: Window, others: Scenario, threat: Emitter
-    ) -> tuple[Floats, Floats]:
+    def build_design(self, window: Window, threat: Emitter) -> tuple[Floats, Floats]:
         """Return the columns [bins, detectors, unknowns], and the variances that have no column."""
         dry = window.sum_bins(self._dry_cps[:, window.columns])
         ages = (abs(window.times_s - threat.rest_s) / DRIFT_S).clip(max=1)[:, None]
         blocks = [_split_detectors(LEVEL_SD * dry), _split_detectors(DRIFT_SD * ages * dry)]
         blocks += self._list_rain_blocks(window, threat)
-        for stack in others.list_events(Obstruction):
+        for stack in self._scenario.list_events(Obstruction):
             presence = stack.compute_presence(window.times_s.astype(float))
             shadow = dry * presence[:, None] * stack.compute_shadow(window.points_m[:, :2])
             blocks += [DEPTH_SD * shadow[..., None], _split_detectors(SHADOW_SD * shadow)]
         variances = np.zeros_like(dry)
-        for emitter in others.list_events(Emitter):
-            first_s, end_s = emitter.first_s, min(emitter.end_s, int(window.edges_s[-1]))
-            if first_s < end_s and end_s > threat.rest_s - RECENT_S:
-                blocks += _list_source_blocks(window, emitter, np.arange(first_s, end_s), variances)
+        for emitter in self._scenario.list_events(Emitter):
+            end_s = min(emitter.rest_s if emitter is threat else emitter.end_s, window.edges_s[-1])
+            if emitter.first_s < end_s and end_s > threat.rest_s - RECENT_S:
+                gains = self._measure_gains(emitter)[window.columns]
+                scatter_sd = self._ground_truth.get_scatter_sd(emitter)
+                times_s = np.arange(emitter.first_s, end_s)
+                blocks += _list_source_blocks(
+                    window, emitter, times_s, gains, scatter_sd, variances
+                )
         weights = 1 / np.maximum(dry, 1)
         kept = [
             block[..., np.einsum("bd,bdu,bdu->u", weights, block, block) > MIN_INFORMATION]
             for block in blocks
         ]
         return np.concatenate(kept, axis=2), variances
+
+    def _measure_gains(self, emitter: Emitter) -> Floats:
+        """Return each detector's true excess over the nominal one, which a beam changes."""
+        points_m = get_detector_points(self._scenario)
+        if emitter.beam_gain == 1:
+            return np.ones(len(points_m))
+        if emitter not in self._gains:
+            events = [
+                replace(e, end_s=e.first_s) if e is emitter else e for e in self._scenario.events
+            ]
+            without = self._build_ground_truth(
+                dataclasses.replace(self._scenario, events=tuple(events))
+            )
+            time_s = 10 * math.ceil(emitter.rest_s / 10)
+            excess_cps = self._ground_truth.compute_mean_counts(time_s, time_s + 1)
+            excess_cps -= without.compute_mean_counts(time_s, time_s + 1)
+            responses = compute_responses(np.array([emitter.position_m]), points_m)
+            self._gains[emitter] = (excess_cps / (emitter.strength_cps * responses))[0]
+        return self._gains[emitter]
 
     def _list_rain_blocks(self, window: Window, threat: Emitter) -> Iterator[Floats]:
         """Earlier showers teach each detector's response, up to its variation between showers."""
@@ -125,7 +149,7 @@ class Nuisances:
         plane = np.column_stack([np.ones_like(east), east, north])
         surface = np.column_stack([plane, east**2 / 2, east * north, north**2 / 2])
         for rise in rises:
-            yield _split_detectors(self._response_variation * rise)
+            yield _split_detectors(self._ground_truth.response_variation * rise)
             yield RAIN_FIELD_SD * rise[..., None] * surface
         total = np.sum(rises, axis=0)
         yield _split_detectors(RAIN_RESPONSE_SD * total)
@@ -135,13 +159,18 @@ class Nuisances:
 
 
 def _list_source_blocks(
-    window: Window, emitter: Emitter, times_s: NDArray[np.int64], variances: Floats
+    window: Window,
+    emitter: Emitter,
+    times_s: NDArray[np.int64],
+    gains: Floats,
+    scatter_sd: float,
+    variances: Floats,
 ) -> Iterator[Floats]:
     """Yield its strength, scatter, attenuation, shielding and path. Add to `variances`."""
     path_m = emitter.compute_positions(times_s)
     steps_m = np.linalg.norm(np.diff(path_m, axis=0, prepend=path_m[:1]), axis=1)
     positions_m = path_m if steps_m.any() else path_m[:1]
-    strengths_cps = emitter.compute_strengths(times_s)[:, None] * (1 + emitter.beam_gain) / 2
+    strengths_cps = emitter.compute_strengths(times_s)[:, None] * gains
 
     def sum_excess(responses: Floats) -> Floats:
         return window.sum_bins(strengths_cps * responses, int(times_s[0]))
@@ -150,14 +179,14 @@ def _list_source_blocks(
     excess = sum_excess(responses)
     offsets = (window.points_m[:, :2] - positions_m[:, None]) @ [1, 1j]
     yield excess[..., None]
-    yield _split_detectors(np.hypot(SCATTER_SD, emitter.scatter_sd) * excess)
+    yield _split_detectors(scatter_sd * excess)
     yield sum_excess(ATTENUATION_SD_PER_M * abs(offsets) * responses)[..., None]
     bearings = np.angle(offsets)
     if isinstance(emitter, Traveler) and steps_m.any():
         bearings -= emitter.compute_headings(times_s)[:, None]
         moving_excess = sum_excess(responses * (steps_m > 0)[:, None])
         correlations = SCATTER_S / np.maximum(window.exposures_s, 1)
-        variances += (emitter.scatter_sd * moving_excess) ** 2 * correlations / 2
+        variances += (min(scatter_sd, emitter.scatter_sd) * moving_excess) ** 2 * correlations / 2
     for order in range(1, HARMONIC_COUNT + 1):
         for wave in (np.cos, np.sin):
             yield sum_excess(SHIELDING_SD / order * wave(order * bearings) * responses)[..., None]

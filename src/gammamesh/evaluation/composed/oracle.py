@@ -102,7 +102,7 @@ def _find_alarms(
     means = window.sum_bins(
         build_ground_truth(others).compute_mean_counts(0, edges_s[-1])[:, columns]
     )
-    design, model_variances = nuisances.build_design(window, others, emitter)
+    design, model_variances = nuisances.build_design(window, emitter)
     generator = np.random.default_rng([scenario.seed, emitter.first_s])
     residuals = window.sum_bins(counts[: edges_s[-1], columns]) - means
     residuals += design @ generator.normal(size=design.shape[2])

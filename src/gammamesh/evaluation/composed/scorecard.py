@@ -23,7 +23,7 @@ from gammamesh.evaluation.composed.engines import (
     compute_oracle_revision,
     compute_revision,
     locate_engine,
-    start_workers,
+    start_engine_workers,
 )
 from gammamesh.evaluation.composed.oracle import measure_oracle
 from gammamesh.evaluation.composed.results import (
@@ -145,17 +145,15 @@ def run_jobs(
     jobs: Sequence[Job], engines: Mapping[Observer, Path], worker_count: int
 ) -> Iterator[SeedResult]:
     """Yield each result as it completes. `engines[job.observer]` is its package directory."""
+    package_directories = {Observer.ORACLE: PACKAGE_DIRECTORY, **engines}
     with ExitStack() as stack:
-        pools = {
-            observer: stack.enter_context(start_workers(package_directory, worker_count))
-            for observer, package_directory in {
-                Observer.ORACLE: PACKAGE_DIRECTORY,
-                **engines,
-            }.items()
-        }
         # Each thread waits for one job, which limits the busy workers of all pools together.
         threads = ThreadPoolExecutor(worker_count)
         stack.callback(threads.shutdown, cancel_futures=True)
+        pools = {
+            observer: stack.enter_context(start_engine_workers(package_directory, worker_count))
+            for observer, package_directory in package_directories.items()
+        }
 
         def wait_for_job(job: Job) -> SeedResult:
             function = run_oracle_job if job.is_oracle else run_job

@@ -28,6 +28,10 @@ NEIGHBOR_CPS = 0.5
 STACK_DISTANCE_M = 60.0
 LEAD_S = 120
 """An event is near a threat from this long before its arrival until its deadline."""
+LINGER_S = 180
+"""An incident can describe a source for this long after the source has left."""
+GHOST_REACH_M = 300.0
+"""An incident that lists no source is a ghost of one within this distance."""
 SOURCE_HEIGHT_M = 1.0
 
 TIMELY = "alarm in 90 s and 25 m"

@@ -10,12 +10,13 @@ from scipy.cluster.hierarchy import DisjointSet
 
 from gammamesh.engine import CellClass
 from gammamesh.evaluation.composed.runner import Trace
+from gammamesh.evaluation.matching import compute_match_distance
 from gammamesh.model.decision import Source, Verdict
 from gammamesh.simulator.composed.composer import find_region
 from gammamesh.simulator.composed.events import Emitter, Outage, Point, Scenario
 
-MIN_MATCH_DISTANCE_M = 60.0
 MAX_MATCH_DISTANCE_M = 250.0
+"""Campaigns also place sources in blind cells and at the site's edge, where circles are wide."""
 
 Mask = NDArray[np.bool_]
 
@@ -149,7 +150,7 @@ class Timeline:
     def _match_emitter(self, source: Source, time_s: int) -> Emitter | None:
         """Return the emitter whose path until `time_s` is nearest to `source`, if near enough."""
         nearest = None
-        limit_m = compute_match_distance(source)
+        limit_m = compute_match_distance(source.radius_m, MAX_MATCH_DISTANCE_M)
         for emitter in self.emitters:
             if emitter.first_s <= time_s:
                 times_s = np.arange(emitter.first_s, min(time_s, emitter.rest_s) + 1)
@@ -158,11 +159,6 @@ class Timeline:
                 if distance_m <= limit_m:
                     nearest, limit_m = emitter, distance_m
         return nearest
-
-
-def compute_match_distance(source: Source) -> float:
-    """Return the distance in meters up to which `source` can describe an emitter."""
-    return min(max(1.5 * source.radius_m, MIN_MATCH_DISTANCE_M), MAX_MATCH_DISTANCE_M)
 
 
 def measure_error(source: Source, emitter: Emitter) -> float:

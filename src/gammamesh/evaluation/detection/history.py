@@ -6,11 +6,9 @@ from collections.abc import Iterable, Iterator
 import numpy as np
 from numpy.typing import NDArray
 
+from gammamesh.evaluation.matching import MAX_MATCH_DISTANCE_M, compute_match_distance
 from gammamesh.model.decision import Decision, Reason, Source, Verdict
 from gammamesh.simulator.ground_truth.scenario import SourceTruth
-
-MATCH_DISTANCE_M = 100.0
-"""An incident farther than this from a source does not count as its detection."""
 
 
 def measure_error(source: Source, truth: SourceTruth, time_s: int) -> float:
@@ -33,18 +31,21 @@ class History:
                 yield decision, source
 
     def find_alarm(
-        self, truth: SourceTruth, distance_m: float = MATCH_DISTANCE_M
+        self, truth: SourceTruth, max_distance_m: float = MAX_MATCH_DISTANCE_M
     ) -> tuple[Decision, Source] | None:
-        """Return the first report within `distance_m` of `truth` after it appeared."""
+        """Return the first report that matches `truth` after it appeared."""
         for decision, source in self.iterate_sources():
-            is_near = measure_error(source, truth, decision.time_s) <= distance_m
+            limit_m = compute_match_distance(source.radius_m, max_distance_m)
+            is_near = measure_error(source, truth, decision.time_s) <= limit_m
             if is_near and decision.time_s >= truth.start_s:
                 return decision, source
         return None
 
-    def measure_delay(self, truth: SourceTruth, distance_m: float = MATCH_DISTANCE_M) -> int | None:
+    def measure_delay(
+        self, truth: SourceTruth, max_distance_m: float = MAX_MATCH_DISTANCE_M
+    ) -> int | None:
         """Return the seconds from the appearance to the end of the deciding second."""
-        alarm = self.find_alarm(truth, distance_m)
+        alarm = self.find_alarm(truth, max_distance_m)
         return None if alarm is None else alarm[0].time_s + 1 - truth.start_s
 
     def get_standing(self, time_s: int) -> dict[int, Decision]:

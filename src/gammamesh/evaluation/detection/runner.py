@@ -1,11 +1,10 @@
 """Runs tasks in worker processes, and stores results so that shards can be merged."""
 
-import multiprocessing
-import signal
 import time
 import traceback
 import zlib
 from collections.abc import Iterator, Sequence
+from concurrent.futures import as_completed
 from pathlib import Path
 from typing import Any
 
@@ -14,6 +13,7 @@ import msgspec
 from gammamesh.evaluation.detection.report import Check, Report
 from gammamesh.evaluation.detection.suite import Options, Task
 from gammamesh.evaluation.detection.suites import SUITES
+from gammamesh.evaluation.workers import start_workers
 from gammamesh.model.errors import InputError
 
 FORMAT_VERSION = 1
@@ -61,10 +61,9 @@ def run_tasks(jobs: Sequence[tuple[str, Task]], worker_count: int) -> Iterator[b
     if worker_count == 1 or len(jobs) <= 1:
         yield from map(_run_task, jobs)
         return
-    context = multiprocessing.get_context("spawn")
-    ignore_interrupt = (signal.SIGINT, signal.SIG_IGN)
-    with context.Pool(min(worker_count, len(jobs)), signal.signal, ignore_interrupt) as pool:
-        yield from pool.imap_unordered(_run_task, jobs)
+    with start_workers(min(worker_count, len(jobs))) as pool:
+        for future in as_completed(pool.submit(_run_task, job) for job in jobs):
+            yield future.result()
 
 
 def decode_result(line: bytes) -> ResultLine:

@@ -5,7 +5,7 @@ from msgspec import Struct
 
 from gammamesh.engine import CellClass
 from gammamesh.evaluation.detection.city import surround_position
-from gammamesh.evaluation.detection.history import MATCH_DISTANCE_M, History, measure_error
+from gammamesh.evaluation.detection.history import History, measure_error
 from gammamesh.evaluation.detection.methods.oracle import LocalOracle
 from gammamesh.evaluation.detection.placement import (
     Conditions,
@@ -14,6 +14,7 @@ from gammamesh.evaluation.detection.placement import (
 )
 from gammamesh.evaluation.detection.replay import Calibration, Replay
 from gammamesh.evaluation.detection.suite import Task
+from gammamesh.evaluation.matching import compute_match_distance
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.decision import Source, Verdict
 from gammamesh.simulator.ground_truth.scenario import Scenario, SourceTruth
@@ -74,7 +75,7 @@ def find_later_source(history: History, truth: SourceTruth, time_s: int) -> Sour
         for source in history.list_open_sources(time_s)
     ]
     error_m, source = min(errors_m, key=lambda pair: pair[0], default=(np.inf, None))
-    return source if error_m <= MATCH_DISTANCE_M else None
+    return source if source and error_m <= compute_match_distance(source.radius_m) else None
 
 
 def start_replay(

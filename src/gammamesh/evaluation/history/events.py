@@ -4,6 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from gammamesh.evaluation.traffic import Traffic
 from gammamesh.model.site import Bounds
 from gammamesh.simulator.control import LinkCut
 from gammamesh.simulator.ground_truth.scenario import SourceTruth
@@ -15,6 +16,8 @@ Recovery = Literal[
 ]
 """A row of the fault table that applies to a fault. `recovery.py` checks each."""
 
+VISIBLE_EXCESS_CPS = 1.0
+
 CellClass = Literal["blind", "slow", "covered"]
 
 
@@ -23,7 +26,7 @@ class Manifest(Struct, kw_only=True):
 
     Detectors count from `start_s` until `end_s`. `clock_error_s` bounds the disagreement between
     the clocks of the recorders. `excess_cps[i]` maps each detector that `sources[i]` reaches to the
-    true rate that it adds to `background_cps`.
+    true rate that it adds to `background_cps`. `traffic` adds further counts.
     """
 
     version: int = FORMAT_VERSION
@@ -39,6 +42,7 @@ class Manifest(Struct, kw_only=True):
     start_s: int
     end_s: int
     clock_error_s: float = 0.0
+    traffic: Traffic = Traffic()
 
     def find_region(self, x_m: float, y_m: float) -> int:
         return next(
@@ -46,6 +50,12 @@ class Manifest(Struct, kw_only=True):
             for region, (west, south, east, north) in enumerate(self.region_bounds_m)
             if west <= x_m <= east and south <= y_m <= north
         )
+
+    def is_in_traffic(self, source_index: int, last_s: float) -> bool:
+        """Return whether `traffic` disturbs the source before `last_s`."""
+        rates_cps = self.excess_cps[source_index]
+        detectors = {index for index in rates_cps if rates_cps[index] >= VISIBLE_EXCESS_CPS}
+        return self.traffic.is_near(self.sources[source_index], detectors, last_s)
 
     def describe_source(self, source_index: int) -> str:
         source = self.sources[source_index]

@@ -74,7 +74,7 @@ def check_scored(
     """`view` is the source's region. Its first incident reached a desk at `alarm_s`, or never."""
     source, name = manifest.sources[source_index], manifest.describe_source(source_index)
     detectable_s = find_detectable_time(manifest, view.stamps, source_index)
-    if detectable_s == math.inf:
+    if detectable_s == math.inf or manifest.is_in_traffic(source_index, detectable_s):
         return
     name += f", detectable in the readings acknowledged by {detectable_s:.0f} s"
     report.counts["sources detectable in acknowledged readings"] += 1

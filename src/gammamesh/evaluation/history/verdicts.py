@@ -19,6 +19,11 @@ from gammamesh.evaluation.history.outages import find_interval, has_overlap
 from gammamesh.evaluation.history.report import Report
 from gammamesh.evaluation.history.scoring import check_explanations, check_scored
 from gammamesh.evaluation.history.views import RegionView, list_events
+from gammamesh.evaluation.matching import (
+    MAX_MATCH_DISTANCE_M,
+    compute_match_distance,
+    find_nearest_source,
+)
 from gammamesh.model.address import is_detector
 from gammamesh.simulator.ground_truth.scenario import SourceTruth
 
@@ -32,7 +37,6 @@ EVIDENCE_AGE_ERROR_S = 3.0
 """The desk adds no transport time to a reported age, and readings may be 2 s early."""
 KEPT_COVERAGE_FRACTION = 0.5
 """The promise is 0.8 of the planned area, which readers cannot see; they see the largest so far."""
-MATCH_DISTANCE_M = 75.0
 STRONG_FACTOR = 2.5
 """At this multiple of the target strength, a miss in a covered cell is not left to chance."""
 RESTART_ALLOWANCE_S = 30.0
@@ -90,24 +94,31 @@ def _check_coverage(view: RegionView, report: Report) -> None:
 
 
 def _match_incidents(history: History, report: Report) -> list[list[Match]]:
-    """Return each true source's reports. An incident that never matches one is a false alarm."""
-    truths = history.manifest.sources
+    """Return each true source's reports. An incident that never matches one is a false alarm.
+
+    The `working-port` campaign judges the incidents of the traffic, so they are only counted.
+    """
+    truths, traffic = history.manifest.sources, history.manifest.traffic
     matches: list[list[Match]] = [[] for _ in truths]
     unmatched: list[tuple[Decision, Source, float]] = []
+    beside_traffic: set[str] = set()
     for decision in list_events(history, Decision):
         for source in decision.sources:
-            errors_m = [
-                math.dist((source.x_m, source.y_m), truth.get_position(source.last_s))
-                if truth.start_s <= decision.time_s
-                else math.inf
-                for truth in truths
-            ]
-            if min(errors_m, default=math.inf) <= MATCH_DISTANCE_M:
-                matches[errors_m.index(min(errors_m))].append((decision, source))
+            position_m = source.x_m, source.y_m
+            index, error_m = find_nearest_source(position_m, decision.time_s, truths)
+            limit_m = compute_match_distance(source.radius_m)
+            if error_m <= min(limit_m, traffic.measure_distance(position_m, decision.time_s)):
+                matches[index].append((decision, source))
+            elif source.incident in beside_traffic or traffic.can_cause_incident(
+                position_m, decision.time_s
+            ):
+                beside_traffic.add(source.incident)
             else:
-                unmatched.append((decision, source, min(errors_m, default=math.inf)))
+                unmatched.append((decision, source, error_m))
+    if beside_traffic:
+        report.counts["incidents of the traffic, or beside it"] = len(beside_traffic)
     matched = {source.incident for pairs in matches for _, source in pairs}
-    reported: set[str] = set()
+    reported = set(beside_traffic)
     for decision, source, error_m in unmatched:
         evidence = (
             f"decision {decision.region}/{decision.sequence} at {decision.time_s} s puts "
@@ -128,7 +139,11 @@ def _check_takeovers(manifest: Manifest, matches: list[list[Match]], report: Rep
         shared = incidents[pair[0]] & incidents[pair[1]]
         first, second = (manifest.sources[index] for index in pair)
         distance_m = math.dist((first.x_m, first.y_m), (second.x_m, second.y_m))
-        if shared and distance_m > 2 * MATCH_DISTANCE_M:
+        if (
+            shared
+            and distance_m > 2 * MAX_MATCH_DISTANCE_M
+            and not all(manifest.is_in_traffic(index, manifest.end_s) for index in pair)
+        ):
             names = " and ".join(map(manifest.describe_source, pair))
             report.add_violation("one incident has several sources", f"{sorted(shared)}: {names}")
 
@@ -170,7 +185,10 @@ def _check_source(
         or _has_detector_fault(history, view.region, truth.start_s, deadline_s)
     )
     delay_s = arrival_s - truth.start_s
-    if not is_covered or not is_served:
+    is_in_traffic = manifest.is_in_traffic(source_index, deadline_s)
+    if is_in_traffic:
+        report.add_sample("time to alarm beside traffic (s)", delay_s, name)
+    elif not is_covered or not is_served:
         kind = "after an outage" if is_covered else "outside covered cells"
         report.add_sample(f"time to alarm {kind} (s)", delay_s, name)
     elif is_strong:
@@ -181,15 +199,18 @@ def _check_source(
     if is_served and matches and not has_overlap(view.outages.unreachable, scored_s, arrival_s):
         label, transport_s = "P4 transport of the first alarm (s)", arrival_s - scored_s - 1
         report.add_sample(label, transport_s, name, TRANSPORT_DEADLINE_S, ALARM_PROBABILITY)
-    if is_covered and is_strong and not matches:
+    if is_covered and is_strong and not matches and not is_in_traffic:
         report.add_violation("P4 strong source never raises an alarm", name)
     if truth.strength_cps >= manifest.target_strength_cps:
         allowance_s = (
-            ALARM_DEADLINE_S if is_covered and is_strong else CLEAR_DEADLINES_S[onset_class]
+            ALARM_DEADLINE_S
+            if is_covered and is_strong and not is_in_traffic
+            else CLEAR_DEADLINES_S[onset_class]
         )
         _check_clear(view, truth, allowance_s, surveys, name, report)
     merged = {source.incident for _, source in matches if source.merged_into}
-    if len(incidents := {source.incident for _, source in matches} - merged) > 1:
+    incidents = {source.incident for _, source in matches} - merged
+    if len(incidents) > 1 and not manifest.is_in_traffic(source_index, manifest.end_s):
         report.add_violation("one source has several incidents", f"{name}: {sorted(incidents)}")
 
 

@@ -4,6 +4,7 @@ import math
 from collections.abc import Callable, Iterable
 from random import Random
 
+from gammamesh.evaluation.matching import compute_match_distance
 from gammamesh.evaluation.simulation.cluster import Cluster
 from gammamesh.evaluation.simulation.node_process import NodeProcess
 from gammamesh.evaluation.simulation.records import InvariantError
@@ -19,7 +20,6 @@ Samples = dict[str, list[float]]
 TARGET_STRENGTH_CPS = 3.5
 SITE_COUNT = 4
 WARM_UP_S = 30
-MATCH_RADIUS_M = 75.0
 
 
 def start_cluster(seed: int, detector_count: int = 100, loss_fraction: float = 0.02) -> Cluster:
@@ -72,7 +72,8 @@ def list_alarms(cluster: Cluster) -> list[tuple[float, Decision]]:
 def find_alarm_delay_s(cluster: Cluster, source: SourceTruth) -> float:
     for time_s, decision in list_alarms(cluster):
         for found in decision.sources:
-            if math.dist((found.x_m, found.y_m), (source.x_m, source.y_m)) < MATCH_RADIUS_M:
+            error_m = math.dist((found.x_m, found.y_m), (source.x_m, source.y_m))
+            if error_m <= compute_match_distance(found.radius_m):
                 return time_s - source.start_s
     return math.inf
 

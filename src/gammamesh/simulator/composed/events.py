@@ -245,5 +245,8 @@ class GroundTruth(Protocol):
     def compute_mean_counts(self, first_s: int, end_s: int) -> Floats:
         """Return the expectation of those counts. `first_s` is a multiple of 10."""
 
+    def get_scatter_sd(self, emitter: Emitter) -> float:
+        """Return the spread of its excess between detectors, given their backgrounds."""
+
 
 GroundTruthFactory = Callable[[Scenario], GroundTruth]

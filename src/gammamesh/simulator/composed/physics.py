@@ -1,5 +1,7 @@
 """Counts from physics that is drawn anew for each scenario. docs/campaigns.md gives the ranges."""
 
+import math
+
 import numpy as np
 from numpy.random import Generator
 from numpy.typing import NDArray
@@ -27,6 +29,11 @@ SECTOR_EDGE_RAD = 0.12
 SCATTER_LENGTH_M = 30.0
 """The part of a traveler's scatter that varies decorrelates over this much travel."""
 SCATTER_WAVE_COUNT = 4
+
+
+def compute_efficiency_error(efficiency_sd: float, siting_sd: float) -> float:
+    """Return the spread of an efficiency, given its product with a siting factor."""
+    return efficiency_sd * siting_sd / math.hypot(efficiency_sd, siting_sd)
 
 
 class Drift:
@@ -59,7 +66,8 @@ class Radiator:
         self._buildup = generator.uniform(0.4, 1.1)
         self._beam_bearing = generator.uniform(0, 2 * np.pi)
         self._beam_concentration = draw_log_uniform(generator, 1, 12)
-        self._clutter = draw_factors(generator, generator.uniform(0, 0.12), len(detectors_m))
+        self.clutter_sd = generator.uniform(0, 0.12)
+        self._clutter = draw_factors(generator, self.clutter_sd, len(detectors_m))
         if emitter.scatter_sd:
             self._clutter *= draw_factors(generator, emitter.scatter_sd, len(detectors_m))
 
@@ -128,13 +136,16 @@ class RandomPhysics:
         points_m = np.column_stack([site.x_m, site.y_m])
         count = len(points_m)
         declared = 1.0 if site.efficiency is None else site.efficiency
-        self._efficiency = declared * draw_factors(generator, generator.uniform(0.02, 0.12), count)
+        efficiency_sd = generator.uniform(0.02, 0.12)
+        self._efficiency = declared * draw_factors(generator, efficiency_sd, count)
         self._mean_cps = generator.uniform(25, 36)
         self._cosmic_cps = self._mean_cps * generator.uniform(0.12, 0.25)
         districts = draw_field(
             generator, points_m, generator.uniform(0.08, 0.2), generator.uniform(150, 600)
         )
-        surfaces = draw_factors(generator, generator.uniform(0.04, 0.15), count)
+        surface_sd = generator.uniform(0.04, 0.15)
+        surfaces = draw_factors(generator, surface_sd, count)
+        self._efficiency_error = compute_efficiency_error(efficiency_sd, surface_sd)
         land = 1 - 0.5 * np.exp(-measure_water_distances(points_m, scenario.water) / 12)
         self._terrestrial_cps = (self._mean_cps - self._cosmic_cps) * districts * surfaces * land
         self._dead_time_s = draw_log_uniform(generator, 2e-6, 3e-5)
@@ -168,6 +179,10 @@ class RandomPhysics:
     def compute_mean_counts(self, first_s: int, end_s: int) -> Floats:
         """Vehicles, which change a mean by under 0.5%, are left out."""
         return self._apply_dead_time(self.compute_rates(first_s, end_s))
+
+    def get_scatter_sd(self, emitter: Emitter) -> float:
+        clutter_sd = next(r.clutter_sd for r in self._radiators if r.emitter == emitter)
+        return math.hypot(self._efficiency_error, clutter_sd, emitter.scatter_sd)
 
     def compute_rates(self, first_s: int, end_s: int) -> Floats:
         """Return the mean cps [seconds, detectors] without vehicles and dead time."""

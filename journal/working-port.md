@@ -1,0 +1,46 @@
+# The working-port comparison and its oracle
+
+## Problem
+
+The scorecard measured lone sources and a few pairs. On a port, threats stand among cargo, patients and stacks, and single seeds
+decided each change to the engine there. Two things were missing: a way to say which incident belongs to which source when several
+are within 60 m, and a limit to compare with. The existing oracle knows every other rate exactly, which no engine can.
+
+## Matching
+
+| Option | Result |
+|---|---|
+| The scorecard's rule: each incident takes the nearest path so far | Rejected. A patient's incident that passes a threat counts as its alarm |
+| One to one by distance at the current second | Rejected on paper. A moving source's estimate is published every few seconds and lags, so it would count as a ghost between updates |
+| One to one, by distance to the last 60 s of the path at the time of publication, plus 10 m for each factor e of strength | Chosen |
+
+An assignment of maximum size gave a patient's duplicate to any unfound threat within 60 m. So beyond 40 m an estimate can have only its nearest source.
+The first run showed why shared ids need their own row: of 21 threats that 0.4.0 listed beside a mover, 11 had the mover's id.
+
+The other harnesses had radii of 45, 60 to 250, 75 (three copies) and 100 m. All now use 1.5 times the radius, at least 60 m, with a cap of 75 m.
+The campaigns keep their cap of 250 m, and the hotspot suite its 45 m. No limit grew.
+
+## The oracle
+
+| Option | Result |
+|---|---|
+| Subtract the neighbors' true rates | Rejected: in the motion prototype it alarms in time on 27 of 30 beside a 60 cps patient at 40 m, where a joint fit gets 7 |
+| A nonlinear fit that starts from the truth | Not built. It is the engine's own method, so it would share its mistakes and its cost |
+| A linear model around nominal neighbors | Rejected on paper. A beam of 10 times is outside any linear prior, and what is left of it would count as a detection |
+| A linear model around the truth, shifted by one draw from the prior | Chosen. The residual then has exactly the covariance that the test assumes, so its threshold holds whatever the neighbors are |
+
+Without the draw, the mean of the statistic is the same but its variance is too small. It costs 0.1 to 0.2 s for a threat on one region, and 0.6 s on the port.
+
+Wrong guesses:
+
+* A stack's depth first had a prior of 100%, and 30% at each detector. That allows a stack that adds counts, and the oracle found 2 of 6 sources in containers
+  where the engine found 6. Depths are 10 to 40%, so the priors are now 35% and 20%.
+* Scatter first had a prior of 12% plus the event's own, and a beam was spread over all bearings, even in the ground truth that has neither.
+  The oracle found 1 of 10 threats that arrive with a strong source, and 0.4.0 found 5. It now knows each neighbor's true spread.
+* The position was first the posterior mean over the ladder of strengths. For a strong source the nearest rung is off by up to a factor of 2, which the fit
+  repairs by moving the source: 1 of 8 was never within 25 m. Each cell now has its best strength.
+
+## Size
+
+The first scenario lasted 2,000 s with 6 threats, and took 0.4.0 37 and 147 CPU-s on two seeds: 6 to 24 s a threat. With 1,200 s and 8 threats the mean is 49 s, or 6 s a
+threat. A threat beside one mover costs 1.6 s, so `beside-mover` is the kind to tune on, and `working-port` the one to confirm on.
