@@ -242,6 +242,9 @@ def test_a_peers_alarm_is_repeated_after_an_all_clear_that_was_in_transit(
     def accept_all_clear_after_rise(payload):
         if payload["event"] == "disposition":
             announce_rise(second, receiver)
+            second.merge_records(list(first.desk.log.records))
+            second.http.get("/api/incidents/0-1/cap")
+            wait_until(lambda: not second.desk.outbox.pending_keys)
         return 204
 
     async def fail_request():
