@@ -6,5 +6,5 @@
 - **Fix:** Text is removed first. A deferred count that keeps its second is dated as any other count.
   Of 191,520 seconds in 480 simulated streams, 183,547 have their count and 7,402 another; 886a28c has 181,183 and 8,044.
 - **Limit:** Where lines arrive in bursts, 24 of those streams are worse. Text halfway between two jittered counts loses up to 6% of them.
-  With both `ALARM CPS:` and `Max CPS:` lines in bursts, more seconds are right, but up to 10% are wrong, against 3%.
-- **Test:** The last two in `tests/runtime/test_status_lines.py`. The second shows the limit, and is expected to fail.
+  With both `ALARM CPS:` and `Max CPS:` lines in bursts, up to 10% of the seconds were wrong, until status labels were recognized.
+- **Test:** `test_text_beside_a_labelled_count_*` in `tests/runtime/test_status_lines.py`.

@@ -116,14 +116,52 @@ def test_a_labelled_count_in_place_of_a_usual_one_keeps_its_second(seconds):
     assert date_lines(events) == [(second, second) for second in range(1, 40)]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="journal/bug-status-number-replaces-count.md")
-def test_a_labelled_number_between_two_jittered_counts_takes_no_second():
+@pytest.mark.parametrize("label", ["Max.", "PK"])
+@pytest.mark.parametrize("period_s", [5, 1])
+def test_a_labelled_number_between_two_jittered_counts_takes_no_second(label, period_s):
     generator, status_cps = np.random.default_rng(0), 5000
     events = [(second + generator.uniform(-0.2, 0.2), "CPS: 30") for second in range(1, 3000)]
     events += [
-        (second + generator.uniform(), f"Max. CPS: {status_cps}") for second in range(9, 2999, 5)
+        (second + generator.uniform(), f"{label} CPS: {status_cps}")
+        for second in range(9, 2999, period_s)
     ]
-    assert [second for count, second in date_lines(events) if count == status_cps] == []
+    counts = [count for count, _ in date_lines(events)]
+    assert status_cps not in counts
+    assert counts.count(30) >= 2990
+
+
+@pytest.mark.parametrize("label", ["Max", "PK"])
+@pytest.mark.parametrize("lost_seconds", [(20,), (20, 21, 22)])
+def test_a_known_status_line_does_not_stand_in_for_lost_counts(label, lost_seconds):
+    seconds = [second for second in range(1, 40) if second not in lost_seconds]
+    events = [(second, f"CPS: {second}") for second in seconds]
+    events += [(second + 0.1, f"{label} CPS: 5000") for second in range(5, 39)]
+    assert [item for item in date_lines(events) if item[0] >= 0] == [(s, s) for s in seconds]
+
+
+def test_a_known_status_line_does_not_displace_a_count_with_a_new_label():
+    events = [(second, f"{'ALARM ' * (second == 20)}CPS: {second}") for second in range(1, 30)]
+    events += [(second - 0.1, "PK CPS: 5000") for second in (10, 20)]
+    assert date_lines(events) == [(second, second) for second in range(1, 30)]
+
+
+def test_two_new_labels_in_one_second_give_no_reading():
+    events = [(second, f"{'ALARM ' * (second == 20)}CPS: {second}") for second in range(1, 30)]
+    events.append((19.9, "PK CPS: 5000"))
+    expected = [(NO_READING if second == 20 else second, second) for second in range(1, 30)]
+    assert date_lines(events) == expected
+
+
+def test_a_label_that_was_taken_for_a_status_line_can_become_that_of_counts():
+    events = [(second, f"{'ALARM ' * (second >= 20)}CPS: {second}") for second in range(1, 40)]
+    events.append((10.2, "ALARM CPS: 5000"))
+    expected = [(second, second) for second in range(24, 40)]
+    assert date_lines(events)[-16:] == expected
+
+
+def test_a_counter_whose_only_label_has_a_status_word_is_read():
+    events = [(second, f"Mean CPS: {second}") for second in range(1, 20)]
+    assert date_lines(events)[-15:] == [(second, second) for second in range(5, 20)]
 
 
 @pytest.mark.parametrize("offset_s", [-0.3, 0.01, 0.3, 0.55])
@@ -134,7 +172,6 @@ def test_text_beside_a_labelled_count_does_not_displace_it(seconds, offset_s):
     assert date_lines(events) == [(second, second) for second in range(1, 40)]
 
 
-@pytest.mark.xfail(strict=True, reason="Of two unusual labels in a burst, the first is the count")
 def test_a_status_number_in_a_burst_does_not_displace_a_labelled_count():
     events = [(second, f"CPS: {second}") for second in (*range(1, 9), *range(10, 20))]
     events += [(9.997, "Max CPS: 79"), (9.998, "ALARM CPS: 9")]

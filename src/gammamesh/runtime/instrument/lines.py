@@ -4,6 +4,12 @@ import re
 from collections.abc import Iterable, Iterator
 
 from gammamesh.model.reading import MAX_COUNT, NO_READING
+from gammamesh.runtime.instrument.labels import (
+    MAX_LABEL_COUNT,
+    MAX_UNKNOWN_LINE_COUNT,
+    STATUS_LINE,
+    LabelledCount,
+)
 from gammamesh.runtime.logs import log_event
 
 MAX_LINE_BYTES = 256
@@ -25,37 +31,18 @@ TIME_OF_DAY = re.compile(rb"\d\d:\d\d:\d\d\S*?(?=[\s,;])")
 LABEL = re.compile(rb"(?<!\S)((?:[a-z]+:? +)+)\d[\d.]* ?cps")
 ASSIGNMENT_LABEL = re.compile(rb'(?<![a-z_])((?:[a-z]+:?[ .]+)+)cps"?\s*[:=]')
 WHOLE_THOUSANDS = re.compile(rb"[1-9]\d{0,2}\.000")
-MAX_LABEL_COUNT = 64
-MAX_UNKNOWN_LINE_COUNT = 4
-"""Of consecutive lines with new labels, so many may be messages. Further ones are counts."""
+STATUS_WORD = re.compile(
+    rb"(?<![a-z])(?:max(?:imum)?|min(?:imum)?|peak|avg|average|mean|limit|threshold)(?![a-z])"
+)
+"""In a label, it names a statistic of earlier counts or a setting."""
 
 
 class OtherUnitError(ValueError):
     """The line has only values in other units than counts per second."""
 
 
-class DoubtfulCount(int):
-    """Only its timing tells `Max CPS: 79` beside a count from `ALARM CPS: 79` in place of one."""
-
-
-class LabelHistory:
-    """The usual label is the last that two consecutive counts had."""
-
-    def __init__(self) -> None:
-        self._usual_label: bytes | None = None
-        self._previous_label: bytes | None = None
-        self._unusual_count = 0
-
-    def mark_count(self, line: bytes, count: int) -> int:
-        """Return `count`, as a DoubtfulCount in the first lines that have another label."""
-        match = LABEL.search(line.lower()) or ASSIGNMENT_LABEL.search(line.lower())
-        label = match[1].strip() if match else b""
-        if label == self._previous_label:
-            self._usual_label = label
-        self._previous_label = label
-        is_usual = self._usual_label in (None, label)
-        self._unusual_count = 0 if is_usual else self._unusual_count + 1
-        return DoubtfulCount(count) if 0 < self._unusual_count <= MAX_UNKNOWN_LINE_COUNT else count
+class StatusLineError(ValueError):
+    """The line's number is a statistic of earlier counts or a setting."""
 
 
 class LineParser:
@@ -72,6 +59,8 @@ class LineParser:
         self._unknown_count = 0
         self._previous_text = b""
         self._has_decimals = True
+        self._has_plain_count = False
+        self._status_line_count = 0
 
     def parse_line(self, line: bytes) -> int:
         """Return the count in `line`, or raise a ValueError that names the cause."""
@@ -79,14 +68,26 @@ class LineParser:
         previous_text, self._previous_text = self._previous_text, text
         count = _parse_count(text)
         match = LABEL.search(line.lower())
-        self._check_label(match[1].strip() if match else b"", count)
+        labelled = match or ASSIGNMENT_LABEL.search(line.lower())
+        label = labelled[1].strip() if labelled else b""
+        self._check_status_words(label)
+        self._check_label(label if match else b"", count)
         if WHOLE_THOUSANDS.fullmatch(text):
             self._has_decimals |= text != previous_text and previous_text.endswith(b".000")
             if not self._has_decimals:
                 raise ValueError("the dot may separate thousands: earlier counts had no decimals")
         elif count != NO_READING:
             self._has_decimals = b"." in text
-        return count
+        return LabelledCount(count, label)
+
+    def _check_status_words(self, label: bytes) -> None:
+        """Such a label is a count's only if the counter prints no other."""
+        if not (word := STATUS_WORD.search(label)):
+            self._has_plain_count = True
+            return
+        self._status_line_count += 1
+        if self._has_plain_count or self._status_line_count <= MAX_UNKNOWN_LINE_COUNT:
+            raise StatusLineError(f"the word {word[0].decode()!r} marks a statistic or a setting")
 
     def _check_label(self, label: bytes, count: int) -> None:
         first_count = self._first_counts.setdefault(label, count)
@@ -145,7 +146,7 @@ def parse_counts(chunks: Iterable[bytes]) -> Iterator[list[int]]:
     An invalid line is NO_READING. A line in other units stands for no second, since some counters
     print one beside each count.
     """
-    parser, labels, invalid_count, has_seen_count = LineParser(), LabelHistory(), 0, False
+    parser, invalid_count, has_seen_count = LineParser(), 0, False
     for lines in _split_lines(chunks):
         counts = []
         for line in lines:
@@ -153,11 +154,11 @@ def parse_counts(chunks: Iterable[bytes]) -> Iterator[list[int]]:
                 counts.append(NO_READING)
                 continue
             try:
-                counts.append(labels.mark_count(line, parser.parse_line(line)))
+                counts.append(parser.parse_line(line))
                 has_seen_count = True
             except ValueError as error:
                 if not isinstance(error, OtherUnitError):
-                    counts.append(NO_READING)
+                    counts.append(STATUS_LINE if isinstance(error, StatusLineError) else NO_READING)
                 elif has_seen_count:
                     continue
                 invalid_count += 1

@@ -4,7 +4,7 @@ import math
 from typing import Self
 
 from gammamesh.model.reading import NO_READING
-from gammamesh.runtime.instrument.lines import DoubtfulCount
+from gammamesh.runtime.instrument.labels import DoubtfulCount, LabelHistory
 from gammamesh.runtime.logs import log_event
 
 MAX_LATENESS_S = 0.5
@@ -44,11 +44,20 @@ class BurstAssembler:
         self._arrived_at = self._count_arrived_at = now
         self._last_ended_at = self._known_ended_at = now - MAX_FIRST_BURST_S
         self._has_status_lines = False
+        self._labels = LabelHistory()
 
     def add_counts(self, counts: list[int], now: float) -> list[DatedCount]:
-        counts = [_DeferredCount(n, now) if isinstance(n, DoubtfulCount) else n for n in counts]
-        if now >= self.deadline and set(self._counts) == {NO_READING}:
-            return self.release_counts() + self.add_counts(counts, now)
+        is_overdue = now >= self.deadline and set(self._counts) == {NO_READING}
+        released = self.release_counts() if is_overdue else []
+        classified = (self._labels.classify_count(count, now) for count in counts)
+        counts = [
+            _DeferredCount(count, now) if isinstance(count, DoubtfulCount) else count
+            for count in classified
+            if count is not None
+        ]
+        return released + self._add_classified(counts, now) if counts else released
+
+    def _add_classified(self, counts: list[int], now: float) -> list[DatedCount]:
         waiting_count, is_in_burst = len(self._counts), _has_counts(self._counts)
         is_filled = waiting_count > 0 and NO_READING not in _resolve_counts(self._counts)
         is_complete = is_filled and self._compute_lateness_s(self._arrived_at) <= MAX_LATENESS_S
@@ -64,6 +73,8 @@ class BurstAssembler:
         elif len(self._counts) > waiting_count or now in self._list_deferred_arrivals():
             # Status lines between regular counts must not keep a burst open.
             self.deadline = min(self.deadline, now + BURST_GAP_S)
+            if self._list_deferred_arrivals():  # The second's own count may still come.
+                self.deadline = max(self.deadline, self._last_ended_at + 1 + MAX_LATENESS_S)
         else:
             return []
         self._arrived_at = now
@@ -105,11 +116,17 @@ class BurstAssembler:
         return [(count, first_ended_at + index) for index, count in enumerate(counts)]
 
     def _remove_status_line(self) -> None:
-        """Remove the first line without a count, or else the last deferred count."""
+        """Remove the first line without a count, or else the last deferred count.
+
+        If a deferred count precedes that one, either may be the count, so their second has none.
+        """
         if NO_READING in (resolved := _resolve_counts(self._counts)):
             del self._counts[resolved.index(NO_READING)]
-        else:
-            del self._counts[-1 - self._counts[::-1].index(NO_READING)]
+            return
+        index = len(self._counts) - 1 - self._counts[::-1].index(NO_READING)
+        del self._counts[index]
+        if index and isinstance(self._counts[index - 1], _DeferredCount):
+            self._counts[index - 1] = NO_READING
 
     def _list_deferred_arrivals(self) -> list[float]:
         return [count.arrived_at for count in self._counts if isinstance(count, _DeferredCount)]
