@@ -8,7 +8,7 @@ from typing import Annotated
 
 import typer
 
-from gammamesh.model.errors import InputError
+from gammamesh.model.errors import InputError, UnavailableError
 
 COMMANDS = {
     "demo": "Run a live cluster on a generated site and plant a source.",
@@ -75,4 +75,6 @@ def main() -> None:
         build_application(arguments[0] if arguments else None)(prog_name="gammamesh")
     except InputError as error:
         print(f"gammamesh: {error}", file=sys.stderr)
-        sys.exit(2)
+        # A service manager sets this, to restart after such an error but not after a bad plan.
+        status = os.environ.get("GAMMAMESH_UNAVAILABLE_STATUS", 2)
+        sys.exit(int(status) if isinstance(error, UnavailableError) else 2)

@@ -20,7 +20,7 @@ from uvicorn.protocols.http.h11_impl import H11Protocol
 
 from gammamesh.desk.backpressure import BackpressureLimiter
 from gammamesh.importers.hosts_file import is_loopback
-from gammamesh.model.errors import InputError
+from gammamesh.model.errors import InputError, UnavailableError
 from gammamesh.runtime.logs import log_event
 
 KEEP_ALIVE_S = 75
@@ -58,7 +58,7 @@ def open_listener(
     try:
         server_socket = socket.create_server((host, port), family=family, backlog=SOCKET_BACKLOG)
     except OSError as error:
-        raise InputError(f"cannot listen on {host}:{port}: {error.strerror}") from None
+        raise UnavailableError(f"cannot listen on {host}:{port}: {error.strerror}") from None
     server_socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, SEND_BUFFER_BYTES)
     address, port = server_socket.getsockname()[:2]
     if ipaddress.ip_address(address).is_unspecified:

@@ -6,7 +6,7 @@ import socket
 from collections import defaultdict
 
 from gammamesh.importers.hosts_file import is_loopback
-from gammamesh.model.errors import InputError
+from gammamesh.model.errors import UnavailableError
 from gammamesh.model.plan import ProcessPlan
 from gammamesh.runtime.logs import log_event
 from gammamesh.runtime.threads import run_in_daemon_thread
@@ -35,7 +35,7 @@ def bind_socket(plan: ProcessPlan) -> socket.socket:
         udp_socket.bind((host, plan.udp_port))
     except OSError as error:
         udp_socket.close()
-        raise InputError(
+        raise UnavailableError(
             f"{plan.name} cannot bind UDP {plan.host}:{plan.udp_port}: {error.strerror}"
         ) from None
     return udp_socket

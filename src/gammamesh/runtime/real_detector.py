@@ -4,8 +4,9 @@ import asyncio
 import math
 from collections.abc import Iterator
 
-from gammamesh.model.errors import InputError
+from gammamesh.model.errors import UnavailableError
 from gammamesh.model.plan import ProcessPlan
+from gammamesh.model.reading import NO_READING
 from gammamesh.protocol.mesh.detector import DetectorStation
 from gammamesh.runtime.instrument.conversion import StreamConverter
 from gammamesh.runtime.instrument.timing import BurstAssembler, DatedCount
@@ -16,6 +17,7 @@ from gammamesh.runtime.udp import RunnerFactory, UdpRunner, run_process
 REPORT_INTERVAL_S = 1.0
 DISCARD_REPORT_INTERVAL_S = 60.0
 DRAIN_TIMEOUT_S = 60.0
+SILENCE_TIMEOUT_S = 10.0
 
 
 class RealDetector:
@@ -26,6 +28,7 @@ class RealDetector:
         self._runner = runner
         self._is_paced = is_paced
         self._converter = StreamConverter()
+        self._counted_at = runner.clock.get_now()
         self.abandoned_count = 0
         self.station = DetectorStation(
             detector,
@@ -72,6 +75,8 @@ class RealDetector:
 
     def _record_counts(self, lines: list[DatedCount]) -> None:
         for line in lines:
+            if line[0] != NO_READING:
+                self._counted_at = self._runner.clock.get_now()
             self._stamp_counts(self._converter.convert_line(*line))
 
     def _stamp_counts(self, counts: list[DatedCount]) -> None:
@@ -101,12 +106,28 @@ class RealDetector:
                 log_event("counts_discarded", total=reported_count)
             await asyncio.sleep(REPORT_INTERVAL_S / clock.speed)
 
+    async def report_silence(self) -> None:
+        """Log when the counter has sent no count for SILENCE_TIMEOUT_S, and when it resumes."""
+        clock, was_silent = self._runner.clock, False
+        while True:
+            await asyncio.sleep(REPORT_INTERVAL_S / clock.speed)
+            is_silent = clock.get_now() - self._counted_at > SILENCE_TIMEOUT_S
+            if is_silent and not was_silent:
+                log_event(
+                    "counter_is_silent",
+                    message=f"no line with a count for {SILENCE_TIMEOUT_S:g} s; check the "
+                    "counter's power, its cable, --serial and --baud, and its output mode",
+                )
+            elif was_silent and not is_silent:
+                log_event("counter_resumed")
+            was_silent = is_silent
+
 
 async def _take_batch(batches: Iterator[list[int]]) -> list[int] | None:
     try:
         return await run_in_daemon_thread(lambda: next(batches, None))
     except OSError as error:
-        raise InputError(f"cannot read counts: {error.strerror}") from None
+        raise UnavailableError(f"cannot read counts: {error.strerror}") from None
 
 
 def run_real_detector(
@@ -116,6 +137,10 @@ def run_real_detector(
     runner = create_runner(plan)
     detector = RealDetector(plan, runner, is_paced)
     run_process(
-        plan.name, runner.run(), detector.record_until_drained(batches), detector.report_changes()
+        plan.name,
+        runner.run(),
+        detector.record_until_drained(batches),
+        detector.report_changes(),
+        detector.report_silence(),
     )
     return detector.abandoned_count

@@ -16,7 +16,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from gammamesh.model.errors import InputError
+from gammamesh.model.errors import InputError, UnavailableError
 from gammamesh.storage.errors import CorruptStorageError, DiskFullError, StorageError
 
 CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
@@ -269,7 +269,9 @@ class SqliteFile:
         try:
             fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
-            raise InputError(f"{path.parent}: another process uses this data directory") from None
+            raise UnavailableError(
+                f"{path.parent}: another process uses this data directory"
+            ) from None
         self._is_locked = True
 
     def _create_schema(self, file_format: FileFormat, identity: str) -> None:

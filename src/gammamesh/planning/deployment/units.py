@@ -12,12 +12,16 @@ After=network-online.target time-sync.target
 StartLimitIntervalSec=0
 
 [Service]
+Type=exec
 User=gammamesh
 EnvironmentFile=-/etc/gammamesh/%i.env
 Environment=NUMBA_CACHE_DIR=%C/gammamesh
 ExecStart=/opt/gammamesh/bin/gammamesh {role} --plan /etc/gammamesh --name %i {options} $OPTIONS
 Restart=always
 RestartSec=2
+# Status 2 is an invalid plan or option. A port or device that is busy or missing is retried.
+RestartPreventExitStatus=2
+Environment=GAMMAMESH_UNAVAILABLE_STATUS=75
 StateDirectory=gammamesh/%i
 StateDirectoryMode=0700
 CacheDirectory=gammamesh

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 
 import serial
 
-from gammamesh.model.errors import InputError
+from gammamesh.model.errors import UnavailableError
 from gammamesh.runtime.instrument.lines import LOST_BYTES
 from gammamesh.runtime.logs import log_event
 
@@ -29,7 +29,7 @@ def open_serial_port(path: str, baud_rate: int) -> serial.Serial:
     try:
         return serial.Serial(path, baud_rate, exclusive=True)
     except PORT_ERRORS as error:
-        raise InputError(f"--serial {path}: {error}") from None
+        raise UnavailableError(f"--serial {path}: {error}") from None
 
 
 def read_serial_port(port: serial.Serial) -> Iterator[bytes]:
