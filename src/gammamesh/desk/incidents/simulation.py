@@ -3,9 +3,9 @@
 from collections.abc import Callable, Iterable, Iterator
 
 from gammamesh.desk.incidents.board import Entry
-from gammamesh.desk.incidents.known_sources import MAX_ALARM_DELAY_S
 from gammamesh.desk.incidents.operator_log import OperatorLog
 from gammamesh.desk.incidents.records import SYSTEM_OPERATOR, Record
+from gammamesh.desk.incidents.registration import MAX_ALARM_DELAY_S
 from gammamesh.desk.outputs.summary import Notice
 from gammamesh.runtime.clock import SiteClock
 
