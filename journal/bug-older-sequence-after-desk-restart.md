@@ -13,11 +13,11 @@ For a region that stays unreachable, `published.bin` keeps the published positio
 and it outlasts a corrupt database. Until the desk is back there, or a quorum confirms a shorter log, the status is `undecided` at
 that sequence, the decisions answer 503, and events start from it. A 503 for the status would hide the outage.
 
-**No fix** if the disk takes no write at all, or the whole directory is lost: the desk then has the state of one that never published them.
+If the disk takes no write at all, the desk then has the state of one that never published them.
 
 **Cost.** Reads in those 10 s may be delayed. Each batch of decisions adds an unsynced write of 8 B a region, and on a hung disk up to 0.3 s.
 
 **Tests.** `tests/desk/test_current_values.py`:
 `test_starting_desk_answers_once_it_has_the_regions_decisions`.
-`test_a_restart_on_a_full_disk_serves_no_older_sequence_*` in `tests/desk/test_store.py`. The lost directory is an expected failure in
-`tests/desk/test_restart_limits.py`.
+`test_a_restart_on_a_full_disk_serves_no_older_sequence_*` in `tests/desk/test_store.py`. For the lost directory, see
+[partial-state.md](partial-state.md).

@@ -200,7 +200,7 @@ class ScriptedDesk:
         self.failure: Exception | None = None
         self._thread: threading.Thread | None = None
 
-    def start(self) -> "ScriptedDesk":
+    def start(self, lost_regions=()) -> "ScriptedDesk":
         if self.listener.socket.fileno() < 0:
             self.listener = open_listener("127.0.0.1", urlsplit(self.url).port, *self.tls_paths)
         store = open_store(self.directory, "test", len(self.plan.layouts))
@@ -214,6 +214,7 @@ class ScriptedDesk:
             lambda mirror: (ScriptedLink(mirror), lambda: None),
         )
         self.link = self.desk.link
+        self.link.lost_regions.update(lost_regions)
         is_ready = threading.Event()
         self._thread = threading.Thread(target=lambda: uvloop.run(self._serve(is_ready)))
         self._thread.start()

@@ -225,3 +225,66 @@ def test_place_is_the_smallest_outline_then_the_site_column_then_the_nearest_nam
     positions = [(10, 10), (50, 50), (360, 50), (20, 200), (-900, 0)]
     expected = ["Shed", "Terminal", "Gate 3", "Near Quay Road", None]
     assert [places.find_place(0, *position) for position in positions] == expected
+
+
+def test_an_outage_outlasts_a_restart_of_the_desk(desk, monkeypatch):
+    monkeypatch.setattr("gammamesh.desk.mirror.statuses.START_WAIT_S", 0.0)
+    monkeypatch.setattr("gammamesh.desk.mirror.outages.UNCONFIRMED_TIMEOUT_S", 40.0)
+    store = desk.desk.store
+
+    def restart_without_contact():
+        desk.stop()
+        desk.start(lost_regions=range(4))
+        unheard = {"confirmed_age_s": None, "evidence_age_s": None}
+        desk.link.status_changes = dict.fromkeys(range(4), unheard)
+        return [item["is_unwatched"] for item in desk.get_json("/api/regions")]
+
+    desk.link.lost_regions.add(1)
+    wait_until(lambda: store._select_counters("unwatched."))
+    assert restart_without_contact() == [False, True, False, False]
+    assert get_attention(desk)["sound"] == "outage"
+    desk.link.lost_regions.clear()
+    desk.link.status_changes = {}
+    wait_until(lambda: not desk.desk.store._select_counters("unwatched."))
+    assert restart_without_contact() == [False] * 4
+
+
+def test_a_region_that_the_desk_knew_before_its_start_gets_no_start_timeout():
+    tracker = OutageTracker(0.0, known_regions=[0])
+    status = replace(STATUS, reason=Reason.UNREACHABLE, confirmed_age_s=None, leader_rank=None)
+    assert [tracker.observe_status(0, status, None, now) for now in (20, 21)] == [False, True]
+
+
+def test_an_outage_of_nodes_names_them_and_blames_no_detector_while_it_ends(desk, monkeypatch):
+    desk.link.status_changes[1] = {"answering_ranks": (1,)}
+    desk.link.lost_regions.add(1)
+    assert "No answer from node-3, node-5." in get_attention(desk)["conditions"][0]["detail"]
+    desk.publish(build_undecided(1, Reason.DETECTORS_SILENT))
+    desk.link.status_changes[1] = {"answering_ranks": (1,), "is_half_silent": True}
+    desk.link.lost_regions.clear()
+    (outage,) = get_attention(desk)["conditions"]
+    assert (outage["kind"], outage["needs_maintenance"]) == ("unwatched", False)
+    assert "node-3, node-5" in outage["detail"]
+    assert "silent" not in outage["detail"]
+    assert desk.get_json("/api/regions/1")["reason"] == "evidence_gap"
+    monkeypatch.setattr("gammamesh.desk.mirror.outages.RECOVERY_TIMEOUT_S", 0.0)
+    (outage,) = get_attention(desk)["conditions"]
+    assert outage["detail"].startswith("Half of the detectors are silent")
+    assert outage["needs_maintenance"]
+
+
+@pytest.mark.parametrize(("covered", "blind"), [(0.55, 0.09), (0.99, 0.0), (0.2, 0.6)])
+def test_the_cells_of_the_map_have_the_shares_of_the_status(desk, covered, blind):
+    shares = {
+        "covered_fraction": covered,
+        "slow_fraction": 1 - covered - blind,
+        "blind_fraction": blind,
+    }
+    engine = replace(HEALTHY.engine, rain_fraction=0.4, background_cps=90.0, **shares)
+    desk.link.health[1] = replace(HEALTHY, engine=engine)
+    desk.publish(build_undecided(1, cause=Cause.RAIN))
+    status = desk.get_json("/api/regions/1")
+    cells = "".join(desk.get_json("/api/regions/1/coverage")["rows"])
+    for cell_class, name in enumerate(("blind", "slow", "covered")):
+        share = cells.count(str(cell_class)) / len(cells)
+        assert share == pytest.approx(status[f"{name}_fraction"], abs=0.002)

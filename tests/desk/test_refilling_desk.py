@@ -1,15 +1,12 @@
-"""A desk that has lost its database, but knows the sequence that it had published."""
+"""A desk that has lost its database or its disk serves nothing partial as if it were whole."""
 
+import shutil
 from pathlib import Path
 
 import pytest
 
-from tests.desk.scripted_desk import build_decision, build_source
+from tests.desk.scripted_desk import build_decision, build_source, wait_until
 from tests.desk.test_commands import run_command
-
-OPEN_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-refilling-desk-omits-incidents.md"
-)
 
 
 @pytest.mark.parametrize("is_database_lost", [False, True])
@@ -47,7 +44,98 @@ def test_no_incident_is_denied_until_the_decisions_are_back(refilling_desk):
     assert desk.http.get("/api/incidents/0-9").status_code == 404
 
 
-@pytest.mark.parametrize("incident_id", ["1-1", pytest.param("0-1", marks=OPEN_BUG)])
-def test_a_refilling_desk_lists_each_open_incident(refilling_desk, incident_id):
-    refilling_desk.publish(build_decision(1, 1, build_source("1-1")))
-    assert incident_id in [item["incident"] for item in refilling_desk.get_json("/api/incidents")]
+def list_ids(desk):
+    response = desk.http.get("/api/incidents")
+    return response.is_success and [item["incident"] for item in response.json()]
+
+
+def test_a_partial_list_is_marked_in_every_form(refilling_desk):
+    desk = refilling_desk
+    desk.publish(build_decision(1, 1, build_source("1-1")))
+    paths = "incidents", "incidents.csv", "incidents.geojson", "cap", "unverified"
+
+    def list_marks():
+        return [desk.http.get(f"/api/{p}").headers.get("X-Incomplete-Regions") for p in paths]
+
+    assert (list_ids(desk), list_marks()) == (["1-1"], ["1"] * 5)
+    assert desk.get_json("/api/incidents.geojson")["incomplete_regions"] == [0]
+    assert [item["is_complete"] for item in desk.get_json("/api/regions")] == [0, 1, 1, 1]
+    assert 'gammamesh_region_incomplete{region="0"} 1.0' in desk.http.get("/metrics").text
+    assert "decisions of region 0" in desk.get_json("/api/handover")["problems"][0]
+    assert "INCOMPLETE: " in run_command(desk, "status").stdout
+    desk.link.lost_regions.clear()
+    desk.publish(build_decision(0, 1, build_source("0-1")))
+    assert (sorted(list_ids(desk)), list_marks()) == (["0-1", "1-1"], [None] * 5)
+    assert desk.get_json("/api/handover")["problems"] == []
+
+
+def test_a_desk_without_its_disk_region_or_peer_serves_no_older_sequence(desk, monkeypatch):
+    monkeypatch.setattr("gammamesh.desk.mirror.statuses.START_WAIT_S", 0.0)
+    desk.publish(build_decision(0, 1, build_source("0-1")))
+    desk.stop()
+    shutil.rmtree(desk.directory)
+    desk.start(lost_regions=[0])
+    paths = "regions/0", "regions/0?confirm=true", "regions/0/decisions", "incidents", "cap"
+    assert [desk.http.get(f"/api/{path}").status_code for path in paths] == [503] * 5
+    assert [item["is_complete"] for item in desk.get_json("/api/regions")] == [0, 1, 1, 1]
+    result = run_command(desk, "status", "0")
+    assert (result.returncode, "INCOMPLETE: " in result.stdout) == (0, True)
+    desk.link.lost_regions.clear()
+    desk.publish(build_decision(0, 1, build_source("0-1")))
+    assert [desk.http.get(f"/api/{path}").status_code for path in paths] == [200] * 5
+
+
+DECISIONS = [
+    build_decision(0, sequence, build_source("0-1", strength_cps=strength_cps))
+    for sequence, strength_cps in enumerate((3.6, 40.0), 1)
+]
+
+
+@pytest.fixture
+def emptied_pair(desk_pair, monkeypatch):
+    """The second desk has lost its disk and region 0, whose incident the first has acknowledged."""
+    monkeypatch.setattr("gammamesh.desk.mirror.statuses.START_WAIT_S", 0.0)
+    monkeypatch.setattr("gammamesh.desk.incidents.peers.WAIT_S", 0.2)
+    first, second = desk_pair
+    for desk in desk_pair:
+        desk.publish(*DECISIONS)
+    first.post_action("/api/incidents/0-1/acknowledge")
+    second.stop()
+    shutil.rmtree(second.directory)
+    second.start(lost_regions=[0])
+    wait_until(lambda: list_ids(second))
+    return desk_pair
+
+
+def test_a_refilling_desk_takes_the_open_incidents_and_sequences_of_its_peer(emptied_pair):
+    first, second = emptied_pair
+    second.publish(build_decision(1, 1, build_source("1-1", y_m=600.0)))
+    assert list_ids(second) == ["0-1", "1-1"]
+    assert second.get_json("/api/incidents/0-1") == first.get_json("/api/incidents/0-1")
+    assert "<alert" in second.http.get("/api/incidents/0-1/cap").text
+    assert second.http.get("/api/incidents/0-1/history").status_code == 503
+    status = second.get_json("/api/regions/0")
+    assert (status["sequence"], status["verdict"], status["is_complete"]) == (2, "undecided", False)
+    assert status["open_incidents"] == ["0-1"]
+    first.stop()
+    second.stop()
+    assert second.start(lost_regions=[0]).get_json("/api/regions/0")["sequence"] == 2
+
+
+def test_a_copied_incident_follows_the_peer_until_it_closes(emptied_pair):
+    first, second = emptied_pair
+    first.publish(build_decision(0, 3, build_source("0-1", strength_cps=400.0)))
+    wait_until(lambda: second.get_json("/api/incidents/0-1")["needs_attention"])
+    second.post_action("/api/incidents/0-1/disposition", disposition="innocent")
+    first.publish(build_decision(0, 4))
+    wait_until(lambda: second.get_json("/api/incidents/0-1")["state"] == "closed")
+
+
+def test_older_decisions_do_not_take_a_copied_incident_back(emptied_pair):
+    _, second = emptied_pair
+    for decision in DECISIONS:
+        second.publish(decision)
+        incident = second.get_json("/api/incidents/0-1")
+        assert (incident["strength_cps"], incident["attention"]) == (40.0, "acknowledged")
+    second.publish(build_decision(0, 3))
+    assert second.get_json("/api/incidents/0-1")["state"] == "signal_lost"

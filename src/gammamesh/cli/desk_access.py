@@ -9,7 +9,7 @@ import typer
 
 from gammamesh.desk.client import DeskClient, check_url
 from gammamesh.desk.credentials import CONTACT_FILE_NAME, read_json
-from gammamesh.desk.wording import REASON_TEXTS
+from gammamesh.desk.wording import REASON_TEXTS, describe_decision
 from gammamesh.model.errors import InputError
 
 CLUSTER_FILE_NAME = "cluster.json"
@@ -68,7 +68,7 @@ def format_decision(record: dict[str, Any], speed: float) -> str:
     decided = datetime.fromtimestamp(record["received_at"] - delay_s)
     lines = [
         f"{decided:%Y-%m-%d %H:%M:%S}  region {record['region']} #{record['sequence']}  "
-        f"{record['verdict'].upper()}  {describe_reason(record['reason'])}"
+        f"{record['verdict'].upper()}  {describe_decision(record['reason'], record['cause'])}"
     ]
     for source in record["sources"]:
         merge = f", merged into {source['merged_into']}" if source["merged_into"] else ""

@@ -32,7 +32,7 @@ def run_command(
     with contextlib.closing(connect_desk(data_directory, url, token, "operator_token")) as client:
         client.post_action(f"/api/regions/{region}/resume", operator=operator, text=text)
         deadline = time.monotonic() + TIMEOUT_S
-        while (leader := client.get_json(f"/api/regions/{region}")["leader"]) is None:
+        while (leader := client.get_json("/api/regions")[region]["leader"]) is None:
             if time.monotonic() > deadline:
                 typer.echo(
                     f"region {region} has no leader after {TIMEOUT_S:.0f} s; without all of its "

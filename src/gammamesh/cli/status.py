@@ -22,6 +22,7 @@ from gammamesh.cli.desk_access import (
 )
 from gammamesh.desk.client import DeskClient, DeskError
 from gammamesh.desk.readiness import wait_until_ready
+from gammamesh.desk.wording import describe_incomplete_regions
 
 VERDICT_STYLES = {"alarm": "bold red", "undecided": "yellow", "clear": "green"}
 MAX_ROW_COUNT = 20
@@ -50,22 +51,35 @@ def run_command(
     if wait_s is not None and (cause := wait_until_ready(connect, region, wait_s)):
         raise SystemExit(f"gammamesh: not ready after {wait_s} s: {cause}")
     client = connect()
-    if region is None:
-        statuses = client.get_json("/api/regions")
-    else:
-        statuses = [client.get_json(f"/api/regions/{region}", confirm=True)]
+    statuses = (
+        client.get_json("/api/regions") if region is None else [confirm_status(client, region)]
+    )
     if as_json:
         print(json.dumps(statuses if region is None else statuses[0]))
         return
     counts = Counter(status["verdict"] for status in statuses)
     print(", ".join(f"{counts[verdict]} {verdict}" for verdict in VERDICT_STYLES))
     print_incidents(client, region)
+    if incomplete := [status["region"] for status in statuses if not status["is_complete"]]:
+        print(f"INCOMPLETE: {describe_incomplete_regions(incomplete)}")
     if not show_all and len(statuses) > MAX_ROW_COUNT:
         statuses = [status for status in statuses if status["verdict"] != "clear"]
     if statuses:
         console = Console()
         console.width = console.width if console.is_terminal else PIPE_WIDTH
         console.print(build_table(statuses))
+
+
+def confirm_status(client: DeskClient, region: int) -> Any:
+    """A desk that does not know the region's sequence lists its status only, as incomplete."""
+    try:
+        return client.get_json(f"/api/regions/{region}", confirm=True)
+    except DeskError as error:
+        if error.status_code != HTTPStatus.SERVICE_UNAVAILABLE:
+            raise
+        if (status := client.get_json("/api/regions")[region])["is_complete"]:
+            return client.get_json(f"/api/regions/{region}", confirm=True)
+        return status
 
 
 def print_incidents(client: DeskClient, region: int | None) -> None:

@@ -13,7 +13,7 @@ from gammamesh.desk.schema import (
     SiteAttention,
     Sound,
 )
-from gammamesh.desk.wording import CAUSE_TEXTS, REASON_TEXTS, format_strength
+from gammamesh.desk.wording import CAUSE_TEXTS, REASON_TEXTS, format_strength, name_regions
 from gammamesh.model.decision import Cause, Reason, Verdict
 
 CAUSE_ORDER = (
@@ -113,7 +113,21 @@ def _describe_incident(incident: Incident, instruction: str) -> Condition:
 
 
 def _name_regions(statuses: Sequence[RegionStatusRecord]) -> str:
-    return f"Region {statuses[0].region}" if len(statuses) == 1 else f"{len(statuses):,} regions"
+    return name_regions([item.region for item in statuses])
+
+
+def _is_recovering(status: RegionStatusRecord) -> bool:
+    """Return whether it is unwatched only for the readings that its failed nodes have missed."""
+    is_faulty = status.reason in (Reason.SCORING_FAULT, Reason.LOG_GAP) or status.forging_links
+    return bool(status.failed_nodes) and status.leader is not None and not is_faulty
+
+
+def _describe_outage(status: RegionStatusRecord) -> str:
+    if _is_recovering(status):
+        return "The fusion nodes have a majority again, and their detectors are reconnecting"
+    if status.cause in (Cause.OUTAGE, Cause.DETECTOR) and status.reason is not Reason.EVIDENCE_GAP:
+        return REASON_TEXTS[status.reason]
+    return "Readings are missing"
 
 
 def _describe_unwatched(
@@ -121,20 +135,26 @@ def _describe_unwatched(
 ) -> Iterator[Condition]:
     if not statuses:
         return
-    causes = dict.fromkeys(
-        REASON_TEXTS[item.reason]
-        if item.cause in (Cause.OUTAGE, Cause.DETECTOR) and item.reason is not Reason.EVIDENCE_GAP
-        else "Readings are missing"
-        for item in statuses
-    )
-    needs_maintenance = any(item.reason is not Reason.CATCHING_UP for item in statuses)
-    advice = (
-        "Call maintenance, and check the other desk" if needs_maintenance else "Use the other desk"
-    )
-    if node_names := sorted({name for item in statuses for name in item.awaited_nodes}):
-        causes[f"Waiting for {', '.join(node_names[:MAX_NAMED_NODE_COUNT])}"] = None
-    if links := sorted(name for item in statuses for name in item.forging_links):
-        causes[f"Forged readings arrive through {', '.join(links[:MAX_NAMED_NODE_COUNT])}"] = None
+    causes = dict.fromkeys(map(_describe_outage, statuses))
+    recovering = list(filter(_is_recovering, statuses))
+    others = [item for item in statuses if not _is_recovering(item)]
+    needs_maintenance = any(item.reason is not Reason.CATCHING_UP for item in others)
+    advice = "Use the other desk" if others else "No action is needed yet"
+    if needs_maintenance:
+        advice = "Call maintenance, and check the other desk"
+    for label, name_lists in (
+        (
+            "No answer from",
+            (item.failed_nodes for item in others if not (item.leader or item.awaited_nodes)),
+        ),
+        ("The outage was of", (item.failed_nodes for item in recovering)),
+        ("Waiting for", (item.awaited_nodes for item in statuses)),
+        ("Forged readings arrive through", (item.forging_links for item in statuses)),
+    ):
+        if names := sorted(set().union(*name_lists)):
+            omitted_count = len(names) - MAX_NAMED_NODE_COUNT
+            text = ", ".join(names[:MAX_NAMED_NODE_COUNT])
+            causes[f"{label} {text}" + f" and {omitted_count:,} more" * (omitted_count > 0)] = None
     yield Condition(
         kind="unwatched",
         title=f"{_name_regions(statuses)} unwatched",

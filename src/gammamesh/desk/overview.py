@@ -39,6 +39,7 @@ class RegionRow(msgspec.Struct, array_like=True, gc=False):
     cause: Cause | None
     excluded_strength_cps: float | None
     is_unwatched: bool
+    is_complete: bool
     is_lagging: bool = False
     """The desk has restarted without decisions that it had published, so it may lack incidents."""
 
@@ -137,7 +138,7 @@ class OverviewCache:
             record = build_region_health(self._desk.plan, region, status)
             summary.rain_fractions.append(round(record.rain_fraction, 2) * record.is_current)
             summary.coverage_versions.append(
-                self._desk.build_conditions(region, status).get_version()
+                self._desk.build_conditions(snapshot.statuses[region]).get_version()
             )
             if record.is_current:
                 summary.silent_detectors += record.silent_detectors

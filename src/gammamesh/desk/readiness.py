@@ -46,6 +46,8 @@ def _find_obstacle(client: DeskClient, region: int | None) -> str | None:
             continue
         if status["leader"] is None:
             return f"region {status['region']} has no leader"
+        if not status["is_complete"]:
+            return f"this desk has yet to fetch the decisions of region {status['region']}"
         if not health["is_current"]:
             return f"the leader of region {status['region']} does not report to this desk"
         for node in health["nodes"]:

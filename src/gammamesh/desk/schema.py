@@ -61,6 +61,8 @@ class RegionStatusRecord(Struct, frozen=True, kw_only=True, gc=False):
     `cause` is set exactly if it is undecided. `is_unwatched` marks an outage that has outlasted a
     start or a failover. `awaited_nodes` are those without which it cannot start. Forged readings
     have lately reached a node over its link to each of `forging_links`, which are detector ids.
+    `failed_nodes` have cost it its majority, now or within the last minute. Unless `is_complete`,
+    this desk may lack published decisions, so `sequence` and `open_incidents` are lower bounds.
     """
 
     region: int
@@ -81,6 +83,8 @@ class RegionStatusRecord(Struct, frozen=True, kw_only=True, gc=False):
     is_unwatched: bool
     awaited_nodes: tuple[str, ...] = ()
     forging_links: tuple[str, ...] = ()
+    failed_nodes: tuple[str, ...] = ()
+    is_complete: bool = True
 
 
 class SourceRecord(Source, frozen=True, kw_only=True):

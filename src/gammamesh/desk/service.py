@@ -37,6 +37,7 @@ from gammamesh.desk.outputs.notices import Outbox
 from gammamesh.desk.outputs.rejections import RejectionTotals
 from gammamesh.desk.outputs.webhook import WebhookSender
 from gammamesh.desk.places import Places
+from gammamesh.desk.refill import Refill
 from gammamesh.desk.schema import (
     Conflict,
     Peer,
@@ -45,6 +46,7 @@ from gammamesh.desk.schema import (
     UnverifiedRecord,
 )
 from gammamesh.desk.site_map import Outline
+from gammamesh.desk.wording import describe_incomplete_regions
 from gammamesh.model.config import Config
 from gammamesh.model.decision import Acceptance, Reason
 from gammamesh.model.plan import DeskPlan
@@ -59,6 +61,7 @@ HEALTH_SETTLING_S = 10.0
 EVIDENCE_STORE_INTERVAL_S = 10.0
 STORE_CHECK_INTERVAL_S = 1.0
 IDLE_TIMEOUT_S = 60.0
+OUTAGE_REASONS = (Reason.DETECTORS_SILENT, Reason.EVIDENCE_GAP)
 
 LinkFactory = Callable[[Mirror], tuple[DeskLink, Callable[[], None]]]
 """Given the listener, returns the link and a function that schedules its next poll."""
@@ -148,9 +151,8 @@ class Desk:
         )
         self.link, wake_link = create_link(self.mirror)
         self._wake_link = wake_link
-        self.statuses = StatusBoard(
-            plan, self.link, self.mirror, clock, wake_link, initial.evidence_times_s
-        )
+        self.statuses = StatusBoard(plan, self.link, self.mirror, clock, wake_link, store)
+        self.refill = Refill(self.mirror, self.statuses, self.incidents, self.supervisor)
         self.readings = ReadingCache(plan.layouts, self.link, clock, wake_link)
         self.rejections = RejectionTotals()
         self.coverage = CoverageCache(plan.layouts, config.detection)
@@ -176,7 +178,7 @@ class Desk:
             )
 
     def _handle_sightings(self, sightings: Iterable[Sighting]) -> None:
-        self.supervisor.handle_sightings(sightings)
+        self.supervisor.handle_sightings(self.refill.select_sightings(sightings))
         self.statuses.mark_fetched_regions()
 
     async def run(self) -> None:
@@ -192,6 +194,7 @@ class Desk:
             tasks.create_task(self._store_evidence_times())
             for peer in self.peers:
                 tasks.create_task(peer.run())
+                tasks.create_task(self.refill.follow_peer(peer))
             if self.webhook is not None:
                 tasks.create_task(self.webhook.run())
 
@@ -213,11 +216,13 @@ class Desk:
         while True:
             await asyncio.sleep(INSPECTION_INTERVAL_S / self.clock.speed)
             self.statuses.mark_fetched_regions()
-            for record in (await self.statuses.read_snapshot()).statuses:
+            records = (await self.statuses.read_snapshot()).statuses
+            await self.statuses.store_outages()
+            for record in records:
                 region, now = record.region, self.clock.get_now()
                 status = self.get_link_status(region)
                 # The silence of a whole region is one outage, not an item for each detector.
-                is_outage = record.is_unwatched or record.reason is Reason.DETECTORS_SILENT
+                is_outage = record.is_unwatched or record.reason in OUTAGE_REASONS
                 if (health := status.current_health) is None:
                     stale_times[region] = now
                 elif not is_outage and now > stale_times.get(region, -math.inf) + HEALTH_SETTLING_S:
@@ -269,12 +274,11 @@ class Desk:
     def get_link_status(self, region: int) -> RegionStatus:
         return self.link.get_status(region, self.clock.get_now())
 
-    def build_conditions(self, region: int, status: RegionStatus) -> Conditions:
+    def build_conditions(self, status: RegionStatusRecord) -> Conditions:
         """Return the inputs of the coverage grid. An outage has none: its last report is old."""
-        health = status.current_health
-        if health is None or region in self.statuses.outages.unwatched_regions:
-            return Conditions.from_health(EngineHealth())
-        return Conditions.from_health(health.engine)
+        health = self.get_link_status(status.region).current_health
+        engine = EngineHealth() if health is None or status.is_unwatched else health.engine
+        return Conditions.from_status(status, engine)
 
     def build_attention(self, statuses: Sequence[RegionStatusRecord]) -> SiteAttention:
         return build_site_attention(
@@ -357,6 +361,8 @@ class Desk:
                 f"The all-clear of {', '.join(held_ids)} has not reached the webhook. It waits "
                 "until this desk has its region's decisions and the other desk's records."
             )
+        if not self.statuses.is_starting and (regions := self.statuses.list_incomplete_regions()):
+            problems.insert(0, describe_incomplete_regions(regions))
         if (error := self.store.write_error) is not None:
             problems.insert(
                 0,

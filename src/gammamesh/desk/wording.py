@@ -1,6 +1,7 @@
 """Plain-language descriptions, shared by the console, CAP messages and the CLI."""
 
 import math
+from collections.abc import Sequence
 from decimal import ROUND_HALF_UP, Context
 
 from gammamesh.model.decision import Cause, Reason, Source
@@ -60,6 +61,24 @@ DISPOSITION_HEADLINES = {
     "innocent": "All clear: innocent source",
     "resolved": "All clear: threat resolved",
 }
+
+
+def name_regions(regions: Sequence[int]) -> str:
+    return f"Region {regions[0]}" if len(regions) == 1 else f"{len(regions):,} regions"
+
+
+def describe_incomplete_regions(regions: Sequence[int]) -> str:
+    return (
+        f"This desk has yet to fetch the decisions of {name_regions(regions).lower()}, "
+        "so its incidents and history may be incomplete."
+    )
+
+
+def describe_decision(reason: str, cause: str | None) -> str:
+    """A region that gathers evidence names in `cause` why it has to."""
+    if reason == Reason.GATHERING_EVIDENCE and cause is not None and cause != Cause.STARTUP:
+        return CAUSE_TEXTS[Cause(cause)]
+    return REASON_TEXTS[Reason(reason)]
 
 
 def format_strength(strength_cps: float) -> str:

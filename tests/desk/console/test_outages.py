@@ -9,6 +9,8 @@ from msgspec.structs import replace
 from playwright.sync_api import expect
 
 from gammamesh.desk.incidents import inspections
+from gammamesh.model.config import Config
+from gammamesh.model.config.desk import DeskConfig
 from gammamesh.model.decision import Cause, Reason, Verdict
 from gammamesh.model.status import DetectorFault, ReplicaState
 from tests.desk.chromium import (
@@ -20,6 +22,7 @@ from tests.desk.chromium import (
 )
 from tests.desk.console.screen import PHONE_VIEWPORT, Screen, build_alarm_source
 from tests.desk.scripted_desk import CREDENTIALS, HEALTHY, build_decision, wait_until
+from tests.desk.test_commands import run_command
 from tests.desk.test_store import fill_disk
 
 pytestmark = pytest.mark.browser
@@ -303,3 +306,53 @@ def test_plots_in_several_tabs_leave_the_overview_a_connection(screen, monkeypat
     assert len(requests) == 3
     with page.expect_request(f"**/api/incidents/{sources[-1].incident}/counts*"):
         is_answered.append(True)
+
+
+def test_a_refilling_desk_does_not_say_that_no_incident_is_open(page, desk, monkeypatch):
+    monkeypatch.setattr("gammamesh.desk.mirror.statuses.START_WAIT_S", 0.0)
+    desk.stop()
+    screen = Screen(page, desk.start(lost_regions=[0]))
+    for view in "handover", "history", "map":
+        screen.open_view(view)
+        expect(page.locator("main")).to_contain_text("Incidents may be missing")
+    assert "No open incidents" not in screen.panel.inner_text()
+    expect(screen.banner).to_contain_text("yet to fetch the decisions of region 0")
+    desk.link.lost_regions.clear()
+    expect(screen.panel).to_contain_text("No open incidents")
+
+
+def test_a_decision_in_rain_says_so(screen):
+    screen.publish(region=1, cause=Cause.RAIN, **GATHERING)
+    screen.open_view("region/1")
+    expect(screen.panel.locator("[data-key='Recent decisions']")).to_contain_text("Not yet: Rain")
+    assert "Rain has raised" in run_command(screen.desk, "decisions", "1").stdout
+
+
+def test_a_disconnected_console_keeps_the_outage_and_offers_only_a_live_desk(paired_screen):
+    screen, peer = paired_screen
+    screen.desk.link.lost_regions.add(3)
+    expect(screen.headline).to_have_text("Region 3 unwatched")
+    screen.desk.stop()
+    link = screen.banner.get_by_role("link", name="Open the other desk")
+    expect(link).to_be_visible()
+    expect(screen.banner).to_contain_text("At the last update: Region 3 unwatched")
+    peer.stop()
+    expect(screen.banner).to_contain_text("The other desk does not answer either")
+    expect(link).to_have_count(0)
+    expect(screen.page.locator(".peer")).to_have_text("Other desk is down")
+    peer.start()
+    expect(link).to_be_visible()
+
+
+@pytest.mark.parametrize("escalation_s", [1e6, 0.1])
+def test_two_alarms_with_one_sound_each_have_a_banner_line(page, start_clear_desk, escalation_s):
+    screen = Screen(
+        page, start_clear_desk(config=Config(desk=DeskConfig(escalation_s=escalation_s)))
+    )
+    screen.publish(build_alarm_source(strength_cps=40))
+    screen.desk.post_action("/api/incidents/0-2/disposition", disposition="threat")
+    screen.publish()
+    screen.publish(build_alarm_source("1-2", y_m=600.0), region=1)
+    expect(screen.headline).to_contain_text("Escalated" if escalation_s < 1 else "Threat")
+    expect(screen.banner.locator(".headline")).to_contain_text("Incident 0-2")
+    expect(screen.banner.locator(".strip")).to_contain_text("Incident 1-2")

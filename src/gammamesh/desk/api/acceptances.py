@@ -18,7 +18,8 @@ from gammamesh.desk.api.actions import (
     parse_revision,
     resolve_revision,
 )
-from gammamesh.desk.api.incidents import require_entry
+from gammamesh.desk.api.incidents import build_completeness_headers, require_entry
+from gammamesh.desk.api.regions import require_decisions
 from gammamesh.desk.api.search import Search
 from gammamesh.desk.api.support import (
     IncludeClosed,
@@ -48,6 +49,7 @@ def require_finding(action: Action) -> None:
 
 def get_evidence_time_s(desk: Desk, region: int) -> int:
     """Return the newest second that the published decisions of `region` are known to include."""
+    require_decisions(desk, [region])
     decision, status = desk.mirror.get_latest_decision(region), desk.get_link_status(region)
     assert decision is not None
     return decision.time_s + status.evidence_offset_s * (status.sequence == decision.sequence)
@@ -167,7 +169,7 @@ async def accept_incident(author: Operator, incident_id: str, request: Request) 
 @router.get("/unverified", **describe_route(list[UnverifiedRecord]))
 async def list_unverified(desk: ViewerDesk) -> Response:
     """The circles in which the counts cannot exclude a source."""
-    return build_json_response(desk.list_unverified())
+    return build_json_response(desk.list_unverified(), build_completeness_headers(desk))
 
 
 @router.post("/unverified/{item_id}/accept", **describe_action(Action))

@@ -1,5 +1,6 @@
 """Assembles the routes, the console's files, error bodies and security headers."""
 
+from collections.abc import Iterable, Sequence
 from importlib.metadata import version
 from pathlib import Path
 from typing import Any
@@ -38,12 +39,14 @@ class DeskApplication(FastAPI):
 
 
 class SecurityHeaders:
-    """Forbids inline scripts, other origins (but the tile server), framing and stale copies."""
+    """Forbids inline scripts, framing, stale copies, and other origins but tiles and peers."""
 
-    def __init__(self, application: ASGIApp, tile_url: str | None) -> None:
-        tile_origin = "{}://{}".format(*urlsplit(tile_url)) if tile_url else ""
+    def __init__(
+        self, application: ASGIApp, tile_url: str | None, peer_urls: Sequence[str]
+    ) -> None:
         policy = (
-            f"default-src 'self'; img-src 'self' {tile_origin}; "
+            f"default-src 'self'; img-src 'self' {_format_origins(filter(None, [tile_url]))}; "
+            f"connect-src 'self' {_format_origins(peer_urls)}; "
             "base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
         )
         self._application = application
@@ -60,6 +63,10 @@ class SecurityHeaders:
             await send(message)
 
         await self._application(scope, receive, send_with_headers)
+
+
+def _format_origins(urls: Iterable[str]) -> str:
+    return " ".join("{}://{}".format(*urlsplit(url)) for url in urls)
 
 
 def build_application(desk: Desk) -> ASGIApp:
@@ -89,4 +96,4 @@ def build_application(desk: Desk) -> ASGIApp:
     ):
         application.include_router(module.router)
     application.mount("/", StaticFiles(directory=CONSOLE_DIRECTORY, html=True))
-    return SecurityHeaders(application, desk.config.desk.tile_url)
+    return SecurityHeaders(application, desk.config.desk.tile_url, desk.options.peer_urls)

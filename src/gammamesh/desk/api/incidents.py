@@ -9,8 +9,8 @@ import msgspec
 from fastapi import APIRouter, HTTPException, Query, Response
 
 from gammamesh.desk.api.access import ViewerDesk
-from gammamesh.desk.api.regions import RETRY_HEADERS
-from gammamesh.desk.api.search import Search
+from gammamesh.desk.api.regions import RETRY_HEADERS, require_decisions
+from gammamesh.desk.api.search import HistoryFilter, Search
 from gammamesh.desk.api.support import (
     IncludeClosed,
     build_json_response,
@@ -23,6 +23,7 @@ from gammamesh.desk.outputs.cap import CAP_MEDIA_TYPE, build_atom_feed
 from gammamesh.desk.outputs.exports import build_csv, build_geojson
 from gammamesh.desk.schema import DetectorReadings, HistoryEntry, Incident
 from gammamesh.desk.service import Desk
+from gammamesh.desk.wording import describe_incomplete_regions
 from gammamesh.model.reading import NO_READING
 
 PLOT_DETECTOR_COUNT = 4
@@ -31,16 +32,21 @@ PLOT_DURATION_S = 240
 PLOT_STEP_S = 20
 PLOT_DELAY_S = 4
 FEED_ENTRY_COUNT = 200
+INCOMPLETE_HEADER = "X-Incomplete-Regions"
 
 router = APIRouter(prefix="/api", tags=["incidents"])
 
 
 def require_published_decisions(desk: Desk) -> None:
     """A desk that may lack decisions which it had published cannot deny an incident."""
-    for region in range(len(desk.plan.layouts)):
-        if desk.statuses.is_lagging(region) or desk.statuses.is_awaiting_first_fetch(region):
-            message = f"This desk has not yet fetched the incidents of region {region}."
-            raise HTTPException(503, message, RETRY_HEADERS)
+    if regions := desk.statuses.list_incomplete_regions():
+        raise HTTPException(503, describe_incomplete_regions(regions), RETRY_HEADERS)
+
+
+def build_completeness_headers(desk: Desk) -> dict[str, str]:
+    """Return the header that marks a list to which some regions may have yet to add."""
+    count = len(desk.statuses.list_incomplete_regions())
+    return {INCOMPLETE_HEADER: str(count)} if count else {}
 
 
 def require_entry(desk: Desk, incident_id: str) -> Entry:
@@ -71,7 +77,7 @@ async def list_incidents(
 ) -> Response:
     """The open incidents, oldest first."""
     incidents = await select_incidents(desk, search, include_closed)
-    return build_json_response(incidents[-(limit or 0) :])
+    return build_json_response(incidents[-(limit or 0) :], build_completeness_headers(desk))
 
 
 @router.get("/incidents.geojson", **describe_route(dict[str, Any], None, "application/geo+json"))
@@ -80,7 +86,10 @@ async def export_geojson(
 ) -> Response:
     """The incidents as a FeatureCollection. Geometries are null if the site has no CRS."""
     collection = build_geojson(await select_incidents(desk, search, include_closed), desk.geography)
-    return Response(msgspec.json.encode(collection), media_type="application/geo+json")
+    if regions := desk.statuses.list_incomplete_regions():
+        collection["incomplete_regions"] = regions
+    headers = build_completeness_headers(desk)
+    return Response(msgspec.json.encode(collection), 200, headers, "application/geo+json")
 
 
 @router.get("/incidents.csv", **describe_route(str, media_type="text/csv"))
@@ -88,9 +97,8 @@ async def export_csv(
     desk: ViewerDesk, search: Search, include_closed: IncludeClosed = False
 ) -> Response:
     """The incidents as CSV. Text that a spreadsheet would evaluate starts with an apostrophe."""
-    return Response(
-        build_csv(await select_incidents(desk, search, include_closed)), media_type="text/csv"
-    )
+    content = build_csv(await select_incidents(desk, search, include_closed))
+    return Response(content, 200, build_completeness_headers(desk), "text/csv")
 
 
 @router.get("/incidents/{incident_id}", **describe_route(Incident))
@@ -107,7 +115,9 @@ async def list_incident_history(
 ) -> Response:
     """The decisions about an incident in all its regions, always including the first."""
     entries: dict[tuple[int, int, int], HistoryEntry] = {}
-    for sighting in reversed(require_entry(desk, incident_id).evidence.sightings):
+    entry = require_entry(desk, incident_id)
+    require_decisions(desk, entry.incident.regions)
+    for sighting in reversed(entry.evidence.sightings):
         region, first = sighting.region, sighting.opening.sequence
         last = sighting.newest_sequence
         omitted_count = max(0, last - first - limit)
@@ -221,9 +231,12 @@ async def get_latest_cap_message(desk: ViewerDesk, incident_id: str) -> Response
 @router.get("/cap", **describe_route(str, media_type="application/atom+xml"))
 async def get_cap_feed(desk: ViewerDesk) -> Response:
     """An Atom feed of the newest CAP messages."""
+    if not desk.outbox.notices:
+        await select_incidents(desk, HistoryFilter(), include_closed=True)
+        await desk.supervisor.announce_changes()
     notices = itertools.islice(reversed(desk.outbox.notices.values()), FEED_ENTRY_COUNT)
     feed = build_atom_feed(notices, desk.config.desk, time.time())
-    return Response(feed, media_type="application/atom+xml")
+    return Response(feed, 200, build_completeness_headers(desk), "application/atom+xml")
 
 
 @router.get("/cap/{key}", **describe_route(str, media_type=CAP_MEDIA_TYPE))

@@ -25,6 +25,7 @@ from gammamesh.desk.api.support import (
     read_body,
 )
 from gammamesh.desk.incidents.records import Disposition, Record, sort_records
+from gammamesh.desk.refill import PeerState
 from gammamesh.desk.schema import Handover, InspectionItem, RecordPage
 from gammamesh.desk.service import Desk
 from gammamesh.model.decision import Verdict
@@ -193,6 +194,15 @@ async def sign_handover(author: Operator, request: Request) -> Response:
     # A key tells a retry from a second signature.
     check = dict if author.idempotency_key else find_repeat
     return await author.submit_record("handover", "", action, check)
+
+
+@router.get("/peer-state", **describe_route(PeerState))
+async def get_peer_state(
+    desk: ViewerDesk,
+    incident: Annotated[list[str] | None, Query(description="Include it, even if closed.")] = None,
+) -> Response:
+    """Desks only: what a starting desk copies until it has fetched the regions' decisions."""
+    return build_json_response(desk.refill.build_state(incident or ()))
 
 
 @router.get("/records", **describe_route(RecordPage))

@@ -1,6 +1,6 @@
 """Statuses, decision logs, the event stream and raw readings."""
 
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterable
 from typing import Annotated, Literal
 
 from fastapi import APIRouter, Header, HTTPException, Query, Response
@@ -41,6 +41,14 @@ async def check_sequence(desk: Desk, region: int, after: int) -> None:
         raise HTTPException(503, message, RETRY_HEADERS)
 
 
+def require_decisions(desk: Desk, regions: Iterable[int]) -> None:
+    """Refuse to serve a part of the published decisions of `regions` as the whole."""
+    for region in regions:
+        if desk.statuses.is_lagging(region) or desk.statuses.is_sequence_unknown(region):
+            message = f"this desk has not yet fetched the published decisions of region {region}"
+            raise HTTPException(503, message, RETRY_HEADERS)
+
+
 async def read_snapshot_after(desk: Desk, cursor: str | None) -> StatusSnapshot:
     snapshot = await desk.statuses.read_snapshot()
     position = desk.statuses.build_published_cursor()
@@ -66,7 +74,11 @@ async def get_region(
     """One status. With `confirm`, a quorum confirmed it after this request, or it is undecided."""
     await check_sequence(desk, region, after)
     read_status = desk.statuses.confirm_status if confirm else desk.statuses.read_status
-    return build_json_response(await read_status(region))
+    status = await read_status(region)
+    if desk.statuses.is_sequence_unknown(region):
+        message = f"this desk does not know the sequence of region {region} yet: {status.reason}"
+        raise HTTPException(503, message, RETRY_HEADERS)
+    return build_json_response(status)
 
 
 @router.get("/regions/{region}/decisions", **describe_route(list[DecisionRecord]))
@@ -78,9 +90,7 @@ async def list_decisions(
 ) -> Response:
     """The decisions after sequence `after`, in order."""
     await check_sequence(desk, region, after)
-    if desk.statuses.is_lagging(region):
-        message = f"this desk has not yet fetched its published decisions of region {region} again"
-        raise HTTPException(503, message, RETRY_HEADERS)
+    require_decisions(desk, [region])
     last = int(desk.mirror.sequences[region])
     chunks = encode_decisions(desk.mirror, region, after + 1, min(last, after + (limit or last)))
     if last - after <= PAGE_SIZE:
@@ -160,8 +170,7 @@ async def fetch_readings(
 async def get_coverage(desk: ViewerDesk, region: int) -> Response:
     """The class of each cell, for the detectors that are live now and the weather now."""
     check_region(desk, region)
-    await desk.statuses.read_snapshot()
-    conditions = desk.build_conditions(region, desk.get_link_status(region))
+    conditions = desk.build_conditions((await desk.statuses.read_snapshot()).statuses[region])
     if not conditions.get_version():
         raise HTTPException(
             503, f"region {region} has no current report of its background", RETRY_HEADERS

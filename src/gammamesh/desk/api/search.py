@@ -2,7 +2,7 @@
 
 import math
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from typing import Annotated, TypeVar
@@ -26,9 +26,9 @@ Item = TypeVar("Item", bound=AcceptedBackground | Incident | InspectionItem | Kn
 class HistoryFilter:
     """`words` are case-folded. `from_at` is inclusive and `to_at` exclusive."""
 
-    words: list[str]
-    from_at: float
-    to_at: float
+    words: Sequence[str] = ()
+    from_at: float = -math.inf
+    to_at: float = math.inf
 
     def select_items(self, items: Iterable[Item]) -> list[Item]:
         """Return the `items` that began in the period, and in whose texts every word occurs.

@@ -218,7 +218,9 @@ export const actions = {
     postRecord(buildPath("inspections", id, "close"), { text }, "Finding saved"),
   signHandover: ({ text }) => postRecord("api/handover", { text }, "Handover signed"),
   async download({ path, name }) {
-    const href = URL.createObjectURL(await (await sendRequest(path)).blob());
+    const response = await sendRequest(path);
+    const href = URL.createObjectURL(await response.blob());
+    if (response.headers.has("X-Incomplete-Regions")) name = `incomplete-${name}`;
     Object.assign(document.createElement("a"), { href, download: name }).click();
     URL.revokeObjectURL(href);
   },

@@ -18,6 +18,8 @@ export class RequestError extends Error {
   }
 }
 
+export const resolvePeerUrl = (url, path) => `${url.replace(/\/$/, "")}/${path}`;
+
 export async function sendRequest(path, options = {}) {
   const { body, timeoutMs = REQUEST_TIMEOUT_MS, key, signal } = options;
   const token = sessionStorage.getItem("token");

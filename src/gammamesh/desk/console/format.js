@@ -29,6 +29,13 @@ export const formatCount = (count, noun) =>
 /** Rounds down, so that 100% is never shown for less. */
 export const formatPercent = (fraction) => `${Math.floor(fraction * 100 + 1e-6)}%`;
 
+/** The shares add up to 100%, and rounding overstates no coverage. */
+export function formatCellShares({ covered_fraction, blind_fraction }) {
+  const covered = Math.floor(covered_fraction * 100 + 1e-6);
+  const blind = Math.ceil(blind_fraction * 100 - 1e-6);
+  return `${covered}% covered, ${Math.max(0, 100 - covered - blind)}% slow, ${blind}% blind`;
+}
+
 export function formatDuration(durationS) {
   const seconds = Math.max(0, Math.round(durationS));
   if (seconds < 120) return `${seconds} s`;

@@ -1,11 +1,12 @@
 // The console's state, and the loop that keeps it current.
 
-import { requestJson, RequestError, ResourceCache } from "./api.js";
+import { requestJson, RequestError, resolvePeerUrl, ResourceCache } from "./api.js";
 import { REACTION_TIME_MS } from "./guard.js";
 
 const CONNECTION_TIMEOUT_MS = 4000;
 const CONFIRMATION_LIFETIME_S = 10;
 const MIN_POLL_INTERVAL_MS = 100;
+const PROBE_INTERVAL_MS = 2000;
 const REGION_FIELDS = [
   "verdict",
   "reason",
@@ -19,6 +20,7 @@ const REGION_FIELDS = [
   "cause",
   "excluded_strength_cps",
   "is_unwatched",
+  "is_complete",
   "is_lagging",
 ];
 /** The fields of an incident that operators' records and time can change without a decision. */
@@ -53,6 +55,8 @@ export const state = {
   isSigningOut: false,
   isConnected: false,
   isDisconnectionSilenced: false,
+  /** By URL, whether each other desk has answered this browser since the connection was lost. */
+  peerAnswers: new Map(),
   updateTime: 0,
   route: { view: "map", id: undefined },
   tool: null,
@@ -94,6 +98,7 @@ export async function followOverview(handleRefusal) {
       handleRefusal(null);
     } catch (error) {
       state.isConnected = false;
+      probePeers();
       if (error.status === 401) handleRefusal(error);
     } finally {
       expireVerdicts();
@@ -101,6 +106,22 @@ export async function followOverview(handleRefusal) {
     }
     await pause;
   }
+}
+
+let isProbing = false;
+
+/** An opaque response suffices: only whether the other desk answers is of interest. */
+async function probePeers() {
+  if (isProbing) return;
+  isProbing = true;
+  const probes = (state.overview?.peers ?? []).map(async ({ url }) => {
+    const options = { mode: "no-cors", signal: AbortSignal.timeout(CONNECTION_TIMEOUT_MS) };
+    const response = await fetch(resolvePeerUrl(url, "icon.svg"), options).catch(() => null);
+    if (!state.isConnected) state.peerAnswers.set(url, response !== null);
+    notifyChange();
+  });
+  await Promise.all([...probes, sleep(PROBE_INTERVAL_MS)]);
+  isProbing = false;
 }
 
 /** A desk may have restarted with a revised plan, or in or out of a drill. */
@@ -119,7 +140,8 @@ function adoptOverview(overview) {
     if (!isBehind) return { ...region, index };
     laggingRegions.add(index);
     const { is_unwatched, evidence_age_s } = region;
-    return withdrawVerdict({ ...seen, is_unwatched, evidence_age_s }, "catching_up");
+    const fields = { is_unwatched, evidence_age_s, is_complete: false };
+    return withdrawVerdict({ ...seen, ...fields }, "catching_up");
   });
   const lagging = state.incidents.filter((incident) => laggingRegions.has(incident.region));
   const updated = lagging.map((seen) => updateResponses(seen, overview.incidents));
@@ -132,6 +154,7 @@ function adoptOverview(overview) {
   state.incidents = merge(updated, updated, overview.incidents);
   screens.push({ time: performance.now(), incidents: state.incidents });
   discardOldScreens();
+  state.peerAnswers.clear();
   Object.assign(state, {
     overview,
     updateTime: Date.now(),

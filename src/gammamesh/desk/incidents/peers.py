@@ -6,6 +6,7 @@ import operator
 import ssl
 import time
 from collections.abc import Iterable
+from typing import Any
 
 import msgspec
 
@@ -94,13 +95,17 @@ class PeerFollower:
 
     async def fetch_incident_regions(self, incident_id: str) -> list[int] | None:
         """Return the regions of `incident_id` at the peer, or None if the request fails."""
-        url = f"{self.url.rstrip('/')}/api/incidents/{incident_id}"
         try:
             async with asyncio.timeout(SEQUENCES_TIMEOUT_S):
-                body = await self._client.send_request("GET", url, headers=self._headers)
+                body = await self.fetch_document(f"/api/incidents/{incident_id}")
             return msgspec.json.decode(body, type=_IncidentRegions).regions
         except (RequestError, msgspec.DecodeError, UnicodeDecodeError, TimeoutError):
             return None
+
+    async def fetch_document(self, path: str, **parameters: Any) -> bytes:
+        """Return the body of the peer's answer to a GET, or raise RequestError."""
+        url = self.url.rstrip("/") + path
+        return await self._client.send_request("GET", url, headers=self._headers, params=parameters)
 
     async def run(self) -> None:
         async with self._client:
@@ -133,12 +138,7 @@ class PeerFollower:
         if self._log.is_durable:
             parameters["stored_by"] = self._log.epoch
         parameters["protocol_version"] = PROTOCOL_VERSION
-        body = await self._client.send_request(
-            "GET",
-            self.url.rstrip("/") + "/api/records",
-            headers=self._headers,
-            params=parameters,
-        )
+        body = await self.fetch_document("/api/records", **parameters)
         version = msgspec.json.decode(body, type=_PageHeader).protocol_version
         if version != PROTOCOL_VERSION:
             peer_name = f"the desk at {self.url}"

@@ -70,7 +70,7 @@ class IncidentSupervisor:
         self.unannounced_ids: set[str] = set()
         self._uncorrected_ids: set[str] = set()
         self.active_copies: dict[str, Sighting] = {}
-        """By key, the lost sightings that another desk has shared, and that have not ended."""
+        """By key, the sightings that another desk has shared, and that have not ended."""
         self._upgrades = list(record_upgrade(board.index, log, clock, history.was_quiet))
         # Consoles cache by this revision, so a restart must not repeat its values.
         self.changed = ChangeSignal(int(self.started_at * 1e6))
@@ -101,6 +101,11 @@ class IncidentSupervisor:
             self._index_acceptances()
         self._refresh_board()
         self.changed.notify()
+
+    def handle_copied_sightings(self, sightings: list[Sighting]) -> None:
+        """Take a peer's sightings, whose decisions this desk lacks and a resume may have lost."""
+        self.handle_sightings(sightings)
+        self.active_copies.update((item.key, item) for item in sightings if item.is_active)
 
     def _handle_records(self, records: list[Record]) -> None:
         self._board.invalidate(record.subject for record in records)

@@ -10,6 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec import Struct
 
+from gammamesh.desk.schema import RegionStatusRecord
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.site import RegionLayout
 from gammamesh.model.status import EngineHealth
@@ -35,13 +36,13 @@ class Conditions(NamedTuple):
     blind_fraction: float
 
     @classmethod
-    def from_health(cls, health: EngineHealth) -> "Conditions":
+    def from_status(cls, status: RegionStatusRecord, health: EngineHealth) -> "Conditions":
         return cls(
             float(f"{health.background_cps:.2g}"),
             max(0.0, round(health.rain_fraction, 1)),
             health.silent_slots + health.quarantined_slots,
-            math.floor(health.covered_fraction * 50) / 50,
-            math.floor(health.blind_fraction * 200) / 200,
+            math.floor(round(status.covered_fraction * 100, 6)) / 100,
+            math.ceil(round(status.blind_fraction * 400, 6)) / 400,
         )
 
     def get_version(self) -> int:
@@ -71,11 +72,10 @@ class CoverageCache:
             layout, self._config, conditions.background_cps, live, conditions.rain_fraction
         )
         # The region knows more than its report says, such as each background and its halo's state.
-        # Demote the least sensitive cells until the map claims no more than the region does.
-        classes = coverage.classes.flatten()
-        order = np.lexsort((-coverage.weakest_strength_cps.ravel(), classes))
-        uncovered = order[: round((1 - conditions.covered_fraction) * len(order))]
-        classes[uncovered] = np.minimum(classes[uncovered], CellClass.SLOW)
+        # So its status gives the share of each class, and this estimate only ranks the cells.
+        order = np.lexsort((-coverage.weakest_strength_cps.ravel(), coverage.classes.ravel()))
+        classes = np.full(len(order), CellClass.COVERED.value)
+        classes[order[: round((1 - conditions.covered_fraction) * len(order))]] = CellClass.SLOW
         classes[order[: round(conditions.blind_fraction * len(order))]] = CellClass.BLIND
         return CoverageGrid(
             region=layout.region,

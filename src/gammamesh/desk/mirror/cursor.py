@@ -25,6 +25,10 @@ class Cursor(NamedTuple):
     sequences: RegionNumbers
     epochs: RegionNumbers
 
+    def get_position(self, region: int) -> tuple[int, int]:
+        """Return (epoch, sequence), which orders the positions in one region."""
+        return int(self.epochs[region]), int(self.sequences[region])
+
     def find_regions_after(self, other: "Cursor") -> list[int]:
         """Return the regions in which this has a later (epoch, sequence) than `other`."""
         is_later = (self.epochs == other.epochs) & (self.sequences > other.sequences)

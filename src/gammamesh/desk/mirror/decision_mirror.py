@@ -177,8 +177,8 @@ class Mirror:
         Its first receipt is lost, and its alarm must not get a new escalation timeout.
         """
         decision = receipt.decision
-        sequence, epoch = (int(numbers[decision.region]) for numbers in self.previous_position)
-        if (decision.epoch, decision.sequence) > (epoch, sequence) or receipt.decided_at is None:
+        published = self.previous_position.get_position(decision.region)
+        if (decision.epoch, decision.sequence) > published or receipt.decided_at is None:
             return receipt
         return msgspec.structs.replace(receipt, received_at=receipt.decided_at)
 

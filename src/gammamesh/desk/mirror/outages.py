@@ -1,5 +1,8 @@
 """Tells an outage from a start or a failover, and names the cause of an undecided status."""
 
+from collections.abc import Iterable
+from typing import NamedTuple
+
 from gammamesh.desk.link.status import RegionStatus
 from gammamesh.model.decision import Cause, Decision, Reason, Verdict
 from gammamesh.model.outages import (
@@ -12,7 +15,10 @@ from gammamesh.model.site import RegionLayout
 from gammamesh.model.status import EngineHealth
 
 START_TIMEOUT_S = 60.0
-"""For the first contact with a region, and for catching up with its log."""
+"""For the first contact ever with a region, and for catching up with its log."""
+
+RECOVERY_TIMEOUT_S = 60.0
+"""Detectors that are silent this soon after their region regained its majority are reconnecting."""
 
 MIN_RAIN_FRACTION = 0.05
 UNCONFIRMED_REASONS = (Reason.NO_QUORUM, Reason.UNREACHABLE, Reason.AWAITING_NODES)
@@ -75,14 +81,31 @@ def is_half_silent(status: RegionStatus, layout: RegionLayout) -> bool | None:
     return is_half_unused(engine, layout)
 
 
-class OutageTracker:
-    """Call `observe_status` for each region every few seconds."""
+class QuorumLoss(NamedTuple):
+    """A region lacked a majority at `observed_at`. `answering_ranks` answered throughout."""
 
-    def __init__(self, now: float) -> None:
+    observed_at: float
+    answering_ranks: set[int]
+
+
+class OutageTracker:
+    """Call `observe_status` for each region every few seconds.
+
+    Before this start, the desk had evidence of `known_regions`, and `unwatched_regions` were out.
+    """
+
+    def __init__(
+        self,
+        now: float,
+        known_regions: Iterable[int] = (),
+        unwatched_regions: Iterable[int] = (),
+    ) -> None:
         self._started_at = now
+        self._known_regions = set(known_regions)
         self._silence_times: dict[int, float] = {}
         self._lag_times: dict[int, float] = {}
-        self.unwatched_regions: set[int] = set()
+        self._quorum_losses: dict[int, QuorumLoss] = {}
+        self.unwatched_regions = set(unwatched_regions)
         self.acknowledged_regions: set[int] = set()
 
     def observe_status(
@@ -103,6 +126,9 @@ class OutageTracker:
         is_lagging = reason is Reason.CATCHING_UP or (None if is_unconfirmed else False)
         has_contact = status.confirmed_age_s is not None
         is_started = now - self._started_at > START_TIMEOUT_S
+        unconfirmed_s = status.confirmed_age_s
+        if unconfirmed_s is None and region in self._known_regions:
+            unconfirmed_s = now - self._started_at
 
         def is_overdue(age_s: float | None, timeout_s: float) -> bool:
             return is_started if age_s is None else age_s > timeout_s
@@ -110,7 +136,7 @@ class OutageTracker:
         silence_s = _measure_duration(self._silence_times, region, is_silent, now)
         lag_s = _measure_duration(self._lag_times, region, is_lagging, now)
         is_unwatched = (
-            (is_unconfirmed and is_overdue(status.confirmed_age_s, UNCONFIRMED_TIMEOUT_S))
+            (is_unconfirmed and is_overdue(unconfirmed_s, UNCONFIRMED_TIMEOUT_S))
             or (has_contact and is_overdue(status.evidence_age_s, EVIDENCE_TIMEOUT_S))
             or reason is Reason.SCORING_FAULT
             or bool(status.forging_slots)
@@ -124,7 +150,22 @@ class OutageTracker:
         else:
             self.unwatched_regions.discard(region)
             self.acknowledged_regions.discard(region)
+        loss = self._quorum_losses.get(region)
+        if is_unconfirmed and (has_contact or is_unwatched) and (loss or silence_s is None):
+            ranks = set(status.answering_ranks)
+            self._quorum_losses[region] = QuorumLoss(
+                now, ranks & loss.answering_ranks if loss else ranks
+            )
+        elif loss and now - loss.observed_at > RECOVERY_TIMEOUT_S:
+            del self._quorum_losses[region]
         return is_unwatched
+
+    def list_failed_ranks(self, region: int, status: RegionStatus, rank_count: int) -> list[int]:
+        """Return the replicas that cost `region` its majority, until RECOVERY_TIMEOUT_S later."""
+        if (loss := self._quorum_losses.get(region)) is None:
+            return []
+        ranks = status.answering_ranks if status.leader_rank is None else loss.answering_ranks
+        return [rank for rank in range(rank_count) if rank not in ranks]
 
     def acknowledge_regions(self, regions: set[int]) -> None:
         self.acknowledged_regions |= regions & self.unwatched_regions

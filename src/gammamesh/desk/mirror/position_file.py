@@ -14,7 +14,6 @@ from pathlib import Path
 import numpy as np
 
 from gammamesh.desk.mirror.cursor import SEQUENCE_TYPE, Cursor
-from gammamesh.model.decision import Decision
 from gammamesh.storage.sqlite_file import compute_checksum
 
 FILE_NAME = "published.bin"
@@ -37,13 +36,14 @@ class PositionFile:
         self.initial = Cursor(*self._rows.T[:2].copy())
         self._write_rows(should_sync=True)
 
-    async def record_decisions(self, decisions: Iterable[Decision], should_sync: bool) -> None:
-        """Raise the position of each decision's region to that decision."""
-        for decision in decisions:
-            region = decision.region
-            sequence, epoch, _ = self._rows[region].tolist()
-            if (decision.epoch, decision.sequence) > (epoch, sequence):
-                self._rows[region] = self._build_row(region, decision.sequence, decision.epoch)
+    async def raise_positions(
+        self, positions: Iterable[tuple[int, int, int]], should_sync: bool
+    ) -> None:
+        """Store each (region, sequence, epoch) that is later than its region's row."""
+        for region, sequence, epoch in positions:
+            stored_sequence, stored_epoch, _ = self._rows[region].tolist()
+            if (epoch, sequence) > (stored_epoch, stored_sequence):
+                self._rows[region] = self._build_row(region, sequence, epoch)
         write = asyncio.wrap_future(self._executor.submit(self._write_rows, should_sync))
         await asyncio.wait([write], timeout=WRITE_TIMEOUT_S)
 

@@ -5,7 +5,7 @@ import functools
 import itertools
 import math
 import time
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -27,6 +27,7 @@ from gammamesh.desk.mirror.outages import (
     is_half_silent,
     select_cause,
 )
+from gammamesh.desk.mirror.store import DeskStore
 from gammamesh.desk.schema import RegionStatusRecord
 from gammamesh.model.decision import Cause, Decision, Reason, Verdict
 from gammamesh.model.limit import round_limit
@@ -77,6 +78,7 @@ def build_lagging_status(status: RegionStatusRecord, sequence: int) -> RegionSta
         suspect_m=None,
         cause=Cause.OUTAGE,
         excluded_strength_cps=None,
+        is_complete=False,
     )
 
 
@@ -90,7 +92,7 @@ class StatusBoard:
         mirror: Mirror,
         clock: SiteClock,
         wake_link: Callable[[], None],
-        evidence_times_s: Mapping[int, int],
+        store: DeskStore,
     ) -> None:
         self._plan = plan
         self._link = link
@@ -98,11 +100,24 @@ class StatusBoard:
         self._clock = clock
         self._wake_link = wake_link
         self._started_at = clock.get_now()
-        self.evidence_times_s = dict(evidence_times_s)
-        self._lagging_regions = set(mirror.previous_position.find_regions_after(mirror.position))
+        self._store = store
+        self.evidence_times_s = dict(store.initial.evidence_times_s)
+        self._min_position = Cursor(*(numbers.copy() for numbers in mirror.previous_position))
+        """What this desk before its start, or a peer, is known to have published."""
+        self._lagging_regions = set(self._min_position.find_regions_after(mirror.position))
         self._refetched_regions = frozenset(self._lagging_regions)
         self._unfetched_regions = set(range(len(plan.layouts)))
-        self.outages = OutageTracker(self._started_at)
+        self._unknown_regions = {
+            region
+            for region in self._unfetched_regions
+            if not (self._min_position.sequences[region] or mirror.sequences[region])
+        }
+        self.copied_incidents: dict[int, list[str]] = {}
+        """By region, its `open_incidents` at the peer's position."""
+        self._stored_unwatched = store.initial.unwatched_regions
+        self.outages = OutageTracker(
+            self._started_at, self.evidence_times_s, self._stored_unwatched
+        )
         self._snapshot = StatusSnapshot([], mirror.sequences.copy(), -math.inf)
 
     def is_current(self, region: int) -> bool:
@@ -111,23 +126,77 @@ class StatusBoard:
         return status.is_current and self._is_published(region, status)
 
     def is_lagging(self, region: int) -> bool:
-        """Return whether this desk lacks decisions that it had published before its start."""
+        """Return whether this desk lacks decisions that it or a peer is known to have published."""
         if region in self._lagging_regions and (
             self.is_current(region)
-            or region
-            not in self._mirror.previous_position.find_regions_after(self._mirror.position)
+            or self._min_position.get_position(region) <= self._mirror.position.get_position(region)
         ):
             self._lagging_regions.remove(region)
         return region in self._lagging_regions
+
+    def is_sequence_unknown(self, region: int) -> bool:
+        """Return whether neither this desk's files, a peer nor `region` has given its sequence.
+
+        A new disk cannot tell a new region from one whose decisions it has lost. A region that
+        awaits its first start has said that it has none.
+        """
+        if region in self._unknown_regions and (
+            self.is_current(region)
+            or self._link.get_status(region, self._clock.get_now()).reason is Reason.AWAITING_NODES
+        ):
+            self._unknown_regions.remove(region)
+        return region in self._unknown_regions
+
+    def is_complete(self, region: int) -> bool:
+        """Return False while this desk may lack decisions from before its start."""
+        return not (
+            self.is_lagging(region)
+            or self.is_sequence_unknown(region)
+            or self.is_awaiting_first_fetch(region)
+        )
+
+    def list_incomplete_regions(self) -> list[int]:
+        return [item for item in self.list_unfetched_regions() if not self.is_complete(item)]
+
+    def list_unfetched_regions(self) -> list[int]:
+        """Return the regions that have not been current since the start."""
+        self.mark_fetched_regions()
+        return sorted(self._unfetched_regions)
+
+    @property
+    def is_starting(self) -> bool:
+        return self._clock.get_now() < self._started_at + START_WAIT_S
+
+    async def adopt_position(self, position: Cursor, regions: Iterable[int]) -> None:
+        """Serve no sequence of `regions` before a peer's `position`, also after a restart."""
+        rows = []
+        for region in set(position.find_regions_after(self._min_position)).intersection(regions):
+            epoch, sequence = position.get_position(region)
+            self._min_position.sequences[region], self._min_position.epochs[region] = (
+                sequence,
+                epoch,
+            )
+            self._lagging_regions.add(region)
+            self._unknown_regions.discard(region)
+            self._snapshot.stale_regions.add(region)
+            rows.append((region, sequence, epoch))
+        await self._store.published.raise_positions(rows, should_sync=False)
+
+    async def store_outages(self) -> None:
+        """Store the unwatched regions, which stay so across a restart."""
+        regions = set(self.outages.unwatched_regions)
+        if changed := regions ^ self._stored_unwatched:
+            self._stored_unwatched = regions
+            await self._store.write_unwatched({item: item in regions for item in changed})
 
     def list_lagging_regions(self) -> list[int]:
         return list(filter(self.is_lagging, sorted(self._lagging_regions)))
 
     def mark_fetched_regions(self) -> None:
         """End the first fetch of each current region, so that no later decision prolongs it."""
-        self._unfetched_regions -= {
-            item for item in self._unfetched_regions if self.is_current(item)
-        }
+        regions = set(filter(self.is_current, list(self._unfetched_regions)))
+        for pending in self._unfetched_regions, self._unknown_regions, self._lagging_regions:
+            pending -= regions
 
     def is_awaiting_first_fetch(self, region: int) -> bool:
         """Return whether `region` has not been current since the start, but is expected to be.
@@ -136,9 +205,8 @@ class StatusBoard:
         """
         if region not in self._unfetched_regions or self.is_current(region):
             return False
-        now = self._clock.get_now()
-        status = self._link.get_status(region, now)
-        return now < self._started_at + START_WAIT_S or status.leader_rank is not None
+        status = self._link.get_status(region, self._clock.get_now())
+        return self.is_starting or status.leader_rank is not None
 
     async def wait_for_first_fetch(self) -> None:
         """Return once no region `is_awaiting_first_fetch`, or after START_WAIT_S of wall time."""
@@ -155,7 +223,7 @@ class StatusBoard:
         """Return the cursor of a reader who has seen everything, also before this desk's start."""
         is_lagging = np.zeros(len(self._plan.layouts), bool)
         is_lagging[self.list_lagging_regions()] = True
-        return Cursor(*np.where(is_lagging, self._mirror.previous_position, self._mirror.position))
+        return Cursor(*np.where(is_lagging, self._min_position, self._mirror.position))
 
     def _is_published(self, region: int, status: RegionStatus) -> bool:
         mirror = self._mirror
@@ -244,9 +312,12 @@ class StatusBoard:
         is_unwatched = self.outages.observe_status(region, observed, decision, now)
         if is_current and is_gap_over(status, decision, decision_age_s):
             reason = Reason.GATHERING_EVIDENCE
+        leader_rank, node_names = status.leader_rank, self._plan.node_names[region]
+        failed_ranks = self.outages.list_failed_ranks(region, status, len(node_names))
+        if failed_ranks and reason is Reason.DETECTORS_SILENT:
+            reason = Reason.EVIDENCE_GAP  # They had no node to report to.
         evidence_age_s = self._track_evidence_age(region, status.evidence_age_s)
         sources = decision.sources if decision else ()
-        leader_rank, node_names = status.leader_rank, self._plan.node_names[region]
         health = status.current_health
         coverage: Decision | EngineHealth = decision or EngineHealth()
         if is_unwatched or leader_rank is None:
@@ -277,14 +348,17 @@ class StatusBoard:
             cause=select_cause(status, reason) if verdict is Verdict.UNDECIDED else None,
             excluded_strength_cps=round_limit(limit_cps),
             is_unwatched=is_unwatched,
+            is_complete=self.is_complete(region),
+            failed_nodes=tuple(node_names[rank] for rank in failed_ranks),
             awaited_nodes=tuple(node_names[rank] for rank in status.awaited_ranks),
             forging_links=tuple(
                 self._plan.layouts[region].detectors[slot].id for slot in status.forging_slots
             ),
         )
         if self.is_lagging(region):
-            sequence = int(self._mirror.previous_position.sequences[region])
-            return build_lagging_status(record, sequence)
+            record = build_lagging_status(record, int(self._min_position.sequences[region]))
+            ids = self.copied_incidents.get(region, record.open_incidents)
+            return msgspec.structs.replace(record, open_incidents=ids)
         return record
 
     def _track_evidence_age(self, region: int, reported_age_s: float | None) -> float | None:

@@ -54,6 +54,7 @@ MARK_DELIVERED = "UPDATE notices SET is_pending = 0 WHERE key = ?"
 PUT_COUNTER = "INSERT OR REPLACE INTO counters VALUES (?, ?)"
 EVIDENCE_PREFIX = "evidence."
 ATTENTION_PREFIX = "attention."
+UNWATCHED_PREFIX = "unwatched."
 WRITE_TIMEOUT_S = 5.0
 RESERVE_TIMEOUT_S = 5.0
 READ_TIMEOUT_S = 20.0
@@ -77,6 +78,7 @@ class StoredDesk(NamedTuple):
     records: list[Record]
     replicated_count: int
     evidence_times_s: dict[int, int]
+    unwatched_regions: set[int]
     attention_times: dict[str, float]
     notices: list[Notice]
     pending_notice_keys: list[str]
@@ -196,6 +198,7 @@ class DeskStore:
             evidence_times_s={
                 int(name): time_s for name, time_s in self._select_counters(EVIDENCE_PREFIX).items()
             },
+            unwatched_regions=set(map(int, self._select_counters(UNWATCHED_PREFIX))),
             attention_times=self._select_counters(ATTENTION_PREFIX),
             notices=self._select(Notice, "SELECT body FROM notices ORDER BY rowid"),
             pending_notice_keys=[
@@ -242,8 +245,9 @@ class DeskStore:
             {key: (None if value is None else _encode_row(value),) for key, value in values.items()}
         )
         if receipts:
-            decisions = [receipt.decision for receipt in receipts]
-            await self.published.record_decisions(decisions, self.write_error is not None)
+            decisions = (receipt.decision for receipt in receipts)
+            positions = [(item.region, item.sequence, item.epoch) for item in decisions]
+            await self.published.raise_positions(positions, self.write_error is not None)
 
     async def append_records(self, records: Iterable[Record]) -> None:
         await self._write(_build_record_rows(PUT_RECORD, records))
@@ -272,6 +276,15 @@ class DeskStore:
         """Store, by region, a site time that its newest reading does not precede."""
         await self._write(
             {(PUT_COUNTER, f"{EVIDENCE_PREFIX}{key}"): (value,) for key, value in times_s.items()}
+        )
+
+    async def write_unwatched(self, changes: Mapping[int, bool]) -> None:
+        """Store, by region, whether it is unwatched."""
+        await self._write(
+            {
+                (PUT_COUNTER, f"{UNWATCHED_PREFIX}{key}"): (value or None,)
+                for key, value in changes.items()
+            }
         )
 
     async def write_attention_times(self, times: Mapping[str, float | None]) -> None:

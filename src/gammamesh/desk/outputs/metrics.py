@@ -18,6 +18,7 @@ Item = TypeVar("Item", RegionStatusRecord, RegionHealthRecord)
 
 STATUS_GAUGES: dict[str, tuple[str, Callable[[RegionStatusRecord], float | None]]] = {
     "unwatched": ("1 during an outage that outlasts a failover.", lambda s: s.is_unwatched),
+    "incomplete": ("1 while this desk may lack its incidents.", lambda s: not s.is_complete),
     "scoring_failed": ("1 while the engine fails.", lambda s: s.reason is Reason.SCORING_FAULT),
     "excluded_strength_cps": ("Weakest excluded strength.", lambda s: s.excluded_strength_cps),
     "evidence_age_seconds": ("Age of the newest evidence.", lambda s: s.evidence_age_s),

@@ -43,15 +43,23 @@ export function summarizeSite() {
 
 function summarizeDisconnection() {
   const since = `${formatTime(state.updateTime / 1000)} (${formatDuration(getOverviewAgeS())} ago)`;
+  const { peers } = state.overview;
+  const isSilent = ({ url }) => state.peerAnswers.get(url) === false;
+  const advice =
+    peers.length > 0 && peers.every(isSilent)
+      ? "The other desk does not answer either. Call maintenance."
+      : "Reconnecting.";
   return {
     status: "offline",
     icon: "offline",
     title: "No connection to the desk",
-    detail: `Nothing here is current: the last update was at ${since}. Reconnecting.`,
+    detail: `Nothing here is current: the last update was at ${since}. ${advice}`,
     controls: [
       !state.isDisconnectionSilenced &&
         button({ "data-action": "silenceDisconnection", "data-key": "silence" }, "Silence"),
-      state.overview.peers.map((peer) => renderPeerLink(peer, "Open the other desk", "button")),
+      peers
+        .filter(({ url }) => state.peerAnswers.get(url))
+        .map((peer) => renderPeerLink(peer, "Open the other desk", "button")),
     ],
   };
 }
@@ -99,20 +107,17 @@ export function renderBanner({ icon, title, detail, controls }) {
 /** Return one group of summaries for each kind of danger that the headline would otherwise hide. */
 function listStrips() {
   const conditions = [...listConditions()];
-  const headline = state.isConnected ? conditions.shift() : {};
+  if (state.isConnected) conditions.shift();
   const isThreat = (condition) => getConditionIncident(condition)?.disposition === "threat";
-  const listSounding = (name) =>
-    headline.sound === name ? [] : conditions.filter(({ sound }) => sound === name);
+  const listSounding = (name) => conditions.filter(({ sound }) => sound === name);
   const groups = [
     listSounding("escalated").filter((condition) => !isThreat(condition)),
     listSounding("alarm").filter((condition) => !isThreat(condition)),
     conditions.filter(isThreat),
+    conditions.filter(({ kind }) => kind === "unwatched"),
   ];
   if (!state.isConnected) return groups.map((group) => group.map(summarizeLastKnown));
-  groups.push(
-    conditions.filter(({ kind }) => kind === "unwatched"),
-    conditions.filter(({ kind }) => kind === "desk_fault"),
-  );
+  groups.push(conditions.filter(({ kind }) => kind === "desk_fault"));
   const summaries = groups.map((group) => group.map((condition) => summarizeCondition(condition)));
   return [...summaries, listConflicts().map(summarizeConflict)];
 }

@@ -2,7 +2,7 @@
 
 import { html, svg } from "../dom.js";
 import { getDraft, listUnsentDrafts } from "../drafts.js";
-import { formatCps, formatDuration } from "../format.js";
+import { formatCount, formatCps, formatDuration } from "../format.js";
 import { getUnixTime, isExplained, state } from "../state.js";
 
 const { a, button, dd, div, dl, dt, form, h2, input, p, section, span } = html;
@@ -52,6 +52,19 @@ export function describeIncidentStatus(incident) {
 }
 
 export const describeReason = (reason) => state.site.reason_texts[reason] ?? reason;
+
+/** A region that gathers evidence names in `cause` why it has to. */
+export const describeDecision = ({ reason, cause }) =>
+  reason === "gathering_evidence" && cause && cause !== "startup"
+    ? state.site.cause_texts[cause]
+    : describeReason(reason);
+
+/** For each list of incidents, while the desk has yet to fetch the decisions of some regions. */
+export function renderIncompleteNotice() {
+  const count = state.regions.filter((region) => !region.is_complete).length;
+  const text = `Incidents may be missing: this desk lacks decisions of ${formatCount(count, "region")}.`;
+  return count > 0 && p({ class: "notice warning" }, text);
+}
 
 /** Why a region has its status now. A cause is current; the reason of a decision may be old. */
 export function describeRegion({ verdict, cause, reason, is_unwatched }) {

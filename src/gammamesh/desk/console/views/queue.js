@@ -7,7 +7,13 @@ import { state } from "../state.js";
 import { listUnverified, renderUnverified } from "./background.js";
 import { renderIncidentCard } from "./incident-card.js";
 import { listInspections, renderInspection } from "./inspections.js";
-import { REGION_STATUSES, renderBadge, renderFacts, renderSection } from "./parts.js";
+import {
+  REGION_STATUSES,
+  renderBadge,
+  renderFacts,
+  renderIncompleteNotice,
+  renderSection,
+} from "./parts.js";
 import { listConflicts, renderConflict } from "./records.js";
 
 const { a, article, div, h3, header, p, span } = html;
@@ -25,7 +31,8 @@ export function renderQueue() {
     renderSection(
       "Incidents",
       state.incidents.map(renderIncidentCard),
-      state.incidents.length === 0 && p({ class: "empty" }, emptyText),
+      renderIncompleteNotice() ||
+        (state.incidents.length === 0 && p({ class: "empty" }, emptyText)),
     ),
     renderItems("Overruled records", listConflicts(), renderConflict),
     renderItems("Unwatched", selectConditions("unwatched"), renderRegionCondition),

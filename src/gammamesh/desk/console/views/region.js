@@ -2,7 +2,13 @@
 
 import { listRegionStatuses } from "../attention.js";
 import { html } from "../dom.js";
-import { formatDuration, formatEvidenceAge, formatPercent, formatTime } from "../format.js";
+import {
+  formatCellShares,
+  formatDuration,
+  formatEvidenceAge,
+  formatPercent,
+  formatTime,
+} from "../format.js";
 import { resources, state } from "../state.js";
 import { listUnverified, renderUnverified } from "./background.js";
 import {
@@ -14,8 +20,8 @@ import {
 } from "./health.js";
 import { renderIncidentCard } from "./incident-card.js";
 import {
+  describeDecision,
   describeExclusion,
-  describeReason,
   describeRegion,
   REGION_STATUSES,
   renderBackLink,
@@ -63,10 +69,7 @@ export function renderRegion(id) {
               : `by a majority ${formatDuration(region.confirmed_age_s)} ago`,
           ],
           ["Excluded", describeExclusion(region)],
-          [
-            "Cells",
-            `${formatPercent(region.covered_fraction)} covered, ${Math.round(region.slow_fraction * 100)}% slow, ${Math.ceil(region.blind_fraction * 100)}% blind`,
-          ],
+          ["Cells", formatCellShares(region)],
         ]),
     ),
     incidents.length > 0 && renderSection("Incidents", incidents.map(renderIncidentCard)),
@@ -122,10 +125,10 @@ function renderRegionHealth(health) {
 }
 
 function renderDecisions(decisions) {
-  const renderDecision = ({ sequence, received_at, verdict, reason }) => [
-    formatTime(received_at),
-    sequence,
-    [html.strong(REGION_STATUSES[verdict].label), `: ${describeReason(reason)}`],
+  const renderDecision = (decision) => [
+    formatTime(decision.received_at),
+    decision.sequence,
+    [html.strong(REGION_STATUSES[decision.verdict].label), `: ${describeDecision(decision)}`],
   ];
   return renderTable(["Received", "No.", "Decision"], decisions.toReversed().map(renderDecision));
 }

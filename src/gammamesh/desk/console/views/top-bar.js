@@ -40,7 +40,7 @@ export function renderTopBar() {
     nav(Object.entries(TABS).map(renderTab)),
     site.is_exercise && span({ class: "exercise-mark", "data-key": "exercise" }, "Exercise"),
     overview.peers.map((peer) =>
-      peer.is_reachable || !state.isConnected
+      ((state.isConnected ? null : state.peerAnswers.get(peer.url)) ?? peer.is_reachable)
         ? renderPeerLink(peer, "Other desk", "peer muted")
         : renderPeerLink(peer, "Other desk is down", "peer warning"),
     ),
