@@ -62,6 +62,7 @@ def open_console(page: Page, url: str, token: str) -> None:
 def enter_operator_name(page: Page, name: str) -> None:
     page.get_by_label("Your name").fill(name)
     page.keyboard.press("Enter")
+    expect(page.locator("#operator-dialog")).to_be_hidden()
 
 
 def open_operator_console(page: Page, url: str, token: str, name="Operator 1") -> None:

@@ -2,7 +2,11 @@
 
 import subprocess
 import sys
+import uuid
 
+import pytest
+
+from gammamesh.model.decision import Reason
 from tests.desk.scripted_desk import CREDENTIALS, build_decision, build_source
 
 ACKNOWLEDGE = "/api/incidents/0-1/acknowledge"
@@ -14,6 +18,33 @@ def create_login(desk, name, role):
         desk.http.post("/api/logins", json={"name": name, "role": role}).raise_for_status().json()
     )
     return body["login"]["id"], {"Authorization": f"Bearer {body['token']}"}
+
+
+def start_session(desk, headers=None):
+    """Return the request headers of a new browser's session."""
+    response = desk.http.post("/api/session", json={"browser": str(uuid.uuid4())}, headers=headers)
+    return {"Authorization": f"Bearer {response.raise_for_status().json()['token']}"}
+
+
+def end_session(desk, headers):
+    token = headers["Authorization"].split()[1]
+    desk.http.post("/api/session/end", json={"token": token}).raise_for_status()
+
+
+def act_after_revocation(pair, is_sign_out=False):
+    """Return the records that the second desk takes before and after the first ends a login."""
+    first, second = pair.desks
+    login_id, headers = create_login(first, "A", "operator")
+    pair.exchange_records()
+    session = start_session(second, headers)
+    records = [second.http.post("/api/handover", json={"text": "1"}, headers=session).json()]
+    if is_sign_out:
+        end_session(first, session)
+    else:
+        first.http.post(f"/api/logins/{login_id}/revoke", json={}).raise_for_status()
+    records += [second.http.post("/api/handover", json={"text": "2"}, headers=session).json()]
+    pair.exchange_records()
+    return records
 
 
 def test_login_works_on_both_desks_and_is_the_author(desk_pair):
@@ -29,8 +60,6 @@ def test_login_works_on_both_desks_and_is_the_author(desk_pair):
     for body in ({}, {"operator": "Operator 8"}):
         record = second.http.post(ACKNOWLEDGE, json=body, headers=headers).json()
         assert (record["operator"], record["login"]) == ("Operator 7", login_id)
-    assert "login" not in second.post_action(ACKNOWLEDGE, "Operator 8", text="Seen")
-    assert second.http.post(ACKNOWLEDGE, json={}).status_code == 422
     assert headers["Authorization"].split()[1] not in second.http.get("/api/records").text
 
 
@@ -87,7 +116,9 @@ def test_command_adds_lists_and_revokes(desk):
 
 
 def test_the_shared_token_cannot_use_the_name_of_a_login(desk):
-    login_id, _ = create_login(desk, "Operator 7", "operator")
+    login_id, _ = create_login(desk, "Operator 7", "viewer")
+    assert "login" not in desk.post_action("/api/handover", "Operator 8")
+    assert desk.http.post("/api/handover", json={}).status_code == 422
     for name in ("Operator 7", " operator\u00a0 7"):
         assert desk.http.post("/api/handover", json={"operator": name}).status_code == 403
     desk.http.post(f"/api/logins/{login_id}/revoke", json={}).raise_for_status()
@@ -98,8 +129,70 @@ def test_only_an_admin_reads_the_records_of_logins(desk):
     revoked_id, _ = create_login(desk, "Operator 6", "admin")
     desk.http.post(f"/api/logins/{revoked_id}/revoke", json={}).raise_for_status()
     _, headers = create_login(desk, "Operator 7", "operator")
-    desk.post_action("/api/handover")
+    desk.http.post("/api/handover", json={}, headers=headers).raise_for_status()
     for item in (headers, {"Authorization": f"Bearer {CREDENTIALS.viewer_token}"}):
         page = desk.http.get("/api/records", headers=item).json()
         assert ([record["kind"] for record in page["records"]], page["offset"]) == (["handover"], 4)
     assert len(desk.get_json("/api/records")["records"]) == 4
+
+
+def test_the_shared_token_only_administers_once_a_login_can_act(desk):
+    login_id, _ = create_login(desk, "Operator 7", "operator")
+    assert desk.http.post("/api/handover", json={"operator": "Operator 8"}).status_code == 403
+    assert desk.get_json("/api/session") == {"role": "viewer", "name": None, "is_admin": True}
+    desk.link.status_changes[0] = {"leader_rank": None, "reason": Reason.LOG_GAP}
+    for path in "/api/regions/0/resume", f"/api/logins/{login_id}/revoke":
+        assert desk.post_action(path, "Operator 8")["operator"] == "operator token: Operator 8"
+    assert desk.post_action("/api/handover", "Operator 8")["operator"] == "Operator 8"
+
+
+@pytest.mark.parametrize("is_sign_out", [False, True])
+def test_an_action_at_a_desk_that_had_missed_the_end_of_its_login_is_flagged(
+    isolated_pair, is_sign_out
+):
+    _, late = act_after_revocation(isolated_pair, is_sign_out)
+    first, second = isolated_pair.desks
+    second.restart()
+    for desk in first, second:
+        (conflict,) = desk.get_json("/api/handover")["conflicts"]
+        assert (conflict["overruled"]["id"], conflict["is_void"]) == (late["id"], False)
+    _, headers = create_login(first, "B", "operator")
+    first.http.post(f"/api/conflicts/{conflict['id']}/acknowledge", json={}, headers=headers)
+    overview = first.get_json("/api/overview")
+    assert (overview["conflicts"], overview["late_record_ids"]) == ([], [late["id"]])
+
+
+def test_a_sign_out_ends_a_logins_sessions_but_only_one_browsers_shared_session(desk_pair):
+    first, second = desk_pair
+    _, headers = create_login(first, "A", "viewer")
+    sessions = [start_session(first, item) for item in (headers, headers, None, None)]
+    for session in sessions[::2]:
+        end_session(first, session)
+    second.restart()
+    sessions += [headers, start_session(second, headers)]
+    codes = [
+        second.http.get("/api/regions/0/health", headers=item).status_code for item in sessions
+    ]
+    assert codes == [401, 401, 401, 200, 200, 200]
+
+
+def test_a_session_acts_only_under_its_current_name(desk):
+    session = start_session(desk)
+
+    def post(path, name):
+        return desk.http.post(path, json={"operator": name}, headers=session).status_code
+
+    assert post("/api/handover", "A") == 409
+    assert [post("/api/session/name", name) for name in "AB"] == [202, 202]
+    assert [post("/api/handover", name) for name in "ABB"] == [409, 202, 409]
+
+
+def test_an_altered_session_token_is_refused_and_a_session_starts_no_other(desk):
+    session = start_session(desk, {"Authorization": f"Bearer {CREDENTIALS.viewer_token}"})
+    body = {"browser": str(uuid.uuid4())}
+    assert desk.http.post("/api/session", json=body, headers=session).status_code == 403
+    for old, new in ("viewer.", "operator."), (".0.", ".1."), ("viewer.", "nobody."):
+        token = session["Authorization"].split()[1].replace(old, new)
+        headers = {"Authorization": f"Bearer {token}"}
+        assert desk.http.get("/api/session", headers=headers).status_code == 401
+        assert desk.http.post("/api/session/end", json={"token": token}).status_code == 401

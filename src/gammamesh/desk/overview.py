@@ -3,7 +3,6 @@
 import math
 import operator
 import time
-from collections import Counter
 
 import msgspec
 
@@ -64,7 +63,8 @@ class Overview(msgspec.Struct, kw_only=True):
     """`revision` changes with every decision, record and restart. `regions` is indexed by region.
 
     `incidents` are in order of danger. Only this desk holds `unreplicated_record_ids`.
-    `handover_counts` has the number of handovers that each operator has signed.
+    `late_record_ids` were made after their login or session had ended. `session_revision` changes
+    whenever the answer of /api/session may have.
     """
 
     revision: int
@@ -82,7 +82,8 @@ class Overview(msgspec.Struct, kw_only=True):
     problems: list[str]
     peers: list[Peer]
     unreplicated_record_ids: list[str]
-    handover_counts: dict[str, int]
+    late_record_ids: list[str]
+    session_revision: int
 
 
 class OverviewCache:
@@ -117,7 +118,8 @@ class OverviewCache:
                 problems=desk.list_problems(),
                 peers=desk.list_peers(),
                 unreplicated_record_ids=desk.log.list_unreplicated_ids(),
-                handover_counts=Counter(item.operator for item in desk.log.by_kind["handover"]),
+                late_record_ids=[item.overruled.id for item in desk.logins.late_actions],
+                session_revision=desk.logins.count_identity_records(),
             )
             self._data = msgspec.json.encode(overview)
         return self._data

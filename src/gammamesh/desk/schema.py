@@ -38,7 +38,8 @@ class ErrorBody(Struct):
 class Conflict(Struct, frozen=True, kw_only=True):
     """`overruled` lost to `standing`, which its author had not seen, or which was a threat.
 
-    A later record may have replaced `standing` since.
+    A later record may have replaced `standing` since. Unless `is_void`, `overruled` is in force,
+    but followed `standing`, which is the revocation of its login or the sign-out of its session.
     """
 
     id: str
@@ -47,6 +48,7 @@ class Conflict(Struct, frozen=True, kw_only=True):
     overruled: Record
     standing: Record
     acknowledged_by: tuple[str, ...] = ()
+    is_void: bool = True
 
 
 class ActionRecord(Record, frozen=True, kw_only=True):

@@ -322,16 +322,20 @@ class Desk:
         }
 
     def list_conflicts(self) -> list[Conflict]:
-        """Return the overruled records whose authors have not acknowledged that, oldest first."""
+        """Return the overruled records whose authors have not acknowledged that, oldest first.
+
+        The action of an ended login is listed until anyone acknowledges it.
+        """
         groups = (
             *self.incidents.conflicts.values(),
             *self.inspections.conflicts.values(),
             self.supervisor.known_sources.conflicts,
+            self.logins.late_actions,
         )
         conflicts = []
         for item in itertools.chain(*groups):
             names = tuple(record.operator for record in self.log.by_subject.get(item.id, ()))
-            if item.overruled.operator not in names:
+            if item.overruled.operator not in names if item.is_void else not names:
                 conflicts.append(structs.replace(item, acknowledged_by=names))
         return sorted(conflicts, key=lambda item: (item.overruled.created_at, item.id))
 

@@ -3,10 +3,16 @@
 import pytest
 from playwright.sync_api import expect
 
-from tests.desk.chromium import enter_operator_name, open_console
+from tests.desk.chromium import (
+    enter_operator_name,
+    expect_silence,
+    expect_sound,
+    open_console,
+    open_operator_console,
+)
 from tests.desk.console.screen import Screen
-from tests.desk.scripted_desk import CREDENTIALS
-from tests.desk.test_logins import create_login
+from tests.desk.scripted_desk import CREDENTIALS, wait_until
+from tests.desk.test_logins import act_after_revocation, create_login, end_session, start_session
 
 pytestmark = pytest.mark.browser
 
@@ -56,15 +62,118 @@ def test_a_tab_that_left_a_desk_is_signed_out_there_too(paired_screen):
     assert peer.url in open_other_desk(screen.page).url
 
 
-@pytest.mark.parametrize("host", ["127.0.0.1", "localhost"])
-def test_back_does_not_return_to_a_signed_out_console(paired_screen, host):
-    screen, peer = paired_screen
-    page = screen.page
-    open_console(page, peer.url.replace("127.0.0.1", host), CREDENTIALS.operator_token)
+@pytest.mark.parametrize(("host", "is_personal"), [("127.0.0.1", False), ("localhost", True)])
+def test_back_does_not_return_to_a_signed_out_console(page, desk_pair, host, is_personal):
+    first, second = desk_pair
+    token = CREDENTIALS.operator_token
+    if is_personal:
+        token = get_token(create_login(first, "A", "operator")[1])
+    open_console(page, first.url, token)
+    open_console(page, second.url.replace("127.0.0.1", host), token)
     sign_out(page)
     page.go_back()
-    assert page.url.startswith(screen.desk.url)
+    assert page.url.startswith(first.url)
     expect(page.locator("#sign-in")).to_be_visible()
+
+
+def test_a_sign_out_ends_the_name_in_a_shared_tokens_tab_at_another_host(paired_screen):
+    screen, peer = paired_screen
+    other = screen.page.context.new_page()
+    open_operator_console(
+        other, peer.url.replace("127.0.0.1", "localhost"), CREDENTIALS.operator_token
+    )
+    expect(other.locator("#top-bar .operator")).to_have_text("Operator 1")
+    sign_out(screen.page)
+    expect(other.locator("#top-bar .operator")).to_have_text("Enter your name")
+
+
+@pytest.mark.parametrize("is_personal", [False, True])
+def test_a_sign_out_reaches_a_desk_that_was_down(page, desk_pair, is_personal):
+    first, second = desk_pair
+    other = page.context.new_page()
+    if is_personal:
+        token = get_token(create_login(first, "A", "operator")[1])
+        open_console(page, first.url, token)
+        open_console(other, second.url.replace("127.0.0.1", "localhost"), token)
+    else:
+        for tab, desk in (page, first), (other, second):
+            open_operator_console(tab, desk.url, CREDENTIALS.operator_token)
+    headers = {"Authorization": f"Bearer {other.evaluate('sessionStorage.session')}"}
+    second.stop()
+    page.add_init_script("window.open = () => { throw new Error('a popup'); }")
+    page.reload()
+    sign_out(page)
+    second.start()
+    expect(other.locator("#sign-in")).to_be_visible()
+    body = {"operator": "Operator 1"}
+    assert second.http.post("/api/handover", json=body, headers=headers).status_code == 401
+
+
+def test_a_sign_out_without_any_desk_says_so_until_one_returns(paired_screen):
+    screen, peer = paired_screen
+    other = open_other_desk(screen.page)
+    for desk in screen.desk, peer:
+        desk.stop()
+    screen.page.get_by_role("button", name="Sign out").click()
+    expect(screen.headline).to_have_text("Signing out")
+    expect(screen.banner).to_contain_text("your other tabs are still signed in")
+    expect_silence(screen.page)
+    peer.start()
+    expect(screen.headline).to_have_text("Signed out")
+    for page in screen.page, other:
+        expect(page.locator("#sign-in")).to_be_visible()
+
+
+def test_a_sign_out_in_another_browser_does_not_silence_a_console(page, start_clear_desk):
+    desk = start_clear_desk()
+    _, headers = create_login(desk, "A", "operator")
+    open_console(page, desk.url, get_token(headers))
+    open_handover(page).fill("Crane is blocked")
+    end_session(desk, start_session(desk, headers))
+    expect(page.locator("#sign-in")).to_contain_text("A has signed out at desk 0")
+    expect_sound(page, "disconnected")
+    sign_in(page, get_token(headers))
+    expect(get_message(page)).to_have_value("Crane is blocked")
+
+
+def test_a_name_that_is_changed_after_a_reload_reaches_the_other_desks_tab(paired_screen):
+    screen, peer = paired_screen
+    other = open_other_desk(screen.page)
+    screen.page.reload()
+    screen.page.locator("#top-bar .operator").click()
+    enter_operator_name(screen.page, "B")
+    expect(other.locator("#top-bar .operator")).to_have_text("B")
+    open_handover(other)
+    other.get_by_role("button", name="Sign the handover").click()
+    assert wait_until(lambda: peer.get_json("/api/handovers"))[0]["operator"] == "B"
+
+
+def test_the_name_dialog_refuses_spaces_and_a_logins_name(screen):
+    page = screen.page
+    create_login(screen.desk, "Guard", "viewer")
+    page.locator("#top-bar .operator").click()
+    for name, cause in ("  ", "Enter your name"), ("guard", "guard has a login"):
+        page.get_by_label("Your name").fill(name)
+        page.keyboard.press("Enter")
+        expect(page.locator("#operator-dialog .error")).to_contain_text(cause)
+    expect(page.locator("#top-bar .operator")).to_have_text("Operator 1")
+
+
+def test_the_shared_tokens_console_becomes_a_viewers_once_a_login_can_act(screen):
+    create_login(screen.desk, "A", "operator")
+    expect(screen.page.locator("#top-bar .operator")).to_contain_text("use your own login")
+
+
+def test_the_action_of_a_revoked_login_is_in_the_banner_and_marked(page, isolated_pair):
+    first, _ = isolated_pair.desks
+    _, headers = create_login(first, "B", "operator")
+    act_after_revocation(isolated_pair)
+    open_console(page, first.url, get_token(headers))
+    strip = page.locator("#banner .strip", has_text="A acted after the login was revoked")
+    strip.get_by_role("button", name="Dismiss").click()
+    expect(strip).to_have_count(0)
+    open_handover(page)
+    expect(page.locator("#page .record .mark", has_text="revocation")).to_have_count(1)
 
 
 def test_a_draft_in_the_other_desks_tab_ends_with_the_sign_out(paired_screen):

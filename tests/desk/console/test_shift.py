@@ -11,7 +11,12 @@ from gammamesh.model.config.desk import DeskConfig
 from gammamesh.model.decision import Cause, Reason, UnverifiedItem, Verdict
 from tests.desk.chromium import enter_operator_name, expect_silence, expect_sound, open_console
 from tests.desk.console.screen import Screen, build_alarm_source
-from tests.desk.scripted_desk import CREDENTIALS, HEALTHY, build_decision, wait_until
+from tests.desk.scripted_desk import (
+    CREDENTIALS,
+    HEALTHY,
+    build_decision,
+    wait_until,
+)
 from tests.desk.test_known_sources import build_limits
 
 pytestmark = pytest.mark.browser
@@ -262,20 +267,9 @@ def test_signing_out_reaches_the_other_desks_tab(paired_screen, origin):
         screen.desk.start()
         other.goto(screen.desk.url)
     expect(other.locator("#sign-in")).to_be_visible()
-    assert viewer.evaluate("sessionStorage.token") == CREDENTIALS.viewer_token
-
-
-def test_signing_out_waits_for_a_slow_window(paired_screen):
-    screen, peer = paired_screen
-    context, routes = screen.page.context, []
-    other = context.new_page()
-    open_console(other, peer.url, CREDENTIALS.operator_token)
-    context.route(f"{peer.url}/**/main.js", lambda route: routes.append(route), times=1)
-    screen.page.get_by_role("button", name="Sign out").click()
-    wait_until(lambda: other.wait_for_timeout(50) or routes)
-    other.wait_for_timeout(3500)
-    routes[0].continue_()
-    expect(other.locator("#sign-in")).to_be_visible()
+    peer.publish(build_decision(1, 2, build_alarm_source("1-2", y_m=600.0)))
+    expect(viewer.locator("#banner h1")).to_contain_text("Alarm")
+    expect(viewer.locator("#sign-in")).to_be_hidden()
 
 
 def test_signing_out_asks_about_unsent_text(screen):

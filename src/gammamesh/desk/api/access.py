@@ -10,28 +10,47 @@ from fastapi.security import HTTPAuthorizationCredentials, HTTPBearer
 from gammamesh.desk.incidents.records import Role
 from gammamesh.desk.logins import Identity
 from gammamesh.desk.service import Desk
+from gammamesh.desk.sessions import list_sign_outs
 
 Authorization = HTTPAuthorizationCredentials | None
+
+
+async def wait_for_peers(desk: Desk) -> None:
+    await asyncio.gather(*(peer.wait_until_checked() for peer in desk.peers))
 
 
 async def read_token(
     request: Request, authorization: Annotated[Authorization, Depends(HTTPBearer(auto_error=False))]
 ) -> Authorization:
-    """Any but a shared token waits for the peers' records, which may create or revoke its login."""
+    """Any but a shared token waits for the peers' records, which may start or end its validity."""
     desk: Desk = request.app.state.desk
     if authorization is not None and not desk.logins.is_shared_token(authorization.credentials):
-        await asyncio.gather(*(peer.wait_until_checked() for peer in desk.peers))
+        await wait_for_peers(desk)
     return authorization
 
 
 BearerToken = Annotated[Authorization, Depends(read_token)]
 
 
+def build_refusal(desk: Desk, token: str) -> HTTPException:
+    """`X-Sign-Out: own` tells a console that its own browser has ended the session."""
+    message, headers = "The token is missing, wrong or revoked.", {"WWW-Authenticate": "Bearer"}
+    identity = desk.logins.verify_session(token)
+    if (
+        identity
+        and (session := identity.session)
+        and (records := list_sign_outs(desk.log, session))
+    ):
+        message = f"{records[0].operator} has signed out at desk {records[0].desk}."
+        is_own = any(item.text == session.browser for item in records)
+        headers["X-Sign-Out"] = "own" if is_own else "other"
+    return HTTPException(401, message, headers)
+
+
 def require_role(desk: Desk, authorization: BearerToken, role: Role) -> Identity:
-    identity = desk.logins.find_identity(authorization.credentials if authorization else "")
-    if identity is None:
-        message = "The token is missing, wrong or revoked."
-        raise HTTPException(401, message, {"WWW-Authenticate": "Bearer"})
+    token = authorization.credentials if authorization else ""
+    if (identity := desk.logins.find_identity(token)) is None:
+        raise build_refusal(desk, token)
     if not identity.has_role(role):
         raise HTTPException(403, f"This request needs the operator token or an {role} login.")
     return identity

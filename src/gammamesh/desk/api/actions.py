@@ -15,13 +15,15 @@ from gammamesh.desk.api.support import build_json_response, describe_route
 from gammamesh.desk.incidents.board import Entry
 from gammamesh.desk.incidents.records import SYSTEM_OPERATOR, Record, RecordKind, sort_records
 from gammamesh.desk.incidents.revisions import Revision, decode_revision
-from gammamesh.desk.incidents.text import Name, Text
+from gammamesh.desk.incidents.text import MAX_NAME_LENGTH, Name, Text
 from gammamesh.desk.incidents.transitions import list_stale_causes
 from gammamesh.desk.logins import Identity
 from gammamesh.desk.schema import ActionRecord
 from gammamesh.desk.service import Desk
+from gammamesh.desk.sessions import find_session_name
 
 REPLICATION_TIMEOUT_S = 2.0
+SHARED_TOKEN_NAME = "operator token"
 
 IdempotencyKey = Annotated[
     str | None,
@@ -45,20 +47,37 @@ class IncidentAction(Action, kw_only=True):
 
 @dataclass(frozen=True)
 class Author:
+    """The shared token keeps an `is_administrative` action once logins exist."""
+
     desk: Desk
     identity: Identity
     idempotency_key: str | None
+    is_administrative: bool = False
 
     def get_name(self, action: Action) -> str:
         if self.identity.login is not None:
             return self.identity.login.name
-        if action.operator is None:
+        if self.is_administrative and self.desk.logins.has_operators:
+            is_unnamed = action.operator in (None, SHARED_TOKEN_NAME)
+            name = SHARED_TOKEN_NAME if is_unnamed else f"{SHARED_TOKEN_NAME}: {action.operator}"
+            return name[:MAX_NAME_LENGTH]
+        name = self.check_name(action.operator)
+        session = self.identity.session
+        if session is not None and name != find_session_name(self.desk.log, session):
+            raise HTTPException(409, f"This console is no longer under the name {name}.")
+        return name
+
+    def check_name(self, name: str | None) -> str:
+        """Return `name` if the shared token may act under it."""
+        if self.desk.logins.has_operators:
+            raise HTTPException(403, "This site has personal logins. Sign in with your own token.")
+        if name is None:
             raise HTTPException(422, "With the shared token, give your name in the field operator.")
-        if action.operator.strip().casefold() == SYSTEM_OPERATOR:
+        if name.strip().casefold() == SYSTEM_OPERATOR:
             raise HTTPException(422, f"The name {SYSTEM_OPERATOR} is for the desk's own records.")
-        if self.desk.logins.has_name(action.operator):
-            raise HTTPException(403, f"{action.operator} has a login. Sign in with its token.")
-        return action.operator
+        if self.desk.logins.has_name(name):
+            raise HTTPException(403, f"{name} has a login. Sign in with its token.")
+        return name
 
     async def append_record(
         self, kind: RecordKind, subject: str, action: Action, check: Check = dict, **fields: Any
@@ -68,7 +87,8 @@ class Author:
         fields["text"] = action.text
         expected = {"kind": kind, "subject": subject, "operator": name, **fields}
         digest = hashlib.sha256(msgspec.json.encode(expected)).hexdigest()
-        login_id = self.identity.login.id if self.identity.login else None
+        login, session = self.identity.login, self.identity.session
+        origin = {"login": login.id if login else None, "session": session.id if session else None}
         repeat_id = f"repeat.{key}"
         reuse = HTTPException(409, f"Idempotency-Key {key} was used for another request.")
         async with log.lock:
@@ -83,11 +103,9 @@ class Author:
                 return log.by_id[repeat.subject]
             if isinstance(result := check(), Record):
                 if key is not None:  # By its next retry, `result` may no longer be equivalent.
-                    await log.append(
-                        "repeat", result.id, name, repeat_id, login=login_id, text=digest
-                    )
+                    await log.append("repeat", result.id, name, repeat_id, text=digest, **origin)
                 return result
-            return await log.append(kind, subject, name, key, login=login_id, **fields, **result)
+            return await log.append(kind, subject, name, key, **origin, **fields, **result)
 
     async def confirm_record(self, record: Record, body: object = None) -> Response:
         """Answer 200 once another desk has stored `record`, 202 if only this one has, else 503."""

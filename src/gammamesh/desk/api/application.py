@@ -21,6 +21,7 @@ from gammamesh.desk.api import (
     logins,
     operations,
     regions,
+    sessions,
 )
 from gammamesh.desk.api.errors import EXCEPTION_HANDLERS
 from gammamesh.desk.api.parameters import check_query_parameters
@@ -93,6 +94,7 @@ def build_application(desk: Desk) -> ASGIApp:
         acceptances,
         conflicts,
         logins,
+        sessions,
     ):
         application.include_router(module.router)
     application.mount("/", StaticFiles(directory=CONSOLE_DIRECTORY, html=True))

@@ -2,13 +2,13 @@
 
 import asyncio
 import gzip
-from typing import Annotated, Literal
+from typing import Annotated
 
 import msgspec
 from fastapi import APIRouter, Query, Request, Response
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
-from gammamesh.desk.api.access import Viewer, ViewerDesk
+from gammamesh.desk.api.access import ViewerDesk
 from gammamesh.desk.api.support import build_json_response, check_region, describe_route
 from gammamesh.desk.health import build_desk_health, build_region_health
 from gammamesh.desk.outputs.metrics import Snapshot
@@ -21,12 +21,6 @@ from gammamesh.desk.wording import CAUSE_TEXTS, REASON_TEXTS, STRENGTH_CAVEAT
 OVERVIEW_WAIT_S = 1.0
 
 router = APIRouter(tags=["console"])
-
-
-class Session(msgspec.Struct):
-    role: Literal["viewer", "operator"]
-    name: str | None
-    is_admin: bool
 
 
 def encode_site_map(desk: Desk) -> bytes:
@@ -64,17 +58,6 @@ def encode_site_map(desk: Desk) -> bytes:
         mercator_transform=fit_mercator_transform(desk.geography),
     )
     return gzip.compress(msgspec.json.encode(site_map), compresslevel=1)
-
-
-@router.get("/api/session", **describe_route(Session))
-async def get_session(identity: Viewer) -> Response:
-    """What the presented token may do, and its person's name if it is a personal login."""
-    session = Session(
-        role="operator" if identity.has_role("operator") else "viewer",
-        name=identity.login.name if identity.login else None,
-        is_admin=identity.has_role("admin"),
-    )
-    return build_json_response(session)
 
 
 @router.get("/api/site", **describe_route(SiteMap))

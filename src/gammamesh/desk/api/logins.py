@@ -7,7 +7,7 @@ from fastapi import APIRouter, Depends, HTTPException, Request, Response
 from msgspec import Struct
 
 from gammamesh.desk.api.access import BearerToken, require_role
-from gammamesh.desk.api.actions import Action, Author, describe_action
+from gammamesh.desk.api.actions import SHARED_TOKEN_NAME, Action, Author, describe_action
 from gammamesh.desk.api.support import build_json_response, describe_route, read_body
 from gammamesh.desk.incidents.records import SYSTEM_OPERATOR, LoginGrant, Role
 from gammamesh.desk.incidents.text import Name
@@ -21,7 +21,7 @@ router = APIRouter(prefix="/api/logins", tags=["logins"])
 
 
 class AdminAction(Action, kw_only=True):
-    operator: Name | None = "operator token"
+    operator: Name | None = SHARED_TOKEN_NAME
 
 
 class LoginRequest(AdminAction, kw_only=True):
@@ -38,7 +38,7 @@ class NewLogin(Struct):
 
 async def authorize_admin(request: Request, authorization: BearerToken) -> Author:
     desk: Desk = request.app.state.desk
-    return Author(desk, require_role(desk, authorization, "admin"), None)
+    return Author(desk, require_role(desk, authorization, "admin"), None, is_administrative=True)
 
 
 Admin = Annotated[Author, Depends(authorize_admin)]

@@ -1,5 +1,6 @@
 """Responses to incidents, outages and inspection items; handovers; the audit trail."""
 
+import dataclasses
 import time
 from itertools import islice
 from typing import Annotated, Any
@@ -91,6 +92,7 @@ async def record_disposition(author: Operator, incident_id: str, request: Reques
 async def resume_region(author: Operator, region: int, request: Request) -> Response:
     """Have a region that waits with the reason log_gap or awaiting_nodes go on as it is."""
     action, desk = await read_body(request, Action), author.desk
+    author = dataclasses.replace(author, is_administrative=True)
     check_region(desk, region)
 
     def resume_at_log_gap() -> dict[str, Any]:

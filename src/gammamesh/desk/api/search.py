@@ -13,7 +13,7 @@ from fastapi import Depends, HTTPException, Query
 from gammamesh.desk.incidents.records import Record
 from gammamesh.desk.schema import AcceptedBackground, Incident, InspectionItem, KnownSource
 
-UNSEARCHED_FIELDS = {"revision", "seen", "covers", "supersedes", "overruled_by", "login"}
+UNSEARCHED_FIELDS = {"revision", "seen", "covers", "supersedes", "overruled_by", "login", "session"}
 ID_FIELDS = {"id", "subject", "acceptance"}
 DEGREE_FIELDS = {"latitude", "longitude"}
 INCIDENT_ID_PATTERN = re.compile(r"\d+-\d+(\.\d+)*")

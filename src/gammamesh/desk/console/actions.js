@@ -130,10 +130,18 @@ export const actions = {
     await signOut();
   },
   changeOperator: askOperatorName,
-  setOperator({ operator }) {
-    storeOperator(operator.trim());
-    document.querySelector("#operator-dialog form").reset();
-    document.getElementById("operator-dialog").close();
+  async setOperator({ operator }) {
+    const dialog = document.getElementById("operator-dialog");
+    const message = dialog.querySelector(".error");
+    try {
+      if (!operator.trim()) throw new RequestError("Enter your name.");
+      await storeOperator(operator.trim());
+      message.textContent = "";
+      dialog.querySelector("form").reset();
+      dialog.close();
+    } catch (error) {
+      message.textContent = describeFailure(error);
+    }
   },
   openPeer: ({ url }) => openPeer(url),
   acknowledge({ id }) {

@@ -1,5 +1,6 @@
 // Requests to the desk, and a cache for the documents that views load on demand.
 
+export const SESSION_KEY = "session";
 const REQUEST_TIMEOUT_MS = 10_000;
 const RESOURCE_TIMEOUT_MS = 120_000;
 const RESOURCE_RETRY_MS = 10_000;
@@ -11,8 +12,9 @@ const SLOT_POLL_INTERVAL_MS = 100;
 const UNUSED_TIMEOUT_MS = 2000;
 
 export class RequestError extends Error {
-  constructor(message, status, body) {
+  constructor(message, status, body, headers) {
     super(message);
+    this.headers = headers;
     this.status = status;
     this.body = body;
   }
@@ -22,7 +24,7 @@ export const resolvePeerUrl = (url, path) => `${url.replace(/\/$/, "")}/${path}`
 
 export async function sendRequest(path, options = {}) {
   const { body, timeoutMs = REQUEST_TIMEOUT_MS, key, signal } = options;
-  const token = sessionStorage.getItem("token");
+  const token = options.token ?? sessionStorage.getItem(SESSION_KEY);
   // fetch() rejects some other characters in a header with the same error as a network failure.
   if (!/^[!-~]+$/.test(token ?? ""))
     throw new RequestError("A token has only unaccented letters, digits, - and _.", 401);
@@ -37,7 +39,8 @@ export async function sendRequest(path, options = {}) {
   if (response.ok) return response;
   const error = await response.json().catch(() => ({ detail: response.statusText }));
   const changes = (error.changes ?? []).filter((change) => !error.detail.includes(change));
-  throw new RequestError([error.detail, ...changes].join(" "), response.status, error);
+  const message = [error.detail, ...changes].join(" ");
+  throw new RequestError(message, response.status, error, response.headers);
 }
 
 export async function requestJson(path, options) {

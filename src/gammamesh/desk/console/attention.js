@@ -24,7 +24,7 @@ export function listConditions() {
 
 /** Return the name of the sound to play, or null. */
 export function getSound() {
-  if (state.overview === null || state.isSigningOut) return null;
+  if (state.overview === null || state.signOutStage) return null;
   if (!state.isConnected) return state.isDisconnectionSilenced ? null : "disconnected";
   const sounds = state.conditions.map((condition) => condition.sound);
   return ["escalated", "alarm", "outage"].find((name) => sounds.includes(name)) ?? null;

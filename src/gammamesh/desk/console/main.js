@@ -8,7 +8,15 @@ import { updateChildren } from "./dom.js";
 import { clearDraftDefaults, finishDraft, getDraft, restoreDrafts, saveInput } from "./drafts.js";
 import { guardUpdate, lockControl, rejectUnintendedClick } from "./guard.js";
 import { MapView } from "./map/view.js";
-import { adoptOpenerSession, expireSession, followSignOuts, storeToken, updateOperator } from "./session.js";
+import {
+  adoptOpenerSession,
+  clearSession,
+  finishSignOut,
+  hasToken,
+  loadSession,
+  startSession,
+  storeToken,
+} from "./session.js";
 import { enableSound, setSound } from "./sound.js";
 import { changes, expireVerdicts, followOverview, notifyChange, sleep, state } from "./state.js";
 import { renderBanner, summarizeSite } from "./views/banner.js";
@@ -46,10 +54,8 @@ let map = null;
 
 function render() {
   setSound(getSound());
-  if (state.overview !== null) {
-    updateOperator();
-    announceConflicts();
-  }
+  if (state.overview !== null) announceConflicts();
+  if (state.signOutStage === "done") showSignIn();
   guardUpdate(updatePage);
 }
 
@@ -68,7 +74,9 @@ function updatePage() {
   document.title = `${summary.title} · ${state.site?.name ?? "gammamesh"}`;
   document.body.dataset.status = summary.status;
   updateChildren(getElement("banner"), renderBanner(summary));
-  if (state.overview === null) return;
+  if (state.signOutStage)
+    for (const element of document.querySelectorAll("#top-bar, main")) element.replaceChildren();
+  if (state.overview === null || state.signOutStage) return;
   const { view, id } = state.route;
   updateChildren(getElement("top-bar"), renderTopBar());
   updateChildren(getElement("panel"), PANELS[view]?.(id));
@@ -149,13 +157,10 @@ function attachListeners() {
 
 /** Return false if there is no token. */
 async function loadSite() {
-  while (sessionStorage.getItem("token")) {
+  while (hasToken()) {
     try {
-      const [site, session] = await Promise.all(
-        ["api/site", "api/session"].map((path) => requestJson(path)),
-      );
-      Object.assign(state, { site, isOperator: session.role === "operator" });
-      if (session.name) Object.assign(state, { operator: session.name, hasPersonalLogin: true });
+      await startSession();
+      state.site = await requestJson("api/site");
       return true;
     } catch (error) {
       if (error.status === 401) showRefusal(error);
@@ -169,17 +174,25 @@ async function loadSite() {
 function showSignIn() {
   const dialog = getElement("sign-in");
   dialog.onclose = showSignIn;
-  if (!dialog.open && !state.isSigningOut) dialog.showModal();
+  if (!dialog.open && [null, "done"].includes(state.signOutStage)) dialog.showModal();
 }
 
+/** A sign-out in another browser leaves this console sounding, since someone may rely on it. */
 function showRefusal(error) {
+  if (state.signOutStage) return;
   const dialog = getElement("sign-in");
+  const signOut = error?.headers?.get("X-Sign-Out");
+  if (signOut === "own") {
+    clearSession();
+    location.reload();
+    return;
+  }
   if (error === null) {
     dialog.onclose = null;
     dialog.close();
     return;
   }
-  const text = error.body ? "The desk refused the token." : error.message;
+  const text = error.body && !signOut ? "The desk refused the token." : error.message;
   dialog.querySelector(".error").textContent = text;
   showSignIn();
 }
@@ -188,11 +201,9 @@ async function runConsole() {
   await adoptOpenerSession();
   attachListeners();
   adoptRoute();
-  await expireSession();
   const signIn = getElement("sign-in");
   signIn.addEventListener("cancel", (event) => event.preventDefault());
-  signIn.querySelector(".error").textContent = sessionStorage.getItem("sign-in-message");
-  sessionStorage.removeItem("sign-in-message");
+  if (await finishSignOut()) return;
   if (await loadSite()) {
     map = new MapView(getElement("viewport"), (position) => runAction("clickMap", position));
     Object.assign(actions, {
@@ -209,9 +220,9 @@ async function runConsole() {
     });
     // Browsers count a click on the link that opened this page as permission to play sound.
     enableSound(notifyChange);
-    await followOverview(showRefusal);
+    await followOverview(showRefusal, loadSession);
   }
   showSignIn();
 }
 
-if (!followSignOuts()) await runConsole();
+await runConsole();

@@ -1,61 +1,83 @@
-// Who is signed in at this tab, and signing out of every tab in this browser that has the token.
+// This tab's session. The desks hold its name and its sign-out, so all tabs follow those.
 
+import { requestJson, resolvePeerUrl, SESSION_KEY } from "./api.js";
 import { deleteAllDrafts, selectDraftAuthor } from "./drafts.js";
 import { notifyChange, sleep, state } from "./state.js";
 
-const POPUP_TIMEOUT_MS = 15000;
-const POPUP_POLL_INTERVAL_MS = 50;
-const SESSION_TIMEOUT_MS = 5000;
+/** A token that has yet to be exchanged for a session's, and a session's that has yet to end. */
+const [TOKEN_KEY, ENDING_KEY] = ["token", "ending-session"];
+const SHARED_CREDENTIALS = ["viewer", "operator"];
 const SESSION_FRAGMENT = "#session";
-const SESSION_KEYS = ["token", "operator-entry"];
+const REQUEST_TIMEOUT_MS = 5000;
+const RETRY_INTERVAL_MS = 1000;
+const COOKIE_LIFETIME_S = 365 * 86_400;
+let loadCount = 0;
 
-const channel = new BroadcastChannel("session");
-/** They receive a sign-out even while their desk is down. */
-const linkedWindows = [window.opener].filter(Boolean);
+const parseSession = (token) => {
+  const [credential, browser] = (token ?? "").split(".");
+  return { credential, browser };
+};
 
-function clearSession() {
-  for (const key of [...SESSION_KEYS, "sign-out-count"]) sessionStorage.removeItem(key);
+/** Unlike localStorage, a cookie is shared by two desks on one host. The id is no secret. */
+function storeBrowserId(id) {
+  document.cookie = `gammamesh-browser=${id}; max-age=${COOKIE_LIFETIME_S}; path=/; samesite=strict`;
+  return id;
+}
+
+const readBrowserId = () => document.cookie.match(/gammamesh-browser=([0-9a-f-]{36})/)?.[1];
+
+export const storeToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
+export const hasToken = () => [TOKEN_KEY, SESSION_KEY].some((key) => sessionStorage.getItem(key));
+
+export function clearSession() {
+  for (const key of [TOKEN_KEY, SESSION_KEY]) sessionStorage.removeItem(key);
   deleteAllDrafts();
 }
 
-/** Another token is another person, so neither the name nor the drafts carry over. */
-export function storeToken(token) {
-  if (token !== sessionStorage.getItem("token")) clearSession();
-  sessionStorage.removeItem("sign-out-count");
-  sessionStorage.setItem("token", token);
+/** Exchange a stored token for a session. Another token is another person, with other drafts. */
+export async function startSession() {
+  const token = sessionStorage.getItem(TOKEN_KEY);
+  if (token === null) return;
+  const body = { browser: storeBrowserId(readBrowserId() ?? crypto.randomUUID()) };
+  const session = (await requestJson("api/session", { body, token })).token;
+  const previous = parseSession(sessionStorage.getItem(SESSION_KEY));
+  if (previous.credential !== parseSession(session).credential) deleteAllDrafts();
+  sessionStorage.setItem(SESSION_KEY, session);
+  sessionStorage.removeItem(TOKEN_KEY);
 }
 
-const countHandovers = (name) =>
-  new Map(Object.entries(state.overview.handover_counts)).get(name) ?? 0;
-
-/** The name holds in this browser's other tabs with the same token too. */
-export async function storeOperator(name) {
-  const entry = JSON.stringify([name, countHandovers(name)]);
-  sessionStorage.setItem("operator-entry", entry);
-  updateOperator();
-  notifyTabs({ digest: await computeTokenDigest(), entry });
+/** Fetch the role and the name. Of overlapping calls, the last one counts. */
+export async function loadSession() {
+  const count = ++loadCount;
+  const { role, name, is_admin } = await requestJson("api/session");
+  if (count !== loadCount) return;
+  const { credential } = parseSession(sessionStorage.getItem(SESSION_KEY));
+  Object.assign(state, {
+    operator: name,
+    isOperator: role === "operator",
+    needsLogin: role === "viewer" && is_admin,
+    hasPersonalLogin: !SHARED_CREDENTIALS.includes(credential),
+  });
+  selectDraftAuthor(name);
 }
 
-/** With the shared token, a name holds until its owner signs a handover, at any desk. */
-export function updateOperator() {
-  if (state.hasPersonalLogin) return;
-  const stored = sessionStorage.getItem("operator-entry");
-  const [name, handoverCount] = JSON.parse(stored) ?? [];
-  state.operator = name && countHandovers(name) <= handoverCount ? name : null;
-  selectDraftAuthor(state.operator);
+export async function storeOperator(operator) {
+  await requestJson("api/session/name", { body: { operator } });
+  loadCount++;
+  state.operator = operator;
+  selectDraftAuthor(operator);
 }
 
-/** The desks of a site accept the same tokens. A URL would keep one in the browser's history. */
+/** The desks of a site accept the same sessions. A URL would keep one in the browser's history. */
 export function openPeer(url) {
   const [tab, { origin }] = [window.open(url + SESSION_FRAGMENT, "_blank"), new URL(url)];
-  linkedWindows.push(tab);
   addEventListener("message", ({ source, data }) => {
     if (source !== tab || data !== SESSION_FRAGMENT) return;
-    tab.postMessage({ session: SESSION_KEYS.map((key) => sessionStorage.getItem(key)) }, origin);
+    tab.postMessage({ session: sessionStorage.getItem(SESSION_KEY) }, origin);
   });
 }
 
-/** In a tab from `openPeer`, replace the copied sessionStorage with the opener's token and name. */
+/** In a tab from `openPeer`, replace the copied sessionStorage with the opener's session. */
 export async function adoptOpenerSession() {
   if (location.hash !== SESSION_FRAGMENT || !window.opener) return;
   clearSession();
@@ -63,102 +85,48 @@ export async function adoptOpenerSession() {
     addEventListener("message", ({ source, data }) => {
       if (source === window.opener && data?.session) resolve(data.session);
     });
-    setTimeout(resolve, SESSION_TIMEOUT_MS, []);
+    setTimeout(resolve, REQUEST_TIMEOUT_MS, null);
     window.opener.postMessage(SESSION_FRAGMENT, "*");
   });
-  for (const [index, key] of SESSION_KEYS.entries())
-    if (session[index]) sessionStorage.setItem(key, session[index]);
+  if (session) {
+    sessionStorage.setItem(SESSION_KEY, session);
+    storeBrowserId(parseSession(session).browser);
+  }
   history.replaceState(null, "", "#/map");
 }
 
-/** A sign-out names this digest, so a page without the token cannot silence a console. */
-async function computeTokenDigest() {
-  const token = new TextEncoder().encode(sessionStorage.getItem("token"));
-  return new Uint8Array(await crypto.subtle.digest("SHA-256", token)).join(".");
-}
-
-/** A `message` with an `entry` changes the operator's name, and one without signs out. */
-function notifyTabs(message) {
-  channel.postMessage(message);
-  // Any page may have opened this one. Only a desk may learn the digest of a token that is in use.
-  const origins = message.entry ? (state.overview?.peers ?? []).map((peer) => peer.url) : ["*"];
-  for (const target of linkedWindows)
-    for (const origin of origins) target?.postMessage(message, origin);
-}
-
-// A tab keeps a desk's sessionStorage while it shows another page, and passes a copy to the tabs
-// that it opens. No message reaches those, so each compares this count when it comes back.
-const getSignOutCount = (digest) => localStorage.getItem(`sign-out-count:${digest}`) ?? "0";
-
-function countSignOut(digest) {
-  localStorage.setItem(`sign-out-count:${digest}`, Number(getSignOutCount(digest)) + 1);
-}
-
-/** Forget the token if it has been signed out since this tab got it. Return whether it was. */
-export async function expireSession() {
-  if (!sessionStorage.getItem("token")) return false;
-  const count = getSignOutCount(await computeTokenDigest());
-  const isExpired = count !== (sessionStorage.getItem("sign-out-count") ?? count);
-  if (isExpired) clearSession();
-  else sessionStorage.setItem("sign-out-count", count);
-  return isExpired;
-}
-
-function forgetToken(digest) {
-  clearSession();
-  countSignOut(digest);
-  notifyTabs({ digest });
-}
-
-/** Only a page of a desk's origin reaches that desk's tabs. Return whether such a page loaded. */
-async function relayThroughPopup(url, digest) {
-  const popup = window.open(`${url}#sign-out=${digest}`, "_blank", "popup,width=320,height=120");
-  if (popup === null) return false;
-  const deadline = performance.now() + POPUP_TIMEOUT_MS;
-  while (!popup.closed && performance.now() < deadline) await sleep(POPUP_POLL_INTERVAL_MS);
-  const hasLoaded = popup.closed;
-  popup.close();
-  return hasLoaded;
-}
-
 export async function signOut() {
-  const digest = await computeTokenDigest();
-  const urls = state.overview.peers.map((peer) => peer.url);
-  state.isSigningOut = true;
-  forgetToken(digest);
-  const results = await Promise.all(urls.map((url) => relayThroughPopup(url, digest)));
-  const missedUrls = urls.filter((_, index) => !results[index]);
-  if (missedUrls.length > 0) {
-    const text = `${missedUrls.join(", ")} did not open. Close any tab that is still signed in there.`;
-    sessionStorage.setItem("sign-in-message", text);
-  }
-  location.reload();
+  const urls = state.overview.peers.map(({ url }) => resolvePeerUrl(url, "api/session/end"));
+  const token = sessionStorage.getItem(SESSION_KEY);
+  sessionStorage.setItem(ENDING_KEY, JSON.stringify({ token, urls }));
+  clearSession();
+  await finishSignOut();
 }
 
-/** Follow other tabs' sign-outs. Return true if this page is the popup that relays one. */
-export function followSignOuts() {
-  const relayedDigest = new URLSearchParams(location.hash.slice(1)).get("sign-out");
-  if (relayedDigest) {
-    countSignOut(relayedDigest);
-    channel.postMessage({ digest: relayedDigest });
-    window.close();
-    return true;
-  }
-  for (const target of [channel, window]) target.addEventListener("message", handleMessage);
-  addEventListener("pageshow", async ({ persisted }) => {
-    if (persisted && (await expireSession())) location.reload();
-  });
-  return false;
-}
-
-async function handleMessage({ data }) {
-  if (!sessionStorage.getItem("token") || data?.digest !== (await computeTokenDigest())) return;
-  if (!data.entry) {
-    forgetToken(data.digest);
-    location.reload();
-  } else if (data.entry !== sessionStorage.getItem("operator-entry")) {
-    sessionStorage.setItem("operator-entry", data.entry);
-    notifyTabs(data);
+/** Repeat a sign-out until a desk has recorded it. Return whether there was one to finish. */
+export async function finishSignOut() {
+  const { token, urls } = JSON.parse(sessionStorage.getItem(ENDING_KEY)) ?? {};
+  if (!token) return false;
+  const send = (url) => {
+    const [body, signal] = [JSON.stringify({ token }), AbortSignal.timeout(REQUEST_TIMEOUT_MS)];
+    return fetch(url, { method: "POST", body, signal }).catch(() => null);
+  };
+  const setStage = (stage) => {
+    state.signOutStage = stage;
     notifyChange();
+  };
+  setStage("sending");
+  for (;;) {
+    const own = await send("api/session/end");
+    // Desks that are cut off from each other must each be told.
+    const others = own?.status === 200 ? [] : await Promise.all(urls.map(send));
+    if (own?.status === 401 || [own, ...others].some((response) => response?.ok)) {
+      sessionStorage.removeItem(ENDING_KEY);
+      if (own) location.reload();
+      else setStage("done");
+      return true;
+    }
+    setStage("unconfirmed");
+    await sleep(RETRY_INTERVAL_MS);
   }
 }

@@ -52,7 +52,9 @@ export const state = {
   isOperator: false,
   hasPersonalLogin: false,
   operator: null,
-  isSigningOut: false,
+  needsLogin: false,
+  /** null, "sending", "unconfirmed" or "done". */
+  signOutStage: null,
   isConnected: false,
   isDisconnectionSilenced: false,
   /** By URL, whether each other desk has answered this browser since the connection was lost. */
@@ -84,17 +86,21 @@ export function convertSiteTime(timeS) {
 export const sleep = (delayMs) => new Promise((resolve) => setTimeout(resolve, delayMs));
 
 /**
- * Poll for ever. The desk answers on a change or after 1 s. A desk with an empty disk refuses a
+ * Poll until a sign-out. The desk answers on a change or after 1 s. A desk with an empty disk refuses a
  * login until it has copied it, so `handleRefusal` gets that error, and null once it has ended.
+ * `loadSession` runs before an overview that may come with another name or role.
  */
-export async function followOverview(handleRefusal) {
-  for (;;) {
+export async function followOverview(handleRefusal, loadSession) {
+  while (state.signOutStage === null) {
     const pause = document.hidden && state.isConnected ? null : sleep(MIN_POLL_INTERVAL_MS);
     const revision = state.isConnected ? state.overview.revision : -1;
     try {
       if (!state.isConnected && state.overview) await reloadIfSiteChanged();
       const path = `api/overview?revision=${revision}`;
-      adoptOverview(await requestJson(path, { timeoutMs: CONNECTION_TIMEOUT_MS }));
+      const overview = await requestJson(path, { timeoutMs: CONNECTION_TIMEOUT_MS });
+      if (!state.isConnected || overview.session_revision !== state.overview.session_revision)
+        await loadSession();
+      adoptOverview(overview);
       handleRefusal(null);
     } catch (error) {
       state.isConnected = false;

@@ -36,6 +36,7 @@ DESK_FIELDS = (
     "sequences",
     "supersedes",
     "login",
+    "session",
     "covers",
     "origins",
 )

@@ -28,6 +28,8 @@ RecordKind = Literal[
     "repeat",
     "lost_sighting",
     "simulation_end",
+    "operator_name",
+    "sign_out",
     "late_all_clear",
     "upgrade",
 ]
@@ -50,7 +52,8 @@ class LoginGrant(Struct, frozen=True, kw_only=True):
 class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """`subject` is the id of what the record is about. `created_at` is Unix time.
 
-    `login` is the id of the author's personal login. `seen` is the revision of the incident that
+    `login` is the id of the author's personal login, and `session` that of her console's session.
+    A `sign_out` has the id of its browser as its `text`. `seen` is the incident's revision that
     the author saw; a response covers nothing else. `supersedes` lists the dispositions, or the
     versions of a known source, that this record replaces. `covers` lists the already open
     incidents to which a known source applies; in stored records without it, it applies to all.
@@ -74,6 +77,7 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
     desk: int
     text: Text = ""
     login: str | None = None
+    session: str | None = None
     seen: Revision | None = None
     disposition: Disposition | None = None
     supersedes: tuple[str, ...] = ()

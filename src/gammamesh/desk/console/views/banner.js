@@ -30,8 +30,19 @@ const APPEARANCES = {
   clear: { status: "clear", icon: "clear" },
 };
 
+const SIGN_OUT_SUMMARIES = {
+  sending: { title: "Signing out", detail: "Telling the desks." },
+  unconfirmed: {
+    title: "Signing out",
+    detail: "No desk answers, so your other tabs are still signed in. Leave this one open.",
+  },
+  done: { title: "Signed out", detail: "The other desk has recorded it." },
+};
+
 /** Return the headline as `{ status, icon, title, detail, controls }`. */
 export function summarizeSite() {
+  if (state.signOutStage)
+    return { status: "starting", icon: "offline", ...SIGN_OUT_SUMMARIES[state.signOutStage] };
   if (state.overview === null) {
     const detail = "Waiting for the desk. Nothing is known yet.";
     return { status: "starting", icon: "offline", title: "Connecting", detail };
@@ -92,15 +103,16 @@ function describeIncidentControls(incident, waitingCount) {
 }
 
 export function renderBanner({ icon, title, detail, controls }) {
+  const hasSite = state.overview !== null && !state.signOutStage;
   return [
     div(
       { class: "summary", "data-key": "summary" },
       renderIcon(icon),
       div({ class: "headline" }, h1({ "aria-live": "assertive" }, title), p(detail)),
       div({ class: "controls" }, controls),
-      state.isConnected && renderCounters(),
+      state.isConnected && hasSite && renderCounters(),
     ),
-    state.overview !== null && listStrips().map(renderStrip),
+    hasSite && listStrips().map(renderStrip),
   ];
 }
 

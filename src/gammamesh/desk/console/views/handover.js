@@ -85,7 +85,7 @@ export function renderHandover() {
 
 /** Return every disposition and every record with a text, but those under "Overruled records". */
 function listHandoverRecords({ records }) {
-  const overruledIds = listConflicts().map((conflict) => conflict.overruled.id);
+  const overruledIds = listConflicts().flatMap((item) => (item.is_void ? item.overruled.id : []));
   return records.filter(
     (record) => (record.text || record.disposition) && !overruledIds.includes(record.id),
   );

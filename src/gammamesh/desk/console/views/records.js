@@ -19,6 +19,9 @@ const RECORD_VERBS = {
   handover: "handed over",
   acceptance: "accepted it as background",
   inspection_closed: "found",
+  login: "created a login",
+  outage_acknowledgement: "silenced an outage",
+  resume: "resumed a region",
 };
 const VOID_LABELS = {
   overruled: "Overruled",
@@ -45,6 +48,8 @@ export function renderRecord(record, formatStamp = formatTime, voidCause = null)
       ` ${describeAction(record)}`,
       voidCause && span({ class: "void-cause warning" }, ` (${VOID_LABELS[voidCause]})`),
       renderReplicationMark(record.id),
+      state.overview.late_record_ids.includes(record.id) &&
+        span({ class: "mark warning" }, "After a sign-out or revocation"),
       record.text ? p(record.text) : null,
     ),
   );
@@ -73,12 +78,13 @@ export const renderDismissButton = ({ id }) =>
   );
 
 export function renderConflict(conflict) {
+  const label = conflict.is_void ? "Overruled" : "To check";
   return article(
     { class: "card conflict warning", "data-key": conflict.id },
-    header(renderBadge({ label: "Overruled", tone: "warning", icon: "inspection" })),
+    header(renderBadge({ label, tone: "warning", icon: "inspection" })),
     h3(conflict.title),
-    renderRecord(conflict.standing),
-    renderRecord(conflict.overruled, formatTime, "overruled"),
+    conflict.is_void ? renderRecord(conflict.standing) : p(conflict.detail),
+    renderRecord(conflict.overruled, formatTime, conflict.is_void && "overruled"),
     div({ class: "buttons" }, renderDismissButton(conflict)),
   );
 }

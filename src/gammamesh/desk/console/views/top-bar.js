@@ -68,6 +68,7 @@ function renderOperator() {
       { class: "plain operator", "data-action": "changeOperator", title: "Change the operator" },
       operator ?? "Enter your name",
     );
-  const texts = [hasPersonalLogin && operator, !isOperator && "View only"];
+  const role = state.needsLogin ? "View only: to act, use your own login" : "View only";
+  const texts = [hasPersonalLogin && operator, !isOperator && role];
   return span({ class: "operator", "data-key": "operator" }, texts.filter(Boolean).join(" · "));
 }
