@@ -8,7 +8,6 @@ import pytest
 from gammamesh.desk.mirror import position_file
 from gammamesh.desk.mirror.store import FILE_NAME, DeskStore, open_store
 from gammamesh.model.errors import InputError
-from tests.desk.scripted_desk import build_decision
 from tests.desk.test_salvage import RECORDS, open_filled_store
 
 
@@ -16,8 +15,7 @@ from tests.desk.test_salvage import RECORDS, open_filled_store
 def position_path(tmp_path):
     """The position file of the site "test", which has published the sequences 7 and 9."""
     with contextlib.closing(open_store(tmp_path, "test", 2)) as store:
-        decisions = [build_decision(0, 7), build_decision(1, 9)]
-        asyncio.run(store.published.record_decisions(decisions, should_sync=False))
+        asyncio.run(store.published.raise_positions([(0, 7, 0), (1, 9, 0)], should_sync=False))
     return tmp_path / position_file.FILE_NAME
 
 

@@ -49,7 +49,6 @@ def require_finding(action: Action) -> None:
 
 def get_evidence_time_s(desk: Desk, region: int) -> int:
     """Return the newest second that the published decisions of `region` are known to include."""
-    require_decisions(desk, [region])
     decision, status = desk.mirror.get_latest_decision(region), desk.get_link_status(region)
     assert decision is not None
     return decision.time_s + status.evidence_offset_s * (status.sequence == decision.sequence)
@@ -157,6 +156,7 @@ async def accept_incident(author: Operator, incident_id: str, request: Request) 
                 raise HTTPException(409, "An earlier acceptance is pending. Revoke it first.")
             message = "Only a source that is present, stationary and no threat can be background."
             raise HTTPException(409, message)
+        require_decisions(desk, entry.incident.regions)
         if not is_logged:
             raise HTTPException(
                 422, f"No decision about {incident_id} has the estimate in revision."
@@ -184,6 +184,7 @@ async def accept_unverified(author: Operator, item_id: str, request: Request) ->
             raise HTTPException(404, f"The unverified item {item_id} has changed or ended.")
         if record := find_repeat(author, item.acceptance, action):
             return record
+        require_decisions(desk, [item.region])
         require_no_alarm(desk, item)
         return {
             "acceptance": build_acceptance(author, item_id, item, item.region),
