@@ -86,7 +86,7 @@ def test_resume_needs_an_operator_and_a_waiting_region_and_is_recorded(desk):
     assert (refused.returncode, "does not wait at a log gap" in refused.stderr) == (2, True)
     desk.link.status_changes[1] = {"reason": Reason.LOG_GAP, "leader_rank": None}
     assert "HTTP 403" in run_command(desk, *arguments).stderr
-    assert desk.get_json("/api/regions/1")["reason"] == "log_gap"
+    assert desk.get_json("/api/regions")[1]["reason"] == "log_gap"
     result = run_command(desk, *arguments, token=CREDENTIALS.operator_token)
     assert (result.returncode, "region 1 has resumed" in result.stdout) == (0, True)
     (record,) = desk.desk.log.by_kind["resume"]

@@ -41,6 +41,19 @@ class Geography:
         longitude, latitude = self.transformer.transform(x_m, y_m)
         return round(latitude, DEGREE_DIGITS), round(longitude, DEGREE_DIGITS)
 
+    def find_position_in_degrees(self, first: float, second: float) -> tuple[float, float] | None:
+        """Return (x_m, y_m) if the two are a latitude and longitude, in any order, on the site."""
+        if self.transformer is None:
+            return None
+        for longitude, latitude in (second, first), (first, second):
+            x_m, y_m = self.transformer.transform(longitude, latitude, direction="INVERSE")
+            if math.isfinite(x_m + y_m) and any(
+                _compute_distance_m(layout, x_m, y_m) <= VISIBLE_REACH * layout.spacing_m
+                for layout in self.layouts
+            ):
+                return x_m, y_m
+        return None
+
     def _find_observing_regions(self, x_m: float, y_m: float, radius_m: float) -> list[int]:
         """Return the regions that can see the circle. Off the site, those about as near as any."""
         distances_m = [_compute_distance_m(layout, x_m, y_m) for layout in self.layouts]

@@ -221,3 +221,16 @@ def test_history_finds_ended_registrations_and_old_handovers(screen):
     screen.page.get_by_label("Search").press_sequentially("crane")
     expect(screen.page.locator("#page .record p")).to_have_text(["Crane is blocked"])
     expect(screen.page.locator("#page tbody tr")).to_contain_text(["Revoked by Operator 2"])
+
+
+@pytest.mark.parametrize("is_swapped", [False, True])
+def test_degrees_in_the_fields_for_metres_are_refused_with_their_position(screen, is_swapped):
+    degrees = screen.desk.desk.geography.convert_to_degrees(300.0, 400.0)
+    values = "Job", *map(str, degrees[::-1] if is_swapped else degrees)
+    screen.open_view("register")
+    for label, value in zip(("Name", "x (m)", "y (m)"), values, strict=True):
+        screen.page.get_by_label(label, exact=True).fill(value)
+    screen.page.get_by_label("Strength limit").fill("9")
+    screen.get_button("Register").click()
+    expect(screen.toast).to_contain_text("that position is x 300.0, y 400.0")
+    assert screen.desk.get_json("/api/known-sources") == []

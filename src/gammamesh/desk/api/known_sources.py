@@ -85,6 +85,14 @@ def check_limits(desk: Desk, limits: KnownSourceLimits) -> None:
     if limits.schedule is not None and limits.schedule.time_zone not in PORTABLE_ZONES:
         name = limits.schedule.time_zone
         raise HTTPException(422, f"time_zone {name!r} is not a name such as Europe/Amsterdam.")
+    points = limits.polygon_m or limits.route_m or [(limits.x_m or 0.0, limits.y_m or 0.0)]
+    for point in points:
+        if position := desk.geography.find_position_in_degrees(*point):
+            message = (
+                "{}, {} is a latitude and longitude. Give the area in site metres, in which "
+                "that position is x {:.1f}, y {:.1f}.".format(*point, *position)
+            )
+            raise HTTPException(422, message)
     if not any(limits.is_near(layout.bounds_m) for layout in desk.plan.layouts):
         raise HTTPException(422, "The area is outside the site. Give it in site metres.")
 
