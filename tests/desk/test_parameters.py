@@ -72,3 +72,12 @@ def test_every_route_refuses_an_unknown_parameter(desk):
         for method in operations:
             response = desk.http.request(method, path, params={"lmit": 1})
             assert "lmit is unknown" in response.json()["detail"], (method, template)
+
+
+def test_the_csv_says_when_an_incident_closed_and_who_decided(history_desk):
+    desk = history_desk
+    desk.publish(build_decision(0, 2))
+    record = desk.post_action("/api/incidents/0-1/disposition", "A", disposition="false")
+    closed = datetime.fromtimestamp(record["created_at"], UTC).isoformat(timespec="seconds")
+    rows = csv.DictReader(io.StringIO(desk.http.get("/api/incidents.csv?all=true").text))
+    assert [(row["closed_utc"], row["closed_by"]) for row in rows] == [(closed, "A"), ("", "")]

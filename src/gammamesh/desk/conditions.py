@@ -99,7 +99,8 @@ def _describe_incident(incident: Incident, instruction: str) -> Condition:
     bound = "at least " if incident.saturated else ""
     facts = (
         f"Incident {incident.incident}, within {incident.radius_m:.0f} m, "
-        f"{bound}{format_strength(incident.strength_cps)} cps"
+        f"{bound}{format_strength(incident.strength_cps)} cps "
+        f"({incident.strength_text.partition(':')[0].lower()}), located with 95% confidence"
     )
     sound: Sound = "escalated" if incident.escalated else "alarm"
     return Condition(
@@ -187,17 +188,31 @@ def _describe_undecided(statuses: Sequence[RegionStatusRecord]) -> Iterator[Cond
             )
         if not (members := groups[cause]):
             continue
-        limit_cps = max(item.excluded_strength_cps or math.inf for item in members)
-        limit_text = f"Sources of {limit_cps:g} cps or more are excluded, except in blind cells."
-        if limit_cps == math.inf:
-            limit_text = "No strength is excluded " + "everywhere " * (len(members) > 1) + "yet."
         yield Condition(
             kind="undecided",
             title=f"{_name_regions(members)} not yet decided: {CAUSE_TITLES[cause]}",
-            detail=f"{CAUSE_TEXTS[cause]}. {limit_text}",
+            detail=f"{CAUSE_TEXTS[cause]}. {_describe_limits(members)}",
             regions=tuple(item.region for item in members),
             cause=cause,
         )
+
+
+def _describe_limits(statuses: Sequence[RegionStatusRecord]) -> str:
+    """Say what is excluded in the undecided `statuses`, and how much of them is slow or blind."""
+    limits_cps = [item.excluded_strength_cps for item in statuses if item.excluded_strength_cps]
+    text = "No strength is excluded yet."
+    if limits_cps:
+        scope = f" in {len(limits_cps):,} of them" * (len(limits_cps) < len(statuses))
+        limit_cps = max(limits_cps)
+        text = f"Sources of {limit_cps:g} cps or more are excluded{scope}, except in blind cells."
+    _, slow, blind = _average_fractions(statuses)
+    if slow + blind > 0 and blind < 1:
+        text += f" {slow:.0%} of that area is slow, and {_format_blind_share(blind)} blind."
+    return text
+
+
+def _format_blind_share(fraction: float) -> str:
+    return f"{math.ceil(round(100 * fraction, 6))}%"
 
 
 def _describe_clear(slow_fraction: float, blind_fraction: float) -> Condition:
@@ -205,5 +220,5 @@ def _describe_clear(slow_fraction: float, blind_fraction: float) -> Condition:
     if slow_fraction >= MIN_SHOWN_SLOW_FRACTION:
         parts.append(f"in {slow_fraction:.0%} of the area a new one may take 15 minutes to find")
     if blind_fraction > 0:
-        parts.append(f"{math.ceil(round(100 * blind_fraction, 6))}% of the area is blind")
+        parts.append(f"{_format_blind_share(blind_fraction)} of the area is blind")
     return Condition(kind="clear", title="All regions clear", detail="; ".join(parts) + ".")

@@ -354,6 +354,7 @@ class InspectionItem(Struct, frozen=True, kw_only=True):
     closed_at: float | None
     finding: str | None
     findings: list[Record]
+    notes: list[Record] = []
 
 
 class NodeHealth(Struct):

@@ -11,6 +11,7 @@ from msgspec import Meta
 from gammamesh.desk.api.access import BearerToken, ViewerDesk, require_role
 from gammamesh.desk.api.actions import (
     Action,
+    Author,
     IncidentAction,
     Operator,
     describe_action,
@@ -65,10 +66,14 @@ async def acknowledge_incident(author: Operator, incident_id: str, request: Requ
 async def add_note(author: Operator, incident_id: str, request: Request) -> Response:
     """Add a note. It changes no state, so no revision is stale."""
     action = await read_body(request, IncidentAction)
+    require_entry(author.desk, incident_id)
+    return await submit_note(author, incident_id, action)
+
+
+async def submit_note(author: Author, subject: str, action: Action) -> Response:
     if not action.text.strip():
         raise HTTPException(422, "A note needs some text.")
-    require_entry(author.desk, incident_id)
-    return await author.submit_record("note", incident_id, action)
+    return await author.submit_record("note", subject, action)
 
 
 @router.post("/incidents/{incident_id}/disposition", **describe_action(DispositionAction))
@@ -131,11 +136,22 @@ async def list_inspections(
     return build_json_response(search.select_items(items))
 
 
+def require_inspection(desk: Desk, item_id: str) -> None:
+    if desk.inspections.find_item(item_id) is None:
+        raise HTTPException(404, f"There is no inspection item {item_id}.")
+
+
+@router.post("/inspections/{item_id}/notes", **describe_action(Action))
+async def add_inspection_note(author: Operator, item_id: str, request: Request) -> Response:
+    """Add a note, such as a dispatch. The item stays open."""
+    require_inspection(author.desk, item_id)
+    return await submit_note(author, item_id, await read_body(request, Action))
+
+
 @router.post("/inspections/{item_id}/close", **describe_action(Action))
 async def close_inspection(author: Operator, item_id: str, request: Request) -> Response:
     """Close an item, with the finding as `text`. The region's quarantine is not affected."""
-    if author.desk.inspections.find_item(item_id) is None:
-        raise HTTPException(404, f"There is no inspection item {item_id}.")
+    require_inspection(author.desk, item_id)
     action = await read_body(request, Action)
     if action.text.isspace():
         raise HTTPException(422, "The finding is blank. Say what was found.")

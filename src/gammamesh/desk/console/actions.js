@@ -1,7 +1,7 @@
 // What buttons (data-action), forms (data-submit) and map clicks do.
 
 import { requestJson, RequestError, sendRequest } from "./api.js";
-import { requireConfirmation, showDialog, showToast } from "./dialogs.js";
+import { Cancellation, requireConfirmation, showDialog, showToast } from "./dialogs.js";
 import {
   deleteDraft,
   getDraft,
@@ -9,7 +9,7 @@ import {
   listUnsentDrafts,
   updateDraft,
 } from "./drafts.js";
-import { formatCount, formatStrength } from "./format.js";
+import { formatCount, formatDateTime, formatStrength } from "./format.js";
 import {
   addDraftPoint,
   convertDraftToLimits,
@@ -19,7 +19,14 @@ import {
   mergeLimits,
 } from "./known-source-draft.js";
 import { openPeer, signOut, storeOperator, storeToken } from "./session.js";
-import { findIncident, findKnownSource, getSeenIncident, notifyChange, state } from "./state.js";
+import {
+  findIncident,
+  findKnownSource,
+  getSeenIncident,
+  getUnixTime,
+  notifyChange,
+  state,
+} from "./state.js";
 import { DISPOSITION_LABELS } from "./views/parts.js";
 import { describeConflict } from "./views/records.js";
 
@@ -27,11 +34,21 @@ const ACCEPTANCE_EFFECT =
   "will count as background and will no longer be reported. Do this only after a survey. You can revoke it under Known sources.";
 const SERVICE_UNAVAILABLE = 503;
 const RETRY_LIFETIME_MS = 120_000;
+const FIELD_NAMES = { polygon_m: "points", route_m: "points", expires_at: "expiry" };
 const unconfirmedKeys = new Map();
+
+/** The desk names the fields of its API, but the operator sees the labels of her form. */
+function useFormLabels(message) {
+  return message.replace(/The field (?:\w+\.)*(\w+)/, (text, name) => {
+    const field = document.querySelector(`main [name=${FIELD_NAMES[name] ?? name}]`);
+    const label = field?.labels?.[0]?.firstChild.textContent ?? field?.ariaLabel;
+    return label ? `"${label}"` : text;
+  });
+}
 
 export function describeFailure(error) {
   if (error.status === SERVICE_UNAVAILABLE) return `Not confirmed: ${error.message}`;
-  if (error instanceof RequestError) return `Not done: ${error.message}`;
+  if (error instanceof RequestError) return `Not done: ${useFormLabels(error.message)}`;
   return "The desk did not answer, so this may not be saved. Try again.";
 }
 
@@ -43,7 +60,7 @@ export const forgetUnconfirmedKeys = () => unconfirmedKeys.clear();
 /** Post a record. A retry of an unconfirmed request reuses its key, so it is stored once. */
 async function postRecord(path, fields, confirmation) {
   if (!state.operator) await askOperatorName();
-  if (!state.operator) throw new RequestError("Enter your name first.");
+  if (!state.operator) throw new Cancellation("Not done: enter your name first.");
   const body = { operator: state.operator, ...fields };
   const request = JSON.stringify([path, body]);
   const previous = unconfirmedKeys.get(request);
@@ -188,6 +205,8 @@ export const actions = {
       ? await confirmReplacement(findKnownSource(id), draft)
       : { limits: convertDraftToLimits(draft) };
     const { limits } = fields;
+    if (limits.expires_at <= getUnixTime())
+      throw new RequestError(`"Valid until", ${formatDateTime(limits.expires_at)}, is in the past.`);
     if (!id && findIncident(draft.incident))
       Object.assign(fields, { incident: draft.incident, revision: draft.revision });
     await confirmExcess(limits, fields.incident);
@@ -222,8 +241,10 @@ export const actions = {
     await requireConfirmation("Revoke the registration", consequence);
     await postRecord(buildPath("known-sources", id, "revoke"), {}, `${name} revoked`);
   },
-  closeInspection: ({ id, text }) =>
-    postRecord(buildPath("inspections", id, "close"), { text }, "Finding saved"),
+  closeInspection: ({ id, text, isNote }) =>
+    isNote
+      ? postRecord(buildPath("inspections", id, "notes"), { text }, "Note saved")
+      : postRecord(buildPath("inspections", id, "close"), { text }, "Finding saved"),
   signHandover: ({ text }) => postRecord("api/handover", { text }, "Handover signed"),
   async download({ path, name }) {
     const response = await sendRequest(path);

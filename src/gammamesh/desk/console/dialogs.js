@@ -5,6 +5,8 @@ import { RequestError } from "./api.js";
 const TOAST_DURATIONS_MS = { info: 5000, warning: 10_000, error: 20_000 };
 let toastTimer;
 
+export class Cancellation extends Error {}
+
 export function showToast(text, kind = "info") {
   const toast = document.getElementById("toast");
   toast.textContent = text;
@@ -35,6 +37,6 @@ export async function requireConfirmation(action, consequence, alternative = "")
   const alternativeButton = dialog.querySelector("[value=alternative]");
   Object.assign(alternativeButton, { textContent: alternative, hidden: !alternative });
   const answer = await showDialog(dialog.id);
-  if (!["confirm", "alternative"].includes(answer)) throw new RequestError("You cancelled it.");
+  if (!["confirm", "alternative"].includes(answer)) throw new Cancellation("You cancelled it.");
   return answer === "confirm";
 }

@@ -3,7 +3,7 @@
 import { actions, describeFailure, forgetUnconfirmedKeys } from "./actions.js";
 import { requestJson } from "./api.js";
 import { getSound } from "./attention.js";
-import { showToast } from "./dialogs.js";
+import { Cancellation, showToast } from "./dialogs.js";
 import { updateChildren } from "./dom.js";
 import { clearDraftDefaults, finishDraft, getDraft, restoreDrafts, saveInput } from "./drafts.js";
 import { guardUpdate, lockControl, rejectUnintendedClick } from "./guard.js";
@@ -85,7 +85,14 @@ function updatePage() {
   getElement("map").inert = view in PAGES;
   updateChildren(getElement("map-controls"), renderMapControls());
   restoreDrafts();
+  if (!state.isOperator) disableForms();
   map.update();
+}
+
+/** Nobody should type what she cannot send. */
+function disableForms() {
+  for (const field of document.querySelectorAll("main [data-submit] :is(input, textarea, select)"))
+    Object.assign(field, { disabled: true, title: "Your login may only view" });
 }
 
 function adoptRoute() {
@@ -101,6 +108,8 @@ function adoptRoute() {
   clearDraftDefaults();
   for (const element of document.querySelectorAll("main, #panel, #page")) element.scrollTop = 0;
   notifyChange();
+  // On a phone the panel is below the map, on which the operator has just tapped the region.
+  if (state.route.view === "region") getElement("panel").scrollIntoView({ block: "nearest" });
 }
 
 /** `controls` ignore clicks while the action runs, and for a reaction time after it. */
@@ -110,7 +119,8 @@ async function runAction(name, parameters, controls = [], handleSuccess = () => 
     await actions[name](parameters);
     handleSuccess();
   } catch (error) {
-    showToast(describeFailure(error), "error");
+    if (error instanceof Cancellation) showToast(error.message);
+    else showToast(describeFailure(error), "error");
   } finally {
     for (const control of controls) lockControl(control);
     notifyChange();

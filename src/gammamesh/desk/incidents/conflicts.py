@@ -43,12 +43,23 @@ def list_incident_conflicts(incident: Incident, standing: Record | None) -> list
         elif record.acceptance is not None:
             subject = format_acceptance_id(record.acceptance.key)
             winner = dispositions.get(threat_ids.get(subject, ""))
+            if _is_own_correction(record, winner):
+                continue
         elif record.disposition is not None:
             winner = find_most_severe(list_concurrent_records(record, dispositions.values()))
         if winner is not None and winner.disposition != record.disposition:
             subject_text = f"Incident {incident.incident}"
             conflicts.append(build_conflict(subject_text, record, winner, replaced_ids))
     return conflicts
+
+
+def _is_own_correction(acceptance: Record, threat: Record | None) -> bool:
+    """Return whether the author of `acceptance` went on to record `threat` at the same desk."""
+    return (
+        threat is not None
+        and (threat.operator, threat.desk) == (acceptance.operator, acceptance.desk)
+        and threat.created_at > acceptance.created_at
+    )
 
 
 def _name_record(record: Record) -> str:
@@ -84,4 +95,6 @@ def find_void_causes(
             background = acceptances.backgrounds.get(format_acceptance_id(record.acceptance.key))
             is_automatic = background is not None and background.revoked_by == SYSTEM_OPERATOR
             causes[record.id] = automatic_cause if is_automatic else "revoked"
+            if causes[record.id] == "overruled" and _is_own_correction(record, standing):
+                causes[record.id] = "replaced"
     return causes

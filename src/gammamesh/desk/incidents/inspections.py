@@ -118,7 +118,8 @@ class InspectionBoard:
 
     def _handle_records(self, records: list[Record]) -> None:
         for record in records:
-            if record.kind.startswith("inspection_") and (item := self._build_item(record.subject)):
+            is_relevant = record.kind.startswith("inspection_") or record.subject in self._items
+            if is_relevant and (item := self._build_item(record.subject)):
                 self._items[item.id] = item
                 if len(item.findings) > 1:
                     self.conflicts[item.id] = _list_conflicts(item.detector, *item.findings)
@@ -162,6 +163,7 @@ class InspectionBoard:
             closed_at=closing.created_at if closing else None,
             finding=closing.text if closing else None,
             findings=[record for record in closings if record.operator != SYSTEM_OPERATOR],
+            notes=[record for record in sort_records(records) if record.kind == "note"],
         )
 
 

@@ -50,9 +50,8 @@ def build_csv(incidents: Iterable[Incident]) -> bytes:
     """Return UTF-8 with a byte order mark, which spreadsheets need to detect the encoding."""
     output = io.StringIO()
     writer = csv.writer(output, quoting=csv.QUOTE_NONNUMERIC)
-    writer.writerow([*CSV_FIELDS, "opened_utc", "notes", "place"])
+    writer.writerow([*CSV_FIELDS, "opened_utc", "notes", "place", "closed_utc", "closed_by"])
     for incident in incidents:
-        opened = datetime.fromtimestamp(incident.opened_at, UTC).isoformat(timespec="seconds")
         marks = {record_id: f" ({cause})" for record_id, cause in incident.void_records.items()}
         notes = "\n".join(
             f"{item.operator}{marks.get(item.id, '')}: {item.text}"
@@ -61,12 +60,30 @@ def build_csv(incidents: Iterable[Incident]) -> bytes:
         )
         values = [
             *(getattr(incident, field) for field in CSV_FIELDS),
-            opened,
+            _format_time(incident.opened_at),
             notes,
             incident.place,
+            *_describe_closing(incident),
         ]
         writer.writerow([_escape_formula(value) for value in values])
     return output.getvalue().encode("utf-8-sig")
+
+
+def _format_time(unix_time: float) -> str:
+    return datetime.fromtimestamp(unix_time, UTC).isoformat(timespec="seconds")
+
+
+def _describe_closing(incident: Incident) -> tuple[str | None, str | None]:
+    """Return when it closed, and who decided that. A recurring visit closes by itself."""
+    if incident.state != "closed":
+        return None, None
+    decisions = [
+        item
+        for item in incident.records
+        if (item.disposition or item.acceptance) and item.id not in incident.void_records
+    ]
+    closed_at = max([incident.updated_at, *(item.created_at for item in decisions)])
+    return _format_time(closed_at), decisions[-1].operator if decisions else None
 
 
 def _escape_formula(value: object) -> object:

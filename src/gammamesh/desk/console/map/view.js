@@ -25,6 +25,7 @@ export class MapView {
   #camera = new Camera();
   #isDrawScheduled = false;
   #isFitted = true;
+  #ownView = null;
   #focusedRoute = null;
   #contentKey = "";
 
@@ -76,8 +77,8 @@ export class MapView {
       const incident = findIncident(route.id);
       const regionBounds = route.view === "region" && state.site.region_bounds_m[Number(route.id)];
       if (incident) this.focusOn(incident.x_m, incident.y_m);
-      else if (route.view === "map" || (regionBounds && !this.#camera.projectBounds(regionBounds)))
-        this.fitSite();
+      else if (regionBounds && !this.#camera.projectBounds(regionBounds)) this.fitSite();
+      else if (route.view === "map") this.#restoreOwnView();
       this.#focusedRoute = route;
     }
     this.#contentKey = JSON.stringify([
@@ -88,7 +89,15 @@ export class MapView {
     this.#scheduleDraw();
   }
 
+  /** Undo `focusOn`. The view that the operator chose herself stays. */
+  #restoreOwnView() {
+    if (this.#ownView?.isFitted) this.fitSite();
+    else Object.assign(this.#camera, this.#ownView?.position);
+    this.#ownView = null;
+  }
+
   fitSite() {
+    this.#ownView = null;
     this.#camera.fitBounds(this.bounds, FIT_MARGIN_PX);
     this.#camera.minScale = this.#camera.scale / 4;
     this.#camera.maxScale = 800 / this.spacingM;
@@ -97,6 +106,8 @@ export class MapView {
   }
 
   focusOn(xM, yM) {
+    const { x, y, scale } = this.#camera;
+    this.#ownView ??= { isFitted: this.#isFitted, position: { x, y, scale } };
     const marginM = (FOCUS_SPACING_COUNT * this.spacingM) / 2;
     this.#camera.fitBounds([xM - marginM, yM - marginM, xM + marginM, yM + marginM], 0);
     this.zoomBy(1);

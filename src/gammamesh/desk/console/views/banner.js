@@ -3,6 +3,7 @@
 import { getConditionIncident, listConditions, listRegionStatuses } from "../attention.js";
 import { html } from "../dom.js";
 import {
+  formatCellShares,
   formatCount,
   formatDuration,
   formatInteger,
@@ -175,14 +176,15 @@ function renderCounters() {
       span(renderIcon(icon), label),
     );
   });
-  const title = "Share of the area in which a source of the target strength is found within 90 s";
+  const shares = formatCellShares(state.overview.attention);
+  const title = `${shares}. In covered area, a source of the target strength is found within 90 s.`;
   return div(
     { class: "counters", role: "group", "aria-label": "Regions by status" },
     counters,
     div(
       { title, "data-key": "covered" },
       strong(formatPercent(state.overview.attention.covered_fraction)),
-      span("Covered"),
+      span("Area covered"),
     ),
   );
 }

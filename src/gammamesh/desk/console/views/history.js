@@ -64,7 +64,7 @@ export function renderInspectionTable(items) {
     item.location_text,
     item.description,
     formatDateTime(item.opened_at),
-    item.closed_at ? renderFindings(item) : "Open",
+    [item.closed_at ? renderFindings(item) : "Open", item.notes.map((note) => renderRecord(note))],
   ];
   return renderTable(["Detector", "Location", "Cause", "Since", "Finding"], items.map(renderRow));
 }

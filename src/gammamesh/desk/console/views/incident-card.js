@@ -9,7 +9,7 @@ import {
   formatStrength,
   formatTime,
 } from "../format.js";
-import { convertSiteTime, getUnixTime, state } from "../state.js";
+import { convertSiteTime, getUnixTime, isExplained, state } from "../state.js";
 import {
   describeIncidentStatus,
   describeRegion,
@@ -25,6 +25,8 @@ const { a, article, div, h3, header, p, span, strong } = html;
 export function renderIncidentCard(incident) {
   const status = describeIncidentStatus(incident);
   const link = { href: `#/incident/${incident.incident}`, "data-guard": incident.incident };
+  const [strengthClass] = incident.strength_text.split(":");
+  const isStrong = /strong/i.test(strengthClass);
   const classes = `card incident ${status.tone}${incident.needs_attention ? " unacknowledged" : ""}`;
   return article(
     { class: classes, "data-key": incident.incident },
@@ -38,7 +40,7 @@ export function renderIncidentCard(incident) {
     ),
     h3(a(link, incident.location_text)),
     p(`${formatPosition(incident)} · within ${formatMeters(incident.radius_m)}`),
-    p(`${incident.strength_text.split(":")[0]}: ${formatStrength(incident)}`),
+    p({ class: isStrong && "prominent" }, `${strengthClass}: ${formatStrength(incident)}`),
     renderIncidentNotices(incident),
     p({ class: "handling" }, describeHandling(incident)),
     div(
@@ -51,8 +53,9 @@ export function renderIncidentCard(incident) {
   );
 }
 
-export function renderRegistrationLink({ incident, state, known_source, disposition }) {
-  if (state !== "active" || known_source || disposition === "threat") return null;
+export function renderRegistrationLink({ incident, state: stage, known_source, disposition }) {
+  if (!state.isOperator || stage !== "active" || known_source || disposition === "threat")
+    return null;
   const href = `#/register/${incident}`;
   return a({ class: "button", href, "data-guard": incident }, "Register as known");
 }
@@ -65,6 +68,9 @@ export function renderIncidentNotices(incident) {
     incident.violation,
     incident.state === "signal_lost" &&
       `Not seen since ${formatTime(convertSiteTime(incident.last_seen_s))}. This is the last known position`,
+    incident.state === "signal_lost" &&
+      !isExplained(incident) &&
+      `It stays open until someone records ${incident.disposition === "threat" ? "Resolved" : "what it was"}`,
     incident.state === "active" &&
       (region.verdict === "undecided" || region.is_unwatched) &&
       `Not being updated. ${describeRegion(region)} (${formatEvidenceAge(region.evidence_age_s)})`,

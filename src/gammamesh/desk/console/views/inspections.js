@@ -3,7 +3,15 @@
 import { html } from "../dom.js";
 import { formatPosition } from "../format.js";
 import { state } from "../state.js";
-import { formatAgo, includeUnsentItems, renderFindingForm, renderIcon } from "./parts.js";
+import {
+  formatAgo,
+  getGuardAttributes,
+  includeUnsentItems,
+  renderFindingForm,
+  renderIcon,
+  renderOperatorButton,
+} from "./parts.js";
+import { renderRecord } from "./records.js";
 
 const { article, header, p, span, strong } = html;
 
@@ -13,6 +21,9 @@ export function listInspections(maxCount = Infinity) {
 }
 
 export function renderInspection(item) {
+  // Enter presses the first button, and must not close the item.
+  const attributes = { name: "isNote", value: "true", ...getGuardAttributes(`note:${item.id}`) };
+  const noteButton = !item.isGone && renderOperatorButton(attributes, "Add note");
   return article(
     { class: "card inspection", "data-key": item.id },
     header(
@@ -24,6 +35,7 @@ export function renderInspection(item) {
     p({ class: "muted" }, `Region ${item.region} · ${formatPosition(item)}`),
     item.isGone &&
       p({ class: "notice warning" }, "This item has closed. Your finding is not saved yet."),
-    renderFindingForm("closeInspection", item, item.isGone ? "Save" : "Close"),
+    item.notes?.map((record) => renderRecord(record)),
+    renderFindingForm("closeInspection", item, item.isGone ? "Save" : "Close", noteButton),
   );
 }

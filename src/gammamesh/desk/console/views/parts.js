@@ -161,7 +161,7 @@ export function renderLocateButton(position) {
 }
 
 /** A one-line form that sends what someone found at the located `item` to the action `submit`. */
-export function renderFindingForm(submit, item, label) {
+export function renderFindingForm(submit, item, label, firstButton = null) {
   const { id, location_text } = item;
   const key = `${submit}:${id}`;
   getDraft(key, () => ({ item }));
@@ -176,6 +176,7 @@ export function renderFindingForm(submit, item, label) {
       "aria-label": "Finding",
       required: true,
     }),
+    firstButton,
     renderOperatorButton(getGuardAttributes(id), label),
     item.isGone
       ? button({ type: "button", "data-action": "discardText", "data-draft": key }, "Discard")
