@@ -230,10 +230,14 @@ def test_every_route_needs_a_token_and_every_write_the_operator_token(desk):
     with httpx.Client(base_url=desk.url, trust_env=False) as client:
         for template, operations in client.get("/openapi.json").json()["paths"].items():
             path = template.replace("{", "").replace("}", "")
+            if path == "/api/session/end":  # It takes a session's token, in its body.
+                for token in "", "wrong", CREDENTIALS.viewer_token:
+                    assert client.post(path, json={"token": token}).status_code == 401
+                continue
             for method in operations:
                 for headers in ({}, {"Authorization": "Bearer wrong"}):
                     assert client.request(method, path, headers=headers).status_code == 401
-            if "post" in operations:
+            if "post" in operations and path != "/api/session":  # A viewer signs in too.
                 assert client.post(path, headers=viewer).status_code == 403
 
 
