@@ -233,7 +233,7 @@ async def get_cap_feed(desk: ViewerDesk) -> Response:
     """An Atom feed of the newest CAP messages."""
     if not desk.outbox.notices:
         await select_incidents(desk, HistoryFilter(), include_closed=True)
-        await desk.supervisor.announce_changes()
+        await desk.announcer.announce_changes()
     notices = itertools.islice(reversed(desk.outbox.notices.values()), FEED_ENTRY_COUNT)
     feed = build_atom_feed(notices, desk.config.desk, time.time())
     return Response(feed, 200, build_completeness_headers(desk), "application/atom+xml")
