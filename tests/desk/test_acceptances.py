@@ -4,6 +4,7 @@ import time
 
 import pytest
 from msgspec import structs
+from msgspec.structs import replace
 
 from gammamesh.desk.incidents.revisions import decode_revision, encode_revision
 from gammamesh.desk.incidents.sightings import MAX_ESTIMATE_COUNT
@@ -157,6 +158,30 @@ def test_an_unverified_item_waits_for_a_response_to_the_alarm_in_it(desk):
     desk.post_action(path, text="Granite")
     ((_, acceptance),) = wait_until(lambda: desk.link.acceptance_requests)
     assert (acceptance.incidents, acceptance.max_strength_cps) == ((), 0)
+
+
+@pytest.mark.parametrize(
+    ("x_m", "since_s", "expected_count"), [(55.0, 3600, 0), (90.0, 3600, 1), (55.0, 3720, 1)]
+)
+def test_an_alarm_replaces_only_an_earlier_suspicion_at_its_position(
+    desk, x_m, since_s, expected_count
+):
+    item = replace(ITEM, cause=Cause.POSSIBLE_SOURCE, radius_m=59.7, since_s=since_s)
+    source = build_source("0-1", x_m=x_m, y_m=60.0, radius_m=5.0)
+    desk.publish(build_decision(0, 1, source, unverified=(item,)))
+    assert len(desk.get_json("/api/unverified")) == expected_count
+    desk.publish(build_decision(0, 2, verdict=Verdict.UNDECIDED, unverified=(item,)))
+    assert len(desk.get_json("/api/unverified")) == 1
+
+
+def test_an_item_that_outlasts_its_acceptance_takes_no_second_one(desk):
+    desk.publish(build_decision(0, 1, verdict=Verdict.UNDECIDED, unverified=(ITEM,)))
+    path = f"/api/unverified/{desk.get_json('/api/unverified')[0]['id']}/accept"
+    desk.post_action(path, text="Granite")
+    ((_, acceptance),) = wait_until(lambda: desk.link.acceptance_requests)
+    desk.publish(replace(build_logged(2, acceptance), unverified=(ITEM,)))
+    response = desk.http.post(path, json={"operator": "Operator 1", "text": "Granite"})
+    assert (response.status_code, len(desk.get_json("/api/acceptances"))) == (409, 1)
 
 
 def test_it_and_its_revocation_go_to_each_region_that_can_see_the_circle(desk):

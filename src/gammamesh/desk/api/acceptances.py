@@ -127,6 +127,17 @@ def require_no_alarm(desk: Desk, item: UnverifiedRecord) -> None:
             raise HTTPException(409, message)
 
 
+def require_no_acceptance(desk: Desk, item: UnverifiedRecord) -> None:
+    """A region may go on listing an item that it has accepted. Another record would not end it."""
+    for background in desk.supervisor.acceptances.list_current():
+        if (background.subject, background.state) == (item.id, "accepted"):
+            message = (
+                f"{background.operator} has already accepted this circle, but region {item.region} "
+                "still cannot exclude a source in it."
+            )
+            raise HTTPException(409, message)
+
+
 def find_repeat(author: Author, acceptance_id: str | None, action: Action) -> Record | None:
     """Return the pending acceptance that `action` repeats. Raise if another one is pending."""
     background = author.desk.supervisor.acceptances.backgrounds.get(acceptance_id or "")
@@ -186,6 +197,7 @@ async def accept_unverified(author: Operator, item_id: str, request: Request) ->
             return record
         require_decisions(desk, [item.region])
         require_no_alarm(desk, item)
+        require_no_acceptance(desk, item)
         return {
             "acceptance": build_acceptance(author, item_id, item, item.region),
             "regions": (item.region,),

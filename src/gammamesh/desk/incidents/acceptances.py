@@ -10,7 +10,7 @@ from gammamesh.desk.incidents.records import Record, sort_records
 from gammamesh.desk.incidents.sightings import Sighting
 from gammamesh.desk.places import Places
 from gammamesh.desk.schema import AcceptanceState, AcceptedBackground, UnverifiedRecord
-from gammamesh.model.decision import Acceptance, Decision, UnverifiedItem
+from gammamesh.model.decision import Acceptance, Cause, Decision, Source, UnverifiedItem
 from gammamesh.model.tolerances import MIN_DISPLACEMENT_M
 from gammamesh.runtime.clock import SiteClock
 
@@ -108,6 +108,8 @@ class AcceptanceRegistry:
     def list_unverified(self, decision: Decision, places: Places) -> Iterator[UnverifiedRecord]:
         region = decision.region
         for item in _list_distinct_items(decision.unverified):
+            if any(_is_answered_by(item, source) for source in decision.sources):
+                continue
             item_id = f"{region}_{item.since_s}_{item.x_m:.0f}_{item.y_m:.0f}_{item.radius_m:.0f}"
             latitude, longitude = places.geography.convert_to_degrees(item.x_m, item.y_m)
             pending_ids = (
@@ -124,6 +126,19 @@ class AcceptanceRegistry:
                 location_text=places.describe_position(region, item.x_m, item.y_m),
                 acceptance=next(pending_ids, None),
             )
+
+
+def _is_answered_by(item: UnverifiedItem, source: Source) -> bool:
+    """Return whether `item` suspects a source at a position where `source` has since alarmed.
+
+    An item that is newer than `source` is about a further one.
+    """
+    distance_m = math.dist((item.x_m, item.y_m), (source.x_m, source.y_m))
+    return (
+        item.cause is Cause.POSSIBLE_SOURCE
+        and item.since_s <= source.onset_s
+        and distance_m <= max(source.radius_m, MIN_DISPLACEMENT_M)
+    )
 
 
 def _list_distinct_items(items: Sequence[UnverifiedItem]) -> list[UnverifiedItem]:
