@@ -7,6 +7,7 @@ import pytest
 
 from gammamesh.cli import coverage
 from gammamesh.importers.site_file import read_site
+from gammamesh.model.errors import InputError
 from gammamesh.runtime.instrument.lines import LineParser
 
 
@@ -78,3 +79,17 @@ def test_coverage_lists_a_standing_source_beside_offline_zeros(tmp_path, capsys)
         is_json=True,
     )
     assert len(json.loads(capsys.readouterr().out)["possible_sources"]) == 1
+
+
+@pytest.mark.parametrize("name", ["KM post easting", "km_grid_x"])
+def test_a_unit_amid_other_words_is_refused_until_it_is_stated(tmp_path, name):
+    def read_offset_m(name):
+        (tmp_path / "site.csv").write_text(f"id,{name},y_m\na,0,0\nb,40,0\n")
+        return read_site(tmp_path / "site.csv", None, {"x_m": name}).x_m[1]
+
+    with pytest.raises(
+        InputError, match=f"line 1: column '{name}' has a word that may be the unit"
+    ):
+        read_offset_m(name)
+    assert read_offset_m(f"{name} (m)") == 40
+    assert read_offset_m(f"{name} ft") == pytest.approx(12.192)

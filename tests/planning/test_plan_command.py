@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from gammamesh.cli.main import build_application
+from gammamesh.importers.hosts_file import read_hosts
 from gammamesh.importers.site_file import write_site
 from gammamesh.model.errors import InputError
 from gammamesh.planning.deployment.master import MASTER_FILE_NAME, read_master
@@ -310,3 +311,14 @@ def test_a_replacement_by_an_earlier_release_is_no_generation(tmp_path):
     run_plan("plan --revise --replace n2")
     for successor in read_processes(tmp_path)["n2"].replicas:
         assert successor.generations == tuple(int(rank == successor.rank) for rank in range(3))
+
+
+def test_hosts_file_may_be_as_large_as_that_of_a_million_detectors(tmp_path):
+    """Their filled template has 77 MB. Long notes give a few rows that size."""
+    rows = [
+        f"host-{index},{'node' if index else 'desk'},10.0.0.1,{index + 1},a,{'x' * 100_000}"
+        for index in range(800)
+    ]
+    path = tmp_path / "hosts.csv"
+    path.write_text("\n".join(["name,role,host,udp_port,failure_domain,note", *rows]))
+    assert len(read_hosts(path)[0]) == 800

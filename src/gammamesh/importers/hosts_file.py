@@ -7,11 +7,14 @@ from typing import Literal, get_args
 
 from msgspec import Struct
 
+from gammamesh.importers.formulas import unescape_formula
 from gammamesh.importers.numbers import NumberParser
-from gammamesh.importers.table import MISSING_MARKERS, Header, Table, open_table
+from gammamesh.importers.site_columns import MAX_DETECTOR_COUNT
+from gammamesh.importers.table import MISSING_MARKERS, Header, Table, clean_id, open_table
 from gammamesh.model.errors import InputError
 
-MAX_SIZE_BYTES = 64 << 20
+MAX_SIZE_BYTES = 512 * MAX_DETECTOR_COUNT
+"""The largest site has a row for each detector, with long names and ids."""
 REQUIRED_COLUMNS = ("name", "role", "host", "udp_port")
 OPTIONAL_COLUMNS = ("failure_domain", "region", "detector_id", "x_m", "y_m")
 # Names become file names and systemd unit names.
@@ -107,9 +110,9 @@ def _parse_host(table: Table, line: int, cells: dict[str, str]) -> Host:
             role=role,
             host=host,
             udp_port=int(port),
-            failure_domain=cells["failure_domain"].casefold(),
+            failure_domain=unescape_formula(cells["failure_domain"]).casefold(),
             region=int(region) if region else None,
-            detector_id=(cells["detector_id"] or name) if role == "detector" else "",
+            detector_id=(clean_id(cells["detector_id"]) or name) if role == "detector" else "",
             location=f"{table.path}, line {line}",
         )
     raise table.build_error(line, cause)

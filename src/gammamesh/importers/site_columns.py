@@ -5,6 +5,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
 from gammamesh.importers.angles import HEMISPHERES, parse_angle
+from gammamesh.importers.formulas import unescape_formula
 from gammamesh.importers.numbers import PLAIN_PATTERN, NumberParser
 from gammamesh.importers.table import (
     MISSING_MARKERS,
@@ -13,7 +14,6 @@ from gammamesh.importers.table import (
     Table,
     clean_id,
     normalize_name,
-    unescape_formula,
 )
 
 MAX_DETECTOR_COUNT = 2_000_000
@@ -49,6 +49,8 @@ BRACKETED_ALIASES = {"in": "inch", "foot": "ft"}
 CASE_BOUNDARY_PATTERN = re.compile(r"(?<=[a-z]{2})(?=[A-Z])")
 WORD_PATTERN = re.compile(r"[a-z]+|%")
 BRACKETS_PATTERN = re.compile(r"[(\[][^)\]]*")
+UNIT_SUFFIX_PATTERN = re.compile(r"\b(?:agl|us|intl|of\b.*|above\b.*|from\b.*)")
+"""What may follow a unit in a header."""
 QUANTITY_PATTERN = re.compile(r"\b\d+ ?(?:[a-z]+|%)")
 DEGREE_SUFFIXES = ("", "_deg", "_degrees", "_dd", "_decimal", "_dms", "_wgs84")
 COLUMN_NAMES = {
@@ -161,7 +163,7 @@ def read_columns(table: Table, names: ColumnNames, mapping: Mapping[str, str]) -
     unit_factors = {normalize_name(name): factor for name, factor in UNIT_FACTORS.items()}
     factors = {
         name: unit_factors.get(table.normalized_names[columns[name]])
-        or _read_header_factor(name, table.header[columns[name]])
+        or _read_stated_factor(table, name, table.header[columns[name]])
         for name in (*optional, *(axis for axis in axes if axis in ("x_m", "y_m")))
     }
     result = SiteColumns(axes, {name: [] for name in (*axes, *optional)}, {n: [] for n in texts})
@@ -270,6 +272,21 @@ def _check_qualifier(
         advice = "state the unit in the number's header, as in 'Height (ft)' or 'Easting (m)'"
     cause = f"column {header!r} is not read, and has {text[:40]!r} for {name} {cell[:40]}"
     raise table.build_error(line, f"{cause}; {advice}")
+
+
+def _read_stated_factor(table: Table, name: str, header: str) -> float:
+    """Like `_read_header_factor`, but refuse a unit amid other words, as in "KM post easting"."""
+    factor = _read_header_factor(name, header)
+    text = CASE_BOUNDARY_PATTERN.sub(" ", header).replace("_", " ").casefold()
+    words = WORD_PATTERN.findall(UNIT_SUFFIX_PATTERN.sub("", BRACKETS_PATTERN.sub("", text)))
+    stated = " ".join([*words[-1:], *(f"{part})" for part in BRACKETS_PATTERN.findall(text))])
+    if factor not in (1, _read_header_factor(name, stated)):
+        raise table.build_error(
+            table.header_line,
+            f"column {header!r} has a word that may be the unit of {name}, or a part of its name; "
+            "end the name with its unit in brackets, such as (m) or (ft)",
+        )
+    return factor
 
 
 def _read_header_factor(name: str, header: str, default: float = 1.0) -> float:

@@ -10,6 +10,7 @@ from pathlib import Path
 import numpy as np
 
 from gammamesh.importers import projection
+from gammamesh.importers.formulas import escape_formula
 from gammamesh.importers.projection import WGS84, Coordinates
 from gammamesh.importers.site_columns import (
     COLUMN_NAMES,
@@ -20,7 +21,7 @@ from gammamesh.importers.site_columns import (
     parse_mast,
     read_columns,
 )
-from gammamesh.importers.table import Table, apply_mapping, escape_formula, open_table
+from gammamesh.importers.table import Table, apply_mapping, open_table
 from gammamesh.model.errors import InputError
 from gammamesh.model.site import Site
 

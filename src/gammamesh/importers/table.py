@@ -15,6 +15,7 @@ from typing import Literal, NamedTuple, TextIO
 
 import numpy as np
 
+from gammamesh.importers.formulas import unescape_formula
 from gammamesh.importers.quotes import MAX_CELL_LINE_COUNT, close_quotes
 from gammamesh.model.errors import InputError
 
@@ -26,7 +27,6 @@ MAX_BLANK_LINE_COUNT = 1 << 21
 """In excess of the data rows. A spreadsheet can save up to 2**20 empty rows."""
 NAME_PUNCTUATION_PATTERN = re.compile(r"[\W_]+")
 MISSING_MARKERS = ("", "-", "na", "n/a", "#n/a", "nan", "null", "none", "\\n")
-FORMULA_PATTERN = re.compile(r"'*[=+\-@]")
 ADJACENT_NUMBERS_PATTERN = re.compile(r"(^|,)[-+.\d]+,[-+.\d]")
 NUMBER_START_PATTERN = re.compile(r"[-+.]?\d")
 STATUS_CODE_PATTERN = re.compile(r"[1-9]\d?")
@@ -63,16 +63,6 @@ def apply_mapping(names: ColumnNames, mapping: Mapping[str, str]) -> ColumnNames
         else tuple(name for name in aliases if normalize_name(name) not in taken)
         for field, aliases in names.items()
     }
-
-
-def escape_formula(text: str) -> str:
-    """Prefix an apostrophe to text that a spreadsheet would evaluate."""
-    return f"'{text}" if FORMULA_PATTERN.match(text) else text
-
-
-def unescape_formula(text: str) -> str:
-    """Invert `escape_formula`."""
-    return text.removeprefix("'") if FORMULA_PATTERN.match(text) else text
 
 
 def clean_id(cell: str) -> str:
@@ -361,7 +351,7 @@ def _find_header(
         if "\0" in text:
             raise InputError(f"{path}, line {line}: not UTF-8 text; save the file as CSV UTF-8")
         for delimiter in (delimiter for delimiter in DELIMITERS if delimiter in text):
-            cells = split_line(text, delimiter)
+            cells = split_line(close_quotes(text, delimiter, len(text)), delimiter)
             if is_header(Header(path, cells, line)):
                 padding = text[len(text.rstrip(f'{delimiter}" \n')) :]
                 return cells, line, delimiter, title_lines, len(cells) + padding.count(delimiter)

@@ -13,8 +13,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gammamesh.importers.counts.format import is_too_sparse
+from gammamesh.importers.formulas import escape_formula
 from gammamesh.importers.site_file import write_site
-from gammamesh.importers.table import escape_formula
 from gammamesh.model.citations import shift_batches
 from gammamesh.model.config import Config
 from gammamesh.model.errors import InputError

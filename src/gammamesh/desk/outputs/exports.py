@@ -2,7 +2,6 @@
 
 import csv
 import io
-import re
 from collections.abc import Iterable
 from datetime import UTC, datetime
 from typing import Any
@@ -11,17 +10,13 @@ import msgspec
 
 from gammamesh.desk.geography import Geography
 from gammamesh.desk.schema import Incident
+from gammamesh.importers.formulas import escape_cell
 
 CSV_FIELDS = (
     *("incident", "state", "disposition", "acknowledged_by", "known_source", "region"),
     *("x_m", "y_m", "latitude", "longitude", "radius_m", "nearest_detector"),
     *("strength_cps", "strength_low_cps", "strength_high_cps", "saturated", "first_s", "last_s"),
 )
-FORMULA_PREFIX = r"[-=+@\uff1d\uff0b\uff0d\uff20]"
-FORMULA_START_PATTERN = re.compile(
-    rf'^(?=\s*{FORMULA_PREFIX})|(?<=[;\t\r\n])(?=(?:[^\S\t\r\n]|")*{FORMULA_PREFIX})'
-)
-"""With `;` or a tab as its delimiter, a spreadsheet also splits inside a quoted value."""
 
 
 def build_geojson(incidents: Iterable[Incident], geography: Geography) -> dict[str, Any]:
@@ -65,7 +60,7 @@ def build_csv(incidents: Iterable[Incident]) -> bytes:
             incident.place,
             *_describe_closing(incident),
         ]
-        writer.writerow([_escape_formula(value) for value in values])
+        writer.writerow([escape_cell(value) for value in values])
     return output.getvalue().encode("utf-8-sig")
 
 
@@ -84,8 +79,3 @@ def _describe_closing(incident: Incident) -> tuple[str | None, str | None]:
     ]
     closed_at = max([incident.updated_at, *(item.created_at for item in decisions)])
     return _format_time(closed_at), decisions[-1].operator if decisions else None
-
-
-def _escape_formula(value: object) -> object:
-    """Prefix an apostrophe to each part of `value` that a spreadsheet could evaluate."""
-    return FORMULA_START_PATTERN.sub("'", value) if isinstance(value, str) else value

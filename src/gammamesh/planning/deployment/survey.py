@@ -7,9 +7,9 @@ from typing import TextIO
 
 from msgspec import structs
 
+from gammamesh.importers.formulas import escape_cell
 from gammamesh.importers.hosts_file import Host
 from gammamesh.importers.site_columns import SURVEY_HEADER
-from gammamesh.importers.table import escape_formula
 from gammamesh.planning.deployment.processes import Placement
 from gammamesh.planning.topology.network import Network, list_active_specs
 
@@ -94,8 +94,8 @@ def write_survey(
             spec.region,
             placement.detector_names[spec.index],
             str(spec.efficiency),
-            escape_formula(spec.mast),
-            escape_formula(spec.place),
+            spec.mast,
+            spec.place,
             "yes" if spec.is_yard else "no",
         )
         for layout in network.layouts
@@ -127,5 +127,6 @@ def _write_table(file: TextIO, header: str, rows: Iterable[Sequence[object]]) ->
     writer = csv.writer(file, lineterminator="\n")
     writer.writerow(header.split(","))
     writer.writerows(
-        [round(cell, 2) if isinstance(cell, float) else cell for cell in row] for row in rows
+        [round(cell, 2) if isinstance(cell, float) else escape_cell(cell) for cell in row]
+        for row in rows
     )
