@@ -39,7 +39,8 @@ _PHASES, _DUTIES = np.arange(24) / 24, np.array([1 / 16, 1 / 9, 1 / 6, 1 / 4, 1 
 class PulseSearch:
     def __init__(self, geometry: Geometry, thresholds: Thresholds) -> None:
         self._geometry, self._min_nats = geometry, thresholds.suspicion
-        self._points = build_grid(*geometry.build_axes(CELL_SPACINGS * geometry.spacing_m))
+        step_m = max(CELL_SPACINGS * geometry.spacing_m, geometry.cell_m)
+        self._points = build_grid(*geometry.build_axes(step_m))
         self._slots, self._responses = geometry.compute_nearest_responses(self._points, TAP_COUNT)
 
     def find_pulses(self, counts: Counts) -> Iterator[tuple[Point, Flags]]:

@@ -18,6 +18,10 @@ DEFAULT_SPACING_M = 40.0
 """The spacing of a site with a single position."""
 MIN_SPACING_M = 0.1
 NEAR_COUNT = 8
+SPACING_NEIGHBOR_COUNT = 4
+MOUNTING_SIZE_M, MAX_MOUNTING_SHARE = 3.0, 0.01
+"""Detectors this close together share a mounting, such as a mast or a portal. On a small test
+field they must also be within this share of its extent."""
 
 
 def get_points(specs: Sequence[DetectorSpec]) -> Points:
@@ -25,13 +29,29 @@ def get_points(specs: Sequence[DetectorSpec]) -> Points:
 
 
 def measure_spacings(points: Points) -> NDArray[np.float64]:
-    """Return each point's mean distance to the 4 nearest other positions."""
-    positions = np.unique(points[:, 0] + 1j * points[:, 1])
-    if len(positions) == 1:
+    """Return each point's mean distance to the 4 nearest other positions.
+
+    If most of those share its mounting, they are the 4 nearest beyond that.
+    """
+    size_m = min(MOUNTING_SIZE_M, MAX_MOUNTING_SHARE * np.ptp(points, axis=0).max())
+    if not size_m:
         return np.full(len(points), DEFAULT_SPACING_M)
-    tree = KDTree(np.column_stack([positions.real, positions.imag]))
-    distances_m = tree.query(points, k=min(5, len(positions)))[0]
-    return np.asarray(np.maximum(distances_m[:, 1:].mean(axis=1), MIN_SPACING_M))
+    distances_m = _query_distinct(points, points, points, 1 + SPACING_NEIGHBOR_COUNT)[:, 1:]
+    spacings_m = distances_m.mean(axis=1)
+    if (is_crowded := np.mean(distances_m <= size_m, axis=1) > 0.5).any():
+        # A point's own mounting lies within 9 cells.
+        count = 9 + SPACING_NEIGHBOR_COUNT
+        distances_m = _query_distinct(points, points // size_m, points[is_crowded], count)
+        is_other = distances_m > size_m
+        is_other &= is_other.cumsum(axis=1) <= SPACING_NEIGHBOR_COUNT
+        spacings_m[is_crowded] = distances_m.mean(axis=1, where=is_other)
+    return np.asarray(np.maximum(spacings_m, MIN_SPACING_M))
+
+
+def _query_distinct(points: Points, keys: Points, queries: Points, count: int) -> Points:
+    """Return the distances from `queries` to the `count` nearest `points` with distinct `keys`."""
+    positions = points[np.unique(keys[:, 0] + 1j * keys[:, 1], return_index=True)[1]]
+    return np.asarray(KDTree(positions).query(queries, k=min(count, len(positions)))[0])
 
 
 def measure_rectangle_distances(points: Points, bounds: Bounds) -> NDArray[np.float64]:
