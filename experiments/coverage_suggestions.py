@@ -21,13 +21,13 @@ ADDED_COUNT = 20
 class MeasuringSurvey(coverage_survey.CoverageSurvey):
     """Ranks the regions' best cells by the deficit that each removes, not by their scores."""
 
-    def _find_best_position(self, layout):
-        suggestion = super()._find_best_position(layout)
-        if suggestion is None:
-            return None
+    def _rank_positions(self, layout):
+        if not (positions := super()._rank_positions(layout)):
+            return []
+        suggestion = positions[0]
         added = self._compute_map(coverage_survey.append_detector(layout, suggestion))
         gains = self._compute_deficits(self.maps[layout.region]) - self._compute_deficits(added)
-        return suggestion._replace(score=gains.sum())
+        return [suggestion._replace(score=gains.sum()), *positions[1:]]
 
 
 OPTIONS = {

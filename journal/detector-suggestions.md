@@ -25,3 +25,15 @@ cells a region it gained 3.75 and 2.72 points in 0.4 s, and with every separate 
 in 11 s. Verification gained nothing, probably because each window has its own cell grid, which adds
 noise, and because greedy selection on the exact deficit is not optimal either. It was removed. The
 reported `gain_m2` is still exact, from the maps after each addition.
+
+## Sparse sites
+
+On 80 masts 90 m apart, where every cell is blind, `--add 5` gave one position four times, and its first detector gained nothing. The
+sigmoid is saturated there, so the score led to the middle of four masts, and then to the only cells that were nearly visible.
+
+| Rule | Covered area of each of 5 detectors (m2) |
+|---|---|
+| The best score | 0, 1,618, 202, 506, 202; four at one position |
+| At least a quarter of a spacing from every detector; if the best score covers nothing, the exact best of one cell for each distance from the detectors | 607, 910, 1,011, 809, 1,618 |
+
+On the sites above, the two give the same gain: 4.12 and 4.13 points on `grid`, and 3.46 on `harbor`.

@@ -5,6 +5,7 @@ import math
 import numpy as np
 import pytest
 import shapely
+from scipy.spatial.distance import pdist
 from typer.testing import CliRunner
 
 from gammamesh.cli.main import build_application
@@ -130,3 +131,12 @@ def test_coverage_lists_a_source_that_arrives_during_the_counts(tmp_path, monkey
     rates_cps[200:] += 60 * 625 / ((site.x_m - 150) ** 2 + (site.y_m - 150) ** 2 + 9)
     np.save("counts.npy", np.random.default_rng(1).poisson(rates_cps))
     assert run_coverage("--counts counts.npy")["possible_sources"]
+
+
+def test_each_suggestion_among_sparse_masts_is_another_position_that_gains_area(tmp_path):
+    lattice = build_lattice(10, 8, 90.0)
+    write_site(tmp_path / "site.csv", build_site(lattice))
+    suggestions = run_coverage("--add 5")["suggestions"]
+    assert [item["gain_m2"] > 0 for item in suggestions] == [True] * 5
+    points = np.vstack([lattice, [(item["x_m"], item["y_m"]) for item in suggestions]])
+    assert pdist(points).min() > 20

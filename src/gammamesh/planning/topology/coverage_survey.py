@@ -27,6 +27,8 @@ from gammamesh.planning.topology.network import list_active_specs
 DEFICIT_STEEPNESS = 6
 TYPICAL_SCALE = 0.6
 """The factor by which a new detector typically lowers the weakest strength around it."""
+MIN_OFFSET_SPACINGS = 0.25
+"""Closer to a detector, another adds counts but hardly a second view of a source."""
 MAX_OFFSET_SPACINGS = 1.5
 """Farther from every detector there is probably no land or power for another."""
 
@@ -40,6 +42,14 @@ class Suggestion(NamedTuple):
     y_m: float
     height_m: float
     gain_m2: float = 0.0
+
+
+class Addition(NamedTuple):
+    """The regions that a suggestion changes, and the area that it makes no longer blind."""
+
+    suggestion: Suggestion
+    visible_m2: float
+    maps: list[tuple[RegionLayout, Coverage]]
 
 
 class CoverageSurvey:
@@ -65,7 +75,13 @@ class CoverageSurvey:
 
     def measure_areas(self) -> dict[CellClass, float]:
         """Return each class's square meters of land."""
-        return {key: self._measure_class_area(key, range(len(self.layouts))) for key in CellClass}
+        return {
+            key: sum(
+                self._measure_land_area(region, coverage.classes == key)
+                for region, coverage in enumerate(self.maps)
+            )
+            for key in CellClass
+        }
 
     def measure_yard_cost(self) -> tuple[float, float]:
         """Return the covered square meters with the yard margin nowhere, and everywhere."""
@@ -103,26 +119,37 @@ class CoverageSurvey:
 
     def add_detectors(self, count: int) -> list[Suggestion]:
         """Add up to `count` detectors, each where it gains most given those before it."""
-        best = {layout.region: self._find_best_position(layout) for layout in self.layouts if count}
+        ranked = {layout.region: self._rank_positions(layout) for layout in self.layouts if count}
         suggestions: list[Suggestion] = []
-        while len(suggestions) < count and any(best.values()):
-            suggestion = max(filter(None, best.values()))
-            regions = self._list_affected_regions(suggestion)
-            before_m2 = self._measure_class_area(CellClass.COVERED, regions)
-            for region in regions:
-                self.layouts[region] = append_detector(self.layouts[region], suggestion)
-                self.maps[region] = self._compute_map(self.layouts[region])
-                best[region] = self._find_best_position(self.layouts[region])
-            gain_m2 = self._measure_class_area(CellClass.COVERED, regions) - before_m2
-            suggestions.append(suggestion._replace(gain_m2=gain_m2))
+        while len(suggestions) < count and any(ranked.values()):
+            positions = max(ranked.values())
+            addition = self._try_position(positions[0])
+            if not addition.suggestion.gain_m2 > 0:
+                # The score misleads in a wide blind area, where a detector needs a near witness.
+                addition = max(map(self._try_position, positions), key=_rank_addition)
+            for layout, coverage in addition.maps:
+                self.layouts[layout.region], self.maps[layout.region] = layout, coverage
+                ranked[layout.region] = self._rank_positions(layout)
+            suggestions.append(addition.suggestion)
         return suggestions
 
-    def _measure_class_area(self, cell_class: CellClass, regions: Sequence[int]) -> float:
-        return sum(
-            float(np.mean((self.maps[region].classes == cell_class) & self.is_land[region]))
-            * _measure_area(self.layouts[region].bounds_m)
-            for region in regions
-        )
+    def _try_position(self, suggestion: Suggestion) -> Addition:
+        maps, gains_m2 = [], np.zeros(2)
+        for region in self._list_affected_regions(suggestion):
+            layout = append_detector(self.layouts[region], suggestion)
+            maps.append((layout, coverage := self._compute_map(layout)))
+            changes = [
+                self._measure_land_area(region, coverage.classes >= key)
+                - self._measure_land_area(region, self.maps[region].classes >= key)
+                for key in (CellClass.COVERED, CellClass.SLOW)
+            ]
+            gains_m2 += changes
+        covered_m2, visible_m2 = gains_m2.tolist()
+        return Addition(suggestion._replace(gain_m2=covered_m2), visible_m2, maps)
+
+    def _measure_land_area(self, region: int, is_selected: NDArray[np.bool_]) -> float:
+        share = float(np.mean(is_selected & self.is_land[region]))
+        return share * _measure_area(self.layouts[region].bounds_m)
 
     def _compute_map(self, layout: RegionLayout) -> Coverage:
         """A detector without a background is dead; a suggested one has the region's median."""
@@ -144,8 +171,11 @@ class CoverageSurvey:
         ratios = scale * coverage.weakest_strength_cps / self._config.detection.target_strength_cps
         return np.asarray(1 - 1 / (1 + np.minimum(ratios, 100.0) ** DEFICIT_STEEPNESS), np.float64)
 
-    def _find_best_position(self, layout: RegionLayout) -> Suggestion | None:
-        """Score each cell by how much of the area around it is just short of the target."""
+    def _rank_positions(self, layout: RegionLayout) -> list[Suggestion]:
+        """Return the best cell at each distance from the detectors, the best first.
+
+        A cell's score is how much of the area around it is just short of the target.
+        """
         coverage, is_land = self.maps[layout.region], self.is_land[layout.region]
         cells = _list_cells(coverage)
         cell_size_m = np.sqrt(_measure_area(layout.bounds_m) / len(cells))
@@ -158,11 +188,17 @@ class CoverageSurvey:
             MAX_OFFSET_SPACINGS * layout.spacing_m, self._config.planner.radio_range_m
         )
         scores[(offsets_m > max_offset_m) | ~is_land.ravel()] = 0
-        if scores.max() <= 0:
-            return None
-        x_m, y_m = cells[scores.argmax()].tolist()
+        nearest_m = KDTree(get_points(layout.detectors)).query(cells)[0]
+        scores[nearest_m < MIN_OFFSET_SPACINGS * min(layout.spacing_m, max_offset_m)] = 0
+        order = np.argsort(-scores)[: np.count_nonzero(scores > 0)]
+        _, firsts = np.unique(nearest_m[order] // cell_size_m, return_index=True)
         height_m = float(np.median([spec.height_m for spec in own]))
-        return Suggestion(float(scores.max()), layout.region, x_m, y_m, height_m)
+        return [
+            Suggestion(
+                scores.item(cell), layout.region, cells.item(cell, 0), cells.item(cell, 1), height_m
+            )
+            for cell in order[np.sort(firsts)].tolist()
+        ]
 
     def _list_affected_regions(self, suggestion: Suggestion) -> list[int]:
         """Return the detector's region and those whose halo holds it."""
@@ -173,6 +209,10 @@ class CoverageSurvey:
             if measure_rectangle_distances(position, self.layouts[region].bounds_m)[0]
             <= self._config.planner.halo_m
         ]
+
+
+def _rank_addition(addition: Addition) -> tuple[float, float]:
+    return addition.suggestion.gain_m2, addition.visible_m2
 
 
 def append_detector(layout: RegionLayout, suggestion: Suggestion) -> RegionLayout:
