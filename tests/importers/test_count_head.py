@@ -40,4 +40,5 @@ def test_rows_far_past_the_head_are_not_read(tmp_path, monkeypatch):
     rows = list_rows((5, 5))
     rows[2000] = (rows[2000][0], "d0", "ERR")
     log = open_counts([write_rows(tmp_path / "counts.csv", rows)], SITE, CountFormat(head_s=HEAD_S))
-    assert (log.end_s - log.first_s, log.notes[1:]) == (HEAD_S + 5, [])
+    (note,) = log.notes[1:]
+    assert (log.end_s - log.first_s, "read as the starts" in note) == (HEAD_S + 5, True)

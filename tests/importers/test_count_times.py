@@ -10,6 +10,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from gammamesh.importers.counts import blocks
+from gammamesh.importers.counts.clock_wraps import CLOCK_NOTE
 from gammamesh.importers.counts.format import DateOrder
 from gammamesh.model.errors import InputError
 from tests.importers.readings import LONG_HEADER, Reading, read_files, read_lines
@@ -85,7 +86,8 @@ def test_zone_in_a_cell_overrides_the_given_zone(directory, text):
 )
 def test_zone_that_a_file_states_is_used(directory, lines):
     reader, readings = read_lines(directory, *lines)
-    assert (readings, reader.notes) == ([Reading(TIME_S, 0, 30)], [])
+    expected_notes = [CLOCK_NOTE] if "08:05:00" in lines[-1] else []
+    assert (readings, reader.notes) == ([Reading(TIME_S, 0, 30)], expected_notes)
 
 
 def test_times_without_a_zone_claim_none(directory):

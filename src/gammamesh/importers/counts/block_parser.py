@@ -2,7 +2,7 @@
 
 import re
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import numpy as np
 import pyarrow as pa
@@ -15,6 +15,12 @@ from gammamesh.importers.counts.cell_grid import CellGrid
 from gammamesh.importers.counts.cells import UNREADABLE, CellError, Times, Values, quote_cell
 from gammamesh.importers.counts.clock_wraps import check_clock_wraps
 from gammamesh.importers.counts.column_conflicts import IdUsage, check_column_conflicts
+from gammamesh.importers.counts.duration_doubts import (
+    INCLUSIVE_END,
+    LIVE_FRACTION,
+    Doubt,
+    DoubtTally,
+)
 from gammamesh.importers.counts.format import CountUnit
 from gammamesh.importers.counts.layout import (
     DurationColumn,
@@ -24,15 +30,12 @@ from gammamesh.importers.counts.row_selector import Mask, RowSelector
 from gammamesh.importers.counts.schema import Batch
 from gammamesh.importers.counts.skipped_rows import SkippedRowCounter
 from gammamesh.importers.counts.timestamps import Instants, TimeParser
-from gammamesh.importers.counts.timing import JITTER_FRACTION, MIN_REGULAR_FRACTION
 from gammamesh.model.reading import MAX_COUNT, NO_READING
 
 MIN_LOG_ROW_COUNT, LOG_SPAN_TOLERANCE = 5, 0.25
 """The starts of so many rows span a log's duration to within this fraction."""
 STEP_TOLERANCE = 0.05
 """Of the step between rows, for jitter."""
-MIN_STEP_COUNT = 8
-"""Fewer steps between one detector's rows in a block can agree by chance."""
 
 
 class BlockParser:
@@ -45,7 +48,9 @@ class BlockParser:
         instants: Instants,
         times_s: Times,
         skipped_rows: SkippedRowCounter,
+        get_tally: Callable[[Doubt], DoubtTally],
     ) -> None:
+        self._get_tally = get_tally
         self._block, self._layout, self._skipped_rows = block, block.layout, skipped_rows
         self._time_parser, self._instants, self._times_s = time_parser, instants, times_s
         self._rows = RowSelector(block, skipped_rows)
@@ -62,13 +67,13 @@ class BlockParser:
         check_column_conflicts(self._block, self._times_s, detectors, self._rows.is_kept, values[0])
         durations_s = self._parse_durations(self._layout.duration, values)
         self._check_duration_unit(detectors, durations_s)
-        self._check_live_fraction(detectors, durations_s)
+        self._add_live_times(self._layout.duration, detectors, durations_s)
         if durations_s is None and "end_time" in self._layout.positions:
             spans_s = time_columns.compute_spans(self._block, self._time_parser, self._instants)
-            self._check_inclusive_ends(detectors, spans_s)
-            durations_s = self._remove_unmeasured(
-                self._layout.positions["end_time"], spans_s, values
-            )
+            position = self._layout.positions["end_time"]
+            if "end_time" not in self._layout.vocabulary.mapping:
+                self._add_doubt(INCLUSIVE_END, position, detectors, spans_s, spans_s > 0)
+            durations_s = self._remove_unmeasured(position, spans_s, values)
         groups = defaultdict(list)
         for index, column in enumerate(self._layout.values):
             groups[column.unit, column.duration].append(index)
@@ -77,6 +82,8 @@ class BlockParser:
             own_s = self._parse_durations(duration_column, part)
             if self._layout.is_wide:
                 detectors = np.array([self._layout.values[i].detector for i in indexes], np.int32)
+                row_detectors = np.broadcast_to(detectors[0], self._block.row_count)
+                self._add_live_times(duration_column, row_detectors, own_s)
             batch = Batch(
                 self._times_s,
                 detectors,
@@ -136,54 +143,36 @@ class BlockParser:
         values[:, rows] = NO_READING
         return np.where(is_invalid, np.nan, durations_s)
 
-    def _select_first_rows(self, detectors: NDArray[np.int32]) -> Mask:
-        """Return the kept rows of one detector."""
+    def _list_first_times(self, detectors: NDArray[np.int32]) -> Times:
+        """Return the times of one detector's kept rows."""
         is_kept = self._rows.is_kept
         if not self._layout.is_wide:
             is_kept = is_kept & (detectors == detectors[is_kept.argmax()])
-        return is_kept
+        return self._times_s[is_kept]
 
-    def _list_first_times(self, detectors: NDArray[np.int32]) -> Times:
-        return self._times_s[self._select_first_rows(detectors)]
+    def _add_doubt(
+        self,
+        doubt: Doubt,
+        position: int,
+        detectors: NDArray[np.int32],
+        durations_s: Times,
+        is_used: Mask,
+    ) -> None:
+        rows = np.flatnonzero(self._rows.is_kept & is_used)
+        self._get_tally(doubt).add_rows(
+            self._block, position, rows, detectors, self._times_s, durations_s
+        )
 
-    def _check_inclusive_ends(self, detectors: NDArray[np.int32], spans_s: Times) -> None:
-        """Refuse rows that end 1 s before the next starts, unless `--column` names `end_time`."""
-        if "end_time" in self._layout.vocabulary.mapping:
+    def _add_live_times(
+        self, column: DurationColumn | None, detectors: NDArray[np.int32], durations_s: Times | None
+    ) -> None:
+        """Pass on the plain numbers of a live time without a unit. A 1 has only one meaning."""
+        if column is None or durations_s is None or not column.may_be_fraction:
             return
-        rows = np.flatnonzero(self._select_first_rows(detectors) & (spans_s > 0))
-        starts_s, indexes = np.unique(self._times_s[rows], return_index=True)
-        rows = rows[indexes]
-        gaps_s = cells.round_times(np.diff(starts_s) - spans_s[rows[:-1]])
-        if len(gaps_s) >= MIN_STEP_COUNT and np.mean(gaps_s == 1) >= MIN_REGULAR_FRACTION:
-            raise CellError(
-                int(rows[0]),
-                "each row ends 1 s before the next starts; pass --column end_time= if that second "
-                "is counted too, or --column end_time=NAME if it is not",
-            )
-
-    def _check_live_fraction(self, detectors: NDArray[np.int32], durations_s: Times | None) -> None:
-        """Refuse a live time without a unit that may be a fraction of a step of over 1 s."""
-        column, vocabulary = self._layout.duration, self._layout.vocabulary
-        if column is None or durations_s is None or "live_time" in vocabulary.mapping:
-            return
-        name = self._layout.header.header[column.position]
-        if column.has_unit or "live_time" not in vocabulary.labels.find_fields(name):
-            return
-        rows = np.flatnonzero(self._select_first_rows(detectors) & (durations_s > 0))
-        steps_s = np.diff(np.unique(self._times_s[rows]))
-        if len(steps_s) < MIN_STEP_COUNT or not durations_s[rows].min() < 1:
-            return
-        array, step_s = self._block.arrays[column.position], np.median(steps_s)
-        is_plain = re.fullmatch(r"[\d.,\s]+", quote_cell(array, int(rows[0]))[1:-1])
-        is_regular = np.abs(steps_s - step_s) <= JITTER_FRACTION * step_s
-        is_sparse = round(step_s) > 1 and is_regular.mean() >= MIN_REGULAR_FRACTION
-        if is_plain and is_sparse and durations_s[rows].max() <= 1:
-            raise CellError(
-                int(rows[0]),
-                f"column {name!r} may be seconds, or a fraction of the {step_s:.3g} s between "
-                "rows; pass --column live_time=NAME for seconds, or --column live_time= to "
-                "ignore it",
-            )
+        is_used = (durations_s > 0) & (durations_s != 1)
+        cell = quote_cell(self._block.arrays[column.position], int(is_used.argmax()))
+        if re.fullmatch(r"[\d.,\s]+", cell[1:-1]):
+            self._add_doubt(LIVE_FRACTION, column.position, detectors, durations_s, is_used)
 
     def _check_duration_unit(self, detectors: NDArray[np.int32], durations_s: Times | None) -> None:
         """Refuse a measuring time without a unit that, in minutes, is the step between rows."""

@@ -1,6 +1,7 @@
 """Reads the cells of a CSV or Parquet count table, in blocks of bounded size."""
 
 import functools
+import math
 import re
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
@@ -35,6 +36,8 @@ BLOCK_LENGTH_PER_COLUMN = 1 << 11
 """Each block has a fixed cost per column, so a wide table takes longer blocks."""
 MAX_GRID_ROW_COUNT = 2000
 """Up to so many rows, Arrow's cost per call and per column exceeds what its parser saves."""
+MAX_RAGGED_ROW_COUNT, MAX_RAGGED_CELL_COUNT = 1 << 16, 1 << 22
+"""Of a block that is split in Python, whose rows are padded to the header's width."""
 PARQUET_CELL_COUNT = 1 << 22
 MAX_PARQUET_ROW_COUNT = 1 << 18
 
@@ -91,20 +94,33 @@ def _read_csv(path: Path, vocabulary: Vocabulary) -> Iterator[Block]:
                 first_row = lines.text.lstrip("\n").partition("\n")[0]
                 first_cells = split_line(first_row, table.delimiter)
                 layout = Layout(table, vocabulary, metadata, first_cells, unit_cells)
-            block = _split_block(table, layout, lines)
-            table.check_blank_lines(lines, block.row_count if block else 0)
-            if block:
-                yield block
+            yield from _split_block(table, layout, lines)
 
 
-def _split_block(table: Table, layout: Layout, lines: TextBlock) -> Block | None:
+def _split_block(table: Table, layout: Layout, lines: TextBlock) -> Iterator[Block]:
     """Split in Arrow or, if the rows differ in width, in Python."""
-    if block := _split_uniform_rows(table, layout, lines):
-        return block
-    closed = table.close_quotes(lines)
-    if closed != lines and (block := _split_uniform_rows(table, layout, closed)):
-        return block
-    rows, width = list(table.parse_rows(closed)), len(table.header)
+    block = _split_uniform_rows(table, layout, lines)
+    if not block and (closed := table.close_quotes(lines)) != lines:
+        block, lines = _split_uniform_rows(table, layout, closed), closed
+    max_line_count = min(MAX_RAGGED_ROW_COUNT, MAX_RAGGED_CELL_COUNT // len(table.header) + 1)
+    for part in [lines] if block else _divide_lines(lines, max_line_count):
+        rows = block or _split_ragged_rows(table, layout, part)
+        table.check_blank_lines(part, rows.row_count if rows else 0)
+        if rows:
+            yield rows
+
+
+def _divide_lines(lines: TextBlock, max_line_count: int) -> Iterator[TextBlock]:
+    """Yield parts of about equal length, since `count_cells` compares the rows of each."""
+    texts = lines.text.removesuffix("\n").split("\n")
+    part_size = math.ceil(len(texts) / math.ceil(len(texts) / max_line_count))
+    for first in range(0, len(texts), part_size):
+        part = texts[first : first + part_size]
+        yield TextBlock("\n".join(part) + "\n", lines.line_offset + first, len(part))
+
+
+def _split_ragged_rows(table: Table, layout: Layout, lines: TextBlock) -> Block | None:
+    rows, width = list(table.parse_rows(lines)), len(table.header)
     if not rows:
         return None
     padded = [cells + [""] * (width - len(cells)) for _, cells in rows]

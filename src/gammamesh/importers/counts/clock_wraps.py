@@ -16,6 +16,7 @@ from gammamesh.model.errors import InputError
 HALF_DAY_S = 12 * HOUR_S
 OFFSET_STEP_S = 900
 """Every UTC offset is a multiple of this, so such a period lies in one hour of any clock."""
+CLOCK_NOTE = "All hours are 1 to 12 without AM or PM, so they are read on a 24-hour clock"
 HALF_DAY_PATTERN = r"(?i)\d\s*[ap]\.?m\b"
 
 
@@ -42,6 +43,10 @@ class ClockUsage:
             for noon_s, row in zip(noons_s, rows.tolist(), strict=True):
                 if noon_s not in self._locations:
                     self._locations[noon_s] = block.locate_row(row)
+
+    def list_notes(self) -> list[str]:
+        """Say so if no time shows whether the clock has 12 or 24 hours."""
+        return [] if self._is_clock_known or not self._times_s else [CLOCK_NOTE]
 
     def check_wraps(self) -> None:
         """Raise InputError if all hours are 1 to 12, and a 12-hour clock would close a gap."""

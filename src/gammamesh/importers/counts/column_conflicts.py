@@ -22,6 +22,10 @@ MIN_ROW_COUNT = 20
 """Fewer of one detector's values show no pattern."""
 MIN_INDEX_STEP_SHARE, MAX_COUNT_STEP_SHARE = 0.9, 0.5
 """The share of the most frequent step: in a sample number with gaps, and in Poisson counts."""
+MAX_STEADY_DISPERSION = 0.3
+"""The variance over the mean, which is 1 for counts and 0.7 with much dead time."""
+MIN_SAME_CORRELATION = 0.5
+"""Of the steps of two columns that hold one rate, after their rounding."""
 MIN_MINUTE_STEP_S = 57
 """A minute, less jitter."""
 MAX_DIFFERING_SHARE = 0.25
@@ -93,6 +97,7 @@ def check_column_conflicts(
                     _check_gross_counts(block, position, rows, times_s, detectors, values)
                     read = rows[values[rows] >= 0]
                     _check_counts(block, position, read, times_s, detectors, values)
+                    _check_steady_counts(block, position, read, detectors, values)
 
 
 def _build_error(block: Block, row: int, field: str, position: int, cause: str) -> CellError:
@@ -189,6 +194,31 @@ def _check_counts(
         if np.mean(errors_cps >= 1) > MAX_DIFFERING_SHARE:
             cause = "{} and {} give different rates, so the first may hold one second of each row"
             raise _build_error(block, row, "count", position, cause)
+
+
+def _check_steady_counts(
+    block: Block, position: int, rows: Rows, detectors: NDArray[np.int32], values: Values
+) -> None:
+    """Refuse values without a unit that are too steady for counts, beside ones that may be counts.
+
+    Mean rates are steady too, but another column of the same pulses then varies with them.
+    """
+    layout = block.layout
+    if layout.values[0].unit.unit:
+        return
+    rows = rows[np.argsort(detectors[rows], kind="stable")]
+    columns = np.array([values[rows], _parse_column(block, position, rows)], float)
+    steps, totals = np.diff(columns), columns[:, 1:] + columns[:, :-1]
+    is_pair = (np.diff(detectors[rows]) == 0) & (totals > np.abs(steps)).all(axis=0)
+    if np.count_nonzero(is_pair) < MIN_ROW_COUNT:
+        return
+    steps, totals = steps[:, is_pair], totals[:, is_pair]
+    dispersion, other_dispersion = np.mean(steps**2 / totals, axis=1)
+    is_rival = layout.find_count_unit(position).unit or other_dispersion > MAX_STEADY_DISPERSION
+    is_same = steps[0] @ steps[1] > MIN_SAME_CORRELATION * np.linalg.norm(steps, axis=1).prod()
+    if dispersion <= MAX_STEADY_DISPERSION and other_dispersion and is_rival and not is_same:
+        cause = "{} varies too little for counts, and not with {}, so it may be a number of samples"
+        raise _build_error(block, int(rows.min()), "count", position, cause)
 
 
 def _compute_step_share(values: NDArray[np.float64]) -> float:

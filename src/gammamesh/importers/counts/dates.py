@@ -42,10 +42,14 @@ MAX_TEXT_LENGTH = 100
 
 
 class Day(NamedTuple):
-    """`starts_s` has the wall-clock time of its midnight in each order in which it is a date."""
+    """`starts_s` has the wall-clock time of its midnight in each order in which it is a date.
+
+    `remark` is a lower-case word that may name a zone, or mean "estimated" as "est" does.
+    """
 
     starts_s: dict[DateOrder, float]
     zone_name: str
+    remark: str = ""
 
 
 class DateTimes(NamedTuple):
@@ -99,10 +103,10 @@ def _parse_day(key: str, given_order: DateOrder | None) -> tuple[Day, int]:
                 starts_s[order] = start_s
     bracketed = match["bracketed"] or ""
     zones = find_zones(bracketed)
-    # A lower-case word is a remark, as "est" for estimated is.
-    is_remark = bracketed.isalpha() and bracketed.islower() and zones != (UTC,)
-    zone_name = match["zone"] or (bracketed if zones and not is_remark else "")
-    return Day(starts_s, zone_name), "ap".find((match["half"] or "-").lower())
+    name = bracketed if zones and not match["zone"] else ""
+    is_remark = name.isalpha() and name.islower() and zones != (UTC,)
+    day = Day(starts_s, "", name) if is_remark else Day(starts_s, match["zone"] or name)
+    return day, "ap".find((match["half"] or "-").lower())
 
 
 def _parse_date(words: str, formats: tuple[str, ...]) -> float | None:

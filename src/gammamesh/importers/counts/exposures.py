@@ -36,6 +36,7 @@ def select_readings(series: Series) -> Series:
 
     Where only some rows state a duration, the others get the median if their values agree.
     """
+    timing.check_pulse_rows(series.times_s, series.values)
     times_s, values = timing.remove_duplicates(series.times_s, series.values)
     if series.durations_s is None or not (is_stated := series.durations_s > 0).any():
         return Series(series.detector, times_s, values)

@@ -6,6 +6,7 @@ from enum import StrEnum
 
 MAX_INTERVAL_S = 900
 """Over a longer interval, weather hides any source near the target strength."""
+PULSE_ADVICE = "export each detector's counts per second, with a row for every second"
 MAX_EMPTY_RATIO = 10
 MAX_EMPTY_S = 3 * 86_400
 MAX_EMPTY_CELL_COUNT = 1 << 26

@@ -3,6 +3,7 @@
 Rows of over a second pass the cleaning stage before the split.
 """
 
+import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -15,6 +16,7 @@ import numpy as np
 
 from gammamesh.importers.counts import exposures, timing, units
 from gammamesh.importers.counts.cells import Times
+from gammamesh.importers.counts.clock_steps import find_clock_step
 from gammamesh.importers.counts.count_log import DroppedReadings, LoggedFault
 from gammamesh.importers.counts.exposures import Readings
 from gammamesh.importers.counts.format import (
@@ -23,11 +25,12 @@ from gammamesh.importers.counts.format import (
     CountUnit,
     is_too_sparse,
 )
+from gammamesh.importers.counts.layout import START_LABELS
 from gammamesh.importers.counts.reader import CountReader
 from gammamesh.importers.counts.spool import Series, Spool
 from gammamesh.importers.counts.stated_units import StatedUnits
 from gammamesh.importers.counts.table_log import TableLog
-from gammamesh.importers.counts.timing import ReadingError
+from gammamesh.importers.counts.timing import ReadingError, SpacingError
 from gammamesh.model.errors import InputError
 from gammamesh.model.reading import NO_READING
 from gammamesh.model.site import Site
@@ -42,6 +45,7 @@ SAMPLE_DETECTOR_COUNT = 200
 MIN_UNIX_TIME_S = 10**8
 SITE_WIDE_SHARE = 0.75
 MAX_LISTED_ID_COUNT = 10
+UPLOAD_PATTERN = re.compile("creat|upload|receiv|insert|ingest|server", re.IGNORECASE)
 
 
 class DetectorSample(NamedTuple):
@@ -87,6 +91,7 @@ class Importer:
         )
         formats = self._add_detectors(log, samples, groups, kinds)
         log.notes += [_describe_format(*key, count) for key, count in formats.most_common()]
+        log.max_interval_s = max(group.interval_s for group in kinds)
         log.notes += self._describe_faults(log.faults, len(samples))
         if log.dropped:
             log.notes.append(self._describe_dropped(log.dropped))
@@ -99,8 +104,8 @@ class Importer:
             if ids:
                 log.notes.append(f"{label} ({len(ids):,}): {_format_ids(ids)}")
         log.notes += self._reader.notes
+        log.notes += _describe_times(list(self._reader.time_names), log.max_interval_s)
         log.zone = self._reader.get_zone()
-        log.max_interval_s = max(group.interval_s for group in kinds)
         return log
 
     def _sample_detectors(self) -> dict[int, DetectorSample]:
@@ -214,19 +219,17 @@ class Importer:
         members = defaultdict(list)
         for detector, group in groups.items():
             members[group].append(detector)
-        kinds = {}
-        for group, detectors in members.items():
-            unit_samples = [
-                unit_sample
-                for detector in detectors
-                if (unit_sample := samples[detector].unit_sample)
-            ]
+        if unit := self._format.unit:
+            return {g: units.ValueKind(unit, g.stated_s or g.interval_s) for g in members}
+        kinds, rates_cps = {}, list[float]()
+        # The largest groups come first, and show the rate of one that has too few values.
+        for group in sorted(members, key=lambda g: -self._spool.reading_counts[members[g]].sum()):
+            detectors = members[group]
+            unit_samples = [item for row in detectors if (item := samples[row].unit_sample)]
             with self._locate_errors(detectors[0]):
-                kinds[group] = (
-                    units.ValueKind(self._format.unit, group.stated_s or group.interval_s)
-                    if self._format.unit
-                    else units.choose_unit(unit_samples, group, samples[detectors[0]].example_s)
-                )
+                example_s = samples[detectors[0]].example_s
+                kinds[group] = kind = units.choose_unit(unit_samples, group, example_s, rates_cps)
+            rates_cps += [kind.compute_rate(item.median) for item in unit_samples if item.median]
         return kinds
 
     def _check_span(self, groups: dict[int, units.Group]) -> None:
@@ -327,10 +330,21 @@ class Importer:
         try:
             yield
         except ReadingError as error:
+            if isinstance(error, SpacingError):
+                self._check_clock_step(detector, error.time_s)
             first, *others = islice(self._find_lines(error.time_s, detector), 2)
             also = "".join(f" (also {other})" for other in others)
             raise InputError(
                 f"{first}: detector {self._site.ids[detector]!r} {error}{also}"
+            ) from None
+
+    def _check_clock_step(self, detector: int, time_s: float) -> None:
+        if step := find_clock_step(self._reader.read_batches(), detector, time_s):
+            location, step_s = step
+            raise InputError(
+                f"{location}: the clock of detector {self._site.ids[detector]!r} steps back "
+                f"{step_s:.3g} s here, so its rows overlap; correct the earlier times, or delete "
+                "the rows that overlap"
             ) from None
 
     def _find_lines(self, time_s: float, detector: int | None = None) -> Iterator[str]:
@@ -366,6 +380,21 @@ def _describe_format(interval_s: int, kind: units.ValueKind, detector_count: int
     if kind.exposure_s != interval_s:
         text += f", each measured over only {kind.exposure_s} s"
     return text
+
+
+def _describe_times(names: Sequence[str], interval_s: int) -> Iterator[str]:
+    """Say what the time columns `names` are taken for, where they do not state that."""
+    unstated = [name for name in names if name != "time_s" and not START_LABELS.find_fields(name)]
+    if unstated and interval_s > 1:
+        yield (
+            f"The times in {_format_ids(unstated)} are read as the starts of the readings; if they "
+            f"are the ends, everything happened up to {interval_s} s earlier"
+        )
+    if uploads := list(filter(UPLOAD_PATTERN.search, names)):
+        yield (
+            f"The times in {_format_ids(uploads)} may be those of an upload, and are read as those "
+            "of the readings; --column timestamp=NAME names another column"
+        )
 
 
 def _format_ids(ids: Sequence[str]) -> str:

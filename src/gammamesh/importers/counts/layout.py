@@ -6,7 +6,7 @@ from contextlib import suppress
 from typing import NamedTuple
 
 from gammamesh.importers.counts.detector_ids import UNKNOWN_DETECTOR, DetectorIds
-from gammamesh.importers.counts.format import COLUMN_NAMES, START_NAMES, CountUnit
+from gammamesh.importers.counts.format import COLUMN_NAMES, PULSE_ADVICE, START_NAMES, CountUnit
 from gammamesh.importers.counts.labels import Label, LabelIndex, split_label
 from gammamesh.importers.counts.metadata import Metadata
 from gammamesh.importers.counts.quantities import (
@@ -45,9 +45,12 @@ DATED_NAME_PATTERN = re.compile(r"[ _.-]+\d{4}-?\d\d-?\d\d.*")
 
 
 class DurationColumn(NamedTuple):
+    """`may_be_fraction` marks a live time that neither a unit nor `--column` makes seconds."""
+
     position: int
     unit_s: float
-    has_unit: bool = True
+    has_unit: bool
+    may_be_fraction: bool
 
 
 class ValueColumn(NamedTuple):
@@ -210,6 +213,7 @@ class Layout:
         if not (time := self._choose_label("timestamp") or next(iter(indexes), None)):
             raise self._build_error(f"expected {EXPECTED_HEADER}")
         self.positions["timestamp"] = time.position
+        self.time_name = time.text
         self._add_position("time_zone")
         if time.position not in date_positions and time.text != "time_s":
             self._add_position("date")
@@ -239,10 +243,13 @@ class Layout:
         if not (label := self._choose_label("live_time")):
             self._add_position("dead_time_percent")
             label = self._choose_label("duration")
-        if label is None:
-            return None
+        return label and self._build_duration_column(label, label in self._labels["live_time"])
+
+    def _build_duration_column(self, label: Label, is_live_time: bool) -> DurationColumn:
         has_unit = bool(label.qualifier) or label.position in self._unit_cells
-        return DurationColumn(label.position, self._qualify_label(label).get_unit_s(), has_unit)
+        is_confirmed = has_unit or "live_time" in self.vocabulary.mapping
+        unit_s = self._qualify_label(label).get_unit_s()
+        return DurationColumn(label.position, unit_s, has_unit, is_live_time and not is_confirmed)
 
     def _find_detector_columns(self, detectors: list[int]) -> list[ValueColumn]:
         """Return the columns "ID" or else "ID (UNIT)", each with its "ID live time" if any."""
@@ -265,9 +272,13 @@ class Layout:
         for position, detector, suffix in named + units + doses:
             texts.setdefault(detector, (position, suffix))
         durations: dict[int, DurationColumn] = {}
-        for label in labels["live_time"] + labels["duration"]:
-            position, detector, _ = suffixes[label.position]
-            durations.setdefault(detector, DurationColumn(position, label.get_unit_s()))
+        for field in ("live_time", "duration"):
+            for label in labels[field]:
+                position, detector, _ = suffixes[label.position]
+                label = label._replace(position=position)
+                durations.setdefault(
+                    detector, self._build_duration_column(label, field == "live_time")
+                )
         if texts:
             self._add_unit_column(has_alternative=False, value_position=None)
         return [
@@ -286,12 +297,19 @@ class Layout:
         ]
         if not (label := self._choose_label("count")):
             found = ",".join(self.header.header[:8])[:80]
-            raise self._build_error(
-                f"column {doses[0]!r} is {DOSE_CAUSE}"
-                if doses
-                else "no column is named after a detector of the site; "
-                f"expected {EXPECTED_HEADER}; found {found!r}"
-            )
+            if doses:
+                cause = f"column {doses[0]!r} is {DOSE_CAUSE}"
+            elif self._labels["detector_id"] or self._find_file_detector() != UNKNOWN_DETECTOR:
+                cause = (
+                    f"no column of counts in {found!r}; --column count=NAME names one. If each "
+                    f"row is one pulse, {PULSE_ADVICE}"
+                )
+            else:
+                cause = (
+                    "no column is named after a detector of the site; "
+                    f"expected {EXPECTED_HEADER}; found {found!r}"
+                )
+            raise self._build_error(cause)
         has_alternative = len(self._labels["count"]) + len(doses) > 1
         unit = self._find_unit(label.position, label.text, has_alternative)
         if self._find_unit(label.position, label.text, True) == UNSTATED:

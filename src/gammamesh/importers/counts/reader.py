@@ -16,6 +16,7 @@ from gammamesh.importers.counts.cells import CellError
 from gammamesh.importers.counts.clock_wraps import ClockUsage
 from gammamesh.importers.counts.column_conflicts import IdUsage
 from gammamesh.importers.counts.detector_ids import DetectorIds
+from gammamesh.importers.counts.duration_doubts import Doubt, DoubtTally
 from gammamesh.importers.counts.format import CountFormat
 from gammamesh.importers.counts.head import HeadFilter, is_sorted_by_detector
 from gammamesh.importers.counts.layout import Vocabulary
@@ -41,10 +42,12 @@ class CountReader:
         self.ids = DetectorIds(site)
         self.notes: list[str] = []
         self.unread_columns: dict[str, None] = {}
+        self.time_names: dict[str, None] = {}
         self._paths, self._detector_count, self._head_s = paths, len(site.ids), count_format.head_s
         self._vocabulary = Vocabulary(count_format.columns, self.ids)
         self._time_parser, self._clock_usage = TimeParser(count_format), ClockUsage()
         self._id_usage = IdUsage()
+        self._tallies: dict[Doubt, DoubtTally] = {}
 
     def get_zone(self) -> tzinfo | None:
         """Return the zone in which to show the times, or None if the timestamps have none."""
@@ -59,11 +62,12 @@ class CountReader:
         return self._read_files(HeadFilter(self._head_s, self._detector_count, head.first_s))
 
     def _read_files(self, head: HeadFilter | None) -> Iterator[Batch]:
-        skipped_rows, is_empty = SkippedRowCounter(), True
+        skipped_rows, is_empty, self._tallies = SkippedRowCounter(), True, {}
         for index in range(len(self._paths)):
             skipped_rows.start_file()
             for first_number, block in self._number_blocks(index):
                 self.unread_columns |= dict.fromkeys(block.layout.list_unread_names())
+                self.time_names[block.layout.time_name] = None
                 batches = self._parse_block(first_number, block, skipped_rows)
                 for batch in batches:
                     skipped_rows.add_batch(batch)
@@ -76,11 +80,14 @@ class CountReader:
                 if batches and not kept and not (has_ids and is_sorted_by_detector(batches[0])):
                     break
             skipped_rows.check_file(is_complete=True)
+            for tally in self._tallies.values():
+                tally.check_file()
         skipped_rows.check_log(is_empty)
         self._id_usage.check_conflicts()
         self._time_parser.zone_usage.check_displacement()
         self._clock_usage.check_wraps()
         self.notes = skipped_rows.list_notes() + self._time_parser.zone_usage.list_notes()
+        self.notes += self._clock_usage.list_notes()
 
     def _number_blocks(self, file_index: int) -> Iterator[tuple[int, Block]]:
         """Yield each block of a file with its first row's number among all files."""
@@ -102,8 +109,15 @@ class CountReader:
             times_s = self._repeated_hours.choose_times(first_number, instants)
         with _locate_errors(block):
             self._clock_usage.add_block(block, times_s)
-            parser = BlockParser(block, self._time_parser, instants, times_s, skipped_rows)
+            parser = BlockParser(
+                block, self._time_parser, instants, times_s, skipped_rows, self._get_tally
+            )
             return list(parser.build_batches(self._id_usage))
+
+    def _get_tally(self, doubt: Doubt) -> DoubtTally:
+        if doubt not in self._tallies:
+            self._tallies[doubt] = DoubtTally(doubt, self._detector_count)
+        return self._tallies[doubt]
 
     def _parse_instants(self, block: Block) -> Instants:
         with _locate_errors(block):

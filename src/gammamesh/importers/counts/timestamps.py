@@ -72,6 +72,7 @@ class TimeParser:
         self.date_orders = {self._given_order} if self._given_order else set(DateOrder)
         self.zone_usage = ZoneUsage()
         self._has_zone_name = False
+        self._zone_remarks: dict[str, bool] = {}
         self._stated_zones: set[tzinfo] = set()
 
     def get_zone(self) -> tzinfo | None:
@@ -143,9 +144,16 @@ class TimeParser:
         days, codes, clock_s = split_date_times(texts, self._given_order)
         wall_s = cells.round_times(self._choose_day_starts(days, codes, texts)[codes] + clock_s)
         instants = np.full((2, len(texts)), np.nan)
-        for name in dict.fromkeys(day.zone_name for day in days if day.starts_s):
-            is_named = np.array([day.zone_name == name for day in days])[codes]
-            named_s = np.where(is_named, wall_s, np.nan)
+
+        def select_times(label: tuple[str, str]) -> Times:
+            return np.where(np.array([day[1:] == label for day in days])[codes], wall_s, np.nan)
+
+        labels = dict.fromkeys((day.zone_name, day.remark) for day in days if day.starts_s)
+        # Remarks come last, so that the times with a certain zone can show what they are.
+        for name, remark in sorted(labels, key=lambda label: bool(label[1])):
+            named_s = select_times((name, remark))
+            if remark and self._is_zone_remark(remark, named_s):
+                name = remark
             if not name:
                 instants = np.fmax(instants, self._localize_times(named_s, texts, time_format))
             elif zones := find_zones(name, self._given_zones, is_exact=True):
@@ -153,6 +161,20 @@ class TimeParser:
                 self._record_zone(True, converted[0], texts)
                 instants = np.fmax(instants, converted)
         return instants
+
+    def _is_zone_remark(self, remark: str, wall_s: Times) -> bool:
+        """Return whether only the zone `remark` aligns its first rows with those that have a zone.
+
+        The answer holds for all later rows.
+        """
+        wall_s = wall_s[np.abs(wall_s) < MAX_TIME_S]
+        if remark not in self._zone_remarks and len(wall_s):
+            zones = find_zones(remark, self._given_zones, is_exact=True)
+            is_aligned = self.zone_usage.is_aligned
+            self._zone_remarks[remark] = not is_aligned(wall_s) and any(
+                is_aligned(convert_wall_times(wall_s, zone)[0]) for zone in zones
+            )
+        return self._zone_remarks.get(remark, False)
 
     def _choose_day_starts(
         self, days: list[Day], codes: NDArray[np.int32], texts: pa.Array

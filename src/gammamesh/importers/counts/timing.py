@@ -7,13 +7,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gammamesh.importers.counts.cells import Times, Values
-from gammamesh.importers.counts.format import MAX_INTERVAL_S
+from gammamesh.importers.counts.format import MAX_INTERVAL_S, PULSE_ADVICE
 from gammamesh.model.reading import NO_READING
 
 MIN_STEP_COUNT = 16
 """Fewer steps between timestamps can look regular by chance."""
 MIN_REGULAR_FRACTION = 0.8
 JITTER_FRACTION = 0.25
+MAX_PULSE_REGULAR_FRACTION = 0.5
+"""Random times have up to 0.35 at any rate, also if they are cut to whole seconds."""
 MAX_SHIFT_FRACTION = 0.1
 """Of the interval, by which a timestamp may move to a regular grid."""
 MIN_SPARSE_RATIO = 1.5
@@ -37,6 +39,21 @@ class ReadingError(Exception):
         self.time_s = time_s
 
 
+class SpacingError(ReadingError):
+    """The readings from `time_s` on have the wrong spacing, as a clock that steps back causes."""
+
+
+def check_pulse_rows(times_s: Times, values: Values) -> None:
+    """Refuse counts of 1 at random times. A counter that is stuck at 1 has regular rows."""
+    if len(values) <= MIN_STEP_COUNT or (values != 1).any():
+        return
+    distinct_s, row_counts = np.unique(times_s, return_counts=True)
+    if len(steps_s := np.diff(distinct_s)):
+        is_regular = np.abs(steps_s / np.median(steps_s) - 1) <= JITTER_FRACTION
+        if np.mean(is_regular & (np.diff(row_counts) == 0)) < MAX_PULSE_REGULAR_FRACTION:
+            raise ReadingError(times_s[0], f"has a row for each pulse; {PULSE_ADVICE}")
+
+
 def remove_duplicates(times_s: Times, values: Values) -> tuple[Times, Values]:
     """Drop the readings that overlapping exports repeat, and refuse those that conflict.
 
@@ -55,7 +72,7 @@ def remove_duplicates(times_s: Times, values: Values) -> tuple[Times, Values]:
     steps_s = np.diff(times_s[rows])
     if len(conflicts := np.flatnonzero(steps_s == 0)):
         if not _can_be_jitter(steps_s, conflicts):
-            raise ReadingError(
+            raise SpacingError(
                 times_s[rows[conflicts[0]]],
                 "has different counts with one timestamp; each logger needs its own id, and "
                 "timestamps need whole seconds and, across a change of daylight saving time, a UTC "
@@ -162,7 +179,7 @@ def check_constant_interval(
     )
     if change:
         row, step_s, usual_s = change
-        raise ReadingError(
+        raise SpacingError(
             times_s[row],
             f"logs every {step_s:.3g} s from here and every {usual_s:.3g} s elsewhere; state each "
             "row's measuring time in a duration column, or import each period separately",
@@ -237,7 +254,7 @@ def align_times(times_s: Times, interval_s: int) -> Starts:
     is_dense = overlaps[2:] - overlaps[:-2] < 2 * MIN_OVERLAP_SPACING
     is_dense &= overlaps_s[overlaps[2:]] > 0.1 * interval_s
     if is_dense.any():
-        raise ReadingError(
+        raise SpacingError(
             times_s[overlaps[is_dense.argmax()]],
             f"has readings closer together here than its interval of {interval_s} s",
         )

@@ -77,6 +77,10 @@ class ValueKind(NamedTuple):
     unit: CountUnit
     exposure_s: int
 
+    def compute_rate(self, value: float) -> float:
+        """Return `value` in cps."""
+        return value * self.unit.compute_scale(self.exposure_s) / self.exposure_s
+
 
 def convert_to_sums(
     times_s: Times, values: Values, kind: ValueKind, durations_s: Times | None
@@ -206,8 +210,33 @@ def _is_minute_rate_floor(floor: float, interval_s: int, slack: float) -> bool:
     return floor > DISTURBED_RATIO * slack and min_ratio <= ratio <= 1 / min_ratio
 
 
-def choose_unit(samples: Sequence[Sample], group: Group, example_s: float) -> ValueKind:
-    """Raise ReadingError at `example_s` if no unit explains the values of `group`."""
+def _match_rate(
+    samples: Sequence[Sample], interval_s: int, example_s: float, rates_cps: Sequence[float]
+) -> ValueKind:
+    """Return the only unit in which a few values are like the other detectors' `rates_cps`."""
+    value = float(np.median([sample.median for sample in samples]))
+    typical_cps = float(np.median(rates_cps)) if rates_cps else math.inf
+    kinds = {
+        kind.unit.compute_scale(interval_s): kind
+        for kind in (ValueKind(unit, interval_s) for unit in reversed(CountUnit))
+        if 1 / MAX_SITING_RATIO < kind.compute_rate(value) / typical_cps < MAX_SITING_RATIO
+    }
+    if len(kinds) != 1:
+        raise ReadingError(
+            example_s,
+            f"has too few values to tell whether they are sums of {interval_s} s or rates; "
+            "pass --count-unit, or name the column cps or cpm",
+        )
+    return kinds.popitem()[1]
+
+
+def choose_unit(
+    samples: Sequence[Sample], group: Group, example_s: float, rates_cps: Sequence[float]
+) -> ValueKind:
+    """Raise ReadingError at `example_s` if no unit explains the values of `group`.
+
+    `rates_cps` are those of the detectors whose unit is known.
+    """
     interval_s, named, has_fractions = group.stated_s or group.interval_s, *group[1:3]
     if sum(sample.is_cumulative for sample in samples) > len(samples) / 2:
         raise ReadingError(
@@ -216,6 +245,10 @@ def choose_unit(samples: Sequence[Sample], group: Group, example_s: float) -> Va
     dispersion = float(np.median([item.dispersion for item in samples if item.pair_count] or 0))
     pair_count = sum(sample.pair_count for sample in samples)
     if pair_count < MIN_PAIR_COUNT or dispersion == 0:
+        is_dead = not any(sample.first_values.any() for sample in samples)
+        is_stated = named or (group.stated_s and not has_fractions)
+        if pair_count < MIN_PAIR_COUNT and interval_s > 1 and not (is_stated or is_dead):
+            return _match_rate(samples, interval_s, example_s, rates_cps)
         if named or not has_fractions or interval_s > 1:
             return ValueKind(
                 named or (CountUnit.CPS if has_fractions else CountUnit.SUM), interval_s

@@ -47,6 +47,12 @@ class ZoneUsage:
                 max(last_s, np.nanmax(times_s)),
             )
 
+    def is_aligned(self, times_s: Times) -> bool:
+        """Return whether `times_s` start with, end with or adjoin the times that have a zone."""
+        ends_s = self._spans_s.get(True, (np.inf,))
+        offsets_s = np.subtract.outer([times_s.min(), times_s.max()], ends_s)
+        return bool(np.abs(offsets_s).min() <= TOLERANCE_S)
+
     def check_displacement(self) -> None:
         """Raise InputError if a UTC offset would make the two spans coincide or adjoin."""
         if not self.is_mixed:
