@@ -20,6 +20,7 @@ COMMANDS = {
     "campaign": "Check the engine's promises on random compositions of events.",
     "plan": "Turn a site file into per-process configuration, keys and systemd units.",
     "coverage": "Draw the weakest detectable source at each position.",
+    "compile": "Compile the numerical kernels after an installation or upgrade.",
     "node": "Run one fusion node of a deployment.",
     "detectors": "Run one host of simulated detectors.",
     "detector": "Run one real detector that reads counts from stdin or a serial port.",

@@ -34,9 +34,13 @@ def compile_cached(function: Function, **options: object) -> Function:
     compile_function: Callable[..., object] = numba.njit
     dispatcher = compile_function(function, no_cfunc_wrapper=True, **options)
     if dispatcher is function:
-        return cast(Function, functools.wraps(function)(lambda *a, **k: _box(function(*a, **k))))
+        return interpret_kernel(function)
     enable_caching(dispatcher, {**options, "llvm": LLVM_OPTIONS})
     return cast(Function, dispatcher)
+
+
+def interpret_kernel(function: Function) -> Function:
+    return cast(Function, functools.wraps(function)(lambda *a, **k: _box(function(*a, **k))))
 
 
 def _box(result: object) -> object:

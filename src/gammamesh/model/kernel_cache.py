@@ -70,3 +70,7 @@ def enable_caching(dispatcher: Any, options: Mapping[str, object]) -> None:
     """Without its sources and a writable directory, `dispatcher` compiles in every process."""
     with contextlib.suppress(RuntimeError, OSError):
         dispatcher._cache = _KernelCache(dispatcher.py_func, options)
+
+
+def is_cached(dispatcher: Any, signature: object) -> bool:
+    return dispatcher._cache.load_overload(signature, dispatcher.targetctx) is not None
