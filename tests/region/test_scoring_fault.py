@@ -233,7 +233,7 @@ def test_a_source_whose_alarm_always_raises_is_never_cleared(cluster, monkeypatc
     assert wait_for_verdict(cluster, Verdict.ALARM, 200)
 
 
-def make_stored_checkpoints_fail(cluster, monkeypatch):
+def make_stored_checkpoints_fail(cluster, monkeypatch, *, includes_previous=False):
     """Run until each node has a new checkpoint. Make only engines that load its states raise."""
     checkpoints, export_checkpoint = {}, Scorer.export_checkpoint
 
@@ -246,6 +246,8 @@ def make_stored_checkpoints_fail(cluster, monkeypatch):
         cluster.run_until(lambda: len(checkpoints) == len(cluster.nodes[0]), 600, 1)
         cluster.run_for(5)
     failing_states = {s for item in checkpoints.values() for s in (item.state, item.compact_state)}
+    if includes_previous:
+        failing_states |= {item.previous.state for item in checkpoints.values()}
     initialize_monitor = RegionMonitor.__init__
 
     def initialize_or_raise(monitor, layout, config, state):
@@ -257,7 +259,7 @@ def make_stored_checkpoints_fail(cluster, monkeypatch):
 
 
 def test_a_checkpoint_that_always_raises_withholds_clear_and_loses_no_source(cluster, monkeypatch):
-    make_stored_checkpoints_fail(cluster, monkeypatch)
+    make_stored_checkpoints_fail(cluster, monkeypatch, includes_previous=True)
     restart_nodes(cluster.nodes[0])
     assert cluster.run_until(lambda: get_status(cluster).reason is Reason.SCORING_FAULT, 60)
     add_source(cluster, 60)
@@ -267,9 +269,6 @@ def test_a_checkpoint_that_always_raises_withholds_clear_and_loses_no_source(clu
     assert cluster.run_until(lambda: any(decision.sources for decision in decisions), 300, 1)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-checkpoint-fault-stops-scoring.md"
-)
 def test_a_source_alarms_although_the_stored_checkpoint_always_raises(cluster, monkeypatch):
     make_stored_checkpoints_fail(cluster, monkeypatch)
     restart_nodes(cluster.nodes[0])
@@ -278,3 +277,16 @@ def test_a_source_alarms_although_the_stored_checkpoint_always_raises(cluster, m
         pytest.fail("precondition not satisfied: each node's checkpoint raises")
     add_source(cluster)
     assert wait_for_verdict(cluster, Verdict.ALARM, 2 * MAX_RETRY_DELAY_S)
+
+
+def test_the_previous_checkpoint_keeps_an_incident(cluster, monkeypatch):
+    decisions = cluster.checker.regions[0].decisions
+    add_source(cluster)
+    assert wait_for_verdict(cluster, Verdict.ALARM, 60)
+    incident = decisions[-1].sources[0].incident
+    make_stored_checkpoints_fail(cluster, monkeypatch)
+    restart_nodes(cluster.nodes[0])
+    assert cluster.run_until(lambda: decisions[-1].reason is Reason.SCORING_FAULT, 30)
+    assert wait_for_verdict(cluster, Verdict.ALARM, 60)
+    cluster.run_for(60)
+    assert {item.incident for decision in decisions for item in decision.sources} == {incident}

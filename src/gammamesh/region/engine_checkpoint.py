@@ -14,7 +14,8 @@ class EngineCheckpoint(msgspec.Struct, array_like=True, frozen=True, kw_only=Tru
     While the engine has a fault, `log_index` stays behind the position of the `Checkpoint`.
     `time_s` is the ledger's at `log_index`. `compact_state` replaces `state` in a snapshot; None
     means that `state` is compact. `decisions` are encoded, and start at `sequence`.
-    `acceptances` maps every key in the committed log to whether it is revoked.
+    `acceptances` maps every key in the committed log to whether it is revoked. `previous` has the
+    compact state before this one, in case the engine cannot load this one. Snapshots omit it.
     """
 
     state: bytes
@@ -24,6 +25,7 @@ class EngineCheckpoint(msgspec.Struct, array_like=True, frozen=True, kw_only=Tru
     sequence: int
     decisions: tuple[bytes, ...]
     acceptances: dict[int, bool] = {}
+    previous: "EngineCheckpoint | None" = None
 
 
 def encode_engine_checkpoint(checkpoint: EngineCheckpoint) -> bytes:

@@ -8,8 +8,9 @@ number of segments per entry. Until the leader's engine has reached the end of t
 decision has the reason `scoring_fault`, and its `time_s` is the first second that is not scored.
 No replica follows past that second, so that any later leader scores it.
 
-If the rebuild keeps failing, but the engine runs without the readings since its checkpoint, it goes
-on without them, as after an outage. A leader logs the unscored seconds as an `evidence_gap`.
+If the checkpoint's state keeps failing to load, the rebuild starts from the one before. If the
+rebuild keeps failing, but the engine runs without the readings since its checkpoint, it goes on
+without them, as after an outage. A leader logs the unscored seconds as an `evidence_gap`.
 """
 
 from collections import deque
@@ -92,6 +93,11 @@ class CommittedLog(Protocol):
         """Raise `LookupError` if the archive lacks the entry after `after_index`."""
 
 
+def _compact_checkpoint(checkpoint: EngineCheckpoint) -> EngineCheckpoint:
+    state = checkpoint.compact_state or checkpoint.state
+    return replace(checkpoint, state=state, compact_state=None, previous=None)
+
+
 class Scorer:
     """Call `load` first. `fault` describes the last exception, until the engine is rebuilt.
 
@@ -162,6 +168,7 @@ class Scorer:
                 state = monitor.export_state()
                 offer_pause()
                 compact_state = monitor.export_compact_state()
+                previous = self._extend_checkpoint(sequence)
                 adopted = self._decisions[: self._adopted_count][-1:]
                 self._decisions = adopted + self._decisions[self._adopted_count :]
                 self._adopted_count = len(adopted)
@@ -172,6 +179,7 @@ class Scorer:
                     time_s=time_s,
                     sequence=adopted[0].sequence if adopted else 0,
                     decisions=tuple(map(encode_decision, self._decisions)),
+                    previous=_compact_checkpoint(previous),
                 )
                 self.reports = drop_replaced_reports(self.reports, monitor.time_s)
                 del self._late_spans[: self._marked_span_count]
@@ -201,8 +209,7 @@ class Scorer:
             if item.sequence in (checkpoint.sequence, sequence)
             or (item.acceptance is not None and item.sequence < sequence)
         )
-        state = checkpoint.compact_state or checkpoint.state
-        return replace(checkpoint, state=state, compact_state=None, decisions=required)
+        return replace(_compact_checkpoint(checkpoint), decisions=required)
 
     # Any replica
 
@@ -298,7 +305,7 @@ class Scorer:
     ) -> list[Decision]:
         """Score the last of the `unapplied` reading entries, which is new."""
         self._set_log_time(time_s)
-        decision_count = len(self._decisions)
+        sequence = self._get_sequence()
         if monitor := self._get_current_monitor():
             self._blocks.append(unapplied[-1])
             with self._catch_fault("advance"):
@@ -315,7 +322,7 @@ class Scorer:
         elif self._is_log_unscored() and self._decisions[-1].verdict is Verdict.ALARM:
             # The engine repeats no alarm whose incidents are unchanged.
             self._decisions.append(self._restate(Reason.INCIDENT_UPDATED, time_s))
-        return self._decisions[decision_count:]
+        return [item for item in self._decisions if item.sequence > sequence]
 
     def mark_undelivered_readings(self) -> None:
         """Withhold `clear`, because the detectors hold readings that the log still awaits."""
@@ -426,7 +433,7 @@ class Scorer:
             self._skip_failing_readings(lambda monitor: self._catch_up(monitor, self._log_time_s))
 
     def _rebuild_as_leader(self, unapplied: Sequence[PackedReadings], time_s: int) -> None:
-        decision_count = len(self._decisions)
+        sequence = self._get_sequence()
         for monitor, segment in self._replay_segments():
             if segment.is_last:
                 self._blocks += unapplied
@@ -435,7 +442,7 @@ class Scorer:
                 self._catch_up(monitor, min(last_s, self._first_unscored_s - 1))
             if last_s >= self._first_unscored_s or segment.is_last:
                 self._advance(monitor, last_s, is_last=segment.is_last)
-            if len(self._decisions) > decision_count and not segment.is_last:
+            if self._get_sequence() > sequence and not segment.is_last:
                 break  # Decisions share the radio with the readings.
 
     def _replay_segments(self) -> Iterator[tuple[RegionMonitor, LogSegment]]:
@@ -482,12 +489,28 @@ class Scorer:
 
     def _load_monitor(self) -> RegionMonitor:
         checkpoint = self._checkpoint
-        monitor = self._create_monitor(checkpoint.state)
+        try:
+            monitor = self._create_monitor(checkpoint.state)
+        except Exception:
+            if checkpoint.previous is None or self._retry_delay_s < MIN_SKIP_DELAY_S:
+                raise
+            checkpoint = self._revert_checkpoint(checkpoint.previous)
+            monitor = self._create_monitor(checkpoint.state)
         readings = self._log.read_packed_readings(
             monitor.resume_s, checkpoint.time_s + MAX_FUTURE_S
         )
         self._blocks, self._has_readings = [readings], readings.size > 0
         return monitor
+
+    def _revert_checkpoint(self, previous: EngineCheckpoint) -> EngineCheckpoint:
+        """Go back to `previous`, or raise if it or the entries after it cannot be loaded either."""
+        self._log.read_segment(previous.log_index)
+        RegionMonitor(self._layout, self._config, previous.state or None)
+        earlier = [decode_decision(data, self._layout.region) for data in previous.decisions]
+        sequence = self._checkpoint.sequence
+        self._decisions[:0] = [item for item in earlier if item.sequence < sequence]
+        self._checkpoint = previous
+        return previous
 
     def _create_monitor(self, state: bytes) -> RegionMonitor:
         """Start a rebuild from `state`, which is one of the checkpoint's."""
