@@ -91,10 +91,12 @@ class JobQueue:
     """Runs its jobs in order, each in a greenlet that `offer_pause` can suspend.
 
     An exception of a job reaches whoever submitted or resumed it. A job submits no job.
+    `step_count` counts the pause points that the jobs have passed.
     """
 
     def __init__(self, scheduler: Scheduler) -> None:
         self.is_urgent = False
+        self.step_count = 0
         self._scheduler = scheduler
         self._jobs: deque[Job] = deque()
         self._started: greenlet | None = None
@@ -138,6 +140,7 @@ class JobQueue:
         self._jobs.popleft()()
 
     def _pause(self) -> None:
+        self.step_count += 1
         if self._scheduler.finish_step():
             assert self._started is not None and self._started.parent is not None
             self._started.parent.switch()

@@ -35,7 +35,7 @@ class _Decoded(NamedTuple):
 class LogPrefix:
     """A `CommittedLog` that ends at `last_index`, although the replica has applied later entries.
 
-    The replica keeps `recent_segments` up to date: the open segment, and the one before it, whose
+    The replica keeps `recent_segments` up to date: the open segment, and those before it whose
     move to the archive may not be durable yet.
     """
 

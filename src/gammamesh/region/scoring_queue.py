@@ -5,6 +5,7 @@ if it has been given every reading in the log, and the leader appends no reading
 it has appended the decisions. So every decision counts all the readings before it (P1).
 """
 
+import sys
 from collections import deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
@@ -64,6 +65,7 @@ class ScoringQueue:
         self._health = EngineHealth()
         self._context: NeighborContext | None = None
         self._are_views_outdated = False
+        self._exported_step_count = 0
         self._reset_leader_state()
 
     @property
@@ -78,6 +80,11 @@ class ScoringQueue:
     @reports.setter
     def reports(self, stored: list[NeighborReport]) -> None:
         self._scorer.reports = stored
+
+    @property
+    def unexported_step_count(self) -> int:
+        """The engine's work since the last export of a checkpoint, or 0 while one is awaited."""
+        return max(self._jobs.step_count - self._exported_step_count, 0)
 
     @property
     def is_current(self) -> bool:
@@ -95,7 +102,7 @@ class ScoringQueue:
         """Drop all jobs and results. Rebuild the engine for the applied log, from `checkpoint`."""
         self._jobs.cancel()
         self._reset_leader_state()
-        self._log_time_s = time_s
+        self._log_time_s, self._exported_step_count = time_s, self._jobs.step_count
         self._pass_inputs()
         self._scorer.load(checkpoint, self._log)
         self._submit(partial(self._scorer.restore, sequence, time_s))
@@ -106,7 +113,9 @@ class ScoringQueue:
         def export(log_index: int) -> None:
             self.unexported_halo.clear()
             handle_result(self._scorer.export_checkpoint(log_index, time_s, sequence))
+            self._exported_step_count = self._jobs.step_count
 
+        self._exported_step_count = sys.maxsize
         self._submit(partial(export, self.applied_index))
 
     def export_snapshot(
