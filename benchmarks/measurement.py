@@ -48,10 +48,24 @@ def measure_memory(records: Iterable[ProcessRecord]) -> dict:
     return summary
 
 
+def list_events(log_paths: Iterable[Path], name: str) -> list[dict]:
+    lines = [line for path in log_paths for line in path.read_text().splitlines()]
+    return [json.loads(line) for line in lines if f'"event":"{name}"' in line]
+
+
 def sum_sent_bytes(log_directory: Path) -> int:
     """Return the radio bytes that the processes logged as they stopped."""
-    lines = [line for path in log_directory.iterdir() for line in path.read_text().splitlines()]
-    return sum(json.loads(line)["sent_bytes"] for line in lines if '"radio_totals"' in line)
+    events = list_events(log_directory.iterdir(), "radio_totals")
+    return sum(event["sent_bytes"] for event in events)
+
+
+def summarize_turns(log_paths: Iterable[Path]) -> dict:
+    """Return the CPU time of the loops' turns, in the worst of the processes that have stopped."""
+    events = list_events(log_paths, "turn_totals")
+    return {
+        name: max((event[f"{name}_ms"] for event in events), default=None)
+        for name in ("p999", "longest")
+    }
 
 
 def list_log_exceptions(log_directory: Path) -> list[str]:

@@ -24,6 +24,7 @@ class OneWriteReplica:
 
     def __init__(self):
         self.radio = SimpleNamespace(address=7, replica=self)
+        self.raft = SimpleNamespace(is_leader=False)
         self.jobs = JobQueue(Scheduler())
 
     def poll(self, now):

@@ -69,6 +69,7 @@ def build_region_health(plan: DeskPlan, region: int, status: RegionStatus) -> Re
         busiest_link_bytes_per_s=health.busiest_link_bytes_per_s,
         rejected_frame_count=sum(filter(None, health.rejected_frame_counts)),
         pending_reading_count=health.pending_reading_count,
+        longest_turn_s=health.longest_turn_ms / 1000,
     )
 
 

@@ -398,6 +398,7 @@ class RegionHealthRecord(Struct, kw_only=True):
     busiest_link_bytes_per_s: int
     rejected_frame_count: int
     pending_reading_count: int
+    longest_turn_s: float
 
 
 class DeskHealth(Struct, kw_only=True):

@@ -72,6 +72,7 @@ class RegionHealth(Struct, frozen=True, kw_only=True):
     So is `rejected_frame_counts`: each node's since its start, or None if it is unknown.
     `scoring_fault` names the exception that keeps the engine from scoring. `dropped_halo_regions`
     lists the neighbors whose readings do not reach the engine: they are silent or out of time sync.
+    `longest_turn_ms` is the most CPU time that one recent turn of a node's event loop has taken.
     """
 
     engine: EngineHealth = EngineHealth()
@@ -81,5 +82,6 @@ class RegionHealth(Struct, frozen=True, kw_only=True):
     busiest_link_bytes_per_s: int = 0
     rejected_frame_counts: tuple[int | None, ...] = ()
     pending_reading_count: int = 0
+    longest_turn_ms: int = 0
     scoring_fault: str | None = None
     dropped_halo_regions: tuple[int, ...] = ()

@@ -23,6 +23,7 @@ class PeerReport(msgspec.Struct, frozen=True, array_like=True):
     rejected_frame_count: int = 0
     plan_revision: int = 0
     forging_slots: tuple[int, ...] = ()
+    longest_turn_ms: int = 0
 
 
 REPORT_DECODER = msgspec.msgpack.Decoder(PeerReport)
@@ -73,7 +74,7 @@ class PeerExchange:
         ranks = (rank for rank, at in self._reported_at.items() if now - at < FORGERY_TIMEOUT_S)
         return tuple(sorted({slot for rank in ranks for slot in self.reports[rank].forging_slots}))
 
-    def poll(self, has_bad_clock: bool, now: float) -> None:
+    def poll(self, has_bad_clock: bool, longest_turn_ms: int, now: float) -> None:
         """Send the reports that are due, and any that changes a finding on clocks or forgeries."""
         slots = tuple(self._gateway.list_bad_clock_slots(now)[:MAX_REPORTED_SLOT_COUNT])
         forging_slots = tuple(self._gateway.authenticator.list_forging_slots(now))
@@ -88,6 +89,7 @@ class PeerExchange:
             self._radio.rejected_frame_count,
             self._plan_revision,
             forging_slots,
+            longest_turn_ms,
         )
         for rank, address in self._peer_addresses.items():
             if now >= self._due_at[rank] and not self._radio.get_backlog_bytes(

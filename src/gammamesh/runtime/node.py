@@ -12,7 +12,7 @@ from pathlib import Path
 
 import msgspec
 
-from gammamesh.model.address import get_replica_address
+from gammamesh.model.address import get_replica_address, split_replica_address
 from gammamesh.model.plan import ProcessPlan, ReplicaPlan
 from gammamesh.planning.deployment.plan_files import read_calibration
 from gammamesh.region.replica import Replica
@@ -90,6 +90,7 @@ class DurableReplica:
         self.replica = replica
         self.radio = replica.radio
         self._committer = committer
+        self._led_term = 0
 
     def receive(self, peer: int, payload: bytes, now: float) -> None:
         try:
@@ -107,6 +108,10 @@ class DurableReplica:
         except StorageError as error:
             self._committer.report_failure(error)
             return now + STORAGE_RETRY_INTERVAL_S
+        if (raft := self.replica.raft).is_leader and raft.term != self._led_term:
+            self._led_term = raft.term
+            region = split_replica_address(self.radio.address)[0]
+            log_event("leader_elected", region=region, term=raft.term)
         if write is not None:
             self._committer.add_write(self, write)
         return deadline

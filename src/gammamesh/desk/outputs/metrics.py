@@ -49,6 +49,10 @@ HEALTH_GAUGES: dict[str, tuple[str, Callable[[RegionHealthRecord], float]]] = {
         "Load of the leader's busiest link.",
         lambda h: h.busiest_link_bytes_per_s,
     ),
+    "longest_turn_seconds": (
+        "CPU time of the longest recent turn of a node's event loop.",
+        lambda h: h.longest_turn_s,
+    ),
     "pending_readings": ("Readings that await commit.", lambda h: h.pending_reading_count),
     "rejected_frames": (
         "Frames that the nodes which are up have rejected since they started.",

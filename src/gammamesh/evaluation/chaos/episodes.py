@@ -24,6 +24,7 @@ REROUTE_S = 20.0
 CAPTURE_S = 4.0
 BAD_FRAMES_PER_S = 100
 PAGE_BYTES = 1024
+CORE_SHARE_PER_REPLICA = 0.08
 
 
 @dataclass
@@ -60,6 +61,13 @@ def kill_leader(target: Target) -> None:
 
 def pause_leader(target: Target) -> None:
     with target.injector.pause_processes(target.label, target.nodes[:1], "failover", "catch_up"):
+        target.wait()
+
+
+def slow_down_nodes(target: Target) -> None:
+    """The region's nodes become slower than a Raspberry Pi, which has an eighth of a core."""
+    core_share = CORE_SHARE_PER_REPLICA * len(target.list_replicas(0, 1))
+    with target.injector.slow_down_processes(target.label, target.nodes, core_share):
         target.wait()
 
 
@@ -284,6 +292,7 @@ def _mutate_frame(frame: bytes, random: Random) -> bytes:
 EPISODES: dict[str, Callable[[Target], None]] = {
     "leader-kill": kill_leader,
     "leader-pause": pause_leader,
+    "slow-node": slow_down_nodes,
     "leader-partition": partition_leader,
     "one-way-partition": cut_one_way,
     "majority-kill": kill_majority,

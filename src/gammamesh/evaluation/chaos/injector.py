@@ -20,6 +20,7 @@ from gammamesh.runtime.resources import LOOPBACK
 from gammamesh.simulator.control import ControlDirectory, Faults, LinkCut
 from gammamesh.simulator.launched import LaunchedCluster
 from gammamesh.simulator.processes import ProcessGroup
+from gammamesh.simulator.throttle import limit_cpu
 
 CONTROL_DELAY_S = 1.0
 """Wall seconds for every process to read a change of the faults file."""
@@ -104,6 +105,16 @@ class Injector:
     ) -> Iterator[None]:
         fault = self._create_process_fault(label, names, recoveries)
         with self._stop_processes(names), self._record_fault(fault):
+            yield
+
+    @contextmanager
+    def slow_down_processes(
+        self, label: str, names: Sequence[str], core_share: float
+    ) -> Iterator[None]:
+        """Give each process `core_share` of a core per site second. It counts as running."""
+        fault = self._create_fault(label, self.list_addresses(names), ["slow"])
+        records = [self._cluster.processes[name] for name in names]
+        with limit_cpu(records, core_share * self.clock.speed), self._record_fault(fault):
             yield
 
     @contextmanager

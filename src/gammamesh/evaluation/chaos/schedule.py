@@ -35,7 +35,14 @@ OUTAGE_SOURCES = {
     "backfill-restart": (20.0, math.inf),
 }
 """(strength in cps, longest duration in seconds) of a source inside an outage."""
-SOURCE_FAULTS = ("leader-kill", "leader-pause", "gap-failover", "hotspot", *OUTAGE_SOURCES)
+SOURCE_FAULTS = (
+    "leader-kill",
+    "leader-pause",
+    "slow-node",
+    "gap-failover",
+    "hotspot",
+    *OUTAGE_SOURCES,
+)
 SOURCE_SEPARATION_M = 250.0
 HOTSPOT_RADIUS_M = 1500.0
 HOTSPOT_LEAD_S = 120

@@ -12,7 +12,7 @@ from gammamesh.simulator.ground_truth.scenario import SourceTruth
 FORMAT_VERSION = 2
 
 Recovery = Literal[
-    "failover", "catch_up", "quorum", "reroute", "restart", "backfill", "clock", "rejection"
+    "failover", "catch_up", "quorum", "reroute", "restart", "backfill", "clock", "rejection", "slow"
 ]
 """A row of the fault table that applies to a fault. `recovery.py` checks each."""
 

@@ -25,6 +25,7 @@ CATCH_UP_DEADLINE_S = 300.0
 REPAIR_ALLOWANCE_S = 600.0
 """An archive repair may take this long, plus the duration of the history that it may lack."""
 FRESH_AGE_S = 10.0
+SLOW_RECOVERY_DEADLINE_S = 30.0
 HEALTH_LAG_S = 10.0
 """The desk's copy of a region's health may be this old."""
 GAUGE_LAG_S = 40.0
@@ -210,6 +211,20 @@ def _check_rejection(case: Case) -> None:
         case.report.add_violation("rejected frames are not counted", str(case), is_deadline=True)
 
 
+def _check_slow(case: Case) -> None:
+    """Slow nodes keep their leader, and have fresh evidence soon after they regain their speed."""
+    fault = case.fault
+    leaders = {
+        status.leader
+        for read, status in case.view.statuses
+        if fault.start_s < read.start_s < fault.end_s and status.leader is not None
+    }
+    if len(leaders) > 1:
+        case.report.add_violation("slow nodes change their leader", str(case), is_deadline=True)
+    delay_s = case.find_confirmation(fault.end_s, FRESH_AGE_S) - fault.end_s
+    case.add_sample("confirmed with fresh evidence", delay_s, SLOW_RECOVERY_DEADLINE_S)
+
+
 def _check_final_state(view: RegionView, report: Report) -> None:
     """Queues stay bounded, and after the last fault each desk has a confirmed status."""
     pending_count = max((health.pending_reading_count for _, health in view.healths), default=0)
@@ -234,4 +249,5 @@ _CHECKS: dict[Recovery, Callable[[Case], None]] = {
     "backfill": _check_backfill,
     "clock": _check_clock,
     "rejection": _check_rejection,
+    "slow": _check_slow,
 }

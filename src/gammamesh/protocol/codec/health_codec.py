@@ -42,6 +42,7 @@ def encode_health(health: RegionHealth) -> bytes:
     for count in health.rejected_frame_counts:
         writer.write_unsigned(0 if count is None else count + 1)
     writer.write_unsigned(health.pending_reading_count, 7)
+    writer.write_unsigned(health.longest_turn_ms, 5)
     has_limit = engine.excluded_strength_cps is not None
     has_fault = engine.detector_faults or health.dropped_halo_regions or health.scoring_fault
     if not (has_limit or engine.cause or has_fault):
@@ -82,6 +83,7 @@ def decode_health(data: bytes) -> RegionHealth:
             for _ in range(read_count(reader, MAX_REPLICA_COUNT))
         ),
         pending_reading_count=reader.read_unsigned(7),
+        longest_turn_ms=reader.read_unsigned(5),
     )
     if not reader.read_extension_flag():
         return health
