@@ -134,18 +134,20 @@ def list_backlogs_s(decisions: list[dict], detector_count: int, restart_s: int) 
     }
 
 
-def run_cluster(directory: Path, seed: int, core_share: float, cut_s: int, after_s: int) -> dict:
+def run_cluster(
+    directory: Path, seed: int, core_share: float, cut_s: int, after_s: int, speed: float
+) -> dict:
     restart_s = CUT_START_S + cut_s
     scenario, (x_m, y_m) = build_scenario(seed, restart_s, restart_s + after_s)
     (directory / "scenario.json").write_bytes(msgspec.json.encode(scenario))
     command = [*GAMMAMESH_COMMAND, "generate", directory / "scenario.json", directory]
     subprocess.run(command, check=True, capture_output=True)
     arguments = ["--site", directory / "site.csv", "--counts", directory / "counts.npy"]
-    arguments += ["--calibration-s", CALIBRATION_S, "--nodes", NODE_COUNT]
+    arguments += ["--calibration-s", CALIBRATION_S, "--nodes", NODE_COUNT, "--speed", speed]
     with LaunchedCluster(directory / "cluster", arguments) as cluster:
         region = find_status(read_statuses(cluster), x_m, y_m)["region"]
         nodes = [p for p in cluster.processes.values() if p.role == "node" and region in p.regions]
-        with limit_cpu(nodes, core_share):
+        with limit_cpu(nodes, core_share * speed):
             cluster.sleep_until(CUT_START_S)
             for node in nodes:
                 cluster.kill_process(node.name)
@@ -175,6 +177,7 @@ def run_benchmark(
     core_share: Annotated[float, typer.Option(min=0.01, max=1)] = 0.125,
     cut_s: int = 60,
     after_s: Annotated[int, typer.Option(help="How long to run after the restart.")] = 240,
+    speed: Annotated[float, typer.Option(help="Multiplies site time, and the share.")] = 1.0,
     seed: Annotated[int | None, typer.Option(help="Default: a fresh seed.")] = None,
     keep: Annotated[Path | None, typer.Option(help="A new directory to keep the run in.")] = None,
 ) -> None:
@@ -182,7 +185,7 @@ def run_benchmark(
     with tempfile.TemporaryDirectory() as temporary_directory:
         directory = keep or Path(temporary_directory)
         directory.mkdir(parents=True, exist_ok=True)
-        result = run_cluster(directory, seed, core_share, cut_s, after_s)
+        result = run_cluster(directory, seed, core_share, cut_s, after_s, speed)
     print(json.dumps({"seed": seed, "core_share": core_share, "cut_s": cut_s, **result}))
     raise typer.Exit(1 if result["errors"] else 0)
 

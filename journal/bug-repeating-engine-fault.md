@@ -16,7 +16,7 @@ writers of one sequence, and could never say `clear`.
 **Cost.** A source that existed only in the gap is missed, and the engine treats the time since its checkpoint as an outage. The
 retry delay still grows, so a lasting cause leaves the region at `scoring_fault`, which pages, most of the time.
 
-**Not fixed.** [A fault that the checkpoint itself causes](bug-checkpoint-fault-stops-scoring.md). An engine without it would learn a standing source as background.
+**Not fixed.** The skipped seconds are never scored. [A fault that the checkpoint itself causes](bug-checkpoint-fault-stops-scoring.md) has a fix of its own.
 
 **Tests.** `test_readings_that_always_raise_*`, `test_an_incident_outlasts_*` and `test_a_source_whose_alarm_always_raises_*` in
 `tests/region/test_scoring_fault.py`.

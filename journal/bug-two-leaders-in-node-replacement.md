@@ -23,8 +23,9 @@ because answers carry them too, it learns of that replacement from any honest me
 
 A disk whose stored generation is below the plan's is marked incomplete, since a file copy would pass rule 3 beside its original.
 
-**Not fixed.** A region of 3 can lack a majority while a peer restarts for the new keys, because the new node counts only
-after both peers know of it. Avoiding that needs keys that a running process can change. `resume` overrides the rule, as it does for any lost disk.
+**Keeping the majority.** A region of 3 lacked one while a peer restarted for the new keys, because the new node counts only after both peers know of it.
+SIGHUP now gives a running node the keys, generations and routes of its plan file. It keeps its vote, and its answers wait until the new generation is durable, as
+after a start. Any other change is refused, since it would need a new engine. `resume` overrides the fence, as it does for any lost disk.
 
 **Tried.** In a prototype, each peer held the successor's link key in advance, and changed to it at the first handshake. The region then kept its
 majority. But it failed `test_a_successor_with_a_copy_of_the_old_disk_*`: the successor became a voter through an unrevised peer. Such a peer's answer

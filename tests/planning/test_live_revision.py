@@ -2,6 +2,7 @@
 
 import math
 import shutil
+import signal
 from contextlib import closing
 
 import httpx
@@ -74,6 +75,29 @@ def test_history_survives_a_revision_and_a_node_replacement(installation, tmp_pa
     assert archived.keys() == history.keys()
     for key, counts in history.items():
         assert all(count in (-1, kept) for count, kept in zip(counts, archived[key], strict=True))
+
+
+def test_running_nodes_admit_a_successor_after_a_reload(installation, tmp_path, capfd):
+    installation.add_hosts(ROLES)
+    write_site(tmp_path / "site.csv", build_site(build_lattice(3, 3)))
+    installation.run_plan()
+    for name in ROLES:
+        installation.restart_process(name)
+    installation.wait_for_readings(9)
+
+    installation.stop_process("n0")
+    installation.run_plan("--revise", "--replace", "n0")
+    for name in ("n1", "n2"):
+        installation.processes[name].send_signal(signal.SIGHUP)
+    for name in ("desk", "n0", "simulator"):
+        installation.restart_process(name, erase_disk=name == "n0")
+    installation.wait_for_readings(9)
+    assert capfd.readouterr().err.count('"event":"reloaded"') == 2
+
+    write_site(tmp_path / "site.csv", build_site(build_lattice(3, 4)))
+    installation.run_plan("--revise")
+    installation.processes["n1"].send_signal(signal.SIGHUP)
+    installation.wait_until(lambda: "restart the node" in capfd.readouterr().err)
 
 
 def test_added_detector_joins_through_relays_that_keep_running(installation, tmp_path):

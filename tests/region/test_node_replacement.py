@@ -9,14 +9,14 @@ from gammamesh.evaluation.simulation.site import SiteSpec
 from gammamesh.model.config.radio import RadioConfig
 
 
-def replace_follower():
+def replace_follower(can_reload=False):
     """Pause the rank before the leader's and replace it. Return the leader and the third node."""
     cluster = Cluster(SiteSpec(9, 9, node_link_count=1), 0, RadioConfig(loss_fraction=0))
     cluster.run_for(20)
     leader = cluster.find_leader(0)
     third, replaced = (cluster.nodes[0][(leader.plan.rank + offset) % 3] for offset in (1, 2))
     replaced.pause()
-    return cluster, NodeReplacement(cluster, replaced), leader, third
+    return cluster, NodeReplacement(cluster, replaced, can_reload), leader, third
 
 
 def admit_successor(cluster, replacement, leader):
@@ -39,8 +39,9 @@ def count_commits_during_partition(cluster, replacement):
     return commit_count
 
 
-def test_a_peer_with_the_old_plan_forms_no_majority_with_the_replaced_node():
-    cluster, replacement, leader, _ = replace_follower()
+@pytest.mark.parametrize("can_reload", [False, True])
+def test_a_peer_with_the_old_plan_forms_no_majority_with_the_replaced_node(can_reload):
+    cluster, replacement, leader, _ = replace_follower(can_reload)
     admit_successor(cluster, replacement, leader)
     assert count_commits_during_partition(cluster, replacement) > 50
 
@@ -62,8 +63,11 @@ def test_a_restart_with_the_old_plan_does_not_readmit_the_replaced_node(had_revi
     assert count_commits_during_partition(cluster, replacement) > 50
 
 
-def test_a_successor_with_a_copy_of_the_old_disk_forms_no_majority_with_one_revised_peer():
-    cluster, replacement, leader, _ = replace_follower()
+@pytest.mark.parametrize("can_reload", [False, True])
+def test_a_successor_with_a_copy_of_the_old_disk_forms_no_majority_with_one_revised_peer(
+    can_reload,
+):
+    cluster, replacement, leader, _ = replace_follower(can_reload)
     cluster.run_for(5)
     replacement.replaced.resume()
     cluster.run_for(5)
@@ -81,11 +85,18 @@ def test_a_successor_with_a_copy_of_the_old_disk_forms_no_majority_with_one_revi
     assert cluster.checker.discarded_entry_count == 0
 
 
-@pytest.mark.xfail(strict=True, reason="a peer gets the successor's link key only by a restart")
-def test_a_region_keeps_its_majority_while_a_peer_restarts_for_a_replacement():
-    cluster, replacement, _, third = replace_follower()
+@pytest.mark.parametrize("is_leader_first", [False, True])
+def test_a_region_keeps_its_majority_while_its_peers_reload_for_a_replacement(is_leader_first):
+    cluster, replacement, leader, third = replace_follower(can_reload=True)
     replacement.successor.start()
-    cluster.run_for(20)
+
+    def is_unconfirmed():
+        return cluster.desks[0].read_status(0).leader_rank is None
+
+    for peer in (leader, third) if is_leader_first else (third, leader):
+        replacement.revise_process(peer)
+        assert not cluster.run_until(is_unconfirmed, 30)
+    assert replacement.successor.replica.is_caught_up
     third.kill()
-    cluster.run_for(15)
-    assert cluster.find_leader(0) is not None
+    assert not cluster.run_until(is_unconfirmed, 15)
+    assert cluster.find_leader(0) is leader

@@ -220,6 +220,8 @@ def run_command(
         _print_lines(
             format_names("Run status --wait-s only after the last node of regions", regions)
         )
+        label = "To keep a majority, use systemctl reload on the remaining nodes of regions"
+        _print_lines(format_names(label, regions))
     typer.echo(f"Wrote revision {network.revision} to {directory}")
     _print_lines(format_names("Copy the plan and restart", restarts.changed_names))
     _print_lines(format_names("Of these, new", restarts.added_names))

@@ -33,6 +33,16 @@ class Membership:
         self._merge_generations(planned)
         self.write_barrier = log.get_write_barrier()
 
+    def relink(self, planned: Generations) -> list[int]:
+        """Note that the links now lead to `planned`. Return the ranks whose node that changes."""
+        linked = self._linked_generations
+        ranks = [rank for rank, generation in enumerate(planned) if generation > linked[rank]]
+        for rank in ranks:
+            linked[rank] = planned[rank]
+        self._merge_generations(planned)
+        self.write_barrier = self._log.get_write_barrier()
+        return ranks
+
     def is_replaced(self, peer_rank: int) -> bool:
         """Return whether the link to `peer_rank` leads to a node that has a successor."""
         known = self._log.generations or self._zeros

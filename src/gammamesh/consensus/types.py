@@ -38,6 +38,11 @@ class StoredState(NamedTuple):
     is_incomplete: bool = False
     generations: Generations = ()
 
+    def get_last_position(self) -> LogPosition:
+        if not self.entries:
+            return self.snapshot_position
+        return LogPosition(self.entries[-1].term, self.entries[-1].log_index)
+
 
 class Write(NamedTuple):
     """One atomic durable write.

@@ -48,6 +48,9 @@ class PeerExchange:
         self.reports[rank] = decode_message(REPORT_DECODER, payload)
         self._reported_at[rank] = now
 
+    def set_plan_revision(self, revision: int) -> None:
+        self._plan_revision, self._due_at = revision, dict.fromkeys(self._due_at, -math.inf)
+
     def request_report(self, rank: int) -> None:
         """Make the next `poll` send a report to `rank`."""
         self._due_at[rank] = -math.inf

@@ -12,13 +12,15 @@ from pathlib import Path
 
 import msgspec
 
-from gammamesh.model.address import get_replica_address, split_replica_address
+from gammamesh.model.address import split_replica_address
 from gammamesh.model.plan import ProcessPlan, ReplicaPlan
 from gammamesh.planning.deployment.plan_files import read_calibration
 from gammamesh.region.replica import Replica
 from gammamesh.region.store import RegionWrite
+from gammamesh.runtime.disk_marks import DiskMarks
 from gammamesh.runtime.kernels import load_kernels, release_compiler_pages
 from gammamesh.runtime.logs import log_event
+from gammamesh.runtime.rekeying import PlanReloader, get_address
 from gammamesh.runtime.slices import LoopScheduler
 from gammamesh.runtime.udp import RunnerFactory, UdpRunner, run_process
 from gammamesh.storage.database import NodeDatabase
@@ -37,7 +39,10 @@ MAX_PAUSE_S = 0.05
 class GroupCommitter:
     """Makes all the writes that arrive during one fsync durable with the next."""
 
-    def __init__(self, database: NodeDatabase, runner: UdpRunner, replica_count: int) -> None:
+    def __init__(
+        self, database: NodeDatabase, runner: UdpRunner, marks: DiskMarks, replica_count: int
+    ) -> None:
+        self._marks = marks
         self._database = database
         self._pause_s = min((replica_count - 1) * PAUSE_PER_REPLICA_S, MAX_PAUSE_S)
         self._runner = runner
@@ -66,6 +71,8 @@ class GroupCommitter:
             now = self._runner.clock.get_now()
             for station, _ in batch:
                 station.replica.confirm_write(now)
+                if self._marks.is_enabled:
+                    self._marks.write_mark(station.radio.address, station.replica.build_disk_mark())
             self._runner.wake(*(station for station, _ in batch))
             if self._pause_s:
                 await asyncio.sleep(self._pause_s / self._runner.clock.speed)
@@ -131,12 +138,12 @@ def run_node(
     load_kernels()
     release_compiler_pages()
     runner = create_runner(plan)
-    scheduler = LoopScheduler(runner)
+    scheduler, reloader = LoopScheduler(runner), PlanReloader(plan, plan_directory, runner)
 
     def create_replica(replica_plan: ReplicaPlan, database: NodeDatabase) -> Replica:
-        region = replica_plan.layout.region
-        address = get_replica_address(region, replica_plan.rank)
-        return Replica(
+        region, address = replica_plan.layout.region, get_address(replica_plan)
+        replica_plan = reloader.get_replica_plan(address)
+        replica = reloader.replicas[address] = Replica(
             replica_plan,
             plan.config,
             runner.create_radio(address, replica_plan.link_keys, replica_plan.retired_addresses),
@@ -146,7 +153,9 @@ def run_node(
             partial(_log_scoring_fault, region),
             scheduler,
             runner.clock.get_now(),
+            DiskMarks(_get_identity(plan)).read_mark(address),
         )
+        return replica
 
     servers = [
         _serve(
@@ -158,7 +167,11 @@ def run_node(
         )
         for directory, group in _group_replicas(plan, data_directory).items()
     ]
-    run_process(plan.name, runner.run(), *servers)
+    run_process(plan.name, runner.run(), reloader.follow_signals(), *servers)
+
+
+def _get_identity(plan: ProcessPlan) -> str:
+    return f"{plan.deployment_id}/{plan.name}"
 
 
 def _group_replicas(plan: ProcessPlan, data_directory: Path) -> dict[Path, tuple[ReplicaPlan, ...]]:
@@ -181,11 +194,10 @@ async def _serve(
     scheduler: LoopScheduler,
     create_replica: Callable[[ReplicaPlan, NodeDatabase], Replica],
 ) -> None:
-    identity = f"{plan.deployment_id}/{plan.name}"
     while True:
         try:
             with closing(
-                NodeDatabase.open(data_directory, identity, plan.config.storage)
+                NodeDatabase.open(data_directory, _get_identity(plan), plan.config.storage)
             ) as database:
                 await _run_replicas(plan, database, runner, scheduler, create_replica)
         except StorageError as error:
@@ -203,7 +215,7 @@ async def _run_replicas(
     create_replica: Callable[[ReplicaPlan, NodeDatabase], Replica],
 ) -> None:
     """Run until the disk fails. Return only once no commit uses `database`."""
-    committer = GroupCommitter(database, runner, len(plan.replicas))
+    committer = GroupCommitter(database, runner, DiskMarks(_get_identity(plan)), len(plan.replicas))
     replicas: list[Replica] = []
     try:
         for replica_plan in plan.replicas:

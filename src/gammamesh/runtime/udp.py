@@ -19,7 +19,7 @@ from gammamesh.protocol.link.link import SESSION_TIMEOUT_S
 from gammamesh.protocol.link.port import Radio, Station
 from gammamesh.runtime.clock import SiteClock
 from gammamesh.runtime.datagram import pack_datagrams, unpack_datagram
-from gammamesh.runtime.endpoints import RouteTable, bind_socket
+from gammamesh.runtime.endpoints import Endpoint, RouteTable, bind_socket
 from gammamesh.runtime.logs import log_event
 from gammamesh.runtime.turns import TurnMeter
 
@@ -50,6 +50,7 @@ class UdpRunner:
         self._socket = bind_socket(plan)
         self._route_table = RouteTable(plan.routes, self._socket.family)
         self._routes = self._route_table.routes
+        self._has_new_routes = asyncio.Event()
         self._learned_routes: dict[int, tuple[str, int]] = {}
         self._failure: asyncio.Future[None] | None = None
         self._timer: asyncio.Handle | None = None
@@ -64,6 +65,12 @@ class UdpRunner:
     def create_clock_reader(self, address: int) -> Callable[[float], float]:
         """Return the wall clock of the station `address`: the site time at a monotonic time."""
         return self.clock.convert_monotonic_time
+
+    def replace_routes(self, planned_routes: dict[int, Endpoint]) -> None:
+        """A peer with a host name keeps its address until that name is resolved."""
+        self._route_table = RouteTable(planned_routes, self._socket.family)
+        self._routes = self._route_table.routes = self._routes | self._route_table.routes
+        self._has_new_routes.set()
 
     def add_station(self, station: Station) -> None:
         self.host.add_station(station, self.clock.get_now())
@@ -121,7 +128,15 @@ class UdpRunner:
 
     async def _maintain(self) -> None:
         """Do the background work of `run`."""
-        await asyncio.gather(self._route_table.follow_names(), self._log_refusals())
+        await asyncio.gather(self._follow_names(), self._log_refusals())
+
+    async def _follow_names(self) -> None:
+        while True:
+            async with asyncio.TaskGroup() as group:
+                task = group.create_task(self._route_table.follow_names())
+                await self._has_new_routes.wait()
+                self._has_new_routes.clear()
+                task.cancel()
 
     async def _log_refusals(self) -> None:
         """Log each refusal of a peer's protocol version once, when it begins."""

@@ -74,7 +74,8 @@ class SeededRun:
 
     The delay of frames and the replacement of a node have their own random streams, so `can_delay`
     and `can_replace` change no draw of the faults before them. Nor does `can_omit`, with which
-    some runs have seconds without a count, or `can_charge`, without which scoring takes no time.
+    some runs have seconds without a count, or `can_charge`, without which scoring takes no time,
+    no node keeps its disk mark, and none reloads its keys.
     """
 
     def __init__(
@@ -108,6 +109,12 @@ class SeededRun:
             for node in itertools.chain(*self.cluster.nodes):
                 node.scheduler.set_core_share(share)
             self.events.append(f"each node has {share:.1%} of a core")
+        process_random = Random(f"processes {seed}")
+        self._can_reload = can_charge and process_random.random() < 0.5
+        if can_charge and process_random.random() < 0.5:
+            for node in itertools.chain(*self.cluster.nodes):
+                node.keeps_disk_mark = True
+            self.events.append("each node keeps its disk mark through a kill")
         self._injector = FaultInjector(self.cluster, random)
         self._active_faults: list[Fault] = []
         self._source: SourceTruth | None = None
@@ -134,7 +141,9 @@ class SeededRun:
             cluster.schedule(time_s, self._start_delay)
         if self._has_replacement:
             time_s = start_s + self._replacement_random.uniform(0, FAULT_PHASE_S)
-            replace_node = partial(self._injector.replace_node, self._replacement_random)
+            replace_node = partial(
+                self._injector.replace_node, self._replacement_random, self._can_reload
+            )
             cluster.schedule(time_s, lambda: self._start_fault(replace_node))
         if self._has_overload:
             time_s = start_s + self._cpu_random.uniform(0, FAULT_PHASE_S)

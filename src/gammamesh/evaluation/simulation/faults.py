@@ -270,14 +270,14 @@ class FaultInjector:
         inject_forged_frames(self._cluster, self._random, FORGED_FRAME_COUNT)
         return Fault(f"inject {FORGED_FRAME_COUNT} forged frames")
 
-    def replace_node(self, random: Random) -> Fault | None:
+    def replace_node(self, random: Random, can_reload: bool) -> Fault | None:
         """Revise some peers, separate them from the others, and let the old node run again."""
         cluster = self._cluster
         nodes = random.choice(cluster.nodes)
         replaced = next(filter(self._can_lose_disk, [random.choice(nodes), *nodes]), None)
         if replaced is None:
             return None
-        replacement = NodeReplacement(cluster, replaced)
+        replacement = NodeReplacement(cluster, replaced, can_reload)
         self._lost_disks.append(replacement.successor)
         cut_links: set[tuple[int, int]] = set()
         random.choice([replaced.pause, replaced.kill, replaced.wake])()

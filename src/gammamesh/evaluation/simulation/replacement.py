@@ -18,9 +18,13 @@ def _derive_next_key(key: bytes) -> bytes:
 
 
 class NodeReplacement:
-    """Adds `successor`, stopped and with an empty disk. `replaced` stays as it is."""
+    """Adds `successor`, stopped and with an empty disk. `replaced` stays as it is.
 
-    def __init__(self, cluster: Cluster, replaced: NodeProcess) -> None:
+    With `can_reload`, running nodes take the revised plan without a restart.
+    """
+
+    def __init__(self, cluster: Cluster, replaced: NodeProcess, can_reload: bool = False) -> None:
+        self._can_reload = can_reload
         plan = replaced.plan
         generations = list(plan.generations or (0,) * plan.replica_count)
         generations[plan.rank] += 1
@@ -35,7 +39,7 @@ class NodeReplacement:
         )
 
     def revise_process(self, process: NodeProcess | DeskProcess) -> None:
-        """Restart `process` with the revised plan, unless it has that."""
+        """Give `process` the revised plan, unless it has that."""
         if process in self._old_plans:
             return
         self._old_plans[process] = process.plan
@@ -45,6 +49,9 @@ class NodeReplacement:
             process.plan = self._revise_keys(process.plan)
             if process in self.peers:
                 process.plan = replace(process.plan, generations=self._generations)
+            if self._can_reload:
+                process.reload_plan()
+                return
         process.start()
 
     def revert_node(self, node: NodeProcess) -> None:

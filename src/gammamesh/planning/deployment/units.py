@@ -17,7 +17,7 @@ User=gammamesh
 EnvironmentFile=-/etc/gammamesh/%i.env
 Environment=NUMBA_CACHE_DIR=%C/gammamesh
 ExecStart=/opt/gammamesh/bin/gammamesh {role} --plan /etc/gammamesh --name %i {options} $OPTIONS
-Restart=always
+{reload}Restart=always
 RestartSec=2
 # Status 2 is an invalid plan or option. A port or device that is busy or missing is retried.
 RestartPreventExitStatus=2
@@ -25,6 +25,8 @@ Environment=GAMMAMESH_UNAVAILABLE_STATUS=75
 StateDirectory=gammamesh/%i
 StateDirectoryMode=0700
 CacheDirectory=gammamesh
+RuntimeDirectory=gammamesh/%i
+RuntimeDirectoryPreserve=yes
 UMask=0077
 NoNewPrivileges=yes
 ProtectSystem=strict
@@ -45,5 +47,6 @@ ROLE_OPTIONS: dict[HostRole, str] = {
 def write_units(directory: Path, roles: set[HostRole]) -> None:
     directory.mkdir(exist_ok=True)
     for role in roles:
-        unit = UNIT_TEMPLATE.format(role=role, options=ROLE_OPTIONS[role])
+        reload = "ExecReload=/bin/kill -HUP $MAINPID\n" if role == "node" else ""
+        unit = UNIT_TEMPLATE.format(role=role, options=ROLE_OPTIONS[role], reload=reload)
         (directory / f"gammamesh-{role}@.service").write_text(unit)

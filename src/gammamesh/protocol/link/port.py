@@ -103,6 +103,14 @@ class Radio:
         self.active_links[peer] = link
         return True
 
+    def replace_keys(self, link_keys: LinkKeys) -> None:
+        """End each link whose key changes, with all that it has queued."""
+        for peer, key in link_keys.items():
+            if key != self.link_keys[peer]:
+                self.link_keys[peer] = key
+                for table in (self._links, self.active_links, self._load_marks):
+                    table.pop(peer, None)
+
     def get_backlog_bytes(self, peer: int, priority: Priority = Priority.REPAIR) -> int:
         """Return the bytes that await transmission at `priority` or a more urgent one."""
         link = self._links.get(peer)
