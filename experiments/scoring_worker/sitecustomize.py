@@ -93,6 +93,7 @@ def install_worker():
         def _request_slice(self):
             if worker.is_awaited:
                 asyncio.get_running_loop().add_reader(worker.connection, self._handle_answer)
+                os.set_blocking(worker.connection.fileno(), True)  # uvloop has unset it.
             else:
                 super()._request_slice()
 
