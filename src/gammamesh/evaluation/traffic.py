@@ -6,7 +6,7 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gammamesh.evaluation.composed.first_ground_truth import convert_events
+from gammamesh.evaluation.composed.fixed_physics import convert_events
 from gammamesh.evaluation.composed.threats import (
     GHOST_REACH_M,
     LEAD_S,

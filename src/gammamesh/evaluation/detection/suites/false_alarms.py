@@ -39,7 +39,7 @@ class FalseAlarm(Struct):
     fault: Fault | None
 
 
-class Watch(Struct, kw_only=True):
+class SourceFreeRun(Struct, kw_only=True):
     """One region over one source-free interval. `week` identifies the city's scenario."""
 
     week: int = 0
@@ -67,7 +67,7 @@ def watch_region(
     scenario: Scenario,
     duration_s: int,
     config: DetectionConfig | None = None,
-) -> Watch:
+) -> SourceFreeRun:
     first_s, end_s = calibration.end_s, calibration.end_s + duration_s
     replay = Replay(calibration, [region], scenario, config)
     replay.advance(end_s)
@@ -90,7 +90,7 @@ def watch_region(
         rain_fraction = float(rain[(decision.time_s - first_s) // _RAIN_SAMPLE_S])
         position = (decision.time_s, source.x_m, source.y_m)
         alarms.append(FalseAlarm(*position, source.strength_cps, rain_fraction, next(faults, None)))
-    return Watch(
+    return SourceFreeRun(
         region=region.region,
         budget_share=region.budget_share,
         alarms=alarms,
@@ -102,15 +102,15 @@ def watch_region(
     )
 
 
-def count_alarms(watches: list[Watch]) -> int:
+def count_alarms(watches: list[SourceFreeRun]) -> int:
     return sum(len(watch.alarms) for watch in watches)
 
 
-def measure_city_weeks(watches: list[Watch]) -> float:
+def measure_city_weeks(watches: list[SourceFreeRun]) -> float:
     return sum(w.budget_share * w.duration_s for w in watches) / WEEK_S
 
 
-def measure_clear_shares(watches: list[Watch]) -> tuple[float, float]:
+def measure_clear_shares(watches: list[SourceFreeRun]) -> tuple[float, float]:
     """Return the shares of dry time and of rain time that were clear."""
     dry_s, rain_s = sum(w.dry_s for w in watches), sum(w.rain_s for w in watches)
     return (
@@ -119,7 +119,7 @@ def measure_clear_shares(watches: list[Watch]) -> tuple[float, float]:
     )
 
 
-def _list_alarm_rows(cases: dict[str, list[Watch]]) -> list[dict[str, object]]:
+def _list_alarm_rows(cases: dict[str, list[SourceFreeRun]]) -> list[dict[str, object]]:
     return [
         {
             "Case": case,
@@ -138,7 +138,7 @@ def _list_alarm_rows(cases: dict[str, list[Watch]]) -> list[dict[str, object]]:
     ][:20]
 
 
-def _watch_week(task: Task, offset_nats: float, default_duration_s: int) -> list[Watch]:
+def _watch_week(task: Task, offset_nats: float, default_duration_s: int) -> list[SourceFreeRun]:
     """Task n runs one region of the week n // region count, in which all share the weather."""
     options = task.options
     city = get_city(options)
@@ -158,11 +158,11 @@ def _watch_week(task: Task, offset_nats: float, default_duration_s: int) -> list
     return [replace(watch_region(calibration, region, scenario, duration_s, config), week=week)]
 
 
-def _run_week(task: Task, offset_nats: float) -> list[Watch]:
+def _run_week(task: Task, offset_nats: float) -> list[SourceFreeRun]:
     return _watch_week(task, offset_nats, WEEK_S)
 
 
-def _summarize_weeks(cases: dict[str, list[Watch]], options: Options) -> Report:
+def _summarize_weeks(cases: dict[str, list[SourceFreeRun]], options: Options) -> Report:
     (watches,) = cases.values()
     week_count, alarm_count = measure_city_weeks(watches), count_alarms(watches)
     weeks = sorted({watch.week for watch in watches})
@@ -192,7 +192,7 @@ def _summarize_weeks(cases: dict[str, list[Watch]], options: Options) -> Report:
     return Report([Table("Weeks", [row]), Table("False alarms", _list_alarm_rows(cases))], checks)
 
 
-def _run_lowered(task: Task, offset_nats: float) -> list[Watch]:
+def _run_lowered(task: Task, offset_nats: float) -> list[SourceFreeRun]:
     return _watch_week(task, offset_nats, DAY_S)
 
 
@@ -211,7 +211,7 @@ def fit_exponential_rate(
     return coefficients[0], math.sqrt(covariance[0, 0]), coefficients[1]
 
 
-def _summarize_lowered(cases: dict[str, list[Watch]], options: Options) -> Report:
+def _summarize_lowered(cases: dict[str, list[SourceFreeRun]], options: Options) -> Report:
     offsets = [LOWERED.cases[case] for case in cases]
     counts = [count_alarms(watches) for watches in cases.values()]
     exposures = [measure_city_weeks(watches) for watches in cases.values()]
@@ -289,7 +289,7 @@ def draw_episode(
     return scenario
 
 
-def _run_episodes(task: Task, episode: Episode) -> list[Watch]:
+def _run_episodes(task: Task, episode: Episode) -> list[SourceFreeRun]:
     generator = task.create_generator()
     city = get_city(task.options)
     region = city.regions[generator.integers(len(city.regions))]
@@ -302,7 +302,7 @@ def _run_episodes(task: Task, episode: Episode) -> list[Watch]:
     return [watch_region(calibration, region, scenario, duration_s) for scenario in scenarios]
 
 
-def summarize_episodes(cases: dict[str, list[Watch]], options: Options) -> Report:
+def summarize_episodes(cases: dict[str, list[SourceFreeRun]], options: Options) -> Report:
     rows = [
         {
             "Case": case,
@@ -315,11 +315,13 @@ def summarize_episodes(cases: dict[str, list[Watch]], options: Options) -> Repor
     return Report([Table("Episodes", rows), Table("First false alarms", _list_alarm_rows(cases))])
 
 
-def define_episode_suite(description: str, cases: dict[str, Episode]) -> Suite[Episode, Watch]:
+def define_episode_suite(
+    description: str, cases: dict[str, Episode]
+) -> Suite[Episode, SourceFreeRun]:
     return Suite(
         description=description,
         cases=cases,
-        row_type=Watch,
+        row_type=SourceFreeRun,
         run_task=_run_episodes,
         summarize=summarize_episodes,
         default_trial_count=1000,
@@ -330,7 +332,7 @@ def define_episode_suite(description: str, cases: dict[str, Episode]) -> Suite[E
 WEEKS = Suite(
     description="False alarms and clear time. A trial is one region's week; 200 are a city's.",
     cases={"weeks": 0.0},
-    row_type=Watch,
+    row_type=SourceFreeRun,
     run_task=_run_week,
     summarize=_summarize_weeks,
     default_trial_count=200,
@@ -338,7 +340,7 @@ WEEKS = Suite(
 LOWERED = Suite(
     description="False alarms at lowered thresholds, extrapolated. A trial is one region's day.",
     cases={f"{offset} nats": float(offset) for offset in (-13, -11, -9, -7, -5)},
-    row_type=Watch,
+    row_type=SourceFreeRun,
     run_task=_run_lowered,
     summarize=_summarize_lowered,
     default_trial_count=200,

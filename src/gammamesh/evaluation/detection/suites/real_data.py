@@ -18,7 +18,7 @@ from gammamesh.evaluation.detection.report import Check, Report, Table
 from gammamesh.evaluation.detection.statistics import measure_share_within
 from gammamesh.evaluation.detection.suite import Options, Suite, Task
 from gammamesh.evaluation.detection.suites import false_alarms
-from gammamesh.evaluation.detection.suites.false_alarms import Watch
+from gammamesh.evaluation.detection.suites.false_alarms import SourceFreeRun
 from gammamesh.importers.count_file import read_counts
 from gammamesh.importers.site_file import read_site
 from gammamesh.planning.topology.regions import plan_regions
@@ -139,7 +139,7 @@ def read_rain_series(path: Path) -> RainSeries:
     return RainSeries(start_s=0, interval_s=interval_s, fractions=tuple(fractions.tolist()))
 
 
-def _run_storm(task: Task, speedup: float) -> list[Watch]:
+def _run_storm(task: Task, speedup: float) -> list[SourceFreeRun]:
     options, generator = task.options, task.create_generator()
     city = get_city(options)
     series = read_rain_series(Path(options.data_directory or "") / "showers" / "id056.csv")
@@ -173,7 +173,7 @@ IRSS = Suite(
 REAL_SHOWERS = Suite(
     description="A region under three days of measured showers. Needs --data.",
     cases={"as measured": 1.0, "10 times faster": 10.0},
-    row_type=Watch,
+    row_type=SourceFreeRun,
     run_task=_run_storm,
     summarize=false_alarms.summarize_episodes,
     default_trial_count=50,
