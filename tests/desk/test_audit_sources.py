@@ -5,10 +5,9 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.desk.audit.collection import collect_readings
+from gammamesh.desk.audit.collection import collect_log_context, collect_readings
 from gammamesh.desk.audit.evidence import Evidence, list_evidence_ranges
 from gammamesh.desk.audit.late_onsets import find_onset_delays
-from gammamesh.desk.audit.unlisted_sources import find_unlisted_sources
 from gammamesh.desk.audit.verification import compare_sources, verify_readings
 from gammamesh.engine import LEAD_S, recompute_sources
 from gammamesh.model.citations import attach_citations, find_citation
@@ -32,8 +31,7 @@ def audit_alarm(site, counts, alarm, config=CONFIG, decisions=()):
         return next((d for d in decisions if (d.region, d.sequence) == (region, sequence)), None)
 
     evidence = Evidence(alarm, replace(site.layout, neighbors=(1,)), config, [])
-    evidence.unlisted_sources = asyncio.run(find_unlisted_sources(evidence, read_log))
-    evidence.onset_delays_s = asyncio.run(find_onset_delays(alarm, read_log))
+    asyncio.run(collect_log_context(evidence, read_log))
     evidence = asyncio.run(collect_readings(evidence, LEAD_S, read_range, read_decision))
     report = verify_readings(evidence)
     compare_sources(report, evidence, None)

@@ -25,6 +25,7 @@ _EXPORTS = {
     "coverage": ("CellClass", "Coverage", "compute_coverage"),
     "evidence": ("ESTIMATE_WINDOW_S",),
     "geometry": ("Geometry",),
+    "logged_paths": ("LoggedPath",),
     "monitor": ("RegionMonitor", "calibrate_region", "transfer_state"),
     "offline": ("CHUNK_S", "find_sources", "read_levels", "trace_background"),
     "pacing": ("PAUSE_HANDLER", "LogGate", "offer_pause"),
@@ -55,6 +56,7 @@ if TYPE_CHECKING:
     from gammamesh.engine.coverage import CellClass, Coverage, compute_coverage
     from gammamesh.engine.evidence import ESTIMATE_WINDOW_S
     from gammamesh.engine.geometry import Geometry
+    from gammamesh.engine.logged_paths import LoggedPath
     from gammamesh.engine.monitor import RegionMonitor, calibrate_region, transfer_state
     from gammamesh.engine.offline import CHUNK_S, find_sources, read_levels, trace_background
     from gammamesh.engine.pacing import PAUSE_HANDLER, LogGate, offer_pause

@@ -21,6 +21,7 @@ from gammamesh.engine.evidence import (
 )
 from gammamesh.engine.fit import SLOT_COUNT, Measurement, SourceFit, predict_excess
 from gammamesh.engine.geometry import Geometry
+from gammamesh.engine.logged_paths import LoggedPath, predict_path_excess
 from gammamesh.engine.monitor import load_state
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.sizes import infer_sizes
@@ -45,6 +46,11 @@ MIN_INFORMATION_SHARE = 0.5
 MODEL_SCATTER = 0.3
 """Of a detector's excess about the inverse-square law, and of its response to rain."""
 
+PATH_SCATTER = 0.5
+"""Of a moving source's mean excess at a detector. It includes the error of the logged path."""
+MAX_PATH_CPS = 10.0
+"""[tuned] A reading is omitted if a moving source adds more than this and the audited one."""
+
 WEATHER_CHI_SQUARE = 14.0
 CALIBRATION_SIGMAS = 3.0
 
@@ -67,7 +73,7 @@ class Step(NamedTuple):
 
 
 class Recomputation(NamedTuple):
-    """The statistic `is_lower_bound` after rain or a transient, which the engine had modelled."""
+    """The statistic `is_lower_bound` after rain, a transient or motion, which the engine models."""
 
     source: Source
     is_lower_bound: bool
@@ -80,11 +86,13 @@ def recompute_sources(
     readings: Sequence[Reading],
     calibration: bytes | None,
     unlisted_sources: Sequence[Source] = (),
+    paths: Sequence[LoggedPath] = (),
 ) -> list[Recomputation | None]:
     """Return a fit for each of `decision.sources`, or None where backgrounds or readings lack.
 
     `readings` hold the batches, and the cited slots' counts from before each `find_group_onset_s`.
     `unlisted_sources` are subtracted like the decision's other sources, until their `last_s`.
+    A source that moves along one of `paths` is subtracted where it was in each second.
     """
     state = None if calibration is None else load_state(layout, calibration)
     table = np.array([item for item in readings if item[2] != NO_READING], np.int64).reshape(-1, 3)
@@ -97,11 +105,15 @@ def recompute_sources(
         onset_s = find_group_onset_s(source, decision.sources, unlisted_sources)
         is_before = (onset_s - LEAD_S <= times_s) & (times_s < onset_s - ONSET_MARGIN_S)
         listed = [replace(item, last_s=source.last_s) for item in decision.sources]
+        own_ids = source.incident, source.merged_into
+        other_paths = [path for path in paths if path.estimates[0].incident not in own_ids]
+        moving_ids = {path.estimates[0].incident for path in other_paths}
         others = [
             other
             for other in (*listed, *unlisted_sources)
             if other.merged_into is None
-            and other.incident not in (source.incident, source.merged_into)
+            and other.incident not in own_ids
+            and not (other.is_moving and other.incident in moving_ids)
         ]
         # What stood there already is in the background, which the calibration then lacks.
         earlier = [item for item in others if item.onset_s < onset_s and not item.is_moving]
@@ -109,15 +121,34 @@ def recompute_sources(
         departed = [item for item in earlier if onset_s - LEAD_S <= item.last_s < source.last_s]
         arrived = [item for item in (source, *others) if item.onset_s >= onset_s]
         is_before &= bool(standing) | ~is_any_cited
+        rows, variance = subtract_paths(geometry, other_paths, table[is_before], source)
         background = estimate_background(
-            geometry, table[is_before], None if standing else state, onset_s, departed, arrived
+            geometry, rows, None if standing else state, onset_s, departed, arrived
         )
+        background = background._replace(variance=background.variance + variance)
         first_s = max(source.first_s, source.last_s + 1 - ESTIMATE_WINDOW_S)
         is_fitted = (times_s >= first_s) & (times_s <= source.last_s)
         rows = table[select_cited(table, citation.batches) & is_fitted]
         others = [item for item in others if item not in standing]
-        fits.append(fit_source(geometry, source_config, source, others, rows, background))
+        rows, variance = subtract_paths(geometry, other_paths, rows, source)
+        fits.append(fit_source(geometry, source_config, source, others, rows, background, variance))
     return fits
+
+
+def subtract_paths(
+    geometry: Geometry, paths: Sequence[LoggedPath], rows: Indexes, source: Source
+) -> tuple[Indexes, Floats]:
+    """Return the usable `rows` less the excess of `paths`, and its variance in each slot's mean."""
+    excess_cps = predict_path_excess(geometry, paths, rows)
+    limits_cps = np.maximum(predict_source_excess(geometry, source)[rows[:, 0]], MAX_PATH_CPS)
+    order = np.lexsort((rows[:, 1], rows[:, 0]))
+    order = order[excess_cps[order] <= limits_cps[order]]
+    kept = rows[order]
+    # Rounding the running sum keeps the counts whole, and each slot's mean unbiased.
+    subtracted = np.diff(np.rint(excess_cps[order].cumsum()), prepend=0).astype(np.int64)
+    means_cps = compute_means(np.column_stack([kept[:, :2], subtracted]), geometry.slot_count)[0]
+    kept[:, 2] = np.maximum(kept[:, 2] - subtracted, 0)
+    return kept, (PATH_SCATTER * means_cps) ** 2
 
 
 def find_group_onset_s(
@@ -294,6 +325,7 @@ def fit_source(
     others: Sequence[Source],
     rows: Indexes,
     background: Background,
+    path_variance: Floats,
 ) -> Recomputation | None:
     """Fit `rows` near the logged position, less what `others` add during their logged stays."""
     point = source.x_m, source.y_m
@@ -324,7 +356,7 @@ def fit_source(
     variance = np.maximum(expected_cps, 1) / reading_counts[slots] + background.variance[slots]
     transients = measure_transients(rows, geometry.slot_count)[slots] * (not source.is_moving)
     transients *= transients > signal_cps**2  # The source's own arrival explains less.
-    variance += (MODEL_SCATTER * other_cps) ** 2 + transients
+    variance += (MODEL_SCATTER * other_cps) ** 2 + transients + path_variance[slots]
     weather_cps = fit_weather(
         (geometry.positions[slots, :2] - point) / geometry.spacing_m,
         background.level_cps[slots],
@@ -341,7 +373,9 @@ def fit_source(
         geometry, config, slots, window, point, geometry.attenuation_per_m
     ).locate()
     fitted = convert_to_source(estimate, source.incident, source.first_s, source.last_s)
-    return Recomputation(fitted, bool(weather_cps.any() or transients.any()))
+    # The engine fits a moving source together with those around it, which takes less from it.
+    is_shared = path_variance.any() or (source.is_moving and other_cps.any())
+    return Recomputation(fitted, bool(weather_cps.any() or transients.any() or is_shared))
 
 
 def sum_present_sources(

@@ -7,10 +7,8 @@ from fastapi import APIRouter, HTTPException, Path, Query, Response
 from gammamesh.desk.api.access import ViewerDesk
 from gammamesh.desk.api.regions import RETRY_HEADERS, check_sequence
 from gammamesh.desk.api.support import build_json_response, describe_route
-from gammamesh.desk.audit.collection import collect_readings
+from gammamesh.desk.audit.collection import collect_log_context, collect_readings
 from gammamesh.desk.audit.evidence import Evidence, ReadingRange
-from gammamesh.desk.audit.late_onsets import find_onset_delays
-from gammamesh.desk.audit.unlisted_sources import find_unlisted_sources
 from gammamesh.model.decision import Decision
 from gammamesh.model.reading import NO_READING, Reading
 from gammamesh.region.store import CONTEXT_S
@@ -56,6 +54,5 @@ async def fetch_evidence(
         receipts = await desk.mirror.read_receipts([(log_region, log_sequence, log_sequence)])
         return receipts[0].decision if receipts else None
 
-    evidence.unlisted_sources = await find_unlisted_sources(evidence, read_log)
-    evidence.onset_delays_s = await find_onset_delays(receipt.decision, read_log)
+    await collect_log_context(evidence, read_log)
     return build_json_response(await collect_readings(evidence, lead_s, fetch_range, read_decision))

@@ -6,6 +6,9 @@ from collections.abc import Awaitable, Callable
 from msgspec.structs import replace
 
 from gammamesh.desk.audit.evidence import Evidence, ReadingRange, list_evidence_ranges
+from gammamesh.desk.audit.late_onsets import find_onset_delays
+from gammamesh.desk.audit.paths import find_paths
+from gammamesh.desk.audit.unlisted_sources import LogReader, find_unlisted_sources
 from gammamesh.desk.audit.verification import verify_readings
 from gammamesh.model.citations import attach_citations
 from gammamesh.model.decision import Citation, Decision
@@ -14,6 +17,13 @@ from gammamesh.region.timeline import Dating, correct_decision
 
 RangeReader = Callable[[ReadingRange, Dating], Awaitable[list[Reading]]]
 DecisionReader = Callable[[int], Awaitable[Decision]]
+
+
+async def collect_log_context(evidence: Evidence, read_log: LogReader) -> None:
+    """Fill in what other decisions say about the readings of `evidence`."""
+    evidence.unlisted_sources = await find_unlisted_sources(evidence, read_log)
+    evidence.paths = await find_paths(evidence, read_log)
+    evidence.onset_delays_s = await find_onset_delays(evidence.decision, read_log)
 
 
 async def collect_readings(

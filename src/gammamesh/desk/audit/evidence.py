@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from msgspec import Struct, structs
 
-from gammamesh.engine import find_group_onset_s
+from gammamesh.engine import LoggedPath, find_group_onset_s
 from gammamesh.model.citations import list_citations, list_cited_intervals
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.decision import Decision, Source
@@ -25,6 +25,7 @@ class Evidence(Struct):
     `unlisted_sources` are the other logged sources, which add to `readings` until their `last_s`.
     An accepted one has a `strength_low_cps` of 0, since it may have left.
     `onset_delays_s` has, by incident, how much earlier a source may have arrived in an outage.
+    `paths` are those of the logged moving sources, which also add to `readings`.
     """
 
     decision: Decision
@@ -34,6 +35,7 @@ class Evidence(Struct):
     lost_decisions: list[Decision] = []
     unlisted_sources: list[Source] = []
     onset_delays_s: dict[str, int] = {}
+    paths: list[LoggedPath] = []
 
 
 class ReadingRange(NamedTuple):

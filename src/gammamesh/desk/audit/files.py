@@ -6,10 +6,8 @@ from collections.abc import Iterable
 from functools import cache, partial
 from pathlib import Path
 
-from gammamesh.desk.audit.collection import collect_readings
+from gammamesh.desk.audit.collection import collect_log_context, collect_readings
 from gammamesh.desk.audit.evidence import Evidence, ReadingRange
-from gammamesh.desk.audit.late_onsets import find_onset_delays
-from gammamesh.desk.audit.unlisted_sources import find_unlisted_sources
 from gammamesh.model.citations import resolve_citations
 from gammamesh.model.decision import Decision
 from gammamesh.model.errors import InputError
@@ -55,8 +53,7 @@ class NodeFiles:
         async def read_decision(earlier_sequence: int) -> Decision:
             return self._read_decision(region, earlier_sequence)
 
-        evidence.unlisted_sources = asyncio.run(find_unlisted_sources(evidence, self._read_log))
-        evidence.onset_delays_s = asyncio.run(find_onset_delays(decision, self._read_log))
+        asyncio.run(collect_log_context(evidence, self._read_log))
         evidence = asyncio.run(collect_readings(evidence, lead_s, read_range, read_decision))
         self.mismatches = list(dict.fromkeys(self.mismatches + self._nodes.list_errors()))
         return evidence

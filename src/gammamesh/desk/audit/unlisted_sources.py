@@ -2,7 +2,7 @@
 
 import itertools
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 
 from msgspec.structs import replace
 
@@ -60,14 +60,13 @@ async def _read_sources(
     stay as its `last_s`.
     """
     sources: dict[str, Source] = {}
-    sequence = max(await find_first_sequence(read_log, region, first_s) - 1, 1)
     end_s = last_s + ESTIMATE_WINDOW_S
 
     def end_stay(incident: str, time_s: int) -> None:
         if source := sources.get(incident):
             sources[incident] = replace(source, last_s=min(source.last_s, time_s))
 
-    while (decision := await read_log(region, sequence)) and decision.time_s < end_s:
+    async for decision in read_decisions(read_log, region, first_s, end_s):
         for listed in decision.sources:
             if listed.is_moving and not listed.merged_into:
                 end_stay(listed.incident, decision.time_s)
@@ -79,8 +78,17 @@ async def _read_sources(
             elif ended.reason is EndReason.ACCEPTED and (source := sources.get(ended.incident)):
                 # No decision logs the departure of an accepted source.
                 sources[ended.incident] = replace(source, strength_low_cps=0.0)
-        sequence += 1
     return [source for source in sources.values() if not source.merged_into]
+
+
+async def read_decisions(
+    read_log: LogReader, region: int, first_s: int, end_s: int
+) -> AsyncIterator[Decision]:
+    """Yield the decision that stood at `first_s`, and the later ones before `end_s`."""
+    sequence = max(await find_first_sequence(read_log, region, first_s) - 1, 1)
+    while (decision := await read_log(region, sequence)) and decision.time_s < end_s:
+        yield decision
+        sequence += 1
 
 
 async def find_first_sequence(read_log: LogReader, region: int, first_s: int) -> int:

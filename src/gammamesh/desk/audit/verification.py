@@ -81,7 +81,7 @@ def compare_sources(report: AuditReport, evidence: Evidence, calibration: bytes 
 
     def recompute_alarm(alarm: Decision) -> list[Recomputation | None]:
         arguments = evidence.layout, evidence.config, alarm, evidence.readings, calibration
-        return recompute_sources(*arguments, evidence.unlisted_sources)
+        return recompute_sources(*arguments, evidence.unlisted_sources, evidence.paths)
 
     decision, delays_s = evidence.decision, evidence.onset_delays_s
     fits = recompute_alarm(decision)
