@@ -89,7 +89,7 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
     regions: tuple[int, ...] = ()
     grant: LoginGrant | None = None
     sighting: Sighting | None = None
-    origins: dict[str, tuple[int, float]] = {}
+    origins: dict[str, tuple[int, float]] | None = None
     while_quiet: bool = False
     peak_strength_cps: float | None = None
 

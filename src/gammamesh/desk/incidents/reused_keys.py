@@ -57,7 +57,7 @@ def qualify_record(record: Record, reused_keys: Set[str]) -> Record:
         return record
 
     def qualify_reference(record_id: str) -> str:
-        if origin := record.origins.get(record_id):
+        if record.origins and (origin := record.origins.get(record_id)):
             return _build_unique_id(record_id, *origin, reused_keys)
         return qualify_id(record_id, record.desk, reused_keys)
 
@@ -77,7 +77,8 @@ def qualify_record(record: Record, reused_keys: Set[str]) -> Record:
             dispositions=qualify_references(record.seen.dispositions),
             known_sources=qualify_references(record.seen.known_sources),
         ),
-        origins={qualify_reference(key): origin for key, origin in record.origins.items()},
+        origins=record.origins
+        and {qualify_reference(key): origin for key, origin in record.origins.items()},
     )
 
 
@@ -96,7 +97,7 @@ def add_origins(record: Record, stored: Mapping[str, Record]) -> Record:
         for target in (stored[key] for key in ids if key is not None and key in stored)
         if target.operator != SYSTEM_OPERATOR
     }
-    return structs.replace(record, origins=origins)
+    return structs.replace(record, origins=origins or None)
 
 
 def spread_references(
