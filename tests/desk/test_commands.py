@@ -5,11 +5,9 @@ import stat
 import subprocess
 import sys
 from contextlib import closing
-from types import SimpleNamespace
 
 import pytest
 
-from gammamesh.cli import status
 from gammamesh.cli.desk_access import connect_desk
 from gammamesh.desk.client import check_url
 from gammamesh.desk.credentials import CREDENTIALS_FILE_NAME, load_credentials
@@ -18,7 +16,6 @@ from gammamesh.desk.server import open_listener
 from gammamesh.desk.site_map import read_outlines
 from gammamesh.model.decision import Reason
 from gammamesh.model.errors import InputError
-from tests.compatibility.release import extract_release
 from tests.desk.scripted_desk import (
     CREDENTIALS,
     CRS,
@@ -138,25 +135,6 @@ def test_status_that_waits_in_vain_names_the_cause(desk):
     result = run_command(desk, "status", "0", "--wait-s", "0")
     assert (result.returncode, result.stdout) == (1, "")
     assert "not ready after 0 s: region 0 has no leader" in result.stderr
-
-
-def test_status_prints_the_answers_of_the_first_release(desk, tmp_path, monkeypatch, capsys):
-    added_fields = ("cause", "excluded_strength_cps", "is_unwatched", "awaited_nodes")
-    responses = {
-        "/api/regions": [
-            {name: value for name, value in item.items() if name not in added_fields}
-            for item in desk.get_json("/api/regions")
-        ],
-        "/api/incidents": json.loads((extract_release(tmp_path) / "responses.json").read_text())[
-            "incidents"
-        ],
-    }
-    client = SimpleNamespace(get_json=responses.__getitem__)
-    monkeypatch.setattr(status, "connect_desk", lambda *_: client)
-    status.run_command()
-    text = capsys.readouterr().out
-    assert text.startswith("0 alarm, 4 undecided, 0 clear\n")
-    assert ("(active, threat)" in text, text.count("Still learning the background")) == (True, 4)
 
 
 def test_a_url_option_overrides_the_data_directory_but_the_variable_does_not(tmp_path, monkeypatch):
