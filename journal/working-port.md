@@ -44,3 +44,24 @@ Wrong guesses:
 
 The first scenario lasted 2,000 s with 6 threats, and took 0.4.0 37 and 147 CPU-s on two seeds: 6 to 24 s a threat. With 1,200 s and 8 threats the mean is 49 s, or 6 s a
 threat. A threat beside one mover costs 1.6 s, so `beside-mover` is the kind to tune on, and `working-port` the one to confirm on.
+
+## Checking the oracle
+
+On 400 lone target sources (`lone`, every fourth seed from 4230000), with the same counts for all:
+
+| Observer | Within 90 s | Median (s) | Mean, capped at 200 s |
+|---|---|---|---|
+| The corroborated oracle of `evaluate`, which has Poisson likelihoods and the true background | 98.25% | 25 | 29.6 |
+| This oracle, told the background | 98.0% | 26 | 31.5 |
+| This oracle | 98.0% | 28 | 31.7 |
+
+So its approximations cost 2 s, of which its bins explain about 0.5 s, and learning the levels costs almost nothing.
+
+In rain 0.4.0 alarms within 90 s as often as this oracle (74% against 73% of 288). That is no proof that nothing can be gained: the engine lowers its corroboration
+by 1.3 nats in rising rain, and its measured false-alarm rate is above the oracle's budget. What it does show is where the larger gap lies: 15 minutes on,
+0.4.0 does not list 20% of those sources, and the oracle has not found 11%.
+
+## A known leniency
+
+An alarm counts in time even if it is brief. When a patient of 4 cps passes a threat at 40 m, one track jumps between them and leaves with her. That was 4 of
+the 78 timely alarms in 120 `beside-mover` trials. Such a threat also counts as missed and as sharing an id, so those rows must be read together.

@@ -104,14 +104,18 @@ def test_share_is_gated_against_the_oracle(timely_count, status):
 
 
 def test_only_violations_that_the_reference_lacks_are_regressions():
-    def add_violations(result, *metrics):
-        violations = [Violation(metric, 0, (0, 0), "") for metric in metrics]
+    def add_violations(result, *items):
+        violations = [Violation(metric, 0, (x_m, 0), "") for metric, x_m in items]
         return replace(result, findings=Findings(violations=violations))
 
     (result,) = build_results(TIMELY, [(4, 4)])
-    reference = add_violations(replace(result, is_reference=True), "ghost", "stale")
-    (line,) = format_regressions([add_violations(result, "ghost", "missed"), reference])
-    assert line.startswith("missed at")
+    late, missed = "no alarm in 90 s and 25 m: port", "missed: port"
+    candidate = add_violations(result, ("ghost", 10), (late, 200), (missed, 400), (missed, 600))
+    reference = add_violations(result, ("ghost", 0), (missed, 200), (late, 400))
+    lines = format_regressions([candidate, replace(reference, is_reference=True)])
+    assert [line.partition(")")[0] for line in lines] == [
+        f"{missed} at 0 s, ({x_m}, 0" for x_m in (400, 600)
+    ]
 
 
 def test_reference_must_have_run_the_same_scenario():

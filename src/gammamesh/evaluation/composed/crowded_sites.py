@@ -10,7 +10,12 @@ from gammamesh.evaluation.composed.assignment import (
     assign_incidents,
     find_predecessor,
 )
-from gammamesh.evaluation.composed.invariants import HANDOVER_S, describe_emitter, find_false_clear
+from gammamesh.evaluation.composed.invariants import (
+    COVERED_DEADLINE_S,
+    HANDOVER_S,
+    describe_emitter,
+    find_false_clear,
+)
 from gammamesh.evaluation.composed.results import Findings, Violation
 from gammamesh.evaluation.composed.threats import (
     ALARM_ERROR_M,
@@ -54,8 +59,9 @@ def measure_crowded_site(group: str, timeline: Timeline, findings: Findings) -> 
         findings.violations += _measure_alarm(threat, own, findings)
         _measure_location(threat, own, findings)
         emitter = threat.emitter
-        time_s, detail = find_false_clear(timeline, emitter), describe_emitter(emitter)
-        findings.add_trial(f"false clear: {group}", time_s, emitter.position_m, detail)
+        if emitter.rest_s + COVERED_DEADLINE_S < threat.due_s:
+            time_s, detail = find_false_clear(timeline, emitter), describe_emitter(emitter)
+            findings.add_trial(f"false clear: {group}", time_s, emitter.position_m, detail)
     _measure_wrong_incidents(group, timeline, listings, findings)
     _measure_ids(group, timeline, listings, findings)
     _measure_clear_time(group, timeline, findings)

@@ -1,5 +1,6 @@
 """Tables of the engine's results, beside those of a reference engine if there are any."""
 
+import math
 import re
 import statistics
 from collections import Counter
@@ -15,7 +16,7 @@ from gammamesh.evaluation.composed.gates import (
     TARGETS,
     Status,
 )
-from gammamesh.evaluation.composed.results import Observer, SeedResult
+from gammamesh.evaluation.composed.results import Observer, SeedResult, Violation
 from gammamesh.evaluation.composed.scorecard import STRATA
 from gammamesh.evaluation.composed.summary import (
     Estimate,
@@ -23,6 +24,7 @@ from gammamesh.evaluation.composed.summary import (
     estimate_metrics,
     estimate_ratio,
 )
+from gammamesh.evaluation.composed.threats import LISTED_ERROR_M, MISSED, TIMELY
 from gammamesh.model.errors import InputError
 
 Row = list[str]
@@ -146,13 +148,22 @@ def format_violations(result: SeedResult) -> list[str]:
 
 
 def format_regressions(results: Sequence[SeedResult]) -> list[str]:
-    """Return the candidate's violations of each metric that the reference keeps on that seed."""
-    lines = []
-    for result, reference in pair_results(results, Observer.REFERENCE):
-        known = {violation.metric for violation in reference.findings.violations}
-        texts = zip(result.findings.violations, format_violations(result), strict=True)
-        lines += [text for violation, text in texts if violation.metric not in known]
-    return sorted(lines)
+    """Return the candidate's violations that the reference does not have at that position."""
+    return sorted(
+        text
+        for result, reference in pair_results(results, Observer.REFERENCE)
+        for violation, text in zip(
+            result.findings.violations, format_violations(result), strict=True
+        )
+        if not any(_is_implied(violation, other) for other in reference.findings.violations)
+    )
+
+
+def _is_implied(violation: Violation, other: Violation) -> bool:
+    """A late alarm is no worse than a miss."""
+    metrics = violation.metric, violation.metric.replace(f"no {TIMELY}", MISSED)
+    distance_m = math.dist(violation.position_m, other.position_m)
+    return other.metric in metrics and distance_m <= LISTED_ERROR_M
 
 
 def _build_cost_table(results: Sequence[SeedResult]) -> list[Row]:
