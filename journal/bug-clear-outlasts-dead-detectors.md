@@ -8,6 +8,9 @@
   its timeout (`CellClasses.find_timeout_s`), and classes the cells there. Such a review can only withdraw the exclusion.
   It returns at the end of a page, where the onsets are tested.
 - **Result:** `clear` ends in the 18th silent second in 21 of 21 cases (7 phases; a patch of 30%, a scattered 40%, and half).
+- **Stalled counters:** The first fix missed detectors that die but keep reporting. With 30% reading 0 or frozen, `clear` still lasted 15 to 43 s
+  (16 cases), because counters are quarantined at a page's end. A counter of 2 cps or more that repeats one count for 18 s now times out too, unless it
+  seldom changed before, as one that reports once a minute. `clear` ends within 18 s in 14 of 14 cases.
 - **Test:** `tests/engine/test_silent_detectors.py`.
 
 Options that were not built:

@@ -36,6 +36,24 @@ def test_clear_ends_with_the_silence_timeout(pattern, failure_s):
     assert later[0].covered_fraction < decisions[1].covered_fraction
 
 
+@pytest.mark.parametrize("is_frozen", [False, True], ids=["zeros", "frozen"])
+@pytest.mark.parametrize("failure_s", FAILURE_TIMES_S)
+def test_clear_ends_as_soon_when_counters_stall(is_frozen, failure_s):
+    site = SyntheticSite(450, seed=4420000 + failure_s)
+    counts = site.draw_counts()
+    counts[failure_s:, 30:60] = counts[failure_s, 30:60] * is_frozen
+    later = [decision for decision in site.replay(counts)[1] if decision.time_s >= failure_s]
+    assert later[0].time_s < failure_s + SILENCE_S
+    assert {(item.reason, item.cause) for item in later} == {(Reason.COVERAGE_LOST, Cause.DETECTOR)}
+
+
+@pytest.mark.parametrize("background_cps", [0.3, 1, 2.5])
+def test_the_zeros_of_a_low_background_are_no_stall(background_cps):
+    decisions = SyntheticSite(3600, 4420003, background_cps=background_cps).replay()[1]
+    assert decisions[-1].verdict is Verdict.CLEAR
+    assert Reason.COVERAGE_LOST not in {decision.reason for decision in decisions}
+
+
 def test_a_region_that_is_fed_each_second_withdraws_clear_as_soon():
     site, failure_s = SyntheticSite(400, seed=4420001), FAILURE_TIMES_S[0]
     counts = site.draw_counts()

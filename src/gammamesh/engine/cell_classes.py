@@ -22,6 +22,7 @@ from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.readings import join_pages
 from gammamesh.engine.state import EngineState
 from gammamesh.engine.yards import Yards
+from gammamesh.model.decision import Cause
 from gammamesh.model.status import DetectorFault
 
 MAX_LOST_FRACTION = 0.2
@@ -39,6 +40,12 @@ SILENCE_S = 18
 MAX_PAUSE_S, PAUSE_WINDOW_S = 100, 480
 """A detector whose neighbors all report may miss a minute's row and stay live, and its delivery is
 measured over PAUSE_WINDOW_S. An onset in such a pause must still be excluded by its deadline."""
+
+MIN_STALL_CPS, MIN_CHANGE_SHARE = 2.0, 0.5
+"""A counter of this level, whose count changed this often, is stalled after SILENCE_S of one count.
+
+Chance gives that about once in 10^10 s. A counter that reports once a minute changes less often.
+"""
 
 PAUSE_NEIGHBOR_COUNT = 4
 DELIVERY_WINDOW_S = 64
@@ -74,15 +81,15 @@ def _compute_shares(delivery: Floats, is_live: Flags, is_outage: bool) -> tuple[
 
 
 @compile_kernel
-def _find_timeout_row(counts: Counts, first_row: int, timeouts_s: Indexes) -> int:
-    """Return the first row from `first_row` on that ends a slot's timeout, else `len(counts)`."""
-    silences_s = np.zeros(len(timeouts_s), np.int64)
-    for row in range(len(counts)):
-        for slot in range(len(timeouts_s)):
-            silences_s[slot] = (silences_s[slot] + 1) * (counts[row, slot] < 0)
-            if row >= first_row and silences_s[slot] >= timeouts_s[slot]:
-                return row
-    return len(counts)
+def _measure_runs(counts: Counts) -> Indexes:
+    """Return [rows, slots]: for how many seconds each count, or its absence, has been the same."""
+    runs_s = np.ones(counts.shape, np.int64)
+    for row in range(1, len(counts)):
+        for slot in range(counts.shape[1]):
+            runs_s[row, slot] += runs_s[row - 1, slot] * (
+                counts[row, slot] == counts[row - 1, slot]
+            )
+    return runs_s
 
 
 @compile_kernel
@@ -152,6 +159,7 @@ class CellClasses:
         self.deadlines_s = _DEADLINES_S[self.predicted]
         self.silent = np.zeros(geometry.slot_count, bool)
         self._timeouts_s = np.full(geometry.slot_count, NEVER_S)
+        self._is_varying = self._is_stalled = np.zeros(geometry.slot_count, bool)
         self._demotion = np.zeros((2, len(cells.points)), bool)
         self.is_half_silent, self.is_lost, self.lost_cell = False, True, 0
 
@@ -160,6 +168,8 @@ class CellClasses:
         shares, is_missing = self._measure_delivery(fit)
         levels_cps = fit.states[-1, smoother.REFERENCE]
         is_usable = (levels_cps > 0) & geometry.active
+        self._find_stalled_slots(geometry.own & (levels_cps >= MIN_STALL_CPS), end_s)
+        is_usable &= ~self._is_stalled
         is_counted = is_usable.copy()  # a detector that reads high may be beside a source
         for slot, quarantine in state.quarantines.items():
             is_usable[slot] &= quarantine.end_s < end_s
@@ -226,15 +236,35 @@ class CellClasses:
         self._timeouts_s = np.where(geometry.own & is_live, timeouts_s, NEVER_S)
         return _compute_shares(delivery, is_live, silent_count > MAX_SILENT_COUNT)
 
-    def find_timeout_s(self, first_s: int, end_s: int) -> int:
-        """Return the first second from `first_s` on that outdates the classes, else `end_s`.
-
-        In that second, an own detector that `update` took for live has been silent for too long.
-        """
+    def _read_runs(self, first_s: int, end_s: int) -> tuple[Counts, Indexes]:
+        """Return the counts and their `_measure_runs`, from MAX_PAUSE_S before `first_s` on."""
         origin_s = min(max(first_s - MAX_PAUSE_S, self._state.raw_first_s), first_s)
         pages, slot_count = self._history.store.pages, self._geometry.slot_count
         counts = join_pages(pages.get, origin_s, end_s, end_s, slot_count)
-        return origin_s + _find_timeout_row(counts, first_s - origin_s, self._timeouts_s)
+        return counts, _measure_runs(counts)
+
+    def _find_stalled_slots(self, is_tested: Flags, end_s: int) -> None:
+        """A dead tube reads 0, and a hung counter repeats itself, until a page quarantines it."""
+        counts, runs_s = self._read_runs(end_s - 1, end_s)
+        earlier_s = np.maximum(len(runs_s) - runs_s[-1], SILENCE_S)
+        is_varying = is_tested & ((runs_s == 1).sum(axis=0) > MIN_CHANGE_SHARE * earlier_s)
+        self._is_stalled = is_varying & (counts[-1] >= 0) & (runs_s[-1] >= SILENCE_S)
+        self._is_varying = is_varying & ~self._is_stalled
+
+    def find_timeout_s(self, first_s: int, end_s: int) -> int:
+        """Return the first second from `first_s` on that outdates the classes, else `end_s`.
+
+        In that second, an own detector that `update` counted on becomes silent or stalled.
+        """
+        counts, runs_s = self._read_runs(first_s, end_s)
+        rows = slice(len(counts) - (end_s - first_s), None)
+        stall_timeouts_s = np.where(self._is_varying, SILENCE_S, NEVER_S)
+        timeouts_s = np.where(counts[rows] < 0, self._timeouts_s, stall_timeouts_s)
+        due_rows = np.flatnonzero((runs_s[rows] >= timeouts_s).any(axis=1))
+        return first_s + int(due_rows[0]) if len(due_rows) else end_s
+
+    def get_timeout_cause(self) -> Cause:
+        return Cause.DETECTOR if self._is_stalled.sum() > self.silent.sum() else Cause.OUTAGE
 
     def revise(self, fit: Fit) -> None:
         """Class the cells again within a page, whose unverified cells are those of `demote`."""
