@@ -37,6 +37,9 @@ The desk can call a region unwatched only 38 s after its detectors die. A report
 period that is too short for the desk is still left out. With "the first state that applies", one dead region would have hidden
 every alarm's share, so those two may overlap.
 
+My first version also trusted a sample's silent detectors. The engine lists them for up to 32 s after their return, so a sample in that
+time prolonged the period until the next one, 512 s later in a long replay. They now count only if their counts were changing.
+
 The raw counts ended in a false spike, because their last bin could hold a single second. Bins now end with the last second, and one
 with under half of its readings is left blank, which also removes the same spike beside a gap.
 

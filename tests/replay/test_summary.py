@@ -305,3 +305,17 @@ def test_a_move_is_one_by_the_desks_rule():
     summary.add_decision(build_decision(10, Verdict.ALARM))
     summary.add_decision(build_decision(70, Verdict.ALARM, source=replace(SOURCE, x_m=48.0)))
     assert summary.incidents["0-1"].has_moved
+
+
+@pytest.mark.parametrize(("value", "expected_last_s"), [(-1, 479), (0, 479), (None, 999)])
+def test_a_health_sample_adds_only_silence_that_the_counts_do_not_show(value, expected_last_s):
+    """The engine lists a detector as silent for up to a page after its return."""
+    conditions, counts = ConditionLog(LAYOUTS, 0), draw_counts(1000)
+    summary = ReplaySummary(LAYOUTS, 0, 1000, conditions)
+    if value is not None:
+        counts[200:480, :25] = value
+    conditions.add_counts(0, counts[:500])
+    summary.add_health(0, 499, EngineHealth(silent_slots=tuple(range(25))))
+    conditions.add_counts(500, counts[500:])
+    summary.finish()
+    assert [span.last_s for span in summary.unwatched_spans[0]] == [expected_last_s]

@@ -94,7 +94,7 @@ class ConditionLog:
         self._last_readings_s[columns] = first_s + last_rows[-1]
 
     def add_health(self, region: int, time_s: int, health: EngineHealth) -> None:
-        self.unwatched_logs[region].add_health(time_s, health)
+        self.unwatched_logs[region].add_health(health)
         previous_s = self._samples_s.get(region, time_s)
         self._samples_s[region] = time_s
         self.tolerance_s = max(self.tolerance_s, time_s - previous_s)

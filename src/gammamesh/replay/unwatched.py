@@ -6,7 +6,7 @@ from itertools import pairwise
 import numpy as np
 from numpy.typing import NDArray
 
-from gammamesh.engine import SILENCE_S, Counts
+from gammamesh.engine import PAGE_S, SILENCE_S, Counts
 from gammamesh.model.outages import (
     EVIDENCE_TIMEOUT_S,
     UNCONFIRMED_TIMEOUT_S,
@@ -39,7 +39,7 @@ class UnwatchedLog:
         self._frozen_timeout_s = frozen_timeout_s
         self._last_counts = np.full((1, len(self._slots)), -1, np.int32)
         self._readings_s = self._changes_s = np.full(len(self._slots), first_s - 1)
-        self._is_faulty = np.zeros(len(self._slots), np.bool_)
+        self._is_faulty, self._was_idle = np.zeros((2, len(self._slots)), np.bool_)
         self._pending: tuple[int, int] | None = None
         """When half of the detectors stopped, and when that was known."""
         self._spans: list[Span] = []
@@ -53,6 +53,7 @@ class UnwatchedLog:
         changes_s = np.maximum.accumulate(np.where(is_changed, times_s, self._changes_s))
         self._last_counts = counts[-1:].copy()
         self._readings_s, self._changes_s = readings_s[-1].copy(), changes_s[-1].copy()
+        self._was_idle[:] = (changes_s[-PAGE_S:] <= times_s[-PAGE_S:] - SILENCE_S).any(axis=0)
         is_silent = readings_s <= times_s - self._silence_timeout_s
         is_unused = is_silent | (changes_s <= times_s - self._frozen_timeout_s) | self._is_faulty
         rows = np.flatnonzero((is_unused[1:] != is_unused[:-1]).any(axis=1)) + 1
@@ -71,10 +72,13 @@ class UnwatchedLog:
             ):
                 self._add_span(Span(onset_s, last_s))
 
-    def add_health(self, time_s: int, health: EngineHealth) -> None:
-        """To the engine, a detector is also silent while it sends readings that are masked."""
-        is_masked = np.isin(self._slots, health.silent_slots)
-        is_masked &= self._readings_s > time_s - SILENCE_S
+    def add_health(self, health: EngineHealth) -> None:
+        """Apply `health`, which is that of the last second added, until the next sample.
+
+        To the engine, a detector is also silent while it sends readings that are masked. Other
+        silence is known from the counts, and the engine's view of it is up to a page old.
+        """
+        is_masked = np.isin(self._slots, health.silent_slots) & ~self._was_idle
         self._is_faulty = is_masked | np.isin(self._slots, list(list_faulty_slots(health)))
 
     def list_spans(self) -> Sequence[Span]:
