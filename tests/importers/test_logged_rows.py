@@ -73,7 +73,9 @@ def test_a_gateway_that_misreports_is_named_and_raises_no_alarm(path, name, inte
     assert {item.detector for item in log.faults} == set(slots)
 
 
-UNNAMED_NOISE = pytest.mark.xfail(reason="eight rows may not show noise", raises=AssertionError)
+UNNAMED_NOISE = pytest.mark.xfail(
+    reason="eight rows may not show noise", raises=AssertionError, strict=True
+)
 
 
 @pytest.mark.parametrize("seed", [3430007, 3430080, pytest.param(3430017, marks=UNNAMED_NOISE)])
