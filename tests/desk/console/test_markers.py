@@ -6,7 +6,8 @@ import pytest
 from playwright.sync_api import expect
 from shapely import box
 
-from tests.desk.console.screen import build_alarm_source
+from gammamesh.desk.site_map import Outline
+from tests.desk.console.screen import Screen, build_alarm_source
 
 pytestmark = pytest.mark.browser
 
@@ -47,3 +48,49 @@ def test_a_small_phone_can_scroll_past_the_map_under_three_strips(screen):
     expect(screen.banner.locator(".strip")).to_have_count(3)
     main_px, map_px = (page.locator(name).bounding_box()["height"] for name in ("main", "canvas"))
     assert main_px >= map_px + 48, "a touch on the map pans it, so a finger needs room beside it"
+
+
+def test_labels_of_nearby_incidents_cover_neither_each_other_nor_a_marker(screen):
+    screen.page.set_viewport_size({"width": 1024, "height": 768})
+    positions_m = (200.0, 200.0), (240.0, 230.0), (170.0, 215.0)
+    screen.publish(
+        *(build_alarm_source(f"0-{n}", x_m=x, y_m=y) for n, (x, y) in enumerate(positions_m, 2))
+    )
+    expect(screen.page.locator(".marker")).to_have_count(3)
+    screen.page.wait_for_timeout(500)
+    rectangles = list(map(get_rectangle, screen.page.locator(".marker, .marker span").all()))
+    assert not any(a.intersects(b) for a, b in itertools.combinations(rectangles, 2))
+
+
+def test_a_place_name_gives_way_to_a_marker(page, start_clear_desk):
+    ring = [(0, 0), (400, 0), (400, 400), (0, 400), (0, 0)]
+    page.add_init_script(
+        """const fillText = CanvasRenderingContext2D.prototype.fillText;
+        CanvasRenderingContext2D.prototype.fillText = function (text, x, y, ...rest) {
+          if (text === "Terminal") window.namePosition = [x, y];
+          fillText.call(this, text, x, y, ...rest);
+        };"""
+    )
+    screen = Screen(page, start_clear_desk(outlines=[Outline("yard", "Terminal", True, [ring])]))
+    screen.publish(build_alarm_source(x_m=200.0, y_m=200.0))
+    expect(page.locator(".marker")).to_have_count(1)
+    page.wait_for_timeout(500)
+    origin = page.locator("canvas").bounding_box()
+    x, y = page.evaluate("namePosition")
+    name = box(origin["x"] + x - 25, origin["y"] + y - 10, origin["x"] + x + 25, origin["y"] + y)
+    assert not any(
+        name.intersects(list(map(get_rectangle, page.locator(".marker, .marker span").all())))
+    )
+
+
+def test_a_click_on_a_zoomed_map_selects_the_position_under_the_pointer(screen):
+    page = screen.page
+    page.set_viewport_size({"width": 3840, "height": 2160})
+    screen.publish(build_alarm_source(x_m=100.0, y_m=120.0))
+    screen.open_view("register")
+    marker = page.locator(".marker")
+    marker.evaluate("(element) => element.parentElement.inert = true")
+    page.wait_for_timeout(1500)
+    page.mouse.click(*get_rectangle(marker).centroid.coords[0])
+    position_m = [float(page.get_by_label(f"{axis} (m)").input_value()) for axis in "xy"]
+    assert position_m == pytest.approx([100.0, 120.0], abs=1.5)

@@ -124,6 +124,18 @@ def test_a_sign_out_without_any_desk_says_so_until_one_returns(paired_screen):
         expect(page.locator("#sign-in")).to_be_visible()
 
 
+def test_the_next_person_signs_in_while_a_sign_out_is_unconfirmed(screen):
+    page, store = screen.page, screen.desk.desk.store
+    store.is_record_on_disk = lambda _: False
+    sign_out(page)
+    expect(screen.headline).to_have_text("Signing out")
+    sign_in(page, CREDENTIALS.operator_token)
+    expect(screen.headline).to_have_text("All regions clear")
+    del store.is_record_on_disk
+    page.wait_for_function("() => !('ending-session' in sessionStorage)")
+    assert len(screen.list_records("sign_out")) == 1
+
+
 def test_a_sign_out_in_another_browser_does_not_silence_a_console(page, start_clear_desk):
     desk = start_clear_desk()
     _, headers = create_login(desk, "A", "operator")

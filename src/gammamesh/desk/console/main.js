@@ -12,8 +12,10 @@ import {
   adoptOpenerSession,
   clearSession,
   finishSignOut,
+  hasPendingSignOut,
   hasToken,
   loadSession,
+  repeatSignOut,
   startSession,
   storeToken,
 } from "./session.js";
@@ -55,7 +57,7 @@ let map = null;
 function render() {
   setSound(getSound());
   if (state.overview !== null) announceConflicts();
-  if (state.signOutStage === "done") showSignIn();
+  if (state.signOutStage) showSignIn();
   guardUpdate(updatePage);
 }
 
@@ -184,7 +186,7 @@ async function loadSite() {
 function showSignIn() {
   const dialog = getElement("sign-in");
   dialog.onclose = showSignIn;
-  if (!dialog.open && [null, "done"].includes(state.signOutStage)) dialog.showModal();
+  if (!dialog.open && state.signOutStage !== "sending") dialog.showModal();
 }
 
 /** A sign-out in another browser leaves this console sounding, since someone may rely on it. */
@@ -213,7 +215,8 @@ async function runConsole() {
   adoptRoute();
   const signIn = getElement("sign-in");
   signIn.addEventListener("cancel", (event) => event.preventDefault());
-  if (await finishSignOut()) return;
+  if (hasPendingSignOut() && !hasToken()) return finishSignOut();
+  await repeatSignOut();
   if (await loadSite()) {
     map = new MapView(getElement("viewport"), (position) => runAction("clickMap", position));
     Object.assign(actions, {

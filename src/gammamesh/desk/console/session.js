@@ -103,30 +103,40 @@ export async function signOut() {
   await finishSignOut();
 }
 
-/** Repeat a sign-out until a desk has recorded it. Return whether there was one to finish. */
-export async function finishSignOut() {
-  const { token, urls } = JSON.parse(sessionStorage.getItem(ENDING_KEY)) ?? {};
-  if (!token) return false;
+/** Send the pending sign-out. Return the own desk's response, and whether a desk has recorded it. */
+async function sendSignOut() {
+  const { token, urls } = JSON.parse(sessionStorage.getItem(ENDING_KEY));
   const send = (url) => {
     const [body, signal] = [JSON.stringify({ token }), AbortSignal.timeout(REQUEST_TIMEOUT_MS)];
     return fetch(url, { method: "POST", body, signal }).catch(() => null);
   };
+  const own = await send("api/session/end");
+  // Desks that are cut off from each other must each be told.
+  const others = own?.status === 200 ? [] : await Promise.all(urls.map(send));
+  const isRecorded = own?.status === 401 || [own, ...others].some((response) => response?.ok);
+  if (isRecorded) sessionStorage.removeItem(ENDING_KEY);
+  return { own, isRecorded };
+}
+
+export const hasPendingSignOut = () => sessionStorage.getItem(ENDING_KEY) !== null;
+
+/** Repeat the pending sign-out until a desk has recorded it, and show its progress. */
+export async function finishSignOut() {
   const setStage = (stage) => {
     state.signOutStage = stage;
     notifyChange();
   };
   setStage("sending");
   for (;;) {
-    const own = await send("api/session/end");
-    // Desks that are cut off from each other must each be told.
-    const others = own?.status === 200 ? [] : await Promise.all(urls.map(send));
-    if (own?.status === 401 || [own, ...others].some((response) => response?.ok)) {
-      sessionStorage.removeItem(ENDING_KEY);
-      if (own) location.reload();
-      else setStage("done");
-      return true;
-    }
+    const { own, isRecorded } = await sendSignOut();
+    if (isRecorded) return own ? location.reload() : setStage("done");
     setStage("unconfirmed");
     await sleep(RETRY_INTERVAL_MS);
   }
+}
+
+/** The next person must not wait for a failed disk, so only the first attempt is awaited. */
+export async function repeatSignOut() {
+  if (hasPendingSignOut() && !(await sendSignOut()).isRecorded)
+    setTimeout(repeatSignOut, RETRY_INTERVAL_MS);
 }

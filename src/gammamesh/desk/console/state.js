@@ -147,7 +147,7 @@ function adoptOverview(overview) {
     laggingRegions.add(index);
     const { is_unwatched, evidence_age_s } = region;
     const fields = { is_unwatched, evidence_age_s, is_complete: false };
-    return withdrawVerdict({ ...seen, ...fields }, "catching_up");
+    return withdrawVerdict({ ...seen, ...fields }, is_unwatched ? region.reason : "catching_up");
   });
   const lagging = state.incidents.filter((incident) => laggingRegions.has(incident.region));
   const updated = lagging.map((seen) => updateResponses(seen, overview.incidents));

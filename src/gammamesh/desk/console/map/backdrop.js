@@ -32,7 +32,7 @@ export class Backdrop {
     } else if (zoomFactor !== 1) {
       this.#settleTimer = setTimeout(() => this.invalidate(), SETTLE_MS);
     }
-    const snap = (valuePx) => Math.round(valuePx * devicePixelRatio) / devicePixelRatio;
+    const snap = (valuePx) => Math.round(valuePx * camera.pixelRatio) / camera.pixelRatio;
     context.imageSmoothingEnabled = false;
     context.drawImage(this.#canvas, ...this.#project(camera).map(snap));
   }
@@ -54,7 +54,7 @@ export class Backdrop {
     return left <= 0 && top <= 0 && left + width >= camera.width && top + height >= camera.height;
   }
 
-  #paint({ x, y, scale, width, height }) {
+  #paint({ x, y, scale, width, height, pixelRatio }) {
     const camera = Object.assign(this.#camera, {
       x,
       y,
@@ -62,10 +62,10 @@ export class Backdrop {
       width: width + 2 * OVERSCAN_PX,
       height: height + 2 * OVERSCAN_PX,
     });
-    this.#canvas.width = Math.round(camera.width * devicePixelRatio);
-    this.#canvas.height = Math.round(camera.height * devicePixelRatio);
+    this.#canvas.width = Math.round(camera.width * pixelRatio);
+    this.#canvas.height = Math.round(camera.height * pixelRatio);
     const context = this.#canvas.getContext("2d", { alpha: false });
-    context.scale(devicePixelRatio, devicePixelRatio);
+    context.scale(pixelRatio, pixelRatio);
     for (const layer of this.layers) {
       context.save();
       layer.draw(context, camera);

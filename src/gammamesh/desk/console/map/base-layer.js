@@ -4,6 +4,8 @@ import { drawOutlinedText } from "./patterns.js";
 
 const PLACE_FONT = "italic 13px sans-serif";
 const MIN_PLACE_WIDTH_PX = 90;
+const PLACE_HEIGHT_PX = 16;
+const PLACE_SHIFTS_PX = [0, 18, -18, 36, -36, 54, -54];
 const BACKGROUND = "#0a0e14";
 const TILE_SIZE_PX = 256;
 const MAX_TILE_ZOOM = 19;
@@ -102,20 +104,24 @@ export class PlaceLayer {
       });
   }
 
-  draw(context, camera) {
+  /** A name gives way to the labels in `layout`, by a few lines at most. */
+  draw(context, camera, layout) {
     context.font = PLACE_FONT;
-    for (const { name, xM, yM, widthM } of this.places) {
-      const fits =
-        widthM * camera.scale > Math.max(MIN_PLACE_WIDTH_PX, context.measureText(name).width);
-      if (fits)
-        drawOutlinedText(
-          context,
-          name,
-          camera.toScreenX(xM),
-          camera.toScreenY(yM),
-          "#dbe4f0",
-          PLACE_FONT,
-        );
+    for (const place of this.places) {
+      const widthPx = (place.widthPx ??= context.measureText(place.name).width);
+      const [x, y] = [camera.toScreenX(place.xM), camera.toScreenY(place.yM)];
+      const fits = place.widthM * camera.scale > Math.max(MIN_PLACE_WIDTH_PX, widthPx);
+      if (!fits || !layout.isInView([x, y, 0, 0])) continue;
+      const boxes = PLACE_SHIFTS_PX.map((shift) => [
+        x - widthPx / 2,
+        y + shift - PLACE_HEIGHT_PX,
+        widthPx,
+        PLACE_HEIGHT_PX,
+      ]);
+      const box = boxes.find((item) => layout.isFree(item));
+      if (!box) continue;
+      layout.reserveBox(box);
+      drawOutlinedText(context, place.name, x, box[1] + PLACE_HEIGHT_PX - 3, "#dbe4f0", PLACE_FONT);
     }
   }
 }

@@ -14,6 +14,8 @@ export class Camera {
   maxScale = Infinity;
   width = 1;
   height = 1;
+  /** Device pixels in one of the canvas's CSS pixels, which a large screen zooms. */
+  pixelRatio = 1;
 
   toScreenX = (xM) => (xM - this.x) * this.scale + this.width / 2;
   toScreenY = (yM) => (this.y - yM) * this.scale + this.height / 2;
@@ -52,13 +54,19 @@ export class Camera {
 export function attachGestures(canvas, camera, { handleMove, handleFit, handleClick }) {
   const pointers = new Map();
   let travelPx = 0;
+  const getOffset = ({ clientX, clientY }) => {
+    const { left, top, width } = canvas.getBoundingClientRect();
+    return [clientX - left, clientY - top].map((value) => (value * camera.width) / width);
+  };
   canvas.addEventListener("pointerdown", (event) => {
     canvas.setPointerCapture(event.pointerId);
-    pointers.set(event.pointerId, [event.offsetX, event.offsetY]);
+    pointers.set(event.pointerId, getOffset(event));
     travelPx = pointers.size > 1 ? Infinity : 0;
   });
-  canvas.addEventListener("pointermove", ({ pointerId, offsetX, offsetY }) => {
+  canvas.addEventListener("pointermove", (event) => {
+    const { pointerId } = event;
     if (!pointers.has(pointerId)) return;
+    const [offsetX, offsetY] = getOffset(event);
     const [x, y] = pointers.get(pointerId);
     const other = [...pointers].find(([id]) => id !== pointerId)?.[1];
     pointers.set(pointerId, [offsetX, offsetY]);
@@ -69,8 +77,9 @@ export function attachGestures(canvas, camera, { handleMove, handleFit, handleCl
     } else camera.panBy(offsetX - x, offsetY - y);
     handleMove();
   });
-  canvas.addEventListener("pointerup", ({ pointerId, offsetX, offsetY, button }) => {
-    if (pointers.delete(pointerId) && travelPx < CLICK_TOLERANCE_PX && button === 0) {
+  canvas.addEventListener("pointerup", (event) => {
+    if (pointers.delete(event.pointerId) && travelPx < CLICK_TOLERANCE_PX && event.button === 0) {
+      const [offsetX, offsetY] = getOffset(event);
       handleClick(camera.toSiteX(offsetX), camera.toSiteY(offsetY));
     }
   });
@@ -79,11 +88,8 @@ export function attachGestures(canvas, camera, { handleMove, handleFit, handleCl
     "wheel",
     (event) => {
       event.preventDefault();
-      camera.zoomBy(
-        Math.exp(-event.deltaY * (event.deltaMode ? 0.05 : 0.002)),
-        event.offsetX,
-        event.offsetY,
-      );
+      const factor = Math.exp(-event.deltaY * (event.deltaMode ? 0.05 : 0.002));
+      camera.zoomBy(factor, ...getOffset(event));
       handleMove();
     },
     { passive: false },

@@ -81,7 +81,7 @@ export class RegionLayer {
   }
 
   /** Name each region that is large on screen, in the corner of its visible part. */
-  drawLabels(context, camera) {
+  drawLabels(context, camera, layout) {
     Object.assign(context, { font: "600 12px sans-serif", textBaseline: "middle" });
     for (const [index, name] of listRegionStatuses().entries()) {
       const [left, top, width, height] = camera.projectBounds(this.site.region_bounds_m[index]) ?? [
@@ -103,7 +103,9 @@ export class RegionLayer {
       const text = `Region ${index}${name === "unwatched" ? " · unwatched" : rain}`;
       const textWidth = Math.min(context.measureText(text).width, left + width - x - 34);
       context.fillStyle = "#0a0e14e8";
-      context.fillRect(x - 2, y - 2, textWidth + 30, 20);
+      const box = [x - 2, y - 2, textWidth + 30, 20];
+      layout.reserveBox(box);
+      context.fillRect(...box);
       drawSymbol(context, this.styles[name], x + 2, y, 16);
       context.fillStyle = this.styles[name].color;
       context.fillText(text, x + 23, y + 9, textWidth);

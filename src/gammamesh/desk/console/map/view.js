@@ -10,13 +10,16 @@ import { BaseLayer, PlaceLayer } from "./base-layer.js";
 import { attachGestures, Camera } from "./camera.js";
 import { CoverageLayer } from "./coverage-layer.js";
 import { DetectorLayer } from "./detector-layer.js";
+import { LabelLayout } from "./label-layout.js";
 import { drawOverlays } from "./overlay-layer.js";
 import { RegionLayer } from "./region-layer.js";
 
 const FIT_MARGIN_PX = 12;
 const MARKER_MARGIN_PX = 56;
 const MAX_PULSE_COUNT = 3;
-const LABEL_WIDTH_PX = 110;
+const DOT_RADIUS_PX = 7;
+/** A label has an icon and padding, and at most this much for each character of its id. */
+const [LABEL_BASE_PX, LABEL_CHARACTER_PX] = [36, 9.5];
 const LABEL_HEIGHT_PX = 26;
 const OFF_VIEW_WIDTH_PX = 170;
 const FOCUS_SPACING_COUNT = 9;
@@ -43,13 +46,13 @@ export class MapView {
     const invalidate = () => this.backdrop.invalidate();
     this.regionLayer = new RegionLayer(site, this.context, this.bounds);
     this.detectorLayer = new DetectorLayer(site, this.spacingM);
+    this.placeLayer = new PlaceLayer(site);
     this.backdrop = new Backdrop(
       [
         new BaseLayer(site, invalidate),
         new CoverageLayer(site, this.context, invalidate),
         this.regionLayer,
         this.detectorLayer,
-        new PlaceLayer(site),
       ],
       scheduleDraw,
     );
@@ -122,9 +125,10 @@ export class MapView {
   #resize() {
     const { clientWidth, clientHeight } = this.canvas;
     if (clientWidth === 0 || clientHeight === 0) return;
-    Object.assign(this.#camera, { width: clientWidth, height: clientHeight });
-    this.canvas.width = Math.round(clientWidth * devicePixelRatio);
-    this.canvas.height = Math.round(clientHeight * devicePixelRatio);
+    const pixelRatio = devicePixelRatio * (this.canvas.currentCSSZoom ?? 1);
+    Object.assign(this.#camera, { width: clientWidth, height: clientHeight, pixelRatio });
+    this.canvas.width = Math.round(clientWidth * pixelRatio);
+    this.canvas.height = Math.round(clientHeight * pixelRatio);
     if (this.#isFitted) this.fitSite();
     this.#draw();
   }
@@ -141,17 +145,24 @@ export class MapView {
   #draw() {
     if (state.overview === null) return;
     const { context } = this;
-    context.setTransform(devicePixelRatio, 0, 0, devicePixelRatio, 0, 0);
+    const camera = this.#camera;
+    const layout = new LabelLayout(camera);
+    context.setTransform(camera.pixelRatio, 0, 0, camera.pixelRatio, 0, 0);
     context.save();
-    this.backdrop.draw(context, this.#camera, this.#contentKey);
-    this.regionLayer.drawLabels(context, this.#camera);
-    drawOverlays(context, this.#camera);
-    context.restore();
+    this.backdrop.draw(context, camera, this.#contentKey);
+    this.regionLayer.drawLabels(context, camera, layout);
+    for (const { x_m, y_m } of state.incidents) {
+      const corner = [camera.toScreenX(x_m), camera.toScreenY(y_m)].map((px) => px - DOT_RADIUS_PX);
+      layout.reserveBox([...corner, 2 * DOT_RADIUS_PX, 2 * DOT_RADIUS_PX]);
+    }
     const edgePoints = [];
     updateChildren(
       this.markers,
-      state.incidents.map((item, rank) => this.#renderMarker(item, rank, edgePoints)),
+      state.incidents.map((item, rank) => this.#renderMarker(item, rank, edgePoints, layout)),
     );
+    this.placeLayer.draw(context, camera, layout);
+    drawOverlays(context, camera);
+    context.restore();
     this.canvas.dataset.drawn = "";
   }
 
@@ -180,23 +191,38 @@ export class MapView {
     return usedPoints.at(-1);
   }
 
+  /** Return the classes of the free corner of (x, y) that best leaves the named detector visible. */
+  #reserveLabelCorner(incident, x, y, layout) {
+    const detectorIndex = this.detectorLayer.indexes.get(incident.nearest_detector);
+    const isDetectorEast = state.site.detector_x_m[detectorIndex] > incident.x_m;
+    const width = LABEL_BASE_PX + LABEL_CHARACTER_PX * incident.incident.length;
+    const getBox = ({ flipped, below }) => [
+      flipped ? x - DOT_RADIUS_PX - 1 - width : x + DOT_RADIUS_PX + 1,
+      below ? y + DOT_RADIUS_PX - 1 : y - DOT_RADIUS_PX + 1 - LABEL_HEIGHT_PX,
+      width,
+      LABEL_HEIGHT_PX,
+    ];
+    const corners = [isDetectorEast, !isDetectorEast]
+      .flatMap((flipped) => [false, true].map((below) => ({ flipped, below })))
+      .filter((corner) => layout.isInView(getBox(corner)));
+    const corner = corners.find((item) => layout.isFree(getBox(item))) ?? corners[0] ?? {};
+    layout.reserveBox(getBox(corner));
+    return corner;
+  }
+
   /** A marker that is out of view stays at the map's edge, so an alarm is never hidden. */
-  #renderMarker(incident, rank, edgePoints) {
+  #renderMarker(incident, rank, edgePoints, layout) {
     const camera = this.#camera;
     const [x, y] = [camera.toScreenX(incident.x_m), camera.toScreenY(incident.y_m)];
     const outside = x < 0 || y < 0 || x > camera.width || y > camera.height;
     const [left, top] = outside ? this.#reserveEdgePoint(x, y, edgePoints) : [x, y];
-    // The label goes to the side on which it does not hide the detector that the incident names.
-    const detectorIndex = this.detectorLayer.indexes.get(incident.nearest_detector);
-    const isDetectorEast = state.site.detector_x_m[detectorIndex] > incident.x_m;
     const { tone, icon } = describeIncidentStatus(incident);
     const classes = {
       pulse: incident.needs_attention && rank < MAX_PULSE_COUNT,
       outside,
-      flipped: outside
-        ? left > camera.width / 2
-        : left > camera.width - LABEL_WIDTH_PX || (isDetectorEast && left > LABEL_WIDTH_PX),
-      below: !outside && top < 1.5 * LABEL_HEIGHT_PX,
+      ...(outside
+        ? { flipped: left > camera.width / 2 }
+        : this.#reserveLabelCorner(incident, x, y, layout)),
     };
     return html.a(
       {
