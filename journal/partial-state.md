@@ -47,3 +47,6 @@ Without a peer and without `published.bin`, a database from a backup looks whole
 ## Tests
 
 `tests/desk/test_refilling_desk.py`, and the last four tests of `tests/desk/test_conditions.py` and of `tests/desk/console/test_outages.py`.
+
+On a live demo with all 12 nodes killed, desk 0 showed 4 unwatched regions in its first answer after both desks had restarted. When its files
+were then deleted, it listed both open incidents, with their acknowledgement and escalation, in its first answer (one run).

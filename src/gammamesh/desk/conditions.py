@@ -1,5 +1,6 @@
 """The site's attention state: every condition, most dangerous first, and the one sound."""
 
+import itertools
 import math
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Sequence
@@ -148,11 +149,11 @@ def _describe_unwatched(
             "No answer from",
             (item.failed_nodes for item in others if not (item.leader or item.awaited_nodes)),
         ),
-        ("The outage was of", (item.failed_nodes for item in recovering)),
+        ("There was no answer from", (item.failed_nodes for item in recovering)),
         ("Waiting for", (item.awaited_nodes for item in statuses)),
         ("Forged readings arrive through", (item.forging_links for item in statuses)),
     ):
-        if names := sorted(set().union(*name_lists)):
+        if names := list(dict.fromkeys(itertools.chain(*name_lists))):
             omitted_count = len(names) - MAX_NAMED_NODE_COUNT
             text = ", ".join(names[:MAX_NAMED_NODE_COUNT])
             causes[f"{label} {text}" + f" and {omitted_count:,} more" * (omitted_count > 0)] = None

@@ -1,9 +1,16 @@
 """The parts of the console that the browser tests read and click."""
 
+from msgspec.structs import replace
 from playwright.sync_api import Locator, Page, expect
 
 from tests.desk.chromium import expect_silence, open_operator_console
-from tests.desk.scripted_desk import CREDENTIALS, ScriptedDesk, build_decision, build_source
+from tests.desk.scripted_desk import (
+    CREDENTIALS,
+    HEALTHY,
+    ScriptedDesk,
+    build_decision,
+    build_source,
+)
 
 PHONE_VIEWPORT = {"width": 375, "height": 667}
 REGION_CENTERS_M = ((200.0, 200.0), (200.0, 600.0), (600.0, 200.0), (600.0, 600.0))
@@ -28,6 +35,9 @@ class Screen:
         """Publish the region's next decision."""
         sequence = self.desk.link.get_sequence(region) + 1
         self.desk.publish(build_decision(region, sequence, *sources, **fields))
+
+    def set_engine_health(self, region: int, **fields) -> None:
+        self.desk.link.health[region] = replace(HEALTHY, engine=replace(HEALTHY.engine, **fields))
 
     def open_view(self, view: str) -> None:
         self.page.goto(f"{self.desk.url}/#/{view}")

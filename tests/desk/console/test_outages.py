@@ -35,10 +35,6 @@ def count_unwatched_pixels(screen):
     return int(((red > green + 30) & (blue > green + 30)).sum())
 
 
-def set_engine_health(screen, region, **fields):
-    screen.desk.link.health[region] = replace(HEALTHY, engine=replace(HEALTHY.engine, **fields))
-
-
 @pytest.mark.parametrize("is_phone", [False, True])
 def test_outage_under_an_open_alarm_is_in_the_banner_and_sounds(screen, is_phone):
     if is_phone:
@@ -120,7 +116,7 @@ def test_faulty_and_silent_detectors_become_located_items_whose_findings_stay(sc
     layout = screen.desk.plan.layouts[0]
     silent_slot, stuck_slot = layout.list_owned_slots(0)[:2]
     faults = ((stuck_slot, DetectorFault.STUCK),)
-    set_engine_health(screen, 0, silent_slots=(silent_slot,), detector_faults=faults)
+    screen.set_engine_health(0, silent_slots=(silent_slot,), detector_faults=faults)
     screen.open_view("health")
     fault_row = screen.page.locator("[data-key='Detector faults'] tbody td")
     expect(fault_row).to_have_text(

@@ -1,14 +1,13 @@
 """Controls can be reached, and texts say what an operator needs, on every size of screen."""
 
 import pytest
-from msgspec.structs import replace
 from playwright.sync_api import expect
 
 from gammamesh.model.decision import Cause, Reason, Verdict
 from gammamesh.model.status import DetectorFault
 from tests.desk.chromium import open_console
 from tests.desk.console.screen import PHONE_VIEWPORT, Screen, build_alarm_source
-from tests.desk.scripted_desk import CREDENTIALS, HEALTHY, wait_until
+from tests.desk.scripted_desk import CREDENTIALS, wait_until
 
 pytestmark = pytest.mark.browser
 
@@ -24,10 +23,6 @@ COVERED_CONTROLS_SCRIPT = """() =>
 """
 
 
-def set_engine_health(screen, region, **fields):
-    screen.desk.link.health[region] = replace(HEALTHY, engine=replace(HEALTHY.engine, **fields))
-
-
 def test_no_banner_line_covers_a_control_on_a_low_screen(screen):
     screen.publish(build_alarm_source())
     screen.publish(build_alarm_source("1-2", y_m=600.0), region=1)
@@ -41,7 +36,7 @@ def test_no_banner_line_covers_a_control_on_a_low_screen(screen):
 
 def test_a_dispatch_to_a_detector_is_recorded_and_leaves_its_item_open(screen):
     slot = screen.desk.plan.layouts[0].list_owned_slots(0)[0]
-    set_engine_health(screen, 0, detector_faults=((slot, DetectorFault.STUCK),))
+    screen.set_engine_health(0, detector_faults=((slot, DetectorFault.STUCK),))
     card = screen.panel.locator(".card.inspection")
     card.get_by_label("Finding").fill("Team 2 sent")
     card.get_by_role("button", name="Add note").click()
@@ -53,8 +48,8 @@ def test_a_dispatch_to_a_detector_is_recorded_and_leaves_its_item_open(screen):
 def test_the_banner_keeps_the_limits_and_shares_in_a_shower(screen):
     rain = {"verdict": Verdict.UNDECIDED, "reason": Reason.GATHERING_EVIDENCE, "cause": Cause.RAIN}
     for region, limit_cps in (1, 6.0), (2, None):
-        set_engine_health(
-            screen, region, covered_fraction=0.3, slow_fraction=0.5, blind_fraction=0.2
+        screen.set_engine_health(
+            region, covered_fraction=0.3, slow_fraction=0.5, blind_fraction=0.2
         )
         screen.publish(region=region, excluded_strength_cps=limit_cps, **rain)
     expect(screen.banner).to_contain_text("6 cps or more are excluded in 1 of them")
