@@ -63,5 +63,5 @@ by 1.3 nats in rising rain, and its measured false-alarm rate is above the oracl
 
 ## A known leniency
 
-An alarm counts in time even if it is brief. When a patient of 4 cps passes a threat at 40 m, one track jumps between them and leaves with her. That was 4 of
-the 78 timely alarms in 120 `beside-mover` trials. Such a threat also counts as missed and as sharing an id, so those rows must be read together.
+An alarm counts in time even if it is brief. When a neighbor of 4 cps comes within 40 m of a threat, one track jumps between them and ends with the neighbor. That was up to 4 of
+the 78 timely alarms in 120 `beside-mover` trials. Such a threat also counts as missed, so the two rows must be read together.
