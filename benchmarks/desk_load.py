@@ -87,10 +87,15 @@ async def open_request(contact: DeskContact, path: str):
 async def follow_stream(contact: DeskContact, delays_ms: list[float]) -> None:
     reader, writer = await open_request(contact, "/api/events?start=now")
     try:
-        while line := await reader.readline():
-            if line.startswith(b"data: "):
-                received_at = re.search(rb'"received_at":([0-9.]+)', line[-1000:])[1]
-                delays_ms.append(1000 * (time.time() - float(received_at)))
+        await reader.readuntil(b"\r\n\r\n")
+        buffer = b""
+        # The desk sends a long page in several HTTP chunks, which can end within an event.
+        while size := int(await reader.readline(), 16):
+            *events, buffer = (buffer + (await reader.readexactly(size + 2))[:-2]).split(b"\n\n")
+            for event in events:
+                if b"event: decision" in event:
+                    received_at = re.search(rb'"received_at":([0-9.]+)', event[-80:])[1]
+                    delays_ms.append(1000 * (time.time() - float(received_at)))
     finally:
         writer.close()
 
