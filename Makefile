@@ -24,6 +24,7 @@ test-batch: $(INSTALLED)
 
 test-live: $(INSTALLED)
 	taskset -c $$($(CORES) live) sh -c '$(PYTEST) -n $$(( ($(CORE_COUNT) + 2) / 3 )) -m live'
+	$(CORES) release $${CHECKS_PID:-$$PPID}
 
 lint: $(INSTALLED)
 	$(BIN)/ruff check .
