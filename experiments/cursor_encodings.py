@@ -6,7 +6,7 @@ import zlib
 
 import numpy as np
 
-from gammamesh.desk.mirror.cursor import Cursor, encode_cursor
+from gammamesh.desk.types.cursor import Cursor, encode_cursor
 
 ENCODERS = {
     "decimal list": lambda cursor: ",".join(map(str, cursor.tolist())),

@@ -16,10 +16,10 @@ import msgspec
 import numpy as np
 
 from gammamesh.desk.incidents.known_sources import Match
-from gammamesh.desk.incidents.revisions import build_revision
-from gammamesh.desk.incidents.sighting_index import SightingIndex, select_best_sighting
-from gammamesh.desk.incidents.sightings import Receipt, update_sightings
 from gammamesh.desk.incidents.transitions import Evidence
+from gammamesh.desk.types.histories import Receipt, update_sightings
+from gammamesh.desk.types.history_index import SightingIndex, select_best_sighting
+from gammamesh.desk.types.revisions import build_revision
 from gammamesh.model.decision import Decision
 
 START_S, EVENT_S, END_S = 1900, 3700, 4300

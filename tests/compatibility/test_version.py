@@ -3,7 +3,7 @@
 import tomllib
 from pathlib import Path
 
-from gammamesh.desk.mirror import store
+from gammamesh.desk.store import database as store
 from gammamesh.engine import state_codec
 from gammamesh.storage import database
 

@@ -18,12 +18,12 @@ from msgspec.structs import replace
 from gammamesh.desk.api.application import build_application
 from gammamesh.desk.credentials import create_credentials
 from gammamesh.desk.geography import Geography
+from gammamesh.desk.http.server import open_listener, serve_http
 from gammamesh.desk.link.reconciler import Replacement
 from gammamesh.desk.link.status import RegionStatus
 from gammamesh.desk.mirror.decision_mirror import Mirror
-from gammamesh.desk.mirror.store import open_store
-from gammamesh.desk.server import open_listener, serve_http
 from gammamesh.desk.service import Desk, DeskOptions
+from gammamesh.desk.store.database import open_store
 from gammamesh.model.config import Config
 from gammamesh.model.config.desk import DeskConfig
 from gammamesh.model.decision import BatchReference, Decision, Reason, Source, Verdict

@@ -6,8 +6,8 @@ import pytest
 from msgspec import structs
 from msgspec.structs import replace
 
-from gammamesh.desk.incidents.revisions import decode_revision, encode_revision
-from gammamesh.desk.incidents.sightings import MAX_ESTIMATE_COUNT
+from gammamesh.desk.types.histories import MAX_ESTIMATE_COUNT
+from gammamesh.desk.types.revisions import decode_revision, encode_revision
 from gammamesh.model.decision import Acceptance, Cause, Reason, UnverifiedItem, Verdict
 from gammamesh.runtime.clock import SiteClock
 from tests.desk.scripted_desk import build_decision, build_source, wait_until

@@ -12,7 +12,7 @@ from gammamesh.cli.desk_access import connect_desk
 from gammamesh.desk.client import check_url
 from gammamesh.desk.credentials import CREDENTIALS_FILE_NAME, load_credentials
 from gammamesh.desk.geography import Geography
-from gammamesh.desk.server import open_listener
+from gammamesh.desk.http.server import open_listener
 from gammamesh.desk.site_map import read_outlines
 from gammamesh.model.decision import Reason
 from gammamesh.model.errors import InputError

@@ -5,12 +5,12 @@ import json
 import pytest
 from msgspec.structs import replace
 
+from gammamesh.desk.geocoder import Places
 from gammamesh.desk.geography import Geography
 from gammamesh.desk.link.status import RegionStatus
 from gammamesh.desk.mirror.outages import OutageTracker, select_cause
-from gammamesh.desk.places import Places
 from gammamesh.desk.site_map import Outline
-from gammamesh.desk.wording import CAUSE_TEXTS, REASON_TEXTS
+from gammamesh.desk.types.wording import CAUSE_TEXTS, REASON_TEXTS
 from gammamesh.model.config import Config
 from gammamesh.model.config.desk import DeskConfig
 from gammamesh.model.decision import Cause, Reason, Verdict

@@ -5,8 +5,8 @@ import pytest
 from msgspec.structs import replace
 
 from gammamesh.desk.incidents.replication import ReplicationStatus
-from gammamesh.desk.incidents.sightings import Sighting
-from gammamesh.desk.outputs.notices import _compute_digest
+from gammamesh.desk.notifications.outbox import _compute_digest
+from gammamesh.desk.types.histories import Sighting
 from tests.desk.scripted_desk import build_decision, build_source
 from tests.desk.test_known_sources import CLINIC
 from tests.desk.test_notices import deliver_all

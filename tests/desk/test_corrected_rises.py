@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.desk.incidents.sightings import MAX_ESTIMATE_COUNT
+from gammamesh.desk.types.histories import MAX_ESTIMATE_COUNT
 from tests.desk.scripted_desk import build_decision
 from tests.desk.test_known_sources import CLINIC, INCIDENT
 from tests.desk.virtual_desk import build_estimate

@@ -9,11 +9,11 @@ from msgspec.structs import replace
 
 from gammamesh.cli.desk_access import format_decision
 from gammamesh.desk.client import DeskClient
-from gammamesh.desk.incidents.revisions import decode_revision, encode_revision
 from gammamesh.desk.link.status import RepairBacklog
 from gammamesh.desk.mirror.outages import OutageTracker, is_half_silent, select_cause
-from gammamesh.desk.mirror.store import DeskStore
 from gammamesh.desk.readiness import _find_obstacle
+from gammamesh.desk.store.database import DeskStore
+from gammamesh.desk.types.revisions import decode_revision, encode_revision
 from gammamesh.model.decision import Cause, Reason, Verdict
 from gammamesh.model.status import DetectorFault
 from gammamesh.protocol.codec.packed import pack_readings
@@ -37,7 +37,7 @@ def set_health(desk, region, **fields):
 def test_hung_disk_hides_no_alarm_and_loses_nothing(desk, monkeypatch):
     may_finish, commit = threading.Event(), DeskStore._commit
     with monkeypatch.context() as patch:
-        patch.setattr("gammamesh.desk.mirror.store.WRITE_TIMEOUT_S", 0.1)
+        patch.setattr("gammamesh.desk.store.database.WRITE_TIMEOUT_S", 0.1)
         patch.setattr(DeskStore, "_commit", lambda *args: (may_finish.wait(), commit(*args)))
         try:
             desk.publish(build_decision(0, 1, build_source("0-1")))

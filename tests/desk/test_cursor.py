@@ -7,7 +7,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from gammamesh.desk.mirror.cursor import Cursor, decode_cursor, encode_cursor
+from gammamesh.desk.types.cursor import Cursor, decode_cursor, encode_cursor
 
 
 def encode_numbers(sequences, epochs=0):

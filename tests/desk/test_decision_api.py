@@ -13,8 +13,8 @@ from msgspec.structs import replace
 
 from gammamesh.desk.client import DeskClient, parse_events
 from gammamesh.desk.mirror.decision_mirror import PAGE_SIZE
-from gammamesh.desk.mirror.store import FILE_NAME, DeskStore
-from gammamesh.desk.schema import DecisionRecord
+from gammamesh.desk.store.database import FILE_NAME, DeskStore
+from gammamesh.desk.types.schema import DecisionRecord
 from gammamesh.model.decision import Reason
 from gammamesh.model.errors import InputError
 from gammamesh.model.reading import LogPosition

@@ -6,7 +6,11 @@ import pytest
 from msgspec.structs import replace
 
 from gammamesh.desk.incidents.replication import ReplicationStatus
-from gammamesh.desk.outputs.deferral import DeferralReason, DeferralStatus, find_deferral_reason
+from gammamesh.desk.notifications.deferral import (
+    DeferralReason,
+    DeferralStatus,
+    find_deferral_reason,
+)
 
 NOW = 10_000
 ALL_REPLICATION_STATUSES = [

@@ -7,13 +7,13 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from gammamesh.desk.outputs.delivery_schedule import (
+from gammamesh.desk.notifications.delivery_schedule import (
     MAX_DELAY_S,
     MAX_PAUSE_S,
     MAX_RETRY_S,
     DeliverySchedule,
 )
-from gammamesh.desk.outputs.summary import Notice, Summary
+from gammamesh.desk.types.notification import Notice, Summary
 
 STEP_S = 0.25
 

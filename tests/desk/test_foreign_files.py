@@ -5,8 +5,8 @@ import contextlib
 
 import pytest
 
-from gammamesh.desk.mirror import position_file
-from gammamesh.desk.mirror.store import FILE_NAME, DeskStore, open_store
+from gammamesh.desk.store import position_file
+from gammamesh.desk.store.database import FILE_NAME, DeskStore, open_store
 from gammamesh.model.errors import InputError
 from tests.desk.test_salvage import RECORDS, open_filled_store
 

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.desk.incidents.estimates import Estimate, is_compatible
+from gammamesh.desk.types.estimates import Estimate, is_compatible
 from tests.desk.test_known_sources import CLINIC
 from tests.desk.test_notices import deliver_all
 from tests.desk.virtual_desk import CONFIG, VirtualDesk, build_estimate

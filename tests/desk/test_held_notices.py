@@ -9,7 +9,7 @@ from fastapi import HTTPException
 from gammamesh.desk.api import incidents as incidents_api
 from gammamesh.desk.incidents.replication import ReplicationStatus
 from gammamesh.desk.mirror.statuses import StatusBoard
-from gammamesh.desk.outputs.webhook import HOLD_CHECK_INTERVAL_S, WebhookSender
+from gammamesh.desk.notifications.webhook import HOLD_CHECK_INTERVAL_S, WebhookSender
 from gammamesh.model.config import Config
 from gammamesh.model.config.desk import DeskConfig
 from tests.desk.scripted_desk import build_decision, build_plan, build_source, wait_until
@@ -112,7 +112,7 @@ def test_a_restart_without_quorum_retries_an_own_all_clear_or_names_it(
 ):
     failing_desk.stop()
     monkeypatch.setattr(StatusBoard, "is_current", lambda *_: False)
-    monkeypatch.setattr("gammamesh.desk.outputs.deferral.HISTORY_AGE_S", 300 * is_recent)
+    monkeypatch.setattr("gammamesh.desk.notifications.deferral.HISTORY_AGE_S", 300 * is_recent)
     receiver.choose_status = lambda payload: 204
     failing_desk.options["peer_urls"] = (receiver.url,)  # a peer that gives no valid answer
     desk = failing_desk.start().desk
@@ -132,7 +132,7 @@ def test_an_old_own_all_clear_is_retried_without_quorum_unless_a_peer_is_ahead(
         peer.publish(*(build_decision(region, n + 1, source) for n in range(peer_sequence)))
         failing_desk.options["peer_urls"] = (peer.url,)
     monkeypatch.setattr(StatusBoard, "is_current", lambda *_: False)
-    monkeypatch.setattr("gammamesh.desk.outputs.deferral.HISTORY_AGE_S", 0)
+    monkeypatch.setattr("gammamesh.desk.notifications.deferral.HISTORY_AGE_S", 0)
     receiver.choose_status = lambda payload: 204
     desk = failing_desk.start().desk
     if peer_sequence == 2:

@@ -4,8 +4,8 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from gammamesh.desk.incidents.sightings import MAX_ESTIMATE_COUNT
 from gammamesh.desk.incidents.transitions import TRANSITIONS, Response
+from gammamesh.desk.types.histories import MAX_ESTIMATE_COUNT
 from tests.desk.scripted_desk import build_plan
 from tests.desk.virtual_desk import VirtualClock, VirtualDesk, build_estimate, run_coroutine
 

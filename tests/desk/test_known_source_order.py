@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.desk.incidents.schedule import Schedule
+from gammamesh.desk.types.schedule import Schedule
 from tests.desk.scripted_desk import build_decision, build_source, wait_until
 from tests.desk.test_conflicts import list_conflicts
 from tests.desk.test_known_sources import CLINIC, INCIDENT, PATH, build_limits, post_limits

@@ -10,8 +10,8 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.desk.incidents.limits import KnownSourceLimits
-from gammamesh.desk.incidents.schedule import Schedule
+from gammamesh.desk.types.limits import KnownSourceLimits
+from gammamesh.desk.types.schedule import Schedule
 from tests.desk.scripted_desk import build_decision, build_source
 from tests.desk.virtual_desk import VirtualDesk, build_estimate
 

@@ -11,7 +11,7 @@ import pytest
 
 from gammamesh.desk.geography import Geography
 from gammamesh.desk.mirror.decision_mirror import Mirror
-from gammamesh.desk.mirror.store import open_store
+from gammamesh.desk.store.database import open_store
 from tests.desk.scripted_desk import build_decision, build_plan, start_clock
 
 BENCHMARK_PATH = Path(__file__).parents[2] / "benchmarks" / "desk_load.py"

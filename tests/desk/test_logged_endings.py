@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 
-from gammamesh.desk.incidents.released_logs import StoredSighting
+from gammamesh.desk.types.released_logs import StoredSighting
 from gammamesh.model.decision import Acceptance, EndedIncident, EndReason, Reason, Verdict
 from tests.desk.test_incidents import get_cell
 

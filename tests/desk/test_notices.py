@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from gammamesh.desk.incidents.replication import ReplicationStatus
-from gammamesh.desk.outputs.cap import RENEWAL_INTERVAL_S
+from gammamesh.desk.notifications.cap import RENEWAL_INTERVAL_S
 from gammamesh.model.config import Config
 from gammamesh.model.config.desk import DeskConfig
 from gammamesh.model.decision import Acceptance, EndedIncident, EndReason

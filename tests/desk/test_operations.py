@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from gammamesh.desk.mirror.store import FILE_NAME
+from gammamesh.desk.store.database import FILE_NAME
 from tests.desk.scripted_desk import CREDENTIALS, build_decision, build_source, wait_until
 
 ALARM = build_decision(0, 1, build_source("0-1"))

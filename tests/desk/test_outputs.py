@@ -18,7 +18,7 @@ from lxml import etree
 from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
-from gammamesh.desk.outputs.cap import build_atom_feed, build_cap_message
+from gammamesh.desk.notifications.cap import build_atom_feed, build_cap_message
 from gammamesh.desk.site_map import Outline
 from gammamesh.importers.config_file import read_config
 from gammamesh.model.config import Config
@@ -102,7 +102,7 @@ def collect_cap_messages(desk):
 
 @pytest.fixture(autouse=True)
 def skip_handover_delay(monkeypatch):
-    monkeypatch.setattr("gammamesh.desk.outputs.announcer.REGION_HANDOVER_S", 0.0)
+    monkeypatch.setattr("gammamesh.desk.notifications.announcer.REGION_HANDOVER_S", 0.0)
 
 
 @pytest.mark.parametrize(("is_drill", "status"), [(False, "Actual"), (True, "Exercise")])

@@ -5,8 +5,8 @@ import os
 
 import pytest
 
-from gammamesh.desk.mirror.reserve import RESERVE_BYTES, ReserveFile
-from gammamesh.desk.mirror.store import FILE_NAME, DeskStore
+from gammamesh.desk.store.database import FILE_NAME, DeskStore
+from gammamesh.desk.store.reserve import RESERVE_BYTES, ReserveFile
 from tests.desk.scripted_desk import build_decision, build_source, wait_until
 from tests.desk.test_store import fill_disk
 

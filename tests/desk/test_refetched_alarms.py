@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from gammamesh.desk.link.status import RegionStatus
-from gammamesh.desk.mirror.store import DeskStore
+from gammamesh.desk.store.database import DeskStore
 from gammamesh.model.config import Config
 from gammamesh.model.config.desk import DeskConfig
 from tests.desk.scripted_desk import build_decision, build_source, wait_until

@@ -3,9 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
+from gammamesh.desk.geocoder import Places
 from gammamesh.desk.geography import Geography
 from gammamesh.desk.incidents.inspections import RETIREMENT_FINDING, InspectionBoard
-from gammamesh.desk.places import Places
 from gammamesh.model.decision import BatchReference
 from gammamesh.model.status import EngineHealth
 from tests.desk.scripted_desk import build_decision, build_plan, build_source

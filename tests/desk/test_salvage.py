@@ -6,8 +6,8 @@ import shutil
 
 import pytest
 
-from gammamesh.desk.incidents.records import Record
-from gammamesh.desk.mirror.store import FILE_NAME, _salvage_records, open_store
+from gammamesh.desk.store.database import FILE_NAME, _salvage_records, open_store
+from gammamesh.desk.types.records import Record
 from gammamesh.storage.salvage import PAGE_SIZE
 
 RECORDS = [

@@ -2,7 +2,7 @@
 
 import pytest
 
-from gammamesh.desk.incidents import simulation
+from gammamesh.desk.notifications import simulation
 from tests.desk.scripted_desk import build_decision, build_plan, build_source, wait_until
 
 ALARM = build_decision(0, 1, build_source("0-1"))

@@ -9,7 +9,7 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from gammamesh.desk import backpressure, server
+from gammamesh.desk.http import backpressure, server
 from gammamesh.model.decision import BatchReference
 from tests.desk.scripted_desk import CREDENTIALS, build_decision, build_source, wait_until
 

@@ -9,7 +9,7 @@ import pytest
 
 from gammamesh.desk.link.status import RegionStatus
 from gammamesh.desk.mirror.decision_mirror import RECENT_DECISION_COUNT
-from gammamesh.desk.mirror.store import FILE_NAME, _decode_row, _encode_row
+from gammamesh.desk.store.database import FILE_NAME, _decode_row, _encode_row
 from gammamesh.model.config import Config
 from gammamesh.model.config.desk import DeskConfig
 from gammamesh.runtime.clock import SiteClock

@@ -110,7 +110,7 @@ def test_loopback_webhooks_and_peers_ignore_proxy_variables(create_desk, start_s
 def test_remote_webhook_uses_the_proxy_and_reports_its_failure(
     create_desk, start_server, monkeypatch, scheme, cause
 ):
-    monkeypatch.setattr("gammamesh.desk.outputs.webhook.is_loopback", lambda host: False)
+    monkeypatch.setattr("gammamesh.desk.notifications.webhook.is_loopback", lambda host: False)
     proxy, receiver = start_server(), start_server()
     monkeypatch.setenv("https_proxy", proxy.url.replace("http", scheme))
     wait_for_problem(start_sender(create_desk, receiver.url.replace("http", "https")), cause)
@@ -136,7 +136,7 @@ def test_unusable_client_certificate_files_are_named(tls_paths):
 def test_unfinished_handshakes_are_bounded_and_displace_no_stream(
     create_desk, tls_paths, monkeypatch
 ):
-    monkeypatch.setattr("gammamesh.desk.server.MAX_CONNECTION_COUNT", 10)
+    monkeypatch.setattr("gammamesh.desk.http.server.MAX_CONNECTION_COUNT", 10)
     desk = create_desk(tls_paths=tls_paths).start()
     context, address = load_tls_context(tls_paths[0]), ("127.0.0.1", httpx.URL(desk.url).port)
     with (

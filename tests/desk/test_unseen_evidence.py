@@ -14,7 +14,7 @@ import pytest
 from msgspec.structs import replace
 
 from gammamesh.desk.api.acceptances import build_incident_fields
-from gammamesh.desk.incidents.limits import KnownSourceLimits
+from gammamesh.desk.types.limits import KnownSourceLimits
 from gammamesh.engine.state import build_empty_state
 from gammamesh.engine.state_codec import decode_state, encode_state
 from gammamesh.engine.track import TrackState

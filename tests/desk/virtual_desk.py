@@ -4,15 +4,15 @@ import collections
 import json
 from types import SimpleNamespace
 
+from gammamesh.desk.geocoder import Places
 from gammamesh.desk.geography import Geography
-from gammamesh.desk.incidents.board import IncidentBoard
 from gammamesh.desk.incidents.operator_log import OperatorLog
+from gammamesh.desk.incidents.projection import IncidentBoard
 from gammamesh.desk.incidents.replication import ReplicationStatus
-from gammamesh.desk.incidents.sightings import Receipt, update_sightings
 from gammamesh.desk.incidents.supervisor import IncidentSupervisor
-from gammamesh.desk.outputs.announcer import Announcer
-from gammamesh.desk.outputs.notices import Outbox
-from gammamesh.desk.places import Places
+from gammamesh.desk.notifications.announcer import Announcer
+from gammamesh.desk.notifications.outbox import Outbox
+from gammamesh.desk.types.histories import Receipt, update_sightings
 from gammamesh.model.config.desk import DeskConfig
 from gammamesh.runtime.clock import SiteClock
 from tests.desk.scripted_desk import build_decision, build_plan, build_source
@@ -30,8 +30,8 @@ class VirtualClock:
         for name in (
             "incidents.supervisor",
             "incidents.operator_log",
-            "outputs.announcer",
-            "outputs.notices",
+            "notifications.announcer",
+            "notifications.outbox",
         ):
             patch.setattr(f"gammamesh.desk.{name}.time", module)
             patch.setattr(f"gammamesh.desk.{name}.log_event", lambda *_, **__: None, raising=False)

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from gammamesh.desk.audit.collection import collect_readings
 from gammamesh.desk.audit.evidence import Evidence
 from gammamesh.desk.audit.verification import verify_readings
-from gammamesh.desk.incidents.sightings import Receipt, update_sightings
+from gammamesh.desk.types.histories import Receipt, update_sightings
 from gammamesh.evaluation.simulation.cluster import Cluster
 from gammamesh.evaluation.simulation.measurements import plant_source
 from gammamesh.evaluation.simulation.site import START_S

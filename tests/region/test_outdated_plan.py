@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.desk.health import build_region_health
+from gammamesh.desk.api.health import build_region_health
 from gammamesh.evaluation.simulation.cluster import Cluster
 from gammamesh.evaluation.simulation.site import SiteSpec
 from gammamesh.model.config.radio import RadioConfig

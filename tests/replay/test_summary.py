@@ -4,8 +4,8 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from gammamesh.desk.geocoder import Places
 from gammamesh.desk.geography import Geography
-from gammamesh.desk.places import Places
 from gammamesh.importers.counts.count_log import LoggedFault
 from gammamesh.model.decision import Decision, Reason, Source, Verdict
 from gammamesh.model.site import DetectorSpec, RegionLayout

@@ -12,9 +12,9 @@ from msgspec import structs
 from gammamesh.desk.audit.files import NodeFiles
 from gammamesh.desk.credentials import load_credentials, read_json
 from gammamesh.desk.geography import Geography
+from gammamesh.desk.http.server import open_listener
 from gammamesh.desk.link.stored import StoredLink
 from gammamesh.desk.process import run_desk
-from gammamesh.desk.server import open_listener
 from gammamesh.desk.service import DeskOptions
 from gammamesh.desk.site_map import read_outlines
 from gammamesh.model.errors import InputError

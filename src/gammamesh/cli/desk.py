@@ -17,9 +17,9 @@ from gammamesh.cli.node import (
 from gammamesh.desk.client import check_url
 from gammamesh.desk.credentials import load_credentials
 from gammamesh.desk.geography import Geography
+from gammamesh.desk.http.server import open_listener
 from gammamesh.desk.outbound import load_tls_context
 from gammamesh.desk.process import run_desk
-from gammamesh.desk.server import open_listener
 from gammamesh.desk.service import DeskOptions
 from gammamesh.desk.site_map import read_outlines
 from gammamesh.model.config.desk import split_credentials

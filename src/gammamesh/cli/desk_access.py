@@ -9,7 +9,7 @@ import typer
 
 from gammamesh.desk.client import DeskClient, check_url
 from gammamesh.desk.credentials import CONTACT_FILE_NAME, read_json
-from gammamesh.desk.wording import REASON_TEXTS, describe_decision
+from gammamesh.desk.types.wording import REASON_TEXTS, describe_decision
 from gammamesh.model.errors import InputError
 
 CLUSTER_FILE_NAME = "cluster.json"

@@ -12,8 +12,8 @@ from rich.console import Console
 from rich.progress import Progress
 
 from gammamesh.cli import inputs
+from gammamesh.desk.geocoder import Places
 from gammamesh.desk.geography import Geography
-from gammamesh.desk.places import Places
 from gammamesh.desk.site_map import read_outlines
 from gammamesh.engine import CHUNK_S, calibrate_region
 from gammamesh.importers.config_file import read_config

@@ -22,7 +22,7 @@ from gammamesh.cli.desk_access import (
 )
 from gammamesh.desk.client import DeskClient, DeskError
 from gammamesh.desk.readiness import wait_until_ready
-from gammamesh.desk.wording import describe_incomplete_regions
+from gammamesh.desk.types.wording import describe_incomplete_regions
 
 VERDICT_STYLES = {"alarm": "bold red", "undecided": "yellow", "clear": "green"}
 MAX_ROW_COUNT = 20

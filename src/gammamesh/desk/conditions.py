@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Collection, Iterator, Sequence
 from typing import get_args
 
-from gammamesh.desk.schema import (
+from gammamesh.desk.types.schema import (
     Condition,
     Incident,
     RegionCounts,
@@ -14,7 +14,7 @@ from gammamesh.desk.schema import (
     SiteAttention,
     Sound,
 )
-from gammamesh.desk.wording import CAUSE_TEXTS, REASON_TEXTS, format_strength, name_regions
+from gammamesh.desk.types.wording import CAUSE_TEXTS, REASON_TEXTS, format_strength, name_regions
 from gammamesh.model.decision import Cause, Reason, Verdict
 
 CAUSE_ORDER = (

@@ -9,8 +9,6 @@ from msgspec import structs
 
 from gammamesh.desk.credentials import Credentials
 from gammamesh.desk.incidents.operator_log import OperatorLog
-from gammamesh.desk.incidents.records import Record, RecordKind, Role, sort_records
-from gammamesh.desk.schema import Conflict, Login
 from gammamesh.desk.sessions import (
     Session,
     create_session,
@@ -18,6 +16,8 @@ from gammamesh.desk.sessions import (
     parse_session,
     sign_session,
 )
+from gammamesh.desk.types.records import Record, RecordKind, Role, sort_records
+from gammamesh.desk.types.schema import Conflict, Login
 
 SESSION_KINDS = ("operator_name", "sign_out")
 IDENTITY_KINDS: tuple[RecordKind, ...] = (

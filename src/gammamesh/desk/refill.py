@@ -10,14 +10,14 @@ from collections.abc import Collection, Iterable
 
 import msgspec
 
-from gammamesh.desk.incidents.board import IncidentBoard
 from gammamesh.desk.incidents.peers import PeerFollower
-from gammamesh.desk.incidents.sightings import Sighting, replace_open_end
+from gammamesh.desk.incidents.projection import IncidentBoard
 from gammamesh.desk.incidents.supervisor import IncidentSupervisor
-from gammamesh.desk.mirror.cursor import decode_cursor, encode_cursor
 from gammamesh.desk.mirror.decision_mirror import Mirror
 from gammamesh.desk.mirror.statuses import StatusBoard
 from gammamesh.desk.outbound import RequestError
+from gammamesh.desk.types.cursor import decode_cursor, encode_cursor
+from gammamesh.desk.types.histories import Sighting, replace_open_end
 
 CHECK_INTERVAL_S = 0.5
 

@@ -13,15 +13,15 @@ from msgspec import structs
 
 from gammamesh.desk.conditions import build_site_attention
 from gammamesh.desk.credentials import Credentials
+from gammamesh.desk.geocoder import Places
 from gammamesh.desk.geography import Geography
-from gammamesh.desk.incidents.board import IncidentBoard
 from gammamesh.desk.incidents.corrections import record_lost_sightings
 from gammamesh.desk.incidents.inspections import InspectionBoard
 from gammamesh.desk.incidents.migration import migrate_records
 from gammamesh.desk.incidents.operator_log import OperatorLog
 from gammamesh.desk.incidents.peers import PeerFollower
+from gammamesh.desk.incidents.projection import IncidentBoard
 from gammamesh.desk.incidents.replication import ReplicationStatus
-from gammamesh.desk.incidents.sightings import Sighting
 from gammamesh.desk.incidents.supervisor import IncidentSupervisor
 from gammamesh.desk.link.station import DeskLink
 from gammamesh.desk.link.status import RegionStatus
@@ -29,24 +29,24 @@ from gammamesh.desk.logins import LoginDirectory
 from gammamesh.desk.mirror.coverage_cache import Conditions, CoverageCache
 from gammamesh.desk.mirror.decision_mirror import Mirror
 from gammamesh.desk.mirror.readings import ReadingCache
+from gammamesh.desk.mirror.rejections import RejectionTotals
 from gammamesh.desk.mirror.statuses import StatusBoard
-from gammamesh.desk.mirror.store import DeskStore
-from gammamesh.desk.outputs.announcer import Announcer
-from gammamesh.desk.outputs.delivery_order import DeliveryOrder
-from gammamesh.desk.outputs.notices import Outbox
-from gammamesh.desk.outputs.rejections import RejectionTotals
-from gammamesh.desk.outputs.webhook import WebhookSender
-from gammamesh.desk.places import Places
+from gammamesh.desk.notifications.announcer import Announcer
+from gammamesh.desk.notifications.delivery_order import DeliveryOrder
+from gammamesh.desk.notifications.outbox import Outbox
+from gammamesh.desk.notifications.webhook import WebhookSender
 from gammamesh.desk.refill import Refill
-from gammamesh.desk.schema import (
+from gammamesh.desk.site_map import Outline
+from gammamesh.desk.store.database import DeskStore
+from gammamesh.desk.types.histories import Sighting
+from gammamesh.desk.types.schema import (
     Conflict,
     Peer,
     RegionStatusRecord,
     SiteAttention,
     UnverifiedRecord,
 )
-from gammamesh.desk.site_map import Outline
-from gammamesh.desk.wording import describe_incomplete_regions
+from gammamesh.desk.types.wording import describe_incomplete_regions
 from gammamesh.model.config import Config
 from gammamesh.model.decision import Acceptance, Reason
 from gammamesh.model.plan import DeskPlan

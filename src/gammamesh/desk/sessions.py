@@ -9,7 +9,7 @@ import itertools
 from typing import NamedTuple
 
 from gammamesh.desk.incidents.operator_log import OperatorLog
-from gammamesh.desk.incidents.records import Record, list_current_records, sort_records
+from gammamesh.desk.types.records import Record, list_current_records, sort_records
 
 SHARED_CREDENTIALS = ("viewer", "operator")
 SEPARATOR = "."

@@ -6,9 +6,9 @@ from typing import NamedTuple
 
 import jinja2
 
-from gammamesh.desk import wording
-from gammamesh.desk.places import Places
+from gammamesh.desk.geocoder import Places
 from gammamesh.desk.site_map import Outline
+from gammamesh.desk.types import wording
 from gammamesh.engine import Coverage
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.decision import Verdict

@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Sequence
 from datetime import UTC, datetime, tzinfo
 
-from gammamesh.desk.places import Places
+from gammamesh.desk.geocoder import Places
 from gammamesh.model.decision import Verdict
 from gammamesh.model.limit import round_limit
 from gammamesh.model.status import FAULT_DESCRIPTIONS

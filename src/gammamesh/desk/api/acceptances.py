@@ -27,12 +27,12 @@ from gammamesh.desk.api.support import (
     describe_route,
     read_body,
 )
-from gammamesh.desk.incidents.board import Entry
-from gammamesh.desk.incidents.estimates import Estimate
-from gammamesh.desk.incidents.records import Record
-from gammamesh.desk.incidents.revisions import Revision
-from gammamesh.desk.schema import AcceptedBackground, UnverifiedRecord
+from gammamesh.desk.incidents.projection import Entry
 from gammamesh.desk.service import Desk
+from gammamesh.desk.types.estimates import Estimate
+from gammamesh.desk.types.records import Record
+from gammamesh.desk.types.revisions import Revision
+from gammamesh.desk.types.schema import AcceptedBackground, UnverifiedRecord
 from gammamesh.model.decision import Acceptance
 from gammamesh.model.tolerances import (
     compute_acceptance_limit_cps,

@@ -7,10 +7,10 @@ from typing import Annotated
 from fastapi import Depends, HTTPException, Request
 from fastapi.security import HTTPAuthorizationCredentials, HTTPBearer
 
-from gammamesh.desk.incidents.records import Role
 from gammamesh.desk.logins import Identity
 from gammamesh.desk.service import Desk
 from gammamesh.desk.sessions import list_sign_outs
+from gammamesh.desk.types.records import Role
 
 Authorization = HTTPAuthorizationCredentials | None
 

@@ -12,15 +12,15 @@ from msgspec import Meta, Struct, structs
 from gammamesh.desk.api.access import BearerToken, require_role
 from gammamesh.desk.api.errors import IDEMPOTENCY_KEY_PATTERN, StaleRevisionError
 from gammamesh.desk.api.support import build_json_response, describe_route
-from gammamesh.desk.incidents.board import Entry
-from gammamesh.desk.incidents.records import SYSTEM_OPERATOR, Record, RecordKind, sort_records
-from gammamesh.desk.incidents.revisions import Revision, decode_revision
-from gammamesh.desk.incidents.text import MAX_NAME_LENGTH, Name, Text
+from gammamesh.desk.incidents.projection import Entry
 from gammamesh.desk.incidents.transitions import list_stale_causes
 from gammamesh.desk.logins import Identity
-from gammamesh.desk.schema import ActionRecord
 from gammamesh.desk.service import Desk
 from gammamesh.desk.sessions import find_session_name
+from gammamesh.desk.types.records import SYSTEM_OPERATOR, Record, RecordKind, sort_records
+from gammamesh.desk.types.revisions import Revision, decode_revision
+from gammamesh.desk.types.schema import ActionRecord
+from gammamesh.desk.types.text import MAX_NAME_LENGTH, Name, Text
 
 REPLICATION_TIMEOUT_S = 2.0
 SHARED_TOKEN_NAME = "operator token"

@@ -24,9 +24,9 @@ from gammamesh.desk.api import (
     sessions,
 )
 from gammamesh.desk.api.errors import EXCEPTION_HANDLERS
+from gammamesh.desk.api.overview import OverviewCache
 from gammamesh.desk.api.parameters import check_query_parameters
 from gammamesh.desk.api.support import schema_components
-from gammamesh.desk.overview import OverviewCache
 from gammamesh.desk.service import Desk
 
 CONSOLE_DIRECTORY = Path(__file__).parent.parent / "console"

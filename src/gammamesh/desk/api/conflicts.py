@@ -5,8 +5,8 @@ from fastapi import APIRouter, HTTPException, Request, Response
 from gammamesh.desk.api.access import ViewerDesk
 from gammamesh.desk.api.actions import Action, Operator, describe_action
 from gammamesh.desk.api.support import build_json_response, describe_route, read_body
-from gammamesh.desk.incidents.records import Record
-from gammamesh.desk.schema import Conflict
+from gammamesh.desk.types.records import Record
+from gammamesh.desk.types.schema import Conflict
 
 router = APIRouter(prefix="/api/conflicts", tags=["operations"])
 

@@ -9,14 +9,14 @@ from fastapi import APIRouter, Query, Request, Response
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
 from gammamesh.desk.api.access import ViewerDesk
+from gammamesh.desk.api.health import build_desk_health, build_region_health
+from gammamesh.desk.api.metrics import Snapshot
+from gammamesh.desk.api.overview import Overview
 from gammamesh.desk.api.support import build_json_response, check_region, describe_route
-from gammamesh.desk.health import build_desk_health, build_region_health
-from gammamesh.desk.outputs.metrics import Snapshot
-from gammamesh.desk.overview import Overview
-from gammamesh.desk.schema import DeskHealth, RegionHealthRecord
 from gammamesh.desk.service import Desk
 from gammamesh.desk.site_map import SiteMap, fit_mercator_transform
-from gammamesh.desk.wording import CAUSE_TEXTS, REASON_TEXTS, STRENGTH_CAVEAT
+from gammamesh.desk.types.schema import DeskHealth, RegionHealthRecord
+from gammamesh.desk.types.wording import CAUSE_TEXTS, REASON_TEXTS, STRENGTH_CAVEAT
 
 OVERVIEW_WAIT_S = 1.0
 

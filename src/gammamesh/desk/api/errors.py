@@ -9,9 +9,9 @@ from fastapi import Request, Response
 from fastapi.exceptions import RequestValidationError
 from fastapi.responses import JSONResponse
 
-from gammamesh.desk.incidents.schedule import TIME_OF_DAY_PATTERN
-from gammamesh.desk.incidents.text import NAME_PATTERN, TEXT_PATTERN
-from gammamesh.desk.schema import Incident, StaleRevisionBody
+from gammamesh.desk.types.schedule import TIME_OF_DAY_PATTERN
+from gammamesh.desk.types.schema import Incident, StaleRevisionBody
+from gammamesh.desk.types.text import NAME_PATTERN, TEXT_PATTERN
 from gammamesh.storage.errors import StorageError
 
 IDEMPOTENCY_KEY_PATTERN = r"^[A-Za-z0-9_-]{8,64}$"

@@ -12,7 +12,7 @@ from gammamesh.desk.api.support import (
     read_body,
 )
 from gammamesh.desk.exercise import ExerciseState, get_state_path
-from gammamesh.desk.incidents.limits import Coordinate
+from gammamesh.desk.types.limits import Coordinate
 
 router = APIRouter(tags=["console"])
 

@@ -9,6 +9,7 @@ import msgspec
 from fastapi import APIRouter, HTTPException, Query, Response
 
 from gammamesh.desk.api.access import ViewerDesk
+from gammamesh.desk.api.exports import build_csv, build_geojson
 from gammamesh.desk.api.regions import RETRY_HEADERS, require_decisions
 from gammamesh.desk.api.search import HistoryFilter, Search
 from gammamesh.desk.api.support import (
@@ -16,14 +17,13 @@ from gammamesh.desk.api.support import (
     build_json_response,
     describe_route,
 )
-from gammamesh.desk.incidents.board import Entry
-from gammamesh.desk.incidents.estimates import Estimate
-from gammamesh.desk.incidents.sighting_index import select_best_sighting
-from gammamesh.desk.outputs.cap import CAP_MEDIA_TYPE, build_atom_feed
-from gammamesh.desk.outputs.exports import build_csv, build_geojson
-from gammamesh.desk.schema import DetectorReadings, HistoryEntry, Incident
+from gammamesh.desk.incidents.projection import Entry
+from gammamesh.desk.notifications.cap import CAP_MEDIA_TYPE, build_atom_feed
 from gammamesh.desk.service import Desk
-from gammamesh.desk.wording import describe_incomplete_regions
+from gammamesh.desk.types.estimates import Estimate
+from gammamesh.desk.types.history_index import select_best_sighting
+from gammamesh.desk.types.schema import DetectorReadings, HistoryEntry, Incident
+from gammamesh.desk.types.wording import describe_incomplete_regions
 from gammamesh.model.reading import NO_READING
 
 PLOT_DETECTOR_COUNT = 4

@@ -24,14 +24,14 @@ from gammamesh.desk.api.support import (
     describe_route,
     read_body,
 )
-from gammamesh.desk.incidents.board import Entry
 from gammamesh.desk.incidents.known_sources import KnownSourceRegistry, Match, find_mismatch
-from gammamesh.desk.incidents.limits import KnownSourceLimits
-from gammamesh.desk.incidents.records import SYSTEM_OPERATOR, Record
-from gammamesh.desk.incidents.revisions import Revision
-from gammamesh.desk.incidents.schedule import PORTABLE_ZONES
-from gammamesh.desk.schema import Incident, KnownSource
+from gammamesh.desk.incidents.projection import Entry
 from gammamesh.desk.service import Desk
+from gammamesh.desk.types.limits import KnownSourceLimits
+from gammamesh.desk.types.records import SYSTEM_OPERATOR, Record
+from gammamesh.desk.types.revisions import Revision
+from gammamesh.desk.types.schedule import PORTABLE_ZONES
+from gammamesh.desk.types.schema import Incident, KnownSource
 
 EXPIRY_TOLERANCE_S = 60.0
 """A form gives a duration, so its repeated submission has a slightly later expiry."""

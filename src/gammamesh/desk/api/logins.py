@@ -9,11 +9,11 @@ from msgspec import Struct
 from gammamesh.desk.api.access import BearerToken, require_role
 from gammamesh.desk.api.actions import SHARED_TOKEN_NAME, Action, Author, describe_action
 from gammamesh.desk.api.support import build_json_response, describe_route, read_body
-from gammamesh.desk.incidents.records import SYSTEM_OPERATOR, LoginGrant, Role
-from gammamesh.desk.incidents.text import Name
 from gammamesh.desk.logins import hash_token
-from gammamesh.desk.schema import Login
 from gammamesh.desk.service import Desk
+from gammamesh.desk.types.records import SYSTEM_OPERATOR, LoginGrant, Role
+from gammamesh.desk.types.schema import Login
+from gammamesh.desk.types.text import Name
 
 TOKEN_SIZE = 20
 

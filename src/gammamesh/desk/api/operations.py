@@ -26,10 +26,10 @@ from gammamesh.desk.api.support import (
     describe_route,
     read_body,
 )
-from gammamesh.desk.incidents.records import Disposition, Record, sort_records
 from gammamesh.desk.refill import PeerState
-from gammamesh.desk.schema import Handover, InspectionItem, RecordPage
 from gammamesh.desk.service import Desk
+from gammamesh.desk.types.records import Disposition, Record, sort_records
+from gammamesh.desk.types.schema import Handover, InspectionItem, RecordPage
 from gammamesh.model.decision import Verdict
 from gammamesh.model.version import PROTOCOL_VERSION, describe_version_mismatch
 

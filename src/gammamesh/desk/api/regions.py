@@ -9,12 +9,12 @@ from fastapi.responses import StreamingResponse
 from gammamesh.desk.api.access import BearerToken, ViewerDesk, stop_at_revocation
 from gammamesh.desk.api.support import build_json_response, check_region, describe_route
 from gammamesh.desk.mirror.coverage_cache import CoverageGrid
-from gammamesh.desk.mirror.cursor import Cursor, decode_cursor, encode_cursor
 from gammamesh.desk.mirror.decision_mirror import PAGE_SIZE, Mirror
 from gammamesh.desk.mirror.events import stream_events
 from gammamesh.desk.mirror.statuses import StatusSnapshot
-from gammamesh.desk.schema import DecisionRecord, DetectorReadings, RegionStatusRecord
 from gammamesh.desk.service import Desk
+from gammamesh.desk.types.cursor import Cursor, decode_cursor, encode_cursor
+from gammamesh.desk.types.schema import DecisionRecord, DetectorReadings, RegionStatusRecord
 
 MAX_READING_COUNT = 200_000
 RETRY_HEADERS = {"Retry-After": "1"}

@@ -10,8 +10,8 @@ from typing import Annotated, TypeVar
 import msgspec
 from fastapi import Depends, HTTPException, Query
 
-from gammamesh.desk.incidents.records import Record
-from gammamesh.desk.schema import AcceptedBackground, Incident, InspectionItem, KnownSource
+from gammamesh.desk.types.records import Record
+from gammamesh.desk.types.schema import AcceptedBackground, Incident, InspectionItem, KnownSource
 
 UNSEARCHED_FIELDS = {"revision", "seen", "covers", "supersedes", "overruled_by", "login", "session"}
 ID_FIELDS = {"id", "subject", "acceptance"}

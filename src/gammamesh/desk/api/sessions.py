@@ -8,10 +8,10 @@ from msgspec import Meta, Struct
 from gammamesh.desk.api.access import Viewer, wait_for_peers
 from gammamesh.desk.api.actions import Author, Operator, describe_action
 from gammamesh.desk.api.support import build_json_response, describe_route, read_body
-from gammamesh.desk.incidents.text import Name
 from gammamesh.desk.logins import Identity
 from gammamesh.desk.service import Desk
 from gammamesh.desk.sessions import find_session_name, list_sign_outs, list_superseded_ids
+from gammamesh.desk.types.text import Name
 
 router = APIRouter(prefix="/api/session", tags=["logins"])
 

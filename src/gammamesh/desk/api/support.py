@@ -7,8 +7,8 @@ import msgspec
 from fastapi import HTTPException, Query, Request, Response
 
 from gammamesh.desk.api.errors import describe_body_error
-from gammamesh.desk.schema import ErrorBody
 from gammamesh.desk.service import Desk
+from gammamesh.desk.types.schema import ErrorBody
 
 MAX_BODY_SIZE = 64 * 1024
 REFERENCE_TEMPLATE = "#/components/schemas/{name}"

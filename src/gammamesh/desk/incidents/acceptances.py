@@ -6,10 +6,10 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from msgspec import structs
 
-from gammamesh.desk.incidents.records import Record, sort_records
-from gammamesh.desk.incidents.sightings import Sighting
-from gammamesh.desk.places import Places
-from gammamesh.desk.schema import AcceptanceState, AcceptedBackground, UnverifiedRecord
+from gammamesh.desk.geocoder import Places
+from gammamesh.desk.types.histories import Sighting
+from gammamesh.desk.types.records import Record, sort_records
+from gammamesh.desk.types.schema import AcceptanceState, AcceptedBackground, UnverifiedRecord
 from gammamesh.model.decision import Acceptance, Cause, Decision, Source, UnverifiedItem
 from gammamesh.model.tolerances import MIN_DISPLACEMENT_M
 from gammamesh.runtime.clock import SiteClock

@@ -3,7 +3,7 @@
 from collections.abc import Collection, Sequence
 
 from gammamesh.desk.incidents.acceptances import AcceptanceRegistry, format_acceptance_id
-from gammamesh.desk.incidents.records import (
+from gammamesh.desk.types.records import (
     SYSTEM_OPERATOR,
     Record,
     find_most_severe,
@@ -11,8 +11,8 @@ from gammamesh.desk.incidents.records import (
     list_concurrent_records,
     list_current_records,
 )
-from gammamesh.desk.schema import Conflict, Incident, VoidCause
-from gammamesh.desk.wording import DISPOSITION_LABELS
+from gammamesh.desk.types.schema import Conflict, Incident, VoidCause
+from gammamesh.desk.types.wording import DISPOSITION_LABELS
 
 
 def build_conflict(

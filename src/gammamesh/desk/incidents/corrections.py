@@ -5,16 +5,16 @@ from itertools import permutations
 
 from msgspec import structs
 
-from gammamesh.desk.incidents.board import Entry
-from gammamesh.desk.incidents.estimates import is_compatible
 from gammamesh.desk.incidents.known_sources import KnownSourceRegistry, Match
 from gammamesh.desk.incidents.operator_log import OperatorLog
-from gammamesh.desk.incidents.records import SYSTEM_OPERATOR, Record
-from gammamesh.desk.incidents.revisions import describe_changes, list_unseen_estimates
-from gammamesh.desk.incidents.schedule import PORTABLE_ZONES, find_portable_zone
-from gammamesh.desk.incidents.sightings import Sighting, replace_open_end
+from gammamesh.desk.incidents.projection import Entry
 from gammamesh.desk.incidents.transitions import Assessment, Evidence, Response
-from gammamesh.desk.schema import Incident, KnownSource
+from gammamesh.desk.types.estimates import is_compatible
+from gammamesh.desk.types.histories import Sighting, replace_open_end
+from gammamesh.desk.types.records import SYSTEM_OPERATOR, Record
+from gammamesh.desk.types.revisions import describe_changes, list_unseen_estimates
+from gammamesh.desk.types.schedule import PORTABLE_ZONES, find_portable_zone
+from gammamesh.desk.types.schema import Incident, KnownSource
 
 
 def revoke_void_acceptances(entries: Iterable[Entry], log: OperatorLog) -> Iterator[Record]:

@@ -3,11 +3,11 @@
 from collections.abc import Iterator
 from typing import cast
 
+from gammamesh.desk.geocoder import Places
 from gammamesh.desk.incidents.conflicts import build_conflict
 from gammamesh.desk.incidents.operator_log import OperatorLog
-from gammamesh.desk.incidents.records import SYSTEM_OPERATOR, Record, RecordKind, sort_records
-from gammamesh.desk.places import Places
-from gammamesh.desk.schema import Conflict, InspectionCause, InspectionItem
+from gammamesh.desk.types.records import SYSTEM_OPERATOR, Record, RecordKind, sort_records
+from gammamesh.desk.types.schema import Conflict, InspectionCause, InspectionItem
 from gammamesh.model.status import FAULT_DESCRIPTIONS, DetectorFault, EngineHealth
 
 SILENCE_TIMEOUT_S = 60.0

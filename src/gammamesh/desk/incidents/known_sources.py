@@ -8,14 +8,6 @@ from typing import NamedTuple
 from msgspec import structs
 
 from gammamesh.desk.incidents.conflicts import build_conflict
-from gammamesh.desk.incidents.estimates import MOTION_TIMEOUT_S, Estimate
-from gammamesh.desk.incidents.limits import KnownSourceLimits
-from gammamesh.desk.incidents.records import (
-    Record,
-    list_concurrent_records,
-    list_current_records,
-    sort_records,
-)
 from gammamesh.desk.incidents.registration import (
     Registration,
     get_arrival_s,
@@ -26,11 +18,19 @@ from gammamesh.desk.incidents.registration import (
     was_applied,
     was_seen,
 )
-from gammamesh.desk.incidents.revisions import Change
-from gammamesh.desk.incidents.sighting_index import SightingIndex
-from gammamesh.desk.incidents.sightings import Sighting
 from gammamesh.desk.incidents.source_count import list_count_violations, split_sources
-from gammamesh.desk.schema import Conflict, KnownSource, VoidCause
+from gammamesh.desk.types.estimates import MOTION_TIMEOUT_S, Estimate
+from gammamesh.desk.types.histories import Sighting
+from gammamesh.desk.types.history_index import SightingIndex
+from gammamesh.desk.types.limits import KnownSourceLimits
+from gammamesh.desk.types.records import (
+    Record,
+    list_concurrent_records,
+    list_current_records,
+    sort_records,
+)
+from gammamesh.desk.types.revisions import Change
+from gammamesh.desk.types.schema import Conflict, KnownSource, VoidCause
 from gammamesh.runtime.clock import SiteClock
 
 

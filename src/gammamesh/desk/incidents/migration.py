@@ -5,10 +5,10 @@ from collections.abc import Iterable, Iterator, Sequence
 from msgspec import structs
 
 from gammamesh.desk.incidents.known_sources import KnownSourceRegistry
-from gammamesh.desk.incidents.records import Record
-from gammamesh.desk.incidents.revisions import Revision, build_revision
-from gammamesh.desk.incidents.sighting_index import SightingIndex
-from gammamesh.desk.incidents.sightings import Sighting
+from gammamesh.desk.types.histories import Sighting
+from gammamesh.desk.types.history_index import SightingIndex
+from gammamesh.desk.types.records import Record
+from gammamesh.desk.types.revisions import Revision, build_revision
 from gammamesh.runtime.clock import SiteClock
 
 RELEASED_RENEWAL_FACTOR = 3.0

@@ -11,19 +11,19 @@ from typing import Any
 from msgspec import structs
 
 from gammamesh.desk.change_signal import ChangeSignal
-from gammamesh.desk.incidents.records import (
-    SYSTEM_OPERATOR,
-    Record,
-    RecordKind,
-    sort_records,
-)
 from gammamesh.desk.incidents.reused_keys import (
     add_origins,
     find_reused_keys,
     qualify_id,
     qualify_record,
 )
-from gammamesh.desk.mirror.store import DeskStore
+from gammamesh.desk.store.database import DeskStore
+from gammamesh.desk.types.records import (
+    SYSTEM_OPERATOR,
+    Record,
+    RecordKind,
+    sort_records,
+)
 from gammamesh.runtime.logs import log_event
 
 READER_TIMEOUT_S = 10.0

@@ -13,7 +13,7 @@ import msgspec
 from gammamesh.desk.change_signal import ChangeSignal
 from gammamesh.desk.incidents.operator_log import OperatorLog
 from gammamesh.desk.outbound import OutboundClient, RequestError
-from gammamesh.desk.schema import RecordPage
+from gammamesh.desk.types.schema import RecordPage
 from gammamesh.model.version import PROTOCOL_VERSION, describe_version_mismatch
 from gammamesh.runtime.logs import log_event
 from gammamesh.storage.errors import StorageError

@@ -3,13 +3,13 @@
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from gammamesh.desk.incidents.estimates import Estimate
-from gammamesh.desk.incidents.limits import KnownSourceLimits
-from gammamesh.desk.incidents.records import (
+from gammamesh.desk.types.estimates import Estimate
+from gammamesh.desk.types.histories import Sighting
+from gammamesh.desk.types.limits import KnownSourceLimits
+from gammamesh.desk.types.records import (
     Record,
 )
-from gammamesh.desk.incidents.revisions import Revision, list_unseen_estimates
-from gammamesh.desk.incidents.sightings import Sighting
+from gammamesh.desk.types.revisions import Revision, list_unseen_estimates
 
 MAX_ALARM_DELAY_S = 90
 """A visit starts with its alarm, or this long after its onset if the readings came late."""

@@ -13,7 +13,7 @@ from collections.abc import Iterable, Mapping, Sequence, Set
 
 from msgspec import structs
 
-from gammamesh.desk.incidents.records import (
+from gammamesh.desk.types.records import (
     CONFLICT_PREFIX,
     SYSTEM_OPERATOR,
     Record,

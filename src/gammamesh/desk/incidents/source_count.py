@@ -6,8 +6,6 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
 from gammamesh.desk.incidents.acceptances import format_acceptance_id
-from gammamesh.desk.incidents.estimates import Estimate, has_risen
-from gammamesh.desk.incidents.limits import KnownSourceLimits
 from gammamesh.desk.incidents.registration import (
     Registration,
     get_interval_s,
@@ -17,9 +15,11 @@ from gammamesh.desk.incidents.registration import (
     precedes_record,
     was_seen,
 )
-from gammamesh.desk.incidents.revisions import Change
-from gammamesh.desk.incidents.sighting_index import SightingIndex
-from gammamesh.desk.incidents.sightings import Sighting, are_distinct
+from gammamesh.desk.types.estimates import Estimate, has_risen
+from gammamesh.desk.types.histories import Sighting, are_distinct
+from gammamesh.desk.types.history_index import SightingIndex
+from gammamesh.desk.types.limits import KnownSourceLimits
+from gammamesh.desk.types.revisions import Change
 from gammamesh.model.tolerances import is_displaced
 
 MIN_REST_S = 10

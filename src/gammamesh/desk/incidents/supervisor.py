@@ -8,8 +8,8 @@ from typing import Protocol
 from msgspec import structs
 
 from gammamesh.desk.change_signal import ChangeSignal
+from gammamesh.desk.geocoder import Places
 from gammamesh.desk.incidents.acceptances import AcceptanceRegistry
-from gammamesh.desk.incidents.board import IncidentBoard
 from gammamesh.desk.incidents.corrections import (
     replace_machine_zones,
     revoke_overruled_registrations,
@@ -17,13 +17,13 @@ from gammamesh.desk.incidents.corrections import (
 )
 from gammamesh.desk.incidents.known_sources import KnownSourceRegistry
 from gammamesh.desk.incidents.operator_log import OperatorLog
-from gammamesh.desk.incidents.records import Record
+from gammamesh.desk.incidents.projection import IncidentBoard
 from gammamesh.desk.incidents.replication import ReplicationReader, ReplicationStatus
 from gammamesh.desk.incidents.reused_keys import spread_references
-from gammamesh.desk.incidents.sightings import Sighting, replace_open_end
 from gammamesh.desk.incidents.upgrade import record_upgrade
-from gammamesh.desk.places import Places
-from gammamesh.desk.schema import Incident
+from gammamesh.desk.types.histories import Sighting, replace_open_end
+from gammamesh.desk.types.records import Record
+from gammamesh.desk.types.schema import Incident
 from gammamesh.model.decision import Acceptance
 from gammamesh.runtime.clock import SiteClock
 

@@ -11,17 +11,17 @@ from enum import Enum, auto
 from typing import NamedTuple
 
 from gammamesh.desk.incidents.known_sources import Match
-from gammamesh.desk.incidents.records import Record, find_most_severe, list_current_records
-from gammamesh.desk.incidents.revisions import (
+from gammamesh.desk.types.histories import Sighting
+from gammamesh.desk.types.history_index import select_best_sighting
+from gammamesh.desk.types.records import Record, find_most_severe, list_current_records
+from gammamesh.desk.types.revisions import (
     Change,
     Revision,
     describe_changes,
     list_changes,
     sort_changes,
 )
-from gammamesh.desk.incidents.sighting_index import select_best_sighting
-from gammamesh.desk.incidents.sightings import Sighting
-from gammamesh.desk.schema import Attention, IncidentState
+from gammamesh.desk.types.schema import Attention, IncidentState
 
 
 class Response(Enum):

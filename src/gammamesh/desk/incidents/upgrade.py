@@ -8,8 +8,8 @@ import math
 from collections.abc import Callable, Iterator
 
 from gammamesh.desk.incidents.operator_log import OperatorLog
-from gammamesh.desk.incidents.records import SYSTEM_OPERATOR, Record, list_current_records
-from gammamesh.desk.incidents.sighting_index import SightingIndex
+from gammamesh.desk.types.history_index import SightingIndex
+from gammamesh.desk.types.records import SYSTEM_OPERATOR, Record, list_current_records
 from gammamesh.runtime.clock import SiteClock
 
 

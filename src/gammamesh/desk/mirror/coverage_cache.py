@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec import Struct
 
-from gammamesh.desk.schema import RegionStatusRecord
+from gammamesh.desk.types.schema import RegionStatusRecord
 from gammamesh.model.config.detection import DetectionConfig
 from gammamesh.model.site import RegionLayout
 from gammamesh.model.status import EngineHealth

@@ -18,16 +18,16 @@ import msgspec
 
 from gammamesh.desk.change_signal import ChangeSignal
 from gammamesh.desk.geography import Geography
-from gammamesh.desk.incidents.sightings import (
+from gammamesh.desk.link.reconciler import Replacement
+from gammamesh.desk.store.database import DeskStore
+from gammamesh.desk.types.cursor import Cursor, create_cursor
+from gammamesh.desk.types.histories import (
     MAX_RECEIPT_DELAY_S,
     Receipt,
     Sighting,
     link_concurrent_sightings,
     update_sightings,
 )
-from gammamesh.desk.link.reconciler import Replacement
-from gammamesh.desk.mirror.cursor import Cursor, create_cursor
-from gammamesh.desk.mirror.store import DeskStore
 from gammamesh.model.decision import Acceptance, Decision
 from gammamesh.model.reading import LogPosition
 from gammamesh.model.record import build_decision_record

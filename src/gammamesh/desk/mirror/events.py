@@ -8,7 +8,6 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from gammamesh.desk.mirror.cursor import Cursor, encode_cursor
 from gammamesh.desk.mirror.decision_mirror import PAGE_SIZE, Mirror
 from gammamesh.desk.mirror.statuses import (
     StatusBoard,
@@ -16,6 +15,7 @@ from gammamesh.desk.mirror.statuses import (
     build_lagging_status,
     encode_state,
 )
+from gammamesh.desk.types.cursor import Cursor, encode_cursor
 
 HEARTBEAT_INTERVAL_S = 2.0
 STATUS_INTERVAL_S = 0.5

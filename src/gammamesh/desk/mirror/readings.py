@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 
 from gammamesh.desk.link.station import DeskLink
 from gammamesh.desk.mirror.statuses import resolve_future
-from gammamesh.desk.schema import DetectorReadings
+from gammamesh.desk.types.schema import DetectorReadings
 from gammamesh.model.reading import NO_READING, Reading
 from gammamesh.model.site import RegionLayout
 from gammamesh.region.timeline import CURRENT_DATING, Dating

@@ -19,7 +19,6 @@ from gammamesh.desk.link.status import (
     MAX_CLEAR_EVIDENCE_AGE_S,
     RegionStatus,
 )
-from gammamesh.desk.mirror.cursor import Cursor, RegionNumbers
 from gammamesh.desk.mirror.decision_mirror import Mirror
 from gammamesh.desk.mirror.outages import (
     OutageTracker,
@@ -27,8 +26,9 @@ from gammamesh.desk.mirror.outages import (
     is_half_silent,
     select_cause,
 )
-from gammamesh.desk.mirror.store import DeskStore
-from gammamesh.desk.schema import RegionStatusRecord
+from gammamesh.desk.store.database import DeskStore
+from gammamesh.desk.types.cursor import Cursor, RegionNumbers
+from gammamesh.desk.types.schema import RegionStatusRecord
 from gammamesh.model.decision import Cause, Decision, Reason, Verdict
 from gammamesh.model.limit import round_limit
 from gammamesh.model.plan import DeskPlan

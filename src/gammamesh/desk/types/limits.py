@@ -7,8 +7,8 @@ import shapely
 from msgspec import Meta, Struct
 from shapely.geometry.base import BaseGeometry
 
-from gammamesh.desk.incidents.schedule import Schedule
-from gammamesh.desk.incidents.text import Name
+from gammamesh.desk.types.schedule import Schedule
+from gammamesh.desk.types.text import Name
 from gammamesh.model.site import Bounds
 
 Coordinate = Annotated[float, Meta(ge=-1e8, le=1e8)]

@@ -10,10 +10,10 @@ from typing import Literal, NamedTuple
 import msgspec
 from msgspec import Struct, structs
 
-from gammamesh.desk.incidents.estimates import Estimate, has_risen, is_reachable, is_stronger
-from gammamesh.desk.incidents.sighting_index import select_best_sighting
-from gammamesh.desk.incidents.sightings import Presence, Sighting, are_distinct
-from gammamesh.desk.wording import format_strength
+from gammamesh.desk.types.estimates import Estimate, has_risen, is_reachable, is_stronger
+from gammamesh.desk.types.histories import Presence, Sighting, are_distinct
+from gammamesh.desk.types.history_index import select_best_sighting
+from gammamesh.desk.types.wording import format_strength
 from gammamesh.model.decision import RISE_TOLERANCE_S
 from gammamesh.model.tolerances import compute_distance_m, is_displaced
 

@@ -8,7 +8,7 @@ from shapely.geometry.base import BaseGeometry
 
 from gammamesh.desk.geography import Geography
 from gammamesh.desk.site_map import Outline
-from gammamesh.desk.wording import describe_location
+from gammamesh.desk.types.wording import describe_location
 
 NEAR_DISTANCE_M = 200.0
 NEAR_DETECTOR_COUNT = 16

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import numpy as np
 
-from gammamesh.desk.mirror.cursor import SEQUENCE_TYPE, Cursor
+from gammamesh.desk.types.cursor import SEQUENCE_TYPE, Cursor
 from gammamesh.storage.sqlite_file import compute_checksum
 
 FILE_NAME = "published.bin"

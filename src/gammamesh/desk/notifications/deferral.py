@@ -9,8 +9,8 @@ from enum import Enum, auto
 from typing import NamedTuple
 
 from gammamesh.desk.incidents.replication import ReplicationStatus
-from gammamesh.desk.outputs.notices import HISTORY_AGE_S
-from gammamesh.desk.schema import Incident
+from gammamesh.desk.notifications.outbox import HISTORY_AGE_S
+from gammamesh.desk.types.schema import Incident
 from gammamesh.model.config.desk import NoticeEvent
 
 

@@ -18,7 +18,7 @@ from starlette.responses import JSONResponse
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 from uvicorn.protocols.http.h11_impl import H11Protocol
 
-from gammamesh.desk.backpressure import BackpressureLimiter
+from gammamesh.desk.http.backpressure import BackpressureLimiter
 from gammamesh.importers.hosts_file import is_loopback
 from gammamesh.model.errors import InputError, UnavailableError
 from gammamesh.runtime.logs import log_event

@@ -23,18 +23,18 @@ from typing import NamedTuple
 import msgspec
 
 from gammamesh.desk.change_signal import ChangeSignal
-from gammamesh.desk.incidents.board import Entry
-from gammamesh.desk.incidents.sighting_index import select_best_sighting
+from gammamesh.desk.incidents.projection import Entry
 from gammamesh.desk.incidents.transitions import Response
-from gammamesh.desk.mirror.store import DeskStore
-from gammamesh.desk.outputs.cap import (
+from gammamesh.desk.notifications.cap import (
     RENEWAL_INTERVAL_S,
     build_cap_message,
     format_time,
     replace_non_xml_characters,
 )
-from gammamesh.desk.outputs.summary import Notice, Summary
-from gammamesh.desk.schema import Incident
+from gammamesh.desk.store.database import DeskStore
+from gammamesh.desk.types.history_index import select_best_sighting
+from gammamesh.desk.types.notification import Notice, Summary
+from gammamesh.desk.types.schema import Incident
 from gammamesh.model.config.desk import DeskConfig, NoticeEvent, split_credentials
 from gammamesh.runtime.clock import SiteClock
 from gammamesh.runtime.logs import log_event

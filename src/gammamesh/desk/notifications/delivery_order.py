@@ -6,12 +6,12 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from gammamesh.desk.incidents.board import IncidentBoard
 from gammamesh.desk.incidents.operator_log import OperatorLog
 from gammamesh.desk.incidents.peers import PeerFollower
-from gammamesh.desk.incidents.records import SYSTEM_OPERATOR
+from gammamesh.desk.incidents.projection import IncidentBoard
 from gammamesh.desk.incidents.supervisor import IncidentSupervisor
-from gammamesh.desk.outputs.announcer import Announcer
+from gammamesh.desk.notifications.announcer import Announcer
+from gammamesh.desk.types.records import SYSTEM_OPERATOR
 from gammamesh.model.site import RegionLayout
 
 

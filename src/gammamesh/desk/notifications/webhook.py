@@ -7,12 +7,12 @@ import ssl
 import time
 from urllib.parse import urlsplit
 
-from gammamesh.desk.mirror.store import DeskStore
+from gammamesh.desk.notifications.delivery_order import DeliveryOrder
+from gammamesh.desk.notifications.delivery_schedule import MAX_RETRY_S, DeliverySchedule
+from gammamesh.desk.notifications.outbox import Outbox
 from gammamesh.desk.outbound import OutboundClient, RequestError
-from gammamesh.desk.outputs.delivery_order import DeliveryOrder
-from gammamesh.desk.outputs.delivery_schedule import MAX_RETRY_S, DeliverySchedule
-from gammamesh.desk.outputs.notices import Outbox
-from gammamesh.desk.outputs.summary import Notice
+from gammamesh.desk.store.database import DeskStore
+from gammamesh.desk.types.notification import Notice
 from gammamesh.importers.hosts_file import is_loopback
 from gammamesh.model.config.desk import DeskConfig, split_credentials
 from gammamesh.runtime.logs import log_event

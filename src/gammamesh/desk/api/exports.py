@@ -9,7 +9,7 @@ from typing import Any
 import msgspec
 
 from gammamesh.desk.geography import Geography
-from gammamesh.desk.schema import Incident
+from gammamesh.desk.types.schema import Incident
 from gammamesh.importers.formulas import escape_cell
 
 CSV_FIELDS = (

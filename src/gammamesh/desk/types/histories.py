@@ -10,15 +10,15 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from msgspec import Struct, field, structs
 
-from gammamesh.desk.incidents.estimates import (
+from gammamesh.desk.types.estimates import (
     MOTION_TIMEOUT_S,
     Estimate,
     is_reachable,
     is_stronger,
     remove_least_detour,
 )
-from gammamesh.desk.incidents.redating import Gap, add_gap, redate_source
-from gammamesh.desk.incidents.released_logs import infer_acceptance_key
+from gammamesh.desk.types.released_logs import infer_acceptance_key
+from gammamesh.desk.types.timestamp_correction import Gap, add_gap, redate_source
 from gammamesh.model.decision import RISE_TOLERANCE_S, Decision, Source, Verdict
 from gammamesh.model.tolerances import compute_distance_m, is_displaced
 

@@ -4,8 +4,8 @@ from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
-from gammamesh.desk.incidents.limits import KnownSourceLimits
-from gammamesh.desk.incidents.records import Disposition, Record, Role
+from gammamesh.desk.types.limits import KnownSourceLimits
+from gammamesh.desk.types.records import Disposition, Record, Role
 from gammamesh.model.decision import (
     Acceptance,
     Cause,

@@ -12,12 +12,12 @@ from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 
-from gammamesh.desk.incidents.records import Record
-from gammamesh.desk.incidents.released_logs import StoredSighting
-from gammamesh.desk.incidents.sightings import Receipt, Sighting, update_sightings
-from gammamesh.desk.mirror.position_file import PositionFile
-from gammamesh.desk.mirror.reserve import ReserveFile
-from gammamesh.desk.outputs.summary import Notice
+from gammamesh.desk.store.position_file import PositionFile
+from gammamesh.desk.store.reserve import ReserveFile
+from gammamesh.desk.types.histories import Receipt, Sighting, update_sightings
+from gammamesh.desk.types.notification import Notice
+from gammamesh.desk.types.records import Record
+from gammamesh.desk.types.released_logs import StoredSighting
 from gammamesh.model.decision import Acceptance
 from gammamesh.model.errors import InputError
 from gammamesh.model.reading import LogPosition

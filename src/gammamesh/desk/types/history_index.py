@@ -4,8 +4,8 @@ import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 
-from gammamesh.desk.incidents.estimates import Estimate
-from gammamesh.desk.incidents.sightings import Sighting
+from gammamesh.desk.types.estimates import Estimate
+from gammamesh.desk.types.histories import Sighting
 
 BUCKET_S = 3600
 RECENT_S = 10

@@ -4,8 +4,13 @@ import math
 from collections.abc import Iterable
 
 from gammamesh.desk.link.status import RegionStatus
-from gammamesh.desk.schema import DeskHealth, DetectorFaultRecord, NodeHealth, RegionHealthRecord
 from gammamesh.desk.service import Desk
+from gammamesh.desk.types.schema import (
+    DeskHealth,
+    DetectorFaultRecord,
+    NodeHealth,
+    RegionHealthRecord,
+)
 from gammamesh.model.plan import DeskPlan
 from gammamesh.model.status import FAULT_DESCRIPTIONS, RegionHealth, ReplicaState
 

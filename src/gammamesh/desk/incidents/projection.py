@@ -7,11 +7,19 @@ from typing import NamedTuple
 
 from msgspec import structs
 
+from gammamesh.desk.geocoder import Places
 from gammamesh.desk.incidents.acceptances import AcceptanceRegistry, format_acceptance_id
 from gammamesh.desk.incidents.conflicts import find_void_causes, list_incident_conflicts
 from gammamesh.desk.incidents.known_sources import KnownSourceRegistry
-from gammamesh.desk.incidents.records import SYSTEM_OPERATOR, Record, sort_records
-from gammamesh.desk.incidents.revisions import (
+from gammamesh.desk.incidents.transitions import Assessment, Evidence, Response, assess_incident
+from gammamesh.desk.types.histories import Sighting
+from gammamesh.desk.types.history_index import (
+    SightingIndex,
+    list_track_estimates,
+    select_best_sighting,
+)
+from gammamesh.desk.types.records import SYSTEM_OPERATOR, Record, sort_records
+from gammamesh.desk.types.revisions import (
     REOPENED_TEXT,
     Revision,
     build_revision,
@@ -19,16 +27,8 @@ from gammamesh.desk.incidents.revisions import (
     encode_revision,
     sort_changes,
 )
-from gammamesh.desk.incidents.sighting_index import (
-    SightingIndex,
-    list_track_estimates,
-    select_best_sighting,
-)
-from gammamesh.desk.incidents.sightings import Sighting
-from gammamesh.desk.incidents.transitions import Assessment, Evidence, Response, assess_incident
-from gammamesh.desk.places import Places
-from gammamesh.desk.schema import AcceptedBackground, Conflict, Incident, TrackPoint
-from gammamesh.desk.wording import DISPOSITION_HEADLINES, describe_strength
+from gammamesh.desk.types.schema import AcceptedBackground, Conflict, Incident, TrackPoint
+from gammamesh.desk.types.wording import DISPOSITION_HEADLINES, describe_strength
 from gammamesh.model.tolerances import compute_distance_m, is_displaced
 
 MIN_TRACK_STEP_M = 3.0

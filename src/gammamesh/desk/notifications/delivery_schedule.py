@@ -14,7 +14,7 @@ from collections.abc import Iterator, Sequence
 from enum import IntEnum
 from typing import NamedTuple
 
-from gammamesh.desk.outputs.summary import Notice
+from gammamesh.desk.types.notification import Notice
 
 FIRST_RETRY_S = 1.0
 MAX_RETRY_S = 30.0

@@ -9,9 +9,9 @@ from prometheus_client import CollectorRegistry, ProcessCollector, generate_late
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from gammamesh.desk.health import build_desk_health, list_impaired_nodes
-from gammamesh.desk.schema import RegionHealthRecord, RegionStatusRecord
+from gammamesh.desk.api.health import build_desk_health, list_impaired_nodes
 from gammamesh.desk.service import Desk
+from gammamesh.desk.types.schema import RegionHealthRecord, RegionStatusRecord
 from gammamesh.model.decision import Reason, Verdict
 
 Item = TypeVar("Item", RegionStatusRecord, RegionHealthRecord)

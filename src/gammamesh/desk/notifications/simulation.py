@@ -2,11 +2,11 @@
 
 from collections.abc import Callable, Iterable, Iterator
 
-from gammamesh.desk.incidents.board import Entry
 from gammamesh.desk.incidents.operator_log import OperatorLog
-from gammamesh.desk.incidents.records import SYSTEM_OPERATOR, Record
+from gammamesh.desk.incidents.projection import Entry
 from gammamesh.desk.incidents.registration import MAX_ALARM_DELAY_S
-from gammamesh.desk.outputs.summary import Notice
+from gammamesh.desk.types.notification import Notice
+from gammamesh.desk.types.records import SYSTEM_OPERATOR, Record
 from gammamesh.runtime.clock import SiteClock
 
 

@@ -6,9 +6,10 @@ import time
 
 import msgspec
 
-from gammamesh.desk.health import build_region_health, list_impaired_nodes
+from gammamesh.desk.api.health import build_region_health, list_impaired_nodes
 from gammamesh.desk.mirror.statuses import StatusSnapshot
-from gammamesh.desk.schema import (
+from gammamesh.desk.service import Desk
+from gammamesh.desk.types.schema import (
     AcceptedBackground,
     Conflict,
     Incident,
@@ -19,7 +20,6 @@ from gammamesh.desk.schema import (
     SiteAttention,
     UnverifiedRecord,
 )
-from gammamesh.desk.service import Desk
 from gammamesh.model.decision import Cause, Reason, Verdict
 
 HEALTH_LIFETIME_S = 1.0

@@ -6,9 +6,9 @@ from datetime import UTC, datetime
 from decimal import Decimal
 from xml.etree import ElementTree
 
-from gammamesh.desk.outputs.summary import Notice
-from gammamesh.desk.schema import Incident
-from gammamesh.desk.wording import STRENGTH_CAVEAT
+from gammamesh.desk.types.notification import Notice
+from gammamesh.desk.types.schema import Incident
+from gammamesh.desk.types.wording import STRENGTH_CAVEAT
 from gammamesh.model.config.desk import DeskConfig
 
 CAP_NAMESPACE = "urn:oasis:names:tc:emergency:cap:1.2"

@@ -4,14 +4,21 @@ import asyncio
 import time
 from collections.abc import Callable, Iterable
 
-from gammamesh.desk.incidents.board import Entry, IncidentBoard
 from gammamesh.desk.incidents.operator_log import OperatorLog
-from gammamesh.desk.incidents.records import Record
-from gammamesh.desk.incidents.revisions import REGION_HANDOVER_S
-from gammamesh.desk.incidents.simulation import has_only_simulated_evidence, record_simulation_end
+from gammamesh.desk.incidents.projection import Entry, IncidentBoard
 from gammamesh.desk.incidents.supervisor import IncidentSupervisor
-from gammamesh.desk.outputs.deferral import DeferralStatus, find_deferral_reason, may_be_outdated
-from gammamesh.desk.outputs.notices import Announcement, Outbox
+from gammamesh.desk.notifications.deferral import (
+    DeferralStatus,
+    find_deferral_reason,
+    may_be_outdated,
+)
+from gammamesh.desk.notifications.outbox import Announcement, Outbox
+from gammamesh.desk.notifications.simulation import (
+    has_only_simulated_evidence,
+    record_simulation_end,
+)
+from gammamesh.desk.types.records import Record
+from gammamesh.desk.types.revisions import REGION_HANDOVER_S
 from gammamesh.runtime.clock import SiteClock
 
 TICK_INTERVAL_S = 0.5

@@ -4,7 +4,7 @@ import math
 
 from msgspec import Struct, structs
 
-from gammamesh.desk.incidents.estimates import MOTION_TIMEOUT_S, Estimate
+from gammamesh.desk.types.estimates import MOTION_TIMEOUT_S, Estimate
 from gammamesh.model.decision import Decision, Source
 
 MOVING_STEP_COUNT = 2

@@ -5,10 +5,10 @@ from typing import Literal, get_args
 
 from msgspec import Struct
 
-from gammamesh.desk.incidents.limits import KnownSourceLimits
-from gammamesh.desk.incidents.revisions import Revision
-from gammamesh.desk.incidents.sightings import Sighting
-from gammamesh.desk.incidents.text import Name, Text
+from gammamesh.desk.types.histories import Sighting
+from gammamesh.desk.types.limits import KnownSourceLimits
+from gammamesh.desk.types.revisions import Revision
+from gammamesh.desk.types.text import Name, Text
 from gammamesh.model.decision import Acceptance
 
 RecordKind = Literal[

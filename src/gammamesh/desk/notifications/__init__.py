@@ -1,0 +1,1 @@
+"""Webhook notifications and CAP messages."""

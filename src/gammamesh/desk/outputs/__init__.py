@@ -1,1 +1,0 @@
-"""What the desk sends to other systems."""
