@@ -113,7 +113,7 @@ groups:
         expr: gammamesh_webhook_pending > 0
         for: 2m
         labels: {severity: page}
-        annotations: {summary: "Desk {{ $labels.instance }} cannot deliver its notices."}
+        annotations: {summary: "Desk {{ $labels.instance }} cannot deliver its notifications."}
       - alert: DeskPeerUnreachable
         expr: gammamesh_unreachable_peers > 0
         for: 5m

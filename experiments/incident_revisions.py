@@ -17,8 +17,8 @@ import numpy as np
 
 from gammamesh.desk.incidents.known_sources import Match
 from gammamesh.desk.incidents.transitions import Evidence
-from gammamesh.desk.types.histories import Receipt, update_sightings
-from gammamesh.desk.types.history_index import SightingIndex, select_best_sighting
+from gammamesh.desk.types.histories import ReceivedDecision, update_histories
+from gammamesh.desk.types.history_index import HistoryIndex, select_best_history
 from gammamesh.desk.types.revisions import build_revision
 from gammamesh.model.decision import Decision
 
@@ -65,24 +65,26 @@ def replay_scenario(scenario: dict) -> list[Decision]:
 
 def list_alarms(decisions: list[Decision]) -> list[tuple[int, float, float, bool]]:
     """Return (time_s, x_m, y_m, is a repeat) for each time that an incident starts to sound."""
-    index, by_region = SightingIndex(), defaultdict(dict)
+    index, by_region = HistoryIndex(), defaultdict(dict)
     revisions, response_times_s, alarms = defaultdict(list), {}, []
     for decision in decisions:
         for incident, time_s in list(response_times_s.items()):
             if time_s < decision.time_s:
-                revisions[incident].append(build_revision(index.list_sightings(incident)))
+                revisions[incident].append(build_revision(index.list_histories(incident)))
                 del response_times_s[incident]
-        changed = list(update_sightings(by_region[decision.region], Receipt(decision, 0, 0)))
-        for sighting in changed:
-            by_region[decision.region][sighting.source.incident] = sighting
-            index.add_sighting(sighting)
-        for incident in {sighting.source.incident for sighting in changed}:
-            members, sightings = index.list_members(incident), index.list_sightings(incident)
+        changed = list(
+            update_histories(by_region[decision.region], ReceivedDecision(decision, 0, 0))
+        )
+        for history in changed:
+            by_region[decision.region][history.source.incident] = history
+            index.add_history(history)
+        for incident in {history.source.incident for history in changed}:
+            members, histories = index.list_members(incident), index.list_histories(incident)
             seen = [revision for member in members for revision in revisions[member]]
-            is_uncovered = not seen or Evidence(sightings, Match(None, {})).list_unseen(seen)
+            is_uncovered = not seen or Evidence(histories, Match(None, {})).list_unseen(seen)
             if is_uncovered and response_times_s.keys().isdisjoint(members):
                 response_times_s[members[0]] = decision.time_s + RESPONSE_S
-                source = select_best_sighting(sightings).source
+                source = select_best_history(histories).source
                 alarms.append((decision.time_s, source.x_m, source.y_m, bool(seen)))
     return alarms
 

@@ -7,4 +7,4 @@
 - **Fix:** It also waits for the region in the survivor's id, and for those in each record's revision. For an ended incident it waits
   while a peer is ahead in a neighboring region, which may have taken the source over.
 - **Cost:** Such an all-clear leaves this desk only once it has those decisions. The peer sends its own copy.
-- **Test:** `test_a_peers_all_clear_waits_for_a_region_*` and `test_an_all_clear_waits_while_a_peer_*` in `tests/desk/test_held_notices.py`.
+- **Test:** `test_a_peers_all_clear_waits_for_a_region_*` and `test_an_all_clear_waits_while_a_peer_*` in `tests/desk/test_held_notifications.py`.

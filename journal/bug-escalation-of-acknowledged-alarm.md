@@ -14,5 +14,5 @@ an earlier acknowledgement arrives all the same, an `updated` notice says so.
 
 **Cost.** With a peer that hangs, an escalation just after a start is up to 10 s late.
 
-**Tests.** `tests/desk/test_held_notices.py`: `test_escalation_waits_for_the_peers_records`,
+**Tests.** `tests/desk/test_held_notifications.py`: `test_escalation_waits_for_the_peers_records`,
 `test_escalation_of_an_acknowledged_alarm_is_corrected`.

@@ -13,4 +13,4 @@ under any id, so it cannot block that.
 
 **Cost.** A survivor's alarm can wait [2 s](webhook-delivery.md).
 
-**Tests.** `tests/desk/test_held_notices.py`: `test_a_merged_ids_all_clear_precedes_its_withdrawal`.
+**Tests.** `tests/desk/test_held_notifications.py`: `test_a_merged_ids_all_clear_precedes_its_withdrawal`.

@@ -6,4 +6,4 @@
 - **Cause:** A [key](notice-keys.md) was chained only to late notices of its own id. After 5 minutes the survivor also passed for unannounced history.
 - **Fix:** Both take the notices of merged ids into account.
 - **Cost:** Desks that announced an absorbed id differently can announce the survivor's state twice.
-- **Test:** `test_a_lagging_desks_notice_of_a_merged_id_is_not_the_last_one` in `tests/desk/test_merged_ids.py`.
+- **Test:** `test_a_lagging_desks_notification_of_a_merged_id_is_not_the_last_one` in `tests/desk/test_merged_ids.py`.

@@ -14,4 +14,4 @@ independent tester had an unrelated one hold an all-clear. The peer has the reco
 
 **Limit.** There is no report between cut-off desks (bug-stale-peer-report-releases-all-clear.md). A neighbor's takeover is not seen.
 
-**Test.** `test_a_new_own_all_clear_waits_while_a_peer_is_ahead` in `tests/desk/test_held_notices.py`.
+**Test.** `test_a_new_own_all_clear_waits_while_a_peer_is_ahead` in `tests/desk/test_held_notifications.py`.

@@ -13,5 +13,5 @@ no peer has a newer decision of any region, since a neighbor can take the incide
 **Limit.** If a peer is ahead or does not answer, the retry waits for the region, and the desk names that as a fault. That
 peer may have sent an alarm, which the all-clear would follow. No desk can then keep both the retry interval and the order.
 
-**Tests.** `tests/desk/test_held_notices.py`: `test_a_restart_without_quorum_retries_an_own_all_clear_or_names_it` and
+**Tests.** `tests/desk/test_held_notifications.py`: `test_a_restart_without_quorum_retries_an_own_all_clear_or_names_it` and
 `test_an_old_own_all_clear_is_retried_without_quorum_unless_a_peer_is_ahead`.

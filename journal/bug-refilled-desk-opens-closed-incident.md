@@ -9,7 +9,7 @@
   whose peer does not answer, since it is open here.
 - **Found by a tester of the fix:**
   - A receiver of only `opened` got nothing if the closing desk died with its queue. A first notice now counts as `opened`:
-    `test_a_receiver_of_opened_gets_the_first_notice_of_a_closed_incident`.
+    `test_a_receiver_of_opened_gets_the_first_notification_of_a_closed_incident`.
   - Between two pages of a catch-up the incident could sound, and was announced. The first notice of an incident with an all-clear record now waits
     for the catch-up: `test_a_desk_announces_an_answered_incident_only_after_its_catch_up`.
   - One whose record arrived later was still announced. With the peer paused during the refill, the receiver got `opened`, `signal_lost` and
@@ -17,4 +17,4 @@
     That run now gives only `disposition`: `test_a_refilling_desk_does_not_open_an_incident_whose_all_clear_it_has_yet_to_copy`.
 - **Cost:** If such an incident has sounded again, this desk's first notice of it waits for the catch-up too. A hung peer delays the first notice of
   an earlier incident until 10 s after the start. An alarm that is known to be present does not wait, and the console sounds at once.
-- **Test:** `tests/desk/test_notices.py`, `test_a_refilled_desk_does_not_open_a_recently_closed_incident`.
+- **Test:** `tests/desk/test_notifications.py`, `test_a_refilled_desk_does_not_open_a_recently_closed_incident`.

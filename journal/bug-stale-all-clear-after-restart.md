@@ -18,5 +18,5 @@ restored desk gets its own old records back from its peer, so the record's time 
 
 **Cost.** During a region's outage only the desk that took an all-clear sends it.
 
-**Tests.** `tests/desk/test_held_notices.py`:
+**Tests.** `tests/desk/test_held_notifications.py`:
 `test_peers_all_clear_waits_for_the_regions_decisions_but_an_own_one_does_not`.

@@ -15,4 +15,4 @@ A peer that has decisions which a `resume` lost holds the all-clear until it rea
 
 An alarm can still overtake an all-clear that is in transit. It is then [repeated](webhook-delivery.md#order-between-desks).
 
-**Test.** `test_an_all_clear_does_not_follow_an_alarm_since_the_peers_last_report` in `tests/desk/test_held_notices.py`.
+**Test.** `test_an_all_clear_does_not_follow_an_alarm_since_the_peers_last_report` in `tests/desk/test_held_notifications.py`.

@@ -56,4 +56,4 @@ No message quotes a URL any more: Python's own error for `https://a:b/c@host` ha
 
 ## Tests
 
-`tests/desk/test_delivery.py`, `test_delivery_schedule.py` and `test_held_notices.py`; the acceptance is in `test_notices.py`.
+`tests/desk/test_delivery.py`, `test_delivery_schedule.py` and `test_held_notifications.py`; the acceptance is in `test_notifications.py`.

@@ -259,7 +259,7 @@ def test_a_revision_with_an_estimate_that_no_decision_has_is_refused(desk, field
     assert list_states(desk) == []
 
 
-def test_an_estimate_that_the_sighting_has_dropped_can_be_accepted(create_desk):
+def test_an_estimate_that_the_history_has_dropped_can_be_accepted(create_desk):
     desk = create_desk().start()
     decisions = [
         build_decision(0, sequence, build_source("0-1", last_s=3700 + sequence))

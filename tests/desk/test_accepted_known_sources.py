@@ -12,7 +12,7 @@ LIMITS = replace(CLINIC, radius_m=200, expires_at=1e6)
 
 def accept_source(desk):
     acceptance = Acceptance(key=7, x_m=100, y_m=120, radius_m=15, time_s=desk.clock.time_s)
-    seen = desk.board.find_entry("a").revision
+    seen = desk.projection.find_entry("a").revision
     desk.append_record("acceptance", "a", seen=seen, acceptance=acceptance, regions=(0,))
     ended = EndedIncident(incident="a", reason=EndReason.ACCEPTED, acceptance_key=7)
     desk.drop_all(acceptance=acceptance, ended=(ended,))
@@ -47,7 +47,7 @@ def test_a_background_from_before_the_registration_does_not_count(virtual_desk):
 def test_a_background_counts_as_a_visitor_only_if_it_was_registered(virtual_desk, is_named):
     desk, limits = virtual_desk, replace(LIMITS, is_recurring=True)
     desk.report()
-    seen = desk.board.find_entry("a").revision if is_named else None
+    seen = desk.projection.find_entry("a").revision if is_named else None
     desk.append_record("known_source", limits=limits, seen=seen, covers=("a",))
     accept_source(desk)
     desk.report("b", after_s=100, x_m=240.0)

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from gammamesh.desk.incidents.replication import ReplicationStatus
-from tests.desk.test_notices import deliver_all
+from tests.desk.test_notifications import deliver_all
 from tests.desk.test_repeated_alarms_and_revisions import PAGER_CONFIG
 from tests.desk.virtual_desk import CONFIG, VirtualDesk
 
@@ -48,8 +48,10 @@ def test_a_new_receiver_gets_an_incident_that_has_no_all_clear(clock, dispositio
 @pytest.mark.parametrize("had_webhook", [False, True])
 def test_an_upgrade_repeats_only_an_alarm_that_was_never_sent(clock, had_webhook):
     desk, _ = escalate_alarm(clock, CONFIG if had_webhook else EARLIER_CONFIGS[0])
-    notices = desk.outbox.notices
-    notices.update({key: replace(item, subscription_id=None) for key, item in notices.items()})
+    notifications = desk.outbox.notifications
+    notifications.update(
+        {key: replace(item, subscription_id=None) for key, item in notifications.items()}
+    )
     expected = [] if had_webhook else ["updated", "escalated"]
     assert deliver_all({}, desk.build_restarted()) == expected
 

@@ -11,7 +11,7 @@ ACCEPTANCE = Acceptance(
 
 
 def accept_incident(desk):
-    seen = desk.board.find_entry("a").revision
+    seen = desk.projection.find_entry("a").revision
     desk.append_record("acceptance", "a", acceptance=ACCEPTANCE, regions=(0,), seen=seen)
     ending = EndedIncident(incident="a", reason=EndReason.ACCEPTED, acceptance_key=7)
     desk.drop_all(acceptance=ACCEPTANCE, ended=(ending,))
@@ -21,7 +21,7 @@ def accept_incident(desk):
 def test_the_end_of_an_acceptance_is_not_called_a_return(virtual_desk, is_revoked):
     desk, expected = virtual_desk, "Its acceptance as background no longer applies"
     desk.report()
-    source = desk.sightings[0]["a"].source
+    source = desk.histories[0]["a"].source
     accept_incident(desk)
     if is_revoked:
         desk.append_record("revocation", "acceptance-7")

@@ -5,7 +5,7 @@ import json
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.desk.geocoder import Places
+from gammamesh.desk.geocoder import ReverseGeocoder
 from gammamesh.desk.geography import Geography
 from gammamesh.desk.link.status import RegionStatus
 from gammamesh.desk.mirror.outages import OutageTracker, select_cause
@@ -221,10 +221,12 @@ def test_place_is_the_smallest_outline_then_the_site_column_then_the_nearest_nam
     )
     geography = Geography([replace(layouts[0], detectors=detectors)], None)
     road = Outline("other", "Quay Road", False, [[(0, 240), (50, 240)]])
-    places = Places(geography, [build_square("Terminal", 100), build_square("Shed", 20), road])
+    geocoder = ReverseGeocoder(
+        geography, [build_square("Terminal", 100), build_square("Shed", 20), road]
+    )
     positions = [(10, 10), (50, 50), (360, 50), (20, 200), (-900, 0)]
     expected = ["Shed", "Terminal", "Gate 3", "Near Quay Road", None]
-    assert [places.find_place(0, *position) for position in positions] == expected
+    assert [geocoder.find_place(0, *position) for position in positions] == expected
 
 
 def test_an_outage_outlasts_a_restart_of_the_desk(desk, monkeypatch):

@@ -6,10 +6,10 @@ from msgspec.structs import replace
 
 from gammamesh.desk.incidents.replication import ReplicationStatus
 from gammamesh.desk.notifications.outbox import _compute_digest
-from gammamesh.desk.types.histories import Sighting
+from gammamesh.desk.types.histories import RegionIncidentHistory
 from tests.desk.scripted_desk import build_decision, build_source
 from tests.desk.test_known_sources import CLINIC
-from tests.desk.test_notices import deliver_all
+from tests.desk.test_notifications import deliver_all
 from tests.desk.test_repeated_alarms_and_revisions import PAGER_CONFIG, deliver_until_escalated
 from tests.desk.virtual_desk import VirtualDesk, build_estimate
 
@@ -29,8 +29,8 @@ def escalate_signal_loss(clock, receiver):
 def test_restart_does_not_repeat_the_alarm_of_a_signal_loss(clock):
     desk = escalate_signal_loss(clock, receiver := {})
     expected = deliver_all(receiver, desk)
-    stored = msgspec.msgpack.encode(desk.sightings[0]["a"])
-    desk.sightings[0]["a"] = msgspec.msgpack.decode(stored, type=Sighting)
+    stored = msgspec.msgpack.encode(desk.histories[0]["a"])
+    desk.histories[0]["a"] = msgspec.msgpack.decode(stored, type=RegionIncidentHistory)
     assert deliver_all(receiver, desk.build_restarted()) == expected
 
 
@@ -38,8 +38,10 @@ def test_upgrade_does_not_repeat_the_alarm_of_a_signal_loss(clock):
     desk = escalate_signal_loss(clock, receiver := {})
     expected = deliver_all(receiver, desk)
     released_id = _compute_digest([desk.log.records[0].id], ())
-    notices = desk.outbox.notices
-    notices.update({key: replace(item, alarm_id=released_id) for key, item in notices.items()})
+    notifications = desk.outbox.notifications
+    notifications.update(
+        {key: replace(item, alarm_id=released_id) for key, item in notifications.items()}
+    )
     assert deliver_all(receiver, desk.build_restarted()) == expected
 
 
@@ -100,9 +102,9 @@ def test_a_violation_that_ends_and_returns_is_a_new_alarm(clock):
     desk.report()
     for incident_id in "bcd":
         desk.report(incident_id, region=1, y_m=150.0)
-        notice_count = len(receiver)
+        notification_count = len(receiver)
         deliver_until_escalated(receiver, desk)
-        payloads = list(receiver.values())[notice_count:]
+        payloads = list(receiver.values())[notification_count:]
         events = [item["event"] for item in payloads if item["incident"]["incident"] == "a"]
         assert events[1:] == ["escalated"]
         desk.publish(1, build_estimate(incident_id, clock.time_s, merged_into="a"))

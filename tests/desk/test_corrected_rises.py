@@ -107,8 +107,8 @@ def test_a_thinned_estimate_with_a_corrected_rise_can_be_accepted(desk):
         desk.publish(build_decision(0, sequence, source, time_correction_s=900))
         if sequence == 2:
             revision = desk.get_json(INCIDENT)["revision"]
-    (sighting,) = desk.desk.incidents.index.list_sightings("0-1")
-    assert 2 not in [item.sequence for item in sighting.estimates]
+    (history,) = desk.desk.incidents.index.list_histories("0-1")
+    assert 2 not in [item.sequence for item in history.estimates]
     desk.post_action(f"{INCIDENT}/accept", text="Granite", revision=revision)
 
 

@@ -11,7 +11,7 @@ from gammamesh.cli.desk_access import format_decision
 from gammamesh.desk.client import DeskClient
 from gammamesh.desk.link.status import RepairBacklog
 from gammamesh.desk.mirror.outages import OutageTracker, is_half_silent, select_cause
-from gammamesh.desk.readiness import _find_obstacle
+from gammamesh.desk.readiness import _find_unready_reason
 from gammamesh.desk.store.database import DeskStore
 from gammamesh.desk.types.revisions import decode_revision, encode_revision
 from gammamesh.model.decision import Cause, Reason, Verdict
@@ -70,9 +70,9 @@ def test_health_is_current_only_while_its_leader_answers(cluster):
 )
 def test_region_is_not_ready_with_stale_health_or_an_incomplete_archive(desk, changes, expected):
     client = SimpleNamespace(get_json=desk.get_json)
-    assert _find_obstacle(client, 0) is None
+    assert _find_unready_reason(client, 0) is None
     desk.link.status_changes[0] = changes
-    assert expected in _find_obstacle(client, 0)
+    assert expected in _find_unready_reason(client, 0)
 
 
 def test_clear_ends_when_its_evidence_ages_between_reports(cluster):

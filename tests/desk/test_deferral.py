@@ -1,4 +1,4 @@
-"""Whether a notice waits, for every status of the desk's replication."""
+"""Whether a notification waits, for every status of the desk's replication."""
 
 import itertools
 
@@ -67,7 +67,7 @@ def test_an_alarm_on_new_evidence_never_waits(status, is_announced, event):
         ("REFETCH", LOSS, {"updated_at": NOW - 60}, {"is_refetching": True}),
     ],
 )
-def test_a_notice_waits_only_until_the_desk_lacks_nothing(
+def test_a_notification_waits_only_until_the_desk_lacks_nothing(
     status, reason, fields, incident_fields, replication_fields
 ):
     status = status._replace(incident=replace(status.incident, **incident_fields), **fields)

@@ -34,7 +34,7 @@ def list_kept_texts(receiver):
 
 
 @pytest.mark.parametrize("failure", ["unanswered", "refused"])
-def test_a_failing_notice_holds_back_neither_its_escalation_nor_a_threat(
+def test_a_failing_notification_holds_back_neither_its_escalation_nor_a_threat(
     start_desk, receiver, failure
 ):
     is_repaired = threading.Event()
@@ -56,7 +56,9 @@ def test_a_failing_notice_holds_back_neither_its_escalation_nor_a_threat(
     assert desk.get_json("/api/health")["problems"] == []
 
 
-def test_the_state_is_repeated_after_a_late_notice_even_across_a_restart(start_desk, receiver):
+def test_the_state_is_repeated_after_a_late_notification_even_across_a_restart(
+    start_desk, receiver
+):
     receiver.choose_status = lambda payload: 500 if payload["event"] == "opened" else 204
     desk = start_desk(webhook_events=("opened", "disposition"))
     desk.publish(ALARM)
@@ -93,7 +95,9 @@ def test_the_timeout_is_configurable(start_desk, receiver):
     assert "no response within 0.2 s" in wait_until(desk.desk.list_problems)[0]
 
 
-def test_retry_after_pauses_new_notices_too_and_a_threat_then_goes_first(start_desk, receiver):
+def test_retry_after_pauses_new_notifications_too_and_a_threat_then_goes_first(
+    start_desk, receiver
+):
     request_times = []
 
     def choose_status(payload):
@@ -147,7 +151,7 @@ def test_a_password_goes_only_into_the_authorization_header(start_desk, receiver
     wait_until(lambda: not desk.desk.outbox.pending_keys)
     desk.http.get("/api/incidents/0-1/cap")
     desk.stop()
-    assert len(desk.desk.outbox.notices) == 1, "a new password is not a new receiver"
+    assert len(desk.desk.outbox.notifications) == 1, "a new password is not a new receiver"
     outputs += [path.read_bytes() for path in desk.directory.iterdir()]
     outputs += [body for _, _, body in receiver.requests]
     outputs += [text.encode() for text in capfd.readouterr()]

@@ -13,7 +13,7 @@ from gammamesh.desk.notifications.delivery_schedule import (
     MAX_RETRY_S,
     DeliverySchedule,
 )
-from gammamesh.desk.types.notification import Notice, Summary
+from gammamesh.desk.types.notification import Notification, Summary
 
 STEP_S = 0.25
 
@@ -30,7 +30,7 @@ class Request(NamedTuple):
     response: Response
 
 
-def build_notice(key, created_s=0.0, event="updated", outcome=None):
+def build_notification(key, created_s=0.0, event="updated", outcome=None):
     """The incident is the part of `key` before its dot."""
     summary = Summary(
         outcome=outcome,
@@ -42,13 +42,13 @@ def build_notice(key, created_s=0.0, event="updated", outcome=None):
         renewal_count=0,
     )
     fields = {"event": event, "created_at": created_s, "cap_reference": "", "summary": summary}
-    return Notice(key=key, incident=key.partition(".")[0], **fields)
+    return Notification(key=key, incident=key.partition(".")[0], **fields)
 
 
-def simulate_delivery(notices, respond, duration_s):
+def simulate_delivery(notifications, respond, duration_s):
     """Return every request. `respond` maps a key and a time to a Response."""
     schedule, requests, running, delivered_keys = DeliverySchedule(), [], [], set()
-    notices = sorted(notices, key=lambda notice: notice.created_at)
+    notifications = sorted(notifications, key=lambda notification: notification.created_at)
     for now in (step * STEP_S for step in range(int(duration_s / STEP_S))):
         for request in list(running):
             started_s, key, response = request
@@ -62,9 +62,9 @@ def simulate_delivery(notices, respond, duration_s):
                 schedule.record_pause(key, now, response.retry_after_s)
             else:
                 schedule.record_failure(key, now, may_have_arrived=False)
-        pending = [n for n in notices if n.created_at <= now and n.key not in delivered_keys]
-        for notice in schedule.start_attempts(pending, now):
-            running.append(Request(now, notice.key, respond(notice.key, now)))
+        pending = [n for n in notifications if n.created_at <= now and n.key not in delivered_keys]
+        for notification in schedule.start_attempts(pending, now):
+            running.append(Request(now, notification.key, respond(notification.key, now)))
             requests.append(running[-1])
     return requests
 
@@ -77,9 +77,9 @@ def list_delivered_keys(requests):
     return [request.key for request in requests if request.response.status_code == 204]
 
 
-OPENINGS = [build_notice(f"{index}.opened", index * 9 / 21) for index in range(21)]
-BACKLOG = [build_notice(f"a.{index}") for index in range(20)]
-THREAT = build_notice("a.threat", 1.0, "disposition", "threat")
+OPENINGS = [build_notification(f"{index}.opened", index * 9 / 21) for index in range(21)]
+BACKLOG = [build_notification(f"a.{index}") for index in range(20)]
+THREAT = build_notification("a.threat", 1.0, "disposition", "threat")
 
 
 @pytest.mark.parametrize(("retry_after_s", "pause_s"), [(120, 120), (1e9, MAX_PAUSE_S)])
@@ -92,8 +92,10 @@ def test_a_receiver_that_asks_for_a_pause_gets_one_request_after_each(retry_afte
 
 def test_new_incidents_do_not_shorten_the_backoff():
     alone, beside_others = (
-        list_start_times_s(simulate_delivery(notices, lambda *_: Response(503), 200), "0.opened")
-        for notices in (OPENINGS[:1], OPENINGS)
+        list_start_times_s(
+            simulate_delivery(notifications, lambda *_: Response(503), 200), "0.opened"
+        )
+        for notifications in (OPENINGS[:1], OPENINGS)
     )
     assert alone == beside_others == [0, 1, 3, 7, 15, 31, 61, 91, 121, 151, 181]
 
@@ -101,8 +103,8 @@ def test_new_incidents_do_not_shorten_the_backoff():
 @pytest.mark.parametrize("duration_s", [0, 10, 30])
 def test_each_incident_is_retried_at_least_every_30_s(duration_s):
     requests = simulate_delivery(OPENINGS, lambda *_: Response(500, duration_s), 300)
-    for notice in OPENINGS:
-        times_s = [*list_start_times_s(requests, notice.key), 300]
+    for notification in OPENINGS:
+        times_s = [*list_start_times_s(requests, notification.key), 300]
         assert max(b - a for a, b in itertools.pairwise(times_s)) <= MAX_RETRY_S + STEP_S
 
 
@@ -129,12 +131,14 @@ def test_a_threat_goes_second_to_a_receiver_that_accepts_one_request_a_minute():
 
 @pytest.mark.parametrize("failure", [Response(503), Response(429, retry_after_s=40)])
 def test_a_receiver_that_has_recovered_gets_a_short_backlog_in_order(failure):
-    notices = [*BACKLOG[:3], THREAT]
-    requests = simulate_delivery(notices, lambda _, now: failure if now < 100 else Response(), 200)
-    assert list_delivered_keys(requests) == [notice.key for notice in notices]
+    notifications = [*BACKLOG[:3], THREAT]
+    requests = simulate_delivery(
+        notifications, lambda _, now: failure if now < 100 else Response(), 200
+    )
+    assert list_delivered_keys(requests) == [notification.key for notification in notifications]
 
 
-NOTICE_FIELDS = st.tuples(
+NOTIFICATION_FIELDS = st.tuples(
     st.sampled_from("abc"),
     st.integers(0, 40),
     st.sampled_from(["updated", "escalated"]),
@@ -149,23 +153,23 @@ RESPONSES = st.builds(
 
 
 @settings(max_examples=100, deadline=None, derandomize=True)
-@given(st.lists(NOTICE_FIELDS, min_size=1, max_size=8), st.lists(RESPONSES, max_size=10))
-def test_each_notice_is_delivered_once_no_pause_is_ignored_and_no_all_clear_overtakes(
+@given(st.lists(NOTIFICATION_FIELDS, min_size=1, max_size=8), st.lists(RESPONSES, max_size=10))
+def test_each_notification_is_delivered_once_no_pause_is_ignored_and_no_all_clear_overtakes(
     fields, responses
 ):
-    notices = [
-        build_notice(f"{incident}.{index}", *rest)
+    notifications = [
+        build_notification(f"{incident}.{index}", *rest)
         for index, (incident, *rest) in enumerate(sorted(fields, key=lambda item: item[1]))
     ]
     remaining = iter(responses)
-    requests = simulate_delivery(notices, lambda *_: next(remaining, Response()), 400)
+    requests = simulate_delivery(notifications, lambda *_: next(remaining, Response()), 400)
     delivered_keys = list_delivered_keys(requests)
-    assert sorted(delivered_keys) == sorted(notice.key for notice in notices)
+    assert sorted(delivered_keys) == sorted(notification.key for notification in notifications)
     for started_s, _, (status_code, duration_s, retry_after_s) in requests:
         if status_code == 429:
             answered_s = started_s + max(duration_s, STEP_S)
             end_s = answered_s + (retry_after_s or 1)
             assert not any(answered_s <= item.started_s < end_s for item in requests)
-    for earlier, later in itertools.combinations(notices, 2):
+    for earlier, later in itertools.combinations(notifications, 2):
         if earlier.incident == later.incident and later.is_all_clear:
             assert delivered_keys.index(earlier.key) < delivered_keys.index(later.key)

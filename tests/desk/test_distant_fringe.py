@@ -58,5 +58,7 @@ def test_a_fringe_beyond_a_silent_region_is_no_second_incident(clock, source_reg
             clock.time_s = decision.time_s
             desk.receive(decision)
         desk.update()
-        states.append(sorted(incident.state for incident in desk.board.open_incidents.values()))
+        states.append(
+            sorted(incident.state for incident in desk.projection.open_incidents.values())
+        )
     assert states == [["active"], ["active"]]

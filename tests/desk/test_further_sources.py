@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from gammamesh.desk.types.estimates import Estimate, is_compatible
 from tests.desk.test_known_sources import CLINIC
-from tests.desk.test_notices import deliver_all
+from tests.desk.test_notifications import deliver_all
 from tests.desk.virtual_desk import CONFIG, VirtualDesk, build_estimate
 
 

@@ -38,7 +38,7 @@ def test_lost_signal_stays_open_until_a_disposition(desk, disposition):
     assert get_cell(desk["a"]) == ("signal_lost", "threat")
     desk.respond("a", disposition)
     assert get_cell(desk["a"]) == ("closed", "closed")
-    assert not desk.board.open_incidents
+    assert not desk.projection.open_incidents
 
 
 @pytest.mark.parametrize("disposition", [None, "threat", *ALL_CLEARS])
@@ -214,7 +214,7 @@ def test_threat_sounds_each_time_it_loses_its_signal(desk):
 
 @pytest.mark.parametrize("order", [("threat", "false"), ("false", "threat")])
 def test_threat_wins_over_a_concurrent_all_clear(desk, order):
-    seen = desk.board.find_entry("a").revision
+    seen = desk.projection.find_entry("a").revision
     for disposition in order:
         desk.respond("a", disposition, seen)
     assert desk["a"].disposition == "threat"
@@ -237,7 +237,7 @@ def test_queue_has_sounding_incidents_first_then_threats_then_the_strongest(virt
     virtual_desk.publish(0, *sources)
     for name, disposition in (("cleared", "innocent"), ("seen", None), ("threat", "threat")):
         virtual_desk.respond(name, disposition)
-    order = [incident.incident for incident in virtual_desk.board.list_by_danger()]
+    order = [incident.incident for incident in virtual_desk.projection.list_by_severity()]
     assert order == ["strong", "weak", "threat", "seen", "cleared"]
 
 
@@ -255,7 +255,7 @@ def test_merges_give_the_same_incident_in_any_order_of_regions(regions):
         desk = VirtualDesk(VirtualClock(patch))
         for region in regions:
             desk.publish(region, *next(logs[region]))
-        (entry,) = desk.board.entries.values()
+        (entry,) = desk.projection.entries.values()
         incident = entry.incident
         assert (incident.incident, incident.merged_incidents, incident.x_m) == (
             "c",
@@ -270,7 +270,7 @@ def test_mutual_merge_has_one_survivor_with_both_incidents_records(desk):
     desk.respond("b")
     desk.report("a", merged_into="b")
     desk.report("b", region=1, merged_into="a")
-    assert list(desk.board.open_incidents) == ["a"]
+    assert list(desk.projection.open_incidents) == ["a"]
     assert desk["a"].acknowledged_by == "Operator 1"
 
 
@@ -326,7 +326,7 @@ def test_long_track_is_bounded_and_keeps_its_corner(virtual_desk):
 def test_lost_threat_names_the_operator_who_acknowledged_the_loss(desk):
     desk.respond("a", "threat")
     desk.drop_all()
-    seen = desk.board.find_entry("a").revision
+    seen = desk.projection.find_entry("a").revision
     run_coroutine(desk.log.append("acknowledgement", "a", "Operator 2", None, seen=seen))
     assert (desk["a"].disposition_by, desk["a"].acknowledged_by) == ("Operator 1", "Operator 2")
 
@@ -338,8 +338,8 @@ def test_second_escalation_is_dated_from_the_second_alarm(desk, clock):
     desk.update()
     clock.time_s += 60
     desk.update()
-    notice = desk.outbox.find_latest_notice("a")
-    assert (notice.event, notice.sent_at) == ("escalated", clock.time_s)
+    notification = desk.outbox.find_latest_notification("a")
+    assert (notification.event, notification.sent_at) == ("escalated", clock.time_s)
 
 
 def test_an_old_record_from_a_cut_off_desk_sounds_before_it_escalates(desk, clock):

@@ -3,10 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.desk.incidents.inspections import InspectionBoard
+from gammamesh.desk.incidents.inspections import InspectionProjection
 from gammamesh.model.status import DetectorFault, EngineHealth
 from tests.desk.scripted_desk import HEALTHY, build_decision, wait_until
-from tests.desk.virtual_desk import PLACES, run_coroutine
+from tests.desk.virtual_desk import GEOCODER, run_coroutine
 
 PATH = "/api/inspections"
 
@@ -60,17 +60,17 @@ def test_a_recovered_detector_gets_no_second_item(desk):
 
 def test_silent_detector_is_a_located_item_from_a_minute_on_until_it_returns(virtual_desk):
     def list_items(now, *slots):
-        run_coroutine(board.observe_health(1, EngineHealth(silent_slots=slots), now))
-        return [(item.cause, item.x_m, item.y_m) for item in board.list_items()]
+        run_coroutine(projection.observe_health(1, EngineHealth(silent_slots=slots), now))
+        return [(item.cause, item.x_m, item.y_m) for item in projection.list_items()]
 
-    board = InspectionBoard(PLACES, virtual_desk.log)
-    detector = PLACES.geography.layouts[1].detectors[7]
+    projection = InspectionProjection(GEOCODER, virtual_desk.log)
+    detector = GEOCODER.geography.layouts[1].detectors[7]
     assert list_items(0, 7, 8) == list_items(59, 7) == []
     assert list_items(60, 7, 8) == [("silent", detector.x_m, detector.y_m)]
-    board = InspectionBoard(PLACES, virtual_desk.log)
+    projection = InspectionProjection(GEOCODER, virtual_desk.log)
     assert len(list_items(61, 7)) == 1
     assert list_items(70) == list_items(80, 7) == []
-    assert board.list_items(include_closed=True)[0].finding == "It sends readings again."
+    assert projection.list_items(include_closed=True)[0].finding == "It sends readings again."
     assert len(list_items(140, 7)) == 1
 
 
@@ -103,10 +103,10 @@ def test_a_closed_item_is_followed_by_one_for_each_further_fault(virtual_desk):
             quarantined_slots=(7,) * is_quarantined, detector_faults=((7, fault),)
         )
         for _ in range(2):
-            run_coroutine(board.observe_health(1, health, 0))
-        return board.list_items()
+            run_coroutine(projection.observe_health(1, health, 0))
+        return projection.list_items()
 
-    board = InspectionBoard(PLACES, virtual_desk.log)
+    projection = InspectionProjection(GEOCODER, virtual_desk.log)
     (item,) = list_open_items(DetectorFault.LOW)
     virtual_desk.append_record("inspection_closed", item.id, text="Loose cable")
     assert list_open_items(DetectorFault.LOW) == list_open_items(DetectorFault.LOW, False) == []

@@ -55,7 +55,7 @@ def test_exceeded_limit_sounds_whatever_the_earlier_response(
     clock.time_s += after_s
     fields = ({"incident": "a", "time_s": clock.time_s} | item for item in sources)
     desk.publish(0, *(build_estimate(**item) for item in fields))
-    assert all(incident.needs_attention for incident in desk.board.open_incidents.values())
+    assert all(incident.needs_attention for incident in desk.projection.open_incidents.values())
     desk.report()
     assert (desk["a"].needs_attention, violation in desk["a"].violation) == (True, True)
     assert desk.build_restarted()["a"] == desk["a"]
@@ -98,11 +98,11 @@ def test_recurring_route_shows_every_truck_and_sounds_only_for_the_exceptions(vi
         path = [(20.0, 105.0), (190.0, 95.0), (205.0, 280.0) if truck != 23 else (300.0, 100.0)]
         for x_m, y_m in path:
             desk.report(str(truck), 20, x_m=x_m, y_m=y_m, strength_cps=30.0 if truck == 24 else 6.0)
-            assert str(truck) in desk.board.open_incidents
+            assert str(truck) in desk.projection.open_incidents
         desk.drop_all()
     desk.update()
-    assert list(desk.board.open_incidents) == ["23", "24"]
-    assert all(incident.needs_attention for incident in desk.board.open_incidents.values())
+    assert list(desk.projection.open_incidents) == ["23", "24"]
+    assert all(incident.needs_attention for incident in desk.projection.open_incidents.values())
     assert desk["0"].headline.startswith("Known source Lane has left")
 
 
@@ -332,7 +332,7 @@ def test_a_source_counts_until_its_whole_circle_is_outside_the_area(
     virtual_desk.append_record("known_source", limits=CLINIC)
     virtual_desk.report("a")
     virtual_desk.report("a", x_m=x_m)
-    outside = virtual_desk.sightings[0]["a"].source
+    outside = virtual_desk.histories[0]["a"].source
     clock.time_s += 100
     virtual_desk.publish(0, outside, build_estimate("b", clock.time_s, x_m=80.0))
     assert virtual_desk["b"].needs_attention == is_counted

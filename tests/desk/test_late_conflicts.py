@@ -20,7 +20,7 @@ def desks(clock):
 
 def quiet_source(desk, action="registration", limits=CLINIC):
     desk.clock.time_s += 1
-    seen = desk.board.find_entry("a").revision if action != "covers" else None
+    seen = desk.projection.find_entry("a").revision if action != "covers" else None
     if action == "acceptance":
         return desk.append_record(action, "a", seen=seen, acceptance=ACCEPTANCE, regions=(0,))
     fields = {"limits": limits, "seen": seen, "covers": ("a",), "sequences": dict(desk.sequences)}
@@ -100,7 +100,7 @@ def test_a_registration_for_another_incident_is_not_overruled_through_covers(des
     quiet_source(desk, limits=replace(CLINIC, expires_at=clock.time_s + duration_s))
     clock.time_s += 60
     desk.publish(0, build_estimate("a", clock.time_s), build_estimate("b", clock.time_s, x_m=200.0))
-    fields = {"seen": desk.board.find_entry("b").revision, "sequences": dict(desk.sequences)}
+    fields = {"seen": desk.projection.find_entry("b").revision, "sequences": dict(desk.sequences)}
     limits = replace(CLINIC, radius_m=150, source_count=2)
     desk.append_record("known_source", limits=limits, covers=("a", "b"), **fields)
     assert [desk[name].attention for name in "ab"] == ["explained"] * 2

@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 
-from gammamesh.desk.types.released_logs import StoredSighting
+from gammamesh.desk.types.released_logs import StoredHistory
 from gammamesh.model.decision import Acceptance, EndedIncident, EndReason, Reason, Verdict
 from tests.desk.test_incidents import get_cell
 
@@ -47,7 +47,7 @@ def test_a_signal_that_is_lost_within_an_accepted_circle_is_not_accepted(desk):
 
 
 def test_an_incident_can_be_accepted_after_the_decision_that_logs_the_acceptance(desk):
-    desk.publish(0, desk.sightings[0]["a"].source, acceptance=ACCEPTANCE)
+    desk.publish(0, desk.histories[0]["a"].source, acceptance=ACCEPTANCE)
     desk.drop_all(ended=(EndedIncident(incident="a", reason=EndReason.ACCEPTED, acceptance_key=7),))
     assert get_cell(desk["a"]) == ("closed", "closed")
 
@@ -56,7 +56,7 @@ def test_an_incident_that_a_resume_lost_stays_active_and_joins_its_successor(des
     desk.respond()
     desk.drop_all(**LOG_GAP)
     assert get_cell(desk["a"]) == ("active", "acknowledged")
-    desk.publish(0, msgspec.structs.replace(desk.sightings[0]["a"].source, incident="b"), epoch=1)
+    desk.publish(0, msgspec.structs.replace(desk.histories[0]["a"].source, incident="b"), epoch=1)
     incident = desk["a"]
     assert (incident.incident, incident.merged_incidents) == ("b", ["a"])
     assert get_cell(incident) == ("active", "alarm")
@@ -71,8 +71,8 @@ def test_an_incident_that_a_resume_lost_ends_once_the_region_is_clear(desk):
 @pytest.mark.parametrize(
     ("step_count", "age_s", "expected"), [(2, 0, True), (1, 0, False), (5, 61, False)]
 )
-def test_a_released_sighting_keeps_the_motion_that_it_showed(desk, step_count, age_s, expected):
-    fields = msgspec.to_builtins(desk.sightings[0]["a"])
+def test_a_released_history_keeps_the_motion_that_it_showed(desk, step_count, age_s, expected):
+    fields = msgspec.to_builtins(desk.histories[0]["a"])
     fields["motion"]["step_count"] = step_count
     fields["motion"]["anchor"]["time_s"] -= age_s
-    assert msgspec.convert(fields, StoredSighting).restore_source().is_moving is expected
+    assert msgspec.convert(fields, StoredHistory).restore_source().is_moving is expected

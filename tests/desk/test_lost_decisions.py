@@ -250,7 +250,7 @@ def test_a_peer_that_is_catching_up_ends_no_copy_with_a_decision_before_the_resu
     first.publish(*SHARED, LOST[0])
     first.replace_decisions(build_gap(11))
     wait_until(lambda: first.desk.log.by_kind["lost_sighting"])
-    (copy,) = first.desk.mirror.list_lost_sightings(is_active=True)
+    (copy,) = first.desk.mirror.list_lost_histories(is_active=True)
 
     def find_ending():
         search = second.desk.mirror.find_ending(copy)
@@ -260,4 +260,4 @@ def test_a_peer_that_is_catching_up_ends_no_copy_with_a_decision_before_the_resu
         second.publish(*page)
         assert find_ending() is None
     second.publish(build_decision(0, 12, epoch=1))
-    assert find_ending().presences[-1].end_sequence == 12
+    assert find_ending().intervals[-1].end_sequence == 12

@@ -1,4 +1,4 @@
-"""Ids that a merge has absorbed or a resume has lost, and the notices of a drill."""
+"""Ids that a merge has absorbed or a resume has lost, and the notifications of a drill."""
 
 import pytest
 from msgspec.structs import replace
@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from gammamesh.model.decision import Reason, Verdict
 from tests.desk.scripted_desk import build_decision, build_source, wait_until
 from tests.desk.test_incidents import get_cell
-from tests.desk.test_notices import deliver_all
+from tests.desk.test_notifications import deliver_all
 from tests.desk.virtual_desk import CONFIG, VirtualDesk, build_estimate
 
 LOG_GAP = {"verdict": Verdict.UNDECIDED, "reason": Reason.LOG_GAP, "epoch": 1}
@@ -51,7 +51,7 @@ def test_a_desk_that_missed_the_lost_decisions_lists_their_threat(isolated_pair,
     for desk in isolated_pair.desks:
         desk.publish(build_decision(0, 2, *sources, epoch=1))
     records = first.desk.log.by_kind["lost_sighting"]
-    wait_until(lambda: sum(not record.sighting.is_active for record in records) == 1)
+    wait_until(lambda: sum(not record.history.is_active for record in records) == 1)
     isolated_pair.exchange_records()
     for _ in range(2):
         incidents = [desk.get_json("/api/incidents") for desk in isolated_pair.desks]
@@ -80,7 +80,7 @@ def test_an_alarm_that_outlasts_a_drill_is_announced_as_actual(create_desk):
 
 
 @pytest.mark.parametrize("delay_s", [20, 600])
-def test_a_lagging_desks_notice_of_a_merged_id_is_not_the_last_one(clock, delay_s):
+def test_a_lagging_desks_notification_of_a_merged_id_is_not_the_last_one(clock, delay_s):
     first, second, receiver = VirtualDesk(clock, 0), VirtualDesk(clock, 1), {}
     start_s = clock.time_s
     for desk in first, second:

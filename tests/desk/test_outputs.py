@@ -63,7 +63,7 @@ def test_webhook_is_signed_and_retried_across_a_restart(create_desk, receiver):
         assert headers["webhook-signature"] == f"v1,{digest}"
 
 
-def test_refused_notice_does_not_block_other_incidents(create_desk, receiver):
+def test_refused_notification_does_not_block_other_incidents(create_desk, receiver):
     receiver.choose_status = lambda payload: 400 if ".0-1." in payload["key"] else 204
     desk = create_desk(config=Config(desk=DeskConfig(webhook_url=receiver.url))).start()
     desk.publish(ALARM, build_decision(1, 1, build_source("1-1")))
@@ -169,13 +169,17 @@ def test_cap_and_its_feed_parse_whatever_text_they_contain(text):
         desk = VirtualDesk(VirtualClock(patch))
         desk.report()
         incident = replace(desk["a"], headline=text, location_text=text, violation=text)
-    notices = list(desk.outbox.notices.values())
+    notifications = list(desk.outbox.notifications.values())
     config = DeskConfig(site_name=text, instruction=text)
-    message = etree.fromstring(build_cap_message(incident, notices[0], [], config, False).encode())
+    message = etree.fromstring(
+        build_cap_message(incident, notifications[0], [], config, False).encode()
+    )
     assert message.findtext(".//{*}instruction")
     if text.isprintable():
         assert message.findtext(".//{*}senderName", "") == text
-    assert etree.fromstring(build_atom_feed(notices, config, 0).encode()).findtext(".//{*}name")
+    assert etree.fromstring(build_atom_feed(notifications, config, 0).encode()).findtext(
+        ".//{*}name"
+    )
 
 
 @pytest.mark.parametrize(

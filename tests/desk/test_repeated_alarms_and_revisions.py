@@ -3,26 +3,26 @@
 import pytest
 from msgspec.structs import replace
 
-from gammamesh.desk.geocoder import Places
+from gammamesh.desk.geocoder import ReverseGeocoder
 from gammamesh.desk.geography import Geography
-from gammamesh.desk.incidents.inspections import RETIREMENT_FINDING, InspectionBoard
+from gammamesh.desk.incidents.inspections import RETIREMENT_FINDING, InspectionProjection
 from gammamesh.model.decision import BatchReference
 from gammamesh.model.status import EngineHealth
 from tests.desk.scripted_desk import build_decision, build_plan, build_source
 from tests.desk.test_known_sources import CLINIC
-from tests.desk.test_notices import deliver_all
-from tests.desk.virtual_desk import CONFIG, PLACES, VirtualDesk, run_coroutine
+from tests.desk.test_notifications import deliver_all
+from tests.desk.virtual_desk import CONFIG, GEOCODER, VirtualDesk, run_coroutine
 
 PAGER_CONFIG = replace(CONFIG, webhook_events=("opened", "escalated"))
 
 
 def deliver_until_escalated(receiver, desk):
     """Return the events of the alarm that has just begun."""
-    notice_count = len(receiver)
+    notification_count = len(receiver)
     deliver_all(receiver, desk)
     desk.clock.time_s += 70
     assert desk["a"].escalated
-    return deliver_all(receiver, desk)[notice_count:]
+    return deliver_all(receiver, desk)[notification_count:]
 
 
 def test_alarm_under_a_restored_limit_is_sent_and_escalated(clock):
@@ -45,7 +45,7 @@ def test_step_up_after_a_delayed_handover_is_sent_and_escalated(clock):
     desk.drop_all()
     handover_s = clock.time_s
     deliver_until_escalated(receiver, desk)
-    desk.publish(1, replace(desk.sightings[0]["a"].source, last_s=handover_s), time_s=handover_s)
+    desk.publish(1, replace(desk.histories[0]["a"].source, last_s=handover_s), time_s=handover_s)
     assert desk["a"].attention == "acknowledged"
     deliver_all(receiver, desk)
     desk.report(region=1, after_s=600, strength_cps=400.0)
@@ -63,20 +63,20 @@ def build_revised_plan(slot, is_moved):
 
 
 def test_retired_detector_is_not_recorded_as_recovered(virtual_desk):
-    board = InspectionBoard(PLACES, virtual_desk.log)
+    projection = InspectionProjection(GEOCODER, virtual_desk.log)
     for now in (0, 60):
-        run_coroutine(board.observe_health(0, EngineHealth(silent_slots=(7,)), now))
-    places = Places(Geography(build_revised_plan(7, is_moved=False).layouts, None), [])
-    board = InspectionBoard(places, virtual_desk.log)
-    run_coroutine(board.observe_health(0, EngineHealth(), 120))
-    (item,) = board.list_items(include_closed=True)
+        run_coroutine(projection.observe_health(0, EngineHealth(silent_slots=(7,)), now))
+    geocoder = ReverseGeocoder(Geography(build_revised_plan(7, is_moved=False).layouts, None), [])
+    projection = InspectionProjection(geocoder, virtual_desk.log)
+    run_coroutine(projection.observe_health(0, EngineHealth(), 120))
+    (item,) = projection.list_items(include_closed=True)
     assert item.finding == RETIREMENT_FINDING
 
 
 @pytest.mark.parametrize("is_cited", [True, False])
 def test_incident_counts_are_read_from_the_slot_before_a_move(create_desk, is_cited):
     source = build_source("0-1")
-    (nearest,) = PLACES.geography.find_nearest_detectors(0, source.x_m, source.y_m, 1)
+    (nearest,) = GEOCODER.geography.find_nearest_detectors(0, source.x_m, source.y_m, 1)
     slot = build_plan().layouts[0].detectors.index(nearest)
     desk = create_desk(plan=build_revised_plan(slot, is_moved=True)).start()
     batches = (BatchReference(slot, source.first_s, source.last_s),) if is_cited else ()
@@ -96,7 +96,7 @@ def test_incident_counts_are_of_the_detectors_of_their_time(
     create_desk, is_moved, is_before_revision
 ):
     source = build_source("0-1")
-    (nearest,) = PLACES.geography.find_nearest_detectors(0, source.x_m, source.y_m, 1)
+    (nearest,) = GEOCODER.geography.find_nearest_detectors(0, source.x_m, source.y_m, 1)
     detectors = build_plan().layouts[0].detectors
     retired_slot = detectors.index(nearest)
     empty_slot = len(detectors) if is_before_revision else retired_slot

@@ -13,7 +13,7 @@ from gammamesh.model.decision import Reason
 from tests.desk.scripted_desk import build_decision, build_source
 from tests.desk.test_known_sources import CLINIC
 from tests.desk.test_logins import create_login
-from tests.desk.test_notices import deliver_all
+from tests.desk.test_notifications import deliver_all
 from tests.desk.virtual_desk import CONFIG, VirtualDesk
 
 AWAITING_FETCH = ReplicationStatus(is_awaiting_first_fetch=True)
@@ -26,10 +26,10 @@ def test_a_threat_that_was_resolved_under_a_merged_id_revokes_no_registration(cl
         desk.report("b", after_s=0, region=1)
         desk.report("a", after_s=0)
     first.report("b", region=1, merged_into="a")
-    seen = first.board.find_entry("a").revision
+    seen = first.projection.find_entry("a").revision
     first.respond("b", "threat")
     if is_resolved:
-        seen = first.board.find_entry("a").revision
+        seen = first.projection.find_entry("a").revision
         first.respond("a", "resolved")
     first.append_record("known_source", limits=replace(CLINIC, expires_at=1e9), seen=seen)
     second.copy_records(first)
@@ -65,7 +65,7 @@ def test_a_visit_from_before_the_start_pages_only_if_the_fetch_does_not_end_it(c
     assert is_paged == (outcome != "left")
 
 
-def test_an_alarm_without_a_notice_does_not_wait_for_the_fetch(virtual_desk, clock):
+def test_an_alarm_without_a_notification_does_not_wait_for_the_fetch(virtual_desk, clock):
     virtual_desk.replication = AWAITING_FETCH
     virtual_desk.report(last_s=clock.time_s - 10)
     assert deliver_all({}, virtual_desk) == ["opened"]

@@ -29,7 +29,7 @@ def test_a_visit_after_a_lost_threat_sounds_on_each_desk(virtual_desk, clock, li
     assert virtual_desk["b"].needs_attention
     assert "threat a" in virtual_desk["b"].violation
     assert virtual_desk.build_restarted()["b"] == virtual_desk["b"]
-    peer = VirtualDesk(clock, 1, sightings=virtual_desk.sightings[0].values())
+    peer = VirtualDesk(clock, 1, histories=virtual_desk.histories[0].values())
     peer.copy_records(virtual_desk)
     assert peer["b"].violation == virtual_desk["b"].violation
     virtual_desk.respond("b", "innocent")
@@ -92,7 +92,7 @@ def test_a_resolution_at_a_lagging_desk_quiets_no_open_alarm(virtual_desk, clock
     lose_threat(virtual_desk)
     virtual_desk.report("b", after_s=600)
     clock.time_s += 5
-    seen = virtual_desk.board.find_entry("a").revision
+    seen = virtual_desk.projection.find_entry("a").revision
     fields = {"seen": seen, "supersedes": seen.dispositions, "sequences": {}}
     virtual_desk.append_record("disposition", "a", disposition="resolved", **fields)
     assert (virtual_desk["a"].state, virtual_desk["b"].needs_attention) == ("closed", True)
@@ -109,7 +109,7 @@ def test_a_threat_that_an_earlier_release_resolved_reopens_no_visit(virtual_desk
 def record_disposition(desk, disposition, **fields):
     """Record it for incident `a`, with the `sequences` that the API stores."""
     desk.clock.time_s += 5
-    seen = desk.board.find_entry("a").revision
+    seen = desk.projection.find_entry("a").revision
     fields |= {"seen": seen, "supersedes": seen.dispositions, "sequences": dict(desk.sequences)}
     desk.append_record("disposition", "a", disposition=disposition, **fields)
 
@@ -151,7 +151,7 @@ def test_the_upgrade_reopens_no_visit_that_an_operator_closed_after_the_threat(v
     lose_threat(virtual_desk)
     virtual_desk.report("b", after_s=600)
     virtual_desk.drop_all()
-    seen = replace(virtual_desk.board.find_entry("b").revision, violations=())
+    seen = replace(virtual_desk.projection.find_entry("b").revision, violations=())
     virtual_desk.respond("b", "innocent", seen)
     assert virtual_desk["b"].state == virtual_desk.build_restarted()["b"].state == "closed"
     virtual_desk.report("c", after_s=600)
@@ -178,11 +178,11 @@ def test_the_upgrade_reopens_no_visit_that_closed_by_itself_after_the_threat(vir
         assert pass_visit(virtual_desk, "b") == "closed"
     clock.time_s += 600
     upgraded = virtual_desk.build_restarted()
-    assert list(upgraded.board.open_incidents) == ["a"]
+    assert list(upgraded.projection.open_incidents) == ["a"]
     assert upgraded["b"].state == "closed"
-    assert upgraded.outbox.notices == virtual_desk.outbox.notices
+    assert upgraded.outbox.notifications == virtual_desk.outbox.notifications
     assert pass_visit(upgraded, "c") == "signal_lost"
-    refilled = VirtualDesk(clock, 1, sightings=upgraded.sightings[0].values())
+    refilled = VirtualDesk(clock, 1, histories=upgraded.histories[0].values())
     refilled.copy_records(upgraded)
     for desk in refilled, upgraded.build_restarted():
         assert [desk[name].needs_attention for name in "bc"] == [False, True]
@@ -221,7 +221,7 @@ def test_a_threat_that_stands_in_view_beyond_the_lane_leaves_its_trucks_quiet(
     desk.drop_all()
     desk.report("a", region=next_region, y_m=300.0)
     desk.respond("a", "threat")
-    standing = [desk.sightings[0]["a"].source] * (next_region == 0)
+    standing = [desk.histories[0]["a"].source] * (next_region == 0)
     clock.time_s += 600
     desk.publish(0, *standing, build_estimate("b", clock.time_s, y_m=100.0))
     assert [desk[name].attention for name in "ab"] == ["threat", "explained"]

@@ -58,7 +58,7 @@ def test_full_disk_hides_no_alarm_and_loses_nothing(create_desk, receiver):
     desk.restart()
     assert desk.get_json("/api/regions/0/decisions") == decisions
     assert desk.get_json("/api/incidents/0-1")["acknowledged_by"] == "Operator 1"
-    assert desk.desk.store.initial.pending_notice_keys == []
+    assert desk.desk.store.initial.pending_notification_keys == []
 
 
 def test_a_restart_on_a_full_disk_serves_no_older_sequence_during_an_outage(desk, monkeypatch):
@@ -92,7 +92,7 @@ def test_peer_with_a_full_disk_confirms_no_record(desk_pair):
 
 @pytest.fixture
 def released_desk(create_desk, receiver):
-    """A desk on the file of data/record_desk.py, whose notices were all undelivered."""
+    """A desk on the file of data/record_desk.py, whose notifications were all undelivered."""
     desk = create_desk(config=Config(desk=DeskConfig(webhook_url=receiver.url, escalation_s=1e12)))
     desk.directory.mkdir()
     (desk.directory / FILE_NAME).write_bytes(lzma.decompress(RELEASED_PATH.read_bytes()))
@@ -151,9 +151,9 @@ def test_version_2_keeps_its_decisions_and_the_motion_of_its_incidents(desk):
     desk.stop()
     with contextlib.closing(sqlite3.connect(desk.directory / FILE_NAME)) as connection, connection:
         ((body,),) = connection.execute("SELECT body FROM sightings")
-        sighting = _decode_row(body, dict)
-        sighting["motion"]["step_count"] = 2
-        connection.execute("UPDATE sightings SET body = ?", [_encode_row(sighting)])
+        history = _decode_row(body, dict)
+        history["motion"]["step_count"] = 2
+        connection.execute("UPDATE sightings SET body = ?", [_encode_row(history)])
         connection.execute("DROP TABLE lost_decisions")
         checksum = compute_checksum(2, "test")
         connection.execute("UPDATE format SET version = 2, checksum = ?", [checksum])

@@ -58,7 +58,7 @@ def wait_for_problem(desk, text):
     assert text in str(desk.get_json("/api/health")["problems"])
 
 
-def test_notice_waits_until_the_desk_has_a_client_certificate(
+def test_notification_waits_until_the_desk_has_a_client_certificate(
     create_desk, mutual_tls_server, tls_paths
 ):
     desk = start_sender(create_desk, mutual_tls_server.url)

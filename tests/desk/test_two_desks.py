@@ -59,7 +59,9 @@ class TwoDesks(RuleBasedStateMachine):
 
     def read_screen(self, desk):
         disposition_ids = {record.id for record in desk.log.records if record.disposition}
-        return Screen(desk.board.find_entry("a").revision, self.get_episode(desk), disposition_ids)
+        return Screen(
+            desk.projection.find_entry("a").revision, self.get_episode(desk), disposition_ids
+        )
 
     @precondition(lambda self: self.is_present)
     @rule(change=st.sampled_from(["noise", "stronger", "jump", "handover", "loss"]), sign=DESKS)
@@ -103,20 +105,20 @@ class TwoDesks(RuleBasedStateMachine):
         self.desks[index].copy_records(self.desks[1 - index])
 
     @rule(index=DESKS, count=st.sampled_from([1, None]))
-    def deliver_notices(self, index, count):
-        self.desks[index].deliver_notices(self.receiver, count)
+    def deliver_notifications(self, index, count):
+        self.desks[index].deliver_notifications(self.receiver, count)
 
     @rule(index=DESKS)
     def open_dialog(self, index):
-        if self.desks[index].board.entries:
+        if self.desks[index].projection.entries:
             self.dialogs[index] = self.read_screen(self.desks[index])
 
     @rule(index=DESKS, disposition=ACTIONS)
     def confirm_dialog(self, index, disposition):
         desk = self.desks[index]
-        if not desk.board.entries:
+        if not desk.projection.entries:
             return
-        current, entry = self.read_screen(desk), desk.board.find_entry("a")
+        current, entry = self.read_screen(desk), desk.projection.find_entry("a")
         screen = self.dialogs.pop(index, current)
         is_refused = list_stale_causes(screen.revision, entry.evidence, entry.incident.records)
         if screen == current:
@@ -135,7 +137,7 @@ class TwoDesks(RuleBasedStateMachine):
     def check_desks(self):
         for desk in self.desks:
             desk.update()
-            if desk.board.entries and self.is_current(desk):
+            if desk.projection.entries and self.is_current(desk):
                 self.check_incident(desk, desk["a"])
 
     def check_incident(self, desk, incident):
@@ -176,7 +178,7 @@ class TwoDesks(RuleBasedStateMachine):
             self.clock.time_s += 70
             self.check_desks()
         for desk in self.desks:
-            desk.deliver_notices(self.receiver)
+            desk.deliver_notifications(self.receiver)
         restarted = self.desks[0].build_restarted()
         restarted.update()
         self.clock.time_s += 70

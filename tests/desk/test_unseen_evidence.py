@@ -137,8 +137,8 @@ class History:
     def copy_records(self, index):
         self.desks[index].copy_records(self.desks[1 - index])
 
-    def deliver_notices(self, index):
-        self.desks[index].deliver_notices(self.receiver)
+    def deliver_notifications(self, index):
+        self.desks[index].deliver_notifications(self.receiver)
 
     def restart_desk(self, index):
         self.desks[index] = self.desks[index].build_restarted()
@@ -153,9 +153,9 @@ class History:
 
     def choose_entry(self, desk):
         """Return an open incident and the episodes that its revision shows, or None."""
-        if not desk.board.open_incidents:
+        if not desk.projection.open_incidents:
             return None
-        entry = desk.board.entries[self.random.choice(sorted(desk.board.open_incidents))]
+        entry = desk.projection.entries[self.random.choice(sorted(desk.projection.open_incidents))]
         numbers = self.log[desk.sequences[REGION] - 1][1]
         ids = entry.incident.incident, *entry.incident.merged_incidents
         return entry, {numbers[item] for item in ids if item in numbers}
@@ -206,7 +206,7 @@ class History:
         entry, numbers = self.choose_entry(desk) or (None, None)
         is_within = entry and entry.incident.strength_cps <= LIMITS.max_strength_cps
         if is_within and entry.incident.disposition != "threat" and self.random.random() < 0.5:
-            ids = tuple({item.source.incident: None for item in entry.evidence.sightings})
+            ids = tuple({item.source.incident: None for item in entry.evidence.histories})
             fields |= {"seen": entry.revision, "covers": ids}
             held -= numbers
         record = desk.append_record("known_source", limits=LIMITS, **fields)
@@ -219,7 +219,7 @@ class History:
         region_steps = [self.change_source] * 3 + [self.merge_duplicate, self.start_outage]
         region_steps += [self.restart_region, self.advance_region]
         desk_steps = [self.receive_decisions, self.record_action] * 4 + [self.send_requests] * 2
-        desk_steps += [self.copy_records, self.deliver_notices, self.restart_desk]
+        desk_steps += [self.copy_records, self.deliver_notifications, self.restart_desk]
         if self.random.random() < 0.3:
             self.random.choice(region_steps)()
         else:
@@ -235,7 +235,7 @@ class History:
                 self.copy_records(index)
                 desk.update()
                 self.send_requests(index)
-                self.deliver_notices(index)
+                self.deliver_notifications(index)
 
     def is_accepted(self, desk, episode):
         return episode.number in set().union(
@@ -245,7 +245,7 @@ class History:
     def check_source(self, desk, point, episode):
         incidents = [
             item
-            for item in desk.board.open_incidents.values()
+            for item in desk.projection.open_incidents.values()
             if item.state == "active" and math.dist(point, (item.x_m, item.y_m)) < 1
         ]
         assert incidents or self.is_accepted(desk, episode)
@@ -268,13 +268,16 @@ class History:
                 if item.reason is EndReason.SIGNAL_LOST and item.incident in last_episodes:
                     losses[item.incident] = decision.sequence
         for incident_id, sequence in losses.items():
-            episode, ids = last_episodes[incident_id], desk.board.index.list_members(incident_id)
+            episode, ids = (
+                last_episodes[incident_id],
+                desk.projection.index.list_members(incident_id),
+            )
             is_answered = any(self.answered_sequences.get(key, 0) >= sequence for key in ids)
             is_cleared = episode.number in self.seen_numbers and self.cleared_ids & set(ids)
             is_cleared = is_cleared or self.is_accepted(desk, episode)
             is_faint = episode.strength_cps <= LIMITS.max_strength_cps
             if not (is_answered or is_cleared or (is_faint and desk.log.by_kind["known_source"])):
-                self.check_alarm(desk.board.find_entry(incident_id).incident)
+                self.check_alarm(desk.projection.find_entry(incident_id).incident)
 
     def check_alarm(self, incident):
         assert incident.needs_attention
@@ -287,7 +290,7 @@ class History:
         first, second = (
             {
                 key: (item.state, item.needs_attention, item.disposition, item.acceptance)
-                for key, item in desk.board.open_incidents.items()
+                for key, item in desk.projection.open_incidents.items()
             }
             for desk in self.desks
         )

@@ -4,21 +4,21 @@ import collections
 import json
 from types import SimpleNamespace
 
-from gammamesh.desk.geocoder import Places
+from gammamesh.desk.geocoder import ReverseGeocoder
 from gammamesh.desk.geography import Geography
 from gammamesh.desk.incidents.operator_log import OperatorLog
-from gammamesh.desk.incidents.projection import IncidentBoard
+from gammamesh.desk.incidents.projection import IncidentProjection
 from gammamesh.desk.incidents.replication import ReplicationStatus
 from gammamesh.desk.incidents.supervisor import IncidentSupervisor
 from gammamesh.desk.notifications.announcer import Announcer
 from gammamesh.desk.notifications.outbox import Outbox
-from gammamesh.desk.types.histories import Receipt, update_sightings
+from gammamesh.desk.types.histories import ReceivedDecision, update_histories
 from gammamesh.model.config.desk import DeskConfig
 from gammamesh.runtime.clock import SiteClock
 from tests.desk.scripted_desk import build_decision, build_plan, build_source
 
 CONFIG = DeskConfig(webhook_url="http://127.0.0.1/never-contacted")
-PLACES = Places(Geography(build_plan().layouts, None), [])
+GEOCODER = ReverseGeocoder(Geography(build_plan().layouts, None), [])
 
 
 class VirtualClock:
@@ -42,7 +42,7 @@ class MemoryStore:
 
     def __init__(self) -> None:
         self.initial = SimpleNamespace(
-            replicated_count=0, pending_notice_keys=[], notices=[], attention_times={}
+            replicated_count=0, pending_notification_keys=[], notifications=[], attention_times={}
         )
         self.payloads = {}
         self.attention_times = {}
@@ -59,8 +59,10 @@ class MemoryStore:
     async def mark_delivered(self, key) -> None:
         pass
 
-    async def append_notices(self, notices) -> None:
-        self.payloads.update((notice.key, json.loads(payload)) for notice, payload in notices)
+    async def append_notifications(self, notifications) -> None:
+        self.payloads.update(
+            (notification.key, json.loads(payload)) for notification, payload in notifications
+        )
 
 
 def run_coroutine(coroutine):
@@ -86,11 +88,11 @@ def build_estimate(incident, time_s, strength_cps=4.0, **fields):
 
 class VirtualDesk:
     def __init__(
-        self, clock: VirtualClock, index=0, config=CONFIG, sightings=(), records=(), previous=None
+        self, clock: VirtualClock, index=0, config=CONFIG, histories=(), records=(), previous=None
     ):
-        """It has the notices and the received decisions of `previous`."""
+        """It has the notifications and the received decisions of `previous`."""
         self.clock, self.index, self.store = clock, index, MemoryStore()
-        self.sightings = collections.defaultdict(dict)
+        self.histories = collections.defaultdict(dict)
         self.sequences = collections.Counter()
         self.acceptances = {}
         self.replication = ReplicationStatus()
@@ -98,43 +100,45 @@ class VirtualDesk:
             self.store.payloads.update(previous.store.payloads)
             self.store.attention_times.update(previous.store.attention_times)
             self.store.initial.attention_times.update(previous.store.attention_times)
-            self.store.initial.notices = list(previous.outbox.notices.values())
-            self.store.initial.pending_notice_keys = list(previous.outbox.pending_keys)
-            self.sightings.update((key, dict(item)) for key, item in previous.sightings.items())
+            self.store.initial.notifications = list(previous.outbox.notifications.values())
+            self.store.initial.pending_notification_keys = list(previous.outbox.pending_keys)
+            self.histories.update((key, dict(item)) for key, item in previous.histories.items())
             self.sequences.update(previous.sequences)
             self.acceptances.update(previous.acceptances)
         self.log = OperatorLog(self.store, index, records)
         self.outbox = Outbox(self.store, config, "test", index, False, SiteClock())
-        self.board = IncidentBoard(PLACES, 3.5, self.log.by_subject)
-        self.board.add_sightings(sightings)
+        self.projection = IncidentProjection(GEOCODER, 3.5, self.log.by_subject)
+        self.projection.add_histories(histories)
         self.supervisor = IncidentSupervisor(
-            self.board,
+            self.projection,
             self.log,
             self.outbox,
             self.acceptances,
-            PLACES,
+            GEOCODER,
             SiteClock(),
             lambda regions: self.read_replication(regions),
         )
         self.announcer = Announcer(
-            self.board, self.supervisor, self.log, self.outbox, SiteClock(), lambda region: 0
+            self.projection, self.supervisor, self.log, self.outbox, SiteClock(), lambda region: 0
         )
 
     def read_replication(self, regions) -> ReplicationStatus:
         return self.replication
 
     def build_restarted(self, config=CONFIG) -> "VirtualDesk":
-        sightings = [item for region in self.sightings.values() for item in region.values()]
-        return VirtualDesk(self.clock, self.index, config, sightings, self.log.records, self)
+        histories = [item for region in self.histories.values() for item in region.values()]
+        return VirtualDesk(self.clock, self.index, config, histories, self.log.records, self)
 
     def receive(self, decision) -> None:
         region, now = decision.region, self.clock.time_s
         self.sequences[region] = decision.sequence
-        changed = list(update_sightings(self.sightings[region], Receipt(decision, now, now)))
-        self.sightings[region].update((item.source.incident, item) for item in changed)
+        changed = list(
+            update_histories(self.histories[region], ReceivedDecision(decision, now, now))
+        )
+        self.histories[region].update((item.source.incident, item) for item in changed)
         if decision.acceptance is not None:
             self.acceptances[region, decision.acceptance.key] = decision.acceptance
-        self.supervisor.handle_sightings(changed)
+        self.supervisor.handle_histories(changed)
 
     def publish(self, region, *sources, **fields) -> None:
         fields.setdefault("time_s", self.clock.time_s)
@@ -154,7 +158,7 @@ class VirtualDesk:
         return run_coroutine(self.log.append(kind, subject, "Operator 1", record_id, **fields))
 
     def respond(self, incident="a", disposition=None, seen=None):
-        seen = seen or self.board.find_entry(incident).revision
+        seen = seen or self.projection.find_entry(incident).revision
         if disposition is None:
             return self.append_record("acknowledgement", incident, seen=seen)
         fields = {"seen": seen, "disposition": disposition, "supersedes": seen.dispositions}
@@ -166,11 +170,11 @@ class VirtualDesk:
     def update(self) -> None:
         run_coroutine(self.announcer.update_and_announce())
 
-    def deliver_notices(self, receiver, count=None) -> None:
+    def deliver_notifications(self, receiver, count=None) -> None:
         for key in list(self.outbox.pending_keys)[:count]:
             receiver.setdefault(key, self.store.payloads[key])
             run_coroutine(self.outbox.mark_delivered(key))
 
     def __getitem__(self, incident):
         self.update()
-        return self.board.find_entry(incident).incident
+        return self.projection.find_entry(incident).incident

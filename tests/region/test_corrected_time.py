@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from gammamesh.desk.audit.collection import collect_readings
 from gammamesh.desk.audit.evidence import Evidence
 from gammamesh.desk.audit.verification import verify_readings
-from gammamesh.desk.types.histories import Receipt, update_sightings
+from gammamesh.desk.types.histories import ReceivedDecision, update_histories
 from gammamesh.evaluation.simulation.cluster import Cluster
 from gammamesh.evaluation.simulation.measurements import plant_source
 from gammamesh.evaluation.simulation.site import START_S
@@ -189,7 +189,7 @@ def test_an_incident_keeps_its_times_when_its_alarm_is_restated_after_a_correcti
     cluster, original, _ = restated_alarm
     sightings = {}
     for _, decision in cluster.desks[0].decisions[0]:
-        changed = update_sightings(sightings, Receipt(decision, 0, 0))
+        changed = update_histories(sightings, ReceivedDecision(decision, 0, 0))
         sightings |= {item.source.incident: item for item in changed}
     (sighting,), (source,) = sightings.values(), original.sources
     assert (sighting.first_s, sighting.source) == (source.onset_s, source)

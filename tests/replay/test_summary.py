@@ -4,7 +4,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from gammamesh.desk.geocoder import Places
+from gammamesh.desk.geocoder import ReverseGeocoder
 from gammamesh.desk.geography import Geography
 from gammamesh.importers.counts.count_log import LoggedFault
 from gammamesh.model.decision import Decision, Reason, Source, Verdict
@@ -60,7 +60,7 @@ def create_summary(layouts, start_s, end_s, interval_s=1, counts=None, logged_fa
 
 def list_lines(summary):
     summary.finish()
-    return list(list_summary_lines(summary, Places(Geography(LAYOUTS, None), [])))
+    return list(list_summary_lines(summary, ReverseGeocoder(Geography(LAYOUTS, None), [])))
 
 
 @given(st.dictionaries(st.integers(100, 2799), st.sampled_from(Verdict), max_size=20))

@@ -12,7 +12,7 @@ from rich.console import Console
 from rich.progress import Progress
 
 from gammamesh.cli import inputs
-from gammamesh.desk.geocoder import Places
+from gammamesh.desk.geocoder import ReverseGeocoder
 from gammamesh.desk.geography import Geography
 from gammamesh.desk.site_map import read_outlines
 from gammamesh.engine import CHUNK_S, calibrate_region
@@ -107,7 +107,7 @@ def run_command(
             for region, monitor in network.monitors.items():
                 summary.add_health(region, first_s + len(counts) - 1, monitor.get_health())
     summary.finish()
-    places = Places(geography, outlines)
+    places = ReverseGeocoder(geography, outlines)
     for line in list_summary_lines(summary, places):
         inputs.print_note(line)
     if report_path is not None:

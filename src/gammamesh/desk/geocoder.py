@@ -15,7 +15,7 @@ NEAR_DETECTOR_COUNT = 16
 MIN_RING_POINT_COUNT = 4
 
 
-class Places:
+class ReverseGeocoder:
     def __init__(self, geography: Geography, outlines: Iterable[Outline]) -> None:
         self.geography = geography
         named = [outline for outline in outlines if outline.name.strip() and outline.paths]

@@ -10,7 +10,7 @@ from gammamesh.model.errors import InputError
 POLL_INTERVAL_S = 0.5
 MAX_EVIDENCE_AGE_S = 10.0
 STABLE_S = 16.0
-"""A leader notices a stopped node after 7 s, and reports that within 4 s more, given no loss."""
+"""A leader detects a stopped node after 7 s, and reports that within 4 s more, given no loss."""
 
 
 def wait_until_ready(
@@ -24,7 +24,7 @@ def wait_until_ready(
     while True:
         try:
             with closing(connect()) as client:
-                cause = _find_obstacle(client, region)
+                cause = _find_unready_reason(client, region)
         except InputError as error:
             cause = str(error)
         now = time.monotonic()
@@ -37,7 +37,7 @@ def wait_until_ready(
         time.sleep(POLL_INTERVAL_S)
 
 
-def _find_obstacle(client: DeskClient, region: int | None) -> str | None:
+def _find_unready_reason(client: DeskClient, region: int | None) -> str | None:
     statuses = client.get_json("/api/regions")
     if region is not None and region >= len(statuses):
         return f"no region {region}: regions are 0 to {len(statuses) - 1}"

@@ -1,7 +1,7 @@
 """What a desk takes from a peer about the regions that it has not fetched since its start.
 
-The peer gives its position, its outages and the sightings of its open incidents. Decisions still
-come only from their regions, and each copied sighting yields to the desk's own once that is as new.
+The peer gives its position, its outages and the histories of its open incidents. Decisions still
+come only from their regions, and each copied history yields to the desk's own once that is as new.
 """
 
 import asyncio
@@ -11,13 +11,13 @@ from collections.abc import Collection, Iterable
 import msgspec
 
 from gammamesh.desk.incidents.peers import PeerFollower
-from gammamesh.desk.incidents.projection import IncidentBoard
+from gammamesh.desk.incidents.projection import IncidentProjection
 from gammamesh.desk.incidents.supervisor import IncidentSupervisor
 from gammamesh.desk.mirror.decision_mirror import Mirror
-from gammamesh.desk.mirror.statuses import StatusBoard
+from gammamesh.desk.mirror.statuses import RegionStatusCache
 from gammamesh.desk.outbound import RequestError
 from gammamesh.desk.types.cursor import decode_cursor, encode_cursor
-from gammamesh.desk.types.histories import Sighting, replace_open_end
+from gammamesh.desk.types.histories import RegionIncidentHistory, replace_open_end
 
 CHECK_INTERVAL_S = 0.5
 
@@ -27,32 +27,33 @@ class PeerState(msgspec.Struct):
 
     cursor: str
     unwatched_regions: list[int]
-    sightings: list[Sighting]
+    histories: list[RegionIncidentHistory]
 
 
 class Refill:
     def __init__(
         self,
         mirror: Mirror,
-        statuses: StatusBoard,
-        board: IncidentBoard,
+        statuses: RegionStatusCache,
+        projection: IncidentProjection,
         supervisor: IncidentSupervisor,
     ) -> None:
         self._mirror = mirror
         self._statuses = statuses
-        self._board = board
+        self._projection = projection
         self._supervisor = supervisor
-        self._copies: dict[str, Sighting] = {}
+        self._copies: dict[str, RegionIncidentHistory] = {}
 
     def build_state(self, incident_ids: Collection[str]) -> PeerState:
         """Return this desk's state, with the open incidents and `incident_ids`."""
         entries = filter(
-            None, map(self._board.find_entry, {*self._board.open_incidents, *incident_ids})
+            None,
+            map(self._projection.find_entry, {*self._projection.open_incidents, *incident_ids}),
         )
         return PeerState(
             encode_cursor(self._statuses.build_published_cursor()),
             sorted(self._statuses.outages.unwatched_regions),
-            [replace_open_end(item, 0.0) for entry in entries for item in entry.evidence.sightings],
+            [replace_open_end(item, 0.0) for entry in entries for item in entry.evidence.histories],
         )
 
     async def follow_peer(self, peer: PeerFollower) -> None:
@@ -77,12 +78,12 @@ class Refill:
         regions = set(self._statuses.list_unfetched_regions())
         copies = [
             replace_open_end(item, math.inf)
-            for item in state.sightings
+            for item in state.histories
             if item.region in regions and self._is_newer(item)
         ]
         self._copies.update((item.key, item) for item in copies)
         self._statuses.outages.unwatched_regions |= regions.intersection(state.unwatched_regions)
-        self._supervisor.handle_copied_sightings(copies)
+        self._supervisor.handle_copied_histories(copies)
         for region in {item.region for item in copies}:
             sources = (
                 c.source for c in self._copies.values() if c.region == region and c.is_active
@@ -92,21 +93,23 @@ class Refill:
         await self._statuses.adopt_position(position, regions)
         return list(map(int, position.sequences))
 
-    def _is_newer(self, sighting: Sighting) -> bool:
-        """Return whether `sighting` follows the mirror's position, and any copy with its key."""
-        held = self._copies.get(sighting.key)
-        is_newest = held is None or _get_position(sighting) > _get_position(held)
-        return is_newest and self._is_ahead_of_mirror(sighting)
+    def _is_newer(self, history: RegionIncidentHistory) -> bool:
+        """Return whether `history` follows the mirror's position, and any copy with its key."""
+        held = self._copies.get(history.key)
+        is_newest = held is None or _get_position(history) > _get_position(held)
+        return is_newest and self._is_ahead_of_mirror(history)
 
-    def _is_ahead_of_mirror(self, sighting: Sighting) -> bool:
-        return _get_position(sighting) > self._mirror.position.get_position(sighting.region)
+    def _is_ahead_of_mirror(self, history: RegionIncidentHistory) -> bool:
+        return _get_position(history) > self._mirror.position.get_position(history.region)
 
-    def select_sightings(self, sightings: Iterable[Sighting]) -> list[Sighting]:
-        """Return those of the mirror's `sightings` that no newer copy stands in for."""
+    def select_histories(
+        self, histories: Iterable[RegionIncidentHistory]
+    ) -> list[RegionIncidentHistory]:
+        """Return those of the mirror's `histories` that no newer copy stands in for."""
         copies = self._copies.items()
         self._copies = {key: item for key, item in copies if self._is_ahead_of_mirror(item)}
-        return [item for item in sightings if item.key not in self._copies]
+        return [item for item in histories if item.key not in self._copies]
 
 
-def _get_position(sighting: Sighting) -> tuple[int, int]:
-    return sighting.epoch, sighting.newest_sequence
+def _get_position(history: RegionIncidentHistory) -> tuple[int, int]:
+    return history.epoch, history.newest_sequence

@@ -13,14 +13,14 @@ from msgspec import structs
 
 from gammamesh.desk.conditions import build_site_attention
 from gammamesh.desk.credentials import Credentials
-from gammamesh.desk.geocoder import Places
+from gammamesh.desk.geocoder import ReverseGeocoder
 from gammamesh.desk.geography import Geography
-from gammamesh.desk.incidents.corrections import record_lost_sightings
-from gammamesh.desk.incidents.inspections import InspectionBoard
+from gammamesh.desk.incidents.corrections import record_lost_histories
+from gammamesh.desk.incidents.inspections import InspectionProjection
 from gammamesh.desk.incidents.migration import migrate_records
 from gammamesh.desk.incidents.operator_log import OperatorLog
 from gammamesh.desk.incidents.peers import PeerFollower
-from gammamesh.desk.incidents.projection import IncidentBoard
+from gammamesh.desk.incidents.projection import IncidentProjection
 from gammamesh.desk.incidents.replication import ReplicationStatus
 from gammamesh.desk.incidents.supervisor import IncidentSupervisor
 from gammamesh.desk.link.station import DeskLink
@@ -30,7 +30,7 @@ from gammamesh.desk.mirror.coverage_cache import Conditions, CoverageCache
 from gammamesh.desk.mirror.decision_mirror import Mirror
 from gammamesh.desk.mirror.readings import ReadingCache
 from gammamesh.desk.mirror.rejections import RejectionTotals
-from gammamesh.desk.mirror.statuses import StatusBoard
+from gammamesh.desk.mirror.statuses import RegionStatusCache
 from gammamesh.desk.notifications.announcer import Announcer
 from gammamesh.desk.notifications.delivery_order import DeliveryOrder
 from gammamesh.desk.notifications.outbox import Outbox
@@ -38,7 +38,7 @@ from gammamesh.desk.notifications.webhook import WebhookSender
 from gammamesh.desk.refill import Refill
 from gammamesh.desk.site_map import Outline
 from gammamesh.desk.store.database import DeskStore
-from gammamesh.desk.types.histories import Sighting
+from gammamesh.desk.types.histories import RegionIncidentHistory
 from gammamesh.desk.types.schema import (
     Conflict,
     Peer,
@@ -110,9 +110,9 @@ class Desk:
         self.options = options
         self.store = store
         self.clock = clock
-        self.places = Places(geography, options.outlines)
+        self.geocoder = ReverseGeocoder(geography, options.outlines)
         initial = store.initial
-        migrated = {r.id: r for r in migrate_records(initial.records, initial.sightings, clock)}
+        migrated = {r.id: r for r in migrate_records(initial.records, initial.histories, clock)}
         store.replace_records(migrated.values())
         records = (migrated.get(record.id, record) for record in initial.records)
         self.log = OperatorLog(store, plan.desk_index, records)
@@ -126,18 +126,18 @@ class Desk:
             clock,
             options.is_simulated,
         )
-        self.incidents = IncidentBoard(
-            self.places, config.detection.target_strength_cps, self.log.by_subject
+        self.incidents = IncidentProjection(
+            self.geocoder, config.detection.target_strength_cps, self.log.by_subject
         )
-        self.incidents.add_sightings(initial.sightings)
-        self.inspections = InspectionBoard(self.places, self.log)
-        self.mirror = Mirror(store, geography, clock, self._handle_sightings)
+        self.incidents.add_histories(initial.histories)
+        self.inspections = InspectionProjection(self.geocoder, self.log)
+        self.mirror = Mirror(store, geography, clock, self._handle_histories)
         self.supervisor = IncidentSupervisor(
             self.incidents,
             self.log,
             self.outbox,
             self.mirror.acceptances,
-            self.places,
+            self.geocoder,
             clock,
             self._read_replication,
         )
@@ -151,7 +151,7 @@ class Desk:
         )
         self.link, wake_link = create_link(self.mirror)
         self._wake_link = wake_link
-        self.statuses = StatusBoard(plan, self.link, self.mirror, clock, wake_link, store)
+        self.statuses = RegionStatusCache(plan, self.link, self.mirror, clock, wake_link, store)
         self.refill = Refill(self.mirror, self.statuses, self.incidents, self.supervisor)
         self.readings = ReadingCache(plan.layouts, self.link, clock, wake_link)
         self.rejections = RejectionTotals()
@@ -177,8 +177,8 @@ class Desk:
                 store, self.outbox, config.desk, secret, tls_context, order
             )
 
-    def _handle_sightings(self, sightings: Iterable[Sighting]) -> None:
-        self.supervisor.handle_sightings(self.refill.select_sightings(sightings))
+    def _handle_histories(self, histories: Iterable[RegionIncidentHistory]) -> None:
+        self.supervisor.handle_histories(self.refill.select_histories(histories))
         self.statuses.mark_fetched_regions()
 
     async def run(self) -> None:
@@ -188,7 +188,7 @@ class Desk:
             tasks.create_task(self.announcer.run())
             tasks.create_task(self._run_inspections())
             tasks.create_task(self._send_acceptances())
-            tasks.create_task(self._share_lost_sightings())
+            tasks.create_task(self._share_lost_histories())
             tasks.create_task(self._send_lost_sources())
             tasks.create_task(self._watch_store())
             tasks.create_task(self._store_evidence_times())
@@ -240,17 +240,17 @@ class Desk:
                     self._wake_link()
             await self.supervisor.changed.wait_for_change(revision, IDLE_TIMEOUT_S)
 
-    async def _share_lost_sightings(self) -> None:
+    async def _share_lost_histories(self) -> None:
         """The desk that shared an active one may never return, so each desk also ends its copy."""
         while True:
             revision = self.supervisor.changed.revision
             for copy in list(self.supervisor.active_copies.values()):
                 with contextlib.suppress(StorageError):
                     if (ended := await self.mirror.find_ending(copy)) is not None:
-                        await self.log.merge(record_lost_sightings([ended], self.log))
+                        await self.log.merge(record_lost_histories([ended], self.log))
             for is_active in (False, True):
-                sightings = self.mirror.list_lost_sightings(is_active=is_active)
-                await self.log.merge(record_lost_sightings(sightings, self.log))
+                histories = self.mirror.list_lost_histories(is_active=is_active)
+                await self.log.merge(record_lost_histories(histories, self.log))
             await self.supervisor.changed.wait_for_change(revision, IDLE_TIMEOUT_S)
 
     async def _send_lost_sources(self) -> None:
@@ -258,10 +258,10 @@ class Desk:
         for turn in itertools.count():
             await asyncio.sleep(LOST_SOURCE_INTERVAL_S / self.clock.speed)
             epochs, copies = self.mirror.position.epochs, self.supervisor.active_copies.values()
-            sightings = self.mirror.list_lost_sightings(is_active=True)
-            sightings += (item for item in copies if item.epoch < epochs[item.region])
-            sightings.sort(key=lambda item: item.region)
-            for region, group in itertools.groupby(sightings, lambda item: item.region):
+            histories = self.mirror.list_lost_histories(is_active=True)
+            histories += (item for item in copies if item.epoch < epochs[item.region])
+            histories.sort(key=lambda item: item.region)
+            for region, group in itertools.groupby(histories, lambda item: item.region):
                 if sources := [item.source for item in group if not item.source.is_moving]:
                     source = sources[turn % len(sources)]
                     self.link.send_lost_source(region, source, self.clock.get_now())
@@ -282,7 +282,7 @@ class Desk:
 
     def build_attention(self, statuses: Sequence[RegionStatusRecord]) -> SiteAttention:
         return build_site_attention(
-            self.incidents.list_by_danger(),
+            self.incidents.list_by_severity(),
             statuses,
             self.list_problems(),
             self.statuses.outages.acknowledged_regions,
@@ -295,7 +295,7 @@ class Desk:
             item
             for decision in decisions
             if decision is not None and decision.unverified
-            for item in self.supervisor.acceptances.list_unverified(decision, self.places)
+            for item in self.supervisor.acceptances.list_unverified(decision, self.geocoder)
         ]
 
     def _read_replication(self, regions: Sequence[int]) -> ReplicationStatus:

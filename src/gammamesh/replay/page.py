@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import jinja2
 
-from gammamesh.desk.geocoder import Places
+from gammamesh.desk.geocoder import ReverseGeocoder
 from gammamesh.desk.site_map import Outline
 from gammamesh.desk.types import wording
 from gammamesh.engine import Coverage
@@ -33,7 +33,9 @@ class ReplayInput(NamedTuple):
     coverages: Sequence[Coverage]
 
 
-def write_page(path: Path, summary: ReplaySummary, places: Places, inputs: ReplayInput) -> None:
+def write_page(
+    path: Path, summary: ReplaySummary, places: ReverseGeocoder, inputs: ReplayInput
+) -> None:
     page = render_page(summary, places, inputs)
     try:
         path.write_text(page, encoding="utf-8", errors="replace")
@@ -41,7 +43,7 @@ def write_page(path: Path, summary: ReplaySummary, places: Places, inputs: Repla
         raise InputError(f"--report {path}: {error.strerror}") from None
 
 
-def render_page(summary: ReplaySummary, places: Places, inputs: ReplayInput) -> str:
+def render_page(summary: ReplaySummary, places: ReverseGeocoder, inputs: ReplayInput) -> str:
     environment = jinja2.Environment(
         loader=jinja2.PackageLoader(__package__, "."),
         autoescape=True,

@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Sequence
 from datetime import UTC, datetime, tzinfo
 
-from gammamesh.desk.geocoder import Places
+from gammamesh.desk.geocoder import ReverseGeocoder
 from gammamesh.model.decision import Verdict
 from gammamesh.model.limit import round_limit
 from gammamesh.model.status import FAULT_DESCRIPTIONS
@@ -92,7 +92,7 @@ def describe_outcome(incident: Incident, summary: ReplaySummary) -> str:
     return "still in alarm at the end"
 
 
-def describe_path(places: Places, incident: Incident, zone: tzinfo | None) -> str:
+def describe_path(places: ReverseGeocoder, incident: Incident, zone: tzinfo | None) -> str:
     """Return the last position, and before it that of the alarm if the source has moved."""
     (_, first), (time_s, last) = incident.points[0], incident.points[-1]
     text = places.describe_position(incident.region, last.x_m, last.y_m)
@@ -110,7 +110,7 @@ def describe_shares(summary: ReplaySummary) -> str:
     )
 
 
-def list_summary_lines(summary: ReplaySummary, places: Places) -> Iterator[str]:
+def list_summary_lines(summary: ReplaySummary, places: ReverseGeocoder) -> Iterator[str]:
     yield (
         f"Scored {format_duration(summary.end_s - summary.start_s)} in "
         f"{format_count(len(summary.layouts), 'region')}: {describe_shares(summary)} of the time; "

@@ -66,7 +66,7 @@ def test_alarm_acknowledgement_reconnection_and_lost_majority(page, cluster):
     page.get_by_role("link", name="Map").click()
     expect(page.locator(".counters .clear")).to_be_visible()
     assert count_green_pixels(page) > 0
-    # A paused desk keeps its connections open, so only the console's own timeout can notice it.
+    # A paused desk keeps its connections open, so only the console's own timeout can detect it.
     cluster.signal_process("desk-0", signal.SIGSTOP)
     expect(headline).to_have_text("No connection to the desk")
     assert count_green_pixels(page) == 0

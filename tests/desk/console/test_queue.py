@@ -55,11 +55,11 @@ def test_not_seen_since_is_the_time_of_the_last_evidence(screen, delay_s):
     ended = EndedIncident(incident="0-2", reason=EndReason.SIGNAL_LOST, unseen_s=delay_s)
     screen.publish(time_s=now_s, ended=(ended,))
     screen.open_view("incident/0-2")
-    notice = screen.panel.get_by_text("Not seen since")
-    expect(notice).to_be_visible()
+    notification = screen.panel.get_by_text("Not seen since")
+    expect(notification).to_be_visible()
     last_seen_at = clock.convert_site_time(now_s - delay_s)
     expected = [time.strftime("%H:%M:%S", time.localtime(last_seen_at + s)) for s in range(-1, 50)]
-    text = notice.inner_text()
+    text = notification.inner_text()
     assert any(item in text for item in expected), text
 
 

@@ -73,39 +73,39 @@ def build_incident_fields(
     author: Author, subject: str, entry: Entry, seen: Revision
 ) -> dict[str, Any]:
     estimate = seen.estimate
-    sightings = [item for item in entry.evidence.sightings if item.is_active]
+    histories = [item for item in entry.evidence.histories if item.is_active]
     acceptance = build_acceptance(author, subject, estimate, entry.incident.region)
     acceptance = structs.replace(
         acceptance,
         time_s=max(acceptance.time_s, estimate.time_s),
-        incidents=tuple(sorted({item.source.incident for item in sightings})),
+        incidents=tuple(sorted({item.source.incident for item in histories})),
         max_strength_cps=compute_acceptance_limit_cps(
             estimate.strength_cps, estimate.strength_high_cps
         ),
     )
-    regions = tuple(sorted({item.region for item in sightings}))
+    regions = tuple(sorted({item.region for item in histories}))
     return {"seen": seen, "acceptance": acceptance, "regions": regions}
 
 
 async def has_logged_estimate(desk: Desk, incident_id: str, revision_text: str | None) -> bool:
-    """Return whether a decision has the revision's estimate, which a sighting may have dropped."""
+    """Return whether a decision has the revision's estimate, which a history may have dropped."""
     if revision_text is None or (entry := desk.incidents.find_entry(incident_id)) is None:
         return revision_text is None
     estimate = parse_revision(revision_text).estimate
-    sightings, sequence = entry.evidence.sightings, estimate.sequence
-    kept = [item for sighting in sightings for item in sighting.estimates]
+    histories, sequence = entry.evidence.histories, estimate.sequence
+    kept = [item for history in histories for item in history.estimates]
     if any(structs.replace(item, received_at=0.0) == estimate for item in kept):
         return True
-    ids = {item.source.incident for item in sightings}
+    ids = {item.source.incident for item in histories}
     ranges = [
         (item.region, sequence, sequence)
-        for item in sightings
+        for item in histories
         if item.opening.sequence <= sequence <= item.last_sequence
     ]
     logged = [
-        Estimate.from_source(source, sequence, 0.0, receipt.decision.time_correction_s)
-        for receipt in await desk.mirror.read_receipts(ranges)
-        for source in receipt.decision.sources
+        Estimate.from_source(source, sequence, 0.0, received.decision.time_correction_s)
+        for received in await desk.mirror.read_decisions(ranges)
+        for source in received.decision.sources
         if source.incident in ids
     ]
     # A rise keeps the site time of its first decision, whose correction may have been another.
@@ -120,7 +120,7 @@ async def has_logged_estimate(desk: Desk, incident_id: str, revision_text: str |
 
 def require_no_alarm(desk: Desk, item: UnverifiedRecord) -> None:
     """The finding was made for `item`, so its author must first see an alarm that touches it."""
-    for incident in desk.incidents.list_by_danger():
+    for incident in desk.incidents.list_by_severity():
         distance_m = math.dist((incident.x_m, incident.y_m), (item.x_m, item.y_m))
         if incident.needs_attention and distance_m <= item.radius_m + incident.radius_m:
             message = f"Incident {incident.incident} is in this circle. Respond to it first."

@@ -26,9 +26,9 @@ async def fetch_evidence(
 ) -> Response:
     """A decision and the archived readings that it cites, fetched over the radio."""
     await check_sequence(desk, region, sequence)
-    (receipt,) = await desk.mirror.read_receipts([(region, sequence, sequence)])
-    evidence = Evidence(receipt.decision, desk.plan.layouts[region], desk.config.detection, [])
-    lost = desk.mirror.list_lost_receipts(region, sequence, sequence)
+    (received,) = await desk.mirror.read_decisions([(region, sequence, sequence)])
+    evidence = Evidence(received.decision, desk.plan.layouts[region], desk.config.detection, [])
+    lost = desk.mirror.list_lost_decisions(region, sequence, sequence)
     evidence.lost_decisions = [item.decision for item in lost]
 
     async def fetch_range(reading_range: ReadingRange, dating: Dating) -> list[Reading]:
@@ -47,12 +47,16 @@ async def fetch_evidence(
         ]
 
     async def read_decision(earlier_sequence: int) -> Decision:
-        (earlier,) = await desk.mirror.read_receipts([(region, earlier_sequence, earlier_sequence)])
+        (earlier,) = await desk.mirror.read_decisions(
+            [(region, earlier_sequence, earlier_sequence)]
+        )
         return earlier.decision
 
     async def read_log(log_region: int, log_sequence: int) -> Decision | None:
-        receipts = await desk.mirror.read_receipts([(log_region, log_sequence, log_sequence)])
-        return receipts[0].decision if receipts else None
+        received_decisions = await desk.mirror.read_decisions(
+            [(log_region, log_sequence, log_sequence)]
+        )
+        return received_decisions[0].decision if received_decisions else None
 
     await collect_log_context(evidence, read_log)
     return build_json_response(await collect_readings(evidence, lead_s, fetch_range, read_decision))

@@ -21,7 +21,7 @@ from gammamesh.desk.incidents.projection import Entry
 from gammamesh.desk.notifications.cap import CAP_MEDIA_TYPE, build_atom_feed
 from gammamesh.desk.service import Desk
 from gammamesh.desk.types.estimates import Estimate
-from gammamesh.desk.types.history_index import select_best_sighting
+from gammamesh.desk.types.history_index import select_best_history
 from gammamesh.desk.types.schema import DetectorReadings, HistoryEntry, Incident
 from gammamesh.desk.types.wording import describe_incomplete_regions
 from gammamesh.model.reading import NO_READING
@@ -117,16 +117,16 @@ async def list_incident_history(
     entries: dict[tuple[int, int, int], HistoryEntry] = {}
     entry = require_entry(desk, incident_id)
     require_decisions(desk, entry.incident.regions)
-    for sighting in reversed(entry.evidence.sightings):
-        region, first = sighting.region, sighting.opening.sequence
-        last = sighting.newest_sequence
+    for history in reversed(entry.evidence.histories):
+        region, first = history.region, history.opening.sequence
+        last = history.newest_sequence
         omitted_count = max(0, last - first - limit)
         ranges = [(region, first, first), (region, first + 1 + omitted_count, last)]
-        lost = [item for bounds in ranges for item in desk.mirror.list_lost_receipts(*bounds)]
-        end_sequences = {item.end_sequence for item in sighting.presences}
-        for receipt in await desk.mirror.read_receipts(ranges) + lost:
-            decision = receipt.decision
-            sources = (s for s in decision.sources if s.incident == sighting.source.incident)
+        lost = [item for bounds in ranges for item in desk.mirror.list_lost_decisions(*bounds)]
+        end_sequences = {item.end_sequence for item in history.intervals}
+        for received in await desk.mirror.read_decisions(ranges) + lost:
+            decision = received.decision
+            sources = (s for s in decision.sources if s.incident == history.source.incident)
             source = next(sources, None)
             key = region, decision.epoch, decision.sequence
             if source is not None or (decision.sequence in end_sequences and key not in entries):
@@ -135,12 +135,12 @@ async def list_incident_history(
                     region=region,
                     sequence=decision.sequence,
                     time_s=decision.time_s,
-                    received_at=receipt.received_at,
+                    received_at=received.received_at,
                     verdict=decision.verdict,
                     reason=decision.reason,
                     source=source,
-                    end_reason=end_reasons.get(sighting.source.incident),
-                    is_lost=receipt in lost,
+                    end_reason=end_reasons.get(history.source.incident),
+                    is_lost=received in lost,
                     omitted_count=omitted_count * (decision.sequence == first),
                 )
     ordered = sorted(entries.values(), key=lambda item: (item.time_s, item.region, item.sequence))
@@ -163,23 +163,23 @@ async def fetch_incident_counts(
     around: Annotated[Literal["onset", "change"], Query(description="Or at changed_s.")] = "onset",
 ) -> Response:
     """Counts around the onset at the nearest detectors. One radio transfer serves all readers."""
-    sightings = require_entry(desk, incident_id).evidence.sightings
-    sighting = min(sightings, key=lambda item: item.opening.received_at)
-    point = sighting.opening
-    onset_s = max(sighting.first_s, point.time_s - PLOT_DURATION_S + PLOT_LEAD_S)
+    histories = require_entry(desk, incident_id).evidence.histories
+    history = min(histories, key=lambda item: item.opening.received_at)
+    point = history.opening
+    onset_s = max(history.first_s, point.time_s - PLOT_DURATION_S + PLOT_LEAD_S)
     if around == "change":
-        sighting = select_best_sighting(sightings)
-        point = sighting.find_last_change()
+        history = select_best_history(histories)
+        point = history.find_last_change()
         onset_s = point.time_s - PLOT_LEAD_S
     first_s = max(0, min(onset_s, point.time_s) - PLOT_LEAD_S)
     settled_s = int(desk.clock.read_site_time() - PLOT_DELAY_S) // PLOT_STEP_S * PLOT_STEP_S
     last_s = max(point.time_s, min(first_s + PLOT_DURATION_S, settled_s))
-    slots, optional_slots = await _select_plot_slots(desk, sighting.region, point)
+    slots, optional_slots = await _select_plot_slots(desk, history.region, point)
     series = await desk.readings.fetch_readings(
-        sighting.region, slots, first_s, last_s, keep_result=True
+        history.region, slots, first_s, last_s, keep_result=True
     )
     if series is None:
-        raise HTTPException(503, f"region {sighting.region} did not send the readings")
+        raise HTTPException(503, f"region {history.region} did not send the readings")
     read_ids = {item.detector for item in series if _has_readings(item)}
     plotted = [
         item
@@ -201,8 +201,10 @@ async def _select_plot_slots(
     A plan revision gives a moved detector a new slot, and does not say when it retired the old one.
     """
     detectors = dict(enumerate(desk.plan.layouts[region].detectors))
-    receipts = await desk.mirror.read_receipts([(region, point.sequence, point.sequence)])
-    cited_slots = {batch.slot for item in receipts for batch in item.decision.batches}
+    received_decisions = await desk.mirror.read_decisions(
+        [(region, point.sequence, point.sequence)]
+    )
+    cited_slots = {batch.slot for item in received_decisions for batch in item.decision.batches}
     cited_ids = {item.id for slot, item in detectors.items() if slot in cited_slots}
     distances_m = {
         slot: math.hypot(item.x_m - point.x_m, item.y_m - point.y_m)
@@ -224,18 +226,20 @@ async def _select_plot_slots(
 async def get_latest_cap_message(desk: ViewerDesk, incident_id: str) -> Response:
     """The newest CAP 1.2 message about an incident."""
     await desk.announcer.announce_changes()
-    notice = desk.outbox.find_latest_notice(require_entry(desk, incident_id).incident.incident)
-    return await get_cap_message(desk, notice.key if notice else incident_id)
+    notification = desk.outbox.find_latest_notification(
+        require_entry(desk, incident_id).incident.incident
+    )
+    return await get_cap_message(desk, notification.key if notification else incident_id)
 
 
 @router.get("/cap", **describe_route(str, media_type="application/atom+xml"))
 async def get_cap_feed(desk: ViewerDesk) -> Response:
     """An Atom feed of the newest CAP messages."""
-    if not desk.outbox.notices:
+    if not desk.outbox.notifications:
         await select_incidents(desk, HistoryFilter(), include_closed=True)
         await desk.announcer.announce_changes()
-    notices = itertools.islice(reversed(desk.outbox.notices.values()), FEED_ENTRY_COUNT)
-    feed = build_atom_feed(notices, desk.config.desk, time.time())
+    notifications = itertools.islice(reversed(desk.outbox.notifications.values()), FEED_ENTRY_COUNT)
+    feed = build_atom_feed(notifications, desk.config.desk, time.time())
     return Response(feed, 200, build_completeness_headers(desk), "application/atom+xml")
 
 

@@ -128,12 +128,12 @@ def build_fields(
         for estimate in (fields["seen"].estimate, entry.revision.estimate):
             if mismatch := find_mismatch(action.limits, estimate):
                 raise HTTPException(422, f"{mismatch}.")
-    ids = {item.source.incident for entry in entries for item in entry.evidence.sightings}
+    ids = {item.source.incident for entry in entries for item in entry.evidence.histories}
     return {"covers": tuple(sorted(ids)), "sequences": desk.get_held_sequences(), **fields}
 
 
 def list_open_entries(desk: Desk) -> list[Entry]:
-    return [desk.incidents.entries[item.incident] for item in desk.incidents.list_by_danger()]
+    return [desk.incidents.entries[item.incident] for item in desk.incidents.list_by_severity()]
 
 
 def is_repeat(desk: Desk, known: KnownSource, action: Registration) -> bool:
@@ -201,7 +201,7 @@ def match_proposal(desk: Desk, proposal: Proposal) -> list[tuple[Incident, Match
     record = desk.log.build_record("known_source", "", SYSTEM_OPERATOR, None, **fields)
     registry, index = KnownSourceRegistry([record], [], desk.clock), desk.incidents.index
     matches = [
-        (incident, registry.match_incident(evidence.sightings, index, time.time()))
+        (incident, registry.match_incident(evidence.histories, index, time.time()))
         for incident, _, evidence, _ in list_open_entries(desk)
     ]
     return [

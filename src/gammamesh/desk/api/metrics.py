@@ -131,7 +131,7 @@ def _collect_desk_metrics(desk: Desk, statuses: Sequence[RegionStatusRecord]) ->
         ("unacknowledged_age_seconds", "Age of the oldest of those.", max(waits_s, default=0)),
         ("escalated_incidents", "Those that are overdue.", sum(i.escalated for i in incidents)),
         ("open_inspections", "Open inspection items.", len(desk.inspections.list_items())),
-        ("webhook_pending", "Notices not yet delivered.", len(desk.outbox.pending_keys)),
+        ("webhook_pending", "Undelivered notifications.", len(desk.outbox.pending_keys)),
         ("unreachable_peers", "Other desks down.", sum(bool(p.last_error) for p in desk.peers)),
         ("storage_failed", "1 while writes fail.", desk.store.write_error is not None),
         ("link_limit_bytes_per_second", "Each link's budget.", desk.config.radio.bytes_per_s),

@@ -175,7 +175,7 @@ async def get_handover(desk: ViewerDesk) -> Response:
         created_at=time.time(),
         conditions=desk.build_attention(statuses).conditions,
         conflicts=desk.list_conflicts(),
-        incidents=desk.incidents.list_by_danger(),
+        incidents=desk.incidents.list_by_severity(),
         unverified=desk.list_unverified(),
         acceptances=desk.supervisor.acceptances.list_current(),
         inspections=desk.inspections.list_items(),

@@ -108,7 +108,7 @@ class OverviewCache:
                 unix_time=time.time(),
                 attention=desk.build_attention(snapshot.statuses),
                 regions=[self._build_row(status) for status in snapshot.statuses],
-                incidents=desk.incidents.list_by_danger(),
+                incidents=desk.incidents.list_by_severity(),
                 conflicts=desk.list_conflicts(),
                 inspections=desk.inspections.list_items(),
                 known_sources=desk.supervisor.known_sources.list_valid(time.time()),

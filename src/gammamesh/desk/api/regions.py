@@ -103,9 +103,13 @@ async def encode_decisions(
 ) -> AsyncIterator[bytes]:
     yield b"["
     for start in range(first, last + 1, PAGE_SIZE):
-        receipts = await mirror.read_receipts([(region, start, min(last, start + PAGE_SIZE - 1))])
-        page = b"," * (start > first) + b",".join(map(mirror.encode_receipt, receipts))
-        del receipts  # A client may never read the page.
+        received_decisions = await mirror.read_decisions(
+            [(region, start, min(last, start + PAGE_SIZE - 1))]
+        )
+        page = b"," * (start > first) + b",".join(
+            map(mirror.encode_received_decision, received_decisions)
+        )
+        del received_decisions  # A client may never read the page.
         yield page
     yield b"]"
 

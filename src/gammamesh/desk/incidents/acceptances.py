@@ -6,8 +6,8 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from msgspec import structs
 
-from gammamesh.desk.geocoder import Places
-from gammamesh.desk.types.histories import Sighting
+from gammamesh.desk.geocoder import ReverseGeocoder
+from gammamesh.desk.types.histories import RegionIncidentHistory
 from gammamesh.desk.types.records import Record, sort_records
 from gammamesh.desk.types.schema import AcceptanceState, AcceptedBackground, UnverifiedRecord
 from gammamesh.model.decision import Acceptance, Cause, Decision, Source, UnverifiedItem
@@ -33,7 +33,7 @@ class AcceptanceRegistry:
         records: Iterable[Record],
         revocations: Iterable[Record],
         logged: Mapping[tuple[int, int], Acceptance],
-        places: Places,
+        geocoder: ReverseGeocoder,
         clock: SiteClock,
     ) -> None:
         self.backgrounds: dict[str, AcceptedBackground] = {}
@@ -49,14 +49,16 @@ class AcceptanceRegistry:
             assert item.acceptance is not None
             acceptances[key] = item.acceptance
             # A peer with a newer plan revision may name regions that this desk lacks.
-            regions[key].update(one for one in item.regions if one < len(places.geography.layouts))
+            regions[key].update(
+                one for one in item.regions if one < len(geocoder.geography.layouts)
+            )
         revoked_keys = {item.key for item in logged.values() if item.is_revoked}
         for key, acceptance in acceptances.items():
             background_id, record = format_acceptance_id(key), records_by_key.get(key)
             is_revoked = background_id in revokers or key in revoked_keys
             if is_revoked or acceptance.max_strength_cps is not None:
                 circle = acceptance.x_m, acceptance.y_m, acceptance.radius_m
-                regions[key].update(places.geography.find_observing_regions(*circle))
+                regions[key].update(geocoder.geography.find_observing_regions(*circle))
             states = {region: logged.get((region, key)) for region in sorted(regions[key])}
             request = _build_revocation(acceptance, record) if is_revoked else acceptance
             requests = [
@@ -72,7 +74,9 @@ class AcceptanceRegistry:
                 x_m=acceptance.x_m,
                 y_m=acceptance.y_m,
                 radius_m=acceptance.radius_m,
-                location_text=places.describe_position(min(states), acceptance.x_m, acceptance.y_m),
+                location_text=geocoder.describe_position(
+                    min(states), acceptance.x_m, acceptance.y_m
+                ),
                 subject=record.subject if record else "",
                 operator=record.operator if record else "",
                 text=record.text if record else "",
@@ -85,10 +89,10 @@ class AcceptanceRegistry:
     def list_current(self) -> list[AcceptedBackground]:
         return [item for item in self.backgrounds.values() if item.state != "revoked"]
 
-    def is_logged(self, key: int | None, sightings: Sequence[Sighting]) -> bool:
-        """Return whether `key` is in force in the regions of `sightings`, if there are any."""
-        is_logged = all((item.region, key) in self._logged for item in sightings)
-        return bool(sightings and is_logged and self.find_in_force([key]))
+    def is_logged(self, key: int | None, histories: Sequence[RegionIncidentHistory]) -> bool:
+        """Return whether `key` is in force in the regions of `histories`, if there are any."""
+        is_logged = all((item.region, key) in self._logged for item in histories)
+        return bool(histories and is_logged and self.find_in_force([key]))
 
     def find_in_force(self, keys: Iterable[int | None]) -> AcceptedBackground | None:
         """Return the first of `keys` that is pending or accepted."""
@@ -105,13 +109,15 @@ class AcceptanceRegistry:
         ids = (format_acceptance_id(key) for key in keys if key is not None)
         return [self.backgrounds[item] for item in ids if item in self.backgrounds]
 
-    def list_unverified(self, decision: Decision, places: Places) -> Iterator[UnverifiedRecord]:
+    def list_unverified(
+        self, decision: Decision, geocoder: ReverseGeocoder
+    ) -> Iterator[UnverifiedRecord]:
         region = decision.region
         for item in _list_distinct_items(decision.unverified):
             if any(_is_answered_by(item, source) for source in decision.sources):
                 continue
             item_id = f"{region}_{item.since_s}_{item.x_m:.0f}_{item.y_m:.0f}_{item.radius_m:.0f}"
-            latitude, longitude = places.geography.convert_to_degrees(item.x_m, item.y_m)
+            latitude, longitude = geocoder.geography.convert_to_degrees(item.x_m, item.y_m)
             pending_ids = (
                 background.id
                 for background in self.backgrounds.values()
@@ -123,7 +129,7 @@ class AcceptanceRegistry:
                 region=region,
                 latitude=latitude,
                 longitude=longitude,
-                location_text=places.describe_position(region, item.x_m, item.y_m),
+                location_text=geocoder.describe_position(region, item.x_m, item.y_m),
                 acceptance=next(pending_ids, None),
             )
 

@@ -10,7 +10,7 @@ from gammamesh.desk.incidents.operator_log import OperatorLog
 from gammamesh.desk.incidents.projection import Entry
 from gammamesh.desk.incidents.transitions import Assessment, Evidence, Response
 from gammamesh.desk.types.estimates import is_compatible
-from gammamesh.desk.types.histories import Sighting, replace_open_end
+from gammamesh.desk.types.histories import RegionIncidentHistory, replace_open_end
 from gammamesh.desk.types.records import SYSTEM_OPERATOR, Record
 from gammamesh.desk.types.revisions import describe_changes, list_unseen_estimates
 from gammamesh.desk.types.schedule import PORTABLE_ZONES, find_portable_zone
@@ -90,8 +90,8 @@ def _is_within_errors(evidence: Evidence, records: Iterable[Record]) -> bool:
     return any(
         all(
             is_compatible(record.seen.estimate, estimate)
-            for sighting in evidence.sightings
-            for estimate in list_unseen_estimates(record.seen, sighting)
+            for history in evidence.histories
+            for estimate in list_unseen_estimates(record.seen, history)
         )
         for record in records
         if record.seen is not None
@@ -111,8 +111,8 @@ def revoke_overruled_registrations(
         if item.revoked_by != SYSTEM_OPERATOR
     }
     for incident, revision, evidence, assessment in entries:
-        keys = {sighting.key for sighting in evidence.sightings}
-        sequences = {item.region: item.newest_sequence for item in evidence.sightings}
+        keys = {history.key for history in evidence.histories}
+        sequences = {item.region: item.newest_sequence for item in evidence.histories}
         sources = [by_id[key] for key in revision.known_sources if key in by_id]
         sources = [known for known in sources if _list_versions_for(known, incident, keys)]
         for known in sources:
@@ -147,26 +147,26 @@ def revoke_overruled_registrations(
 
 
 def _list_versions_for(
-    known: KnownSource, incident: Incident, sighting_keys: set[str]
+    known: KnownSource, incident: Incident, history_keys: set[str]
 ) -> list[Record]:
     """An edit also covers what its known source explained, which may be any visitor."""
     ids = {incident.incident, *incident.merged_incidents}
     return [
         record
         for record in known.records
-        if (record.seen and not sighting_keys.isdisjoint(record.seen.sequences))
+        if (record.seen and not history_keys.isdisjoint(record.seen.sequences))
         or (not record.subject and not ids.isdisjoint(record.covers or ()))
     ]
 
 
-def _is_overruled(known: KnownSource, other: KnownSource, sighting_keys: set[str]) -> bool:
+def _is_overruled(known: KnownSource, other: KnownSource, history_keys: set[str]) -> bool:
     """Return whether `other` is stricter, and neither's author saw the other's registration.
 
-    Only a revision of `sighting_keys`, in a record with `sequences`, lists those that were seen.
+    Only a revision of `history_keys`, in a record with `sequences`, lists those that were seen.
     """
     for first, second in permutations((known, other)):
         seen = [item.seen for item in first.records if item.seen and item.sequences is not None]
-        seen = [item for item in seen if not sighting_keys.isdisjoint(item.sequences)]
+        seen = [item for item in seen if not history_keys.isdisjoint(item.sequences)]
         if not seen or any(second.id in revision.known_sources for revision in seen):
             return False
     return _rank_strictness(other) < _rank_strictness(known)
@@ -179,13 +179,15 @@ def _rank_strictness(known: KnownSource) -> tuple[tuple[float, ...], float, floa
     return bounds, limits.expires_at, known.created_at, known.id
 
 
-def record_lost_sightings(sightings: Iterable[Sighting], log: OperatorLog) -> Iterator[Record]:
+def record_lost_histories(
+    histories: Iterable[RegionIncidentHistory], log: OperatorLog
+) -> Iterator[Record]:
     """No region can send these to another desk, which needs them for their ids' records."""
-    for item in sightings:
+    for item in histories:
         record_id = f"lost_sighting.{item.key}.{item.epoch}" + ".active" * item.is_active
         if record_id not in log.by_id:
             copy = replace_open_end(item, 0.0)
-            yield log.build_record("lost_sighting", "", SYSTEM_OPERATOR, record_id, sighting=copy)
+            yield log.build_record("lost_sighting", "", SYSTEM_OPERATOR, record_id, history=copy)
 
 
 def replace_machine_zones(

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from typing import cast
 
-from gammamesh.desk.geocoder import Places
+from gammamesh.desk.geocoder import ReverseGeocoder
 from gammamesh.desk.incidents.conflicts import build_conflict
 from gammamesh.desk.incidents.operator_log import OperatorLog
 from gammamesh.desk.types.records import SYSTEM_OPERATOR, Record, RecordKind, sort_records
@@ -30,7 +30,7 @@ LEVEL_FAULTS = (
 """These end with their quarantine, although they stay listed."""
 
 
-class InspectionBoard:
+class InspectionProjection:
     """An item's id is "<cause>.<region>.<slot>.<episode>", so all desks open the same item.
 
     A closed item is rearmed once its detector is no longer flagged; the next flag then opens the
@@ -38,8 +38,8 @@ class InspectionBoard:
     closes by itself when that detector returns.
     """
 
-    def __init__(self, places: Places, log: OperatorLog) -> None:
-        self._places = places
+    def __init__(self, geocoder: ReverseGeocoder, log: OperatorLog) -> None:
+        self._geocoder = geocoder
         self._log = log
         self._items: dict[str, InspectionItem] = {}
         self.conflicts: dict[str, list[Conflict]] = {}
@@ -77,7 +77,7 @@ class InspectionBoard:
                 continue
             if self._items[item_id].closed_by is None:
                 slot = int(item_id.split(".")[2])
-                is_retired = self._places.geography.layouts[region].detectors[slot].retired
+                is_retired = self._geocoder.geography.layouts[region].detectors[slot].retired
                 finding = RETIREMENT_FINDING if is_retired else RECOVERY_FINDING
                 records.append(self._build_record("inspection_closed", item_id, finding))
             records.append(self._build_record("inspection_rearmed", item_id, ""))
@@ -93,7 +93,7 @@ class InspectionBoard:
 
     def _list_flags(self, region: int, health: EngineHealth) -> Iterator[tuple[str, str]]:
         """Yield the item id and the fault's description, which is empty if none is known."""
-        detectors = self._places.geography.layouts[region].detectors
+        detectors = self._geocoder.geography.layouts[region].detectors
         faults = {slot: FAULT_DESCRIPTIONS[fault] for slot, fault in health.detector_faults}
         recovered_slots = {
             slot
@@ -132,7 +132,7 @@ class InspectionBoard:
     def _build_item(self, item_id: str) -> InspectionItem | None:
         """Return None for a peer's item that names a slot of a newer plan revision."""
         cause_name, region, slot, _ = item_id.split(".")
-        cause, geography = cast(InspectionCause, cause_name), self._places.geography
+        cause, geography = cast(InspectionCause, cause_name), self._geocoder.geography
         try:
             detector = geography.layouts[int(region)].detectors[int(slot)]
         except IndexError:
@@ -145,7 +145,7 @@ class InspectionBoard:
         )
         closing = next(iter(closings), None)
         latitude, longitude = geography.convert_to_degrees(detector.x_m, detector.y_m)
-        place = self._places.find_place(int(region), detector.x_m, detector.y_m)
+        place = self._geocoder.find_place(int(region), detector.x_m, detector.y_m)
         description = (opening and opening.text) or CAUSE_DESCRIPTIONS[cause]
         return InspectionItem(
             id=item_id,

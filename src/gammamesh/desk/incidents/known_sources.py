@@ -20,8 +20,8 @@ from gammamesh.desk.incidents.registration import (
 )
 from gammamesh.desk.incidents.source_count import list_count_violations, split_sources
 from gammamesh.desk.types.estimates import MOTION_TIMEOUT_S, Estimate
-from gammamesh.desk.types.histories import Sighting
-from gammamesh.desk.types.history_index import SightingIndex
+from gammamesh.desk.types.histories import RegionIncidentHistory
+from gammamesh.desk.types.history_index import HistoryIndex
 from gammamesh.desk.types.limits import KnownSourceLimits
 from gammamesh.desk.types.records import (
     Record,
@@ -153,22 +153,22 @@ class KnownSourceRegistry:
         ]
 
     def match_incident(
-        self, sightings: Sequence[Sighting], index: SightingIndex, unix_time: float
+        self, histories: Sequence[RegionIncidentHistory], index: HistoryIndex, unix_time: float
     ) -> Match:
         """Test the incident's whole history, or all since the revision that was registered.
 
         So once it has exceeded a limit, it never becomes quiet again under that version.
         """
-        start_s, end_s = min(map(get_arrival_s, sightings)), get_interval_s(sightings)[1]
+        start_s, end_s = min(map(get_arrival_s, histories)), get_interval_s(histories)[1]
         opened_at, left_at = map(self._clock.convert_site_time, (start_s, end_s))
         violations: dict[str, dict[str, Change]] = {}
         for version in self._registrations:
-            registration = self._backdate_overruling(version, sightings)
-            ended_at = _find_end_time(registration, sightings)
+            registration = self._backdate_overruling(version, histories)
+            ended_at = _find_end_time(registration, histories)
             is_in_period = opened_at < ended_at and registration.record.created_at < left_at
-            if not (is_in_period or was_seen(registration, sightings)):
+            if not (is_in_period or was_seen(registration, histories)):
                 continue
-            estimates = list_tested_estimates(registration, sightings)
+            estimates = list_tested_estimates(registration, histories)
             if not any(list_inside_flags(registration.limits, estimates)):
                 continue
             present_at = min(unix_time, left_at)
@@ -177,12 +177,12 @@ class KnownSourceRegistry:
                 for name, change in (
                     *self._test_hours(registration, opened_at, present_at),
                     *_test_estimates(registration, estimates),
-                    *list_count_violations(registration, sightings, index),
-                    *self._test_threats(registration, sightings, index),
+                    *list_count_violations(registration, histories, index),
+                    *self._test_threats(registration, histories, index),
                 )
             }
-            is_included = self._is_included(registration, sightings)
-            if ended_at <= present_at or _has_outlasted(registration, sightings):
+            is_included = self._is_included(registration, histories)
+            if ended_at <= present_at or _has_outlasted(registration, histories):
                 # An edit changes nothing for an incident that its predecessor no longer explained.
                 has_exceeded = any(item.received_at < ended_at for item in found.values())
                 if is_included and not (has_exceeded and self._is_edited(registration)):
@@ -195,19 +195,21 @@ class KnownSourceRegistry:
         return Match(None, {key: item for one in violations.values() for key, item in one.items()})
 
     def _backdate_overruling(
-        self, registration: Registration, sightings: Sequence[Sighting]
+        self, registration: Registration, histories: Sequence[RegionIncidentHistory]
     ) -> Registration:
         """For a visitor, end it at the record that overruled it, which may have arrived late."""
         for ending in self.known_sources[registration.known_source_id].records:
             standing = (
                 ending.overruled_by and ending.sequences and self._find_record(ending.overruled_by)
             )
-            if standing and not was_applied(registration, sightings):
+            if standing and not was_applied(registration, histories):
                 earlier = structs.replace(ending, created_at=standing.created_at, sequences=None)
                 return registration._replace(endings=(*registration.endings, earlier))
         return registration
 
-    def _is_included(self, registration: Registration, sightings: Sequence[Sighting]) -> bool:
+    def _is_included(
+        self, registration: Registration, histories: Sequence[RegionIncidentHistory]
+    ) -> bool:
         """Return whether each source arrived after the registration, or its author named it."""
         record = registration.record
         created_s = math.floor(self._clock.convert_unix_time(record.created_at))
@@ -217,7 +219,7 @@ class KnownSourceRegistry:
                 get_arrival_s(item) >= created_s
                 and item.opening.sequence > (record.sequences or {}).get(item.region, 0)
             )
-            for item in sightings
+            for item in histories
         )
 
     def _is_edited(self, registration: Registration) -> bool:
@@ -233,18 +235,21 @@ class KnownSourceRegistry:
         return Change(self._clock.convert_unix_time(ended_at), ended_at, text)
 
     def _test_threats(
-        self, registration: Registration, sightings: Sequence[Sighting], index: SightingIndex
+        self,
+        registration: Registration,
+        histories: Sequence[RegionIncidentHistory],
+        index: HistoryIndex,
     ) -> Iterator[tuple[str, Change]]:
-        """Yield each threat that was lost in the area, and that may have returned as `sightings`.
+        """Yield each threat that was lost in the area, and that may have returned as `histories`.
 
         That holds for a visit that opened before the threat was replaced, unless an operator
         applied `registration` to it.
         """
-        if not self._threats or was_applied(registration, sightings):
+        if not self._threats or was_applied(registration, histories):
             return
-        ids, limits = {item.source.incident for item in sightings}, registration.limits
-        first = min(sightings, key=get_arrival_s)
-        times_s = get_arrival_s(first), get_interval_s(sightings)[1]
+        ids, limits = {item.source.incident for item in histories}, registration.limits
+        first = min(histories, key=get_arrival_s)
+        times_s = get_arrival_s(first), get_interval_s(histories)[1]
         opened_at, left_at = map(self._clock.convert_site_time, times_s)
         for threat, successors in self._threats:
             is_standing = not successors or any(
@@ -255,12 +260,12 @@ class KnownSourceRegistry:
                 if item.sequences is not None or threat.sequences is not None
             )
             has_left = left_at < threat.created_at and not any(
-                precedes_record(item, threat) is False for item in sightings
+                precedes_record(item, threat) is False for item in histories
             )
-            if not is_standing or has_left or self._was_closed_before_upgrade(sightings, threat):
+            if not is_standing or has_left or self._was_closed_before_upgrade(histories, threat):
                 continue
             members = index.list_members(threat.subject)
-            others = index.list_sightings(threat.subject) if ids.isdisjoint(members) else []
+            others = index.list_histories(threat.subject) if ids.isdisjoint(members) else []
             if any(_may_succeed(first, source) for source in split_sources(others)) and any(
                 any(list_inside_flags(limits, item.estimates)) for item in others
             ):
@@ -268,13 +273,15 @@ class KnownSourceRegistry:
                 received_at = max(first.opening.received_at, threat.created_at)
                 yield f"threat.{threat.subject}", Change(times_s[0], received_at, text)
 
-    def _was_closed_before_upgrade(self, sightings: Sequence[Sighting], threat: Record) -> bool:
+    def _was_closed_before_upgrade(
+        self, histories: Sequence[RegionIncidentHistory], threat: Record
+    ) -> bool:
         """Return whether a release without the test for `threat` saw it end, or saw it answered."""
         if threat.sequences is not None:
             return False
         if (upgrade := self._upgrade) is not None and all(
             item.source.incident in (upgrade.covers or ()) and precedes_record(item, upgrade)
-            for item in sightings
+            for item in histories
         ):
             return True
         return any(
@@ -282,7 +289,7 @@ class KnownSourceRegistry:
             and record.created_at > threat.created_at
             and record.seen is not None
             and not any(key.endswith(f".threat.{threat.subject}") for key in record.seen.violations)
-            for item in sightings
+            for item in histories
             for record in self._records_by_subject.get(item.source.incident, ())
         )
 
@@ -304,16 +311,16 @@ def _list_direct_successors(threat: Record, dispositions: Sequence[Record]) -> l
     return [item for item in successors if successor_ids.isdisjoint(item.supersedes)]
 
 
-def _may_succeed(sighting: Sighting, source: Sequence[Sighting]) -> bool:
-    """Return whether `sighting` arrived while `source` had departed, which is logged late.
+def _may_succeed(history: RegionIncidentHistory, source: Sequence[RegionIncidentHistory]) -> bool:
+    """Return whether `history` arrived while `source` had departed, which is logged late.
 
     It has not if it returned, or went on in another region, before that arrival.
     """
-    arrival_s, opening_sequence = get_arrival_s(sighting), sighting.opening.sequence
+    arrival_s, opening_sequence = get_arrival_s(history), history.opening.sequence
     departures = []
     for other in source:
-        is_same_log = other.region == sighting.region
-        for item in other.presences:
+        is_same_log = other.region == history.region
+        for item in other.intervals:
             has_departed = item.end_sequence is not None and (
                 max(item.start_s, item.end_s - MOTION_TIMEOUT_S) <= arrival_s
                 or (is_same_log and item.end_sequence <= opening_sequence)
@@ -326,22 +333,22 @@ def _may_succeed(sighting: Sighting, source: Sequence[Sighting]) -> bool:
     return bool(departures) and all(departures)
 
 
-def _find_end_time(registration: Registration, sightings: Sequence[Sighting]) -> float:
-    """Return `valid_until`, without the endings that came after all `sightings` had ended."""
+def _find_end_time(registration: Registration, histories: Sequence[RegionIncidentHistory]) -> float:
+    """Return `valid_until`, without the endings that came after all `histories` had ended."""
     endings = (
         record.created_at
         for record in registration.endings
-        if not all(precedes_record(item, record) for item in sightings)
+        if not all(precedes_record(item, record) for item in histories)
     )
     return min([registration.limits.expires_at, *endings])
 
 
-def _has_outlasted(registration: Registration, sightings: Sequence[Sighting]) -> bool:
-    """Return whether the log goes on about a sighting after an ending, whatever its date."""
+def _has_outlasted(registration: Registration, histories: Sequence[RegionIncidentHistory]) -> bool:
+    """Return whether the log goes on about a history after an ending, whatever its date."""
     return any(
         precedes_record(item, record) is False
         for record in registration.endings
-        for item in sightings
+        for item in histories
     )
 
 

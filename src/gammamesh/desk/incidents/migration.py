@@ -5,8 +5,8 @@ from collections.abc import Iterable, Iterator, Sequence
 from msgspec import structs
 
 from gammamesh.desk.incidents.known_sources import KnownSourceRegistry
-from gammamesh.desk.types.histories import Sighting
-from gammamesh.desk.types.history_index import SightingIndex
+from gammamesh.desk.types.histories import RegionIncidentHistory
+from gammamesh.desk.types.history_index import HistoryIndex
 from gammamesh.desk.types.records import Record
 from gammamesh.desk.types.revisions import Revision, build_revision
 from gammamesh.runtime.clock import SiteClock
@@ -16,7 +16,7 @@ RELEASED_RENEWAL_FACTOR = 3.0
 
 
 def migrate_records(
-    records: Sequence[Record], sightings: Iterable[Sighting], clock: SiteClock
+    records: Sequence[Record], histories: Iterable[RegionIncidentHistory], clock: SiteClock
 ) -> Iterator[Record]:
     """Yield a replacement for each response that lacks `seen`, if its incident is known.
 
@@ -30,7 +30,7 @@ def migrate_records(
     ]
     if not responses:
         return
-    index = SightingIndex(sightings)
+    index = HistoryIndex(histories)
     registry = KnownSourceRegistry(
         (record for record in records if record.kind == "known_source"),
         (record for record in records if record.kind == "revocation"),
@@ -38,7 +38,7 @@ def migrate_records(
     )
     threat_ids = [record.id for record in responses if record.disposition == "threat"]
     for record in responses:
-        if not (items := index.list_sightings(record.subject)):
+        if not (items := index.list_histories(record.subject)):
             continue
         violations = registry.match_incident(items, index, record.created_at).violations
         max_cps = RELEASED_RENEWAL_FACTOR * (record.peak_strength_cps or 0.0)
@@ -55,13 +55,13 @@ def migrate_records(
         yield structs.replace(record, seen=structs.replace(revision, violations=seen_keys))
 
 
-def _build_past_revision(sightings: Sequence[Sighting], unix_time: float) -> Revision:
+def _build_past_revision(histories: Sequence[RegionIncidentHistory], unix_time: float) -> Revision:
     received = [
-        (sighting.key, estimate)
-        for sighting in sightings
-        for estimate in sighting.estimates
+        (history.key, estimate)
+        for history in histories
+        for estimate in history.estimates
         if estimate.received_at <= unix_time
-    ] or [(sightings[0].key, sightings[0].opening)]
+    ] or [(histories[0].key, histories[0].opening)]
     return Revision(
         sequences={key: estimate.sequence for key, estimate in received},
         estimate=max((estimate for _, estimate in received), key=lambda item: item.time_s),

@@ -1,4 +1,4 @@
-"""Incidents: sightings joined across regions and merges, with the operators' records. No I/O."""
+"""Incidents: histories joined across regions and merges, with the operators' records. No I/O."""
 
 import itertools
 import math
@@ -7,16 +7,16 @@ from typing import NamedTuple
 
 from msgspec import structs
 
-from gammamesh.desk.geocoder import Places
+from gammamesh.desk.geocoder import ReverseGeocoder
 from gammamesh.desk.incidents.acceptances import AcceptanceRegistry, format_acceptance_id
 from gammamesh.desk.incidents.conflicts import find_void_causes, list_incident_conflicts
 from gammamesh.desk.incidents.known_sources import KnownSourceRegistry
 from gammamesh.desk.incidents.transitions import Assessment, Evidence, Response, assess_incident
-from gammamesh.desk.types.histories import Sighting
+from gammamesh.desk.types.histories import RegionIncidentHistory
 from gammamesh.desk.types.history_index import (
-    SightingIndex,
+    HistoryIndex,
     list_track_estimates,
-    select_best_sighting,
+    select_best_history,
 )
 from gammamesh.desk.types.records import SYSTEM_OPERATOR, Record, sort_records
 from gammamesh.desk.types.revisions import (
@@ -45,8 +45,8 @@ class Entry(NamedTuple):
     assessment: Assessment
 
 
-class IncidentBoard:
-    """Call `add_sightings` or `invalidate` for each change, and then `refresh`.
+class IncidentProjection:
+    """Call `add_histories` or `invalidate` for each change, and then `refresh`.
 
     Only incidents that changed, or whose known source can expire, are rebuilt, so the cost does
     not grow with the history.
@@ -54,29 +54,29 @@ class IncidentBoard:
 
     def __init__(
         self,
-        places: Places,
+        geocoder: ReverseGeocoder,
         target_strength_cps: float,
         records_by_subject: Mapping[str, Sequence[Record]],
     ) -> None:
-        self._places = places
+        self._geocoder = geocoder
         self._target_strength_cps = target_strength_cps
         self._records_by_subject = records_by_subject
         self._stale_ids: set[str] = set()
         self._escalated_ids: set[str] = set()
         self.attention_times: dict[str, float] = {}
         """The `attention_at` of each incident that has one."""
-        self.index = SightingIndex()
+        self.index = HistoryIndex()
         self.entries: dict[str, Entry] = {}
         self.open_incidents: dict[str, Incident] = {}
         self.conflicts: dict[str, list[Conflict]] = {}
 
-    def add_sightings(self, sightings: Iterable[Sighting]) -> None:
+    def add_histories(self, histories: Iterable[RegionIncidentHistory]) -> None:
         first_s = math.inf
-        for sighting in sightings:
-            self.index.add_sighting(sighting)
-            self._stale_ids.add(sighting.source.incident)
-            is_new = sighting.last_sequence == sighting.presences[-1].first.sequence
-            first_s = min(first_s, sighting.first_s if is_new else sighting.source.last_s)
+        for history in histories:
+            self.index.add_history(history)
+            self._stale_ids.add(history.source.incident)
+            is_new = history.last_sequence == history.intervals[-1].first.sequence
+            first_s = min(first_s, history.first_s if is_new else history.source.last_s)
         if first_s < math.inf:
             # A known source limits the count of simultaneous incidents, ended ones included.
             self._stale_ids.update(
@@ -100,7 +100,7 @@ class IncidentBoard:
         """Return the incident that `incident_id` names or was merged into."""
         return self.entries.get(self.index.list_members(incident_id)[0])
 
-    def list_by_danger(self) -> list[Incident]:
+    def list_by_severity(self) -> list[Incident]:
         """Return the open incidents: escalated, sounding, threats, present, then by strength."""
         return sorted(
             self.open_incidents.values(),
@@ -130,11 +130,11 @@ class IncidentBoard:
         changed_ids = []
         for members in sorted(groups):
             incident_id = members[0]
-            sightings = self.index.list_sightings(incident_id)
-            match = known_sources.match_incident(sightings, self.index, unix_time)
-            is_reopening = acceptances.is_any_revoking(_list_ending_keys(sightings))
-            is_reopening |= not self.index.has_sighting(incident_id)
-            evidence = Evidence(sightings, match, is_reopening)
+            histories = self.index.list_histories(incident_id)
+            match = known_sources.match_incident(histories, self.index, unix_time)
+            is_reopening = acceptances.is_any_revoking(_list_ending_keys(histories))
+            is_reopening |= not self.index.has_history(incident_id)
+            evidence = Evidence(histories, match, is_reopening)
             entry = self._build_entry(members, evidence, known_sources, acceptances, unix_time)
             if entry != self.entries.get(incident_id):
                 changed_ids.append(incident_id)
@@ -161,14 +161,14 @@ class IncidentBoard:
         acceptances: AcceptanceRegistry,
         unix_time: float,
     ) -> Entry:
-        sightings = evidence.sightings
+        histories = evidence.histories
         records = sort_records(
             record for member in members for record in self._records_by_subject.get(member, ())
         )
         accepted_keys = [item.acceptance.key for item in records[::-1] if item.acceptance]
-        keys = [*accepted_keys, *_list_ending_keys(sightings)]
+        keys = [*accepted_keys, *_list_ending_keys(histories)]
         background = acceptances.find_in_force(keys)
-        endings = [] if evidence.is_reopening else _list_endings(sightings)
+        endings = [] if evidence.is_reopening else _list_endings(histories)
         is_accepted = any(acceptances.is_logged(key, endings) for key in keys)
         assessment = assess_incident(evidence, records, is_accepted)
         if assessment.attention != "alarm":
@@ -176,7 +176,7 @@ class IncidentBoard:
         elif not self._escalated_ids.isdisjoint(members):
             assessment = assessment._replace(attention="escalated")
         dispositions = (record.id for record in records if record.disposition is not None)
-        revision = build_revision(sightings, dispositions, evidence.match.violations)
+        revision = build_revision(histories, dispositions, evidence.match.violations)
         known_ids = known_sources.list_ids(members)
         revision = structs.replace(revision, is_active=evidence.is_active, known_sources=known_ids)
         incident = self._build_incident(
@@ -215,12 +215,12 @@ class IncidentBoard:
         revision: Revision,
         background: AcceptedBackground | None,
     ) -> Incident:
-        sightings, best = evidence.sightings, select_best_sighting(evidence.sightings)
+        histories, best = evidence.histories, select_best_history(evidence.histories)
         source, position = best.source, (best.region, best.source.x_m, best.source.y_m)
-        geography = self._places.geography
+        geography = self._geocoder.geography
         latitude, longitude = geography.convert_to_degrees(source.x_m, source.y_m)
-        location_text = self._places.describe_position(*position)
-        opened_at = min(item.opened_at for item in sightings)
+        location_text = self._geocoder.describe_position(*position)
+        opened_at = min(item.opened_at for item in histories)
         needs_attention = assessment.attention in ("alarm", "escalated")
         disposition = assessment.disposition.disposition if assessment.disposition else None
         limits = evidence.match.limits if disposition != "threat" else None
@@ -238,7 +238,7 @@ class IncidentBoard:
             changes=describe_changes(assessment.changes, revision.estimate),
             region=best.region,
             sequence=best.last_sequence,
-            regions=sorted({item.region for item in sightings}),
+            regions=sorted({item.region for item in histories}),
             merged_incidents=list(members[1:]),
             x_m=source.x_m,
             y_m=source.y_m,
@@ -246,25 +246,25 @@ class IncidentBoard:
             longitude=longitude,
             radius_m=source.radius_m,
             nearest_detector=geography.find_nearest_detectors(*position, 1)[0].id,
-            place=self._places.find_place(*position),
+            place=self._geocoder.find_place(*position),
             location_text=location_text,
             is_moving=revision.is_moving,
             strength_cps=source.strength_cps,
             strength_low_cps=source.strength_low_cps,
             strength_high_cps=source.strength_high_cps,
-            peak_strength_cps=max(item.peak_strength_cps for item in sightings),
+            peak_strength_cps=max(item.peak_strength_cps for item in histories),
             saturated=source.saturated,
             strength_text=describe_strength(source, self._target_strength_cps),
             statistic=source.statistic,
-            first_s=min(item.first_s for item in sightings),
+            first_s=min(item.first_s for item in histories),
             last_s=source.last_s,
             last_seen_s=max(
-                (int(item.end_s) - item.unseen_s for item in _list_endings(sightings)), default=None
+                (int(item.end_s) - item.unseen_s for item in _list_endings(histories)), default=None
             ),
             opened_at=opened_at,
-            updated_at=max(item.updated_at for item in sightings),
-            track=_build_track(sightings),
-            displacement_m=_compute_displacement_m(sightings, revision, assessment),
+            updated_at=max(item.updated_at for item in histories),
+            track=_build_track(histories),
+            displacement_m=_compute_displacement_m(histories, revision, assessment),
             changed_s=None if change is best.opening else change.time_s,
             known_source=limits.name if limits else None,
             violation=_find_violation(evidence, records, assessment, revision),
@@ -274,7 +274,7 @@ class IncidentBoard:
             disposition_by=assessment.disposition.operator if assessment.disposition else None,
             acceptance=background.id if background else None,
             can_accept=assessment.state == "active"
-            and not all(item.is_past_source for item in sightings)
+            and not all(item.is_past_source for item in histories)
             and not (disposition == "threat" or revision.is_moving or is_awaiting_region),
             suggested_max_strength_cps=math.ceil(
                 max(source.strength_high_cps, SUGGESTED_LIMIT_FACTOR * source.strength_cps)
@@ -287,16 +287,16 @@ class IncidentBoard:
         )
 
 
-def _list_endings(sightings: Sequence[Sighting]) -> list[Sighting]:
-    """Return the sightings that ended last, if none is active."""
-    if any(item.is_active for item in sightings):
+def _list_endings(histories: Sequence[RegionIncidentHistory]) -> list[RegionIncidentHistory]:
+    """Return the histories that ended last, if none is active."""
+    if any(item.is_active for item in histories):
         return []
-    last_end_s = max(item.end_s for item in sightings)
-    return [item for item in sightings if item.end_s == last_end_s]
+    last_end_s = max(item.end_s for item in histories)
+    return [item for item in histories if item.end_s == last_end_s]
 
 
-def _list_ending_keys(sightings: Sequence[Sighting]) -> list[int | None]:
-    return [item.acceptance_key for item in _list_endings(sightings)]
+def _list_ending_keys(histories: Sequence[RegionIncidentHistory]) -> list[int | None]:
+    return [item.acceptance_key for item in _list_endings(histories)]
 
 
 def _name_revoker(incident: Incident, revoker: str | None) -> Incident:
@@ -317,7 +317,7 @@ def _find_attention_time(incident: Incident, evidence: Evidence, assessment: Ass
     An edit or a revocation can make an incident sound for evidence that is hours old.
     """
     responses = [record for record in incident.records if record.seen is not None]
-    received_at = min(item.opening.received_at for item in evidence.sightings)
+    received_at = min(item.opening.received_at for item in evidence.histories)
     return max(
         received_at,
         min((change.received_at for change in assessment.changes), default=received_at),
@@ -338,7 +338,7 @@ def _describe_state(
         return f"Known source {limits.name}" + " has left" * (not evidence.is_active)
     if evidence.is_active:
         return "Alarm"
-    is_ended_as_accepted = background is not None and any(_list_ending_keys(evidence.sightings))
+    is_ended_as_accepted = background is not None and any(_list_ending_keys(evidence.histories))
     return "Changed before its acceptance" if is_ended_as_accepted else "Signal lost"
 
 
@@ -354,23 +354,23 @@ def _find_violation(
 
 
 def _compute_displacement_m(
-    sightings: Sequence[Sighting], revision: Revision, assessment: Assessment
+    histories: Sequence[RegionIncidentHistory], revision: Revision, assessment: Assessment
 ) -> float:
     """Return the longest displacement from the shown, the most precise or an answered estimate."""
-    estimates = [revision.estimate, *list_track_estimates(sightings)]
+    estimates = [revision.estimate, *list_track_estimates(histories)]
     origins = [revision.estimate, min(estimates, key=lambda item: item.radius_m)]
     for change in assessment.changes:
         if change.kind == "displacement" and change.before is not None:
             origins.append(change.before)
-            estimates = [item for sighting in sightings for item in sighting.estimates]
+            estimates = [item for history in histories for item in history.estimates]
     pairs = (pair for pair in itertools.product(origins, estimates) if is_displaced(*pair))
     return round(max(itertools.starmap(compute_distance_m, pairs), default=0.0), 1)
 
 
-def _build_track(sightings: Sequence[Sighting]) -> list[TrackPoint]:
+def _build_track(histories: Sequence[RegionIncidentHistory]) -> list[TrackPoint]:
     points = {
         TrackPoint(item.time_s, item.x_m, item.y_m, item.radius_m)
-        for item in list_track_estimates(sightings)
+        for item in list_track_estimates(histories)
     }
     track: list[TrackPoint] = []
     for point in sorted(points):

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from gammamesh.desk.types.estimates import Estimate
-from gammamesh.desk.types.histories import Sighting
+from gammamesh.desk.types.histories import RegionIncidentHistory
 from gammamesh.desk.types.limits import KnownSourceLimits
 from gammamesh.desk.types.records import (
     Record,
@@ -43,23 +43,23 @@ class Registration(NamedTuple):
         return [self.limits, *(item.limits for item in self.endings if item.limits)][-1]
 
 
-def get_arrival_s(sighting: Sighting) -> float:
+def get_arrival_s(history: RegionIncidentHistory) -> float:
     """Return when the alarm opened, or would have opened with timely readings."""
-    opening = sighting.presences[0]
-    return min(opening.start_s, opening.first.time_s, sighting.first_s + MAX_ALARM_DELAY_S)
+    opening = history.intervals[0]
+    return min(opening.start_s, opening.first.time_s, history.first_s + MAX_ALARM_DELAY_S)
 
 
-def precedes_record(sighting: Sighting, record: Record) -> bool | None:
-    """Return whether `sighting` had ended at the desk of `record`, or None if it does not say."""
-    if (sequence := (record.sequences or {}).get(sighting.region)) is None:
+def precedes_record(history: RegionIncidentHistory, record: Record) -> bool | None:
+    """Return whether `history` had ended at the desk of `record`, or None if it does not say."""
+    if (sequence := (record.sequences or {}).get(history.region)) is None:
         return None
-    return not sighting.is_active and sighting.newest_sequence <= sequence
+    return not history.is_active and history.newest_sequence <= sequence
 
 
-def _get_start_s(sighting: Sighting) -> int:
+def _get_start_s(history: RegionIncidentHistory) -> int:
     """Return when it opened, or an earlier time if it was still listed after a step back."""
-    times_s = (item.time_s for item in sighting.estimates if is_backdated(sighting.opening, item))
-    return min([sighting.presences[0].start_s, *times_s, *filter(None, [sighting.present_s])])
+    times_s = (item.time_s for item in history.estimates if is_backdated(history.opening, item))
+    return min([history.intervals[0].start_s, *times_s, *filter(None, [history.present_s])])
 
 
 def is_backdated(before: Estimate, after: Estimate) -> bool:
@@ -67,28 +67,28 @@ def is_backdated(before: Estimate, after: Estimate) -> bool:
     return before.sequence < after.sequence and after.time_s < before.time_s
 
 
-def get_interval_s(sightings: Sequence[Sighting]) -> tuple[float, float]:
-    return min(map(_get_start_s, sightings)), max(item.end_s for item in sightings)
+def get_interval_s(histories: Sequence[RegionIncidentHistory]) -> tuple[float, float]:
+    return min(map(_get_start_s, histories)), max(item.end_s for item in histories)
 
 
-def was_seen(registration: Registration, sightings: Sequence[Sighting]) -> bool:
+def was_seen(registration: Registration, histories: Sequence[RegionIncidentHistory]) -> bool:
     seen = registration.seen
-    return seen is not None and any(item.key in seen.sequences for item in sightings)
+    return seen is not None and any(item.key in seen.sequences for item in histories)
 
 
-def was_applied(registration: Registration, sightings: Sequence[Sighting]) -> bool:
-    """Return whether its author named the incident of `sightings`."""
+def was_applied(registration: Registration, histories: Sequence[RegionIncidentHistory]) -> bool:
+    """Return whether its author named the incident of `histories`."""
     ids = registration.record.covers or ()
-    return was_seen(registration, sightings) or any(s.source.incident in ids for s in sightings)
+    return was_seen(registration, histories) or any(s.source.incident in ids for s in histories)
 
 
 def list_tested_estimates(
-    registration: Registration, sightings: Sequence[Sighting]
+    registration: Registration, histories: Sequence[RegionIncidentHistory]
 ) -> list[Estimate]:
     seen = registration.seen
-    if seen is None or not was_seen(registration, sightings):
-        return [estimate for item in sightings for estimate in item.estimates]
-    unseen = [estimate for item in sightings for estimate in list_unseen_estimates(seen, item)]
+    if seen is None or not was_seen(registration, histories):
+        return [estimate for item in histories for estimate in item.estimates]
+    unseen = [estimate for item in histories for estimate in list_unseen_estimates(seen, item)]
     return [seen.estimate, *unseen]
 
 

@@ -8,7 +8,7 @@ from typing import Protocol
 from msgspec import structs
 
 from gammamesh.desk.change_signal import ChangeSignal
-from gammamesh.desk.geocoder import Places
+from gammamesh.desk.geocoder import ReverseGeocoder
 from gammamesh.desk.incidents.acceptances import AcceptanceRegistry
 from gammamesh.desk.incidents.corrections import (
     replace_machine_zones,
@@ -17,11 +17,11 @@ from gammamesh.desk.incidents.corrections import (
 )
 from gammamesh.desk.incidents.known_sources import KnownSourceRegistry
 from gammamesh.desk.incidents.operator_log import OperatorLog
-from gammamesh.desk.incidents.projection import IncidentBoard
+from gammamesh.desk.incidents.projection import IncidentProjection
 from gammamesh.desk.incidents.replication import ReplicationReader, ReplicationStatus
 from gammamesh.desk.incidents.reused_keys import spread_references
 from gammamesh.desk.incidents.upgrade import record_upgrade
-from gammamesh.desk.types.histories import Sighting, replace_open_end
+from gammamesh.desk.types.histories import RegionIncidentHistory, replace_open_end
 from gammamesh.desk.types.records import Record
 from gammamesh.desk.types.schema import Incident
 from gammamesh.model.decision import Acceptance
@@ -50,18 +50,18 @@ class IncidentSupervisor:
 
     def __init__(
         self,
-        board: IncidentBoard,
+        projection: IncidentProjection,
         log: OperatorLog,
         history: AlarmHistory,
         logged_acceptances: Mapping[tuple[int, int], Acceptance],
-        places: Places,
+        geocoder: ReverseGeocoder,
         clock: SiteClock,
         read_replication: ReplicationReader,
     ) -> None:
-        self._board = board
+        self._projection = projection
         self._log = log
         self._logged_acceptances = logged_acceptances
-        self._places = places
+        self._geocoder = geocoder
         self._clock = clock
         self._read_replication = read_replication
         self.started_at = time.time()
@@ -69,47 +69,47 @@ class IncidentSupervisor:
         self._refetch_deadline = time.monotonic() + self._escalation_s
         self.unannounced_ids: set[str] = set()
         self._uncorrected_ids: set[str] = set()
-        self.active_copies: dict[str, Sighting] = {}
-        """By key, the sightings that another desk has shared, and that have not ended."""
-        self._upgrades = list(record_upgrade(board.index, log, clock, history.was_quiet))
+        self.active_copies: dict[str, RegionIncidentHistory] = {}
+        """By key, the histories that another desk has shared, and that have not ended."""
+        self._upgrades = list(record_upgrade(projection.index, log, clock, history.was_quiet))
         # Consoles cache by this revision, so a restart must not repeat its values.
         self.changed = ChangeSignal(int(self.started_at * 1e6))
         self._index_known_sources()
         self._index_acceptances()
-        self._add_lost_sightings(log.by_kind["lost_sighting"])
+        self._add_lost_histories(log.by_kind["lost_sighting"])
         self._deadlines: dict[tuple[str, float], float] = {}
         self._restore_alarms(history)
         log.listeners.append(self._handle_records)
 
     def _restore_alarms(self, history: AlarmHistory) -> None:
         """Build the board. An alarm from before this start keeps its time and its escalation."""
-        self._board.attention_times.update(history.attention_times)
-        self._refresh_board()
-        for incident in self._board.open_incidents.values():
+        self._projection.attention_times.update(history.attention_times)
+        self._refresh_projection()
+        for incident in self._projection.open_incidents.values():
             ids = incident.incident, *incident.merged_incidents
             escalated_at = max(history.list_escalation_times(ids), default=-math.inf)
             if incident.attention_at is not None and incident.attention_at < escalated_at:
-                self._board.mark_escalated(incident.incident)
-        self._refresh_board()
+                self._projection.mark_escalated(incident.incident)
+        self._refresh_projection()
 
-    def handle_sightings(self, sightings: Iterable[Sighting]) -> None:
-        sightings = list(sightings)
-        for item in sightings:
+    def handle_histories(self, histories: Iterable[RegionIncidentHistory]) -> None:
+        histories = list(histories)
+        for item in histories:
             self.active_copies.pop(item.key, None)
-        self._board.add_sightings(sightings)
+        self._projection.add_histories(histories)
         if self._indexed_acceptances != self._logged_acceptances:
             self._index_acceptances()
-        self._refresh_board()
+        self._refresh_projection()
         self.changed.notify()
 
-    def handle_copied_sightings(self, sightings: list[Sighting]) -> None:
-        """Take a peer's sightings, whose decisions this desk lacks and a resume may have lost."""
-        self.handle_sightings(sightings)
-        self.active_copies.update((item.key, item) for item in sightings if item.is_active)
+    def handle_copied_histories(self, histories: list[RegionIncidentHistory]) -> None:
+        """Take a peer's histories, whose decisions this desk lacks and a resume may have lost."""
+        self.handle_histories(histories)
+        self.active_copies.update((item.key, item) for item in histories if item.is_active)
 
     def _handle_records(self, records: list[Record]) -> None:
-        self._board.invalidate(record.subject for record in records)
-        self._add_lost_sightings(records)
+        self._projection.invalidate(record.subject for record in records)
+        self._add_lost_histories(records)
         kinds = {record.kind for record in records}
         has_threat_change = any(
             item.disposition == "threat" or (item.disposition and item.supersedes)
@@ -118,28 +118,30 @@ class IncidentSupervisor:
         if has_threat_change or not kinds.isdisjoint(("known_source", "revocation", "upgrade")):
             self._index_known_sources()
             for upgrade in self._log.by_kind["upgrade"]:
-                self._board.invalidate(upgrade.covers or ())
+                self._projection.invalidate(upgrade.covers or ())
             # A peer's record may arrive long after it was made, and concerns all since then.
             first_s = self._clock.convert_unix_time(min(item.created_at for item in records))
-            self._board.invalidate(self._board.index.list_nearby_in_time(first_s, float("inf")))
-            self._board.invalidate(self._board.open_incidents)
-            self._board.invalidate_explained()
+            self._projection.invalidate(
+                self._projection.index.list_nearby_in_time(first_s, float("inf"))
+            )
+            self._projection.invalidate(self._projection.open_incidents)
+            self._projection.invalidate_explained()
             ids = {item.subject or item.id for item in records}
-            self._board.invalidate(self.known_sources.list_incident_ids(ids))
+            self._projection.invalidate(self.known_sources.list_incident_ids(ids))
         if not kinds.isdisjoint(("acceptance", "revocation")):
             self._index_acceptances()
-        self._refresh_board()
+        self._refresh_projection()
         self.changed.notify()
 
-    def _add_lost_sightings(self, records: Iterable[Record]) -> None:
+    def _add_lost_histories(self, records: Iterable[Record]) -> None:
         """Index those that this desk lacks. Only a copy that is still active is replaced."""
-        index, region_count = self._board.index, len(self._places.geography.layouts)
-        for item in filter(None, (record.sighting for record in records)):
-            is_new = not index.has_sighting(item.source.incident, item.region)
+        index, region_count = self._projection.index, len(self._geocoder.geography.layouts)
+        for item in filter(None, (record.history for record in records)):
+            is_new = not index.has_history(item.source.incident, item.region)
             if item.region < region_count and (is_new or item.key in self.active_copies):
                 copy = structs.replace(replace_open_end(item, math.inf), is_lost=item.is_active)
                 self.active_copies[item.key] = copy
-                self._board.add_sightings([copy])
+                self._projection.add_histories([copy])
                 if not copy.is_active:
                     del self.active_copies[item.key]
 
@@ -162,15 +164,17 @@ class IncidentSupervisor:
             by_kind["acceptance"],
             by_kind["revocation"],
             self._logged_acceptances,
-            self._places,
+            self._geocoder,
             self._clock,
         )
-        self._board.invalidate(item.subject for item in self.acceptances.backgrounds.values())
-        entries = self._board.entries
-        self._board.invalidate(key for key, entry in entries.items() if entry.incident.acceptance)
+        self._projection.invalidate(item.subject for item in self.acceptances.backgrounds.values())
+        entries = self._projection.entries
+        self._projection.invalidate(
+            key for key, entry in entries.items() if entry.incident.acceptance
+        )
 
-    def _refresh_board(self) -> bool:
-        changed_ids = self._board.refresh(self.known_sources, self.acceptances, time.time())
+    def _refresh_projection(self) -> bool:
+        changed_ids = self._projection.refresh(self.known_sources, self.acceptances, time.time())
         self.unannounced_ids.update(changed_ids)
         self._uncorrected_ids.update(changed_ids)
         return bool(changed_ids)
@@ -179,14 +183,17 @@ class IncidentSupervisor:
         """Apply what no request causes: corrections, escalations and expiries."""
         await self._log.merge(self._upgrades)
         log, registry, now = self._log, self.known_sources, time.time()
-        ids, self._uncorrected_ids = {*self._uncorrected_ids, *self._board.open_incidents}, set()
-        entries = list(filter(None, map(self._board.entries.get, sorted(ids))))
+        ids, self._uncorrected_ids = (
+            {*self._uncorrected_ids, *self._projection.open_incidents},
+            set(),
+        )
+        entries = list(filter(None, map(self._projection.entries.get, sorted(ids))))
         await log.merge(list(revoke_void_acceptances(entries, log)))
         await log.merge(list(revoke_overruled_registrations(entries, registry, now, log)))
         await log.merge(list(replace_machine_zones(registry.list_valid(now), log)))
         if self.get_replication_status(()).are_peers_checked:
             self._escalate_overdue()
-        if self._refresh_board():
+        if self._refresh_projection():
             self.changed.notify()
 
     def get_replication_status(self, regions: Sequence[int]) -> ReplicationStatus:
@@ -201,14 +208,14 @@ class IncidentSupervisor:
         keys = (key for item in incident.records if item.seen for key in item.seen.sequences)
         names = {incident.incident.partition("-")[0], *(key.rpartition("@")[2] for key in keys)}
         regions = {*incident.regions, *(int(name) for name in names if name.isdecimal())}
-        return sorted(item for item in regions if item < len(self._places.geography.layouts))
+        return sorted(item for item in regions if item < len(self._geocoder.geography.layouts))
 
     def _escalate_overdue(self) -> None:
         """Deadlines are monotonic. Only the wait before the first call is wall time."""
         now = time.monotonic()
         alarms = [
             (item.incident, item.attention_at)
-            for item in self._board.open_incidents.values()
+            for item in self._projection.open_incidents.values()
             if item.attention == "alarm" and item.attention_at is not None
         ]
         self._deadlines = {
@@ -216,10 +223,10 @@ class IncidentSupervisor:
             for alarm in alarms
         }
         for (incident_id, attention_at), deadline in self._deadlines.items():
-            regions = self._board.open_incidents[incident_id].regions
+            regions = self._projection.open_incidents[incident_id].regions
             # A decision that the restart lost may have ended an alarm from before it.
             if deadline <= now and not (
                 attention_at < self.started_at
                 and self.get_replication_status(regions).is_refetching
             ):
-                self._board.mark_escalated(incident_id)
+                self._projection.mark_escalated(incident_id)

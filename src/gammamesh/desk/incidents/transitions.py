@@ -11,8 +11,8 @@ from enum import Enum, auto
 from typing import NamedTuple
 
 from gammamesh.desk.incidents.known_sources import Match
-from gammamesh.desk.types.histories import Sighting
-from gammamesh.desk.types.history_index import select_best_sighting
+from gammamesh.desk.types.histories import RegionIncidentHistory
+from gammamesh.desk.types.history_index import select_best_history
 from gammamesh.desk.types.records import Record, find_most_severe, list_current_records
 from gammamesh.desk.types.revisions import (
     Change,
@@ -79,22 +79,22 @@ class Assessment(NamedTuple):
 class Evidence(NamedTuple):
     """All that an incident's responses have to cover.
 
-    `is_reopening`: the sightings have ended, and a region's decision that lists the source is due.
+    `is_reopening`: the histories have ended, and a region's decision that lists the source is due.
     It has yet to log the revocation of an acceptance, or it owns the id into which they merged.
     """
 
-    sightings: Sequence[Sighting]
+    histories: Sequence[RegionIncidentHistory]
     match: Match
     is_reopening: bool = False
 
     @property
     def is_active(self) -> bool:
-        return self.is_reopening or any(item.is_active for item in self.sightings)
+        return self.is_reopening or any(item.is_active for item in self.histories)
 
     @property
     def is_listed(self) -> bool:
         """Whether it is active in a region's log, and not only in decisions that a resume lost."""
-        return self.is_reopening or any(s.is_active and not s.is_lost for s in self.sightings)
+        return self.is_reopening or any(s.is_active and not s.is_lost for s in self.histories)
 
     def list_uncovered(self, records: Sequence[Record]) -> list[Change]:
         return self.list_unseen([record.seen for record in records if record.seen is not None])
@@ -106,8 +106,8 @@ class Evidence(NamedTuple):
             for key, change in self.match.violations.items()
             if not any(key in revision.violations for revision in revisions)
         ]
-        for sighting in self.sightings:
-            candidates = [list_changes(item, sighting, self.sightings) for item in revisions]
+        for history in self.histories:
+            candidates = [list_changes(item, history, self.histories) for item in revisions]
             if candidates and all(candidates):
                 newest = max(reversed(candidates), key=lambda found: found[0].time_s)
                 changes += newest
@@ -117,7 +117,7 @@ class Evidence(NamedTuple):
         return any(record.seen for record in records) and not self.list_uncovered(records)
 
     def build_loss(self) -> Change:
-        last = max(self.sightings, key=lambda item: item.end_s)
+        last = max(self.histories, key=lambda item: item.end_s)
         return Change(last.end_s, last.updated_at, "The signal has been lost")
 
 
@@ -183,7 +183,7 @@ def list_stale_causes(
     revision: Revision, evidence: Evidence, records: Sequence[Record]
 ) -> list[str]:
     """Return what an operator who acts on `revision` has not seen. Empty means that it holds."""
-    shown = select_best_sighting(evidence.sightings).estimates[-1]
+    shown = select_best_history(evidence.histories).estimates[-1]
     causes = describe_changes(evidence.list_unseen([revision]), shown)
     if revision.is_active and not evidence.is_active:
         causes.append(evidence.build_loss().text)

@@ -1,6 +1,6 @@
 """Keeps the visits closed that ended before desks tested them against lost threats.
 
-Releases up to 2287582 had no such test. Their threats have no `sequences`, and their presences no
+Releases up to 2287582 had no such test. Their threats have no `sequences`, and their intervals no
 `decided_at`. The result is a record, so that a desk which later refills its database agrees.
 """
 
@@ -8,13 +8,13 @@ import math
 from collections.abc import Callable, Iterator
 
 from gammamesh.desk.incidents.operator_log import OperatorLog
-from gammamesh.desk.types.history_index import SightingIndex
+from gammamesh.desk.types.history_index import HistoryIndex
 from gammamesh.desk.types.records import SYSTEM_OPERATOR, Record, list_current_records
 from gammamesh.runtime.clock import SiteClock
 
 
 def record_upgrade(
-    index: SightingIndex, log: OperatorLog, clock: SiteClock, was_quiet: Callable[[str], bool]
+    index: HistoryIndex, log: OperatorLog, clock: SiteClock, was_quiet: Callable[[str], bool]
 ) -> Iterator[Record]:
     """Yield a record that `covers` those visits, if such a threat stands and `log` has none yet.
 
@@ -32,20 +32,20 @@ def record_upgrade(
     covers, sequences = [], dict[int, int]()
     first_s = clock.convert_unix_time(min(threat_times))
     for incident_id in sorted(index.list_nearby_in_time(first_s, math.inf)):
-        sightings = index.list_sightings(incident_id)
+        histories = index.list_histories(incident_id)
         if was_quiet(incident_id) and not any(
-            item.is_active or item.presences[-1].decided_at for item in sightings
+            item.is_active or item.intervals[-1].decided_at for item in histories
         ):
-            for item in sightings:
+            for item in histories:
                 covers.append(item.source.incident)
                 sequences[item.region] = max(sequences.get(item.region, 0), item.newest_sequence)
     fields = {"covers": tuple(sorted(set(covers))), "sequences": sequences}
     yield log.build_record("upgrade", "", SYSTEM_OPERATOR, None, **fields)
 
 
-def _was_in_registered_area(incident_id: str, index: SightingIndex, log: OperatorLog) -> bool:
-    sightings = index.list_sightings(incident_id)
-    positions_m = [(item.x_m, item.y_m) for sighting in sightings for item in sighting.estimates]
+def _was_in_registered_area(incident_id: str, index: HistoryIndex, log: OperatorLog) -> bool:
+    histories = index.list_histories(incident_id)
+    positions_m = [(item.x_m, item.y_m) for history in histories for item in history.estimates]
     return bool(positions_m) and any(
         any(record.limits.test_positions(positions_m))
         for record in log.by_kind["known_source"]

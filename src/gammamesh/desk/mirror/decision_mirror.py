@@ -22,11 +22,11 @@ from gammamesh.desk.link.reconciler import Replacement
 from gammamesh.desk.store.database import DeskStore
 from gammamesh.desk.types.cursor import Cursor, create_cursor
 from gammamesh.desk.types.histories import (
-    MAX_RECEIPT_DELAY_S,
-    Receipt,
-    Sighting,
-    link_concurrent_sightings,
-    update_sightings,
+    MAX_ARRIVAL_DELAY_S,
+    ReceivedDecision,
+    RegionIncidentHistory,
+    link_concurrent_histories,
+    update_histories,
 )
 from gammamesh.model.decision import Acceptance, Decision
 from gammamesh.model.reading import LogPosition
@@ -42,7 +42,7 @@ WITNESS_FLUSH_INTERVAL_S = 1.0
 
 
 class Mirror:
-    """The DeskLink's listener. `handle_sightings` runs as decisions are published.
+    """The DeskLink's listener. `handle_histories` runs as decisions are published.
 
     `acceptances` holds the last logged state of each (region, key). `position` is the cursor of a
     reader who has seen everything, and `sequences` are its sequences.
@@ -53,12 +53,12 @@ class Mirror:
         store: DeskStore,
         geography: Geography,
         clock: SiteClock,
-        handle_sightings: Callable[[Iterable[Sighting]], None],
+        handle_histories: Callable[[Iterable[RegionIncidentHistory]], None],
     ) -> None:
         self._store = store
         self._geography = geography
         self._clock = clock
-        self._handle_sightings = handle_sightings
+        self._handle_histories = handle_histories
         regions = range(len(geography.layouts))
         self.position = create_cursor(len(regions))
         self.sequences = self.position.sequences
@@ -66,24 +66,26 @@ class Mirror:
         """What this desk had published before its start. Its database may lack some of that."""
         self.changed = ChangeSignal()
         self.acceptances = dict(store.initial.acceptances)
-        self._recent = [deque[Receipt](maxlen=RECENT_DECISION_COUNT) for _ in regions]
+        self._recent = [deque[ReceivedDecision](maxlen=RECENT_DECISION_COUNT) for _ in regions]
         self._recent_json: list[dict[int, bytes]] = [{} for _ in regions]
-        self._sightings: list[dict[str, Sighting]] = [{} for _ in regions]
-        self._pending_receipts: list[Receipt] = []
-        self._pending_by_key: dict[tuple[int, int], Receipt] = {}
-        """The last of `_pending_receipts` with each (region, sequence)."""
-        self._lost: list[defaultdict[int, list[Receipt]]] = [defaultdict(list) for _ in regions]
+        self._histories: list[dict[str, RegionIncidentHistory]] = [{} for _ in regions]
+        self._pending_decisions: list[ReceivedDecision] = []
+        self._pending_by_key: dict[tuple[int, int], ReceivedDecision] = {}
+        """The last of `_pending_decisions` with each (region, sequence)."""
+        self._lost: list[defaultdict[int, list[ReceivedDecision]]] = [
+            defaultdict(list) for _ in regions
+        ]
         self._lost_ids: set[tuple[int, str]] = set()
         self._searched_sequences: dict[tuple[str, int], int] = {}
-        self._pending_lost: list[Receipt] = []
+        self._pending_lost: list[ReceivedDecision] = []
         self._new_keys: set[tuple[int, int]] = set()
         self._pending_witnesses: dict[int, LogPosition] = {}
-        self._has_receipts = asyncio.Event()
+        self._has_decisions = asyncio.Event()
         self._stored_reads = asyncio.Semaphore(MAX_STORED_READ_COUNT)
         self._received_count = 0
         self._published_count = 0
         self._index(
-            store.initial.latest_receipts, store.initial.lost_receipts, store.initial.sightings
+            store.initial.latest_decisions, store.initial.lost_decisions, store.initial.histories
         )
 
     def handle_decision(self, decision: Decision, now: float, is_new: bool = False) -> None:
@@ -91,27 +93,27 @@ class Mirror:
             self._new_keys.add((decision.region, decision.sequence))
         received_at, received_s = time.time(), round(self._clock.read_site_time(), 3)
         decided_at = min(received_at, self._clock.convert_site_time(decision.time_s + 1))
-        receipt = Receipt(decision, received_s, received_at, decided_at)
-        self._pending_receipts.append(receipt)
-        self._pending_by_key[decision.region, decision.sequence] = receipt
+        received = ReceivedDecision(decision, received_s, received_at, decided_at)
+        self._pending_decisions.append(received)
+        self._pending_by_key[decision.region, decision.sequence] = received
         self._received_count += 1
-        self._has_receipts.set()
+        self._has_decisions.set()
 
     def handle_replacements(self, replacements: list[Replacement], now: float) -> None:
         for lost, logged in replacements:
-            self._pending_lost.append(self._read_receipt(lost.region, lost.sequence))
+            self._pending_lost.append(self._read_received_decision(lost.region, lost.sequence))
             self.handle_decision(logged, now)
 
     def read_decision(self, region: int, sequence: int) -> Decision:
-        return self._read_receipt(region, sequence).decision
+        return self._read_received_decision(region, sequence).decision
 
-    def _read_receipt(self, region: int, sequence: int) -> Receipt:
+    def _read_received_decision(self, region: int, sequence: int) -> ReceivedDecision:
         if (pending := self._pending_by_key.get((region, sequence))) is not None:
             return pending
-        for receipt in self._recent[region]:
-            if receipt.decision.sequence == sequence:
-                return receipt
-        return self._store.read_receipt(region, sequence)
+        for received in self._recent[region]:
+            if received.decision.sequence == sequence:
+                return received
+        return self._store.read_received_decision(region, sequence)
 
     def handle_witness(self, region: int, position: LogPosition) -> None:
         self._pending_witnesses[region] = position
@@ -121,33 +123,35 @@ class Mirror:
         while True:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(WITNESS_FLUSH_INTERVAL_S):
-                    await self._has_receipts.wait()
-            self._has_receipts.clear()
+                    await self._has_decisions.wait()
+            self._has_decisions.clear()
             await self._commit_pending()
 
     async def _commit_pending(self) -> None:
-        receipts, witnesses = list(self._pending_receipts), dict(self._pending_witnesses)
-        if not receipts and not witnesses:
+        received_decisions, witnesses = list(self._pending_decisions), dict(self._pending_witnesses)
+        if not received_decisions and not witnesses:
             return
         new_keys, self._new_keys = self._new_keys, set()
-        changes: dict[int, dict[str, Sighting]] = {}
-        for receipt in map(self._restore_arrival_time, receipts):
-            region = receipt.decision.region
+        changes: dict[int, dict[str, RegionIncidentHistory]] = {}
+        for received in map(self._restore_arrival_time, received_decisions):
+            region = received.decision.region
             changed = changes.setdefault(region, {})
-            updated = list(update_sightings(self._sightings[region] | changed, receipt))
+            updated = list(update_histories(self._histories[region] | changed, received))
             changed.update((item.source.incident, item) for item in updated)
-            is_new = (region, receipt.decision.sequence) in new_keys
-            if updated and (is_new or receipt.delay_s <= MAX_RECEIPT_DELAY_S):
-                listed = self._iterate_listed_sightings(changes)
-                for item in link_concurrent_sightings(updated, listed, receipt.decision):
+            is_new = (region, received.decision.sequence) in new_keys
+            if updated and (is_new or received.delay_s <= MAX_ARRIVAL_DELAY_S):
+                listed = self._iterate_listed_histories(changes)
+                for item in link_concurrent_histories(updated, listed, received.decision):
                     changes.setdefault(item.region, {})[item.source.incident] = item
-        sightings = [sighting for changed in changes.values() for sighting in changed.values()]
+        histories = [history for changed in changes.values() for history in changed.values()]
         lost = list(self._pending_lost)
-        acceptances = _list_acceptance_changes(receipts, lost)
-        await self._store.append_decisions(receipts, lost, sightings, acceptances, witnesses)
-        del self._pending_receipts[: len(receipts)], self._pending_lost[: len(lost)]
+        acceptances = _list_acceptance_changes(received_decisions, lost)
+        await self._store.append_decisions(
+            received_decisions, lost, histories, acceptances, witnesses
+        )
+        del self._pending_decisions[: len(received_decisions)], self._pending_lost[: len(lost)]
         self._pending_by_key = {
-            (item.decision.region, item.decision.sequence): item for item in self._pending_receipts
+            (item.decision.region, item.decision.sequence): item for item in self._pending_decisions
         }
         self._pending_witnesses = dict(self._pending_witnesses.items() - witnesses.items())
         for key, acceptance in acceptances.items():
@@ -155,51 +159,54 @@ class Mirror:
                 self.acceptances.pop(key, None)
             else:
                 self.acceptances[key] = acceptance
-        if receipts:
-            self._published_count += len(receipts)
-            self._index(receipts, lost, sightings)
-            self._handle_sightings(sightings)
+        if received_decisions:
+            self._published_count += len(received_decisions)
+            self._index(received_decisions, lost, histories)
+            self._handle_histories(histories)
             self.changed.notify()
 
-    def _iterate_listed_sightings(
-        self, changes: dict[int, dict[str, Sighting]]
-    ) -> Iterator[Sighting]:
-        """Yield the sightings of each region's newest published decision, after `changes`."""
+    def _iterate_listed_histories(
+        self, changes: dict[int, dict[str, RegionIncidentHistory]]
+    ) -> Iterator[RegionIncidentHistory]:
+        """Yield the histories of each region's newest published decision, after `changes`."""
         for region, recent in enumerate(self._recent):
             for source in recent[-1].decision.sources if recent else ():
                 key = source.incident
-                if sighting := changes.get(region, {}).get(key) or self._sightings[region].get(key):
-                    yield sighting
+                if history := changes.get(region, {}).get(key) or self._histories[region].get(key):
+                    yield history
 
-    def _restore_arrival_time(self, receipt: Receipt) -> Receipt:
+    def _restore_arrival_time(self, received: ReceivedDecision) -> ReceivedDecision:
         """Date a decision that was published before this start by its earliest possible arrival.
 
         Its first receipt is lost, and its alarm must not get a new escalation timeout.
         """
-        decision = receipt.decision
+        decision = received.decision
         published = self.previous_position.get_position(decision.region)
-        if (decision.epoch, decision.sequence) > published or receipt.decided_at is None:
-            return receipt
-        return msgspec.structs.replace(receipt, received_at=receipt.decided_at)
+        if (decision.epoch, decision.sequence) > published or received.decided_at is None:
+            return received
+        return msgspec.structs.replace(received, received_at=received.decided_at)
 
     def _index(
-        self, receipts: list[Receipt], lost: list[Receipt], sightings: list[Sighting]
+        self,
+        received_decisions: list[ReceivedDecision],
+        lost: list[ReceivedDecision],
+        histories: list[RegionIncidentHistory],
     ) -> None:
-        for receipt in receipts:
-            region, sequence = receipt.decision.region, receipt.decision.sequence
+        for received in received_decisions:
+            region, sequence = received.decision.region, received.decision.sequence
             recent, recent_json = self._recent[region], self._recent_json[region]
             if sequence <= self.sequences[region]:
                 recent.clear()
                 recent_json.clear()
-            self.sequences[region], self.position.epochs[region] = sequence, receipt.decision.epoch
-            recent.append(receipt)
+            self.sequences[region], self.position.epochs[region] = sequence, received.decision.epoch
+            recent.append(received)
             recent_json.pop(sequence - RECENT_DECISION_COUNT, None)
-        for receipt in lost:
-            self._lost[receipt.decision.region][receipt.decision.sequence].append(receipt)
-            decision = receipt.decision
+        for received in lost:
+            self._lost[received.decision.region][received.decision.sequence].append(received)
+            decision = received.decision
             self._lost_ids.update((decision.region, item.incident) for item in decision.sources)
-        for sighting in sightings:
-            self._sightings[sighting.region][sighting.source.incident] = sighting
+        for history in histories:
+            self._histories[history.region][history.source.incident] = history
 
     async def wait_for_commit(self, timeout_s: float = 0.5) -> None:
         """Return once every decision received so far is published, or after `timeout_s`."""
@@ -207,53 +214,55 @@ class Mirror:
         await self.changed.wait_until(lambda: self._published_count >= received_count, timeout_s)
 
     def has_pending_replacements(self, region: int) -> bool:
-        return any(receipt.decision.region == region for receipt in self._pending_lost)
+        return any(received.decision.region == region for received in self._pending_lost)
 
     def get_latest_decision(self, region: int) -> Decision | None:
         recent = self._recent[region]
         return recent[-1].decision if recent else None
 
-    async def read_receipts(self, ranges: list[tuple[int, int, int]]) -> list[Receipt]:
+    async def read_decisions(self, ranges: list[tuple[int, int, int]]) -> list[ReceivedDecision]:
         """Return each inclusive (region, first_sequence, last_sequence) of published decisions."""
-        receipts, stored_ranges = [], []
+        received_decisions, stored_ranges = [], []
         for region, first, last in ranges:
             recent = self._recent[region]
             if recent and recent[0].decision.sequence <= first:
-                receipts += [item for item in recent if first <= item.decision.sequence <= last]
+                received_decisions += [
+                    item for item in recent if first <= item.decision.sequence <= last
+                ]
             elif first <= last:
                 stored_ranges.append((region, first, last))
         if stored_ranges:
             async with self._stored_reads:
-                receipts += await self._store.read_receipts(stored_ranges)
-        return receipts
+                received_decisions += await self._store.read_decisions(stored_ranges)
+        return received_decisions
 
-    def list_lost_receipts(self, region: int, first: int, last: int) -> list[Receipt]:
+    def list_lost_decisions(self, region: int, first: int, last: int) -> list[ReceivedDecision]:
         """Return the decisions with those sequences that this desk published and a resume lost."""
         lost = self._lost[region]
         return [item for key in sorted(lost) if first <= key <= last for item in lost[key]]
 
-    def list_lost_sightings(self, *, is_active: bool = False) -> list[Sighting]:
-        """Return the ended or active sightings that a lost decision listed, and no later epoch."""
-        sightings = (self._sightings[region][key] for region, key in sorted(self._lost_ids))
+    def list_lost_histories(self, *, is_active: bool = False) -> list[RegionIncidentHistory]:
+        """Return the ended or active histories that a lost decision listed, and no later epoch."""
+        histories = (self._histories[region][key] for region, key in sorted(self._lost_ids))
         return [
             item
-            for item in sightings
+            for item in histories
             if item.is_active == is_active and item.epoch < self.position.epochs[item.region]
         ]
 
-    async def find_ending(self, sighting: Sighting) -> Sighting | None:
-        """Return another desk's lost `sighting` as this log's later epochs end it, if they do."""
-        region, incident_id = sighting.region, sighting.source.incident
-        key, searched = (sighting.key, int(self.position.epochs[region])), self._searched_sequences
+    async def find_ending(self, history: RegionIncidentHistory) -> RegionIncidentHistory | None:
+        """Return another desk's lost `history` as this log's later epochs end it, if they do."""
+        region, incident_id = history.region, history.source.incident
+        key, searched = (history.key, int(self.position.epochs[region])), self._searched_sequences
         if key not in searched:
-            last = await self._find_last_decision(region, lambda item: item.epoch <= sighting.epoch)
+            last = await self._find_last_decision(region, lambda item: item.epoch <= history.epoch)
             searched[key] = last.sequence if last else 0
         while searched[key] < self.sequences[region]:
             last_sequence = min(searched[key] + PAGE_SIZE, int(self.sequences[region]))
-            for receipt in await self.read_receipts([(region, searched[key] + 1, last_sequence)]):
-                if receipt.decision.epoch <= sighting.epoch:
+            for received in await self.read_decisions([(region, searched[key] + 1, last_sequence)]):
+                if received.decision.epoch <= history.epoch:
                     continue  # It was fetched after the search had begun.
-                for item in update_sightings({incident_id: sighting}, receipt):
+                for item in update_histories({incident_id: history}, received):
                     if not item.is_active:
                         return item
             searched[key] = last_sequence
@@ -269,11 +278,11 @@ class Mirror:
         if last is not None and (earlier_epoch := last.epoch) < epoch:
             last = await self._find_last_decision(region, lambda item: item.epoch < earlier_epoch)
         sequence = last.sequence if last else 0
-        if following := await self.read_receipts([(region, sequence + 1, sequence + 1)]):
+        if following := await self.read_decisions([(region, sequence + 1, sequence + 1)]):
             end_index = following[0].decision.log_index - MAX_UNCOMMITTED_COUNT
             last = await self._find_last_decision(region, lambda item: item.log_index < end_index)
             sequence = last.sequence if last else 0
-        lost = self.list_lost_receipts(region, 1, sequence)
+        lost = self.list_lost_decisions(region, 1, sequence)
         sequences = [item.decision.sequence for item in lost if item.decision.epoch == epoch]
         return min([sequence + 1, *sequences])
 
@@ -284,14 +293,14 @@ class Mirror:
         last, low, high = None, 0, int(self.sequences[region])
         while low < high:
             middle = (low + high + 1) // 2
-            (receipt,) = await self.read_receipts([(region, middle, middle)])
-            if is_in_prefix(receipt.decision):
-                last, low = receipt.decision, middle
+            (received,) = await self.read_decisions([(region, middle, middle)])
+            if is_in_prefix(received.decision):
+                last, low = received.decision, middle
             else:
                 high = middle - 1
         return last
 
-    async def read_page_after(self, cursor: Cursor) -> list[Receipt]:
+    async def read_page_after(self, cursor: Cursor) -> list[ReceivedDecision]:
         """Return about PAGE_SIZE decisions that follow `cursor`, each region's in order."""
         regions = self.position.find_regions_after(cursor)[:PAGE_SIZE]
         count = PAGE_SIZE // max(1, len(regions))
@@ -299,15 +308,15 @@ class Mirror:
         for region in regions:
             seen, newest = int(cursor.sequences[region]), int(self.sequences[region])
             ranges.append((region, seen + 1, min(seen + count, newest)))
-        return await self.read_receipts(ranges)
+        return await self.read_decisions(ranges)
 
-    def encode_receipt(self, receipt: Receipt) -> bytes:
+    def encode_received_decision(self, received: ReceivedDecision) -> bytes:
         """Return the public JSON record. Recent ones are encoded once for all readers."""
-        decision = receipt.decision
+        decision = received.decision
         cache = self._recent_json[decision.region]
         if (data := cache.get(decision.sequence)) is not None:
             return data
-        record = self._build_record(receipt)
+        record = self._build_record(received)
         if lost := self._lost[decision.region].get(decision.sequence):
             record["replaces"] = [self._build_record(item) for item in lost]
         data = msgspec.json.encode(record)
@@ -315,10 +324,10 @@ class Mirror:
             cache[decision.sequence] = data
         return data
 
-    def _build_record(self, receipt: Receipt) -> dict[str, Any]:
-        decision = receipt.decision
+    def _build_record(self, received: ReceivedDecision) -> dict[str, Any]:
+        decision = received.decision
         record = build_decision_record(decision, self._geography.layouts[decision.region])
-        record["received_s"], record["received_at"] = receipt.received_s, receipt.received_at
+        record["received_s"], record["received_at"] = received.received_s, received.received_at
         if self._geography.transformer is not None:
             for source in record["sources"]:
                 degrees = self._geography.convert_to_degrees(source["x_m"], source["y_m"])
@@ -327,15 +336,15 @@ class Mirror:
 
 
 def _list_acceptance_changes(
-    receipts: list[Receipt], lost: list[Receipt]
+    received_decisions: list[ReceivedDecision], lost: list[ReceivedDecision]
 ) -> dict[tuple[int, int], Acceptance | None]:
     """Return the new state of each (region, key). None if the log has lost its acceptance."""
     changes: dict[tuple[int, int], Acceptance | None] = {}
-    for decision in (receipt.decision for receipt in reversed(lost)):
+    for decision in (received.decision for received in reversed(lost)):
         if (acceptance := decision.acceptance) is not None:
             restored = msgspec.structs.replace(acceptance, is_revoked=False)
             changes[decision.region, acceptance.key] = restored if acceptance.is_revoked else None
-    for receipt in receipts:
-        if (acceptance := receipt.decision.acceptance) is not None and receipt not in lost:
-            changes[receipt.decision.region, acceptance.key] = acceptance
+    for received in received_decisions:
+        if (acceptance := received.decision.acceptance) is not None and received not in lost:
+            changes[received.decision.region, acceptance.key] = acceptance
     return changes

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from gammamesh.desk.mirror.decision_mirror import PAGE_SIZE, Mirror
 from gammamesh.desk.mirror.statuses import (
-    StatusBoard,
+    RegionStatusCache,
     StatusSnapshot,
     build_lagging_status,
     encode_state,
@@ -22,7 +22,7 @@ STATUS_INTERVAL_S = 0.5
 
 
 async def stream_events(
-    mirror: Mirror, cursor: Cursor, statuses: StatusBoard | None
+    mirror: Mirror, cursor: Cursor, statuses: RegionStatusCache | None
 ) -> AsyncIterator[bytes]:
     """Yield every decision after `cursor`, and status changes if `statuses` is given.
 
@@ -60,9 +60,9 @@ async def stream_events(
 async def _encode_next_page(mirror: Mirror, cursor: Cursor) -> bytes:
     """Return the events that follow `cursor`, and advance it."""
     events = []
-    for receipt in await mirror.read_page_after(cursor):
-        cursor.sequences[receipt.decision.region] = receipt.decision.sequence
-        event_id, data = encode_cursor(cursor).encode(), mirror.encode_receipt(receipt)
+    for received in await mirror.read_page_after(cursor):
+        cursor.sequences[received.decision.region] = received.decision.sequence
+        event_id, data = encode_cursor(cursor).encode(), mirror.encode_received_decision(received)
         events.append(b"id: %s\nevent: decision\ndata: %s\n\n" % (event_id, data))
     return b"".join(events)
 
@@ -76,9 +76,12 @@ async def _encode_replacements(mirror: Mirror, cursor: Cursor, region: int) -> A
     last = int(min(cursor.sequences[region], mirror.sequences[region]))
     first = await mirror.find_first_replacement(region, int(cursor.epochs[region]))
     for start in range(first, last + 1, PAGE_SIZE):
-        receipts = await mirror.read_receipts([(region, start, min(last, start + PAGE_SIZE - 1))])
+        received_decisions = await mirror.read_decisions(
+            [(region, start, min(last, start + PAGE_SIZE - 1))]
+        )
         yield b"".join(
-            b"event: replacement\ndata: %s\n\n" % mirror.encode_receipt(item) for item in receipts
+            b"event: replacement\ndata: %s\n\n" % mirror.encode_received_decision(item)
+            for item in received_decisions
         )
     cursor.sequences[region], cursor.epochs[region] = last, epoch
     yield b"id: %s\n\n" % encode_cursor(cursor).encode()

@@ -82,7 +82,7 @@ def build_lagging_status(status: RegionStatusRecord, sequence: int) -> RegionSta
     )
 
 
-class StatusBoard:
+class RegionStatusCache:
     """`evidence_times_s` has, by region, a site time that its newest reading does not precede."""
 
     def __init__(

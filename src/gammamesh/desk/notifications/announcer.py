@@ -1,11 +1,11 @@
-"""Hands each changed incident to the outbox, unless its notice has to wait."""
+"""Hands each changed incident to the outbox, unless its notification has to wait."""
 
 import asyncio
 import time
 from collections.abc import Callable, Iterable
 
 from gammamesh.desk.incidents.operator_log import OperatorLog
-from gammamesh.desk.incidents.projection import Entry, IncidentBoard
+from gammamesh.desk.incidents.projection import Entry, IncidentProjection
 from gammamesh.desk.incidents.supervisor import IncidentSupervisor
 from gammamesh.desk.notifications.deferral import (
     DeferralStatus,
@@ -30,14 +30,14 @@ class Announcer:
 
     def __init__(
         self,
-        board: IncidentBoard,
+        projection: IncidentProjection,
         supervisor: IncidentSupervisor,
         log: OperatorLog,
         outbox: Outbox,
         clock: SiteClock,
         get_evidence_time_s: Callable[[int], float],
     ) -> None:
-        self._board = board
+        self._projection = projection
         self._supervisor = supervisor
         self._log = log
         self._outbox = outbox
@@ -45,8 +45,8 @@ class Announcer:
         self._get_evidence_time_s = get_evidence_time_s
         self._unannounced_ids = supervisor.unannounced_ids
         self._simulated_ids: set[str] = set()
-        notices = () if outbox.is_simulated else outbox.notices.values()
-        self._start_records = list(record_simulation_end(notices, log))
+        notifications = () if outbox.is_simulated else outbox.notifications.values()
+        self._start_records = list(record_simulation_end(notifications, log))
         self._lock = asyncio.Lock()
         self._renewal_time = time.monotonic()
         log.listeners.append(self._handle_records)
@@ -63,7 +63,7 @@ class Announcer:
         await self._supervisor.update_incidents()
         if time.monotonic() >= self._renewal_time:
             self._renewal_time = time.monotonic() + RENEWAL_CHECK_INTERVAL_S
-            self._unannounced_ids.update(self._board.open_incidents)
+            self._unannounced_ids.update(self._projection.open_incidents)
         await self.announce_changes()
 
     async def announce_changes(self) -> None:
@@ -72,7 +72,7 @@ class Announcer:
             self._unannounced_ids |= self._simulated_ids
             self._simulated_ids = set()
             for incident_id in sorted(self._unannounced_ids):
-                if (entry := self._board.entries.get(incident_id)) is None:
+                if (entry := self._projection.entries.get(incident_id)) is None:
                     self._unannounced_ids.discard(incident_id)
                     continue
                 was_simulated = self._was_simulated(entry)
@@ -84,17 +84,17 @@ class Announcer:
                     self._unannounced_ids.discard(incident_id)
                     if not self._is_closed_history(status):
                         await self._outbox.announce_changes(announcement)
-            await self._outbox.store_attention_times(self._board.attention_times)
+            await self._outbox.store_attention_times(self._projection.attention_times)
 
     def request_repeats(self, incident_ids: Iterable[str]) -> None:
         """Have the next `announce_changes` repeat the state of those that have been announced."""
-        for entry in filter(None, map(self._board.find_entry, incident_ids)):
-            if self._outbox.find_latest_notice(entry.incident.incident) is not None:
+        for entry in filter(None, map(self._projection.find_entry, incident_ids)):
+            if self._outbox.find_latest_notification(entry.incident.incident) is not None:
                 self._outbox.repeated_ids.add(entry.incident.incident)
                 self._unannounced_ids.add(entry.incident.incident)
 
     def may_queued_all_clear_be_outdated(self, incident_id: str) -> bool:
-        if (entry := self._board.find_entry(incident_id)) is None:
+        if (entry := self._projection.find_entry(incident_id)) is None:
             return False
         announcement = self._outbox.prepare_announcement(entry, self._was_simulated(entry))
         return may_be_outdated(self._build_status(entry, announcement), is_queued=True)
@@ -116,7 +116,7 @@ class Announcer:
             incident=incident,
             is_active=entry.evidence.is_active,
             evidence_at=self._clock.convert_site_time(incident.last_s),
-            is_announced=self._outbox.find_latest_notice(incident.incident) is not None,
+            is_announced=self._outbox.find_latest_notification(incident.incident) is not None,
             is_receiver_new=self._outbox.is_receiver_new(announcement),
             due_events=self._outbox.list_due_events(announcement),
             replication=replication,
@@ -133,7 +133,7 @@ class Announcer:
         if incident.state != "closed":
             return False
         ids = incident.incident, *incident.merged_incidents
-        if previous := next(filter(None, map(self._outbox.find_latest_notice, ids)), None):
+        if previous := next(filter(None, map(self._outbox.find_latest_notification, ids)), None):
             return previous.summary is None
         times = status.evidence_at, *(item.created_at for item in incident.records)
         return not any(map(status.is_recent, times))

@@ -6,7 +6,7 @@ from datetime import UTC, datetime
 from decimal import Decimal
 from xml.etree import ElementTree
 
-from gammamesh.desk.types.notification import Notice
+from gammamesh.desk.types.notification import Notification
 from gammamesh.desk.types.schema import Incident
 from gammamesh.desk.types.wording import STRENGTH_CAVEAT
 from gammamesh.model.config.desk import DeskConfig
@@ -36,7 +36,7 @@ def format_decimal(value: float) -> str:
 
 def build_cap_message(
     incident: Incident,
-    notice: Notice,
+    notification: Notification,
     superseded_references: Sequence[str],
     config: DeskConfig,
     is_exercise: bool,
@@ -45,7 +45,7 @@ def build_cap_message(
 
     The response type is AllClear only after a disposition or an acceptance, never on signal loss.
     """
-    sender, identifier, sent = notice.cap_reference.split(",")
+    sender, identifier, sent = notification.cap_reference.split(",")
     alert = ElementTree.Element("alert", xmlns=CAP_NAMESPACE)
     _add_children(
         alert,
@@ -60,18 +60,18 @@ def build_cap_message(
         references=" ".join(superseded_references),
         incidents=" ".join([incident.incident, *incident.merged_incidents]),
     )
-    _add_info(ElementTree.SubElement(alert, "info"), incident, notice, config)
+    _add_info(ElementTree.SubElement(alert, "info"), incident, notification, config)
     return _serialize(alert)
 
 
 def _add_info(
-    info: ElementTree.Element, incident: Incident, notice: Notice, config: DeskConfig
+    info: ElementTree.Element, incident: Incident, notification: Notification, config: DeskConfig
 ) -> None:
     response_type, urgency, severity, certainty = "Assess", "Immediate", "Unknown", "Likely"
     instruction = config.instruction.strip() or DeskConfig().instruction
     if incident.disposition == "threat":
         response_type, severity, certainty = "Execute", "Severe", "Observed"
-    elif notice.is_all_clear:
+    elif notification.is_all_clear:
         response_type, urgency, severity, certainty = "AllClear", "Past", "Minor", "Observed"
         instruction = ""
     elif incident.known_source is not None:
@@ -92,7 +92,7 @@ def _add_info(
         urgency=urgency,
         severity=severity,
         certainty=certainty,
-        expires=format_time(max(notice.sent_at, notice.created_at) + LIFETIME_S),
+        expires=format_time(max(notification.sent_at, notification.created_at) + LIFETIME_S),
         senderName=config.site_name,
         headline=incident.headline[:MAX_HEADLINE_LENGTH],
         description="\n".join([f"{incident.strength_text}.", STRENGTH_CAVEAT, *remarks]),
@@ -112,7 +112,9 @@ def _add_info(
     )
 
 
-def build_atom_feed(notices: Iterable[Notice], config: DeskConfig, unix_time: float) -> str:
+def build_atom_feed(
+    notifications: Iterable[Notification], config: DeskConfig, unix_time: float
+) -> str:
     feed = ElementTree.Element("feed", xmlns=ATOM_NAMESPACE)
     _add_children(
         feed,
@@ -121,16 +123,16 @@ def build_atom_feed(notices: Iterable[Notice], config: DeskConfig, unix_time: fl
         updated=format_time(unix_time),
     )
     _add_children(ElementTree.SubElement(feed, "author"), name=config.site_name or config.sender)
-    for notice in notices:
+    for notification in notifications:
         entry = ElementTree.SubElement(feed, "entry")
         _add_children(
             entry,
-            id=f"urn:gammamesh:{notice.key}",
-            title=f"Incident {notice.incident}: {notice.event}",
-            updated=format_time(notice.created_at),
+            id=f"urn:gammamesh:{notification.key}",
+            title=f"Incident {notification.incident}: {notification.event}",
+            updated=format_time(notification.created_at),
         )
         # It is relative to the feed, which a proxy may serve under any prefix.
-        href = f"../api/cap/{notice.key}"
+        href = f"../api/cap/{notification.key}"
         ElementTree.SubElement(entry, "link", type=CAP_MEDIA_TYPE, href=href)
     return _serialize(feed)
 

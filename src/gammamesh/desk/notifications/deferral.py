@@ -1,6 +1,6 @@
-"""Decides whether an incident's notice has to wait, as a pure function of one status value.
+"""Decides whether an incident's notification has to wait, as a pure function of one status value.
 
-A notice waits while decisions or records that this desk lacks may soon replace it. One that
+A notification waits while decisions or records that this desk lacks may soon replace it. One that
 reassures waits until nothing that the desk lacks can contradict it. An alarm on new evidence never
 waits.
 """
@@ -11,7 +11,7 @@ from typing import NamedTuple
 from gammamesh.desk.incidents.replication import ReplicationStatus
 from gammamesh.desk.notifications.outbox import HISTORY_AGE_S
 from gammamesh.desk.types.schema import Incident
-from gammamesh.model.config.desk import NoticeEvent
+from gammamesh.model.config.desk import NotificationEvent
 
 
 class DeferralReason(Enum):
@@ -41,7 +41,7 @@ class DeferralStatus(NamedTuple):
     evidence_at: float
     is_announced: bool
     is_receiver_new: bool
-    due_events: list[NoticeEvent]
+    due_events: list[NotificationEvent]
     replication: ReplicationStatus
     involved_replication: ReplicationStatus
     desk_index: int
@@ -54,7 +54,7 @@ class DeferralStatus(NamedTuple):
 
 
 def find_deferral_reason(status: DeferralStatus) -> DeferralReason | None:
-    """Return why the due notices must wait, or None if they can be stored now."""
+    """Return why the due notifications must wait, or None if they can be stored now."""
     incident, replication, is_announced = status.incident, status.replication, status.is_announced
     has_earlier_evidence = status.evidence_at < status.started_at
     has_all_clear = any(
@@ -95,7 +95,7 @@ def may_be_outdated(status: DeferralStatus, *, is_queued: bool = False) -> bool:
     """Return whether decisions or records that this desk lacks may make the incident sound.
 
     False if an operator has just answered it at this desk, since no other may announce that,
-    unless a peer has reported a newer decision, which it may have announced. If its notice
+    unless a peer has reported a newer decision, which it may have announced. If its notification
     `is_queued`, that also holds across a restart, and later for as long as every peer answers.
     """
     replication = status.involved_replication

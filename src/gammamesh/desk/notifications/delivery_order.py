@@ -1,4 +1,4 @@
-"""Orders this desk's all-clears with the notices that its peers send to the same receiver."""
+"""Orders this desk's all-clears with the notifications that its peers send to the same receiver."""
 
 import asyncio
 import itertools
@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from gammamesh.desk.incidents.operator_log import OperatorLog
 from gammamesh.desk.incidents.peers import PeerFollower
-from gammamesh.desk.incidents.projection import IncidentBoard
+from gammamesh.desk.incidents.projection import IncidentProjection
 from gammamesh.desk.incidents.supervisor import IncidentSupervisor
 from gammamesh.desk.notifications.announcer import Announcer
 from gammamesh.desk.types.records import SYSTEM_OPERATOR
@@ -24,7 +24,7 @@ class PeerComparison(NamedTuple):
 class DeliveryOrder:
     """`list_sequences` returns each region's newest decision at this desk."""
 
-    board: IncidentBoard
+    projection: IncidentProjection
     supervisor: IncidentSupervisor
     announcer: Announcer
     log: OperatorLog
@@ -52,7 +52,7 @@ class DeliveryOrder:
             covers = (incident_id,)
             await self.log.append("late_all_clear", "", SYSTEM_OPERATOR, None, covers=covers)
 
-    async def repeat_notice(self, incident_id: str) -> None:
+    async def repeat_notification(self, incident_id: str) -> None:
         self.announcer.request_repeats([incident_id])
         await self.announcer.announce_changes()
 
@@ -66,7 +66,7 @@ class DeliveryOrder:
             asyncio.gather(*(peer.refresh_sequences() for peer in self.peers)),
             asyncio.gather(*(peer.fetch_incident_regions(incident_id) for peer in self.peers)),
         )
-        if (entry := self.board.find_entry(incident_id)) is None:
+        if (entry := self.projection.find_entry(incident_id)) is None:
             return PeerComparison(False, all(has_answered))
         regions = self.supervisor.list_involved_regions(entry.incident)
         neighbors: set[int] = set()

@@ -1,9 +1,9 @@
-"""Decides which pending notice goes to a webhook receiver, and when. It performs no I/O.
+"""Decides which pending notification goes to a webhook receiver, and when. It performs no I/O.
 
-The receiver has one backoff. It divides time into rounds, and a notice that has failed is retried
-in the next round. Only a receiver that asks for a pause also delays first attempts.
+The receiver has one backoff. It divides time into rounds, and a notification that has failed is
+retried in the next round. Only a receiver that asks for a pause also delays first attempts.
 
-An incident's notices go in order, but an old one delays a later alarm by at most MAX_DELAY_S.
+An incident's notifications go in order, but an old one delays a later alarm by at most MAX_DELAY_S.
 See journal/webhook-delivery.md.
 """
 
@@ -14,7 +14,7 @@ from collections.abc import Iterator, Sequence
 from enum import IntEnum
 from typing import NamedTuple
 
-from gammamesh.desk.types.notification import Notice
+from gammamesh.desk.types.notification import Notification
 
 FIRST_RETRY_S = 1.0
 MAX_RETRY_S = 30.0
@@ -32,7 +32,7 @@ class Urgency(IntEnum):
 
 
 class Attempt(NamedTuple):
-    """`newest_key` is that of the incident's newest notice. `urgency` is the incident's."""
+    """`newest_key` is that of the incident's newest notification. `urgency` is the incident's."""
 
     started_at: float
     round_number: int
@@ -93,13 +93,13 @@ class DeliverySchedule:
         """By key, the start of the first request that delivered an earlier one of its incident."""
         self._unanswered_at: dict[str, float] = {}
         """By key, the start of the first failed attempt that the receiver may have processed."""
-        self._queues: list[list[Notice]] = []
+        self._queues: list[list[Notification]] = []
 
-    def start_attempts(self, pending: Sequence[Notice], now: float) -> list[Notice]:
+    def start_attempts(self, pending: Sequence[Notification], now: float) -> list[Notification]:
         """Return those of `pending`, which is oldest first, to send now, the most urgent first."""
         self.backoff.advance_round(now)
-        for notice in pending:
-            self._queued_at.setdefault(notice.key, now)
+        for notification in pending:
+            self._queued_at.setdefault(notification.key, now)
         self._queues = group_by_incident(pending)
         if now < self.backoff.paused_until:
             return []
@@ -108,18 +108,18 @@ class DeliverySchedule:
             key=lambda item: (-item[1].urgency, self._get_failure_time(item[0])),
         )
         started = []
-        for notice, attempt in candidates:
+        for notification, attempt in candidates:
             if self._has_capacity(attempt):
-                self._running[notice.key] = attempt
-                started.append(notice)
+                self._running[notification.key] = attempt
+                started.append(notification)
         return started
 
     def record_delivery(self, key: str, now: float) -> None:
         self.backoff.record_success(now)
         for queue in self._queues:
-            if any(notice.key == key for notice in queue):
-                for notice in queue:
-                    self._served_at.setdefault(notice.key, self._running[key].started_at)
+            if any(notification.key == key for notification in queue):
+                for notification in queue:
+                    self._served_at.setdefault(notification.key, self._running[key].started_at)
         self.record_removal(key)
 
     def record_removal(self, key: str) -> None:
@@ -152,35 +152,36 @@ class DeliverySchedule:
         return self._unanswered_at.get(key, running.started_at if running else math.inf)
 
     def _list_candidates(
-        self, queue: Sequence[Notice], now: float
-    ) -> Iterator[tuple[Notice, Attempt]]:
-        """Yield the one notice of an incident that is due, if there is one.
+        self, queue: Sequence[Notification], now: float
+    ) -> Iterator[tuple[Notification, Attempt]]:
+        """Yield the one notification of an incident that is due, if there is one.
 
-        A new notice makes the earlier ones due again, so a receiver that has recovered gets them
-        in order. If it is working through them too slowly, they lose their precedence.
+        A new notification makes the earlier ones due again, so a receiver that has recovered gets
+        them in order. If it is working through them too slowly, they lose their precedence.
         """
         oldest, newest = queue[0], queue[-1]
         most_urgent = max(reversed(queue), key=get_urgency)
         ordered = [oldest]
         if newest.summary is not None and get_urgency(newest) > Urgency.QUIET:
             later = [
-                notice
-                for notice in dict.fromkeys((most_urgent, newest))
-                if notice is not oldest and now >= self._queued_at[notice.key] + MAX_DELAY_S
+                notification
+                for notification in dict.fromkeys((most_urgent, newest))
+                if notification is not oldest
+                and now >= self._queued_at[notification.key] + MAX_DELAY_S
             ]
             overdue = [
-                notice
-                for notice in later
-                if now >= self._served_at.get(notice.key, math.inf) + MAX_DELAY_S
+                notification
+                for notification in later
+                if now >= self._served_at.get(notification.key, math.inf) + MAX_DELAY_S
             ]
             ordered = list(dict.fromkeys(itertools.chain(overdue, ordered, later)))
         attempt = Attempt(now, self.backoff.round_number, newest.key, get_urgency(most_urgent))
-        for notice in ordered:
-            if (running := self._running.get(notice.key)) is not None:
+        for notification in ordered:
+            if (running := self._running.get(notification.key)) is not None:
                 if now < running.started_at + MAX_DELAY_S:
                     return
-            elif self._is_due(notice.key, attempt):
-                yield notice, attempt
+            elif self._is_due(notification.key, attempt):
+                yield notification, attempt
                 return
 
     def _is_due(self, key: str, attempt: Attempt) -> bool:
@@ -191,8 +192,12 @@ class DeliverySchedule:
             != (attempt.round_number, attempt.newest_key)
         )
 
-    def _get_failure_time(self, notice: Notice) -> float:
-        return self._failed[notice.key].started_at if notice.key in self._failed else -math.inf
+    def _get_failure_time(self, notification: Notification) -> float:
+        return (
+            self._failed[notification.key].started_at
+            if notification.key in self._failed
+            else -math.inf
+        )
 
     def _has_capacity(self, attempt: Attempt) -> bool:
         """Requests that are less urgent, or that have run for MAX_DELAY_S, do not hold it back."""
@@ -201,23 +206,23 @@ class DeliverySchedule:
         return len(running) < MAX_REQUEST_COUNT and recent_count < self.backoff.request_limit
 
 
-def get_urgency(notice: Notice) -> Urgency:
-    summary = notice.summary
+def get_urgency(notification: Notification) -> Urgency:
+    summary = notification.summary
     if summary is not None and summary.outcome == "threat":
         return Urgency.THREAT
     if summary is not None and (summary.is_all_clear or summary.known_source is not None):
         return Urgency.QUIET
-    return Urgency.ESCALATED if notice.event == "escalated" else Urgency.ALARM
+    return Urgency.ESCALATED if notification.event == "escalated" else Urgency.ALARM
 
 
-def group_by_incident(notices: Sequence[Notice]) -> list[list[Notice]]:
-    """Keep the order of `notices`. Those of a merged id belong to the id that it merged into."""
+def group_by_incident(notifications: Sequence[Notification]) -> list[list[Notification]]:
+    """Keep their order. Those of a merged id belong to the id that it merged into."""
     survivors: dict[str, str] = {}
-    for notice in reversed(notices):
-        survivor = survivors.setdefault(notice.incident, notice.incident)
-        for incident_id in notice.list_incident_ids():
+    for notification in reversed(notifications):
+        survivor = survivors.setdefault(notification.incident, notification.incident)
+        for incident_id in notification.list_incident_ids():
             survivors.setdefault(incident_id, survivor)
-    groups: defaultdict[str, list[Notice]] = defaultdict(list)
-    for notice in notices:
-        groups[survivors[notice.incident]].append(notice)
+    groups: defaultdict[str, list[Notification]] = defaultdict(list)
+    for notification in notifications:
+        groups[survivors[notification.incident]].append(notification)
     return list(groups.values())

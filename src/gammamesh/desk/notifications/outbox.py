@@ -1,15 +1,15 @@
-"""The outbox: one stored notice, with its CAP message, for each change worth announcing.
+"""The outbox: one stored notification, with its CAP message, for each change worth announcing.
 
-Due notices are computed from the incident's state and its stored notices, not from events, so a
-crash between a decision and its notice loses nothing.
+Due notifications are computed from the incident's state and its stored notifications, not from
+events, so a crash between a decision and its notification loses nothing.
 
 Every desk sends its own copies, and the receiver drops repeated keys. A key is a digest of the
-state and the time of its newest fact. If this desk's previous notice was not delivered before that
-time, it may have reached the receiver after another desk's copy of this one. The digest then
-includes the previous key, so this notice is dropped only if that one was too. The same holds for
-the notices of merged ids. A notice that corrects an out-of-order delivery, or that withdraws an
-undelivered all-clear, has a key that no other desk uses. So the last notice that a receiver keeps
-has the final state. See journal/notice-keys.md.
+state and the time of its newest fact. If this desk's previous notification was not delivered before
+that time, it may have reached the receiver after another desk's copy of this one. The digest then
+includes the previous key, so this notification is dropped only if that one was too. The same holds
+for the notifications of merged ids. A notification that corrects an out-of-order delivery, or that
+withdraws an undelivered all-clear, has a key that no other desk uses. So the last notification that
+a receiver keeps has the final state. See journal/notice-keys.md.
 """
 
 import hashlib
@@ -32,10 +32,10 @@ from gammamesh.desk.notifications.cap import (
     replace_non_xml_characters,
 )
 from gammamesh.desk.store.database import DeskStore
-from gammamesh.desk.types.history_index import select_best_sighting
-from gammamesh.desk.types.notification import Notice, Summary
+from gammamesh.desk.types.history_index import select_best_history
+from gammamesh.desk.types.notification import Notification, Summary
 from gammamesh.desk.types.schema import Incident
-from gammamesh.model.config.desk import DeskConfig, NoticeEvent, split_credentials
+from gammamesh.model.config.desk import DeskConfig, NotificationEvent, split_credentials
 from gammamesh.runtime.clock import SiteClock
 from gammamesh.runtime.logs import log_event
 
@@ -46,11 +46,11 @@ HISTORY_AGE_S = 300.0
 """Evidence older than this is history, which a desk that refills an empty disk does not repeat."""
 
 
-class NoticePayload(msgspec.Struct, kw_only=True):
+class NotificationPayload(msgspec.Struct, kw_only=True):
     """The webhook's body. `text` is a one-line summary; `cap` is the CAP 1.2 message."""
 
     key: str
-    event: NoticeEvent
+    event: NotificationEvent
     exercise: bool
     desk: int
     text: str
@@ -93,47 +93,57 @@ class Outbox:
         self._is_exercise = is_exercise
         self._clock = clock
         self._started_at = time.time()
-        self._by_incident: defaultdict[str, list[Notice]] = defaultdict(list)
+        self._by_incident: defaultdict[str, list[Notification]] = defaultdict(list)
         self._delivery_times: dict[str, float] = {}
         self.repeated_ids: set[str] = set()
         """The incidents whose current state the receiver has to get once more."""
         self.escalation_s = config.escalation_s / clock.speed
-        self.notices: dict[str, Notice] = {}
-        self.pending_keys = deque(store.initial.pending_notice_keys)
+        self.notifications: dict[str, Notification] = {}
+        self.pending_keys = deque(store.initial.pending_notification_keys)
         self.attention_times = dict(store.initial.attention_times)
         self.changed = ChangeSignal()
-        for notice in store.initial.notices:
-            self._index_notice(notice)
+        for notification in store.initial.notifications:
+            self._index_notification(notification)
 
-    def find_latest_notice(self, incident_id: str) -> Notice | None:
-        notices = self._by_incident.get(incident_id)
-        return notices[-1] if notices else None
+    def find_latest_notification(self, incident_id: str) -> Notification | None:
+        notifications = self._by_incident.get(incident_id)
+        return notifications[-1] if notifications else None
 
     def was_quiet(self, incident_id: str) -> bool:
-        """Return False if its last notice says that no known source explains it."""
-        notice = self.find_latest_notice(incident_id)
-        return notice is None or notice.summary is None or notice.summary.known_source is not None
+        """Return False if its last notification says that no known source explains it."""
+        notification = self.find_latest_notification(incident_id)
+        return (
+            notification is None
+            or notification.summary is None
+            or notification.summary.known_source is not None
+        )
 
     def list_escalation_times(self, incident_ids: Iterable[str]) -> list[float]:
-        notices = (item for key in incident_ids for item in self._by_incident.get(key, ()))
-        return sorted(notice.created_at for notice in notices if notice.event == "escalated")
+        notifications = (item for key in incident_ids for item in self._by_incident.get(key, ()))
+        return sorted(
+            notification.created_at
+            for notification in notifications
+            if notification.event == "escalated"
+        )
 
-    def list_later_notices(self, notice: Notice) -> list[Notice]:
-        """Return the webhook's notices about its incident that follow `notice`, oldest first."""
-        newest_first = reversed(self.notices.values())
-        later = itertools.takewhile(lambda item: item.key != notice.key, newest_first)
+    def list_later_notifications(self, notification: Notification) -> list[Notification]:
+        """Return the webhook's later notifications about the same incident, oldest first."""
+        newest_first = reversed(self.notifications.values())
+        later = itertools.takewhile(lambda item: item.key != notification.key, newest_first)
         return [
-            item for item in later if item.is_sent and notice.incident in item.list_incident_ids()
+            item
+            for item in later
+            if item.is_sent and notification.incident in item.list_incident_ids()
         ][::-1]
 
     async def read_cap_message(self, key: str) -> str | None:
         """Release 0.4.0 stored messages with the configuration's control characters."""
-        if (payload := await self._store.read_notice_payload(key)) is None:
+        if (payload := await self._store.read_notification_payload(key)) is None:
             return None
         return replace_non_xml_characters(msgspec.json.decode(payload)["cap"])
 
     async def mark_delivered(self, key: str) -> None:
-        self._delivery_times[self.notices[key].incident] = time.time()
+        self._delivery_times[self.notifications[key].incident] = time.time()
         await self._store.mark_delivered(key)
         self.pending_keys.remove(key)
 
@@ -146,19 +156,23 @@ class Outbox:
     async def announce_changes(self, announcement: Announcement) -> None:
         incident_id = announcement.incident.incident
         history = self._list_history(incident_id, announcement.is_exercise)
-        built: list[tuple[Notice, NoticePayload]] = []
+        built: list[tuple[Notification, NotificationPayload]] = []
         for event in self.list_due_events(announcement):
-            built.append(self._build_notice(announcement, event, history, is_first=not built))
+            built.append(self._build_notification(announcement, event, history, is_first=not built))
             history.append(built[-1][0])
         self.repeated_ids.discard(incident_id)
         if not built:
             return
-        await self._store.append_notices((item, msgspec.json.encode(body)) for item, body in built)
-        for notice, payload in built:
-            log_event("incident_" + notice.event, incident=notice.incident, text=payload.text)
-            self._index_notice(notice)
-            if notice.is_sent:
-                self.pending_keys.append(notice.key)
+        await self._store.append_notifications(
+            (item, msgspec.json.encode(body)) for item, body in built
+        )
+        for notification, payload in built:
+            log_event(
+                "incident_" + notification.event, incident=notification.incident, text=payload.text
+            )
+            self._index_notification(notification)
+            if notification.is_sent:
+                self.pending_keys.append(notification.key)
         self._delivery_times[incident_id] = time.time()
         self.changed.notify()
 
@@ -177,19 +191,19 @@ class Outbox:
         history = self._list_history(announcement.incident.incident, announcement.is_exercise)
         return self._is_receiver_new(announcement, history)
 
-    def _list_merged_histories(self, announcement: Announcement) -> list[list[Notice]]:
+    def _list_merged_histories(self, announcement: Announcement) -> list[list[Notification]]:
         ids = announcement.incident.merged_incidents
         return [self._list_history(item, announcement.is_exercise) for item in ids]
 
-    def _list_history(self, incident_id: str, is_exercise: bool) -> list[Notice]:
-        """Return its notices. Receivers discard those of a drill, so after it they do not count."""
+    def _list_history(self, incident_id: str, is_exercise: bool) -> list[Notification]:
+        """Receivers discard the notifications of a drill, so after it they do not count."""
         return [
-            notice
-            for notice in self._by_incident.get(incident_id, ())
-            if is_exercise or not notice.key.startswith(EXERCISE_PREFIX)
+            notification
+            for notification in self._by_incident.get(incident_id, ())
+            if is_exercise or not notification.key.startswith(EXERCISE_PREFIX)
         ]
 
-    def list_due_events(self, announcement: Announcement) -> list[NoticeEvent]:
+    def list_due_events(self, announcement: Announcement) -> list[NotificationEvent]:
         incident, summary, alarm_id, *_ = announcement
         history = self._list_history(incident.incident, announcement.is_exercise)
         if not history and incident.state == "closed" and self._by_incident.get(incident.incident):
@@ -198,7 +212,7 @@ class Outbox:
         if previous is not None and self._is_same_all_clear(previous, announcement):
             previous = summary
         is_opened = bool(history) or self._was_closed_elsewhere(announcement)
-        events: list[NoticeEvent] = [] if is_opened else ["opened"]
+        events: list[NotificationEvent] = [] if is_opened else ["opened"]
         if self._is_receiver_new(announcement, history):
             previous, events = None, ["updated"]
         if summary.is_lost and not (previous and previous.is_lost):
@@ -216,8 +230,8 @@ class Outbox:
         ):
             events.append("updated")
         if incident.escalated and not any(
-            (notice.event, notice.alarm_id) == ("escalated", alarm_id)
-            for notice in self._list_subscription_notices(history)
+            (notification.event, notification.alarm_id) == ("escalated", alarm_id)
+            for notification in self._list_subscription_notifications(history)
         ):
             events.append("escalated")
         return events
@@ -237,16 +251,16 @@ class Outbox:
         )
 
     def _is_repeat_due(self, announcement: Announcement) -> bool:
-        """Return whether an outdated notice may have reached the receiver after this state."""
+        """Return whether an outdated notification may have arrived after this state."""
         incident, summary, *_ = announcement
         return incident.incident in self.repeated_ids and not summary.is_all_clear
 
     def _withdraws_pending_all_clear(self, announcement: Announcement) -> bool:
         ids = announcement.incident.incident, *announcement.incident.merged_incidents
-        pending = (self.notices[key] for key in self.pending_keys)
-        last_notices = {item.incident: item for item in pending if item.incident in ids}
+        pending = (self.notifications[key] for key in self.pending_keys)
+        last_notifications = {item.incident: item for item in pending if item.incident in ids}
         return not announcement.summary.is_all_clear and any(
-            item.is_all_clear for item in last_notices.values()
+            item.is_all_clear for item in last_notifications.values()
         )
 
     def _was_closed_elsewhere(self, announcement: Announcement) -> bool:
@@ -262,7 +276,7 @@ class Outbox:
             )
         )
 
-    def _list_subscription_notices(self, history: list[Notice]) -> list[Notice]:
+    def _list_subscription_notifications(self, history: list[Notification]) -> list[Notification]:
         """Return those of `history` since the webhook's settings last changed, newest first."""
         if self._config.webhook_url is None:
             return history[::-1]
@@ -271,18 +285,22 @@ class Outbox:
         }
         return list(itertools.takewhile(lambda item: item.subscription_id in ids, history[::-1]))
 
-    def _is_receiver_new(self, announcement: Announcement, history: list[Notice]) -> bool:
+    def _is_receiver_new(self, announcement: Announcement, history: list[Notification]) -> bool:
         """Return whether an alert stands that was announced only under other webhook settings."""
         is_over = announcement.summary.is_all_clear or announcement.incident.state == "closed"
-        return bool(history) and not is_over and not self._list_subscription_notices(history)
+        return bool(history) and not is_over and not self._list_subscription_notifications(history)
 
-    def _build_notice(
-        self, announcement: Announcement, event: NoticeEvent, history: list[Notice], is_first: bool
-    ) -> tuple[Notice, NoticePayload]:
-        """`history` is the incident's notices. `is_first`: all of them are already stored."""
+    def _build_notification(
+        self,
+        announcement: Announcement,
+        event: NotificationEvent,
+        history: list[Notification],
+        is_first: bool,
+    ) -> tuple[Notification, NotificationPayload]:
+        """`history` is the incident's notifications. `is_first`: all of them are already stored."""
         incident, summary, alarm_id, *_ = announcement
         key, sent_at = self._derive_key(announcement, event, history, is_first)
-        notice = Notice(
+        notification = Notification(
             key=key,
             incident=incident.incident,
             event=event,
@@ -296,32 +314,39 @@ class Outbox:
             subscription_id=self._subscription_id,
         )
         merged, is_exercise = self._list_merged_histories(announcement), announcement.is_exercise
-        references = [item for notices in (history, *merged) for item in _list_references(notices)]
+        references = [
+            item for notifications in (history, *merged) for item in _list_references(notifications)
+        ]
         prefix = "EXERCISE: " * is_exercise + "UNACKNOWLEDGED: " * (event == "escalated")
         prefix += "ACKNOWLEDGED: " * any(_is_false_escalation(n, incident) for n in history[-1:])
         text = f"{prefix}{incident.headline} (incident {incident.incident})"
-        return notice, NoticePayload(
+        return notification, NotificationPayload(
             key=key,
             event=event,
             exercise=is_exercise,
             desk=self._desk_index,
             text=". ".join([text, *incident.changes]),
             incident=incident,
-            cap=build_cap_message(incident, notice, references, self._config, is_exercise),
+            cap=build_cap_message(incident, notification, references, self._config, is_exercise),
         )
 
     def _derive_key(
-        self, announcement: Announcement, event: NoticeEvent, history: list[Notice], is_first: bool
+        self,
+        announcement: Announcement,
+        event: NotificationEvent,
+        history: list[Notification],
+        is_first: bool,
     ) -> tuple[str, int]:
         """Return the key and the CAP time."""
         incident, summary, alarm_id, fact_time, alarm_time, is_exercise = announcement
-        # A receiver must never drop a real notice as the duplicate of an exercise.
+        # A receiver must never drop a real notification as the duplicate of an exercise.
         prefix = EXERCISE_PREFIX * is_exercise
         prefix += f"{self._deployment_id}.{incident.incident}.{event}."
         late_keys = [
-            notices[-1].key
-            for notices in self._list_merged_histories(announcement)
-            if notices and not self._was_delivered_before(notices[-1].incident, fact_time)
+            notifications[-1].key
+            for notifications in self._list_merged_histories(announcement)
+            if notifications
+            and not self._was_delivered_before(notifications[-1].incident, fact_time)
         ]
         if self._is_repeat_due(announcement) or self._withdraws_pending_all_clear(announcement):
             late_keys.append(f"desk-{self._desk_index}")
@@ -343,15 +368,17 @@ class Outbox:
         return prefix + _compute_digest(key, *late_keys) if late_keys else key, sent_at
 
     def _was_delivered_before(self, incident_id: str, unix_time: float) -> bool:
-        """Return whether every notice of `incident_id` was delivered before `unix_time`."""
+        """Return whether every notification of `incident_id` was delivered before `unix_time`."""
         delivered_at = self._delivery_times.get(incident_id, self._started_at)
-        is_pending = any(self.notices[key].incident == incident_id for key in self.pending_keys)
+        is_pending = any(
+            self.notifications[key].incident == incident_id for key in self.pending_keys
+        )
         return not is_pending and delivered_at + CLOCK_TOLERANCE_S < unix_time
 
     def _is_subscribed(
-        self, announcement: Announcement, event: NoticeEvent, history: list[Notice]
+        self, announcement: Announcement, event: NotificationEvent, history: list[Notification]
     ) -> bool:
-        """A first notice or a new alarm counts as `opened`, a withdrawal as what it withdraws."""
+        """A first one or a new alarm counts as `opened`, a withdrawal as what it withdraws."""
         events = {event}
         if not history or announcement.alarm_id not in (None, history[-1].alarm_id):
             events.add("opened")
@@ -360,11 +387,11 @@ class Outbox:
         if history and _is_false_escalation(history[-1], announcement.incident):
             events.add("escalated")
         merged = self._list_merged_histories(announcement)
-        notices = sorted(itertools.chain(*merged), key=lambda item: item.created_at) + history
+        notifications = sorted(itertools.chain(*merged), key=lambda item: item.created_at) + history
         config = self._config
-        may_stand = _has_standing_all_clear(notices) or (
+        may_stand = _has_standing_all_clear(notifications) or (
             "disposition" in config.webhook_events
-            and _has_unannounced_all_clear(announcement.incident, notices)
+            and _has_unannounced_all_clear(announcement.incident, notifications)
         )
         is_withdrawal = may_stand and not announcement.summary.is_all_clear
         is_withdrawal |= self._is_repeat_due(announcement)
@@ -372,17 +399,17 @@ class Outbox:
             is_withdrawal or not events.isdisjoint(config.webhook_events)
         )
 
-    def _index_notice(self, notice: Notice) -> None:
-        self.notices[notice.key] = notice
-        self._by_incident[notice.incident].append(notice)
+    def _index_notification(self, notification: Notification) -> None:
+        self.notifications[notification.key] = notification
+        self._by_incident[notification.incident].append(notification)
 
 
 def _compute_digest(*values: object) -> str:
     return hashlib.sha256(msgspec.json.encode(values)).hexdigest()[:DIGEST_LENGTH]
 
 
-def _select_alarm_id(announcement: Announcement, history: list[Notice]) -> str | None:
-    """Return the last notice's `alarm_id` if that alarm continues, else one of no ended alarm."""
+def _select_alarm_id(announcement: Announcement, history: list[Notification]) -> str | None:
+    """Return the last `alarm_id` if that alarm continues, else one of no ended alarm."""
     alarm_id, attention_at = announcement.alarm_id, announcement.incident.attention_at
     previous_id = history[-1].alarm_id if history else None
     if alarm_id is None or previous_id is None or attention_at is None:
@@ -396,13 +423,13 @@ def _select_alarm_id(announcement: Announcement, history: list[Notice]) -> str |
     return alarm_id
 
 
-def _is_false_escalation(notice: Notice, incident: Incident) -> bool:
-    """Return whether `notice` escalated an alarm that another desk had seen acknowledged."""
+def _is_false_escalation(notification: Notification, incident: Incident) -> bool:
+    """Return whether `notification` escalated an alarm that another desk had seen acknowledged."""
     return (
-        notice.event == "escalated"
+        notification.event == "escalated"
         and not incident.needs_attention
         and all(
-            record.created_at < notice.created_at
+            record.created_at < notification.created_at
             for record in incident.records
             if record.seen is not None
         )
@@ -410,18 +437,22 @@ def _is_false_escalation(notice: Notice, incident: Incident) -> bool:
     )
 
 
-def _has_standing_all_clear(notices: Iterable[Notice]) -> bool:
-    """Return whether the last of `notices` that was sent about some id is an all-clear."""
+def _has_standing_all_clear(notifications: Iterable[Notification]) -> bool:
+    """Return whether the last of `notifications` that was sent about some id is an all-clear."""
     is_all_clear: dict[str, bool] = {}
-    for notice in notices:
-        if notice.is_sent and notice.summary is not None:
-            is_all_clear |= dict.fromkeys(notice.list_incident_ids(), notice.is_all_clear)
+    for notification in notifications:
+        if notification.is_sent and notification.summary is not None:
+            is_all_clear |= dict.fromkeys(
+                notification.list_incident_ids(), notification.is_all_clear
+            )
     return any(is_all_clear.values())
 
 
-def _has_unannounced_all_clear(incident: Incident, notices: Iterable[Notice]) -> bool:
-    """Return whether no sent notice follows an all-clear record, which a peer may have sent."""
-    sent = [(item.created_at, item.summary) for item in notices if item.is_sent and item.summary]
+def _has_unannounced_all_clear(incident: Incident, notifications: Iterable[Notification]) -> bool:
+    """Return whether nothing was sent since an all-clear record, which a peer may have sent."""
+    sent = [
+        (item.created_at, item.summary) for item in notifications if item.is_sent and item.summary
+    ]
     return any(
         not any(
             record.id in summary.dispositions
@@ -434,24 +465,27 @@ def _has_unannounced_all_clear(incident: Incident, notices: Iterable[Notice]) ->
     )
 
 
-def _list_references(notices: list[Notice]) -> list[str]:
+def _list_references(notifications: list[Notification]) -> list[str]:
     """Return the last message, and the last that went to the webhook if that is another."""
-    last = [*[notice for notice in notices if notice.is_sent][-1:], *notices[-1:]]
-    return list(dict.fromkeys(notice.cap_reference for notice in last))
+    last = [
+        *[notification for notification in notifications if notification.is_sent][-1:],
+        *notifications[-1:],
+    ]
+    return list(dict.fromkeys(notification.cap_reference for notification in last))
 
 
 def _build_announcement(entry: Entry, clock: SiteClock, is_exercise: bool) -> Announcement:
     incident, revision, evidence, assessment = entry
-    best = select_best_sighting(evidence.sightings)
+    best = select_best_history(evidence.histories)
     is_accepted = assessment.is_accepted
     is_all_clear = is_accepted or assessment.response is Response.CLEARED
     is_lost = not evidence.is_active and not is_all_clear
-    start_times_s = [item.presences[0].start_s for item in evidence.sightings]
+    start_times_s = [item.intervals[0].start_s for item in evidence.histories]
     opened_at = clock.convert_site_time(min(start_times_s))
     renewal_count = 0
     if not is_all_clear and incident.state != "closed":
         renewal_count = max(0, math.floor((time.time() - opened_at) / RENEWAL_INTERVAL_S))
-    times_s: list[float] = [best.announced.time_s, best.presences[-1].start_s]
+    times_s: list[float] = [best.announced.time_s, best.intervals[-1].start_s]
     times_s += [change.time_s for change in assessment.changes]
     times_s += [evidence.build_loss().time_s] if is_lost else []
     outcomes = [record for record in incident.records if record.disposition or record.acceptance]

@@ -14,10 +14,10 @@ import msgspec
 
 from gammamesh.desk.store.position_file import PositionFile
 from gammamesh.desk.store.reserve import ReserveFile
-from gammamesh.desk.types.histories import Receipt, Sighting, update_sightings
-from gammamesh.desk.types.notification import Notice
+from gammamesh.desk.types.histories import ReceivedDecision, RegionIncidentHistory, update_histories
+from gammamesh.desk.types.notification import Notification
 from gammamesh.desk.types.records import Record
-from gammamesh.desk.types.released_logs import StoredSighting
+from gammamesh.desk.types.released_logs import StoredHistory
 from gammamesh.model.decision import Acceptance
 from gammamesh.model.errors import InputError
 from gammamesh.model.reading import LogPosition
@@ -44,12 +44,14 @@ CREATE TABLE notices (key TEXT UNIQUE, is_pending INTEGER, body BLOB, payload BL
 """
 PUT_DECISION = "INSERT OR REPLACE INTO decisions VALUES (?, ?, ?)"
 PUT_LOST_DECISION = "INSERT OR REPLACE INTO lost_decisions VALUES (?, ?, ?, ?)"
-PUT_SIGHTING = "INSERT OR REPLACE INTO sightings VALUES (?, ?, ?)"
+PUT_HISTORY = "INSERT OR REPLACE INTO sightings VALUES (?, ?, ?)"
 PUT_WITNESS = "INSERT OR REPLACE INTO witnesses VALUES (?, ?)"
 PUT_ACCEPTANCE = "INSERT OR REPLACE INTO acceptances VALUES (?, ?, ?)"
 PUT_RECORD = "INSERT OR IGNORE INTO records VALUES (?, ?)"
 REPLACE_RECORD = "UPDATE records SET body = ?2 WHERE id = ?1"
-PUT_NOTICE = "INSERT OR IGNORE INTO notices (key, body, payload, is_pending) VALUES (?, ?, ?, ?)"
+PUT_NOTIFICATION = (
+    "INSERT OR IGNORE INTO notices (key, body, payload, is_pending) VALUES (?, ?, ?, ?)"
+)
 MARK_DELIVERED = "UPDATE notices SET is_pending = 0 WHERE key = ?"
 PUT_COUNTER = "INSERT OR REPLACE INTO counters VALUES (?, ?)"
 EVIDENCE_PREFIX = "evidence."
@@ -70,18 +72,18 @@ Rows = dict[tuple[Any, ...], tuple[Any, ...]]
 class StoredDesk(NamedTuple):
     """What the desk keeps in memory."""
 
-    latest_receipts: list[Receipt]
-    lost_receipts: list[Receipt]
+    latest_decisions: list[ReceivedDecision]
+    lost_decisions: list[ReceivedDecision]
     witnesses: dict[int, LogPosition]
-    sightings: list[Sighting]
+    histories: list[RegionIncidentHistory]
     acceptances: dict[tuple[int, int], Acceptance]
     records: list[Record]
     replicated_count: int
     evidence_times_s: dict[int, int]
     unwatched_regions: set[int]
     attention_times: dict[str, float]
-    notices: list[Notice]
-    pending_notice_keys: list[str]
+    notifications: list[Notification]
+    pending_notification_keys: list[str]
 
 
 def _encode_row(value: object) -> bytes:
@@ -99,28 +101,28 @@ def _decode_row(body: object, value_type: type[Value]) -> Value:
 
 
 def _migrate_version_1(connection: sqlite3.Connection) -> None:
-    """Rebuild the sightings from the decisions, since version 1 kept no history of strengths."""
+    """Rebuild the histories from the decisions, since version 1 kept no history of strengths."""
     for statement in (*VERSION_2_TABLES, "DELETE FROM sightings"):
         connection.execute(statement)
-    sightings: defaultdict[int, dict[str, Sighting]] = defaultdict(dict)
+    histories: defaultdict[int, dict[str, RegionIncidentHistory]] = defaultdict(dict)
     for (body,) in connection.execute("SELECT body FROM decisions ORDER BY region, sequence"):
-        receipt = _decode_row(body, Receipt)
-        by_incident = sightings[receipt.decision.region]
-        for sighting in list(update_sightings(by_incident, receipt)):
-            by_incident[sighting.source.incident] = sighting
-    for region, by_incident in sightings.items():
+        received = _decode_row(body, ReceivedDecision)
+        by_incident = histories[received.decision.region]
+        for history in list(update_histories(by_incident, received)):
+            by_incident[history.source.incident] = history
+    for region, by_incident in histories.items():
         rows = [(incident, region, _encode_row(item)) for incident, item in by_incident.items()]
-        connection.executemany(PUT_SIGHTING, rows)
+        connection.executemany(PUT_HISTORY, rows)
 
 
 def _migrate_version_2(connection: sqlite3.Connection) -> None:
-    """Mark the sightings' sources as moving where version 2 had inferred that."""
+    """Mark the histories' sources as moving where version 2 had inferred that."""
     connection.execute(VERSION_3_TABLE)
     for row_id, body in connection.execute("SELECT rowid, body FROM sightings").fetchall():
-        source = _decode_row(body, StoredSighting).restore_source()
-        sighting = msgspec.structs.replace(_decode_row(body, Sighting), source=source)
+        source = _decode_row(body, StoredHistory).restore_source()
+        history = msgspec.structs.replace(_decode_row(body, RegionIncidentHistory), source=source)
         statement = "UPDATE sightings SET body = ? WHERE rowid = ?"
-        connection.execute(statement, (_encode_row(sighting), row_id))
+        connection.execute(statement, (_encode_row(history), row_id))
 
 
 FILE_FORMAT = FileFormat(3, SCHEMA, (_migrate_version_1, _migrate_version_2))
@@ -175,17 +177,19 @@ class DeskStore:
         execute = self._file.reader.execute
         latest = "SELECT body FROM decisions WHERE region = ? ORDER BY sequence DESC LIMIT 1"
         return StoredDesk(
-            latest_receipts=[
-                receipt
+            latest_decisions=[
+                received
                 for region in range(region_count)
-                for receipt in self._select(Receipt, latest, region)
+                for received in self._select(ReceivedDecision, latest, region)
             ],
-            lost_receipts=self._select(Receipt, "SELECT body FROM lost_decisions ORDER BY rowid"),
+            lost_decisions=self._select(
+                ReceivedDecision, "SELECT body FROM lost_decisions ORDER BY rowid"
+            ),
             witnesses={
                 region: _decode_row(body, LogPosition)
                 for region, body in execute("SELECT region, body FROM witnesses")
             },
-            sightings=self._select(Sighting, "SELECT body FROM sightings"),
+            histories=self._select(RegionIncidentHistory, "SELECT body FROM sightings"),
             acceptances={
                 (region, key): _decode_row(body, Acceptance)
                 for region, key, body in execute("SELECT region, key, body FROM acceptances")
@@ -200,8 +204,8 @@ class DeskStore:
             },
             unwatched_regions=set(map(int, self._select_counters(UNWATCHED_PREFIX))),
             attention_times=self._select_counters(ATTENTION_PREFIX),
-            notices=self._select(Notice, "SELECT body FROM notices ORDER BY rowid"),
-            pending_notice_keys=[
+            notifications=self._select(Notification, "SELECT body FROM notices ORDER BY rowid"),
+            pending_notification_keys=[
                 key for (key,) in execute("SELECT key FROM notices WHERE is_pending ORDER BY rowid")
             ],
         )
@@ -224,28 +228,28 @@ class DeskStore:
 
     async def append_decisions(
         self,
-        receipts: Sequence[Receipt],
-        lost_receipts: Sequence[Receipt],
-        sightings: Iterable[Sighting],
+        received_decisions: Sequence[ReceivedDecision],
+        lost_decisions: Sequence[ReceivedDecision],
+        histories: Iterable[RegionIncidentHistory],
         acceptances: Mapping[tuple[int, int], Acceptance | None],
         witnesses: Mapping[int, LogPosition],
     ) -> None:
         """Store all in one transaction. An acceptance of None deletes that (region, key)."""
         values: dict[tuple[Any, ...], object] = {}
-        for receipt in receipts:
-            decision = receipt.decision
-            values[PUT_DECISION, decision.region, decision.sequence] = receipt
-        for receipt in lost_receipts:
-            decision = receipt.decision
-            values[PUT_LOST_DECISION, decision.region, decision.sequence, decision.epoch] = receipt
+        for received in received_decisions:
+            decision = received.decision
+            values[PUT_DECISION, decision.region, decision.sequence] = received
+        for received in lost_decisions:
+            decision = received.decision
+            values[PUT_LOST_DECISION, decision.region, decision.sequence, decision.epoch] = received
         values |= {(PUT_ACCEPTANCE, *key): item for key, item in acceptances.items()}
-        values |= {(PUT_SIGHTING, item.source.incident, item.region): item for item in sightings}
+        values |= {(PUT_HISTORY, item.source.incident, item.region): item for item in histories}
         values |= {(PUT_WITNESS, region): position for region, position in witnesses.items()}
         await self._write(
             {key: (None if value is None else _encode_row(value),) for key, value in values.items()}
         )
-        if receipts:
-            decisions = (receipt.decision for receipt in receipts)
+        if received_decisions:
+            decisions = (received.decision for received in received_decisions)
             positions = [(item.region, item.sequence, item.epoch) for item in decisions]
             await self.published.raise_positions(positions, self.write_error is not None)
 
@@ -293,12 +297,18 @@ class DeskStore:
             {(PUT_COUNTER, ATTENTION_PREFIX + key): (value,) for key, value in times.items()}
         )
 
-    async def append_notices(self, notices: Iterable[tuple[Notice, bytes]]) -> None:
-        """Store (notice, payload) pairs in one transaction."""
+    async def append_notifications(
+        self, notifications: Iterable[tuple[Notification, bytes]]
+    ) -> None:
+        """Store (notification, payload) pairs in one transaction."""
         await self._write(
             {
-                (PUT_NOTICE, item.key): (_encode_row(item), _encode_row(payload), item.is_sent)
-                for item, payload in notices
+                (PUT_NOTIFICATION, item.key): (
+                    _encode_row(item),
+                    _encode_row(payload),
+                    item.is_sent,
+                )
+                for item, payload in notifications
             }
         )
 
@@ -334,32 +344,34 @@ class DeskStore:
         self._reserved_ids.clear()
         self._reserve_executor.submit(self._reserve.clear_rows)
 
-    async def read_notice_payload(self, key: str) -> bytes | None:
-        if row := self._unwritten.get((PUT_NOTICE, key)):
+    async def read_notification_payload(self, key: str) -> bytes | None:
+        if row := self._unwritten.get((PUT_NOTIFICATION, key)):
             return _decode_row(row[1], bytes)
         query = "SELECT payload FROM notices WHERE key = ?"
         return next(iter(await self._read(lambda: self._select(bytes, query, key))), None)
 
-    async def read_receipts(self, ranges: Sequence[tuple[int, int, int]]) -> list[Receipt]:
+    async def read_decisions(
+        self, ranges: Sequence[tuple[int, int, int]]
+    ) -> list[ReceivedDecision]:
         """Return the decisions of each inclusive (region, first_sequence, last_sequence)."""
         return await self._read(
-            lambda: [receipt for bounds in ranges for receipt in self._select_receipts(*bounds)]
+            lambda: [received for bounds in ranges for received in self._select_decisions(*bounds)]
         )
 
-    def read_receipt(self, region: int, sequence: int) -> Receipt:
+    def read_received_decision(self, region: int, sequence: int) -> ReceivedDecision:
         """Blocks, for the link, which needs a few decisions after each resume."""
-        future = self._read_executor.submit(self._select_receipts, region, sequence, sequence)
+        future = self._read_executor.submit(self._select_decisions, region, sequence, sequence)
         return future.result()[0]
 
-    def _select_receipts(self, region: int, first: int, last: int) -> list[Receipt]:
+    def _select_decisions(self, region: int, first: int, last: int) -> list[ReceivedDecision]:
         """Memory is read first: a row leaves it only after its commit."""
         unwritten = self._unwritten
         rows = (unwritten.get((PUT_DECISION, region, item)) for item in range(first, last + 1))
-        newer = [_decode_row(row[0], Receipt) for row in rows if row]
+        newer = [_decode_row(row[0], ReceivedDecision) for row in rows if row]
         query = "SELECT body FROM decisions WHERE region = ? AND sequence BETWEEN ? AND ?"
-        stored = self._select(Receipt, query, region, first, last)
-        receipts = {receipt.decision.sequence: receipt for receipt in stored + newer}
-        return [receipts[sequence] for sequence in sorted(receipts)]
+        stored = self._select(ReceivedDecision, query, region, first, last)
+        received_decisions = {received.decision.sequence: received for received in stored + newer}
+        return [received_decisions[sequence] for sequence in sorted(received_decisions)]
 
     def _select(self, value_type: type[Value], query: str, *parameters: object) -> list[Value]:
         with self._file.convert_errors():

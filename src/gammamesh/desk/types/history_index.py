@@ -1,11 +1,11 @@
-"""Sightings grouped into incidents across regions and merges."""
+"""Histories grouped into incidents across regions and merges."""
 
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 
 from gammamesh.desk.types.estimates import Estimate
-from gammamesh.desk.types.histories import Sighting
+from gammamesh.desk.types.histories import RegionIncidentHistory
 
 BUCKET_S = 3600
 RECENT_S = 10
@@ -13,38 +13,38 @@ MIN_ESTABLISHED_S = 5
 MIN_EVIDENCE_RATE_RATIO = 0.25
 
 
-class SightingIndex:
+class HistoryIndex:
     """Merges are connected components, so a mutual merge has one survivor."""
 
-    def __init__(self, sightings: Iterable[Sighting] = ()) -> None:
-        self._sightings: defaultdict[str, dict[int, Sighting]] = defaultdict(dict)
+    def __init__(self, histories: Iterable[RegionIncidentHistory] = ()) -> None:
+        self._histories: defaultdict[str, dict[int, RegionIncidentHistory]] = defaultdict(dict)
         self._merge_links: defaultdict[str, set[str]] = defaultdict(set)
         self._absorbed_ids: set[str] = set()
         self._active_ids: set[str] = set()
         self._accepted_ids: set[str] = set()
         self._ended_ids_by_bucket: defaultdict[int, set[str]] = defaultdict(set)
-        for sighting in sightings:
-            self.add_sighting(sighting)
+        for history in histories:
+            self.add_history(history)
 
     def __contains__(self, incident_id: str) -> bool:
         """A merge may name a survivor whose own region this desk has not heard."""
-        return incident_id in self._sightings or incident_id in self._merge_links
+        return incident_id in self._histories or incident_id in self._merge_links
 
-    def has_sighting(self, incident_id: str, region: int | None = None) -> bool:
-        regions = self._sightings.get(incident_id, {})
+    def has_history(self, incident_id: str, region: int | None = None) -> bool:
+        regions = self._histories.get(incident_id, {})
         return bool(regions) if region is None else region in regions
 
-    def add_sighting(self, sighting: Sighting) -> None:
-        incident_id, survivor_id = sighting.source.incident, sighting.source.merged_into
-        self._sightings[incident_id][sighting.region] = sighting
+    def add_history(self, history: RegionIncidentHistory) -> None:
+        incident_id, survivor_id = history.source.incident, history.source.merged_into
+        self._histories[incident_id][history.region] = history
         if survivor_id is not None and survivor_id != incident_id:
             self._absorbed_ids.add(incident_id)
             self._merge_links[incident_id].add(survivor_id)
             self._merge_links[survivor_id].add(incident_id)
-        if sighting.acceptance_key is not None:
+        if history.acceptance_key is not None:
             self._accepted_ids.add(incident_id)
         self._active_ids.discard(incident_id)
-        for item in self._sightings[incident_id].values():
+        for item in self._histories[incident_id].values():
             if item.is_active:
                 self._active_ids.add(incident_id)
             else:
@@ -60,11 +60,11 @@ class SightingIndex:
             frontier += linked
         return sorted(members, key=lambda member: (member in self._absorbed_ids, member))
 
-    def list_sightings(self, incident_id: str) -> list[Sighting]:
+    def list_histories(self, incident_id: str) -> list[RegionIncidentHistory]:
         return [
-            sighting
+            history
             for member in self.list_members(incident_id)
-            for _, sighting in sorted(self._sightings.get(member, {}).items())
+            for _, history in sorted(self._histories.get(member, {}).items())
         ]
 
     def list_accepted_ids(self) -> set[str]:
@@ -72,7 +72,7 @@ class SightingIndex:
         return {self.list_members(incident_id)[0] for incident_id in self._accepted_ids}
 
     def list_nearby_in_time(self, first_s: float, last_s: float) -> set[str]:
-        """Return a superset of the survivors that have a sighting in the interval."""
+        """Return a superset of the survivors that have a history in the interval."""
         buckets = self._ended_ids_by_bucket
         last_bucket = max(buckets, default=0) if last_s == math.inf else int(last_s) // BUCKET_S
         incident_ids = set(self._active_ids)
@@ -81,15 +81,15 @@ class SightingIndex:
         return {self.list_members(incident_id)[0] for incident_id in incident_ids}
 
 
-def select_best_sighting(sightings: Sequence[Sighting]) -> Sighting:
-    """Return the sighting whose estimate a patrol should follow.
+def select_best_history(histories: Sequence[RegionIncidentHistory]) -> RegionIncidentHistory:
+    """Return the history whose estimate a patrol should follow.
 
     Of the regions that reported the source last, it is the newest estimate, unless another region
     gathers evidence (nats a second) much faster: a neighbor sees a source only from one side.
     An estimate that an established one has outdated does not compete, since its region may be down.
     """
-    last_end_s = max(item.end_s for item in sightings)
-    candidates = [item for item in sightings if item.end_s >= last_end_s - RECENT_S]
+    last_end_s = max(item.end_s for item in histories)
+    candidates = [item for item in histories if item.end_s >= last_end_s - RECENT_S]
     established_s = max(
         (
             source.last_s
@@ -111,21 +111,21 @@ def select_best_sighting(sightings: Sequence[Sighting]) -> Sighting:
     )
 
 
-def list_track_estimates(sightings: Sequence[Sighting]) -> Iterator[Estimate]:
+def list_track_estimates(histories: Sequence[RegionIncidentHistory]) -> Iterator[Estimate]:
     """Yield the estimates, except those of a time at which another region saw far more."""
-    for sighting in sightings:
-        rate = _compute_evidence_rate(sighting)
-        presences = [
-            presence
-            for other in sightings
+    for history in histories:
+        rate = _compute_evidence_rate(history)
+        intervals = [
+            interval
+            for other in histories
             if rate < MIN_EVIDENCE_RATE_RATIO * _compute_evidence_rate(other)
-            for presence in other.presences
+            for interval in other.intervals
         ]
-        for estimate in sighting.estimates:
-            if not any(p.start_s - RECENT_S <= estimate.time_s <= p.end_s for p in presences):
+        for estimate in history.estimates:
+            if not any(p.start_s - RECENT_S <= estimate.time_s <= p.end_s for p in intervals):
                 yield estimate
 
 
-def _compute_evidence_rate(sighting: Sighting) -> float:
-    source = sighting.source
+def _compute_evidence_rate(history: RegionIncidentHistory) -> float:
+    source = history.source
     return max(source.statistic, 0.0) / max(1, source.last_s - source.first_s + 1)

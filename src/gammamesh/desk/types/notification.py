@@ -1,4 +1,4 @@
-"""What a notice says about an incident, reduced to what is worth another notice when it changes.
+"""What a notification says about an incident, reduced to what is worth another when it changes.
 
 A summary is a function of decisions and records only, so desks that hold the same ones agree.
 """
@@ -7,7 +7,7 @@ import msgspec
 
 
 class Summary(msgspec.Struct, frozen=True, kw_only=True):
-    """`outcome` is a disposition, `accepted`, or null. `estimate` is (sighting key, sequence).
+    """`outcome` is a disposition, `accepted`, or null. `estimate` is (history key, sequence).
 
     `renewal_count` rises while an alert stands, so that its CAP message never expires.
     """
@@ -25,7 +25,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
         return self.outcome not in (None, "threat")
 
 
-class Notice(msgspec.Struct, frozen=True, kw_only=True):
+class Notification(msgspec.Struct, frozen=True, kw_only=True):
     """An outgoing message about an incident. Those of release 0.1.0 have no `summary`.
 
     `alarm_id` names the incident's last period of needing attention. `sent_at` is the CAP time,

@@ -3,9 +3,9 @@
 from collections.abc import Collection, Iterable
 from typing import Literal, get_args
 
-from msgspec import Struct
+from msgspec import Struct, field
 
-from gammamesh.desk.types.histories import Sighting
+from gammamesh.desk.types.histories import RegionIncidentHistory
 from gammamesh.desk.types.limits import KnownSourceLimits
 from gammamesh.desk.types.revisions import Revision
 from gammamesh.desk.types.text import Name, Text
@@ -61,12 +61,11 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
     a revocation of a known source, a threat, or its successor. Unlike `created_at`, it depends on
     no clock. `overruled_by` is the record for which a desk revoked a known source.
     A `repeat` has a request's digest as its `text`, and the id of its answer as its `subject`.
-    `sighting` is one whose decisions a resume has lost, for the desks that never received them.
-    A `late_all_clear` `covers` an incident whose all-clear may have followed a peer's later notice.
-    `origins` has the `desk` and `created_at` of each operator's record that this one refers to,
-    which identify it even if its id is reused.
-    Only records of release 0.1.0 have `while_quiet` and `peak_strength_cps`, from which
-    `migration.py` derives their `seen`.
+    `history` is one whose decisions a resume has lost, for the desks that never received them.
+    A `late_all_clear` `covers` an incident whose all-clear may have followed a peer's later
+    notification. `origins` has the `desk` and `created_at` of each operator's record that this one
+    refers to, which identify it even if its id is reused. Only records of release 0.1.0 have
+    `while_quiet` and `peak_strength_cps`, from which `migration.py` derives their `seen`.
     """
 
     id: str
@@ -88,7 +87,7 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
     acceptance: Acceptance | None = None
     regions: tuple[int, ...] = ()
     grant: LoginGrant | None = None
-    sighting: Sighting | None = None
+    history: RegionIncidentHistory | None = field(default=None, name="sighting")
     origins: dict[str, tuple[int, float]] | None = None
     while_quiet: bool = False
     peak_strength_cps: float | None = None

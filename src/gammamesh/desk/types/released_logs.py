@@ -15,8 +15,8 @@ class _StoredMotion(Struct):
     step_count: int = 0
 
 
-class StoredSighting(Struct):
-    """The fields of a sighting in a desk database of version 2 that told its motion."""
+class StoredHistory(Struct):
+    """The fields of a history in a desk database of version 2 that told its motion."""
 
     source: Source
     motion: _StoredMotion

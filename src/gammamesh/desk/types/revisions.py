@@ -11,8 +11,8 @@ import msgspec
 from msgspec import Struct, structs
 
 from gammamesh.desk.types.estimates import Estimate, has_risen, is_reachable, is_stronger
-from gammamesh.desk.types.histories import Presence, Sighting, are_distinct
-from gammamesh.desk.types.history_index import select_best_sighting
+from gammamesh.desk.types.histories import ListedInterval, RegionIncidentHistory, are_distinct
+from gammamesh.desk.types.history_index import select_best_history
 from gammamesh.desk.types.wording import format_strength
 from gammamesh.model.decision import RISE_TOLERANCE_S
 from gammamesh.model.tolerances import compute_distance_m, is_displaced
@@ -25,10 +25,10 @@ REOPENED_TEXT = "Its acceptance as background no longer applies"
 
 
 class Revision(Struct, frozen=True, kw_only=True):
-    """`sequences` maps each sighting's key to its newest decision. `estimate` is the one shown.
+    """`sequences` maps each history's key to its newest decision. `estimate` is the one shown.
 
     `dispositions` are record ids, and `violations` the keys of exceeded known-source limits.
-    `epochs` maps a sighting's key to its epoch, unless that is 0. `known_sources` are the ids of
+    `epochs` maps a history's key to its epoch, unless that is 0. `known_sources` are the ids of
     those that operators had applied to the incident.
     """
 
@@ -44,11 +44,11 @@ class Revision(Struct, frozen=True, kw_only=True):
     def list_incident_ids(self) -> list[str]:
         return [key.rpartition("@")[0] for key in self.sequences]
 
-    def get_seen_sequence(self, sighting: Sighting) -> int:
+    def get_seen_sequence(self, history: RegionIncidentHistory) -> int:
         """A later epoch may reuse the sequences that were seen, for other evidence."""
-        sequence = self.sequences.get(sighting.key, 0)
-        if sighting.epoch > self.epochs.get(sighting.key, 0):
-            return min(sequence, sighting.epoch_sequence - 1)
+        sequence = self.sequences.get(history.key, 0)
+        if history.epoch > self.epochs.get(history.key, 0):
+            return min(sequence, history.epoch_sequence - 1)
         return sequence
 
 
@@ -68,17 +68,19 @@ class Change(NamedTuple):
 
 
 def build_revision(
-    sightings: Sequence[Sighting], dispositions: Iterable[str] = (), violations: Iterable[str] = ()
+    histories: Sequence[RegionIncidentHistory],
+    dispositions: Iterable[str] = (),
+    violations: Iterable[str] = (),
 ) -> Revision:
-    best = select_best_sighting(sightings)
+    best = select_best_history(histories)
     return Revision(
-        sequences={item.key: item.newest_sequence for item in sightings},
+        sequences={item.key: item.newest_sequence for item in histories},
         estimate=structs.replace(best.estimates[-1], received_at=0.0),
-        is_active=any(item.is_active for item in sightings),
+        is_active=any(item.is_active for item in histories),
         is_moving=best.source.is_moving,
         dispositions=tuple(sorted(dispositions)),
         violations=tuple(sorted(violations)),
-        epochs={item.key: item.epoch for item in sightings if item.epoch},
+        epochs={item.key: item.epoch for item in histories if item.epoch},
     )
 
 
@@ -96,33 +98,33 @@ def decode_revision(text: str) -> Revision:
     return revision
 
 
-def list_unseen_estimates(revision: Revision, sighting: Sighting) -> list[Estimate]:
-    seen_sequence = revision.get_seen_sequence(sighting)
-    return [item for item in sighting.estimates if item.sequence > seen_sequence]
+def list_unseen_estimates(revision: Revision, history: RegionIncidentHistory) -> list[Estimate]:
+    seen_sequence = revision.get_seen_sequence(history)
+    return [item for item in history.estimates if item.sequence > seen_sequence]
 
 
 def list_changes(
-    revision: Revision, sighting: Sighting, sightings: Sequence[Sighting]
+    revision: Revision, history: RegionIncidentHistory, histories: Sequence[RegionIncidentHistory]
 ) -> list[Change]:
-    """Return how `sighting`, one of the incident's `sightings`, exceeds `revision`, oldest first.
+    """Return how `history`, one of the incident's `histories`, exceeds `revision`, oldest first.
 
     Every estimate since the revision counts, so a change stays listed after it has reverted.
     """
-    seen_sequence = revision.get_seen_sequence(sighting)
-    if sighting.last_sequence <= seen_sequence:
+    seen_sequence = revision.get_seen_sequence(history)
+    if history.last_sequence <= seen_sequence:
         return []
-    estimates = list_unseen_estimates(revision, sighting)
-    presences = [item for item in sighting.presences if item.first.sequence > seen_sequence]
+    estimates = list_unseen_estimates(revision, history)
+    intervals = [item for item in history.intervals if item.first.sequence > seen_sequence]
     if revision.is_moving:
-        displacements = _list_jumps(seen_sequence, presences, sighting, sightings)
+        displacements = _list_jumps(seen_sequence, intervals, history, histories)
     else:
         displacements = _list_displacements(revision.estimate, estimates)
     kinds = (
-        _list_other_sources(revision, sighting, sightings),
-        _list_returns(revision, presences, sightings),
+        _list_other_sources(revision, history, histories),
+        _list_returns(revision, intervals, histories),
         _list_strength_rises(revision, estimates),
-        _list_rises_at_rest(revision, sighting, estimates),
-        _list_backdated_rises(revision, sighting, sightings),
+        _list_rises_at_rest(revision, history, estimates),
+        _list_backdated_rises(revision, history, histories),
         displacements,
     )
     return sort_changes(change for changes in kinds if (change := next(changes, None)))
@@ -177,40 +179,42 @@ def _build_change(estimate: Estimate, text: str) -> Change:
 
 
 def _list_other_sources(
-    revision: Revision, sighting: Sighting, sightings: Sequence[Sighting]
+    revision: Revision, history: RegionIncidentHistory, histories: Sequence[RegionIncidentHistory]
 ) -> Iterator[Change]:
-    """Yield the opening of `sighting`, if a merge has joined it to another source that was seen."""
-    seen_ids = {item.source.incident for item in sightings if item.key in revision.sequences}
-    if sighting.source.incident not in seen_ids and any(
-        are_distinct(sighting, item) for item in sightings if item.source.incident in seen_ids
+    """Yield the opening of `history`, if a merge has joined it to another source that was seen."""
+    seen_ids = {item.source.incident for item in histories if item.key in revision.sequences}
+    if history.source.incident not in seen_ids and any(
+        are_distinct(history, item) for item in histories if item.source.incident in seen_ids
     ):
-        yield _build_change(sighting.opening, "It includes another source, which was listed apart")
+        yield _build_change(history.opening, "It includes another source, which was listed apart")
 
 
 def _list_returns(
-    revision: Revision, presences: Sequence[Presence], sightings: Sequence[Sighting]
+    revision: Revision,
+    intervals: Sequence[ListedInterval],
+    histories: Sequence[RegionIncidentHistory],
 ) -> Iterator[Change]:
-    """Yield the `presences` that no chain of handovers links to one that `revision` saw open."""
-    linked: list[tuple[Sighting, Presence]] = []
-    unlinked: list[tuple[Sighting, Presence]] = []
-    for sighting in sightings if presences else ():
-        seen_sequence = revision.get_seen_sequence(sighting)
-        for item in sighting.presences:
+    """Yield the `intervals` that no chain of handovers links to one that `revision` saw open."""
+    linked: list[tuple[RegionIncidentHistory, ListedInterval]] = []
+    unlinked: list[tuple[RegionIncidentHistory, ListedInterval]] = []
+    for history in histories if intervals else ():
+        seen_sequence = revision.get_seen_sequence(history)
+        for item in history.intervals:
             is_ended = item.end_sequence is not None and item.end_sequence <= seen_sequence
             if not is_ended:
                 is_seen = item.first.sequence <= seen_sequence
-                (linked if is_seen else unlinked).append((sighting, item))
-    for sighting, presence in linked:  # The list grows during the iteration.
+                (linked if is_seen else unlinked).append((history, item))
+    for history, interval in linked:  # The list grows during the iteration.
         for successor, other in list(unlinked):
-            gap_s = max(other.start_s - presence.end_s, presence.start_s - other.end_s)
-            is_resumed = successor.region == sighting.region and successor.epoch != sighting.epoch
-            if successor is not sighting and gap_s <= REGION_HANDOVER_S and not is_resumed:
+            gap_s = max(other.start_s - interval.end_s, interval.start_s - other.end_s)
+            is_resumed = successor.region == history.region and successor.epoch != history.epoch
+            if successor is not history and gap_s <= REGION_HANDOVER_S and not is_resumed:
                 unlinked.remove((successor, other))
                 linked.append((successor, other))
-    for presence in presences:
-        if any(presence is other for _, other in unlinked):
-            text = REOPENED_TEXT if presence.follows_acceptance else "The signal has returned"
-            yield _build_change(presence.first, text)
+    for interval in intervals:
+        if any(interval is other for _, other in unlinked):
+            text = REOPENED_TEXT if interval.follows_acceptance else "The signal has returned"
+            yield _build_change(interval.first, text)
 
 
 def _list_strength_rises(revision: Revision, estimates: Iterable[Estimate]) -> Iterator[Change]:
@@ -224,11 +228,11 @@ def _list_strength_rises(revision: Revision, estimates: Iterable[Estimate]) -> I
 
 
 def _list_rises_at_rest(
-    revision: Revision, sighting: Sighting, estimates: Sequence[Estimate]
+    revision: Revision, history: RegionIncidentHistory, estimates: Sequence[Estimate]
 ) -> Iterator[Change]:
     """A source that was seen moving is tested as a standing one from its first estimate at rest."""
-    if revision.is_moving and estimates and not sighting.source.is_moving:
-        rest = sighting.motion.rest or estimates[0]
+    if revision.is_moving and estimates and not history.source.is_moving:
+        rest = history.motion.rest or estimates[0]
         later = (item for item in estimates if item.sequence > rest.sequence)
         yield from _list_strength_rises(
             structs.replace(revision, estimate=rest, is_moving=False), later
@@ -236,17 +240,17 @@ def _list_rises_at_rest(
 
 
 def _list_backdated_rises(
-    revision: Revision, sighting: Sighting, sightings: Sequence[Sighting]
+    revision: Revision, history: RegionIncidentHistory, histories: Sequence[RegionIncidentHistory]
 ) -> Iterator[Change]:
     """Yield a rise that follows another region's seen one in log time, but not in site time."""
-    seen, risen_s = revision.estimate, sighting.estimates[-1].risen_s
-    if revision.is_moving or not has_risen(sighting.estimates[-1], seen):
+    seen, risen_s = revision.estimate, history.estimates[-1].risen_s
+    if revision.is_moving or not has_risen(history.estimates[-1], seen):
         return
-    rise = next(item for item in sighting.estimates if item.risen_s == risen_s)
-    if rise.sequence > revision.get_seen_sequence(sighting) and any(
+    rise = next(item for item in history.estimates if item.risen_s == risen_s)
+    if rise.sequence > revision.get_seen_sequence(history) and any(
         item.estimates[-1].risen_s == seen.risen_s
-        and sighting.source.risen_s > item.source.risen_s + RISE_TOLERANCE_S
-        for item in sightings
+        and history.source.risen_s > item.source.risen_s + RISE_TOLERANCE_S
+        for item in histories
     ):
         yield _build_change(rise, FURTHER_SOURCE_TEXT)
 
@@ -263,14 +267,14 @@ def _list_displacements(seen: Estimate, estimates: Iterable[Estimate]) -> Iterat
 
 def _list_jumps(
     seen_sequence: int,
-    presences: Iterable[Presence],
-    sighting: Sighting,
-    sightings: Sequence[Sighting],
+    intervals: Iterable[ListedInterval],
+    history: RegionIncidentHistory,
+    histories: Sequence[RegionIncidentHistory],
 ) -> Iterator[Change]:
-    """Yield the breaks in a moving source's track, within `sighting` and at its handovers."""
+    """Yield the breaks in a moving source's track, within `history` and at its handovers."""
     text = "The source has left its continuous track"
-    others = [item for item in sightings if item is not sighting]
-    for first in (presence.first for presence in presences):
+    others = [item for item in histories if item is not history]
+    for first in (interval.first for interval in intervals):
         is_continuous = any(
             not is_displaced(other.estimates[-1], first)
             or any(is_reachable(estimate, first) for estimate in other.estimates)
@@ -278,5 +282,5 @@ def _list_jumps(
         )
         if others and not is_continuous:
             yield _build_change(first, text)
-    if (jump := sighting.motion.jump) is not None and jump.sequence > seen_sequence:
+    if (jump := history.motion.jump) is not None and jump.sequence > seen_sequence:
         yield _build_change(jump, text)

@@ -8,7 +8,7 @@ from msgspec import Meta
 
 from gammamesh.model.config.section import Positive, Section
 
-NoticeEvent = Literal["opened", "updated", "escalated", "signal_lost", "disposition"]
+NotificationEvent = Literal["opened", "updated", "escalated", "signal_lost", "disposition"]
 URL_PATTERN = re.compile(
     r"(?P<scheme>https?://)((?P<credentials>[^\s/?#]*)@)?(?P<rest>[A-Za-z0-9.\[\]:_-]+([/?]\S*)?)\n?"
 )
@@ -28,7 +28,7 @@ class DeskConfig(Section, frozen=True):
     instruction: str = "Send a survey team with a handheld identifier to the circle."
     escalation_s: Positive = 60.0
     webhook_url: str | None = None
-    webhook_events: tuple[NoticeEvent, ...] = (
+    webhook_events: tuple[NotificationEvent, ...] = (
         "opened",
         "updated",
         "escalated",

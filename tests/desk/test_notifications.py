@@ -1,4 +1,4 @@
-"""Which notices a receiver keeps if it drops repeated keys."""
+"""Which notifications a receiver keeps if it drops repeated keys."""
 
 from xml.etree import ElementTree
 
@@ -18,7 +18,7 @@ from tests.desk.virtual_desk import CONFIG, VirtualDesk, build_estimate
 def deliver_all(receiver, *desks):
     for desk in desks:
         desk.update()
-        desk.deliver_notices(receiver)
+        desk.deliver_notifications(receiver)
     return [payload["event"] for payload in receiver.values()]
 
 
@@ -152,19 +152,19 @@ def test_a_refilled_desk_does_not_open_a_recently_closed_incident(clock, respond
     refilled.receive(alarm)
     refilled.receive(ending)
     assert deliver_all(receiver, refilled) == ["opened", "disposition"]
-    assert refilled.outbox.find_latest_notice("a").summary.is_all_clear
+    assert refilled.outbox.find_latest_notification("a").summary.is_all_clear
     refilled.report()
     assert deliver_all(receiver, refilled)[2:] == ["updated"]
 
 
-def test_a_desk_opens_an_incident_that_it_closed_before_its_first_notice(virtual_desk):
+def test_a_desk_opens_an_incident_that_it_closed_before_its_first_notification(virtual_desk):
     virtual_desk.report()
     virtual_desk.drop_all()
     virtual_desk.respond("a", "false")
     assert deliver_all({}, virtual_desk) == ["opened", "disposition"]
 
 
-def test_a_receiver_of_opened_gets_the_first_notice_of_a_closed_incident(clock):
+def test_a_receiver_of_opened_gets_the_first_notification_of_a_closed_incident(clock):
     config = replace(CONFIG, webhook_events=("opened", "escalated"))
     first, second = VirtualDesk(clock, 0), VirtualDesk(clock, 1, config)
     first.report()
@@ -253,7 +253,7 @@ def accept_after_all_clear(desk, receiver):
     deliver_all(receiver, desk)
     desk.respond("a", "innocent")
     assert deliver_all(receiver, desk) == ["opened", "disposition"]
-    seen = desk.board.find_entry("a").revision
+    seen = desk.projection.find_entry("a").revision
     desk.append_record("acceptance", "a", acceptance=acceptance, regions=(0,), seen=seen)
     ending = EndedIncident(incident="a", reason=EndReason.ACCEPTED, acceptance_key=7)
     desk.drop_all(acceptance=acceptance, ended=(ending,))

@@ -1,4 +1,4 @@
-"""Notices of a desk that lacks decisions or records, or whose receiver hangs."""
+"""Notifications of a desk that lacks decisions or records, or whose receiver hangs."""
 
 import asyncio
 import time
@@ -8,12 +8,12 @@ from fastapi import HTTPException
 
 from gammamesh.desk.api import incidents as incidents_api
 from gammamesh.desk.incidents.replication import ReplicationStatus
-from gammamesh.desk.mirror.statuses import StatusBoard
+from gammamesh.desk.mirror.statuses import RegionStatusCache
 from gammamesh.desk.notifications.webhook import HOLD_CHECK_INTERVAL_S, WebhookSender
 from gammamesh.model.config import Config
 from gammamesh.model.config.desk import DeskConfig
 from tests.desk.scripted_desk import build_decision, build_plan, build_source, wait_until
-from tests.desk.test_notices import deliver_all
+from tests.desk.test_notifications import deliver_all
 from tests.desk.virtual_desk import VirtualDesk
 
 RISE = build_decision(0, 2, build_source("0-1", strength_cps=80.0))
@@ -111,7 +111,7 @@ def test_a_restart_without_quorum_retries_an_own_all_clear_or_names_it(
     failing_desk, receiver, monkeypatch, is_recent
 ):
     failing_desk.stop()
-    monkeypatch.setattr(StatusBoard, "is_current", lambda *_: False)
+    monkeypatch.setattr(RegionStatusCache, "is_current", lambda *_: False)
     monkeypatch.setattr("gammamesh.desk.notifications.deferral.HISTORY_AGE_S", 300 * is_recent)
     receiver.choose_status = lambda payload: 204
     failing_desk.options["peer_urls"] = (receiver.url,)  # a peer that gives no valid answer
@@ -131,7 +131,7 @@ def test_an_old_own_all_clear_is_retried_without_quorum_unless_a_peer_is_ahead(
         source = build_source(f"{region}-1")
         peer.publish(*(build_decision(region, n + 1, source) for n in range(peer_sequence)))
         failing_desk.options["peer_urls"] = (peer.url,)
-    monkeypatch.setattr(StatusBoard, "is_current", lambda *_: False)
+    monkeypatch.setattr(RegionStatusCache, "is_current", lambda *_: False)
     monkeypatch.setattr("gammamesh.desk.notifications.deferral.HISTORY_AGE_S", 0)
     receiver.choose_status = lambda payload: 204
     desk = failing_desk.start().desk
@@ -151,7 +151,7 @@ def test_a_new_own_all_clear_waits_while_a_peer_is_ahead(
     decisions = [build_decision(region, n, build_source(incident_id)) for n in (1, 2)]
     peer.publish(*decisions)
     failing_desk.options["peer_urls"] = (peer.url,)
-    monkeypatch.setattr(StatusBoard, "is_current", lambda *_: False)
+    monkeypatch.setattr(RegionStatusCache, "is_current", lambda *_: False)
     desk = failing_desk.start().desk
     wait_until(lambda: desk.peers[0].is_checked and (desk.webhook.held_ids or not is_queued))
     receiver.choose_status = lambda payload: 204
@@ -170,7 +170,7 @@ def test_a_peer_that_is_ahead_in_another_region_holds_no_new_own_all_clear(
     peer = create_desk().start()
     peer.publish(build_decision(2, 1))
     failing_desk.options["peer_urls"] = (peer.url,)
-    monkeypatch.setattr(StatusBoard, "is_current", lambda *_: False)
+    monkeypatch.setattr(RegionStatusCache, "is_current", lambda *_: False)
     desk = failing_desk.start().desk
     wait_until(lambda: desk.peers[0].is_checked)
     receiver.choose_status = lambda payload: 204
@@ -200,7 +200,7 @@ def announce_rise(desk, receiver):
 
 
 def record_all_clear(desk, receiver):
-    """Return once its notice is delivered or held."""
+    """Return once its notification is delivered or held."""
     desk.post_action("/api/incidents/0-1/disposition", disposition="innocent")
     wait_until(
         lambda: desk.desk.webhook.held_ids or ("0-1", "disposition") in receiver.list_events()
@@ -219,7 +219,9 @@ def test_an_all_clear_does_not_follow_an_alarm_since_the_peers_last_report(
     time.sleep(3 * HOLD_CHECK_INTERVAL_S)
     assert "AllClear" not in receiver.list_kept_payloads()[-1]["cap"]
     first.publish(RISE)
-    wait_until(lambda: len(first.desk.outbox.notices) == 3 and not first.desk.outbox.pending_keys)
+    wait_until(
+        lambda: len(first.desk.outbox.notifications) == 3 and not first.desk.outbox.pending_keys
+    )
     assert "AllClear" not in receiver.list_kept_payloads()[-1]["cap"]
     assert not first.desk.webhook.held_ids
 
