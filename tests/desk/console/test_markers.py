@@ -67,7 +67,8 @@ def test_a_place_name_gives_way_to_a_marker(page, start_clear_desk):
     page.add_init_script(
         """const fillText = CanvasRenderingContext2D.prototype.fillText;
         CanvasRenderingContext2D.prototype.fillText = function (text, x, y, ...rest) {
-          if (text === "Terminal") window.namePosition = [x, y];
+          const overscan = (this.canvas.width - document.querySelector("canvas").width) / 2;
+          if (text === "Terminal") window.namePosition = [x - overscan, y - overscan];
           fillText.call(this, text, x, y, ...rest);
         };"""
     )

@@ -124,6 +124,8 @@ def test_the_overview_returns_to_the_operators_own_zoom(screen):
 def test_a_regions_details_open_in_view_on_a_phone(page, start_clear_desk):
     page.set_viewport_size(PHONE_VIEWPORT)
     screen = Screen(page, start_clear_desk())
+    screen.publish(build_alarm_source())
+    expect(screen.headline).to_contain_text("Alarm")
     screen.open_view("region/1")
     expect(screen.panel.locator(".card").first).to_be_in_viewport(ratio=1)
 
