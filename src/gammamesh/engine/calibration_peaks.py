@@ -22,6 +22,7 @@ from gammamesh.engine.arrays import Floats, Indexes, Point
 from gammamesh.engine.geometry import Geometry, build_grid
 from gammamesh.engine.hot_spots import compute_log_ratios
 from gammamesh.engine.hypotheses import sum_logs
+from gammamesh.engine.pacing import offer_pause
 from gammamesh.engine.parameters import PARAMETERS
 
 THRESHOLD_NATS, MIXED_THRESHOLD_NATS = 2.0, 5.0
@@ -174,6 +175,7 @@ def _test_peak(
     geometry: Geometry, nominal_cps: Floats, log_ratios: Floats, slot: int, target_cps: float
 ) -> CalibrationPeak | None:
     """Return the source around `slot`, if its Bayes factor reaches the threshold."""
+    offer_pause()
     order = geometry.nearest_slots[slot]
     order = order[nominal_cps[order] > 0]
     medians_cps = nominal_cps[order] / np.exp(log_ratios[order])

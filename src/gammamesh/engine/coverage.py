@@ -11,6 +11,7 @@ from gammamesh.engine.arrays import Flags, Floats, Indexes, Singles, Slots, comp
 from gammamesh.engine.contrast import Marginal
 from gammamesh.engine.field import build_edges
 from gammamesh.engine.geometry import Geometry, build_grid
+from gammamesh.engine.pacing import offer_pause
 from gammamesh.engine.parameters import PARAMETERS
 from gammamesh.engine.thresholds import Thresholds, compute_thresholds
 from gammamesh.engine.yards import MARGIN_NATS
@@ -182,9 +183,11 @@ class CellTable:
     """A region's cells, each with its most responsive detectors."""
 
     def __init__(self, geometry: Geometry, config: DetectionConfig, thresholds: Thresholds) -> None:
+        offer_pause()
         self.x_m, self.y_m = geometry.build_axes(geometry.cell_m)
         self.points = build_grid(self.x_m, self.y_m)
         self.slots, self.responses = geometry.compute_nearest_responses(self.points, TAP_COUNT)
+        offer_pause()
         squares_m2 = geometry.compute_squared_distances_m2(self.points)
         self.is_land = (
             squares_m2[:, geometry.active] < (LAND_REACH * geometry.spacing_m) ** 2

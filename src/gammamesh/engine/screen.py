@@ -8,6 +8,7 @@ from gammamesh.engine import smoother
 from gammamesh.engine.arrays import Counts, Flags, Floats, Indexes, Singles, Slots, compile_kernel
 from gammamesh.engine.geometry import Geometry, build_grid
 from gammamesh.engine.history import Fit
+from gammamesh.engine.pacing import offer_pause
 
 TAP_COUNT = 8
 SLOT_SIGMAS = 1.8
@@ -154,6 +155,7 @@ def _find_trigger(
 
 
 def build_screen_cells(geometry: Geometry, *, is_dense: bool) -> ScreenCells:
+    offer_pause()
     step_m = geometry.cell_m * (1 if is_dense else 2)
     points = build_grid(*geometry.build_axes(step_m, MARGIN_SPACINGS * geometry.spacing_m))
     slots, responses = geometry.compute_nearest_responses(points, TAP_COUNT)

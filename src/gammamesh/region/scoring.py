@@ -168,6 +168,7 @@ class Scorer:
                 state = monitor.export_state()
                 offer_pause()
                 compact_state = monitor.export_compact_state()
+                offer_pause()
                 previous = self._extend_checkpoint(sequence)
                 adopted = self._decisions[: self._adopted_count][-1:]
                 self._decisions = adopted + self._decisions[self._adopted_count :]

@@ -27,6 +27,8 @@ RECEIVE_BYTES = 2048
 MAX_DATAGRAMS_PER_READ = 2048
 MAX_LEARNED_ROUTE_COUNT = 4096
 READ_DELAY_S = 0.003
+MAX_POLLING_CPU_S = 0.015
+"""A node with many replicas polls the rest in its next turn."""
 REFUSAL_CHECK_INTERVAL_S = 5.0
 TIMER_RESOLUTION_S = 0.001
 GC_THRESHOLDS = (20_000, 20, 100)
@@ -47,6 +49,7 @@ class UdpRunner:
         self.turns = TurnMeter()
         self.handle_turn_start: Callable[[], None] = lambda: None
         self._plan = plan
+        self._is_packed = len(plan.replicas) > 1
         self._socket = bind_socket(plan)
         self._route_table = RouteTable(plan.routes, self._socket.family)
         self._routes = self._route_table.routes
@@ -161,7 +164,9 @@ class UdpRunner:
     def _run_stations(self) -> None:
         self._receive_frames()
         now = self.clock.get_now()
-        self._send_frames(self.host.advance(now))
+        deadline = time.thread_time() + MAX_POLLING_CPU_S
+        is_turn_over = (lambda: time.thread_time() >= deadline) if self._is_packed else None
+        self._send_frames(self.host.advance(now, is_turn_over))
         self._schedule_timer()
         # A busy process reads once per tick: a wake-up per datagram costs more than its frames.
         self._watch_socket(self._timer_deadline - now > 1 / TICKS_PER_S)

@@ -5,6 +5,7 @@ arrival time: its serialization time plus 20 to 50 ms. A host never drops a fram
 """
 
 import math
+from collections.abc import Callable
 from heapq import heappop, heappush
 from random import Random
 
@@ -85,13 +86,22 @@ class StationHost:
             return
         self._accept_frame(entry, source, frame, now)
 
-    def advance(self, now: float) -> list[tuple[int, bytes]]:
-        """Poll the stations that are due. Return (destination, frame) for each arrival now."""
+    def advance(
+        self, now: float, is_turn_over: Callable[[], bool] | None = None
+    ) -> list[tuple[int, bytes]]:
+        """Poll the stations that are due. Return (destination, frame) for each arrival now.
+
+        Those that remain once `is_turn_over` are the first of the next call, which is due at once.
+        """
         outgoing_frames = self.take_due_frames(now)
         if self._ready:
             ready, self._ready = self._ready, {}
-            for entry in ready.values():
+            entries = iter(ready.items())
+            for _, entry in entries:
                 self._poll_station(entry, now)
+                if is_turn_over is not None and is_turn_over():
+                    self._ready, self._woken_at = dict(entries) | self._ready, now
+                    break
         return outgoing_frames
 
     def take_due_frames(self, now: float) -> list[tuple[int, bytes]]:
