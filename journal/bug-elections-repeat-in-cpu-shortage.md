@@ -1,4 +1,4 @@
-# Elections repeat while the nodes lack CPU (open)
+# Elections repeat while the nodes lack CPU
 
 **Found by** the independent tester of the client record, as a lead: overloaded nodes never regained a quorum after an outage. The fixer of the
 region package reproduced it on the virtual clock, by pausing a node for a fixed time per fit of the engine. A real fit takes up to 30 ms.
@@ -12,9 +12,12 @@ region package reproduced it on the virtual clock, by pausing a node for a fixed
 
 Before the outage, 0.4 s per fit used 6% of a core, and caused no election in the seed examined. No invariant fails, and the backlog is delivered once the shortage ends.
 
-**Cause.** The engine runs on the event loop. A leader's review of the backfill outlasts the election timeout of 3 s, so it is deposed and its
-entry is overwritten. It then rebuilds its engine from the checkpoint, which takes 20 s, often just after it is elected again. The backfill
-never ends, so the cycle feeds itself.
+**Cause.** The engine ran on the event loop. This entry first blamed the review of the backfill. That was wrong: in a profile of real nodes it took under 30 ms
+of each of 78 blocking calls.
+
+1. A new leader's first call stepped through the whole outage: about 30 fits, or 5 to 8 s at an eighth of a core. It was deposed.
+2. Its entry was overwritten, so it replayed from the checkpoint in one call: 94 fits, 22 s, often just as it was elected again.
+3. Nothing committed, so no checkpoint was made, and the first step grew.
 
 **What failed**, at 0.4 s per fit. A replica that is repeatedly deposed within its first 16 commits doubles its timeouts, up to 24 s.
 
@@ -23,7 +26,8 @@ never ends, so the cycle feeds itself.
 | Election and lease | 19, 31 | 16,735, 32,520 |
 | Also the leader's checks of its quorum and disk | 16, 22 | 17,530, 18,112 |
 
-Neither ends the cycle, and both would slow a real failover. A fix has to take the engine off the event loop, or bound every one of its calls.
-That was not tried.
+Neither ends the cycle, and both would slow a real failover.
 
-**Tests.** `tests/region/test_cpu_shortage.py`; 0.8 s per fit is expected to fail.
+**Fix.** [Scoring in slices](scoring-in-slices.md).
+
+**Tests.** `tests/region/test_cpu_shortage.py`, with up to 0.8 s per fit.

@@ -19,6 +19,9 @@ region-second, against a budget of 5 ms.
 A follower stays 14 s behind the log so that halo blocks are not late data. When elected it scores
 those seconds at once, and switches its subscriptions to every entry from its cursor.
 
+Followers first repeated every retest, which was 61 to 67% of all engine time. They now review only sudden rises, page ends, the second of each logged
+decision, and the end of a block in which a review was due. Adopting sources from the decisions alone would leave out faults and obstructions, which are not logged.
+
 The leader scores an entry when it appends it, not when it commits. That puts the decision in the same
 frame as its readings and saves one round of replication (about 0.7 s). If another leader overwrites
 such an entry, the engine has seen readings that the log lacks, so it is rebuilt from the last
