@@ -9,7 +9,9 @@ Where it did settle, its standing excess absorbed the other source. Two moving t
 A single source stayed `is_moving` too: beyond the site's edge, where no fit succeeds, and if it was so strong that its course had no variance and
 alternated between two cells.
 
-**Fix.** `parked_sources.py` tests the last 45 s at each page's end, until 90 s after the last passage. If both halves have the same counts, it fits
+**Since 0.5.0** each source has a path of its own ([moving-sources.md](moving-sources.md)), which closed the cases under "Still open" that have a test.
+
+**Fix in 0.4.0.** `parked_sources.py` tests the last 45 s at each page's end, until 90 s after the last passage. If both halves have the same counts, it fits
 them as a sum of sources, and each gets a standing track. A course that rests for 90 s settles without a fit, and its error is at least a cell's.
 
 **What failed.** A shower that begins under the passages is not in the rain field. Its peaks became four ghosts at 1 of 80 sites, and an allowance
@@ -30,4 +32,4 @@ that drove in (seeds from 3680400), 1 kept a duplicate for over 60 s, against 2.
 
 **Wrong guess.** That settling the track would do: it then stands between the sources.
 
-**Tests.** `tests/engine/test_parked_source.py`; `tests/engine/test_open_tracks.py` for what is open.
+**Tests.** `tests/engine/test_parked_source.py`; `tests/engine/test_open_tracks.py`.

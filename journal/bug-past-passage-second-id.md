@@ -24,4 +24,6 @@ or by more than its radius, for 17 of 120 passages (12 before, and 8 with timely
 
 A source that stood within 60 m of the path during the outage has no standing estimate within 35 m in 13 of 48 such cases. The changes above leave that as it is.
 
-**Tests.** `tests/engine/test_backfill.py`; `tests/engine/test_open_tracks.py` for what is open.
+Since 0.5.0 the first course is that of a fitted path ([moving-sources.md](moving-sources.md)). The recorded seed with a wrong heading passes; the 48 were not repeated.
+
+**Tests.** `tests/engine/test_backfill.py`; `tests/engine/test_open_tracks.py`.

@@ -14,3 +14,73 @@ because its own counts widened the mask. Narrowing the mask ended a parked sourc
 | A separate trial monitor: spline paths and standing sources in one fit, which also alarms | 418 of 720 timely, against 208 for 0.4.0. It has no rain, stacks or gaps, and 11 of 90 faulty detectors alarmed (2). |
 | A path as a term of the standing scene's solver | Not built. That solver holds bins x bins x slots of information, which is 7 MB at 80 bins, for every step of every fit. |
 | Paths as a block of their own, subtracted in `History`; the standing tests alarm on what is left (chosen) | 66 of 96 on the tuning seeds of `beside-mover`, with every rival of the standing tests still in force. |
+
+## Decision
+
+A path is a linear spline with knots 4 s apart and a Student prior on its acceleration, with two drifting harmonics and three scatter terms for each detector.
+Each detector's terms are eliminated by a Schur complement, so a step of one path takes about 3 ms. The paths share the flux and the priors of the standing scene,
+but not its solver. `History` subtracts them, so the screen, the classifier and the verification all run on what is left.
+
+A path that is fitted alone absorbs a part of any step beside it. That makes the residual too quiet, which is safe for false alarms but hides a source. So a step is
+fitted together with the paths, and is left whole in the counts only if that scene wins by about the alarm threshold. No test of standing sources had to change for it.
+
+Three mechanisms stay from 0.4.0, because they search globally where a fit is local: the grid of straight paths finds a new mover, proposes a turn, and tests presence.
+
+## What each change gave
+
+Tuning seeds. "Trial" is 20 seeds each of a walker of 20 cps at 70 m, one of 60 at 110 m, a truck of 20 at 70 m, and a walker with parked cargo. The trial monitor alarms in time on 60 of those 80.
+
+| Change | Result |
+|---|---|
+| First port, 12 seeds of those four kinds | 25 of 48 timely |
+| Spreads learned from the scene with the likely step, and a fit every 8 s instead of 2 | Trial: 52 of 80, 5 extra ids. CPU with a walker: 25 to 15 ms a region-second. |
+| Second-order correction of the scatter; tests of fringes on net counts | Trial: 53 of 80, 1 extra id |
+| Likely steps persist between fits, and are subtracted in the search for a turn | `beside-mover`, 96 seeds: targets with a mover's id 12 to 5, with a second id 5 to 0; 66 timely before and after |
+| Not merged: a departure is tested with a path, against the standing source with any one step | The same seeds: 68 timely |
+
+## What failed, and wrong guesses
+
+- **Learned spreads hid the source.** An absorbed target raised the scatter from 0.15 to 0.35, under which its evidence stayed at 8 nats. With the spreads
+  of the scene that has the step, the same counts gave 18.
+- **Gauss-Newton crawled on the ring around a detector.** A source beside one needed over 13 steps, so a faulty detector seemed 20 nats likelier. The first guess was that
+  the movers absorbed the corroboration. With a second step for the scatter alone, 2 steps gain the same.
+- **Favoring the source over a fault by 3 nats**, the cure for that wrong guess, let 7 of 50 faulty detectors beside a walker alarm, against 0 of 50 without her. The paths
+  made room for the source at the neighbors, and the classifier took that for corroboration. It was removed.
+- **One spread for both harmonics** left a ghost beside a source with two lobes. A wrong early path still inflates the scatter.
+- **A faint mover's path jumped to a new standing source**, and gave it its id. The likeliest scene does that, because an arrival costs the alarm threshold. The track now keeps
+  the scene with the step, from 3 nats on, and only the subtraction uses the likeliest scene.
+- **A retimed onset before the first fit** started a path 4 s late at a quarter of the strength, and its first seconds became a second source.
+
+## Ids
+
+A lost id continued by rules on distance, speed and course, so a standing source 114 m off a truck's lane took the truck's id and its registration. It now continues by the odds
+in `continuation.py`. With the weaker of the two strengths in the test for an unseen passage, that source still had even odds, so the test uses their geometric mean.
+A threshold of 2.5 nats for a standing successor broke a source that parks on its course after 45 s hidden (2.4 nats; off its course, 0.1).
+
+## On fresh seeds
+
+`gammamesh campaign compare` on 08702f7. Threats that alarm within 90 s and 25 m:
+
+| Kind | This engine | 0.4.0 | Oracle |
+|---|---|---|---|
+| `beside-mover`, 240 threats | 159 | 70 | 184 |
+| `working-port`, 160 threats | 118 | 110 | 134 |
+
+On the port that is 88% of the oracle's, so **the gate of 93% is missed**. It had 5 duplicate incidents against 2. The engine's CPU time on these kinds is 1.7 to 2.4 times that of 0.4.0.
+
+## Not merged: the departure test
+
+`experiments/path_departure.patch` applies to 32ea6df. It replaces the drift test by a fitted path, which must beat the standing source with any one step. It also
+follows a neighbor's mover from 1 cps on, releases detectors that were taken for faulty as a path passed them, and widens the subtraction's variance above a scatter of 0.25.
+It gained nothing significant on tuning seeds: 68 against 66 of 96 beside a mover, and 46 against 48 of 64 on the port, where patients with an extra id fell from 7 of 32 to 3 of 31 (with the standing scene).
+
+Eight tests failed with it, and their causes were not traced. Three in `test_cleaning_stage.py` have a source that wraps every counter, which the departure test should probably skip.
+The others are one case each in `test_motion.py`, `test_parked_source.py`, `test_open_tracks.py`, `compatibility/test_engine_states.py` and `region/test_adopted_incident.py`.
+
+## Still open
+
+- **A mover with a wrong path** leaves a residual that passes for a standing source, mostly beyond a border or beside a second mover.
+- **A listed threat can be lost** where 0.4.0 holds it: `working-port` seeds 4250002 and 4250005 (grid, fixed), and 4250004 and 4250014 (harbor, composed). The cause was not traced.
+- **A faint mover and a target within 40 m** can share one track. The search has no move that splits a path.
+- **Beside a mover that is too strong to see past**, `clear` is withheld, but no `unverified` item locates the cells.
+- **Paths have a solver of their own.** The tests of standing sources see a path only as a subtracted rate with a variance.
