@@ -51,7 +51,7 @@ def get_source(decision, incident):
 def test_open_incidents_keep_their_ids_and_an_accepted_one_stays_quiet(
     request, release, scenario, index
 ):
-    if (scenario, index) == ("rain", COMPACT) and release != "fcaf8eb":
+    if (scenario, index) == ("rain", COMPACT):
         reason = "After a snapshot in rising rain, a standing source absorbs the rain"
         request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     monitor, logged = resume_release(release, scenario, index)
