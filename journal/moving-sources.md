@@ -74,11 +74,14 @@ On the port that is 88% of the oracle's, so **the gate of 93% is missed**. It ha
 follows a neighbor's mover from 1 cps on, releases detectors that were taken for faulty as a path passed them, and widens the subtraction's variance above a scatter of 0.25.
 It gained nothing significant on tuning seeds: 68 against 66 of 96 beside a mover, and 46 against 48 of 64 on the port, where patients with an extra id fell from 7 of 32 to 3 of 31 (with the standing scene).
 
-Eight tests failed with it, and their causes were not traced. Three in `test_cleaning_stage.py` have a source that wraps every counter, which the departure test should probably skip.
-The others are one case each in `test_motion.py`, `test_parked_source.py`, `test_open_tracks.py`, `compatibility/test_engine_states.py` and `region/test_adopted_incident.py`.
+On 96 fresh seeds from 4150000, 62 alarmed in time (0.4.0: 36; oracle: 74), and 4 trials had a wrong incident (0), which is significantly worse.
+Six tests failed with it, and their causes were not traced. Three in `test_cleaning_stage.py` have a source that wraps every counter, which the departure test should probably skip.
+The others are one case each in `test_motion.py`, `test_parked_source.py` and `test_open_tracks.py`.
 
 ## Still open
 
+- **A standing source that is taken as moving after an outage** can be listed again after its end, under the same id, as a `past_source` for 2 s.
+  Seed 0 of `tests/region/test_adopted_incident.py` shows it. The backfill's standing track is probably not merged with the moving one.
 - **A mover with a wrong path** leaves a residual that passes for a standing source, mostly beyond a border or beside a second mover.
 - **A listed threat can be lost** where 0.4.0 holds it: `working-port` seeds 4250002 and 4250005 (grid, fixed), and 4250004 and 4250014 (harbor, composed). The cause was not traced.
 - **A faint mover and a target within 40 m** can share one track. The search has no move that splits a path.
