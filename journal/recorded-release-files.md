@@ -22,3 +22,14 @@ The tests use only commands, the HTTP API and `gammamesh.engine`, so that they o
 - A follower that stops within a second of a commit does not know of it, so `audit` finds that decision only on the other nodes. The
   release's own `audit` answers the same, so the test takes the alarms up to 10 s before the stop.
 - A revocation of an acceptance from before 0.4.0 is sent again, to every region that can see its circle.
+
+## The snapshot in rain (open)
+
+The snapshot of fcaf8eb passed until 803371b, which lets a follower review fewer seconds, and since then its 10 cps source reads 18.
+That is a regression in this one case; 53369d8 and 8fe8dc2 pass. The test replays the seconds after the snapshot as a follower, so that
+commit changes which of them are reviewed. Whether it does harm beyond that was not measured.
+
+The two later snapshots failed before it, so the weakness is older. A snapshot merges the history into 4 bins, and one of them then
+probably spans the start of the shower. A draft of the scene for standing sources passed all three files, but its own snapshot still gave 21 cps
+in 1 of 20 seeds, where the full checkpoint gave none. That seed had a bin from 66 s before the shower to 62 s into it. It was right with 6, 8 or
+16 bins, and wrong without the rounding too. The next thing to try is a merge that keeps the edge at which rain starts.
