@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 
 from gammamesh.cli.node import select_runner
-from gammamesh.desk.client import DeskClient, parse_events
+from gammamesh.desk.client import DeskClient, DeskError, parse_events
 from gammamesh.engine import RegionMonitor
 from gammamesh.model.address import get_desk_address
 from gammamesh.planning.deployment.plan_files import read_calibration, read_process_plan
@@ -217,11 +217,21 @@ def check_cursor(cluster, responses):
         assert sorted(itertools.islice(stored_keys, len(expected))) == expected != []
 
 
+def count_decisions(client, path):
+    """A desk answers 503 until it has fetched the decisions that its peer has published."""
+    try:
+        return len(client.get_json(path))
+    except DeskError as error:
+        if error.status_code != 503:
+            raise
+        return 0
+
+
 def check_refilled_desk(client, responses):
     """A desk without a disk has the decisions from the nodes, and the records from its peer."""
     for region, decisions in enumerate(responses["decisions"]):
         path = f"/api/regions/{region}/decisions"
-        wait_until(lambda: len(client.get_json(path)) >= len(decisions), TIMEOUT_S)  # noqa: B023
+        wait_until(lambda: count_decisions(client, path) >= len(decisions), TIMEOUT_S)  # noqa: B023
         expected = [
             {k: v for k, v in item.items() if k not in RECEIPT_FIELDS} for item in decisions
         ]
