@@ -127,7 +127,8 @@ def move_incident(history):
 
 
 def lose_coverage(history):
-    earlier, later = (read.statuses[0] for read in list_events(history, events.StatusRead)[-2:])
+    reads = [read for read in list_events(history, events.StatusRead) if read.reader == "status-0"]
+    earlier, later = (read.statuses[0] for read in reads[-2:])
     earlier.verdict, earlier.covered_fraction = "clear", 0.9
     later.verdict, later.covered_fraction = "clear", 0.1
 
