@@ -22,6 +22,8 @@ that report nothing. Three details keep it safe:
 - The mark only waives the witnesses. It does not skip the poll, and witnesses that do answer still count.
 
 A copy of the disk that ran on another machine is the one thing that the mark cannot see, so it expires after 5 minutes.
+That is no new risk. A valid mark makes a restart equal to a pause of the process, and a process that is paused while a copy of its disk runs
+elsewhere does not wait for witnesses either. Two running copies of one node are outside the failure model.
 
 **Cost.** After a reboot, an operator has to act.
 

@@ -13,8 +13,10 @@ Seconds to the first acknowledgement, in 10 simulated regions of 100 detectors a
 **No fix** reaches 8 s. A commit needs the whole log on both disks, and 28 entries of 70 B occupy a link for 10 s. An earlier
 acknowledgement would rest on one disk. No reading is lost.
 
-The bound does not depend on the protocol. If the leader dies just as the follower returns, the 40 s that it lacks are on one other disk, and are 4,000
+The bound does not depend on the encoding. If the leader dies just as the follower returns, the 40 s that it lacks are on one other disk, and are 4,000
 counts of 4.5 bits: 2,250 B, or 11 s at 200 B/s, before any election. Five replicas avoid the wait, because the three that stayed up are a majority.
+So would a log with holes, as in Multi-Paxos, where the follower stores new entries before old ones. That gives up Raft's log matching, on
+which the election rule and the recovery of a lost disk rest, so it was not tried.
 
 **Attempts**, on the same seeds with the kill 12 s after the return. The link to the follower carries 200 B/s throughout, and it lacks 2.0 to 3.0 kB.
 
