@@ -1,0 +1,1 @@
+"""Energy spectra: files, computed templates, the isotope class and dose rates."""

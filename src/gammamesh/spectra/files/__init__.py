@@ -1,0 +1,115 @@
+"""Reads spectrum files. Each function raises an InputError that names the file and the cause."""
+
+import math
+import re
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+import numpy as np
+
+from gammamesh.model.errors import InputError
+from gammamesh.spectra.files.columns import read_columns
+from gammamesh.spectra.files.npes import parse_npes
+from gammamesh.spectra.files.record import RawSpectrum
+from gammamesh.spectra.spectrum import Spectrum, compute_channel_edges
+
+MAX_FILE_BYTES = 16 << 20
+MIN_CHANNEL_COUNT, MAX_CHANNEL_COUNT = 16, 1 << 16
+MAX_CHANNEL_VALUE = 1e15
+MIN_RANGE_KEV, MAX_RANGE_KEV = 200.0, 30_000.0
+"""A top energy outside these is in another unit, or comes from a wrong calibration."""
+MAX_SUFFIX_LENGTH = 8
+XML_ROOT_PATTERN = re.compile(r"<([A-Za-z][\w:.-]*)")
+
+
+def read_spectrum_file(path: Path, coefficients: tuple[float, ...] | None = None) -> list[Spectrum]:
+    """Return the file's foreground, its background, or both in that order.
+
+    `coefficients` replace the file's energy calibration. This call can block for 30 s.
+    """
+    try:
+        with path.open("rb") as file:
+            data = file.read(MAX_FILE_BYTES + 1)
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror}") from None
+    return read_spectra(data, str(path), coefficients)
+
+
+def read_spectra(
+    data: bytes, name: str, coefficients: tuple[float, ...] | None = None
+) -> list[Spectrum]:
+    """As `read_spectrum_file`, for the contents of a file called `name`."""
+    if len(data) > MAX_FILE_BYTES:
+        raise InputError(f"{name}: exceeds the limit of {MAX_FILE_BYTES:,} bytes")
+    extension = name.rpartition(".")[2].lower()
+    is_plain = extension.isalnum() and len(extension) <= MAX_SUFFIX_LENGTH and extension != "gz"
+    with TemporaryDirectory() as directory:
+        path = Path(directory) / f"spectrum.{extension if is_plain else 'dat'}"
+        path.write_bytes(data)
+        try:
+            return [
+                _check_spectrum(path, raw, coefficients)
+                for raw in _parse_file(path, data, coefficients is not None)
+            ]
+        except InputError as error:
+            raise type(error)(str(error).replace(str(path), name)) from None
+
+
+def _parse_file(path: Path, data: bytes, has_calibration: bool) -> list[RawSpectrum]:
+    # The child process runs this module as its main one, so the package must not import it first.
+    from gammamesh.spectra.files.specutils import read_instrument_file
+
+    text = data.decode("utf-8-sig", "replace").lstrip()
+    if not text:
+        raise InputError(f"{path}: the file is empty")
+    # The library accepts a cut file, whose missing channels may hold a threat's lines.
+    if text[0] == "<" and (root := XML_ROOT_PATTERN.search(text)) and f"</{root[1]}" not in text:
+        raise InputError(f"{path}: the file is incomplete: <{root[1][:40]}> is never closed")
+    if text.startswith("{"):
+        spectra = parse_npes(path, text)
+    elif "\0" in text or text[0] in "<$" or (table := read_columns(path)) is None:
+        spectra = read_instrument_file(path)
+    elif table.edges_kev or has_calibration:
+        spectra = [table]
+    else:
+        # Some instruments state the calibration above a table of channels.
+        spectra = read_instrument_file(path) or [table]
+    if not spectra:
+        raise InputError(
+            f"{path}: found no spectrum; expected a complete N42, SPE, CHN, RadiaCode XML or NPES "
+            "JSON file, or UTF-8 CSV with the columns energy_kev and counts"
+        )
+    return spectra
+
+
+def _check_spectrum(
+    path: Path, raw: RawSpectrum, coefficients: tuple[float, ...] | None
+) -> Spectrum:
+    counts = np.array(raw.counts)
+    if not MIN_CHANNEL_COUNT <= len(counts) <= MAX_CHANNEL_COUNT:
+        raise InputError(
+            f"{path}: the {raw.role} has {len(counts):,} channels; "
+            f"expected {MIN_CHANNEL_COUNT} to {MAX_CHANNEL_COUNT:,}"
+        )
+    if len(invalid := np.flatnonzero(~((counts >= 0) & (counts <= MAX_CHANNEL_VALUE)))):
+        raise InputError(
+            f"{path}: channel {invalid[0]} of the {raw.role} has {counts[invalid[0]]:g} counts; "
+            "expected the measured counts, with no background subtracted"
+        )
+    if raw.live_time_s is not None and not 0 < raw.live_time_s < math.inf:
+        raise InputError(f"{path}: the {raw.role}'s live time is {raw.live_time_s:g} s")
+    if coefficients := coefficients or raw.coefficients:
+        edges_kev = compute_channel_edges(coefficients, len(counts))
+    elif raw.edges_kev:
+        edges_kev = np.array(raw.edges_kev)
+    else:
+        raise InputError(
+            f"{path}: has no energy calibration; export it with energies, or give "
+            "--energy-calibration"
+        )
+    if not (np.all(np.diff(edges_kev) > 0) and MIN_RANGE_KEV <= edges_kev[-1] <= MAX_RANGE_KEV):
+        raise InputError(
+            f"{path}: the energies run from {edges_kev[0]:g} to {edges_kev[-1]:g} keV; expected "
+            f"them to rise steadily, and to end between {MIN_RANGE_KEV:g} and {MAX_RANGE_KEV:g} keV"
+        )
+    return Spectrum(counts, edges_kev, raw.live_time_s, raw.role, raw.neutron_count)
