@@ -1,6 +1,7 @@
 """A whole cluster on a virtual clock. A seed determines every event of a run."""
 
 import itertools
+import os
 import zlib
 from collections import Counter, deque
 from collections.abc import Callable, Iterable
@@ -26,6 +27,8 @@ from gammamesh.simulator.ground_truth.scenario import Scenario
 from gammamesh.simulator.ground_truth.world import World
 
 CAPTURED_FRAME_COUNT = 2000
+SHARED_TRANSMITTER_VARIABLE = "GAMMAMESH_SHARED_TRANSMITTER"
+"""If this environment variable is 1, every simulated site has `[radio] shared_transmitter`."""
 
 
 class Cluster:
@@ -43,8 +46,12 @@ class Cluster:
         radio: RadioConfig | None = None,
         size_limits: SizeLimits = DEFAULT_SIZE_LIMITS,
     ) -> None:
+        if os.environ.get(SHARED_TRANSMITTER_VARIABLE) == "1":
+            spec = spec._replace(shared_transmitter=True)
         site, config, deployment, calibrations = prepare_site(spec)
-        config = msgspec.structs.replace(config, radio=radio or config.radio)
+        if radio is not None:
+            radio = msgspec.structs.replace(radio, shared_transmitter=spec.shared_transmitter)
+            config = msgspec.structs.replace(config, radio=radio)
         self.layouts = deployment.layouts
         self.world = World(site, Scenario(seed=spec.seed, noise_seed=seed + 1))
         self.environment = environment = Environment(config, seed)

@@ -7,6 +7,7 @@ from typing import NamedTuple
 from gammamesh.engine import calibrate_region
 from gammamesh.model.config import Config
 from gammamesh.model.config.planner import PlannerConfig
+from gammamesh.model.config.radio import RadioConfig
 from gammamesh.model.site import Site
 from gammamesh.planning.deployment.planner import Deployment, plan_deployment
 from gammamesh.simulator.ground_truth.layouts import generate_site
@@ -24,6 +25,7 @@ class SiteSpec(NamedTuple):
     node_link_count: int = 8
     layout: LayoutName = "grid"
     seed: int = 0
+    shared_transmitter: bool = False
 
 
 class PreparedSite(NamedTuple):
@@ -43,7 +45,8 @@ def prepare_site(spec: SiteSpec) -> PreparedSite:
             detectors_per_region=spec.detectors_per_region,
             replica_count=spec.replica_count,  # type: ignore[arg-type]
             node_link_count=spec.node_link_count,
-        )
+        ),
+        radio=RadioConfig(shared_transmitter=spec.shared_transmitter),
     )
     deployment = plan_deployment(
         site,
