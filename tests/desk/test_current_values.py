@@ -78,9 +78,14 @@ def test_region_is_not_ready_with_stale_health_or_an_incomplete_archive(desk, ch
 def test_clear_ends_when_its_evidence_ages_between_reports(cluster):
     cluster.evidence_lag_s = 14
     cluster.run_for(6)
+    previous_age_s = 0
+    while (age_s := cluster.get_status().confirmed_age_s) > previous_age_s:  # Until a report.
+        previous_age_s = age_s
+        cluster.run_for(0.1)
     cluster.cut_links(0, 1, 2)
     statuses = cluster.sample_statuses(10)
     assert 19 < max(s.evidence_age_s for s in statuses if s.verdict is Verdict.CLEAR) <= 20
+    assert any(s.reason is Reason.EVIDENCE_GAP and s.leader_rank == 0 for s in statuses)
 
 
 def test_paused_desk_does_not_blame_the_nodes(cluster):

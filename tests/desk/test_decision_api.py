@@ -17,7 +17,7 @@ from gammamesh.desk.store.database import FILE_NAME, DeskStore
 from gammamesh.desk.types.schema import DecisionRecord
 from gammamesh.model.decision import Reason
 from gammamesh.model.errors import InputError
-from gammamesh.model.reading import LogPosition
+from gammamesh.protocol.codec.desk_messages import WitnessedCommits
 from tests.desk.scripted_desk import CREDENTIALS, HEALTHY, build_decision, build_source, wait_until
 
 
@@ -99,14 +99,14 @@ def test_map_never_shows_more_coverage_than_the_region_reports(desk):
 
 def test_long_log_is_complete_after_a_restart(desk):
     count = 2 * PAGE_SIZE + 7
-    desk.desk.mirror.handle_witness(0, LogPosition(3, 99))
+    desk.desk.mirror.handle_witness(0, WitnessedCommits(3, 99, 7, b"tag"))
     desk.publish(*(build_decision(0, sequence) for sequence in range(1, count + 1)))
     expected = desk.get_json("/api/regions/0/decisions")
     desk.restart()
     assert [record["sequence"] for record in expected] == list(range(1, count + 1))
     assert desk.get_json("/api/regions/0/decisions") == expected
     assert desk.get_json("/api/regions/0/decisions", after=5, limit=3) == expected[5:8]
-    assert desk.desk.store.initial.witnesses == {0: LogPosition(3, 99)}
+    assert desk.desk.store.initial.witnesses == {0: WitnessedCommits(3, 99, 7, b"tag")}
 
 
 def test_lagging_desk_refuses_a_reader_that_is_ahead(create_desk):

@@ -5,20 +5,21 @@ They hold only the low bits of the term and index, so a leader uses them only af
 has acknowledged a full `Append` of the same term in the same link session.
 """
 
-from collections.abc import Callable
-from typing import Any
-
 from msgspec import Struct
-from msgspec.structs import astuple, fields
 
 from gammamesh.consensus.types import Generations
 from gammamesh.model.errors import ProtocolError
 from gammamesh.model.reading import LogPosition
+from gammamesh.protocol.codec.bit_struct import (
+    MAX_INTEGER,
+    BitCodec,
+    build_codec,
+    read_whole_message,
+)
 from gammamesh.protocol.codec.bits import BitReader, BitWriter
 
 TERM_TAG_BITS = 4
 INDEX_TAG_BITS = 12
-MAX_INTEGER = 2**48
 
 _SHORT_APPEND, _SHORT_ACK, _LONG_FORM, _GENERATIONS_PREFIX = range(4)
 _FORM_BITS = 2
@@ -153,62 +154,6 @@ def validate_terms(message: TermMessage, sender_rank: int, replica_count: int) -
             raise ProtocolError(f"entry terms of an append in term {message.term} decrease")
 
 
-def _write_integer(writer: BitWriter, value: int) -> None:
-    """Write the bit length, then the bits: half the size of a Golomb code for large values."""
-    writer.write_unsigned(value.bit_length(), 3)
-    writer.write_bits(value, value.bit_length())
-
-
-def _read_integer(reader: BitReader) -> int:
-    value = reader.read_bits(reader.read_unsigned(3))
-    if value > MAX_INTEGER:
-        raise ProtocolError(f"integer of {value.bit_length()} bits exceeds {MAX_INTEGER}")
-    return value
-
-
-def _write_position(writer: BitWriter, position: LogPosition) -> None:
-    _write_integer(writer, position.term)
-    _write_integer(writer, position.log_index)
-
-
-def _write_bytes(writer: BitWriter, data: bytes) -> None:
-    writer.write_unsigned(len(data), 7)
-    writer.write_bits(int.from_bytes(data), 8 * len(data))
-
-
-def _read_bytes(reader: BitReader) -> bytes:
-    byte_count = reader.read_unsigned(7)
-    return reader.read_bits(8 * byte_count).to_bytes(byte_count)
-
-
-def _write_entries(writer: BitWriter, entries: TermEntries) -> None:
-    writer.write_unsigned(len(entries))
-    previous_term = 0
-    for term, data in entries:
-        writer.write_unsigned(term - previous_term)
-        _write_bytes(writer, data)
-        previous_term = term
-
-
-def _read_entries(reader: BitReader) -> TermEntries:
-    entries, term = [], 0
-    for _ in range(reader.read_unsigned()):
-        term += reader.read_unsigned()
-        entries.append((term, _read_bytes(reader)))
-    return tuple(entries)
-
-
-_FIELD_CODECS: dict[Any, tuple[Callable[[BitWriter, Any], None], Callable[[BitReader], Any]]] = {
-    int: (_write_integer, _read_integer),
-    bool: (lambda writer, flag: writer.write_bits(flag, 1), lambda reader: reader.read_bits(1) > 0),
-    bytes: (_write_bytes, _read_bytes),
-    LogPosition: (
-        _write_position,
-        lambda reader: LogPosition(_read_integer(reader), _read_integer(reader)),
-    ),
-    TermEntries: (_write_entries, _read_entries),
-}
-
 # The wire form of a long message is its index here, then its fields in order: only append.
 _LONG_TYPES: tuple[type[Message], ...] = (
     Probe,
@@ -221,7 +166,13 @@ _LONG_TYPES: tuple[type[Message], ...] = (
     SnapshotChunk,
     SnapshotAck,
 )
-_LONG_CODECS = [[_FIELD_CODECS[field.type] for field in fields(kind)] for kind in _LONG_TYPES]
+_LONG_CODECS = [build_codec(kind) for kind in _LONG_TYPES]
+_SHORT_ACK_CODEC = BitCodec(
+    lambda writer, ack: writer.write_bits(
+        ack.term_tag << INDEX_TAG_BITS | ack.match_tag, TERM_TAG_BITS + INDEX_TAG_BITS
+    ),
+    lambda reader: ShortAck(reader.read_bits(TERM_TAG_BITS), reader.read_bits(INDEX_TAG_BITS)),
+)
 
 
 def encode_message(message: Message) -> bytes:
@@ -237,14 +188,12 @@ def encode_message(message: Message) -> bytes:
         return writer.to_bytes() + b"".join(message.payloads)
     if isinstance(message, ShortAck):
         writer.write_bits(_SHORT_ACK, _FORM_BITS)
-        writer.write_bits(message.term_tag, TERM_TAG_BITS)
-        writer.write_bits(message.match_tag, INDEX_TAG_BITS)
+        _SHORT_ACK_CODEC.write(writer, message)
         return writer.to_bytes()
     kind = _LONG_TYPES.index(type(message))
     writer.write_bits(_LONG_FORM, _FORM_BITS)
     writer.write_bits(kind, _KIND_BITS)
-    for (write_field, _), value in zip(_LONG_CODECS[kind], astuple(message), strict=True):
-        write_field(writer, value)
+    _LONG_CODECS[kind].write(writer, message)
     return writer.to_bytes()
 
 
@@ -272,16 +221,13 @@ def decode_message(payload: bytes) -> Message:
     form = reader.read_bits(_FORM_BITS)
     if form == _SHORT_APPEND:
         return _decode_short_append(reader, payload)
-    message: Message
     if form == _SHORT_ACK:
-        message = ShortAck(reader.read_bits(TERM_TAG_BITS), reader.read_bits(INDEX_TAG_BITS))
+        codec = _SHORT_ACK_CODEC
+    elif (kind := reader.read_bits(_KIND_BITS)) < len(_LONG_TYPES) and form == _LONG_FORM:
+        codec = _LONG_CODECS[kind]
     else:
-        kind = reader.read_bits(_KIND_BITS)
-        if form != _LONG_FORM or kind >= len(_LONG_TYPES):
-            raise ProtocolError(f"unknown consensus message: form {form}, kind {kind}")
-        message = _LONG_TYPES[kind](*[read_field(reader) for _, read_field in _LONG_CODECS[kind]])
-    if reader.remaining_bit_count >= 8:
-        raise ProtocolError(f"{reader.remaining_bit_count} bits follow a {type(message).__name__}")
+        raise ProtocolError(f"unknown consensus message: form {form}, kind {kind}")
+    message: Message = read_whole_message(codec, reader)
     return message
 
 

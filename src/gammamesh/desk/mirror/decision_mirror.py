@@ -29,8 +29,8 @@ from gammamesh.desk.types.histories import (
     update_histories,
 )
 from gammamesh.model.decision import Acceptance, Decision
-from gammamesh.model.reading import LogPosition
 from gammamesh.model.record import build_decision_record
+from gammamesh.protocol.codec.desk_messages import WitnessedCommits
 from gammamesh.region.forks import MAX_UNCOMMITTED_COUNT
 from gammamesh.runtime.clock import SiteClock
 
@@ -79,7 +79,7 @@ class Mirror:
         self._searched_sequences: dict[tuple[str, int], int] = {}
         self._pending_lost: list[ReceivedDecision] = []
         self._new_keys: set[tuple[int, int]] = set()
-        self._pending_witnesses: dict[int, LogPosition] = {}
+        self._pending_witnesses: dict[int, WitnessedCommits] = {}
         self._has_decisions = asyncio.Event()
         self._stored_reads = asyncio.Semaphore(MAX_STORED_READ_COUNT)
         self._received_count = 0
@@ -115,8 +115,8 @@ class Mirror:
                 return received
         return self._store.read_received_decision(region, sequence)
 
-    def handle_witness(self, region: int, position: LogPosition) -> None:
-        self._pending_witnesses[region] = position
+    def handle_witness(self, region: int, witness: WitnessedCommits) -> None:
+        self._pending_witnesses[region] = witness
 
     async def run_writer(self) -> None:
         """Commit in groups: all that arrives during one fsync shares the next."""

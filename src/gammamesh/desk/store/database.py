@@ -20,7 +20,7 @@ from gammamesh.desk.types.records import Record
 from gammamesh.desk.types.released_logs import StoredHistory
 from gammamesh.model.decision import Acceptance
 from gammamesh.model.errors import InputError
-from gammamesh.model.reading import LogPosition
+from gammamesh.protocol.codec.desk_messages import WitnessedCommits
 from gammamesh.runtime.logs import log_event
 from gammamesh.storage.errors import CorruptStorageError, StorageError
 from gammamesh.storage.salvage import salvage_blobs
@@ -74,7 +74,7 @@ class StoredDesk(NamedTuple):
 
     latest_decisions: list[ReceivedDecision]
     lost_decisions: list[ReceivedDecision]
-    witnesses: dict[int, LogPosition]
+    witnesses: dict[int, WitnessedCommits]
     histories: list[RegionIncidentHistory]
     acceptances: dict[tuple[int, int], Acceptance]
     records: list[Record]
@@ -186,7 +186,7 @@ class DeskStore:
                 ReceivedDecision, "SELECT body FROM lost_decisions ORDER BY rowid"
             ),
             witnesses={
-                region: _decode_row(body, LogPosition)
+                region: _decode_row(body, WitnessedCommits)
                 for region, body in execute("SELECT region, body FROM witnesses")
             },
             histories=self._select(RegionIncidentHistory, "SELECT body FROM sightings"),
@@ -232,7 +232,7 @@ class DeskStore:
         lost_decisions: Sequence[ReceivedDecision],
         histories: Iterable[RegionIncidentHistory],
         acceptances: Mapping[tuple[int, int], Acceptance | None],
-        witnesses: Mapping[int, LogPosition],
+        witnesses: Mapping[int, WitnessedCommits],
     ) -> None:
         """Store all in one transaction. An acceptance of None deletes that (region, key)."""
         values: dict[tuple[Any, ...], object] = {}
@@ -244,7 +244,7 @@ class DeskStore:
             values[PUT_LOST_DECISION, decision.region, decision.sequence, decision.epoch] = received
         values |= {(PUT_ACCEPTANCE, *key): item for key, item in acceptances.items()}
         values |= {(PUT_HISTORY, item.source.incident, item.region): item for item in histories}
-        values |= {(PUT_WITNESS, region): position for region, position in witnesses.items()}
+        values |= {(PUT_WITNESS, region): witness for region, witness in witnesses.items()}
         await self._write(
             {key: (None if value is None else _encode_row(value),) for key, value in values.items()}
         )
