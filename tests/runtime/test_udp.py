@@ -12,7 +12,7 @@ import uvloop
 from gammamesh.model.config import Config
 from gammamesh.model.config.radio import RadioConfig
 from gammamesh.model.plan import ProcessPlan
-from gammamesh.protocol.codec.frame import seal_frame
+from gammamesh.protocol.codec.frame import seal_handshake
 from gammamesh.protocol.link.port import Priority
 from gammamesh.runtime import endpoints
 from gammamesh.runtime.clock import SiteClock
@@ -103,10 +103,10 @@ def test_only_a_simulated_site_applies_the_plans_loss(tmp_path):
 
 
 def test_a_process_logs_a_peer_of_another_version_once(monkeypatch, capsys):
-    def seal_as_release_0_4_0(authenticator, counter, body):
-        return seal_frame(authenticator, counter, body[:8] + bytes(2) + body[10:])
+    def seal_as_release_0_4_0(link_key, body):
+        return seal_handshake(link_key, body[:8] + bytes(2) + body[10:])
 
-    monkeypatch.setattr("gammamesh.protocol.link.handshake.seal_frame", seal_as_release_0_4_0)
+    monkeypatch.setattr("gammamesh.protocol.link.handshake.seal_handshake", seal_as_release_0_4_0)
     monkeypatch.setattr("gammamesh.runtime.udp.REFUSAL_CHECK_INTERVAL_S", 0.05)
     assert not exchange_message([UdpRunner(plan, CLOCK) for plan in build_plans()], 2)
     log = capsys.readouterr().err

@@ -31,5 +31,9 @@ def is_detector(address: int) -> bool:
     return address < REPLICA_BASE
 
 
+def is_replica(address: int) -> bool:
+    return REPLICA_BASE <= address < DESK_BASE
+
+
 def is_desk(address: int) -> bool:
     return address >= DESK_BASE

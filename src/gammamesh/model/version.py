@@ -2,7 +2,7 @@
 
 from gammamesh.model.errors import ProtocolError
 
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
 """Increment it in a release that changes a message. Releases up to 0.4.0 send none."""
 
 

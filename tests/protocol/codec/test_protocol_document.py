@@ -40,9 +40,10 @@ def build_tagged_ack(slot_ack, nonce):
 
 
 def build_frame(payload):
-    key = frame.derive_session_key(bytes(range(16)), b"\x11" * 8, b"\x22" * 8)
-    header = frame.HEADER.pack(0x4000_0000, 7, 2, 1, 0, frame.UNRELIABLE)
-    return frame.seal_frame(frame.create_authenticator(key), 2, header + payload)
+    keys = frame.derive_session_keys(bytes(range(16)), b"\x11" * 8, b"\x22" * 8, 4)
+    prefix, selector = frame.PREFIX.pack(0x4000_0000, 7, 3), frame.UNICAST | frame.PLAIN
+    layout = bytes([17 + len(payload), selector])
+    return prefix + layout[1:] + keys.cipher.encrypt(frame.build_nonce(prefix, 0), payload, layout)
 
 
 LATE = uplink.Late([(7, CODE, 31), (7, CODE + 1, 28), (9, CODE, 35)])

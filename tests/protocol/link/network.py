@@ -4,6 +4,7 @@ import math
 from random import Random
 
 from gammamesh.model.config.radio import RadioConfig
+from gammamesh.protocol.codec.frame import ADDRESSES
 from gammamesh.protocol.link.port import Radio
 from gammamesh.simulator.channel import EmulatedHost
 
@@ -47,6 +48,11 @@ class Network:
     def send(self, station, peer, payload, priority, *, reliable=False):
         self.host.wake(station, self.now)
         return station.radio.send(peer, payload, priority, self.now, reliable=reliable)
+
+    def list_transmissions(self, source):
+        """Return (arrival time, frame) once for each frame of `source`."""
+        sent = [item for item in self.frames if ADDRESSES.unpack_from(item[1])[1] == source]
+        return list({(time_s, frame[4:]): (time_s, frame) for time_s, frame in sent}.values())
 
     def run_for(self, duration_s):
         end = self.now + duration_s

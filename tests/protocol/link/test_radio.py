@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 
 from gammamesh.model.address import get_replica_address
 from gammamesh.model.config.radio import RadioConfig
-from gammamesh.protocol.codec.frame import ADDRESSES, HEADER, HELLO
+from gammamesh.protocol.codec.frame import ADDRESSES, HANDSHAKE_KINDS, HELLO
 from gammamesh.protocol.link.port import MAX_FRAME_PAYLOAD_BYTES, Priority
 from tests.protocol.link.network import Network
 
@@ -38,7 +38,7 @@ def test_frame_arrives_after_serialization_and_20_to_50_ms():
     first, second = connect_pair(network)
     for _ in range(100):
         sent_at = network.now
-        network.send(first, B, bytes(78), Priority.FRESH)
+        network.send(first, B, bytes(81), Priority.FRESH)
         network.run_for(1.003)
         assert len(network.frames[-1][1]) == 100
         assert 0.52 - 1e-9 <= second.arrival_times[-1] - sent_at <= 0.55 + 1e-9
@@ -55,7 +55,7 @@ def test_saturated_station_uses_but_never_exceeds_its_budget(sender, transmitter
             payload = bytes(network.random.randint(1, MAX_FRAME_PAYLOAD_BYTES))
             network.send(station, peer, payload, Priority(index % 4), reliable=index % 3 == 0)
         network.run_for(0.2)
-    sent = [item for item in network.frames if ADDRESSES.unpack_from(item[1])[1] == sender]
+    sent = network.list_transmissions(sender)
     for peer in (B, C):
         assert_within_budget([item for item in sent if ADDRESSES.unpack_from(item[1])[0] == peer])
     if transmitter_count == 1:
@@ -93,7 +93,7 @@ def test_messages_of_one_poll_share_a_frame():
         network.send(first, B, payload, Priority.FRESH)
     network.run_for(5)
     assert second.messages == [b"one", b"two"]
-    assert [len(frame) for _, frame in network.frames] == [22 + 3 + 6]
+    assert [len(frame) for _, frame in network.frames] == [19 + 3 + 6]
 
 
 def test_acknowledgements_ride_on_reverse_traffic():
@@ -240,8 +240,8 @@ def test_invalid_use_is_refused():
     station = network.start_station(A, B)
     with pytest.raises(ValueError, match="no link"):
         network.send(station, C, b"x", Priority.FRESH)
-    with pytest.raises(ValueError, match="234 bytes"):
-        network.send(station, B, bytes(234), Priority.FRESH)
+    with pytest.raises(ValueError, match="2049 bytes"):
+        network.send(station, B, bytes(2049), Priority.FRESH)
     with pytest.raises(ValueError, match="9 detector links"):
         network.start_station(C, *range(9))
 
@@ -254,7 +254,7 @@ def test_replayed_hellos_do_not_keep_a_restarted_station_from_a_session(replayed
         network.send(first, B, b"old", Priority.CONTROL)
         network.send(second, A, b"old", Priority.CONTROL)
         network.run_for(5)
-    hellos = {frame for _, frame in network.frames if HEADER.unpack_from(frame)[-1] == HELLO}
+    hellos = {frame for _, frame in network.frames if HANDSHAKE_KINDS.get(frame[10:16]) == HELLO}
     assert len(hellos) == 2 * replayed_count
     first = network.start_station(A, B)
     for index in range(1000):

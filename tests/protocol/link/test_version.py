@@ -6,11 +6,10 @@ from gammamesh.model.address import get_desk_address, get_replica_address
 from gammamesh.model.config.radio import RadioConfig
 from gammamesh.model.version import PROTOCOL_VERSION
 from gammamesh.protocol.codec.frame import (
-    HEADER,
+    HANDSHAKE_HEADER,
     HELLO,
-    MAC_BYTES,
-    create_authenticator,
-    seal_frame,
+    TAG_BYTES,
+    seal_handshake,
 )
 from gammamesh.protocol.link.port import REFUSAL_LIFETIME_S, Priority, Radio
 from tests.protocol.link.network import Network
@@ -28,8 +27,8 @@ def create_radio(address, peer):
 
 
 def build_hello(destination, source, version, key=KEY, size=8):
-    header = HEADER.pack(destination, source, version, 0, 0, HELLO)
-    return seal_frame(create_authenticator(key), 0, header + bytes(size))
+    header = HANDSHAKE_HEADER.pack(destination, source, version, 0, 0, HELLO)
+    return seal_handshake(key, header + bytes(size))
 
 
 @pytest.mark.parametrize(
@@ -45,7 +44,7 @@ def test_a_station_of_release_0_4_0_is_refused(address, peer, frame, outdated_na
     assert radio.receive_frame(peer, frame, 1) == (False, [])
     (message,) = radio.describe_refusals(2)
     assert message.endswith(f"runs release 0.4.0 or earlier. Upgrade {outdated_name}.")
-    assert {HEADER.unpack_from(sent)[-1] for *_, sent in radio.take_frames(2)} == {HELLO}
+    assert {HANDSHAKE_HEADER.unpack_from(sent)[-1] for *_, sent in radio.take_frames(2)} == {HELLO}
     assert radio.describe_refusals(1 + REFUSAL_LIFETIME_S) == []
 
 
@@ -55,12 +54,12 @@ def test_a_station_of_a_later_version_is_refused_and_is_sent_this_one():
     (message,) = radio.describe_refusals(0)
     assert message.endswith(f"uses protocol version {PROTOCOL_VERSION + 1}. Upgrade desk 1.")
     ((*_, answer),) = radio.take_frames(0)
-    assert HEADER.unpack_from(answer)[2:] == (PROTOCOL_VERSION, 0, 0, HELLO)
+    assert HANDSHAKE_HEADER.unpack_from(answer)[2:] == (PROTOCOL_VERSION, 0, 0, HELLO)
 
 
 def test_a_version_without_the_link_key_is_not_reported():
     radio = create_radio(REPLICA, 7)
-    radio.receive_frame(7, RELEASED_HELLO[:-MAC_BYTES] + bytes(MAC_BYTES), 0)
+    radio.receive_frame(7, RELEASED_HELLO[:-TAG_BYTES] + bytes(TAG_BYTES), 0)
     assert (radio.describe_refusals(0), radio.rejected_frame_count) == ([], 1)
 
 

@@ -17,12 +17,12 @@ from gammamesh.evaluation.simulation.invariants import InvariantChecker
 from gammamesh.evaluation.simulation.node_process import NodeProcess
 from gammamesh.evaluation.simulation.process import Environment, Process
 from gammamesh.evaluation.simulation.site import SiteSpec, prepare_site
-from gammamesh.model.address import is_detector
 from gammamesh.model.config.radio import RadioConfig
 from gammamesh.model.plan import ReplicaPlan
 from gammamesh.model.reading import NO_READING
-from gammamesh.protocol.codec.frame import ADDRESSES
+from gammamesh.protocol.codec.frame import ADDRESSES, is_broadcast
 from gammamesh.protocol.link.host import TICKS_PER_S
+from gammamesh.protocol.link.port import find_transmitter
 from gammamesh.simulator.ground_truth.scenario import Scenario
 from gammamesh.simulator.ground_truth.world import World
 
@@ -34,7 +34,8 @@ SHARED_TRANSMITTER_VARIABLE = "GAMMAMESH_SHARED_TRANSMITTER"
 class Cluster:
     """Starts every process at once. `nodes` is indexed by region and rank.
 
-    `link_bytes` counts the bytes of each (source, destination). `recent_frames` holds the last
+    `sent_bytes` counts what each station transmits, and `link_bytes` the frames that address each
+    (source, destination), so there a broadcast counts several times. `recent_frames` holds the last
     (destination, frame) pairs, and `digest` is a checksum of all frames so far. A frame to an
     address in `delays_s` arrives that much later. `missing_fraction` of the counts are missing.
     """
@@ -57,6 +58,7 @@ class Cluster:
         self.environment = environment = Environment(config, seed)
         self.checker = checker = InvariantChecker(self.layouts, environment)
         self.link_bytes: Counter[tuple[int, int]] = Counter()
+        self.sent_bytes: Counter[int] = Counter()
         self.recent_frames: deque[tuple[int, bytes]] = deque(maxlen=CAPTURED_FRAME_COUNT)
         self.digest = 0
         self.missing_fraction = 0.0
@@ -166,11 +168,12 @@ class Cluster:
 
     def _transmit(self, process: Process, destination: int, frame: bytes) -> None:
         source = ADDRESSES.unpack_from(frame)[1]
-        link = (source, destination)
-        self.checker.check_frame(
-            source if is_detector(source) else (process.name, destination), len(frame)
-        )
-        self.link_bytes[link] += len(frame)
+        # The copies of a broadcast frame follow each other, and differ only in their destination.
+        if not (is_broadcast(frame) and frame[4:] == self.recent_frames[-1][1][4:]):
+            transmitter = find_transmitter(source, destination, self.environment.config.radio)
+            self.checker.check_frame((process.name, source, transmitter), len(frame))
+            self.sent_bytes[source] += len(frame)
+        self.link_bytes[source, destination] += len(frame)
         self.recent_frames.append((destination, frame))
         self.digest = zlib.crc32(frame, self.digest)
         if destination in self.delays_s:

@@ -17,21 +17,21 @@ Of the unanswered nonces, the one that first arrived last has priority, so a rep
 
 import math
 from collections.abc import Callable
-from hashlib import blake2s
 
 from gammamesh.model.errors import ProtocolError
 from gammamesh.model.version import PROTOCOL_VERSION, PeerVersionError
 from gammamesh.protocol.codec.frame import (
-    HEADER,
+    HANDSHAKE_HEADER,
     HEADER_BYTES,
     HELLO,
-    MAC_BYTES,
     NONCE_BYTES,
+    TAG_BYTES,
     WELCOME,
-    create_authenticator,
-    derive_session_key,
-    is_authentic,
-    seal_frame,
+    SessionKeys,
+    derive_session_keys,
+    get_pairwise_tag_bytes,
+    is_authentic_handshake,
+    seal_handshake,
 )
 
 MIN_RETRY_INTERVAL_S = 0.6
@@ -63,6 +63,7 @@ class Handshake:
         "candidate_nonces",
         "hello_allowed_at",
         "pending_welcome",
+        "unanswered_count",
     )
 
     def __init__(
@@ -82,8 +83,11 @@ class Handshake:
         """(time of the last answer, negated time of the first arrival) of each peer nonce."""
         self.candidate_nonces: tuple[bytes, ...] = ()
         self.pending_welcome = b""
+        self.unanswered_count = 0
+        """Of HELLOs, since the peer was last heard."""
 
     def build_hello(self, now: float) -> bytes:
+        self.unanswered_count += 1
         self.hello_allowed_at = now + self._retry_interval_s
         self._retry_interval_s = min(self._retry_interval_s * RETRY_GROWTH, MAX_RETRY_INTERVAL_S)
         return self._seal(HELLO, self._nonce)
@@ -96,11 +100,11 @@ class Handshake:
 
     def receive(self, descriptor: int, frame: bytes, now: float) -> bytes | None:
         """Handle HELLO or WELCOME. Return the peer's nonce if that is now proven fresh."""
-        payload = frame[HEADER_BYTES:-MAC_BYTES]
+        payload = frame[HEADER_BYTES:-TAG_BYTES]
         expected_size = NONCE_BYTES if descriptor == HELLO else 2 * NONCE_BYTES
-        if not is_authentic(create_authenticator(self._link_key), 0, frame):
+        if not is_authentic_handshake(self._link_key, frame):
             raise ProtocolError(f"handshake frame from {self._peer} is not authentic")
-        if (version := HEADER.unpack_from(frame)[2]) != PROTOCOL_VERSION:
+        if (version := HANDSHAKE_HEADER.unpack_from(frame)[2]) != PROTOCOL_VERSION:
             raise PeerVersionError(version or None)
         if len(payload) != expected_size:
             raise ProtocolError(f"handshake frame from {self._peer} has {len(payload)} bytes")
@@ -114,11 +118,12 @@ class Handshake:
             return peer_nonce
         return None
 
-    def derive_candidate(self, peer_nonce: bytes) -> blake2s:
-        """Return the authenticator of the session that `peer_nonce` would start."""
+    def derive_candidate(self, peer_nonce: bytes) -> SessionKeys:
+        """Return the keys of the session that `peer_nonce` would start."""
         nonces = (self._nonce, peer_nonce)
-        ordered_nonces = nonces if self._address < self._peer else nonces[::-1]
-        return create_authenticator(derive_session_key(self._link_key, *ordered_nonces))
+        lower, higher = nonces if self._address < self._peer else nonces[::-1]
+        tag_bytes = get_pairwise_tag_bytes(self._address, self._peer)
+        return derive_session_keys(self._link_key, lower, higher, tag_bytes)
 
     def accept_candidate(self, peer_nonce: bytes) -> None:
         self._session_nonces = (self._nonce, peer_nonce)
@@ -127,6 +132,7 @@ class Handshake:
         self._sort_keys = dict(list(self._sort_keys.items())[-RETAINED_SEEN_COUNT:])
         self.pending_welcome = self._waiting_nonce = b""
         self._retry_interval_s = MIN_RETRY_INTERVAL_S
+        self.unanswered_count = 0
 
     def forget_session(self) -> None:
         self._session_nonces = (b"", b"")
@@ -158,5 +164,7 @@ class Handshake:
         return self._sort_keys.get(peer_nonce, UNSEEN_SORT_KEY)
 
     def _seal(self, descriptor: int, payload: bytes) -> bytes:
-        header = HEADER.pack(self._peer, self._address, PROTOCOL_VERSION, 0, 0, descriptor)
-        return seal_frame(create_authenticator(self._link_key), 0, header + payload)
+        header = HANDSHAKE_HEADER.pack(
+            self._peer, self._address, PROTOCOL_VERSION, 0, 0, descriptor
+        )
+        return seal_handshake(self._link_key, header + payload)

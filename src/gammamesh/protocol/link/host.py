@@ -2,6 +2,7 @@
 
 The UDP runtime and the deterministic simulation share this class. A frame leaves `advance` at its
 arrival time: its serialization time plus 20 to 50 ms. A host never drops a frame.
+Each addressee of a broadcast frame gets a copy, with its own address as the destination.
 """
 
 import math
@@ -10,7 +11,7 @@ from heapq import heappop, heappush
 from random import Random
 
 from gammamesh.model.errors import ProtocolError
-from gammamesh.protocol.codec.frame import ADDRESSES, FRAME_OVERHEAD_BYTES, MAX_FRAME_BYTES
+from gammamesh.protocol.codec.frame import ADDRESSES, MAX_FRAME_BYTES, MIN_FRAME_BYTES, address_copy
 from gammamesh.protocol.link.port import Station
 
 INFINITY = math.inf
@@ -76,7 +77,7 @@ class StationHost:
 
     def receive_frame(self, frame: bytes, now: float) -> None:
         """Pass `frame`, which may be arbitrary bytes, to its station."""
-        if not FRAME_OVERHEAD_BYTES <= len(frame) <= MAX_FRAME_BYTES:
+        if not MIN_FRAME_BYTES <= len(frame) <= MAX_FRAME_BYTES:
             self.unroutable_frame_count += 1
             return
         destination, source = ADDRESSES.unpack_from(frame)
@@ -148,12 +149,15 @@ class StationHost:
     def _poll_station(self, entry: StationEntry, now: float) -> None:
         deadline = entry.station.poll(now)
         radio = entry.radio
-        if radio.active_links:
-            for finished_at, peer, frame in radio.take_frames(now):
+        if radio.active_transmitters:
+            for finished_at, peers, frame in radio.take_frames(now):
                 arrives_at = finished_at + MIN_DELAY_S + self._draw() * RANDOM_DELAY_S
                 tick = math.ceil(arrives_at * TICKS_PER_S)
                 bucket = self._buckets.get(tick) or self._get_bucket(tick)
-                bucket.outgoing_frames.append((peer, frame))
+                if len(peers) == 1:
+                    bucket.outgoing_frames.append((peers[0], frame))
+                else:
+                    bucket.outgoing_frames += [(peer, address_copy(frame, peer)) for peer in peers]
             if radio.deadline < deadline:
                 deadline = radio.deadline
         if deadline == INFINITY:

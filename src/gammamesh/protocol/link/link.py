@@ -1,311 +1,431 @@
 """One end of a link: session, replay window, acknowledgements and loss recovery.
 
-Every frame has a new counter, and acknowledges the peer's counters. The reliable segments of a
-lost frame are sent again in a new frame. A frame is lost when the peer acknowledges a later one,
-when the peer starts a frame after this one must have arrived and does not acknowledge it, or on a
-timeout. See journal/link-layer.md.
+Every frame of a transmitter has a new counter. A peer acknowledges the counters of frames with
+reliable segments, and the segments of a lost frame are sent again in a new frame. A frame is lost
+when the peer acknowledges a later one, when the peer starts a frame after this one must have
+arrived and does not acknowledge it, or on a timeout. See journal/link-layer.md.
+
+A session starts with each end's offer: the other's member index and the key of its audience. Once
+that is acknowledged, the peer is a member, and shares frames and sections with others.
 """
 
 import math
-from hashlib import blake2s
+import struct
+from hmac import compare_digest
+
+from cryptography.hazmat.primitives.ciphers.aead import AESCCM
 
 from gammamesh.model.errors import ProtocolError
 from gammamesh.model.version import PeerVersionError
 from gammamesh.protocol.codec.frame import (
-    ACK_ONLY,
-    HEADER,
+    ACK,
+    ACK_REQUEST,
+    AUDIENCE_SHIFT,
+    CIPHER_KEY_BYTES,
+    FRAGMENT,
+    HANDSHAKE_KINDS,
     HEADER_BYTES,
     HELLO,
-    MAC_BYTES,
+    LAST_FRAGMENT,
+    LONG_TAGS,
+    MEMBERS_SHIFT,
+    MESSAGE,
+    OFFER,
+    PLAIN,
+    PREFIX_BYTES,
     RELIABLE,
     SEGMENT_ID_MASK,
-    UNRELIABLE,
-    WELCOME,
+    SINGLE_BYTES,
+    UNICAST,
     Chunk,
-    is_authentic,
-    join_chunks,
-    seal_frame,
+    SessionKeys,
+    build_nonce,
+    compute_member_tag,
+    create_audience_cipher,
+    decrypt_section,
+    find_audience,
+    get_member_tag_bytes,
+    get_pairwise_tag_bytes,
     split_chunks,
+    split_sections,
 )
 from gammamesh.protocol.link.handshake import Handshake
-from gammamesh.protocol.link.streams import Reassembler, SendQueue
+from gammamesh.protocol.link.queue import Item, SendQueue
+from gammamesh.protocol.link.streams import PRIORITY_COUNT, Reassembler, SegmentNumbers
 
 INFINITY = math.inf
 ACK_DELAY_S = 1.2
-"""Longer than the one-second period of most reverse traffic, which carries acks for free."""
+"""Longer than the one-second period of most reverse traffic, which carries acks cheaply."""
+ACK_REQUEST_INTERVAL_S = 0.7
 ROUND_TRIP_S = 0.25
 """Two propagation delays of at most 50 ms, and slack for scheduling."""
 SESSION_TIMEOUT_S = 10.0
 REPLAY_WINDOW_FRAMES = 32
 REPLAY_WINDOW_MASK = (1 << REPLAY_WINDOW_FRAMES) - 1
-PROBE_PERIOD_MASK = 0x1FFF
-"""A probe every 8,192 frames ends a dead session before its 16-bit counters become ambiguous."""
-HANDSHAKE_PRIORITY = 1
+ACK_DATA = struct.Struct(">HH")
+"""Low bits of the highest counter received, and a bit for each of the 16 before it."""
+OFFER_DATA = struct.Struct(f">B?{CIPHER_KEY_BYTES}s")
+"""The receiver's member index, whether the sender requires long tags, and the audience key."""
+
+OpenSection = tuple[int, int, int, bytes]
+"""(selector, this end's position among the members, member count, content)."""
 
 
 class Link:
-    """`deadline` is the earliest time at which `build_frame` has work, given a free transmitter."""
+    """The transmitter calls `handle_timers` from `get_deadline` on, and sends what is then due.
+
+    `keys` is None without a session. `index` numbers the link within its `audience`.
+    """
 
     __slots__ = (
-        "_ack_due_at",
         "_address",
-        "_authenticator",
-        "_counter",
-        "_handshake",
+        "_audience_cipher",
+        "_held_segments",
         "_in_flight",
-        "_is_hello_requested",
+        "_is_silent",
+        "_multicast_floor",
+        "_own_bit",
         "_peer_ack",
-        "_peer_frame_s",
+        "_queue",
         "_reassembler",
         "_received_counter",
         "_received_mask",
+        "_requires_long_tags",
         "_seconds_per_byte",
         "_stalled_since",
-        "busy_until",
-        "deadline",
+        "_waiting",
+        "ack_due_at",
+        "ack_request_at",
+        "audience",
+        "audience_key",
+        "backlog_bytes",
+        "handshake",
+        "hello_until",
+        "index",
+        "is_hello_requested",
+        "is_member",
+        "is_offer_due",
+        "keys",
         "last_heard",
+        "needs_long_tags",
+        "numbers",
         "peer",
-        "queue",
-        "sent_bytes",
+        "peer_frame_s",
+        "sent_counter",
+        "sent_until",
         "session_count",
+        "tag_bytes",
     )
 
-    def __init__(self, address: int, peer: int, handshake: Handshake, bytes_per_s: float) -> None:
+    def __init__(
+        self, address: int, peer: int, handshake: Handshake, queue: SendQueue, bytes_per_s: float
+    ) -> None:
         self._address = address
         self.peer = peer
-        self._handshake = handshake
+        self.handshake = handshake
+        self.audience = find_audience(address, peer)
+        self.tag_bytes = get_pairwise_tag_bytes(address, peer)
+        self.index = -1
+        self.audience_key = b""
+        self.backlog_bytes = [0] * PRIORITY_COUNT
+        self.is_hello_requested = self._requires_long_tags = False
+        self.session_count = self.sent_counter = 0
+        self.sent_until = self.last_heard = self.hello_until = -INFINITY
+        self.peer_frame_s = 0.0
+        self._queue = queue
         self._seconds_per_byte = 1 / bytes_per_s
-        self._is_hello_requested = False
-        self._peer_frame_s = 0.0
-        self.queue = SendQueue()
-        self.session_count = self.sent_bytes = 0
-        self.busy_until = self.last_heard = -INFINITY
-        self.deadline = INFINITY
-        self._counter = self._received_counter = self._received_mask = self._peer_ack = 0
+        self._waiting: list[tuple[Item, int]] = []
+        """The messages, with their priorities, that await a session."""
+        self._peer_ack = -1
+        self._received_counter = self._received_mask = self._own_bit = self._multicast_floor = 0
         self._reset_session(None)
 
-    def add_message(self, payload: bytes, priority: int, reliable: bool, now: float) -> None:
-        if self._authenticator is not None:
-            self.deadline = -INFINITY
-        else:
-            if not self.queue.items:
-                self._stalled_since = now
-            self.deadline = min(self.deadline, self._handshake.hello_allowed_at)
-        self.queue.add_message(payload, priority, reliable)
+    # Sending
 
-    def get_priority(self) -> int:
-        """Return the priority of the next frame, for a transmitter that links share."""
-        if self.queue.items and not self._handshake.pending_welcome:
-            return self.queue.items[0][0]
-        return HANDSHAKE_PRIORITY
+    def add_waiting_item(self, item: Item, priority: int, now: float) -> None:
+        if not self._waiting:
+            self._stalled_since = now
+        self._waiting.append((item, priority))
+        self.backlog_bytes[priority] += len(item.data)
+        self.is_hello_requested = True
+
+    def get_deadline(self) -> float:
+        """Return when this link next has work beyond its queued messages, or inf."""
+        if self.handshake.pending_welcome or self.is_offer_due:
+            return -INFINITY
+        if self.keys is None:
+            return self.handshake.hello_allowed_at if self.is_hello_requested else INFINITY
+        deadline = min(self.ack_due_at, self.ack_request_at)
+        return min(deadline, self._get_retransmission_time()) if self._in_flight else deadline
+
+    def is_waiting_for_ack(self) -> bool:
+        return bool(self._in_flight or self._held_segments)
+
+    def handle_timers(self, now: float) -> None:
+        """A peer that has been silent for two timeouts gets ack requests in place of data."""
+        if self._in_flight and now >= self._get_retransmission_time():
+            _, finished_at, segments = self._in_flight.pop(0)
+            self._stalled_since = min(self._stalled_since, finished_at)
+            if self._is_silent:
+                if not self._held_segments:
+                    self.ack_request_at = now
+                self._held_segments += segments
+            else:
+                self._retransmit(segments, now)
+            self._is_silent = self.last_heard < finished_at
+        if now > self._stalled_since + SESSION_TIMEOUT_S and (self._held_segments or self._waiting):
+            self.end_session()
+
+    def build_hello(self, now: float) -> bytes:
+        # A station whose messages were dropped must learn when the link works again.
+        self.is_hello_requested = (
+            bool(self.session_count or self._waiting) or now < self.hello_until
+        )
+        return self.handshake.build_hello(now)
+
+    def take_offer(self) -> Chunk:
+        self.is_offer_due = False
+        return OFFER, self._encode_offer()
+
+    def take_ack(self, position: int, now: float) -> Chunk:
+        """`position` is that of the peer among the members of the section."""
+        descriptor, self.ack_due_at = ACK + position, INFINITY
+        if now >= self.ack_request_at:
+            descriptor = ACK_REQUEST
+            self.ack_request_at = now + ACK_REQUEST_INTERVAL_S if self._held_segments else INFINITY
+        mask = self._received_mask >> 1 & 0xFFFF
+        return descriptor, ACK_DATA.pack(self._received_counter & 0xFFFF, mask)
+
+    def add_in_flight(self, segments: list[Chunk]) -> None:
+        """Await the acknowledgement of `segments`, which the newest frame holds."""
+        self._in_flight.append((self.sent_counter, self.sent_until, segments))
+
+    def replace_audience_key(self, key: bytes) -> None:
+        self.audience_key, self.is_member, self.is_offer_due = key, False, self.keys is not None
+
+    def end_session(self) -> None:
+        """Drop all that is queued, and start a handshake."""
+        self._drop_messages()
+        if self.keys is not None:
+            self.handshake.forget_session()
+        self._reset_session(None)
+        self.is_hello_requested = True
 
     def get_max_transit_s(self) -> float:
         """Return a bound on how long the frame that was heard last has been under way, or inf.
 
         If it acknowledges the newest frame of this end, it was built after that one had ended.
         """
-        is_answer = self._counter > 0 and self._peer_ack == self._counter & 0xFFFF
-        return self.last_heard - self.busy_until if is_answer else INFINITY
+        is_answer = self._peer_ack == self.sent_counter & 0xFFFF
+        return self.last_heard - self.sent_until if is_answer else INFINITY
 
-    def build_frame(self, now: float) -> bytes:
-        """Return the frame whose transmission starts at `now`, or b"" if none is due."""
-        if self._in_flight and now >= self._get_retransmission_time():
-            self._handle_timeout(now)
-        frame = b""
-        if self._handshake.pending_welcome:
-            frame = self._handshake.take_welcome(now)
-        elif self._authenticator is None:
-            frame = self._build_hello(now)
-        else:
-            chunks = self.queue.take_chunks() if self.queue.items else []
-            if chunks or now >= self._ack_due_at:
-                frame = self._build_session_frame(self._authenticator, chunks, now)
-        if frame:
-            self.sent_bytes += len(frame)
-            self.busy_until = now + len(frame) * self._seconds_per_byte
-        self._update_deadline(may_send=bool(frame))
-        return frame
+    # Receiving
 
     def receive_frame(self, frame: bytes, now: float) -> list[bytes]:
         """Return the messages that `frame` completes. A new session raises `session_count`."""
-        _, _, counter, ack, ack_mask, descriptor = HEADER.unpack_from(frame)
-        if descriptor in (HELLO, WELCOME):
-            self._receive_handshake(descriptor, frame, now)
+        selector = frame[PREFIX_BYTES]
+        counter = int.from_bytes(frame[8:PREFIX_BYTES])
+        if selector | PLAIN == UNICAST | PLAIN:
+            sections = [(selector, 0, 1, self._open_unicast(frame, now))]
+        elif not selector and (kind := HANDSHAKE_KINDS.get(frame[10:HEADER_BYTES])):
+            self._receive_handshake(kind, frame, now)
             return []
-        distance = (counter - self._received_counter + 0x8000 & 0xFFFF) - 0x8000
-        if (
-            self._authenticator is None
-            or self._received_counter + distance <= 0
-            or not is_authentic(self._authenticator, self._received_counter + distance, frame)
-        ):
-            self._promote_candidate(counter, frame, now)
-            distance = counter
-        if distance > 0:
-            self._received_counter += distance
+        elif not (sections := self._open_broadcast(frame, counter)):
+            return []
+        distance = counter - self._received_counter
+        if distance >= REPLAY_WINDOW_FRAMES:
+            self._received_counter, self._received_mask = counter, 1
+        elif distance > 0:
+            self._received_counter = counter
             self._received_mask = (self._received_mask << distance | 1) & REPLAY_WINDOW_MASK
         elif distance <= -REPLAY_WINDOW_FRAMES or self._received_mask >> -distance & 1:
             raise ProtocolError(f"frame {counter} from {self.peer} is a replay")
         else:
             self._received_mask |= 1 << -distance
-        self.last_heard, self._peer_ack = now, ack
-        payload = frame[HEADER_BYTES:-MAC_BYTES]
-        if descriptor == UNRELIABLE:
-            messages = [payload]
-        else:
-            messages = self._receive_chunks(split_chunks(descriptor, payload), distance > 1, now)
-        if self._in_flight and distance > 0:
-            self._peer_frame_s = len(frame) * self._seconds_per_byte
-            self._receive_ack(ack, ack_mask, now)
-        elif descriptor == UNRELIABLE:
-            return messages
-        self._update_deadline(may_send=True)
+        self.last_heard, self._peer_ack = now, -1
+        self.peer_frame_s = len(frame) * self._seconds_per_byte
+        messages: list[bytes] = []
+        for section in sections:
+            if section[0] & PLAIN:
+                messages.append(section[3])
+            else:
+                self._receive_chunks(section, counter, messages, now)
+        if (self._in_flight or self._is_silent) and distance > 0:
+            self._detect_overdue_frames(now)
         return messages
 
-    def _reset_session(self, authenticator: blake2s | None) -> None:
-        self._authenticator = authenticator
-        self._counter = self._received_counter = self._received_mask = 0
-        self._ack_due_at = self._stalled_since = INFINITY
+    def _open_unicast(self, frame: bytes, now: float) -> bytes:
+        """Return the content. Start the candidate session, if any, that authenticates `frame`."""
+        nonce, data = build_nonce(frame, 0), frame[PREFIX_BYTES + 1 :]
+        layout = SINGLE_BYTES[len(frame)] + SINGLE_BYTES[frame[PREFIX_BYTES]]
+        if self.keys and (content := decrypt_section(self.keys.cipher, nonce, data, layout)):
+            return content
+        for peer_nonce in self.handshake.candidate_nonces:
+            cipher = self.handshake.derive_candidate(peer_nonce).cipher
+            if content := decrypt_section(cipher, nonce, data, layout):
+                self._start_session(peer_nonce, now)
+                return content
+        raise self._reject_frame()
+
+    def _open_broadcast(self, frame: bytes, counter: int) -> list[OpenSection]:
+        """Return the sections for this end. All of them are authentic, or the frame is rejected."""
+        keys, own_bit = self.keys, self._own_bit
+        if keys is None or self._audience_cipher is None or counter <= self._multicast_floor:
+            raise self._reject_frame()
+        opened = []
+        own_audience = find_audience(self.peer, self._address)
+        sections, layout = split_sections(frame)
+        for index, (selector, data) in enumerate(sections):
+            members = selector >> MEMBERS_SHIFT
+            if not members & own_bit or selector >> AUDIENCE_SHIFT & 3 != own_audience:
+                continue
+            nonce = build_nonce(frame, index)
+            cipher = keys.cipher if members == own_bit else self._audience_cipher
+            if not (content := decrypt_section(cipher, nonce, data, layout)):
+                raise self._reject_frame()
+            position, count = (members & own_bit - 1).bit_count(), members.bit_count()
+            if count > 1 and (size := get_member_tag_bytes(selector)):
+                content, tags = content[: -size * count], content[-size * count :]
+                expected = compute_member_tag(keys, nonce + layout + content, size)
+                is_valid = compare_digest(tags[position * size :][:size], expected)
+                self._check_member_tag(selector, is_valid and bool(content))
+            opened.append((selector, position, count, content))
+        return opened
+
+    def _check_member_tag(self, selector: int, is_valid: bool) -> None:
+        """A wrong tag under the audience key is another member's guess, and gets no second try."""
+        if not is_valid and not self._requires_long_tags:
+            self._requires_long_tags = self.is_offer_due = True
+        if not is_valid or (self._requires_long_tags and not selector & LONG_TAGS):
+            raise ProtocolError(f"frame from {self.peer} lacks a valid member tag")
+
+    def _reject_frame(self) -> ProtocolError:
+        if self.keys is None:
+            # The peer may still use a session that this end has lost.
+            self.is_hello_requested = True
+            self.handshake.unanswered_count = 0
+        return ProtocolError(f"frame from {self.peer} is not authentic")
+
+    def _receive_chunks(
+        self, section: OpenSection, counter: int, messages: list[bytes], now: float
+    ) -> None:
+        _, position, member_count, content = section
+        for descriptor, data in split_chunks(content):
+            if self.keys is None:
+                return  # An acknowledgement has shown a loss that ended the session.
+            if descriptor == MESSAGE and data:
+                messages.append(data)
+            elif descriptor & RELIABLE:
+                # The descriptors of the members after the first precede the data.
+                if position:
+                    descriptor = int.from_bytes(data[2 * position - 2 : 2 * position])
+                data = data[2 * member_count - 2 :]
+                is_next = self._get_reassembler().add_segment(descriptor, data, messages)
+                self.ack_due_at = min(self.ack_due_at, now + ACK_DELAY_S * is_next)
+            elif descriptor in (FRAGMENT, LAST_FRAGMENT):
+                self._get_reassembler().add_fragment(counter, descriptor, data, messages)
+            elif descriptor in (ACK + position, ACK_REQUEST) and len(data) == ACK_DATA.size:
+                if descriptor == ACK_REQUEST:
+                    self.ack_due_at = now
+                self._receive_ack(*ACK_DATA.unpack(data), now)
+            elif descriptor == OFFER and member_count == 1 and len(data) == OFFER_DATA.size:
+                self._receive_offer(counter, data, now)
+
+    def _get_reassembler(self) -> Reassembler:
+        if self._reassembler is None:
+            self._reassembler = Reassembler()
+        return self._reassembler
+
+    def _receive_offer(self, counter: int, data: bytes, now: float) -> None:
+        self.ack_due_at = now
+        if counter > self._multicast_floor:
+            index, self.needs_long_tags, key = OFFER_DATA.unpack(data)
+            audience = find_audience(self.peer, self._address)
+            self._audience_cipher = create_audience_cipher(key, audience)
+            self._own_bit, self._multicast_floor = 1 << index, counter
+
+    def _encode_offer(self) -> bytes:
+        return OFFER_DATA.pack(self.index, self._requires_long_tags, self.audience_key)
+
+    # Loss recovery
+
+    def _receive_ack(self, ack: int, ack_mask: int, now: float) -> None:
+        self._peer_ack = ack
+        acknowledged_counter = self.sent_counter - (self.sent_counter - ack & 0xFFFF)
+        received_mask = ack_mask << 1 | 1
+        lost_segments: list[Chunk] = []
+        while self._in_flight and (age := acknowledged_counter - self._in_flight[0][0]) >= 0:
+            _, finished_at, segments = self._in_flight.pop(0)
+            if received_mask >> age & 1:
+                self._stalled_since = INFINITY
+                for descriptor, data in segments:
+                    if descriptor == OFFER:
+                        self.is_member |= data.endswith(self.audience_key)
+                    else:
+                        self.numbers.unacknowledged_ids.remove(descriptor & SEGMENT_ID_MASK)
+            else:
+                lost_segments += segments
+                self._stalled_since = min(self._stalled_since, finished_at)
+        self._retransmit(lost_segments, now)
+
+    def _detect_overdue_frames(self, now: float) -> None:
+        """Retransmit what the frame that has just arrived should have acknowledged."""
+        overdue_before = now - self.peer_frame_s - ROUND_TRIP_S
+        lost_segments, self._held_segments, self._is_silent = self._held_segments, [], False
+        self.ack_request_at = INFINITY
+        while self._in_flight and self._in_flight[0][1] < overdue_before:
+            _, finished_at, segments = self._in_flight.pop(0)
+            lost_segments += segments
+            self._stalled_since = min(self._stalled_since, finished_at)
+        self._retransmit(lost_segments, now)
+
+    def _get_retransmission_time(self) -> float:
+        return self._in_flight[0][1] + ACK_DELAY_S + self.peer_frame_s + ROUND_TRIP_S
+
+    def _retransmit(self, chunks: list[Chunk], now: float) -> None:
+        if chunks and now > self._stalled_since + SESSION_TIMEOUT_S:
+            self.end_session()
+        elif chunks:
+            segments = [chunk for chunk in chunks if chunk[0] != OFFER]
+            self.is_offer_due |= len(segments) < len(chunks)
+            self._queue.add_retransmissions(self, segments, now)
+
+    # Sessions
+
+    def _reset_session(self, keys: SessionKeys | None) -> None:
+        self.keys = keys
+        self.numbers = SegmentNumbers()
+        self.is_offer_due = keys is not None
+        self.is_member = self.needs_long_tags = self._is_silent = False
+        self.ack_due_at = self.ack_request_at = self._stalled_since = INFINITY
+        self._received_counter = self._received_mask = self._multicast_floor = 0
         self._in_flight: list[tuple[int, float, list[Chunk]]] = []
+        self._held_segments: list[Chunk] = []
         self._reassembler: Reassembler | None = None
+        self._audience_cipher: AESCCM | None = None
+
+    def _drop_messages(self) -> None:
+        self._queue.remove_link(self)
+        self._waiting = []
 
     def _start_session(self, peer_nonce: bytes, now: float) -> None:
         # What was queued may answer an earlier incarnation of the peer, unless none was ever heard.
-        if self.session_count:
-            self.queue = SendQueue()
-        self._reset_session(self._handshake.derive_candidate(peer_nonce))
-        self._handshake.accept_candidate(peer_nonce)
-        self._is_hello_requested = False
+        kept = [] if self.session_count else self._waiting
+        self._drop_messages()
+        for item, priority in kept:
+            self._queue.add_item(item, priority)
+        self._reset_session(self.handshake.derive_candidate(peer_nonce))
+        self.handshake.accept_candidate(peer_nonce)
+        self.is_hello_requested = False
         self.session_count += 1
         self.last_heard = now
-        self.deadline = -INFINITY
 
-    def _receive_handshake(self, descriptor: int, frame: bytes, now: float) -> None:
+    def _receive_handshake(self, kind: int, frame: bytes, now: float) -> None:
         try:
-            peer_nonce = self._handshake.receive(descriptor, frame, now)
+            peer_nonce = self.handshake.receive(kind, frame, now)
         except PeerVersionError:
-            if self._authenticator is None and descriptor == HELLO:
-                self._is_hello_requested = True  # It shows the peer this end's version.
-                self._update_deadline(may_send=True)
+            # A HELLO shows the peer this end's version.
+            self.is_hello_requested |= self.keys is None and kind == HELLO
             raise
         if peer_nonce:
             self._start_session(peer_nonce, now)
-            self._add_probe()
-        self._update_deadline(may_send=True)
-
-    def _add_probe(self) -> None:
-        """Queue an empty reliable message, which the peer acknowledges and does not deliver."""
-        self.queue.add_message(b"", 0, True)
-
-    def _promote_candidate(self, counter: int, frame: bytes, now: float) -> None:
-        """Start the candidate session that authenticates `frame`; otherwise reject `frame`."""
-        for peer_nonce in self._handshake.candidate_nonces if counter else ():
-            if is_authentic(self._handshake.derive_candidate(peer_nonce), counter, frame):
-                self._start_session(peer_nonce, now)
-                return
-        if self._authenticator is None:
-            # The peer may still use a session that this end has lost.
-            self._is_hello_requested = True
-            self._update_deadline(may_send=True)
-        raise ProtocolError(f"frame from {self.peer} is not authentic")
-
-    def _build_hello(self, now: float) -> bytes:
-        if self.queue.items and now > self._stalled_since + SESSION_TIMEOUT_S:
-            self.queue = SendQueue()
-            self._is_hello_requested = True
-        is_needed = self._is_hello_requested or self.queue.items
-        if not is_needed or now < self._handshake.hello_allowed_at:
-            return b""
-        # A station whose messages were dropped must learn when the link works again.
-        self._is_hello_requested = self.session_count > 0
-        return self._handshake.build_hello(now)
-
-    def _build_session_frame(
-        self, authenticator: blake2s, chunks: list[Chunk], now: float
-    ) -> bytes:
-        counter = self._counter = self._counter + 1
-        if len(chunks) == 1:
-            descriptor, payload = chunks[0]
-            segments = chunks if descriptor & RELIABLE else []
-        else:
-            descriptor, payload = join_chunks(chunks) if chunks else (ACK_ONLY, b"")
-            segments = [chunk for chunk in chunks if chunk[0] & RELIABLE]
-        header = HEADER.pack(
-            self.peer,
-            self._address,
-            counter & 0xFFFF,
-            self._received_counter & 0xFFFF,
-            self._received_mask >> 1 & 0xFFFF,
-            descriptor,
-        )
-        frame = seal_frame(authenticator, counter, header + payload)
-        self._ack_due_at = INFINITY
-        if segments:
-            self._in_flight.append((counter, now + len(frame) * self._seconds_per_byte, segments))
-        if not counter & PROBE_PERIOD_MASK:
-            self._add_probe()
-        return frame
-
-    def _receive_chunks(self, chunks: list[Chunk], follows_gap: bool, now: float) -> list[bytes]:
-        messages: list[bytes] = []
-        for descriptor, data in chunks:
-            if descriptor & RELIABLE:
-                if self._reassembler is None:
-                    self._reassembler = Reassembler()
-                self._ack_due_at = now if follows_gap else min(self._ack_due_at, now + ACK_DELAY_S)
-                self._reassembler.add_segment(descriptor, data, messages)
-            elif descriptor == UNRELIABLE:
-                messages.append(data)
-        return messages
-
-    def _receive_ack(self, ack: int, ack_mask: int, now: float) -> None:
-        acknowledged_counter = self._counter - (self._counter - ack & 0xFFFF)
-        received_mask = ack_mask << 1 | 1
-        overdue_before = now - self._peer_frame_s - ROUND_TRIP_S
-        in_flight = self._in_flight
-        lost_segments: list[Chunk] = []
-        while in_flight:
-            counter, finished_at, segments = in_flight[0]
-            age = acknowledged_counter - counter
-            if age >= 0 and received_mask >> age & 1:
-                for descriptor, _ in segments:
-                    del self.queue.unacknowledged_ids[descriptor & SEGMENT_ID_MASK]
-                self._stalled_since = INFINITY
-            elif age > 0 or finished_at < overdue_before:
-                lost_segments += segments
-                self._stalled_since = min(self._stalled_since, finished_at)
-            else:
-                break
-            del in_flight[0]
-        if lost_segments:
-            self._retransmit(lost_segments, now)
-
-    def _get_retransmission_time(self) -> float:
-        return self._in_flight[0][1] + ACK_DELAY_S + self._peer_frame_s + ROUND_TRIP_S
-
-    def _handle_timeout(self, now: float) -> None:
-        _, finished_at, segments = self._in_flight.pop(0)
-        self._stalled_since = min(self._stalled_since, finished_at)
-        self._retransmit(segments, now)
-
-    def _retransmit(self, segments: list[Chunk], now: float) -> None:
-        if now <= self._stalled_since + SESSION_TIMEOUT_S:
-            self.queue.add_retransmissions(segments)
-            return
-        self.queue = SendQueue()
-        self._handshake.forget_session()
-        self._reset_session(None)
-        self._is_hello_requested = True
-
-    def _update_deadline(self, *, may_send: bool) -> None:
-        """`may_send` is False when queued messages have just been found to await the window."""
-        if self._handshake.pending_welcome:
-            self.deadline = -INFINITY
-        elif self._authenticator is None:
-            is_needed = self._is_hello_requested or self.queue.items
-            self.deadline = self._handshake.hello_allowed_at if is_needed else INFINITY
-        elif may_send and self.queue.items:
-            self.deadline = -INFINITY
-        elif self._in_flight:
-            self.deadline = min(self._ack_due_at, self._get_retransmission_time())
-        else:
-            self.deadline = self._ack_due_at

@@ -1,33 +1,48 @@
 """A station's only access to the air. It enforces the radio budget below all protocol code."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from enum import IntEnum
 from typing import Protocol
 
-from gammamesh.model.address import describe_address, is_detector
+from gammamesh.model.address import describe_address, is_desk, is_detector, split_replica_address
 from gammamesh.model.config.radio import RadioConfig
 from gammamesh.model.errors import ProtocolError
 from gammamesh.model.plan import LinkKeys
 from gammamesh.model.version import PeerVersionError, describe_version_mismatch
-from gammamesh.protocol.codec.frame import FRAME_OVERHEAD_BYTES, MAX_FRAME_PAYLOAD_BYTES
+from gammamesh.protocol.codec.frame import FRAME_OVERHEAD_BYTES, MAX_FRAME_PAYLOAD_BYTES, MESSAGE
+from gammamesh.protocol.link.builder import Links
 from gammamesh.protocol.link.handshake import Handshake
 from gammamesh.protocol.link.joining import JoinFilter
 from gammamesh.protocol.link.link import SESSION_TIMEOUT_S, Link
+from gammamesh.protocol.link.queue import UNNUMBERED, Item
 from gammamesh.protocol.link.streams import MAX_MESSAGE_BYTES
+from gammamesh.protocol.link.transmitter import (
+    FrameBuilder,
+    Request,
+    Supplier,
+    Transmission,
+    Transmitter,
+    get_index,
+)
 
 __all__ = [
     "FRAME_OVERHEAD_BYTES",
     "MAX_FRAME_PAYLOAD_BYTES",
     "MAX_MESSAGE_BYTES",
+    "MAX_UNRELIABLE_BYTES",
+    "FrameBuilder",
     "Priority",
     "Radio",
     "Station",
+    "Supplier",
+    "find_transmitter",
 ]
 
 INFINITY = math.inf
 MAX_RELIABLE_BACKLOG_BYTES = 20 * 1024
-MAX_UNRELIABLE_BACKLOG_BYTES = 2 * 1024
+MAX_UNRELIABLE_BYTES = 2 * 1024
+"""The limit of an unreliable message, and of the backlog behind which one is still queued."""
 MAX_DETECTOR_LINK_COUNT = 8
 LOAD_WINDOW_S = 10.0
 PROPAGATION_DELAY_S = 0.035
@@ -36,14 +51,27 @@ REFUSAL_LIFETIME_S = 60.0
 
 
 class Priority(IntEnum):
+    """The first two are urgent, and share frames. The others are bulk data for idle air time."""
+
     CONTROL = 0
     FRESH = 1
     BACKFILL = 2
     REPAIR = 3
 
 
+def find_transmitter(address: int, peer: int, config: RadioConfig) -> int:
+    """Return which transmitter of the station `address` serves `peer`.
+
+    A detector has one. With `shared_transmitter`, so has a node, and a desk has one for each
+    region; without it, each of their links has its own.
+    """
+    if not (config.shared_transmitter or is_detector(address)):
+        return peer
+    return split_replica_address(peer)[0] if is_desk(address) else 0
+
+
 class Radio:
-    """The links of one station. Each has its own transmitter, but a detector's links share one."""
+    """The links and transmitters of one station."""
 
     def __init__(
         self,
@@ -54,74 +82,164 @@ class Radio:
         retired_addresses: tuple[int, ...] = (),
     ) -> None:
         """Each of `retired_addresses` is a second address of a linked detector."""
-        self._is_shared = is_detector(address)
         detector_link_count = sum(map(is_detector, link_keys.keys() - retired_addresses))
-        if not self._is_shared and detector_link_count > MAX_DETECTOR_LINK_COUNT:
+        if not is_detector(address) and detector_link_count > MAX_DETECTOR_LINK_COUNT:
             raise ValueError(
                 f"station {address} has {detector_link_count} detector links; "
                 f"the limit is {MAX_DETECTOR_LINK_COUNT}"
             )
         self.address = address
+        self.is_shared = config.shared_transmitter or is_detector(address)
         self.rejected_frame_count = 0
         self.deadline = INFINITY
         """When `take_frames` next has work, as of its last call."""
-        self.active_links: dict[int, Link] = {}
-        """The links that have a deadline."""
+        self.active_transmitters: dict[Transmitter, None] = {}
+        """Those that may have a deadline."""
         self.link_keys = dict(link_keys)
         self.join_filter: JoinFilter | None = None
         """Without one, the station has no links but those of its plan."""
         self.bytes_per_s = config.bytes_per_s
         self.nonce_source = nonce_source
         self._links: dict[int, Link] = {}
+        self._transmitters: dict[int, Transmitter] = {}
+        self._transmitters_by_peer: dict[int, Transmitter] = {}
+        self._config = config
         self._refusals: dict[int, tuple[int | None, float]] = {}
         """Each peer's other protocol version, and when it last sent that."""
-        self._busy_until = -INFINITY
+        self._received_frame_s = 0.0
         self._load_measured_at = -INFINITY
-        self._load_marks: dict[int, float] = {}
+        self._load_marks: dict[Transmitter, float] = {}
         self._busiest_bytes_per_s = 0.0
 
+    # Sending
+
     def send(
-        self, peer: int, payload: bytes, priority: Priority, now: float, *, reliable: bool = False
+        self,
+        peer: int,
+        payload: bytes,
+        priority: Priority,
+        now: float,
+        *,
+        reliable: bool = False,
+        delay_s: float = 0.0,
     ) -> bool:
         """Queue `payload`. Return False if the queue for `peer` and `priority` is full.
 
-        An unreliable message is sent once. It may be lost or reordered, but is never duplicated.
+        It rides in the next frame, and starts one after `delay_s`. An unreliable message is sent
+        once, in fragments if need be. It may be lost or reordered, but is never duplicated.
         Reliable messages arrive in order per `priority`, or the session ends: after 10 s without
         an acknowledgement everything queued is dropped, and `Station.handle_session` is called at
         both ends once the link works again.
         """
-        if reliable:
-            max_size, max_backlog = MAX_MESSAGE_BYTES, MAX_RELIABLE_BACKLOG_BYTES
-        else:
-            max_size, max_backlog = MAX_FRAME_PAYLOAD_BYTES, MAX_UNRELIABLE_BACKLOG_BYTES
-        if not 0 < len(payload) <= max_size:
-            raise ValueError(f"payload of {len(payload)} bytes is outside 1 to {max_size}")
         link = self._links.get(peer) or self._create_link(peer)
-        if link.queue.backlog_bytes[priority] + len(payload) > max_backlog:
+        if not _has_space(link, len(payload), priority, reliable):
             return False
-        link.add_message(payload, priority, reliable, now)
-        self.active_links[peer] = link
+        item = Item((link,), UNNUMBERED if reliable else MESSAGE, payload, now + delay_s)
+        if link.keys is None:
+            link.add_waiting_item(item, priority, now)
+            self._activate_link(link)
+        else:
+            self._queue_item(item, priority)
         return True
+
+    def multicast(
+        self,
+        peers: Sequence[int],
+        payload: bytes,
+        priority: Priority,
+        now: float,
+        *,
+        reliable: bool = False,
+        delay_s: float = 0.0,
+    ) -> bool:
+        """As `send` to each of `peers`, but transmitted once for each audience among them.
+
+        Return False if any peer's queue is full; the others get the message. If there are several
+        peers, an unreliable message skips those whose session is not yet complete.
+        """
+        groups: dict[tuple[Transmitter, int], list[Link]] = {}
+        is_queued = True
+        for peer in peers:
+            link = self._links.get(peer) or self._create_link(peer)
+            if link.is_member and _has_space(link, len(payload), priority, reliable):
+                groups.setdefault((self._get_transmitter(peer), link.audience), []).append(link)
+            elif reliable or link.is_member or len(peers) == 1 or not self.is_shared:
+                is_queued &= self.send(
+                    peer, payload, priority, now, reliable=reliable, delay_s=delay_s
+                )
+            else:
+                self.open_session(peer, now)
+        for links in groups.values():
+            links.sort(key=get_index)
+            item = Item(tuple(links), UNNUMBERED if reliable else MESSAGE, payload, now + delay_s)
+            self._queue_item(item, priority)
+        return is_queued
+
+    def request_frame(
+        self,
+        peer: int,
+        supplier: Supplier,
+        priority: Priority,
+        due_at: float,
+        ready_at: float | None = None,
+    ) -> None:
+        """Call `supplier` once, at the start of a frame of the transmitter that serves `peer`.
+
+        That is the first frame from `ready_at` on, and one starts at `due_at`, its default. This
+        replaces an earlier request of `supplier`. Suppliers are called after `Station.poll`.
+        """
+        transmitter = self._get_transmitter(peer)
+        ready_at = due_at if ready_at is None else min(ready_at, due_at)
+        transmitter.requests[supplier] = Request(priority, due_at, ready_at)
+        transmitter.deadline = min(transmitter.deadline, due_at)
+        self.active_transmitters[transmitter] = None
+
+    def cancel_request(self, peer: int, supplier: Supplier) -> None:
+        self._get_transmitter(peer).requests.pop(supplier, None)
+
+    def reserve(self, peer: int, start_at: float) -> None:
+        """Have bulk frames of the transmitter that serves `peer` end before `start_at`."""
+        self._get_transmitter(peer).reserve(start_at)
+
+    def open_session(self, peer: int, now: float) -> None:
+        """Start a handshake with `peer`, unless there is a session, and repeat it for 10 s."""
+        link = self._links.get(peer) or self._create_link(peer)
+        if link.keys is None:
+            link.is_hello_requested, link.hello_until = True, now + SESSION_TIMEOUT_S
+            self._activate_link(link)
+
+    def attach_ack(self, peer: int, now: float) -> None:
+        """Acknowledge the newest frame of `peer`, so that its `get_max_transit_s` can be finite."""
+        if (link := self._links.get(peer)) and link.keys:
+            link.ack_due_at = now
+            self._activate_link(link)
 
     def replace_keys(self, link_keys: LinkKeys) -> None:
         """End each link whose key changes, with all that it has queued."""
         for peer, key in link_keys.items():
             if key != self.link_keys[peer]:
                 self.link_keys[peer] = key
-                for table in (self._links, self.active_links, self._load_marks):
-                    table.pop(peer, None)
+                self._remove_link(peer)
+
+    # State
+
+    def has_session(self, peer: int) -> bool:
+        link = self._links.get(peer)
+        return link is not None and link.keys is not None
 
     def get_backlog_bytes(self, peer: int, priority: Priority = Priority.REPAIR) -> int:
         """Return the bytes that await transmission at `priority` or a more urgent one."""
         link = self._links.get(peer)
-        if link is None or not link.queue.items:
-            return 0
-        return sum(link.queue.backlog_bytes[: priority + 1])
+        return 0 if link is None else sum(link.backlog_bytes[: priority + 1])
+
+    def get_transmitter_backlog_bytes(self, peer: int, priority: Priority = Priority.REPAIR) -> int:
+        """As `get_backlog_bytes`, for all sessions of the transmitter that serves `peer`."""
+        queues = self._get_transmitter(peer).queue.items[: priority + 1]
+        return sum(len(item.data) for items in queues for item in items)
 
     def get_busy_until(self, peer: int) -> float:
         """Return when the frame now on the transmitter for `peer` ends; it may be in the past."""
-        link = self._links.get(peer)
-        return self._busy_until if link is None or self._is_shared else link.busy_until
+        return self._get_transmitter(peer).busy_until
 
     def get_last_heard(self, peer: int) -> float:
         """Return when the last authentic frame from `peer` arrived, or -inf."""
@@ -138,9 +256,9 @@ class Radio:
             if now - refused_at < REFUSAL_LIFETIME_S and self.get_last_heard(peer) < refused_at
         ]
 
-    def estimate_transit_s(self, payload_size: int) -> float:
-        """Return the usual time from the start of a frame with one message to its arrival."""
-        return (payload_size + FRAME_OVERHEAD_BYTES) / self.bytes_per_s + PROPAGATION_DELAY_S
+    def get_frame_transit_s(self) -> float:
+        """Return the usual time from the start of the frame being received to its arrival."""
+        return self._received_frame_s + PROPAGATION_DELAY_S
 
     def get_max_transit_s(self, peer: int) -> float:
         """Return a bound on the delay of the frame from `peer` that is being received, or inf."""
@@ -148,27 +266,29 @@ class Radio:
         return INFINITY if link is None else link.get_max_transit_s()
 
     def get_busiest_link_bytes_per_s(self, now: float) -> float:
-        """Return the highest transmit rate of a link, over the last window of 10 s or more."""
+        """Return the highest rate of a transmitter, over the last window of 10 s or more."""
         elapsed_s = now - self._load_measured_at
         if elapsed_s >= LOAD_WINDOW_S:
             marks = {
-                peer: link.sent_bytes - max(link.busy_until - now, 0) * self.bytes_per_s
-                for peer, link in self._links.items()
+                item: item.sent_bytes - max(item.busy_until - now, 0) * self.bytes_per_s
+                for item in self._transmitters.values()
             }
-            sizes = [size - self._load_marks.get(peer, 0) for peer, size in marks.items()]
+            sizes = [size - self._load_marks.get(item, 0) for item, size in marks.items()]
             self._busiest_bytes_per_s = max(sizes, default=0) / elapsed_s
             self._load_marks, self._load_measured_at = marks, now
         return self._busiest_bytes_per_s
 
+    # For the host
+
     def receive_frame(self, peer: int, frame: bytes, now: float) -> tuple[bool, list[bytes]]:
-        """For the host: return whether `frame` starts a session, and the messages it completes."""
+        """Return whether `frame` starts a session, and the messages that it completes."""
         link = self._links.get(peer)
         if link is None:
             if peer not in self.link_keys and not self._admit_candidate(peer, now):
                 self.rejected_frame_count += 1
                 return False, []
             link = self._create_link(peer)
-        session_count = link.session_count
+        session_count, is_waiting = link.session_count, link.is_waiting_for_ack()
         try:
             messages = link.receive_frame(frame, now)
         except ProtocolError as error:
@@ -177,44 +297,67 @@ class Radio:
             # A recorded frame of an earlier release says nothing about a peer that is heard.
             if isinstance(error, PeerVersionError) and now - link.last_heard > SESSION_TIMEOUT_S:
                 self._refusals[peer] = error.version, now
-        if link.deadline < INFINITY:
-            self.active_links[peer] = link
+        self._received_frame_s = link.peer_frame_s
+        if is_waiting or link.get_deadline() < INFINITY:
+            self._activate_link(link)
         if link.session_count == session_count:
             return False, messages
+        if not session_count:
+            self._get_transmitter(peer).enroll_link(link)
         if self.join_filter is not None:
             self.join_filter.confirm_peer(peer)
         return True, messages
 
-    def take_frames(self, now: float) -> list[tuple[float, int, bytes]]:
-        """For the host: start transmissions, and return (end time, peer, frame) for each."""
+    def take_frames(self, now: float) -> list[Transmission]:
+        """Start the transmissions that are due."""
         frames = []
-        deadline = INFINITY
-        active_links = self.active_links
-        links = list(active_links.values())
-        if self._is_shared and len(links) > 1:
-            links.sort(key=Link.get_priority)
-        for link in links:
-            if link.deadline <= now and link.busy_until <= now and self._busy_until <= now:
-                frame = link.build_frame(now)
-                if frame:
-                    frames.append((link.busy_until, link.peer, frame))
-                    if self._is_shared:
-                        self._busy_until = link.busy_until
-                        # Moving the link to the end makes equal priorities take turns.
-                        active_links[link.peer] = active_links.pop(link.peer)
-            if link.deadline == INFINITY:
-                del active_links[link.peer]
-            elif link.deadline < deadline and link.busy_until < deadline:
-                deadline = max(link.deadline, link.busy_until)
-        self.deadline = max(deadline, self._busy_until)
+        active_transmitters = self.active_transmitters
+        for transmitter in list(active_transmitters):
+            is_due = transmitter.deadline <= now and transmitter.busy_until <= now
+            if is_due and (transmission := transmitter.take_frame(now)):
+                frames.append(transmission)
+            if transmitter.deadline == INFINITY:
+                del active_transmitters[transmitter]
+        self.deadline = INFINITY
+        for transmitter in active_transmitters:
+            self.deadline = min(self.deadline, max(transmitter.deadline, transmitter.busy_until))
         return frames
+
+    def _queue_item(self, item: Item, priority: int) -> None:
+        transmitter = self._get_transmitter(item.links[0].peer)
+        transmitter.queue.add_item(item, priority)
+        transmitter.deadline = min(transmitter.deadline, item.due_at)
+        self.active_transmitters[transmitter] = None
+
+    def _activate_link(self, link: Link) -> None:
+        transmitter = self._get_transmitter(link.peer)
+        transmitter.activate_link(link)
+        self.active_transmitters[transmitter] = None
+
+    def _get_transmitter(self, peer: int) -> Transmitter:
+        if transmitter := self._transmitters_by_peer.get(peer):
+            return transmitter
+        key = find_transmitter(self.address, peer, self._config)
+        if (transmitter := self._transmitters.get(key)) is None:
+            transmitter = self._transmitters[key] = Transmitter(
+                self.address,
+                self.bytes_per_s,
+                self.nonce_source,
+                self._create_builder,
+                is_shared=self.is_shared,
+            )
+        self._transmitters_by_peer[peer] = transmitter
+        return transmitter
+
+    def _create_builder(self, transmitter: Transmitter, priority: int, now: float) -> FrameBuilder:
+        return _SuppliedFrame(self, transmitter, Priority(priority), now)
 
     def _admit_candidate(self, peer: int, now: float) -> bool:
         if self.join_filter is None:
             return False
         for expired in self.join_filter.take_expired_candidates(now):
-            del self._links[expired], self.link_keys[expired]
-            self.active_links.pop(expired, None)
+            self._remove_link(expired)
+            del self.link_keys[expired], self._transmitters_by_peer[expired]
         if key := self.join_filter.admit_candidate(peer, now):
             self.link_keys[peer] = key
         return key is not None
@@ -223,8 +366,74 @@ class Radio:
         if peer not in self.link_keys:
             raise ValueError(f"station {self.address} has no link to {peer}")
         handshake = Handshake(self.address, peer, self.link_keys[peer], self.nonce_source)
-        link = self._links[peer] = Link(self.address, peer, handshake, self.bytes_per_s)
+        queue = self._get_transmitter(peer).queue
+        link = self._links[peer] = Link(self.address, peer, handshake, queue, self.bytes_per_s)
         return link
+
+    def _remove_link(self, peer: int) -> None:
+        if link := self._links.pop(peer, None):
+            transmitter = self._get_transmitter(peer)
+            transmitter.remove_link(link)
+            self.active_transmitters[transmitter] = None
+
+
+def _has_space(link: Link, size: int, priority: int, reliable: bool) -> bool:
+    max_size = MAX_MESSAGE_BYTES if reliable else MAX_UNRELIABLE_BYTES
+    if not 0 < size <= max_size:
+        raise ValueError(f"payload of {size} bytes is outside 1 to {max_size}")
+    max_backlog = MAX_RELIABLE_BACKLOG_BYTES if reliable else MAX_UNRELIABLE_BYTES
+    return link.backlog_bytes[priority] + size <= max_backlog
+
+
+class _SuppliedFrame:
+    """Implements `FrameBuilder`. Peers on other transmitters get queued copies."""
+
+    __slots__ = ("_now", "_priority", "_radio", "_transmitter")
+
+    def __init__(
+        self, radio: Radio, transmitter: Transmitter, priority: Priority, now: float
+    ) -> None:
+        self._radio = radio
+        self._transmitter = transmitter
+        self._priority = priority
+        self._now = now
+
+    def get_free_bytes(self, peers: Sequence[int]) -> int:
+        links, others = self._find_links(peers)
+        free_bytes = self._transmitter.get_free_bytes(links, MESSAGE) if links else 0
+        return free_bytes if links or not others else MAX_FRAME_PAYLOAD_BYTES
+
+    def add(self, peers: Sequence[int], payload: bytes) -> bool:
+        if not payload:
+            raise ValueError("payload is empty")
+        links, others = self._find_links(peers)
+        if links:
+            if len(payload) > self._transmitter.get_free_bytes(links, MESSAGE):
+                return False
+            self._transmitter.contents.add_chunk(links, MESSAGE, payload)
+        if others:
+            self._radio.multicast(others, payload, self._priority, self._now)
+        return bool(links or others)
+
+    def close(self) -> None:
+        self._transmitter.is_closed = True
+
+    def _find_links(self, peers: Sequence[int]) -> tuple[Links, list[int]]:
+        """Return the addressees of the section, and the peers on other transmitters."""
+        radio, links, others = self._radio, [], []
+        for peer in peers:
+            link = radio._links.get(peer)
+            if link is None or link.keys is None:
+                radio.open_session(peer, self._now)
+            elif radio._get_transmitter(peer) is self._transmitter:
+                links.append(link)
+            else:
+                others.append(peer)
+        if len(links) > 1:
+            if len({link.audience for link in links}) > 1:
+                raise ValueError(f"peers {list(peers)} are of several audiences")
+            links = sorted((link for link in links if link.is_member), key=get_index) or links[:1]
+        return tuple(links), others
 
 
 class Station(Protocol):

@@ -1,121 +1,66 @@
-"""The two ends of a session's message streams: priority queue, segmentation and reassembly."""
-
-from bisect import insort_left, insort_right
-from operator import itemgetter
+"""The two ends of a session's reliable streams, and the reassembly of fragmented messages."""
 
 from gammamesh.model.errors import ProtocolError
 from gammamesh.protocol.codec.frame import (
-    CHUNK_OVERHEAD_BYTES,
     FINAL,
-    MAX_FRAME_PAYLOAD_BYTES,
+    LAST_FRAGMENT,
     PRIORITY_SHIFT,
     RELIABLE,
     SEGMENT_ID_MASK,
     SEQUENCE_MASK,
-    UNRELIABLE,
     Chunk,
 )
 
 PRIORITY_COUNT = 4
-FIRST_BULK_PRIORITY = 2
 MAX_MESSAGE_BYTES = 16 * 1024
-MAX_CHUNKS_PER_FRAME = 8
-MIN_FRAGMENT_BYTES = 24
 WINDOW_SEGMENTS = 256
-"""With 32 frames of replay window and 8 chunks a frame, 11-bit sequences stay unambiguous."""
-
-UNNUMBERED = -1
-"""The descriptor of a reliable message that has not been cut into segments yet."""
-
-_get_priority = itemgetter(0)
+"""With 32 frames of replay window and 16 chunks a section, 11-bit sequences stay unambiguous."""
+FRAGMENT_HEADER_BYTES = 2
+MAX_PARTIAL_MESSAGE_COUNT = 4
 
 
-class SendQueue:
-    """Messages and retransmissions for one peer, most urgent first."""
+class SegmentNumbers:
+    """Numbers the reliable segments for one peer."""
 
-    __slots__ = ("_next_sequences", "backlog_bytes", "items", "unacknowledged_ids")
+    __slots__ = ("_next_sequences", "unacknowledged_ids")
 
     def __init__(self) -> None:
-        self.items: list[tuple[int, int, bytes]] = []
-        self.backlog_bytes = [0] * PRIORITY_COUNT
-        self.unacknowledged_ids: dict[int, None] = {}
+        self.unacknowledged_ids: set[int] = set()
         self._next_sequences = [0] * PRIORITY_COUNT
-
-    def add_message(self, payload: bytes, priority: int, reliable: bool) -> None:
-        item = (priority, UNNUMBERED if reliable else UNRELIABLE, payload)
-        items = self.items
-        if items and items[-1][0] > priority:
-            insort_right(items, item, key=_get_priority)
-        else:
-            items.append(item)
-        self.backlog_bytes[priority] += len(payload)
-
-    def add_retransmissions(self, segments: list[Chunk]) -> None:
-        for descriptor, data in reversed(segments):
-            priority = descriptor >> PRIORITY_SHIFT & 3
-            insort_left(self.items, (priority, descriptor, data), key=_get_priority)
-            self.backlog_bytes[priority] += len(data)
 
     def is_window_full(self, priority: int) -> bool:
         oldest = self._next_sequences[priority] - WINDOW_SEGMENTS & SEQUENCE_MASK
         return priority << PRIORITY_SHIFT | oldest in self.unacknowledged_ids
 
-    def take_chunks(self) -> list[Chunk]:
-        """Remove and return the contents of one frame. Empty if the send window is full."""
-        items = self.items
-        chunks: list[Chunk] = []
-        free_bytes = MAX_FRAME_PAYLOAD_BYTES
-        frame_priority = items[0][0]
-        while items and len(chunks) < MAX_CHUNKS_PER_FRAME:
-            priority, descriptor, data = items[0]
-            if descriptor == UNNUMBERED and self.is_window_full(priority):
-                break
-            if len(data) <= free_bytes:
-                del items[0]
-                if descriptor == UNNUMBERED:
-                    descriptor = self._number_segment(priority) | FINAL
-            # Padding an urgent frame with a bulk fragment would delay it by up to a second.
-            elif (
-                descriptor == UNNUMBERED
-                and free_bytes >= MIN_FRAGMENT_BYTES
-                and not frame_priority < FIRST_BULK_PRIORITY <= priority
-            ):
-                items[0] = (priority, UNNUMBERED, data[free_bytes:])
-                descriptor, data = self._number_segment(priority), data[:free_bytes]
-            else:
-                break
-            chunks.append((descriptor, data))
-            self.backlog_bytes[priority] -= len(data)
-            free_bytes -= len(data) + CHUNK_OVERHEAD_BYTES
-        return chunks
-
-    def _number_segment(self, priority: int) -> int:
+    def take_descriptor(self, priority: int, is_final: bool) -> int:
         sequence = self._next_sequences[priority]
         self._next_sequences[priority] = sequence + 1 & SEQUENCE_MASK
         segment_id = priority << PRIORITY_SHIFT | sequence
-        self.unacknowledged_ids[segment_id] = None
-        return RELIABLE | segment_id
+        self.unacknowledged_ids.add(segment_id)
+        return RELIABLE | FINAL * is_final | segment_id
 
 
 class Reassembler:
-    """Orders the reliable segments from one peer and joins them into messages."""
+    """Orders the reliable segments from one peer, and joins segments or fragments to messages."""
 
-    __slots__ = ("_early_segments", "_next_sequences", "_partial_messages")
+    __slots__ = ("_early_segments", "_fragments", "_next_sequences", "_partial_messages")
 
     def __init__(self) -> None:
         self._next_sequences = [0] * PRIORITY_COUNT
         self._partial_messages = [b""] * PRIORITY_COUNT
         self._early_segments: dict[int, Chunk] = {}
+        self._fragments: dict[int, dict[int, Chunk]] = {}
+        """By the counter of the frame with a message's first fragment, and by index."""
 
-    def add_segment(self, descriptor: int, data: bytes, messages: list[bytes]) -> None:
-        """Append the messages that this segment completes to `messages`."""
+    def add_segment(self, descriptor: int, data: bytes, messages: list[bytes]) -> bool:
+        """Append the messages that this segment completes. Return whether it was the next one."""
         priority = descriptor >> PRIORITY_SHIFT & 3
         sequence = self._next_sequences[priority]
         distance = descriptor - sequence & SEQUENCE_MASK
         if distance:
             if distance <= WINDOW_SEGMENTS:
                 self._early_segments[descriptor & SEGMENT_ID_MASK] = (descriptor, data)
-            return
+            return False
         while True:
             sequence = self._next_sequences[priority] = sequence + 1 & SEQUENCE_MASK
             message = self._partial_messages[priority] + data
@@ -128,5 +73,21 @@ class Reassembler:
                 messages.append(message)
             segment = self._early_segments.pop(priority << PRIORITY_SHIFT | sequence, None)
             if segment is None:
-                return
+                return True
             descriptor, data = segment
+
+    def add_fragment(
+        self, counter: int, descriptor: int, data: bytes, messages: list[bytes]
+    ) -> None:
+        """`data` starts with the distance of `counter` from the first fragment's, and an index."""
+        if len(data) <= FRAGMENT_HEADER_BYTES:
+            raise ProtocolError(f"fragment of {len(data)} bytes has no data")
+        first_counter = counter - data[0]
+        fragments = self._fragments.setdefault(first_counter, {})
+        fragments[data[1]] = descriptor, data[FRAGMENT_HEADER_BYTES:]
+        last_index = max(fragments)
+        if len(fragments) > last_index and fragments[last_index][0] == LAST_FRAGMENT:
+            messages.append(b"".join(fragments[index][1] for index in range(last_index + 1)))
+            del self._fragments[first_counter]
+        elif len(self._fragments) > MAX_PARTIAL_MESSAGE_COUNT:
+            del self._fragments[min(self._fragments)]

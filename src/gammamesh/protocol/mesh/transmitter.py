@@ -128,6 +128,8 @@ class Transmitter:
         elif self._downlink.due_peers and (is_first or not has_urgent):
             messages = self._downlink.take_ack(next(iter(self._downlink.due_peers)), max_size, now)
             self._has_sent_records &= not self._has_backlog
+            for peer, _ in messages:
+                self._radio.attach_ack(peer, now)
         else:
             messages = self._take_records(parent, gap_size, max_size)
         size = FRAME_OVERHEAD_BYTES
