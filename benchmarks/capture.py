@@ -1,4 +1,4 @@
-"""Measures every link of a running cluster from a packet capture, without the throttle's counters.
+"""Measures every transmitter of a running cluster from a packet capture, without its counters.
 
     python -m benchmarks.capture DIR/cluster.json --duration-s 60
 
@@ -12,6 +12,7 @@ import subprocess
 import tempfile
 import time
 from array import array
+from collections import defaultdict, deque
 from collections.abc import Iterator
 from contextlib import contextmanager
 from itertools import groupby
@@ -27,8 +28,11 @@ UDP_PAYLOAD_OFFSET = 16 + 20 + 8
 """After the Linux cooked capture, IPv4 and UDP headers."""
 LIMIT_BYTES_PER_S = 200
 MAX_FRAME_BYTES = 255
+COPY_WINDOW_FRAMES = 8
 WINDOW_S = 10.0
 SUSTAINED_WINDOW_S = 60.0
+NODE_TOTAL = "node, all its links"
+DESK_TOTAL = "desk, all its links to a region"
 
 
 @contextmanager
@@ -53,8 +57,12 @@ def capture_ports(ports: list[int], path: Path) -> Iterator[None]:
 
 
 def read_frames(path: Path) -> tuple[np.ndarray, ...]:
-    """Return the time, source, destination and size of each captured frame."""
+    """Return the time, source, destination and size of each captured frame, and if it is a copy.
+
+    The emulator sends a shared frame once to each addressee. All but the first are copies.
+    """
     times, sources, destinations, sizes = array("d"), array("q"), array("q"), array("q")
+    copy_flags, recent_frames = array("b"), defaultdict(lambda: deque(maxlen=COPY_WINDOW_FRAMES))
     with path.open("rb") as file:
         for timestamp, packet in dpkt.pcap.Reader(file):
             is_batch = packet[UDP_PAYLOAD_OFFSET] == 0xFF
@@ -66,8 +74,14 @@ def read_frames(path: Path) -> tuple[np.ndarray, ...]:
                 sources.append(source)
                 destinations.append(destination)
                 sizes.append(size)
+                body = packet[offset + is_batch + 8 : offset + is_batch + size]
+                is_shared = body[4] >> 5 != 0
+                transmitter = source, destination >> 3 if source >= DESK_BASE else 0
+                copy_flags.append(is_shared and body in recent_frames[transmitter])
+                if is_shared and not copy_flags[-1]:
+                    recent_frames[transmitter].append(body)
                 offset += is_batch + size
-    return tuple(map(np.asarray, (times, sources, destinations, sizes)))
+    return *map(np.asarray, (times, sources, destinations, sizes)), np.asarray(copy_flags) > 0
 
 
 def measure_transmitters(times_s: np.ndarray, keys: np.ndarray, sizes: np.ndarray) -> dict:
@@ -91,12 +105,14 @@ def measure_transmitters(times_s: np.ndarray, keys: np.ndarray, sizes: np.ndarra
     }
 
 
-def summarize_capture(path: Path, speed: float) -> dict:
+def summarize_capture(path: Path, speed: float, shared_transmitter: bool = False) -> dict:
     """Return the load per kind of link, in site time.
 
+    A link's load is that of the frames that address it. The total of a node, and that of a desk
+    toward one region, must be within the budget only with `shared_transmitter`.
     A frame is captured when it has arrived, so a window may hold one frame that began before it.
     """
-    times, sources, destinations, sizes = read_frames(path)
+    times, sources, destinations, sizes, is_copy = read_frames(path)
     times_s = (times - times.min()) * speed
     links = sources << 32 | destinations
     from_detector, to_detector = sources < REPLICA_BASE, destinations < REPLICA_BASE
@@ -104,7 +120,9 @@ def summarize_capture(path: Path, speed: float) -> dict:
     is_fusion = ~(from_detector | to_detector | from_desk | to_desk)
     is_local = sources >> 3 == destinations >> 3
     kinds = {
-        "detector, all its links": (from_detector, sources),
+        "detector, all its links": (from_detector & ~is_copy, sources),
+        NODE_TOTAL: (~(from_detector | from_desk | is_copy), sources),
+        DESK_TOTAL: (from_desk & ~is_copy, sources << 32 | destinations >> 3),
         "node to detector": (~from_detector & to_detector, links),
         "node to node in a region": (is_fusion & is_local, links),
         "node to neighbor region": (is_fusion & ~is_local, links),
@@ -118,7 +136,8 @@ def summarize_capture(path: Path, speed: float) -> dict:
             means = load.pop("mean_bytes_per_s") / times_s.max()
             for name, percent in (("p50", 50), ("p90", 90), ("max", 100)):
                 load[f"mean_{name}_bytes_per_s"] = round(float(np.percentile(means, percent)), 1)
-    peak = max(load["peak_10_s_bytes_per_s"] for load in summary.values())
+    exempt = () if shared_transmitter else (NODE_TOTAL, DESK_TOTAL)
+    peak = max(summary[kind]["peak_10_s_bytes_per_s"] for kind in summary if kind not in exempt)
     is_within_budget = peak <= LIMIT_BYTES_PER_S + MAX_FRAME_BYTES / WINDOW_S
     return {
         "duration_s": round(float(times_s.max()), 1),
@@ -128,7 +147,9 @@ def summarize_capture(path: Path, speed: float) -> dict:
     }
 
 
-def run_benchmark(cluster_path: Path, duration_s: float = 60.0) -> None:
+def run_benchmark(
+    cluster_path: Path, duration_s: float = 60.0, shared_transmitter: bool = False
+) -> None:
     """Capture for `duration_s` of site time and print the link loads as JSON."""
     cluster = json.loads(cluster_path.read_text())
     speed = cluster["clock"]["speed"]
@@ -136,7 +157,7 @@ def run_benchmark(cluster_path: Path, duration_s: float = 60.0) -> None:
         path = Path(directory) / "cluster.pcap"
         with capture_ports([process["udp_port"] for process in cluster["processes"]], path):
             time.sleep(duration_s / speed)
-        summary = summarize_capture(path, speed)
+        summary = summarize_capture(path, speed, shared_transmitter)
     print(json.dumps(summary, indent=2))
     raise typer.Exit(0 if summary["is_within_budget"] else 1)
 

@@ -40,6 +40,7 @@ from benchmarks.workload import (
 )
 from gammamesh.desk.client import DeskClient
 from gammamesh.evaluation.traffic import Traffic
+from gammamesh.importers.config_file import read_config
 from gammamesh.simulator.ground_truth.scenario import Scenario
 from gammamesh.simulator.launched import LaunchedCluster
 from gammamesh.simulator.processes import GAMMAMESH_COMMAND
@@ -105,6 +106,7 @@ def run_cluster(
     *,
     captures: bool,
     kills_leaders: bool,
+    is_shared: bool,
 ) -> dict:
     scenario_path, capture_path = directory / "scenario.json", directory / "cluster.pcap"
     scenario_path.write_bytes(msgspec.json.encode(traffic.extend_scenario(scenario)))
@@ -129,12 +131,12 @@ def run_cluster(
     sent_bytes = sum_sent_bytes(cluster.directory / "logs")
     result["radio_bytes_per_reading"] = round(sent_bytes / reading_count, 1)
     if captures:
-        result["capture"] = summarize_capture(capture_path, cluster.clock.speed)
+        result["capture"] = summarize_capture(capture_path, cluster.clock.speed, is_shared)
     result |= score_decisions(cluster.decisions, scenario, counts, traffic)
     if status:
         result["errors"].append(f"`up` ended with status {status}")
     if captures and not result["capture"]["is_within_budget"]:
-        result["errors"].append("a link exceeded its budget")
+        result["errors"].append("a transmitter exceeded its budget")
     result["errors"] += list_log_exceptions(cluster.directory / "logs")
     return result
 
@@ -170,13 +172,20 @@ def run_benchmark(
     traffic = NO_TRAFFIC
     if working_port:
         scenario, traffic = build_working_port(scenario, sources, strength_cps)
+    is_shared = config is not None and read_config(config).radio.shared_transmitter
     options = {"--speed": speed, "--nodes": nodes, "--config": config}
     up_arguments = [item for pair in options.items() if pair[1] is not None for item in pair]
     with tempfile.TemporaryDirectory() as temporary_directory:
         directory = keep or Path(temporary_directory)
         directory.mkdir(parents=True, exist_ok=True)
         result = run_cluster(
-            directory, scenario, traffic, up_arguments, captures=capture, kills_leaders=kill
+            directory,
+            scenario,
+            traffic,
+            up_arguments,
+            captures=capture,
+            kills_leaders=kill,
+            is_shared=is_shared,
         )
     print(json.dumps({"seed": seed, "detector_count": detectors, **result}))
     raise typer.Exit(1 if result["errors"] else 0)

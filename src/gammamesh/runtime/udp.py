@@ -45,7 +45,7 @@ class UdpRunner:
     ) -> None:
         self.clock = clock or SiteClock()
         self.host = host or StationHost(random.Random())
-        self.sent_frame_count = self.sent_bytes = self.send_error_count = 0
+        self.send_error_count = 0
         self.turns = TurnMeter()
         self.handle_turn_start: Callable[[], None] = lambda: None
         self._plan = plan
@@ -105,8 +105,8 @@ class UdpRunner:
             self._socket.close()
             log_event(
                 "radio_totals",
-                sent_frame_count=self.sent_frame_count,
-                sent_bytes=self.sent_bytes,
+                sent_frame_count=self.host.sent_frame_count,
+                sent_bytes=self.host.sent_bytes,
                 send_error_count=self.send_error_count,
                 unroutable_frame_count=self.host.unroutable_frame_count,
             )
@@ -218,9 +218,7 @@ class UdpRunner:
         for destination, frame in frames:
             if endpoint := routes.get(destination) or self._learned_routes.get(destination):
                 batches[endpoint].append(frame)
-        self.sent_frame_count += len(frames)
         for endpoint, batch in batches.items():
-            self.sent_bytes += sum(map(len, batch))
             for datagram in pack_datagrams(batch):
                 try:
                     self._socket.sendto(datagram, endpoint)

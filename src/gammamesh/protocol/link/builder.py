@@ -116,7 +116,8 @@ class FrameContents:
         return prefix + selector + link.keys.cipher.encrypt(build_nonce(prefix, 0), content, layout)
 
     def _seal_broadcast(self, prefix: bytes, audience_ciphers: dict[int, AESCCM]) -> bytes:
-        parts, layout, size = [], b"", PREFIX_BYTES
+        parts: list[tuple[Links, int, bytes, bytes]] = []
+        layout, size = b"", PREFIX_BYTES
         for links, chunks in self.sections.items():
             selector, (plain_bit, content) = build_selector(links), encode_content(chunks)
             length = len(content) + measure_tags(links, selector)

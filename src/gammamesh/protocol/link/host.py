@@ -47,7 +47,7 @@ class StationHost:
     """Call `advance` after any `add_station`, `receive_frame` or `wake`, and at `get_deadline`."""
 
     def __init__(self, random_source: Random) -> None:
-        self.unroutable_frame_count = 0
+        self.unroutable_frame_count = self.sent_frame_count = self.sent_bytes = 0
         self._draw = random_source.random
         self._entries: dict[int, StationEntry] = {}
         self._ready: dict[int, StationEntry] = {}
@@ -154,6 +154,8 @@ class StationHost:
                 arrives_at = finished_at + MIN_DELAY_S + self._draw() * RANDOM_DELAY_S
                 tick = math.ceil(arrives_at * TICKS_PER_S)
                 bucket = self._buckets.get(tick) or self._get_bucket(tick)
+                self.sent_frame_count += 1
+                self.sent_bytes += len(frame)
                 if len(peers) == 1:
                     bucket.outgoing_frames.append((peers[0], frame))
                 else:

@@ -140,6 +140,18 @@ class Link:
         self._received_counter = self._received_mask = self._own_bit = self._multicast_floor = 0
         self._reset_session(None)
 
+    def _reset_session(self, keys: SessionKeys | None) -> None:
+        self.keys = keys
+        self.numbers = SegmentNumbers()
+        self.is_offer_due = keys is not None
+        self.is_member = self.needs_long_tags = self._is_silent = False
+        self.ack_due_at = self.ack_request_at = self._stalled_since = INFINITY
+        self._received_counter = self._received_mask = self._multicast_floor = 0
+        self._in_flight: list[tuple[int, float, list[Chunk]]] = []
+        self._held_segments: list[Chunk] = []
+        self._reassembler: Reassembler | None = None
+        self._audience_cipher: AESCCM | None = None
+
     # Sending
 
     def add_waiting_item(self, item: Item, priority: int, now: float) -> None:
@@ -327,7 +339,7 @@ class Link:
             elif descriptor in (ACK + position, ACK_REQUEST) and len(data) == ACK_DATA.size:
                 if descriptor == ACK_REQUEST:
                     self.ack_due_at = now
-                self._receive_ack(*ACK_DATA.unpack(data), now)
+                self._receive_ack(data, now)
             elif descriptor == OFFER and member_count == 1 and len(data) == OFFER_DATA.size:
                 self._receive_offer(counter, data, now)
 
@@ -349,7 +361,8 @@ class Link:
 
     # Loss recovery
 
-    def _receive_ack(self, ack: int, ack_mask: int, now: float) -> None:
+    def _receive_ack(self, data: bytes, now: float) -> None:
+        ack, ack_mask = ACK_DATA.unpack(data)
         self._peer_ack = ack
         acknowledged_counter = self.sent_counter - (self.sent_counter - ack & 0xFFFF)
         received_mask = ack_mask << 1 | 1
@@ -358,9 +371,9 @@ class Link:
             _, finished_at, segments = self._in_flight.pop(0)
             if received_mask >> age & 1:
                 self._stalled_since = INFINITY
-                for descriptor, data in segments:
+                for descriptor, segment in segments:
                     if descriptor == OFFER:
-                        self.is_member |= data.endswith(self.audience_key)
+                        self.is_member |= segment.endswith(self.audience_key)
                     else:
                         self.numbers.unacknowledged_ids.remove(descriptor & SEGMENT_ID_MASK)
             else:
@@ -391,18 +404,6 @@ class Link:
             self._queue.add_retransmissions(self, segments, now)
 
     # Sessions
-
-    def _reset_session(self, keys: SessionKeys | None) -> None:
-        self.keys = keys
-        self.numbers = SegmentNumbers()
-        self.is_offer_due = keys is not None
-        self.is_member = self.needs_long_tags = self._is_silent = False
-        self.ack_due_at = self.ack_request_at = self._stalled_since = INFINITY
-        self._received_counter = self._received_mask = self._multicast_floor = 0
-        self._in_flight: list[tuple[int, float, list[Chunk]]] = []
-        self._held_segments: list[Chunk] = []
-        self._reassembler: Reassembler | None = None
-        self._audience_cipher: AESCCM | None = None
 
     def _drop_messages(self) -> None:
         self._queue.remove_link(self)

@@ -91,13 +91,13 @@ class Transmitter:
         "_bytes_per_s",
         "_counter",
         "_create_builder",
+        "_has_deferred_data",
         "_hello_retry_at",
         "_is_shared",
         "_limit_bytes",
         "_links",
         "_nonce_source",
         "_reservations",
-        "_was_handshake",
         "_was_urgent",
         "busy_until",
         "contents",
@@ -123,7 +123,7 @@ class Transmitter:
         self.deadline = INFINITY
         self.busy_until = self._hello_retry_at = -INFINITY
         self.sent_bytes = self._counter = 0
-        self.is_closed = self._was_handshake = self._was_urgent = False
+        self.is_closed = self._has_deferred_data = self._was_urgent = False
         self._address = address
         self._bytes_per_s = bytes_per_s
         self._nonce_source = nonce_source
@@ -187,9 +187,9 @@ class Transmitter:
         is_urgent = self._find_due_time(URGENT_PRIORITIES) <= now
         transmission = None
         # Handshakes alternate with urgent frames, so that neither starves the other.
-        if self._active_links and not (is_urgent and self._was_handshake):
+        if self._active_links and not (is_urgent and self._has_deferred_data):
             transmission = self._take_handshake(now)
-        self._was_handshake = transmission is not None
+        self._has_deferred_data = is_urgent and transmission is not None
         if transmission is None:
             transmission = self._take_data(is_urgent, now)
         self.deadline = self._compute_deadline(now, has_sent=transmission is not None)
