@@ -3,7 +3,7 @@
 from typing import NamedTuple
 
 MIN_SAMPLE_INTERVAL_S, MAX_SAMPLE_INTERVAL_S = 2.0, 20.0
-INTERVAL_GROWTH = 1.5
+INTERVAL_GROWTH = 1.25
 """The interval restarts at its minimum when a sample shows drift, and grows after any other.
 
 So it settles at about the time in which the two clocks move apart by a sample's error.
@@ -44,7 +44,10 @@ class DriftEstimator:
         interval_s = min(INTERVAL_GROWTH * previous.interval_s, MAX_SAMPLE_INTERVAL_S)
         deadband_s = max(error_s, previous.error_s)
         if abs(gained_s) > deadband_s:
+            # If the drift is this clock's own, its correction needs the other peers' samples too.
             interval_s = MIN_SAMPLE_INTERVAL_S
+            for other_rank, peer in self._peers.items():
+                self._peers[other_rank] = peer._replace(interval_s=interval_s)
         self._peers[rank] = _PeerDrift(
             offset_s, error_s, now, drift_s + gained_s, deadband_s, interval_s
         )

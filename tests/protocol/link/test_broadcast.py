@@ -7,6 +7,7 @@ import pytest
 from gammamesh.model.address import get_desk_address, get_replica_address
 from gammamesh.model.config.radio import RadioConfig
 from gammamesh.protocol.codec.frame import (
+    BROADCAST_ADDRESS,
     MAX_COUNTER,
     MESSAGE,
     address_copy,
@@ -71,8 +72,9 @@ def test_a_member_that_is_not_addressed_ignores_the_frame():
     network, leader, stations = connect_star(HEADS)
     multicast(network, leader, HEADS[:2], b"beacon")
     network.run_for(1)
-    network.host.receive_frame(address_copy(network.frames[0][1], HEADS[2]), network.now)
-    assert (stations[HEADS[2]].messages, stations[HEADS[2]].radio.rejected_frame_count) == ([], 0)
+    frame, radio = address_copy(network.frames[0][1], BROADCAST_ADDRESS), stations[HEADS[2]].radio
+    assert radio.receive_frame(LEADER, frame, network.now) == (False, [])
+    assert radio.rejected_frame_count == 0
 
 
 def test_each_addressee_has_its_own_loss():

@@ -73,12 +73,12 @@ class DiscardingRelay(Forger):
             block = time_code, list(readings), list(readings.values())
         super()._receive_round(peer, sequence, block, now)
 
-    def _receive_ack(self, peer, ack, size, now):
+    def _receive_ack(self, peer, ack, now):
         slot_acks = [
             self.alter_entry(item._replace(requests=())) if item.slot == self.target_slot else item
             for item in ack.slot_acks
         ]
-        super()._receive_ack(peer, ack._replace(slot_acks=slot_acks), size, now)
+        super()._receive_ack(peer, ack._replace(slot_acks=slot_acks), now)
 
     def alter_entry(self, slot_ack):
         return slot_ack

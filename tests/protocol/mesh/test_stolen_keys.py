@@ -186,9 +186,9 @@ def test_one_linked_detector_cannot_advance_the_time_of_restarted_replicas():
         return gateway.get_mesh_time(0.0)
 
     assert report_time(forger, 9000, 0) is None
-    assert report_time(first, 100, 0) == pytest.approx((100.2, 0), abs=0.1)
+    assert report_time(first, 100, 0) == pytest.approx((100, 0), abs=0.1)
     report_time(second, 104, 0)
-    assert report_time(forger, 102.4, 90) == pytest.approx((102.6, 0), abs=0.1)
+    assert report_time(forger, 102.4, 90) == pytest.approx((102.4, 0), abs=0.1)
 
 
 def test_a_region_whose_stored_plans_have_no_keys_keeps_reporting():

@@ -8,11 +8,15 @@ import numpy as np
 
 from gammamesh.evaluation.simulation import mesh_scenarios as mesh
 from gammamesh.evaluation.simulation import node_scenarios as nodes
+from gammamesh.evaluation.simulation import radio_scenarios as radio
 from gammamesh.evaluation.simulation.measurements import Samples
 
 SCENARIOS: dict[str, Callable[[int], Samples]] = {
     "steady": partial(nodes.run_steady_state, loss_fraction=0.02),
     "steady-lossy": partial(nodes.run_steady_state, loss_fraction=0.1),
+    "radio-load": partial(radio.run_radio_load, loss_fraction=0.02),
+    "radio-load-lossy": partial(radio.run_radio_load, loss_fraction=0.1),
+    "outage-backfill": radio.run_outage_backfill,
     "leader-failure": partial(nodes.run_leader_failure, detector_count=100),
     "leader-failure-lossy": partial(
         nodes.run_leader_failure, detector_count=100, loss_fraction=0.1

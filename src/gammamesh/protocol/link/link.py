@@ -20,7 +20,9 @@ from gammamesh.model.version import PeerVersionError
 from gammamesh.protocol.codec.frame import (
     ACK,
     ACK_REQUEST,
+    ADDRESSES,
     AUDIENCE_SHIFT,
+    BROADCAST_ADDRESS,
     CIPHER_KEY_BYTES,
     FRAGMENT,
     HANDSHAKE_KINDS,
@@ -302,6 +304,8 @@ class Link:
                 is_valid = compare_digest(tags[position * size :][:size], expected)
                 self._check_member_tag(selector, is_valid and bool(content))
             opened.append((selector, position, count, content))
+        if not opened and ADDRESSES.unpack_from(frame)[0] != BROADCAST_ADDRESS:
+            raise self._reject_frame()
         return opened
 
     def _check_member_tag(self, selector: int, is_valid: bool) -> None:

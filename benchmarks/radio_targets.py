@@ -1,0 +1,61 @@
+"""Prints the radio's targets beside what simulated sites of 900 detectors achieve.
+
+    python benchmarks/radio_targets.py --shared-transmitter
+
+Each trial has nine regions, so 34 trials give 300 samples of a delay. A miss counts as infinite.
+"""
+
+import os
+import random
+from functools import partial
+from typing import Annotated
+
+import typer
+
+from gammamesh.cli.simulate import map_seeds
+from gammamesh.evaluation.simulation.cluster import SHARED_TRANSMITTER_VARIABLE
+from gammamesh.evaluation.simulation.node_scenarios import run_leader_failure
+from gammamesh.evaluation.simulation.radio_scenarios import DETECTOR_COUNT
+from gammamesh.evaluation.simulation.scenarios import SCENARIOS, summarize_trials
+
+RUNS = SCENARIOS | {
+    "leader-deaths": partial(run_leader_failure, detector_count=DETECTOR_COUNT),
+    "leader-deaths-lossy": partial(
+        run_leader_failure, detector_count=DETECTOR_COUNT, loss_fraction=0.1
+    ),
+}
+TARGETS = [
+    ("Busiest node, B/s", "radio-load", "busiest_node_bytes_per_s", "max", 150),
+    ("The same at 10% loss", "radio-load-lossy", "busiest_node_bytes_per_s", "max", 180),
+    ("Bytes a reading, all hops", "radio-load", "bytes_per_reading", "mean", 30),
+    ("Transport of first alarms, p50, s", "radio-load", "first_alarm_transport_s", "p50", 2),
+    ("Transport of first alarms, p99, s", "radio-load", "first_alarm_transport_s", "p99", 4),
+    ("Alarm delayed by a leader's death, p99, s", "leader-deaths", "alarm_later_by_s", "p99", 9),
+    ("Commits resume at 10% loss, p99, s", "leader-deaths-lossy", "commits_resume_s", "p99", 12),
+    ("Backfill of a 35 s outage at 10% loss, s", "outage-backfill", "backfilled_s", "max", 150),
+]
+"""(label, run, measurement, statistic, target)."""
+
+
+def run_benchmark(
+    trials: Annotated[int, typer.Option(min=1)] = 4,
+    first_seed: Annotated[int | None, typer.Option(help="Default: a fresh seed.")] = None,
+    shared_transmitter: bool = False,
+    workers: int | None = None,
+) -> None:
+    os.environ[SHARED_TRANSMITTER_VARIABLE] = str(int(shared_transmitter))
+    first_seed = random.randrange(10**9) if first_seed is None else first_seed
+    seeds, summaries = range(first_seed, first_seed + trials), {}
+    print(f"| Seeds {seeds[0]} to {seeds[-1]} | Measured | Target | Samples |\n|---|---|---|---|")
+    for label, name, measurement, statistic, target in TARGETS:
+        if name not in summaries:
+            summaries[name] = summarize_trials(map_seeds(RUNS[name], seeds, workers))
+        row = summaries[name][measurement]
+        verdict = "" if row[statistic] <= target else ", missed"
+        print(
+            f"| {label} | {row[statistic]:.1f}{verdict} | {target} | {row['count']} |", flush=True
+        )
+
+
+if __name__ == "__main__":
+    typer.run(run_benchmark)
