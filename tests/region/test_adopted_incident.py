@@ -9,7 +9,6 @@ from gammamesh.simulator.ground_truth.scenario import SourceTruth
 
 MAX_UNSEEN_S = 48
 """A moving source ends after this many seconds of readings without it."""
-LISTED_AGAIN = pytest.mark.xfail(strict=True, reason="it is listed again as a past source")
 
 
 def run_outage(seed):
@@ -32,7 +31,7 @@ def test_the_source_ends_soon_after_it_has_left(seed):
     assert not decisions[-1].sources
 
 
-@pytest.mark.parametrize("seed", [0, 1, pytest.param(3, marks=LISTED_AGAIN)])
+@pytest.mark.parametrize("seed", [0, 1, 3])
 def test_no_later_leader_lists_the_source_again_after_it_has_left(seed):
     cluster, decisions = run_outage(seed)
     for _ in range(MAX_UNSEEN_S):
