@@ -13,7 +13,7 @@ from gammamesh.protocol.codec.frame import (
     address_copy,
     split_sections,
 )
-from gammamesh.protocol.link.builder import FrameContents
+from gammamesh.protocol.link.contents import FrameContents
 from gammamesh.protocol.link.port import Priority
 from tests.protocol.link.network import Network
 from tests.protocol.link.test_radio import assert_within_budget

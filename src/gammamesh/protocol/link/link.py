@@ -80,12 +80,12 @@ class Link:
     """
 
     __slots__ = (
-        "_address",
         "_audience_cipher",
         "_held_segments",
         "_in_flight",
         "_is_silent",
         "_multicast_floor",
+        "_own_audience",
         "_own_bit",
         "_peer_ack",
         "_queue",
@@ -122,10 +122,10 @@ class Link:
     def __init__(
         self, address: int, peer: int, handshake: Handshake, queue: SendQueue, bytes_per_s: float
     ) -> None:
-        self._address = address
         self.peer = peer
         self.handshake = handshake
         self.audience = find_audience(address, peer)
+        self._own_audience = find_audience(peer, address)
         self.tag_bytes = get_pairwise_tag_bytes(address, peer)
         self.index = -1
         self.audience_key = b""
@@ -287,11 +287,10 @@ class Link:
         if keys is None or self._audience_cipher is None or counter <= self._multicast_floor:
             raise self._reject_frame()
         opened = []
-        own_audience = find_audience(self.peer, self._address)
         sections, layout = split_sections(frame)
         for index, (selector, data) in enumerate(sections):
             members = selector >> MEMBERS_SHIFT
-            if not members & own_bit or selector >> AUDIENCE_SHIFT & 3 != own_audience:
+            if not members & own_bit or selector >> AUDIENCE_SHIFT & 3 != self._own_audience:
                 continue
             nonce = build_nonce(frame, index)
             cipher = keys.cipher if members == own_bit else self._audience_cipher
@@ -356,8 +355,7 @@ class Link:
         self.ack_due_at = now
         if counter > self._multicast_floor:
             index, self.needs_long_tags, key = OFFER_DATA.unpack(data)
-            audience = find_audience(self.peer, self._address)
-            self._audience_cipher = create_audience_cipher(key, audience)
+            self._audience_cipher = create_audience_cipher(key, self._own_audience)
             self._own_bit, self._multicast_floor = 1 << index, counter
 
     def _encode_offer(self) -> bytes:

@@ -2,7 +2,8 @@
 
 import math
 from collections.abc import Callable, Sequence
-from enum import IntEnum
+from functools import partial
+from operator import attrgetter
 from typing import Protocol
 
 from gammamesh.model.address import describe_address, is_desk, is_detector, split_replica_address
@@ -11,11 +12,12 @@ from gammamesh.model.errors import ProtocolError
 from gammamesh.model.plan import LinkKeys
 from gammamesh.model.version import PeerVersionError, describe_version_mismatch
 from gammamesh.protocol.codec.frame import FRAME_OVERHEAD_BYTES, MAX_FRAME_PAYLOAD_BYTES, MESSAGE
-from gammamesh.protocol.link.builder import Links
+from gammamesh.protocol.link.contents import Links
 from gammamesh.protocol.link.handshake import Handshake
 from gammamesh.protocol.link.joining import JoinFilter
 from gammamesh.protocol.link.link import SESSION_TIMEOUT_S, Link
-from gammamesh.protocol.link.queue import UNNUMBERED, Item
+from gammamesh.protocol.link.packer import FramePacker
+from gammamesh.protocol.link.queue import UNNUMBERED, Item, Priority
 from gammamesh.protocol.link.streams import MAX_MESSAGE_BYTES
 from gammamesh.protocol.link.transmitter import (
     FrameBuilder,
@@ -23,7 +25,6 @@ from gammamesh.protocol.link.transmitter import (
     Supplier,
     Transmission,
     Transmitter,
-    get_index,
 )
 
 __all__ = [
@@ -49,14 +50,7 @@ PROPAGATION_DELAY_S = 0.035
 REFUSAL_LIFETIME_S = 60.0
 """A refused peer is reported for this long after its last handshake frame."""
 
-
-class Priority(IntEnum):
-    """The first two are urgent, and share frames. The others are bulk data for idle air time."""
-
-    CONTROL = 0
-    FRESH = 1
-    BACKFILL = 2
-    REPAIR = 3
+get_index = attrgetter("index")
 
 
 def find_transmitter(address: int, peer: int, config: RadioConfig) -> int:
@@ -343,14 +337,11 @@ class Radio:
                 self.address,
                 self.bytes_per_s,
                 self.nonce_source,
-                self._create_builder,
+                partial(_SuppliedFrame, self),
                 is_shared=self.is_shared,
             )
         self._transmitters_by_peer[peer] = transmitter
         return transmitter
-
-    def _create_builder(self, transmitter: Transmitter, priority: int, now: float) -> FrameBuilder:
-        return _SuppliedFrame(self, transmitter, Priority(priority), now)
 
     def _admit_candidate(self, peer: int, now: float) -> bool:
         if self.join_filter is None:
@@ -388,19 +379,25 @@ def _has_space(link: Link, size: int, priority: int, reliable: bool) -> bool:
 class _SuppliedFrame:
     """Implements `FrameBuilder`. Peers on other transmitters get queued copies."""
 
-    __slots__ = ("_now", "_priority", "_radio", "_transmitter")
+    __slots__ = ("_now", "_packer", "_priority", "_radio", "_transmitter")
 
     def __init__(
-        self, radio: Radio, transmitter: Transmitter, priority: Priority, now: float
+        self,
+        radio: Radio,
+        transmitter: Transmitter,
+        packer: FramePacker,
+        priority: Priority,
+        now: float,
     ) -> None:
         self._radio = radio
         self._transmitter = transmitter
+        self._packer = packer
         self._priority = priority
         self._now = now
 
     def get_free_bytes(self, peers: Sequence[int]) -> int:
         links, others = self._find_links(peers)
-        free_bytes = self._transmitter.get_free_bytes(links, MESSAGE) if links else 0
+        free_bytes = self._packer.get_free_bytes(links, MESSAGE) if links else 0
         return free_bytes if links or not others else MAX_FRAME_PAYLOAD_BYTES
 
     def add(self, peers: Sequence[int], payload: bytes) -> bool:
@@ -408,15 +405,15 @@ class _SuppliedFrame:
             raise ValueError("payload is empty")
         links, others = self._find_links(peers)
         if links:
-            if len(payload) > self._transmitter.get_free_bytes(links, MESSAGE):
+            if len(payload) > self._packer.get_free_bytes(links, MESSAGE):
                 return False
-            self._transmitter.contents.add_chunk(links, MESSAGE, payload)
+            self._packer.add_chunk(links, MESSAGE, payload)
         if others:
             self._radio.multicast(others, payload, self._priority, self._now)
         return bool(links or others)
 
     def close(self) -> None:
-        self._transmitter.is_closed = True
+        self._packer.is_closed = True
 
     def _find_links(self, peers: Sequence[int]) -> tuple[Links, list[int]]:
         """Return the addressees of the section, and the peers on other transmitters."""
@@ -425,7 +422,7 @@ class _SuppliedFrame:
             link = radio._links.get(peer)
             if link is None or link.keys is None:
                 radio.open_session(peer, self._now)
-            elif radio._get_transmitter(peer) is self._transmitter:
+            elif radio._transmitters_by_peer[peer] is self._transmitter:
                 links.append(link)
             else:
                 others.append(peer)

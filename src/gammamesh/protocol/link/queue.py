@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from enum import IntEnum
 from typing import TYPE_CHECKING
 
 from gammamesh.protocol.codec.frame import PRIORITY_SHIFT, Chunk
@@ -12,6 +13,19 @@ if TYPE_CHECKING:
 
 UNNUMBERED = -1
 """The descriptor of a reliable message that has not been cut into segments yet."""
+
+
+class Priority(IntEnum):
+    """The first two are urgent, and share frames. The others are bulk data for idle air time."""
+
+    CONTROL = 0
+    FRESH = 1
+    BACKFILL = 2
+    REPAIR = 3
+
+
+URGENT_PRIORITIES = range(Priority.BACKFILL)
+BULK_PRIORITIES = range(Priority.BACKFILL, PRIORITY_COUNT)
 
 
 class Item:
@@ -28,6 +42,12 @@ class Item:
         self.data = data
         self.due_at = due_at
         self.first_counter = self.fragment_count = 0
+
+    def is_blocked(self, priority: int) -> bool:
+        """Return whether this awaits room in the send window of each of its links."""
+        return self.descriptor == UNNUMBERED and all(
+            link.numbers.is_window_full(priority) for link in self.links
+        )
 
 
 class SendQueue:

@@ -7,36 +7,24 @@ end before the next urgent one is expected. See journal/broadcast-link.md.
 
 import math
 from collections.abc import Callable, Sequence
-from operator import attrgetter
 from typing import NamedTuple, Protocol
 
 from cryptography.hazmat.primitives.ciphers.aead import AESCCM
 
 from gammamesh.model.address import is_replica
 from gammamesh.protocol.codec.frame import (
-    ACK,
     CIPHER_KEY_BYTES,
-    FRAGMENT,
-    LAST_FRAGMENT,
-    MAX_ACK_POSITION,
     MAX_COUNTER,
     MAX_FRAME_BYTES,
-    MESSAGE,
-    RELIABLE,
     Audience,
     create_audience_cipher,
 )
-from gammamesh.protocol.link.builder import FrameContents, Links
-from gammamesh.protocol.link.link import ACK_DATA, ACK_DELAY_S, Link
-from gammamesh.protocol.link.queue import UNNUMBERED, Item, SendQueue
-from gammamesh.protocol.link.streams import FRAGMENT_HEADER_BYTES
+from gammamesh.protocol.link.link import Link
+from gammamesh.protocol.link.packer import FramePacker
+from gammamesh.protocol.link.queue import BULK_PRIORITIES, URGENT_PRIORITIES, Priority, SendQueue
 
 INFINITY = math.inf
-URGENT_PRIORITIES = range(2)
-BULK_PRIORITIES = range(2, 4)
-MIN_SEGMENT_BYTES = 24
 MIN_BULK_FRAME_BYTES = 70
-MAX_FRAGMENT_DISTANCE = 255
 RESERVATION_HOLD_S = 0.1
 """Bulk data waits this long for a reserved frame that is late."""
 MAX_RESERVATION_COUNT = 8
@@ -50,8 +38,6 @@ HANDSHAKE_ORDER = (1, 0, 2, 3)
 
 Transmission = tuple[float, Sequence[int], bytes]
 """(end time, addressees, frame)."""
-
-get_index = attrgetter("index")
 
 
 class FrameBuilder(Protocol):
@@ -71,7 +57,7 @@ Supplier = Callable[[FrameBuilder, float], None]
 
 
 class Request(NamedTuple):
-    priority: int
+    priority: Priority
     due_at: float
     ready_at: float
 
@@ -79,7 +65,7 @@ class Request(NamedTuple):
 class Transmitter:
     """`deadline` is a lower bound of when `take_frame` has work, given a free transmitter.
 
-    `create_builder(transmitter, priority, now)` gives a supplier its view of the current frame.
+    `create_builder(transmitter, packer, priority, now)` gives a supplier its view of a frame.
     Without `is_shared`, the transmitter has only one link.
     """
 
@@ -94,15 +80,12 @@ class Transmitter:
         "_has_deferred_data",
         "_hello_retry_at",
         "_is_shared",
-        "_limit_bytes",
         "_links",
         "_nonce_source",
         "_reservations",
         "_was_urgent",
         "busy_until",
-        "contents",
         "deadline",
-        "is_closed",
         "queue",
         "requests",
         "sent_bytes",
@@ -113,23 +96,21 @@ class Transmitter:
         address: int,
         bytes_per_s: float,
         nonce_source: Callable[[int], bytes],
-        create_builder: Callable[["Transmitter", int, float], FrameBuilder],
+        create_builder: Callable[["Transmitter", FramePacker, Priority, float], FrameBuilder],
         *,
         is_shared: bool,
     ) -> None:
         self.queue = SendQueue()
         self.requests: dict[Supplier, Request] = {}
-        self.contents = FrameContents()
         self.deadline = INFINITY
         self.busy_until = self._hello_retry_at = -INFINITY
         self.sent_bytes = self._counter = 0
-        self.is_closed = self._has_deferred_data = self._was_urgent = False
+        self._has_deferred_data = self._was_urgent = False
         self._address = address
         self._bytes_per_s = bytes_per_s
         self._nonce_source = nonce_source
         self._create_builder = create_builder
         self._is_shared = is_shared
-        self._limit_bytes = MAX_FRAME_BYTES
         self._links: list[Link] = []
         """Those that have had a session."""
         self._active_links: dict[Link, None] = {}
@@ -184,47 +165,44 @@ class Transmitter:
             self._reservations = [at for at in self._reservations if at + RESERVATION_HOLD_S > now]
         for link in self._active_links:
             link.handle_timers(now)
-        is_urgent = self._find_due_time(URGENT_PRIORITIES) <= now
+        urgent_at, bulk_at = self._find_due_times()
+        is_urgent = urgent_at <= now
         transmission = None
         # Handshakes alternate with urgent frames, so that neither starves the other.
         if self._active_links and not (is_urgent and self._has_deferred_data):
             transmission = self._take_handshake(now)
         self._has_deferred_data = is_urgent and transmission is not None
         if transmission is None:
-            transmission = self._take_data(is_urgent, now)
+            transmission = self._take_data(is_urgent, bulk_at <= now, now)
         self.deadline = self._compute_deadline(now, has_sent=transmission is not None)
         return transmission
 
-    def _find_due_time(self, priorities: range) -> float:
-        due_at = INFINITY
-        for priority in priorities:
-            for item in self.queue.items[priority]:
-                if item.due_at < due_at and not self._is_blocked(item, priority):
-                    due_at = item.due_at
-        for request in self.requests.values():
-            if request.due_at < due_at and request.priority in priorities:
-                due_at = request.due_at
-        return due_at
-
-    @staticmethod
-    def _is_blocked(item: Item, priority: int) -> bool:
-        return item.descriptor == UNNUMBERED and all(
-            link.numbers.is_window_full(priority) for link in item.links
-        )
+    def _find_due_times(self) -> list[float]:
+        """Return when the first urgent message or request is due, and when the first bulk one."""
+        due_times = [INFINITY, INFINITY]
+        for priority, items in enumerate(self.queue.items) if any(self.queue.items) else ():
+            is_bulk = priority in BULK_PRIORITIES
+            for item in items:
+                if item.due_at < due_times[is_bulk] and not item.is_blocked(priority):
+                    due_times[is_bulk] = item.due_at
+        for priority, due_at, _ in self.requests.values():
+            is_bulk = priority >= BULK_PRIORITIES.start
+            if due_at < due_times[is_bulk]:
+                due_times[is_bulk] = due_at
+        return due_times
 
     def _compute_deadline(self, now: float, *, has_sent: bool) -> float:
-        deadline, bulk_at = map(self._find_due_time, (URGENT_PRIORITIES, BULK_PRIORITIES))
-        if bulk_at <= now and not has_sent:
-            bulk_at = self._find_gap_end() + RESERVATION_HOLD_S
-            bulk_at = now if bulk_at == INFINITY else bulk_at
-        for link in list(self._active_links):
+        deadline, bulk_at = self._find_due_times()
+        if bulk_at <= now and not has_sent and (gap_end := self._find_gap_end()) < INFINITY:
+            bulk_at = gap_end + RESERVATION_HOLD_S
+        for link in list(self._active_links) if self._active_links else ():
             link_deadline = link.get_deadline()
             if link_deadline == INFINITY:
                 del self._active_links[link]
             elif link.keys is None and self._is_rate_limited(link):
                 link_deadline = max(link_deadline, self._hello_retry_at)
             deadline = min(deadline, link_deadline)
-        return min(deadline, bulk_at)
+        return deadline if deadline < bulk_at else bulk_at
 
     def _find_gap_end(self) -> float:
         """Return when the next urgent frame that cannot leave earlier is expected."""
@@ -254,11 +232,11 @@ class Transmitter:
                 self._hello_retry_at = now + HELLO_RETRY_INTERVAL_S
             frame = link.build_hello(now)
         else:
-            self._start_frame(MAX_FRAME_BYTES)
-            self._add_link_control(link, now)
-            if not link.is_member:
-                self._add_messages(URGENT_PRIORITIES, now, calls_suppliers=False)
-            return self._finish_frame(now)
+            packer = self._start_frame(MAX_FRAME_BYTES)
+            packer.add_link_control(link, now)
+            for priority in () if link.is_member else URGENT_PRIORITIES:
+                packer.add_items(priority)
+            return self._finish_frame(packer, now)
         return self._transmit((link.peer,), frame, now)
 
     def _is_handshake_due(self, link: Link, now: float) -> bool:
@@ -269,184 +247,67 @@ class Transmitter:
         is_limited = now < self._hello_retry_at and self._is_rate_limited(link)
         return link.get_deadline() <= now and not is_limited
 
-    def _take_data(self, is_urgent: bool, now: float) -> Transmission | None:
-        gap_bytes = 0
-        if (not is_urgent or not self._is_shared) and self._find_due_time(BULK_PRIORITIES) <= now:
-            gap_s = self._find_gap_end() - now
-            gap_bytes = int(min(gap_s * self._bytes_per_s, MAX_FRAME_BYTES))
+    def _take_data(self, is_urgent: bool, has_bulk: bool, now: float) -> Transmission | None:
+        gap_bytes, gap_end = 0, INFINITY
+        if has_bulk and not (is_urgent and self._is_shared):
+            gap_end = self._find_gap_end()
+            gap_bytes = int(min((gap_end - now) * self._bytes_per_s, MAX_FRAME_BYTES))
             if gap_bytes < MIN_BULK_FRAME_BYTES:
                 gap_bytes = MIN_BULK_FRAME_BYTES * self._was_urgent
-        due_links = [
-            link
-            for link in self._active_links
-            if link.is_member and min(link.ack_due_at, link.ack_request_at) <= now
-        ]
-        if not (is_urgent or gap_bytes or due_links):
+        due_link = None
+        for link in self._active_links:
+            if link.is_member and (link.ack_due_at <= now or link.ack_request_at <= now):
+                due_link = link
+                break
+        if not (is_urgent or gap_bytes or due_link):
             return None
-        self._start_frame(MAX_FRAME_BYTES if is_urgent or not gap_bytes else gap_bytes)
-        self._add_messages(URGENT_PRIORITIES, now)
+        packer = self._start_frame(MAX_FRAME_BYTES if is_urgent or not gap_bytes else gap_bytes)
+        self._add_messages(packer, URGENT_PRIORITIES, now)
         if gap_bytes:
-            self._add_messages(BULK_PRIORITIES, now, can_split=not is_urgent)
-        if due_links and not self.contents.sections:
-            self._add_link_control(due_links[0], now)
-        if not self.contents.sections:
+            packer.can_split = not is_urgent
+            packer.can_overrun = self._was_urgent or gap_end == INFINITY
+            self._add_messages(packer, BULK_PRIORITIES, now)
+        if due_link and not packer.sections:
+            packer.add_link_control(due_link, now)
+        if not packer.sections:
             self._was_urgent &= not gap_bytes
             return None
         self._was_urgent = is_urgent or not gap_bytes
-        return self._finish_frame(now)
+        return self._finish_frame(packer, now)
 
-    # Filling a frame
+    def _add_messages(self, packer: FramePacker, priorities: range, now: float) -> None:
+        items, requests = self.queue.items, self.requests
+        for priority in priorities:
+            if items[priority]:
+                packer.add_items(priority)
+            for supplier, request in list(requests.items()) if requests else ():
+                is_ready = request.priority == priority and request.ready_at <= now
+                if is_ready and not packer.is_closed and requests.get(supplier) is request:
+                    del requests[supplier]
+                    supplier(self._create_builder(self, packer, request.priority, now), now)
+                    for queued_priority in range(priority + 1) if any(items) else ():
+                        packer.add_items(queued_priority)
 
-    def get_free_bytes(self, links: Links, descriptor: int) -> int:
-        """Return how much data a chunk for `links` can have in the current frame."""
-        contents = self.contents
-        if self.is_closed or not contents.can_address(links):
-            return 0
-        free_bytes = (
-            self._limit_bytes - contents.size - contents.measure_overhead(links, descriptor)
-        )
-        return free_bytes if free_bytes > 1 else 0
-
-    def _start_frame(self, limit_bytes: int) -> None:
-        if self.contents.sections:
-            self.contents = FrameContents()
-        self.is_closed, self._limit_bytes = False, limit_bytes
+    def _start_frame(self, limit_bytes: int) -> FramePacker:
         if self._active_links:
             ack_count = sum(link.ack_due_at < INFINITY for link in self._active_links)
             reserve_bytes = min(ack_count * ACK_RESERVE_BYTES, MAX_ACK_RESERVE_BYTES)
-            self._limit_bytes = min(limit_bytes, MAX_FRAME_BYTES - reserve_bytes)
+            limit_bytes = min(limit_bytes, MAX_FRAME_BYTES - reserve_bytes)
+        return FramePacker(self.queue, self._counter + 1, limit_bytes)
 
-    def _add_messages(
-        self, priorities: range, now: float, *, can_split: bool = True, calls_suppliers: bool = True
-    ) -> None:
-        for priority in priorities:
-            if self.queue.items[priority]:
-                self._add_items(priority, can_split)
-            if not (self.requests and calls_suppliers):
-                continue
-            for supplier, request in list(self.requests.items()):
-                is_ready = request.priority == priority and request.ready_at <= now
-                if is_ready and not self.is_closed and self.requests.get(supplier) is request:
-                    del self.requests[supplier]
-                    supplier(self._create_builder(self, priority, now), now)
-                    for queued_priority in range(priority + 1):
-                        self._add_items(queued_priority, can_split)
-
-    def _add_items(self, priority: int, can_split: bool) -> None:
-        """Add queued messages in order. One that does not fit closes the frame."""
-        items, index, first_link = self.queue.items[priority], 0, None
-        while index < len(items) and not self.is_closed:
-            item = items[index]
-            if len(item.links) > 1 and self._separate_unready_links(priority, index):
-                continue
-            if self._is_blocked(item, priority) or self._is_excluded(item.links):
-                index += 1
-            else:
-                first_link = first_link or item.links[0]
-                self.is_closed = not self._add_item(priority, index, can_split)
-        if first_link and priority in BULK_PRIORITIES:
-            self.queue.defer_link(priority, first_link)
-
-    def _is_excluded(self, links: Links) -> bool:
-        return links not in self.contents.sections and not self.contents.can_address(links)
-
-    def _separate_unready_links(self, priority: int, index: int) -> bool:
-        """Take the links that cannot share an item's section out of it. Return whether any."""
-        item = self.queue.items[priority][index]
-        is_reliable = item.descriptor == UNNUMBERED
-        unready = [
-            link
-            for link in item.links
-            if not link.is_member or (is_reliable and link.numbers.is_window_full(priority))
-        ]
-        if unready and item.fragment_count:
-            self.queue.take_data(priority, index, len(item.data))
-        elif unready:
-            self.queue.separate_links(priority, index, unready)
-        return bool(unready)
-
-    def _add_item(self, priority: int, index: int, can_split: bool) -> bool:
-        """Add as much of an item as fits. Return whether that is all of it."""
-        item, contents = self.queue.items[priority][index], self.contents
-        links, size, descriptor = item.links, len(item.data), item.descriptor
-        kind = MESSAGE if descriptor == MESSAGE else RELIABLE
-        free_bytes = self.get_free_bytes(links, kind)
-        if size > free_bytes or item.fragment_count:
-            max_bytes = MAX_FRAME_BYTES - FrameContents().size
-            max_bytes -= FrameContents().measure_overhead(links, kind)
-            if descriptor == MESSAGE and (size > max_bytes or item.fragment_count):
-                return can_split and self._add_fragment(priority, index, free_bytes)
-            if descriptor != UNNUMBERED:
-                # It cannot be cut, so it gets a frame of its own, at the start of a gap.
-                is_allowed = priority in URGENT_PRIORITIES or self._was_urgent
-                if contents.sections or not (is_allowed or self._find_gap_end() == INFINITY):
-                    return False
-                free_bytes = size
-            elif not can_split or free_bytes < MIN_SEGMENT_BYTES:
-                return False
-        data = self.queue.take_data(priority, index, free_bytes)
-        if descriptor == MESSAGE:
-            contents.add_chunk(links, MESSAGE, data)
-        elif descriptor == UNNUMBERED:
-            descriptors = [link.numbers.take_descriptor(priority, not item.data) for link in links]
-            contents.add_segment(links, descriptors, data)
-        else:
-            contents.add_segment(links, [descriptor], data)
-        return not item.data
-
-    def _add_fragment(self, priority: int, index: int, free_bytes: int) -> bool:
-        item, counter = self.queue.items[priority][index], self._counter + 1
-        free_bytes -= FRAGMENT_HEADER_BYTES
-        if free_bytes < min(MIN_SEGMENT_BYTES, len(item.data)):
-            return False
-        if not item.fragment_count:
-            item.first_counter = counter
-        distance = counter - item.first_counter
-        if distance > MAX_FRAGMENT_DISTANCE:
-            self.queue.take_data(priority, index, len(item.data))
-            return True
-        data = bytes([distance, item.fragment_count])
-        data += self.queue.take_data(priority, index, free_bytes)
-        self.contents.add_chunk(item.links, FRAGMENT if item.data else LAST_FRAGMENT, data)
-        item.fragment_count += 1
-        return not item.data
-
-    def _add_link_control(self, link: Link, now: float) -> None:
-        """Start an empty frame with the offer and the acknowledgement that `link` has pending."""
-        if link.is_offer_due:
-            offer = link.take_offer()
-            self.contents.add_chunk((link,), *offer)
-            self.contents.segments[link] = [offer]
-        if link.ack_due_at < INFINITY or now >= link.ack_request_at:
-            self.contents.add_chunk((link,), *link.take_ack(0, now))
-
-    def _add_acks(self, now: float) -> None:
-        """An acknowledgement joins a section that its peer is in, or else waits for one a while."""
-        contents = self.contents
+    def _finish_frame(self, packer: FramePacker, now: float) -> Transmission:
         for link in self._active_links:
-            links: Links = (link,)
-            if now < link.ack_request_at:
-                if link.ack_due_at == INFINITY:
-                    continue
-                shared = (key for key in contents.sections if link in key[: MAX_ACK_POSITION + 1])
-                links = next(shared, links)
-                if links not in contents.sections and link.ack_due_at > now + ACK_DELAY_S / 2:
-                    continue
-            size = contents.size + contents.measure_overhead(links, ACK) + ACK_DATA.size
-            if size <= MAX_FRAME_BYTES and contents.can_address(links):
-                contents.add_chunk(links, *link.take_ack(links.index(link), now))
-
-    def _finish_frame(self, now: float) -> Transmission:
-        if self._active_links:
-            self._add_acks(now)
-        contents = self.contents
+            packer.add_ack(link, now)
         counter = self._counter = self._counter + 1
-        frame = contents.seal_frame(self._address, counter, self._audience_ciphers)
-        addressees = {link.peer: link for links in contents.sections for link in links}
-        transmission = self._transmit(list(addressees), frame, now)
-        for link in addressees.values():
-            link.sent_counter, link.sent_until = counter, self.busy_until
-        for link, segments in contents.segments.items():
+        frame = packer.seal_frame(self._address, counter, self._audience_ciphers)
+        addressees: list[int] = []
+        transmission = self._transmit(addressees, frame, now)
+        for links in packer.sections:
+            for link in links:
+                if link.sent_counter != counter:
+                    link.sent_counter, link.sent_until = counter, self.busy_until
+                    addressees.append(link.peer)
+        for link, segments in packer.segments.items():
             link.add_in_flight(segments)
             self._active_links[link] = None
         if counter == MAX_COUNTER:
@@ -458,6 +319,7 @@ class Transmitter:
         self._counter = 0
         for link in self._links:
             link.end_session()
+            link.sent_counter = 0
         for audience in list(self._audience_keys):
             self._replace_key(Audience(audience))
 

@@ -62,12 +62,20 @@ class FrameContents:
     `segments` holds each link's chunks that need an acknowledgement.
     """
 
-    __slots__ = ("sections", "segments", "size")
+    __slots__ = ("_formats", "sections", "segments", "size")
 
     def __init__(self) -> None:
         self.sections: dict[Links, list[Chunk]] = {}
         self.segments: dict[Link, list[Chunk]] = {}
         self.size = PREFIX_BYTES
+        self._formats: dict[Links, tuple[int, int]] = {}
+
+    def get_format(self, links: Links) -> tuple[int, int]:
+        """Return the selector, and the size of all tags, of a section in a broadcast frame."""
+        if (section_format := self._formats.get(links)) is None:
+            selector = build_selector(links)
+            section_format = self._formats[links] = selector, measure_tags(links, selector)
+        return section_format
 
     def can_address(self, links: Links) -> bool:
         """A peer that is not yet a member can only be the sole addressee of a frame."""
@@ -83,14 +91,14 @@ class FrameContents:
             return size + 1
         if not sections and len(links) == 1:
             return size + 1 + links[0].tag_bytes
-        selector = build_selector(links)
-        size += measure_selector(selector) + measure_tags(links, selector) + bool(sections)
+        selector, tag_bytes = self.get_format(links)
+        size += measure_selector(selector) + tag_bytes + bool(sections)
         if len(sections) == 1 and len(first_links := next(iter(sections))) == 1:
-            size += measure_selector(build_selector(first_links)) - 1
+            size += measure_selector(self.get_format(first_links)[0]) - 1
         return size
 
     def add_chunk(self, links: Links, descriptor: int, data: bytes) -> None:
-        self.size += self.measure_overhead(links, descriptor) + max(len(data), 2)
+        self.size += self.measure_overhead(links, descriptor) + len(data) + (len(data) < 2)
         self.sections.setdefault(links, []).append((descriptor, data))
 
     def add_segment(self, links: Links, descriptors: list[int], data: bytes) -> None:
@@ -119,8 +127,9 @@ class FrameContents:
         parts: list[tuple[Links, int, bytes, bytes]] = []
         layout, size = b"", PREFIX_BYTES
         for links, chunks in self.sections.items():
-            selector, (plain_bit, content) = build_selector(links), encode_content(chunks)
-            length = len(content) + measure_tags(links, selector)
+            selector, tag_bytes = self.get_format(links)
+            plain_bit, content = encode_content(chunks)
+            length = len(content) + tag_bytes
             if len(parts) + 1 < len(self.sections):
                 head = encode_selector(selector | plain_bit | MORE_SECTIONS) + SINGLE_BYTES[length]
             else:

@@ -1,0 +1,148 @@
+"""Fills one frame with queued messages, cutting them into segments or fragments."""
+
+import math
+
+from gammamesh.protocol.codec.frame import (
+    ACK,
+    FRAGMENT,
+    LAST_FRAGMENT,
+    MAX_ACK_POSITION,
+    MAX_FRAME_BYTES,
+    MESSAGE,
+    PREFIX_BYTES,
+    RELIABLE,
+)
+from gammamesh.protocol.link.contents import FrameContents, Links
+from gammamesh.protocol.link.link import ACK_DATA, ACK_DELAY_S, Link
+from gammamesh.protocol.link.queue import BULK_PRIORITIES, UNNUMBERED, SendQueue
+from gammamesh.protocol.link.streams import FRAGMENT_HEADER_BYTES
+
+INFINITY = math.inf
+MIN_SEGMENT_BYTES = 24
+MAX_FRAGMENT_DISTANCE = 255
+
+
+class FramePacker(FrameContents):
+    """Messages fill the frame with `counter` up to `limit_bytes`; acknowledgements go beyond.
+
+    With `can_overrun`, so does a message that cannot be cut, if it is the frame's first.
+    """
+
+    __slots__ = ("_counter", "_limit_bytes", "_queue", "can_overrun", "can_split", "is_closed")
+
+    def __init__(self, queue: SendQueue, counter: int, limit_bytes: int) -> None:
+        FrameContents.__init__(self)
+        self._queue = queue
+        self._counter = counter
+        self._limit_bytes = limit_bytes
+        self.can_split = self.can_overrun = True
+        self.is_closed = False
+
+    def get_free_bytes(self, links: Links, descriptor: int) -> int:
+        """Return how much data a chunk for `links` can have."""
+        if self.is_closed or (self.sections and not self.can_address(links)):
+            return 0
+        free_bytes = self._limit_bytes - self.size - self.measure_overhead(links, descriptor)
+        return free_bytes if free_bytes > 1 else 0
+
+    def add_items(self, priority: int) -> None:
+        """Add queued messages in order. One that does not fit closes the frame."""
+        items, index, first_link = self._queue.items[priority], 0, None
+        while index < len(items) and not self.is_closed:
+            item = items[index]
+            if len(item.links) > 1 and self._separate_unready_links(priority, index):
+                continue
+            if item.is_blocked(priority) or self._is_excluded(item.links):
+                index += 1
+            else:
+                first_link = first_link or item.links[0]
+                self.is_closed = not self._add_item(priority, index)
+        if first_link and priority in BULK_PRIORITIES:
+            self._queue.defer_link(priority, first_link)
+
+    def _is_excluded(self, links: Links) -> bool:
+        return links not in self.sections and not self.can_address(links)
+
+    def _separate_unready_links(self, priority: int, index: int) -> bool:
+        """Take the links that cannot share an item's section out of it. Return whether any."""
+        item = self._queue.items[priority][index]
+        is_reliable = item.descriptor == UNNUMBERED
+        unready = [
+            link
+            for link in item.links
+            if not link.is_member or (is_reliable and link.numbers.is_window_full(priority))
+        ]
+        if unready and item.fragment_count:
+            self._queue.take_data(priority, index, len(item.data))
+        elif unready:
+            self._queue.separate_links(priority, index, unready)
+        return bool(unready)
+
+    def _add_item(self, priority: int, index: int) -> bool:
+        """Add as much of an item as fits. Return whether that is all of it."""
+        item = self._queue.items[priority][index]
+        links, size, descriptor = item.links, len(item.data), item.descriptor
+        kind = MESSAGE if descriptor == MESSAGE else RELIABLE
+        free_bytes = self.get_free_bytes(links, kind)
+        if size > free_bytes or item.fragment_count:
+            max_bytes = (
+                MAX_FRAME_BYTES - PREFIX_BYTES - FrameContents().measure_overhead(links, kind)
+            )
+            if descriptor == MESSAGE and (size > max_bytes or item.fragment_count):
+                return self.can_split and self._add_fragment(priority, index, free_bytes)
+            if descriptor != UNNUMBERED:
+                # It cannot be cut, so it gets a frame of its own, at the start of a gap.
+                if self.sections or not self.can_overrun:
+                    return False
+                free_bytes = size
+            elif not self.can_split or free_bytes < MIN_SEGMENT_BYTES:
+                return False
+        data = self._queue.take_data(priority, index, free_bytes)
+        if descriptor == MESSAGE:
+            self.add_chunk(links, MESSAGE, data)
+        elif descriptor == UNNUMBERED:
+            descriptors = [link.numbers.take_descriptor(priority, not item.data) for link in links]
+            self.add_segment(links, descriptors, data)
+        else:
+            self.add_segment(links, [descriptor], data)
+        return not item.data
+
+    def _add_fragment(self, priority: int, index: int, free_bytes: int) -> bool:
+        item, counter = self._queue.items[priority][index], self._counter
+        free_bytes -= FRAGMENT_HEADER_BYTES
+        if free_bytes < min(MIN_SEGMENT_BYTES, len(item.data)):
+            return False
+        if not item.fragment_count:
+            item.first_counter = counter
+        distance = counter - item.first_counter
+        if distance > MAX_FRAGMENT_DISTANCE:
+            self._queue.take_data(priority, index, len(item.data))
+            return True
+        data = bytes([distance, item.fragment_count])
+        data += self._queue.take_data(priority, index, free_bytes)
+        self.add_chunk(item.links, FRAGMENT if item.data else LAST_FRAGMENT, data)
+        item.fragment_count += 1
+        return not item.data
+
+    def add_link_control(self, link: Link, now: float) -> None:
+        """Start an empty frame with the offer and the acknowledgement that `link` has pending."""
+        if link.is_offer_due:
+            offer = link.take_offer()
+            self.add_chunk((link,), *offer)
+            self.segments[link] = [offer]
+        if link.ack_due_at < INFINITY or now >= link.ack_request_at:
+            self.add_chunk((link,), *link.take_ack(0, now))
+
+    def add_ack(self, link: Link, now: float) -> None:
+        """An acknowledgement joins a section that its peer is in, or else waits for one a while."""
+        links: Links = (link,)
+        if now < link.ack_request_at:
+            if link.ack_due_at == INFINITY:
+                return
+            shared = (key for key in self.sections if link in key[: MAX_ACK_POSITION + 1])
+            links = next(shared, links)
+            if links not in self.sections and link.ack_due_at > now + ACK_DELAY_S / 2:
+                return
+        size = self.size + self.measure_overhead(links, ACK) + ACK_DATA.size
+        if size <= MAX_FRAME_BYTES and self.can_address(links):
+            self.add_chunk(links, *link.take_ack(links.index(link), now))
