@@ -1,6 +1,7 @@
 import itertools
 import os
 import shutil
+import subprocess
 import threading
 
 import pytest
@@ -89,6 +90,16 @@ def clock(monkeypatch) -> VirtualClock:
 @pytest.fixture
 def virtual_desk(clock) -> VirtualDesk:
     return VirtualDesk(clock)
+
+
+@pytest.fixture
+def tls_paths(tmp_path):
+    """A self-signed certificate for 127.0.0.1, and its key."""
+    certificate, key = tmp_path / "desk.pem", tmp_path / "desk.key"
+    options = "req -x509 -newkey ed25519 -nodes -subj /CN=desk -addext subjectAltName=IP:127.0.0.1"
+    command = ["openssl", *options.split(), "-keyout", key, "-out", certificate]
+    subprocess.run(command, check=True, capture_output=True)
+    return certificate, key
 
 
 @pytest.fixture

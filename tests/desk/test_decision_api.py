@@ -19,6 +19,8 @@ from gammamesh.model.decision import Reason
 from gammamesh.model.errors import InputError
 from gammamesh.protocol.codec.desk_messages import WitnessedCommits
 from tests.desk.scripted_desk import CREDENTIALS, HEALTHY, build_decision, build_source, wait_until
+from tests.desk.test_attachments import attach_file
+from tests.desk.test_patrol import request_as_patrol
 
 
 def read_events(desk, count, last_event_id=None, **parameters):
@@ -62,9 +64,15 @@ def test_open_incidents_stay_listed_beside_an_undecided_status(desk):
 def test_ordinary_reads_send_no_radio_requests(desk):
     desk.publish(build_decision(0, 1, build_source("0-1", first_s=3000, last_s=3030)))
     paths = desk.get_json("/openapi.json")["paths"]
-    for path in paths.keys() - {"/api/events", "/api/cap/{key}"}:
+    url = desk.post_action("/api/incidents/0-1/dispatches")["url"]
+    request_as_patrol(desk, url).raise_for_status()
+    ids = {
+        "dispatch_id": desk.desk.log.by_kind["dispatch"][0].dispatch,
+        "sha256": attach_file(desk, b"a").json()["attachment"]["sha256"],
+    }
+    for path in paths.keys() - {"/api/events", "/api/cap/{key}", "/api/patrol"}:
         if "get" in paths[path] and not path.endswith(("/readings", "/counts", "/evidence")):
-            desk.http.get(path.format(region=0, incident_id="0-1")).raise_for_status()
+            desk.http.get(path.format(region=0, incident_id="0-1", **ids)).raise_for_status()
     assert desk.link.request_count == 0
     for _ in range(3):
         assert len(desk.get_json("/api/incidents/0-1/counts")) == 4
@@ -238,7 +246,8 @@ def test_every_route_needs_a_token_and_every_write_the_operator_token(desk):
                 for headers in ({}, {"Authorization": "Bearer wrong"}):
                     assert client.request(method, path, headers=headers).status_code == 401
             if "post" in operations and path != "/api/session":  # A viewer signs in too.
-                assert client.post(path, headers=viewer).status_code == 403
+                expected_code = 401 if path.startswith("/api/patrol/") else 403
+                assert client.post(path, headers=viewer).status_code == expected_code
 
 
 def test_openapi_types_every_response_and_resolves_every_reference(desk):

@@ -4,7 +4,6 @@ import contextlib
 import select
 import socket
 import ssl
-import subprocess
 
 import httpx
 import pytest
@@ -24,16 +23,6 @@ def clear_proxy_variables(monkeypatch):
     for name in PROXY_VARIABLES:
         monkeypatch.delenv(name, raising=False)
         monkeypatch.delenv(name.upper(), raising=False)
-
-
-@pytest.fixture
-def tls_paths(tmp_path):
-    """A self-signed certificate for 127.0.0.1, and its key."""
-    certificate, key = tmp_path / "desk.pem", tmp_path / "desk.key"
-    options = "req -x509 -newkey ed25519 -nodes -subj /CN=desk -addext subjectAltName=IP:127.0.0.1"
-    command = ["openssl", *options.split(), "-keyout", key, "-out", certificate]
-    subprocess.run(command, check=True, capture_output=True)
-    return certificate, key
 
 
 @pytest.fixture(params=[ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3], ids=["1.2", "1.3"])

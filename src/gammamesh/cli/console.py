@@ -33,13 +33,13 @@ def run_command(
     ],
     port: Annotated[int, typer.Option(min=0, max=65535, help="0 picks a free one.")] = DEFAULT_PORT,
 ) -> None:
-    """Open a finished run in the console. No node starts, and no webhook is called."""
+    """Open a finished run in the console. No node starts, and nothing is announced."""
     if not (directory / "cluster.json").exists():
         raise InputError(f"{directory}: has no cluster.json; expected the --data of `up` or `demo`")
     with lock_directory(directory):
         cluster = read_json(directory / "cluster.json", ClusterFile)
         plan, desk_plan = read_desk_plan(directory / "plan")
-        desk_config = structs.replace(plan.config.desk, webhook_url=None)
+        desk_config = structs.replace(plan.config.desk, webhook_url=None, tak_url=None)
         config = structs.replace(plan.config, desk=desk_config)
         plan = structs.replace(plan, udp_port=0, routes={}, config=config)
         geography = Geography(desk_plan.layouts, desk_plan.crs)

@@ -3,6 +3,7 @@
 import sys
 from pathlib import Path
 from typing import Annotated
+from urllib.parse import urlsplit
 
 import typer
 
@@ -22,7 +23,9 @@ from gammamesh.desk.outbound import load_tls_context
 from gammamesh.desk.process import run_desk
 from gammamesh.desk.service import DeskOptions
 from gammamesh.desk.site_map import read_outlines
+from gammamesh.importers.hosts_file import is_loopback
 from gammamesh.model.config.desk import split_credentials
+from gammamesh.model.errors import InputError
 from gammamesh.planning.deployment.exercise import is_exercise_plan
 from gammamesh.storage.errors import StorageError
 
@@ -48,6 +51,16 @@ def run_command(
         Path | None, typer.Option(help="PEM client certificate for the webhook receiver.")
     ] = None,
     webhook_key: Annotated[Path | None, typer.Option(help="Its PEM private key.")] = None,
+    tak_ca: Annotated[
+        Path | None, typer.Option(help="PEM certificates that the TAK server's chains to.")
+    ] = None,
+    tak_certificate: Annotated[
+        Path | None, typer.Option(help="PEM client certificate for the TAK server.")
+    ] = None,
+    tak_key: Annotated[Path | None, typer.Option(help="Its PEM private key.")] = None,
+    public_url: Annotated[
+        str | None, typer.Option(help="The URL at which phones reach this desk, for patrol links.")
+    ] = None,
     outlines: Annotated[Path | None, typer.Option(help="GeoJSON to draw on the map.")] = None,
     drill: Annotated[bool, typer.Option("--drill", help="Mark all output as an exercise.")] = False,
     exercise: Annotated[
@@ -66,6 +79,11 @@ def run_command(
         check_url(url, "--peer")
     if plan.config.desk.webhook_url is not None:
         check_url(split_credentials(plan.config.desk.webhook_url)[0], "[desk] webhook_url")
+    if public_url is not None:
+        check_url(public_url, "--public-url")
+    tak_url = urlsplit(plan.config.desk.tak_url or "")
+    if tak_url.scheme == "tcp" and not is_loopback(host_name := tak_url.hostname or ""):
+        raise InputError(f"[desk] tak_url: only loopback may use tcp; use tls for {host_name}")
     listener = open_listener(host, port, tls_certificate, tls_key)
     geography = Geography(plan.desk.layouts, plan.desk.crs)
     options = DeskOptions(
@@ -74,6 +92,9 @@ def run_command(
         peer_urls=tuple(peer or ()),
         peer_tls_context=load_tls_context(peer_ca),
         webhook_tls_context=load_tls_context(webhook_ca, webhook_certificate, webhook_key),
+        tak_tls_context=load_tls_context(tak_ca, tak_certificate, tak_key),
+        listener_url=listener.url,
+        public_url=public_url,
         exercise_path=exercise,
         is_drill=drill,
         has_simulated_detectors=control_directory is not None

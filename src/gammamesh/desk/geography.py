@@ -41,6 +41,24 @@ class Geography:
         longitude, latitude = self.transformer.transform(x_m, y_m)
         return round(latitude, DEGREE_DIGITS), round(longitude, DEGREE_DIGITS)
 
+    def compute_heading_deg(
+        self, x_m: float, y_m: float, velocity_m_s: tuple[float, float]
+    ) -> float | None:
+        """Return the direction of `velocity_m_s` at a position, or None if it is zero.
+
+        It is clockwise from true north, which the y axis misses by degrees in many projections.
+        """
+        if not any(velocity_m_s):
+            return None
+        heading_deg = math.degrees(math.atan2(*velocity_m_s))
+        if self.transformer is not None:
+            from pyproj import Geod
+
+            start = self.transformer.transform(x_m, y_m)
+            end = self.transformer.transform(x_m + velocity_m_s[0], y_m + velocity_m_s[1])
+            heading_deg = Geod(ellps="WGS84").inv(*start, *end)[0]
+        return round(heading_deg, 1) % 360
+
     def find_position_in_degrees(self, first: float, second: float) -> tuple[float, float] | None:
         """Return (x_m, y_m) if the two are a latitude and longitude, in any order, on the site."""
         if self.transformer is None:

@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import math
 import ssl
+import time
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -15,6 +16,7 @@ from gammamesh.desk.conditions import build_site_attention
 from gammamesh.desk.credentials import Credentials
 from gammamesh.desk.geocoder import ReverseGeocoder
 from gammamesh.desk.geography import Geography
+from gammamesh.desk.incidents.attachments import AttachmentReplicator
 from gammamesh.desk.incidents.corrections import record_lost_histories
 from gammamesh.desk.incidents.inspections import InspectionProjection
 from gammamesh.desk.incidents.migration import migrate_records
@@ -32,15 +34,19 @@ from gammamesh.desk.mirror.readings import ReadingCache
 from gammamesh.desk.mirror.rejections import RejectionTotals
 from gammamesh.desk.mirror.statuses import RegionStatusCache
 from gammamesh.desk.notifications.announcer import Announcer
+from gammamesh.desk.notifications.cot import Marker, build_marker
 from gammamesh.desk.notifications.delivery_order import DeliveryOrder
 from gammamesh.desk.notifications.outbox import Outbox
+from gammamesh.desk.notifications.tak import TakSender
 from gammamesh.desk.notifications.webhook import WebhookSender
+from gammamesh.desk.patrol_links import LINK_LIFETIME_S, LinkSigner, PatrolLink
 from gammamesh.desk.refill import Refill
 from gammamesh.desk.site_map import Outline
 from gammamesh.desk.store.database import DeskStore
 from gammamesh.desk.types.histories import RegionIncidentHistory
 from gammamesh.desk.types.schema import (
     Conflict,
+    Incident,
     Peer,
     RegionStatusRecord,
     SiteAttention,
@@ -71,7 +77,8 @@ LinkFactory = Callable[[Mirror], tuple[DeskLink, Callable[[], None]]]
 class DeskOptions:
     """`exercise_path` enables the exercise controls.
 
-    It, `is_drill` and `has_simulated_detectors` each mark all as an exercise.
+    It, `is_drill` and `has_simulated_detectors` each mark all as an exercise. Phones reach this
+    desk at `public_url`, if that differs from `listener_url`.
     """
 
     deployment_id: str
@@ -79,6 +86,9 @@ class DeskOptions:
     peer_urls: tuple[str, ...] = ()
     peer_tls_context: ssl.SSLContext | None = None
     webhook_tls_context: ssl.SSLContext | None = None
+    tak_tls_context: ssl.SSLContext | None = None
+    listener_url: str | None = None
+    public_url: str | None = None
     exercise_path: Path | None = None
     is_drill: bool = False
     has_simulated_detectors: bool = False
@@ -117,6 +127,7 @@ class Desk:
         records = (migrated.get(record.id, record) for record in initial.records)
         self.log = OperatorLog(store, plan.desk_index, records)
         self.logins = LoginDirectory(options.credentials, self.log)
+        self.links = LinkSigner(options.credentials.operator_token, options.deployment_id)
         self.outbox = Outbox(
             store,
             config.desk,
@@ -125,6 +136,7 @@ class Desk:
             options.is_exercise,
             clock,
             options.is_simulated,
+            self._build_read_only_url,
         )
         self.incidents = IncidentProjection(
             self.geocoder, config.detection.target_strength_cps, self.log.by_subject
@@ -161,6 +173,23 @@ class Desk:
             PeerFollower(url, credentials.operator_token, options.peer_tls_context, self.log)
             for url in options.peer_urls
         ]
+        self.attachments = AttachmentReplicator(
+            store.attachments,
+            self.log,
+            options.peer_urls,
+            credentials.operator_token,
+            options.peer_tls_context,
+        )
+        self.tak: TakSender | None = None
+        if config.desk.tak_url is not None and geography.transformer is not None:
+            self.tak = TakSender(
+                config.desk.tak_url,
+                options.tak_tls_context,
+                f"gammamesh.{options.deployment_id}.desk-{plan.desk_index}",
+                self.supervisor.changed,
+                self._read_markers,
+                self._build_last_marker,
+            )
         self.webhook: WebhookSender | None = None
         if config.desk.webhook_url is not None:
             order = DeliveryOrder(
@@ -192,6 +221,9 @@ class Desk:
             tasks.create_task(self._send_lost_sources())
             tasks.create_task(self._watch_store())
             tasks.create_task(self._store_evidence_times())
+            tasks.create_task(self.attachments.run())
+            if self.tak is not None:
+                tasks.create_task(self.tak.run())
             for peer in self.peers:
                 tasks.create_task(peer.run())
                 tasks.create_task(self.refill.follow_peer(peer))
@@ -266,6 +298,37 @@ class Desk:
                     source = sources[turn % len(sources)]
                     self.link.send_lost_source(region, source, self.clock.get_now())
                     self._wake_link()
+
+    def _build_read_only_url(self, incident_id: str) -> str | None:
+        url = self.options.public_url or self.options.listener_url
+        link = PatrolLink(incident_id, int(time.time()) + LINK_LIFETIME_S)
+        return url and self.links.build_url(url, link)
+
+    def _read_markers(self) -> dict[str, Marker | None]:
+        """Both desks move the same markers, so one that is behind would move them back."""
+        sequences, peers = self.list_sequences(), self.peers
+        return {
+            incident_id: None
+            if any(map(self._is_catching_up, incident.regions))
+            or not all(peer.is_checked for peer in peers)
+            or any(p.last_error is None and p.is_ahead(sequences, incident.regions) for p in peers)
+            else self._build_marker(incident)
+            for incident_id, incident in self.incidents.open_incidents.items()
+        }
+
+    def _build_last_marker(self, incident_id: str) -> Marker | None:
+        entry = self.incidents.entries.get(incident_id)
+        return entry and self._build_marker(entry.incident)
+
+    def _build_marker(self, incident: Incident) -> Marker:
+        is_exercise = self.announcer.is_exercise(incident.incident)
+        is_current = self.is_watched(incident.region)
+        return build_marker(incident, self.options.deployment_id, is_exercise, is_current)
+
+    def is_watched(self, region: int) -> bool:
+        """Return whether a new estimate of `region` would reach this desk."""
+        is_confirmed = self.get_link_status(region).leader_rank is not None
+        return is_confirmed and region not in self.statuses.outages.unwatched_regions
 
     def resume_region(self, region: int) -> None:
         self.link.request_resume(region, self.clock.get_now())
@@ -364,6 +427,19 @@ class Desk:
             problems.append(
                 f"The all-clear of {', '.join(held_ids)} has not reached the webhook. It waits "
                 "until this desk has its region's decisions and the other desk's records."
+            )
+        if self.tak is not None and self.tak.last_error is not None:
+            problems.append(
+                f"The TAK server at {self.tak.url} gets no markers from this desk: "
+                f"{self.tak.last_error}. All open incidents are sent once it is back."
+            )
+        if self.tak is None and self.config.desk.tak_url is not None:
+            problems.append("The TAK server gets no markers, since the site has no projection.")
+        if self.attachments.last_error is not None and self.attachments.missing_digests:
+            problems.append(
+                f"Attached files are missing or damaged on this desk "
+                f"({len(self.attachments.missing_digests)}), and could not be copied: "
+                f"{self.attachments.last_error}"
             )
         if not self.statuses.is_starting and (regions := self.statuses.list_incomplete_regions()):
             problems.insert(0, describe_incomplete_regions(regions))

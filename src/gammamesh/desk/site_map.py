@@ -39,6 +39,8 @@ class SiteMap(Struct, kw_only=True):
     reference_distance_m: float
     link_bytes_per_s: float
     escalation_s: float
+    link_lifetime_s: int
+    max_attachment_size: int
     instruction: str
     strength_caveat: str
     reason_texts: dict[str, str]

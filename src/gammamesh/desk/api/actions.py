@@ -67,10 +67,14 @@ class Author:
             raise HTTPException(409, f"This console is no longer under the name {name}.")
         return name
 
-    def check_name(self, name: str | None) -> str:
-        """Return `name` if the shared token may act under it."""
+    def check_shared_token(self) -> None:
+        """Raise unless the shared token may act."""
         if self.desk.logins.has_operators:
             raise HTTPException(403, "This site has personal logins. Sign in with your own token.")
+
+    def check_name(self, name: str | None) -> str:
+        """Return `name` if the shared token may act under it."""
+        self.check_shared_token()
         if name is None:
             raise HTTPException(422, "With the shared token, give your name in the field operator.")
         if name.strip().casefold() == SYSTEM_OPERATOR:
@@ -120,7 +124,8 @@ class Author:
             raise HTTPException(503, message, {"Retry-After": "1"})
         conflicts = (item for item in self.desk.list_conflicts() if item.overruled.id == record.id)
         body = body or ActionRecord(**structs.asdict(record), conflict=next(conflicts, None))
-        return build_json_response(body, None, 200 if log.is_replicated(record) else 202)
+        is_replicated = log.is_replicated(record) and self.desk.attachments.is_replicated(record)
+        return build_json_response(body, None, 200 if is_replicated else 202)
 
     async def submit_record(
         self, kind: RecordKind, subject: str, action: Action, check: Check = dict, **fields: Any

@@ -7,19 +7,23 @@ from typing import Any
 from urllib.parse import urlsplit
 
 from fastapi import Depends, FastAPI
+from starlette.middleware.cors import CORSMiddleware
 from starlette.staticfiles import StaticFiles
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from gammamesh.desk.api import (
     acceptances,
+    attachments,
     conflicts,
     console,
+    dispatches,
     evidence,
     exercise,
     incidents,
     known_sources,
     logins,
     operations,
+    patrol,
     regions,
     sessions,
 )
@@ -27,6 +31,7 @@ from gammamesh.desk.api.errors import EXCEPTION_HANDLERS
 from gammamesh.desk.api.overview import OverviewCache
 from gammamesh.desk.api.parameters import check_query_parameters
 from gammamesh.desk.api.support import schema_components
+from gammamesh.desk.documents.attached_spectra import SpectrumCache
 from gammamesh.desk.service import Desk
 
 CONSOLE_DIRECTORY = Path(__file__).parent.parent / "console"
@@ -40,14 +45,18 @@ class DeskApplication(FastAPI):
 
 
 class SecurityHeaders:
-    """Forbids inline scripts, framing, stale copies, and other origins but tiles and peers."""
+    """Forbids inline scripts, framing, stale copies, and other origins but tiles and peers.
+
+    Attached photos are `blob:` URLs. Under its debugger, Chromium checks a cached one as a fetch.
+    """
 
     def __init__(
         self, application: ASGIApp, tile_url: str | None, peer_urls: Sequence[str]
     ) -> None:
         policy = (
-            f"default-src 'self'; img-src 'self' {_format_origins(filter(None, [tile_url]))}; "
-            f"connect-src 'self' {_format_origins(peer_urls)}; "
+            "default-src 'self'; "
+            f"img-src 'self' blob: {_format_origins(filter(None, [tile_url]))}; "
+            f"connect-src 'self' blob: {_format_origins(peer_urls)}; "
             "base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
         )
         self._application = application
@@ -66,6 +75,20 @@ class SecurityHeaders:
         await self._application(scope, receive, send_with_headers)
 
 
+class PatrolCors:
+    """Lets a phone's page continue at the other desk. No cookie is involved, only its token."""
+
+    def __init__(self, application: ASGIApp) -> None:
+        self._application = application
+        self._shared_application = CORSMiddleware(
+            application, ["*"], ["GET", "POST"], ["Authorization", "Idempotency-Key"]
+        )
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        is_patrol = scope["path"].startswith(patrol.PATH_PREFIX)
+        await (self._shared_application if is_patrol else self._application)(scope, receive, send)
+
+
 def _format_origins(urls: Iterable[str]) -> str:
     return " ".join("{}://{}".format(*urlsplit(url)) for url in urls)
 
@@ -82,6 +105,8 @@ def build_application(desk: Desk) -> ASGIApp:
     )
     application.state.desk = desk
     application.state.site_map = None
+    application.state.spectrum_cache = SpectrumCache()
+    application.state.buffered_upload_size = 0
     application.state.overview_cache = OverviewCache(desk)
     for module in (
         regions,
@@ -95,7 +120,12 @@ def build_application(desk: Desk) -> ASGIApp:
         conflicts,
         logins,
         sessions,
+        dispatches,
+        patrol,
+        attachments,
     ):
         application.include_router(module.router)
     application.mount("/", StaticFiles(directory=CONSOLE_DIRECTORY, html=True))
-    return SecurityHeaders(application, desk.config.desk.tile_url, desk.options.peer_urls)
+    return SecurityHeaders(
+        PatrolCors(application), desk.config.desk.tile_url, desk.options.peer_urls
+    )

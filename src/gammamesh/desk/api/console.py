@@ -13,8 +13,10 @@ from gammamesh.desk.api.health import build_desk_health, build_region_health
 from gammamesh.desk.api.metrics import Snapshot
 from gammamesh.desk.api.overview import Overview
 from gammamesh.desk.api.support import build_json_response, check_region, describe_route
+from gammamesh.desk.patrol_links import LINK_LIFETIME_S
 from gammamesh.desk.service import Desk
 from gammamesh.desk.site_map import SiteMap, fit_mercator_transform
+from gammamesh.desk.types.records import MAX_ATTACHMENT_SIZE
 from gammamesh.desk.types.schema import DeskHealth, RegionHealthRecord
 from gammamesh.desk.types.wording import CAUSE_TEXTS, REASON_TEXTS, STRENGTH_CAVEAT
 
@@ -43,6 +45,8 @@ def encode_site_map(desk: Desk) -> bytes:
         reference_distance_m=config.detection.reference_distance_m,
         link_bytes_per_s=config.radio.bytes_per_s,
         escalation_s=config.desk.escalation_s,
+        link_lifetime_s=LINK_LIFETIME_S,
+        max_attachment_size=MAX_ATTACHMENT_SIZE,
         instruction=config.desk.instruction,
         strength_caveat=STRENGTH_CAVEAT,
         reason_texts={reason.value: text for reason, text in REASON_TEXTS.items()},

@@ -12,6 +12,7 @@ from gammamesh.desk.api.access import BearerToken, ViewerDesk, require_role
 from gammamesh.desk.api.actions import (
     Action,
     Author,
+    Check,
     IncidentAction,
     Operator,
     describe_action,
@@ -70,10 +71,12 @@ async def add_note(author: Operator, incident_id: str, request: Request) -> Resp
     return await submit_note(author, incident_id, action)
 
 
-async def submit_note(author: Author, subject: str, action: Action) -> Response:
+async def submit_note(
+    author: Author, subject: str, action: Action, check: Check = dict
+) -> Response:
     if not action.text.strip():
         raise HTTPException(422, "A note needs some text.")
-    return await author.submit_record("note", subject, action)
+    return await author.submit_record("note", subject, action, check)
 
 
 @router.post("/incidents/{incident_id}/disposition", **describe_action(DispositionAction))

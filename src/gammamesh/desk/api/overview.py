@@ -102,6 +102,8 @@ class OverviewCache:
         inputs = snapshot, revision, desk.log.replicated_count
         if self._inputs != inputs:
             self._inputs = inputs
+            unreplicated_ids = desk.log.list_unreplicated_ids()
+            unreplicated_ids += desk.attachments.list_unreplicated_ids()
             overview = Overview(
                 revision=revision,
                 site_time_s=desk.clock.read_site_time(),
@@ -117,7 +119,7 @@ class OverviewCache:
                 health=self._summarize_health(snapshot),
                 problems=desk.list_problems(),
                 peers=desk.list_peers(),
-                unreplicated_record_ids=desk.log.list_unreplicated_ids(),
+                unreplicated_record_ids=list(dict.fromkeys(unreplicated_ids)),
                 late_record_ids=[item.overruled.id for item in desk.logins.late_actions],
                 session_revision=desk.logins.count_identity_records(),
             )

@@ -9,7 +9,7 @@ import {
   listUnsentDrafts,
   updateDraft,
 } from "./drafts.js";
-import { formatCount, formatDateTime, formatStrength } from "./format.js";
+import { formatCount, formatDateTime, formatSize, formatStrength } from "./format.js";
 import {
   addDraftPoint,
   convertDraftToLimits,
@@ -27,6 +27,7 @@ import {
   notifyChange,
   state,
 } from "./state.js";
+import { suggestCallSign } from "./views/dispatch.js";
 import { DISPOSITION_LABELS } from "./views/parts.js";
 import { describeConflict } from "./views/records.js";
 
@@ -34,6 +35,7 @@ const ACCEPTANCE_EFFECT =
   "will count as background and will no longer be reported. Do this only after a survey. You can revoke it under Known sources.";
 const SERVICE_UNAVAILABLE = 503;
 const RETRY_LIFETIME_MS = 120_000;
+const TRANSFER_TIMEOUT_MS = 900_000;
 const FIELD_NAMES = { polygon_m: "points", route_m: "points", expires_at: "expiry" };
 const unconfirmedKeys = new Map();
 
@@ -57,24 +59,32 @@ const askOperatorName = () => showDialog("operator-dialog");
 /** After new input or another action, an equal request is a new one and no retry. */
 export const forgetUnconfirmedKeys = () => unconfirmedKeys.clear();
 
-/** Post a record. A retry of an unconfirmed request reuses its key, so it is stored once. */
-async function postRecord(path, fields, confirmation) {
+/**
+ * Post a record. A retry of an unconfirmed request reuses its key, so it is stored once.
+ * With a `file`, that is the body, and the `fields` go in the query.
+ */
+async function postRecord(path, fields, confirmation, file = null) {
   if (!state.operator) await askOperatorName();
   if (!state.operator) throw new Cancellation("Not done: enter your name first.");
   const body = { operator: state.operator, ...fields };
-  const request = JSON.stringify([path, body]);
+  const request = JSON.stringify([path, body, file?.size, file?.lastModified]);
   const previous = unconfirmedKeys.get(request);
   const key = Date.now() < previous?.expiryTime ? previous.key : crypto.randomUUID();
   forgetUnconfirmedKeys();
   unconfirmedKeys.set(request, { key, expiryTime: Date.now() + RETRY_LIFETIME_MS });
-  const response = await sendRequest(path, { body, key });
-  const record = await response.json();
+  const upload = { body: file, key, timeoutMs: TRANSFER_TIMEOUT_MS };
+  const response = await (file
+    ? sendRequest(`${path}?${new URLSearchParams(body)}`, upload)
+    : sendRequest(path, { body, key }));
+  const answer = await response.json();
+  const record = answer.record ?? answer;
   unconfirmedKeys.delete(request);
   const conflict =
     record.conflict ?? state.overview.conflicts.find((item) => item.overruled.id === record.id);
   if (conflict) showToast(describeConflict(conflict), "error");
   else if (record.operator !== body.operator)
     showToast(`${record.operator} had already done this, so nothing was added.`, "warning");
+  else if (record.warning) showToast(`${confirmation}. ${record.warning}`, "warning");
   else if (response.status === 202)
     showToast(`${confirmation}. Only this desk holds the record.`, "warning");
   else showToast(confirmation);
@@ -185,6 +195,28 @@ export const actions = {
     const path = buildPath("incidents", id, "disposition");
     return postRecord(path, { ...fields, disposition: response }, `Recorded: ${label}`);
   },
+  async dispatch({ id, patrol, text }) {
+    patrol = patrol?.trim() || suggestCallSign(getSeenIncident(id));
+    const path = buildPath("incidents", id, "dispatches");
+    await postRecord(path, { patrol, text }, `Link created for ${patrol}`);
+    updateDraft(`dispatch:${id}`, { patrol: "" });
+    location.hash = `#/dispatch/${id}`;
+  },
+  async endDispatch({ path, patrol }) {
+    await requireConfirmation("End the link", `${patrol} will no longer see this incident.`);
+    await postRecord(`${path}/end`, {}, `The link of ${patrol} has ended`);
+  },
+  async attach({ id, files }) {
+    const limit = state.site.max_attachment_size;
+    const oversized = files.find((file) => file.size > limit);
+    if (oversized)
+      throw new RequestError(`${oversized.name} exceeds the limit of ${formatSize(limit)} for a file.`);
+    for (const file of files) {
+      showToast(`Sending ${file.name}…`);
+      const path = buildPath("incidents", id, "attachments");
+      await postRecord(path, { name: file.name }, `${file.name} attached`, file);
+    }
+  },
   async acceptUnverified({ id, location_text, text }) {
     const consequence = `The unverified area at ${location_text} ${ACCEPTANCE_EFFECT}`;
     await requireConfirmation("Accept as background", consequence);
@@ -247,15 +279,15 @@ export const actions = {
       : postRecord(buildPath("inspections", id, "close"), { text }, "Finding saved"),
   signHandover: ({ text }) => postRecord("api/handover", { text }, "Handover signed"),
   async download({ path, name }) {
-    const response = await sendRequest(path);
+    const response = await sendRequest(path, { timeoutMs: TRANSFER_TIMEOUT_MS });
     const href = URL.createObjectURL(await response.blob());
     if (response.headers.has("X-Incomplete-Regions")) name = `incomplete-${name}`;
     Object.assign(document.createElement("a"), { href, download: name }).click();
     URL.revokeObjectURL(href);
   },
-  async copy({ text }) {
+  async copy({ text, name = text }) {
     await navigator.clipboard.writeText(text);
-    showToast(`Copied ${text}`);
+    showToast(`Copied ${name}`);
   },
   silenceDisconnection() {
     state.isDisconnectionSilenced = true;

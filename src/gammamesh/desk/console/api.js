@@ -33,7 +33,7 @@ export async function sendRequest(path, options = {}) {
   const response = await fetch(path, {
     method: body ? "POST" : "GET",
     headers,
-    body: body && JSON.stringify(body),
+    body: body instanceof File ? body : body && JSON.stringify(body),
     signal: signal ?? AbortSignal.timeout(timeoutMs),
   });
   if (response.ok) return response;
@@ -45,6 +45,16 @@ export async function sendRequest(path, options = {}) {
 
 export async function requestJson(path, options) {
   return (await sendRequest(path, options)).json();
+}
+
+/** An image element cannot send the token, so it shows a copy in memory. */
+async function requestImageUrl(path, options) {
+  return URL.createObjectURL(await (await sendRequest(path, options)).blob());
+}
+
+function selectRequest(path) {
+  if (/^api\/attachments\/\w+$/.test(path)) return requestImageUrl;
+  return /\/counts(\?|$)/.test(path) ? requestPlot : requestJson;
 }
 
 /** Plots wait for the radio, and all tabs share the connections, so they share the limit too. */
@@ -80,7 +90,9 @@ export class ResourceCache {
     this.#entries.delete(key);
     this.#entries.set(key, entry);
     if (this.#entries.size > MAX_RESOURCE_COUNT) {
-      this.#entries.delete(this.#entries.keys().next().value);
+      const [[oldestKey, { value }]] = this.#entries;
+      if (typeof value === "string") URL.revokeObjectURL(value);
+      this.#entries.delete(oldestKey);
     }
     entry.usedTime = performance.now();
     const isRetryDue = entry.error && performance.now() > entry.retryTime;
@@ -104,8 +116,7 @@ export class ResourceCache {
     const timer = setTimeout(() => controller.abort(), RESOURCE_TIMEOUT_MS);
     this.#loading.set(entry, controller);
     try {
-      const request = /\/counts(\?|$)/.test(path) ? requestPlot : requestJson;
-      entry.value = await request(path, { signal });
+      entry.value = await selectRequest(path)(path, { signal });
       Object.assign(entry, { error: null, loadedPath: path });
     } catch (error) {
       if (entry.loadedPath !== path) entry.value = undefined;

@@ -4,6 +4,7 @@ const timeFormat = new Intl.DateTimeFormat("en-GB", { timeStyle: "medium" });
 const dayFormat = new Intl.DateTimeFormat("en-GB", { day: "numeric", month: "short" });
 const dateTimeFormat = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium", timeStyle: "long" });
 const strengthFormat = new Intl.NumberFormat("en", { maximumSignificantDigits: 2 });
+const COMPASS_POINTS = ["N", "NE", "E", "SE", "S", "SW", "W", "NW"];
 
 /** Return the time of day, with its date unless that is today. */
 export function formatTime(unixTime) {
@@ -58,6 +59,17 @@ export function formatStrength({ strength_cps, strength_low_cps, strength_high_c
   const interval = `${formatCps(strength_low_cps)} to ${formatCps(strength_high_cps)}`;
   return `${formatCps(strength_cps)} cps (${interval})`;
 }
+
+export function formatBearing(bearingDeg) {
+  const point = COMPASS_POINTS[Math.round(bearingDeg / 45) % COMPASS_POINTS.length];
+  return `${String(Math.round(bearingDeg) % 360).padStart(3, "0")}° ${point}`;
+}
+
+export const formatMotion = ({ heading_deg, speed_m_s }) =>
+  `Heading ${formatBearing(heading_deg)} at ${speed_m_s.toFixed(1)} m/s`;
+
+export const formatSize = (size) =>
+  size < 1e6 ? `${Math.ceil(size / 1e3)} kB` : `${+(size / 1e6).toFixed(1)} MB`;
 
 /** Return the largest of 1, 2 or 5 times a power of ten that does not exceed `limit`. */
 export function chooseRoundStep(limit) {

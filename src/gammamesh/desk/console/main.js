@@ -25,7 +25,7 @@ import { renderBanner, summarizeSite } from "./views/banner.js";
 import { renderHandover } from "./views/handover.js";
 import { renderHealth } from "./views/health.js";
 import { renderHistory } from "./views/history.js";
-import { renderIncident } from "./views/incident.js";
+import { renderDispatch, renderIncident } from "./views/incident.js";
 import { renderKnownSourceEditor, renderRegistration } from "./views/known-source-form.js";
 import { renderKnownSources } from "./views/known-sources.js";
 import { renderMapControls } from "./views/map-controls.js";
@@ -38,6 +38,7 @@ import { renderTopBar } from "./views/top-bar.js";
 const PANELS = {
   map: renderQueue,
   incident: renderIncident,
+  dispatch: renderDispatch,
   region: renderRegion,
   known: renderKnownSources,
   register: renderRegistration,
@@ -49,7 +50,7 @@ const PAGES = {
   handover: renderHandover,
   report: renderReport,
 };
-const VIEWS_WITH_ID = ["incident", "region", "edit", "report"];
+const VIEWS_WITH_ID = ["incident", "dispatch", "region", "edit", "report"];
 const getElement = (id) => document.getElementById(id);
 const announcedConflictIds = new Set();
 let map = null;
@@ -141,7 +142,13 @@ function attachListeners() {
     if (control.target) event.preventDefault();
     runAction(control.dataset.action, { ...control.dataset }, [control]);
   });
+  addEventListener("change", ({ target }) => {
+    if (!target.dataset.change) return;
+    runAction(target.dataset.change, { ...target.dataset, files: [...target.files] });
+    target.value = "";
+  });
   addEventListener("input", (event) => {
+    if (event.target.type === "file") return;
     forgetUnconfirmedKeys();
     saveInput(event);
     notifyChange();

@@ -219,6 +219,7 @@ class IncidentProjection:
         source, position = best.source, (best.region, best.source.x_m, best.source.y_m)
         geography = self._geocoder.geography
         latitude, longitude = geography.convert_to_degrees(source.x_m, source.y_m)
+        velocity_m_s = source.velocity_m_s if evidence.is_active else (0.0, 0.0)
         location_text = self._geocoder.describe_position(*position)
         opened_at = min(item.opened_at for item in histories)
         needs_attention = assessment.attention in ("alarm", "escalated")
@@ -249,6 +250,8 @@ class IncidentProjection:
             place=self._geocoder.find_place(*position),
             location_text=location_text,
             is_moving=revision.is_moving,
+            heading_deg=geography.compute_heading_deg(source.x_m, source.y_m, velocity_m_s),
+            speed_m_s=round(math.hypot(*velocity_m_s), 2),
             strength_cps=source.strength_cps,
             strength_low_cps=source.strength_low_cps,
             strength_high_cps=source.strength_high_cps,

@@ -20,7 +20,16 @@ from gammamesh.desk.types.records import (
 )
 
 DESK_SEPARATOR = ".desk-"
-REQUEST_FIELDS = ("kind", "subject", "operator", "text", "disposition", "limits")
+REQUEST_FIELDS = (
+    "kind",
+    "subject",
+    "operator",
+    "text",
+    "disposition",
+    "limits",
+    "patrol",
+    "attachment",
+)
 
 
 def find_reused_keys(records: Iterable[Record], stored: Mapping[str, Record]) -> set[str]:

@@ -93,6 +93,11 @@ class Announcer:
                 self._outbox.repeated_ids.add(entry.incident.incident)
                 self._unannounced_ids.add(entry.incident.incident)
 
+    def is_exercise(self, incident_id: str) -> bool:
+        """`incident_id` is a survivor's."""
+        was_simulated = self._was_simulated(self._projection.entries[incident_id])
+        return self._outbox.is_exercise(incident_id, was_simulated)
+
     def may_queued_all_clear_be_outdated(self, incident_id: str) -> bool:
         if (entry := self._projection.find_entry(incident_id)) is None:
             return False

@@ -1,14 +1,13 @@
 """Common Alerting Protocol 1.2 messages, and the Atom feed that lists them."""
 
-import re
 from collections.abc import Iterable, Sequence
 from datetime import UTC, datetime
-from decimal import Decimal
 from xml.etree import ElementTree
 
 from gammamesh.desk.types.notification import Notification
 from gammamesh.desk.types.schema import Incident
 from gammamesh.desk.types.wording import STRENGTH_CAVEAT
+from gammamesh.desk.types.xml_text import add_children, format_decimal, serialize_document
 from gammamesh.model.config.desk import DeskConfig
 
 CAP_NAMESPACE = "urn:oasis:names:tc:emergency:cap:1.2"
@@ -21,17 +20,11 @@ EXERCISE_NOTE = "gammamesh exercise: this message is not about a real incident."
 MONITOR_INSTRUCTION = (
     "The source is within its registered limits. No response is needed unless an update follows."
 )
-NON_XML_CHARACTER = re.compile("[^\t\n\r\x20-\ud7ff\ue000-\ufffd\U00010000-\U0010ffff]")
 
 
 def format_time(unix_time: float) -> str:
     """Return `unix_time` in UTC, which CAP writes as -00:00."""
     return datetime.fromtimestamp(unix_time, UTC).strftime("%Y-%m-%dT%H:%M:%S-00:00")
-
-
-def format_decimal(value: float) -> str:
-    """CAP has no exponents, which `str` uses near the equator and the Greenwich meridian."""
-    return format(Decimal(repr(value)), "f")
 
 
 def build_cap_message(
@@ -47,7 +40,7 @@ def build_cap_message(
     """
     sender, identifier, sent = notification.cap_reference.split(",")
     alert = ElementTree.Element("alert", xmlns=CAP_NAMESPACE)
-    _add_children(
+    add_children(
         alert,
         identifier=identifier,
         sender=sender,
@@ -61,7 +54,7 @@ def build_cap_message(
         incidents=" ".join([incident.incident, *incident.merged_incidents]),
     )
     _add_info(ElementTree.SubElement(alert, "info"), incident, notification, config)
-    return _serialize(alert)
+    return serialize_document(alert)
 
 
 def _add_info(
@@ -84,7 +77,7 @@ def _add_info(
     ]
     causes = dict.fromkeys([incident.violation, *incident.changes])
     remarks += [f"{cause}." for cause in causes if cause is not None]
-    _add_children(
+    add_children(
         info,
         category="CBRNE",
         event="Gamma source",
@@ -100,12 +93,12 @@ def _add_info(
     )
     for name in ("state", "x_m", "y_m", "radius_m", "strength_cps", "first_s", "last_s"):
         parameter = ElementTree.SubElement(info, "parameter")
-        _add_children(parameter, valueName=name, value=str(getattr(incident, name)))
+        add_children(parameter, valueName=name, value=str(getattr(incident, name)))
     circle = ""
     if incident.latitude is not None and incident.longitude is not None:
         center = f"{format_decimal(incident.latitude)},{format_decimal(incident.longitude)}"
         circle = f"{center} {incident.radius_m / 1000:.4f}"
-    _add_children(
+    add_children(
         ElementTree.SubElement(info, "area"),
         areaDesc=f"Within {incident.radius_m:.0f} m (95%) of: {incident.location_text}",
         circle=circle,
@@ -116,16 +109,16 @@ def build_atom_feed(
     notifications: Iterable[Notification], config: DeskConfig, unix_time: float
 ) -> str:
     feed = ElementTree.Element("feed", xmlns=ATOM_NAMESPACE)
-    _add_children(
+    add_children(
         feed,
         id=f"urn:gammamesh:{config.sender}",
         title=f"{config.site_name} CAP messages",
         updated=format_time(unix_time),
     )
-    _add_children(ElementTree.SubElement(feed, "author"), name=config.site_name or config.sender)
+    add_children(ElementTree.SubElement(feed, "author"), name=config.site_name or config.sender)
     for notification in notifications:
         entry = ElementTree.SubElement(feed, "entry")
-        _add_children(
+        add_children(
             entry,
             id=f"urn:gammamesh:{notification.key}",
             title=f"Incident {notification.incident}: {notification.event}",
@@ -134,22 +127,4 @@ def build_atom_feed(
         # It is relative to the feed, which a proxy may serve under any prefix.
         href = f"../api/cap/{notification.key}"
         ElementTree.SubElement(entry, "link", type=CAP_MEDIA_TYPE, href=href)
-    return _serialize(feed)
-
-
-def _add_children(parent: ElementTree.Element, **texts: str) -> None:
-    """Add one element for each non-empty text, in argument order."""
-    for tag, text in texts.items():
-        if text:
-            ElementTree.SubElement(parent, tag).text = text
-
-
-def replace_non_xml_characters(text: str) -> str:
-    """ElementTree writes them unchanged, although XML 1.0 has no form for them."""
-    return NON_XML_CHARACTER.sub("\N{REPLACEMENT CHARACTER}", text)
-
-
-def _serialize(root: ElementTree.Element) -> str:
-    ElementTree.indent(root)
-    text = replace_non_xml_characters(ElementTree.tostring(root, "unicode"))
-    return '<?xml version="1.0" encoding="UTF-8"?>\n' + text
+    return serialize_document(feed)

@@ -17,7 +17,7 @@ import itertools
 import math
 import time
 from collections import defaultdict, deque
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple
 
 import msgspec
@@ -29,12 +29,12 @@ from gammamesh.desk.notifications.cap import (
     RENEWAL_INTERVAL_S,
     build_cap_message,
     format_time,
-    replace_non_xml_characters,
 )
 from gammamesh.desk.store.database import DeskStore
 from gammamesh.desk.types.history_index import select_best_history
 from gammamesh.desk.types.notification import Notification, Summary
 from gammamesh.desk.types.schema import Incident
+from gammamesh.desk.types.xml_text import replace_non_xml_characters
 from gammamesh.model.config.desk import DeskConfig, NotificationEvent, split_credentials
 from gammamesh.runtime.clock import SiteClock
 from gammamesh.runtime.logs import log_event
@@ -47,7 +47,10 @@ HISTORY_AGE_S = 300.0
 
 
 class NotificationPayload(msgspec.Struct, kw_only=True):
-    """The webhook's body. `text` is a one-line summary; `cap` is the CAP 1.2 message."""
+    """The webhook's body. `text` is a one-line summary; `cap` is the CAP 1.2 message.
+
+    `patrol_url` is a read-only patrol link, unless the incident is closed. `text` ends with it.
+    """
 
     key: str
     event: NotificationEvent
@@ -56,6 +59,7 @@ class NotificationPayload(msgspec.Struct, kw_only=True):
     text: str
     incident: Incident
     cap: str
+    patrol_url: str | None = None
 
 
 class Announcement(NamedTuple):
@@ -82,7 +86,9 @@ class Outbox:
         is_exercise: bool,
         clock: SiteClock,
         is_simulated: bool = False,
+        build_patrol_url: Callable[[str], str | None] = lambda incident_id: None,
     ) -> None:
+        self._build_patrol_url = build_patrol_url
         self._store = store
         self._config = config
         url = config.webhook_url and split_credentials(config.webhook_url)[0]
@@ -164,7 +170,7 @@ class Outbox:
         if not built:
             return
         await self._store.append_notifications(
-            (item, msgspec.json.encode(body)) for item, body in built
+            (item, msgspec.json.encode(self._add_patrol_url(body))) for item, body in built
         )
         for notification, payload in built:
             log_event(
@@ -176,13 +182,21 @@ class Outbox:
         self._delivery_times[incident_id] = time.time()
         self.changed.notify()
 
-    def prepare_announcement(self, entry: Entry, was_simulated: bool) -> Announcement:
-        """`was_simulated`: all evidence of `entry` is from before the site became real.
+    def _add_patrol_url(self, payload: NotificationPayload) -> NotificationPayload:
+        """The log gets the `text` of `payload`, and must not get the link."""
+        incident = payload.incident
+        if incident.state == "closed" or not (url := self._build_patrol_url(incident.incident)):
+            return payload
+        return msgspec.structs.replace(payload, text=f"{payload.text} {url}", patrol_url=url)
 
-        On a real site, an incident that has been announced as real stays so.
-        """
-        is_announced = bool(self._list_history(entry.incident.incident, is_exercise=False))
-        is_exercise = self._is_exercise or (was_simulated and not is_announced)
+    def is_exercise(self, incident_id: str, was_simulated: bool) -> bool:
+        """On a real site, an incident that has been announced as real stays so."""
+        is_announced = bool(self._list_history(incident_id, is_exercise=False))
+        return self._is_exercise or (was_simulated and not is_announced)
+
+    def prepare_announcement(self, entry: Entry, was_simulated: bool) -> Announcement:
+        """`was_simulated`: all evidence of `entry` is from before the site became real."""
+        is_exercise = self.is_exercise(entry.incident.incident, was_simulated)
         announcement = _build_announcement(entry, self._clock, is_exercise)
         history = self._list_history(entry.incident.incident, is_exercise)
         return announcement._replace(alarm_id=_select_alarm_id(announcement, history))
@@ -325,7 +339,7 @@ class Outbox:
             event=event,
             exercise=is_exercise,
             desk=self._desk_index,
-            text=". ".join([text, *incident.changes]),
+            text=". ".join([text, *incident.changes, _describe_circle(incident)]),
             incident=incident,
             cap=build_cap_message(incident, notification, references, self._config, is_exercise),
         )
@@ -402,6 +416,13 @@ class Outbox:
     def _index_notification(self, notification: Notification) -> None:
         self.notifications[notification.key] = notification
         self._by_incident[notification.incident].append(notification)
+
+
+def _describe_circle(incident: Incident) -> str:
+    position = f"x {incident.x_m:.1f} m, y {incident.y_m:.1f} m"
+    if incident.latitude is not None:
+        position = f"{incident.latitude:.5f}, {incident.longitude:.5f}"
+    return f"Within {incident.radius_m:.0f} m of {position}"
 
 
 def _compute_digest(*values: object) -> str:

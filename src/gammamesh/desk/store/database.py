@@ -12,6 +12,7 @@ from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 
+from gammamesh.desk.store.attachment_files import AttachmentFiles
 from gammamesh.desk.store.position_file import PositionFile
 from gammamesh.desk.store.reserve import ReserveFile
 from gammamesh.desk.types.histories import ReceivedDecision, RegionIncidentHistory, update_histories
@@ -136,8 +137,15 @@ class DeskStore:
     Operator records, which no region can send again, also wait in the reserve file.
     """
 
-    def __init__(self, file: SqliteFile, published: PositionFile, region_count: int) -> None:
+    def __init__(
+        self,
+        file: SqliteFile,
+        published: PositionFile,
+        attachments: AttachmentFiles,
+        region_count: int,
+    ) -> None:
         self.published = published
+        self.attachments = attachments
         self._file = file
         self._write_executor = ThreadPoolExecutor(1, "desk-write")
         self._read_executor = ThreadPoolExecutor(1, "desk-read")
@@ -220,6 +228,7 @@ class DeskStore:
         self._reserve_executor.shutdown()
         self._file.close()
         self.published.close()
+        self.attachments.close()
 
     def check_integrity(self) -> None:
         """Raise CorruptStorageError if any read or write has found the file corrupt."""
@@ -475,7 +484,8 @@ def open_store(data_directory: Path, identity: str, region_count: int) -> DeskSt
 
     def open_files() -> DeskStore:
         file = SqliteFile.open(path, FILE_FORMAT, identity)
-        return DeskStore(file, PositionFile(data_directory, identity, region_count), region_count)
+        published = PositionFile(data_directory, identity, region_count)
+        return DeskStore(file, published, AttachmentFiles(data_directory), region_count)
 
     try:
         return open_files()

@@ -1,9 +1,9 @@
 """Operator records: immutable, append-only, and merged between desks by set union."""
 
 from collections.abc import Collection, Iterable
-from typing import Literal, get_args
+from typing import Annotated, Literal, get_args
 
-from msgspec import Struct, field
+from msgspec import Meta, Struct, field
 
 from gammamesh.desk.types.histories import RegionIncidentHistory
 from gammamesh.desk.types.limits import KnownSourceLimits
@@ -32,6 +32,11 @@ RecordKind = Literal[
     "sign_out",
     "late_all_clear",
     "upgrade",
+    "dispatch",
+    "dispatch_end",
+    "on_scene",
+    "attachment",
+    "attachment_copy",
 ]
 Disposition = Literal["false", "innocent", "resolved", "threat"]
 """In order of severity. `resolved` is a threat that has been dealt with."""
@@ -39,14 +44,26 @@ Disposition = Literal["false", "innocent", "resolved", "threat"]
 Role = Literal["viewer", "operator", "admin"]
 """Each role may do all that the earlier ones may."""
 
+ImageType = Literal["image/jpeg", "image/png"]
+
 SYSTEM_OPERATOR = "system"
 CONFLICT_PREFIX = "conflict."
+MAX_ATTACHMENT_SIZE = 20_000_000
 
 
 class LoginGrant(Struct, frozen=True, kw_only=True):
     name: Name
     role: Role
     token_sha256: str
+
+
+class Attachment(Struct, frozen=True, kw_only=True):
+    """A file of `size` bytes. `image_type` is set if it starts as such an image does."""
+
+    name: str
+    size: int
+    sha256: Annotated[str, Meta(pattern="^[0-9a-f]{64}$")]
+    image_type: ImageType | None = None
 
 
 class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -66,6 +83,8 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
     notification. `origins` has the `desk` and `created_at` of each operator's record that this one
     refers to, which identify it even if its id is reused. Only records of release 0.1.0 have
     `while_quiet` and `peak_strength_cps`, from which `migration.py` derives their `seen`.
+    `dispatch` is the id of the patrol's link that a record issues or ends, with its call sign as
+    `patrol`, or through which it was made. An `attachment_copy` has a digest as its `subject`.
     """
 
     id: str
@@ -89,6 +108,9 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
     grant: LoginGrant | None = None
     history: RegionIncidentHistory | None = field(default=None, name="sighting")
     origins: dict[str, tuple[int, float]] | None = None
+    dispatch: str | None = None
+    patrol: str | None = None
+    attachment: Attachment | None = None
     while_quiet: bool = False
     peak_strength_cps: float | None = None
 

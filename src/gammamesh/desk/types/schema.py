@@ -153,6 +153,8 @@ class Incident(Struct, frozen=True, kw_only=True):
     and all revocations. `void_records` says by id why a disposition or acceptance does not stand.
     `displacement_m` is its longest significant displacement, or 0. `changed_s` is the time of its
     last return, step up or displacement. `last_seen_s` is its last evidence, once it has ended.
+    `heading_deg` is clockwise from true north, or from the y axis of a site without a CRS. It is
+    null unless the source is moving on a known course.
     """
 
     incident: str
@@ -176,6 +178,8 @@ class Incident(Struct, frozen=True, kw_only=True):
     place: str | None
     location_text: str
     is_moving: bool
+    heading_deg: float | None = None
+    speed_m_s: float = 0.0
     strength_cps: float
     strength_low_cps: float
     strength_high_cps: float
@@ -402,7 +406,7 @@ class RegionHealthRecord(Struct, kw_only=True):
 
 
 class DeskHealth(Struct, kw_only=True):
-    """`problems` describes every fault of the desk itself: storage, peers and the webhook."""
+    """`problems` describes every fault of the desk itself: storage, peers and receivers."""
 
     problems: list[str]
     peers: list[Peer]

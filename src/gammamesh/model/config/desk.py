@@ -12,6 +12,9 @@ NotificationEvent = Literal["opened", "updated", "escalated", "signal_lost", "di
 URL_PATTERN = re.compile(
     r"(?P<scheme>https?://)((?P<credentials>[^\s/?#]*)@)?(?P<rest>[A-Za-z0-9.\[\]:_-]+([/?]\S*)?)\n?"
 )
+TAK_URL_PATTERN = re.compile(
+    r"(tls|ssl|tcp)://([A-Za-z0-9._-]+|\[[0-9A-Fa-f:]+\]):(?P<port>[0-9]{1,5})/?"
+)
 
 
 class DeskConfig(Section, frozen=True):
@@ -20,6 +23,7 @@ class DeskConfig(Section, frozen=True):
     `sender` names this installation in CAP messages.
     `instruction` is the site's procedure, shown with every alarm.
     `webhook_url` may have `user:password@`, which is sent as HTTP Basic authentication.
+    `tak_url` is the streaming port of a TAK server, which gets a marker for each incident.
     `exercise` makes a plan an exercise even if none of its detectors is simulated.
     """
 
@@ -39,6 +43,7 @@ class DeskConfig(Section, frozen=True):
     tile_attribution: str = ""
     exercise: bool = False
     webhook_timeout_s: Annotated[float, Meta(ge=0.1, le=600)] = 30.0
+    tak_url: str | None = None
 
     def __post_init__(self) -> None:
         """A message never quotes a URL, which may contain a secret."""
@@ -47,6 +52,12 @@ class DeskConfig(Section, frozen=True):
                 raise ValueError(
                     f"{name}: expected a URL such as https://HOST/PATH, without spaces. "
                     "In a password, write / as %2F, ? as %3F, # as %23 and a space as %20"
+                )
+        if self.tak_url is not None:
+            match = TAK_URL_PATTERN.fullmatch(self.tak_url)
+            if match is None or not 0 < int(match["port"]) < 1 << 16:
+                raise ValueError(
+                    "tak_url: expected tls://HOST:PORT, or tcp://HOST:PORT on loopback"
                 )
         if self.tile_url is not None and split_credentials(self.tile_url)[1] is not None:
             raise ValueError("tile_url: remove user:password@, since every console gets this URL")

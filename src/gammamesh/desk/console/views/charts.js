@@ -10,6 +10,14 @@ const MARGIN = { left: 44, right: 10, top: 8, bottom: 20 };
 const SMOOTHING_S = 10;
 const SKETCH_SIZE = 300;
 
+const renderTick = (value, toY) => [
+  line({ x1: MARGIN.left, x2: WIDTH - MARGIN.right, y1: toY(value), y2: toY(value) }),
+  text(
+    { x: MARGIN.left - 6, y: toY(value) + 4, "text-anchor": "end" },
+    value.toLocaleString("en", { notation: "compact" }),
+  ),
+];
+
 /** `series` are `{ points: [[timeS, value or null]], dots }`. `onsetS` starts the shaded part. */
 function renderChart(title, series, onsetS, includeZero) {
   const points = series.flatMap((item) => item.points).filter(([, value]) => value != null);
@@ -51,13 +59,7 @@ function renderChart(title, series, onsetS, includeZero) {
       width: right - toX(onsetS),
       height: bottom - MARGIN.top,
     }),
-    ticks.map((value) => [
-      line({ x1: MARGIN.left, x2: right, y1: toY(value), y2: toY(value) }),
-      text(
-        { x: MARGIN.left - 6, y: toY(value) + 4, "text-anchor": "end" },
-        value.toLocaleString("en", { notation: "compact" }),
-      ),
-    ]),
+    ticks.map((value) => renderTick(value, toY)),
     text({ x: MARGIN.left, y: HEIGHT - 4 }, formatTime(convertSiteTime(firstS))),
     text({ x: right, y: HEIGHT - 4, "text-anchor": "end" }, formatTime(convertSiteTime(lastS))),
     series
@@ -121,6 +123,43 @@ export function renderCountChart(incident, detectors, around) {
       ),
     ),
   );
+}
+
+/** Counts against energy, on a logarithmic axis. A background is scaled to the first's live time. */
+export function renderSpectrumChart(spectra) {
+  const [{ live_time_s: liveTimeS, max_energy_kev: maxKev }] = spectra;
+  const series = spectra.map(({ counts, live_time_s }) =>
+    counts.map((count) => count * (liveTimeS && live_time_s ? liveTimeS / live_time_s : 1)),
+  );
+  const decadeCount = Math.ceil(Math.log10(Math.max(10, ...series.flat())));
+  const [right, bottom] = [WIDTH - MARGIN.right, HEIGHT - MARGIN.bottom];
+  const toX = (kev) => +(MARGIN.left + (kev / maxKev) * (right - MARGIN.left)).toFixed(1);
+  const toY = (count) =>
+    +(bottom - (Math.log10(Math.max(1, count)) / decadeCount) * (bottom - MARGIN.top)).toFixed(1);
+  const stepKev = chooseRoundStep(maxKev / 4);
+  const buildRange = (length, getValue) => Array.from({ length }, (_, index) => getValue(index));
+  const traceCounts = (counts) =>
+    counts.map((count, index) => [toX(((index + 0.5) * maxKev) / counts.length), toY(count)]);
+  const title = `Counts against keV${liveTimeS ? `, in ${formatInteger(liveTimeS)} s` : ""}`;
+  return [
+    svg.svg(
+      { class: "chart", viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": title },
+      buildRange(decadeCount + 1, (index) => 10 ** index).map((count) => renderTick(count, toY)),
+      buildRange(Math.ceil(maxKev / stepKev), (index) => index * stepKev).map((kev) =>
+        text({ x: toX(kev), y: HEIGHT - 4, "text-anchor": "middle" }, formatInteger(kev)),
+      ),
+      series
+        .map((counts, index) =>
+          path({ class: `series-${index + 1}`, d: `M${traceCounts(counts).join("L")}` }),
+        )
+        .reverse(),
+    ),
+    html.div(
+      { class: "chart-legend" },
+      spectra.map(({ role }, index) => html.span({ class: `series-${index + 1}` }, role)),
+      html.div({ class: "muted push" }, title),
+    ),
+  ];
 }
 
 /** The circle and track among the named detectors, north up, for the printed report. */

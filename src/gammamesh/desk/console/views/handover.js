@@ -29,7 +29,7 @@ import { listConflicts, renderConflict, renderRecord } from "./records.js";
 
 const { a, article, div, form, h1, p, textarea } = html;
 const MAX_ID_COUNT = 60;
-const DRAFT_VIEWS = { respond: "incident", register: "register", edit: "edit" };
+const DRAFT_VIEWS = { respond: "incident", dispatch: "dispatch", register: "register", edit: "edit" };
 
 const loadHandover = () => resources.get("api/handover", state.overview.revision);
 

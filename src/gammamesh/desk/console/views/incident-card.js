@@ -10,6 +10,7 @@ import {
   formatTime,
 } from "../format.js";
 import { convertSiteTime, getUnixTime, isExplained, state } from "../state.js";
+import { describePatrol, listPatrols, renderDispatchControl } from "./dispatch.js";
 import {
   describeIncidentStatus,
   describeRegion,
@@ -43,9 +44,11 @@ export function renderIncidentCard(incident) {
     p({ class: isStrong && "prominent" }, `${strengthClass}: ${formatStrength(incident)}`),
     renderIncidentNotices(incident),
     p({ class: "handling" }, describeHandling(incident)),
+    listPatrols(incident).map((patrol) => p({ class: "handling" }, describePatrol(patrol))),
     div(
       { class: "buttons" },
       incident.needs_attention && renderAcknowledgeButton(incident),
+      renderDispatchControl(incident),
       div({ class: "push" }),
       renderRegistrationLink(incident),
       a({ class: "button", ...link }, "Details"),

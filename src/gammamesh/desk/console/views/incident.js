@@ -8,6 +8,7 @@ import {
   formatDuration,
   formatInteger,
   formatMeters,
+  formatMotion,
   formatPosition,
   formatStrength,
   formatTime,
@@ -20,7 +21,9 @@ import {
   resources,
   state,
 } from "../state.js";
+import { renderAttachButton, renderAttachments } from "./attachments.js";
 import { renderCountChart, renderEvidenceChart } from "./charts.js";
+import { renderDispatchControl, renderPatrols } from "./dispatch.js";
 import { renderIdList } from "./health.js";
 import {
   describeHandling,
@@ -79,6 +82,8 @@ export function loadDecision({ incident, merged_incidents, region, sequence }) {
   return isLost ? { error: `The log has lost decision ${region}/${sequence}.` } : resource;
 }
 
+export const renderDispatch = (id) => renderResource(loadIncident(id), renderPatrols);
+
 export function renderIncident(id) {
   return [
     renderBackLink(),
@@ -104,6 +109,7 @@ export function renderIncident(id) {
           div(
             { class: "buttons" },
             incident.needs_attention && renderAcknowledgeButton(incident),
+            renderDispatchControl(incident),
             div({ class: "push" }),
             renderRegistrationLink(incident),
             a({ class: "button", href: `#/report/${incident.incident}` }, "Report"),
@@ -114,6 +120,7 @@ export function renderIncident(id) {
           renderRecords(incident),
           renderResponseForm(incident),
         ),
+        renderSection("Files", renderAttachments(incident), renderAttachButton(incident)),
         renderSection("Evidence", renderCharts(incident)),
         renderSection(
           "Decisions",
@@ -160,6 +167,7 @@ export function renderIncidentFacts(incident, formatStamp, furtherRows = []) {
         ? `Moved ${formatMeters(movedM)} in ${formatDuration(incident.last_s - incident.track[0][0])}`
         : "No significant movement",
     ],
+    incident.heading_deg !== null && ["Motion", formatMotion(incident)],
     [
       "Seen by",
       [

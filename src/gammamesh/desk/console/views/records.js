@@ -22,6 +22,7 @@ const RECORD_VERBS = {
   login: "created a login",
   outage_acknowledgement: "silenced an outage",
   resume: "resumed a region",
+  on_scene: "is on scene",
 };
 const VOID_LABELS = {
   overruled: "Overruled",
@@ -30,7 +31,9 @@ const VOID_LABELS = {
   revoked: "Revoked",
 };
 
-function describeAction({ kind, subject, disposition, limits }) {
+function describeAction({ kind, subject, disposition, limits, patrol, attachment }) {
+  if (patrol) return `${kind === "dispatch" ? "dispatched" : "ended the link of"} ${patrol}`;
+  if (attachment) return `attached ${attachment.name}`;
   if (kind === "known_source")
     return `${subject ? "edited" : "registered"} ${describeRegistration(limits)}`;
   if (kind === "revocation")

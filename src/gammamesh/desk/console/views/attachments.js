@@ -1,0 +1,52 @@
+// An incident's attached files.
+
+import { html } from "../dom.js";
+import { formatSize } from "../format.js";
+import { resources, state } from "../state.js";
+import { renderSpectrumChart } from "./charts.js";
+import { renderDownloadButton, renderResource } from "./parts.js";
+
+const { div, figcaption, figure, img, input, label, p, span } = html;
+
+export function renderAttachments({ records }) {
+  return records
+    .filter((record) => record.attachment)
+    .map(({ id, attachment }) =>
+      figure(
+        { class: "attachment", "data-key": id },
+        figcaption(
+          { class: "buttons" },
+          span(attachment.name),
+          span({ class: "muted push size" }, formatSize(attachment.size)),
+          renderDownloadButton("Download", `api/attachments/${attachment.sha256}`, attachment.name),
+        ),
+        attachment.image_type ? renderImage(attachment) : renderSpectra(attachment),
+      ),
+    );
+}
+
+/** Each update builds the element anew. A lazy one loads nothing unless it enters the page. */
+function renderImage({ sha256, name }) {
+  const { value: url, error } = resources.get(`api/attachments/${sha256}`);
+  return url ? img({ loading: "lazy", src: url, alt: name }) : span({ class: "muted" }, error ?? "Loading…");
+}
+
+function renderSpectra({ sha256 }) {
+  return renderResource(resources.get(`api/attachments/${sha256}/spectra`), ({ spectra, error }) => [
+    error && p({ class: "notice warning" }, `It cannot be plotted. ${error}.`),
+    spectra.length > 0 && renderSpectrumChart(spectra),
+  ]);
+}
+
+export function renderAttachButton({ incident }) {
+  const attributes = { type: "file", multiple: true, "data-change": "attach", "data-id": incident };
+  const limit = formatSize(state.site.max_attachment_size);
+  return (
+    state.isOperator &&
+    div(
+      { class: "buttons" },
+      label({ class: "button" }, "Attach a file", input(attributes)),
+      span({ class: "muted" }, `A spectrum or photo, up to ${limit}.`),
+    )
+  );
+}
