@@ -7,6 +7,8 @@ At 200 B/s a frame's 22 B of header and MAC take 0.11 s, and the replication lin
 common case, and may not send a separate acknowledgement per frame. It must also reject replays
 after a restart on an old or empty disk, with a wrong clock.
 
+[broadcast-link.md](broadcast-link.md) has since replaced the header and the MAC. The sessions and the loss recovery remain.
+
 ## Decisions
 
 **The first message's descriptor is in the header.** Addresses take 8 B, the counter 2 B and the

@@ -66,7 +66,7 @@ REPLAY_WINDOW_FRAMES = 32
 REPLAY_WINDOW_MASK = (1 << REPLAY_WINDOW_FRAMES) - 1
 ACK_DATA = struct.Struct(">HH")
 """Low bits of the highest counter received, and a bit for each of the 16 before it."""
-OFFER_DATA = struct.Struct(f">B?{CIPHER_KEY_BYTES}s")
+OFFER_DATA = struct.Struct(f">H?{CIPHER_KEY_BYTES}s")
 """The receiver's member index, whether the sender requires long tags, and the audience key."""
 
 OpenSection = tuple[int, int, int, bytes]

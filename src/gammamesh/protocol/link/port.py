@@ -45,6 +45,8 @@ MAX_RELIABLE_BACKLOG_BYTES = 20 * 1024
 MAX_UNRELIABLE_BYTES = 2 * 1024
 """The limit of an unreliable message, and of the backlog behind which one is still queued."""
 MAX_DETECTOR_LINK_COUNT = 8
+MAX_MEMBER_COUNT = 24
+"""Of one queued message, so that long member tags leave room for data."""
 LOAD_WINDOW_S = 10.0
 PROPAGATION_DELAY_S = 0.035
 REFUSAL_LIFETIME_S = 60.0
@@ -152,7 +154,7 @@ class Radio:
         peers, an unreliable message skips those whose session is not yet complete.
         """
         groups: dict[tuple[Transmitter, int], list[Link]] = {}
-        is_queued = True
+        descriptor, is_queued = UNNUMBERED if reliable else MESSAGE, True
         for peer in peers:
             link = self._links.get(peer) or self._create_link(peer)
             if link.is_member and _has_space(link, len(payload), priority, reliable):
@@ -165,8 +167,9 @@ class Radio:
                 self.open_session(peer, now)
         for links in groups.values():
             links.sort(key=get_index)
-            item = Item(tuple(links), UNNUMBERED if reliable else MESSAGE, payload, now + delay_s)
-            self._queue_item(item, priority)
+            for start in range(0, len(links), MAX_MEMBER_COUNT):
+                members = tuple(links[start : start + MAX_MEMBER_COUNT])
+                self._queue_item(Item(members, descriptor, payload, now + delay_s), priority)
         return is_queued
 
     def request_frame(
