@@ -12,14 +12,14 @@ The last commit with the earlier frames is 0b0602d0.
 becomes a copy for each link. Protocol code is therefore written once, and deleting the setting deletes one function's branch.
 Keeping the old frame beside a new one would have left the old protocol's timing untouched, but also two formats, two ciphers and two loss recoveries.
 
-**Keys for several addressees.** Costs are for a leader's frame to 8 heads, 2 followers and 2 desks, without payload. Only the last was built.
+**Keys for several addressees.** Costs are for a leader's frame to 8 heads, 2 followers and 2 desks, without payload. Only the last was built; the others are counted on paper.
 
 | Option | Bytes | Why not |
 |---|---|---|
-| A pairwise section for each addressee | 99, and 12 copies of the payloads | The copies are what one radio cannot afford. |
+| A pairwise section for each addressee | about 97, and 12 copies of the payloads | The copies are what one radio cannot afford. |
 | One key of the sender for the whole frame, and a 4 B tag for each addressee | 64 | A stolen head reads the region's alarms. |
 | A key for each audience, without member tags | 30 | A stolen head forges the leader's "no route" to all heads, and a stolen desk a status to the other. |
-| The same with 4 B member tags | 78 | 24 B/s more on the busiest transmitter, and 3 B more for each reading. |
+| The same with 4 B member tags | 78 | 32 B/s more on the busiest transmitter, and 3 B more for each reading. |
 | Delayed key disclosure | about 40 | Every beacon and entry is usable only a frame later. |
 | A key for each audience, and short member tags that allow one guess (chosen) | 46 | |
 
