@@ -6,6 +6,7 @@ import pytest
 
 from gammamesh.model.address import get_desk_address, get_replica_address
 from gammamesh.model.config.radio import RadioConfig
+from gammamesh.model.errors import ProtocolError
 from gammamesh.protocol.codec.frame import (
     BROADCAST_ADDRESS,
     MAX_COUNTER,
@@ -239,6 +240,19 @@ def test_a_member_cannot_speak_for_the_sender_by_guessing_short_tags(peers):
     multicast(network, leader, peers, b"genuine")
     network.run_for(2)
     assert all(station.messages == [b"genuine"] for station in stations.values())
+
+
+def test_a_neighbor_cannot_tag_a_message_for_another():
+    _, leader, stations = connect_star(NEIGHBORS[:3])
+    first, second, third = (station.radio for station in stations.values())
+    message = leader.radio.append_tags(NEIGHBORS[:2], b"incident")
+    assert first.remove_tags(LEADER, message) == second.remove_tags(LEADER, message) == b"incident"
+    forged = first.append_tags([LEADER], b"incident")
+    for radio, item in [(third, message), (second, forged), (first, forged), (first, b"\xff")]:
+        with pytest.raises(ProtocolError):
+            radio.remove_tags(LEADER, item)
+    with pytest.raises(ProtocolError):
+        second.remove_tags(LEADER, b"I" + message[1:])
 
 
 def test_no_change_to_a_shared_frame_is_accepted_or_taken_for_a_guess():

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable, Sequence
 from functools import partial
+from hmac import compare_digest
 from operator import attrgetter
 from typing import Protocol
 
@@ -11,7 +12,16 @@ from gammamesh.model.config.radio import RadioConfig
 from gammamesh.model.errors import ProtocolError
 from gammamesh.model.plan import LinkKeys
 from gammamesh.model.version import PeerVersionError, describe_version_mismatch
-from gammamesh.protocol.codec.frame import FRAME_OVERHEAD_BYTES, MAX_FRAME_PAYLOAD_BYTES, MESSAGE
+from gammamesh.protocol.codec.frame import (
+    ADDRESSES,
+    BROADCAST_ADDRESS,
+    FRAME_OVERHEAD_BYTES,
+    LONG_MEMBER_TAG_BYTES,
+    MAX_FRAME_PAYLOAD_BYTES,
+    MESSAGE,
+    SessionKeys,
+    compute_member_tag,
+)
 from gammamesh.protocol.link.contents import Links
 from gammamesh.protocol.link.handshake import Handshake
 from gammamesh.protocol.link.joining import JoinFilter
@@ -47,6 +57,7 @@ MAX_UNRELIABLE_BYTES = 2 * 1024
 MAX_DETECTOR_LINK_COUNT = 8
 MAX_MEMBER_COUNT = 24
 """Of one queued message, so that long member tags leave room for data."""
+MAX_TAG_COUNT = 255
 LOAD_WINDOW_S = 10.0
 PROPAGATION_DELAY_S = 0.035
 REFUSAL_LIFETIME_S = 60.0
@@ -218,6 +229,27 @@ class Radio:
                 self.link_keys[peer] = key
                 self._remove_link(peer)
 
+    # Proof of the sender, where a section has no member tags
+
+    def append_tags(self, peers: Sequence[int], payload: bytes) -> bytes:
+        """Return `payload` with a 4-byte tag for each of `peers` that has a session.
+
+        Each replica that hears a multicast to other regions could forge it, but not these tags.
+        """
+        links = filter(None, map(self._links.get, peers[:MAX_TAG_COUNT]))
+        tags = [_compute_tag(link.keys, self.address, payload) for link in links if link.keys]
+        return b"".join([payload, *tags, bytes([len(tags)])])
+
+    def remove_tags(self, peer: int, message: bytes) -> bytes:
+        """Invert `append_tags`. Raise `ProtocolError` unless `peer` has tagged it for this end."""
+        end = len(message) - 1 - LONG_MEMBER_TAG_BYTES * message[-1]
+        if end > 0 and (link := self._links.get(peer)) and link.keys:
+            tag = _compute_tag(link.keys, peer, message[:end])
+            starts = range(end, len(message) - 1, len(tag))
+            if any(compare_digest(tag, message[start : start + len(tag)]) for start in starts):
+                return message[:end]
+        raise ProtocolError(f"message from {peer} lacks a valid tag")
+
     # State
 
     def has_session(self, peer: int) -> bool:
@@ -369,6 +401,12 @@ class Radio:
             transmitter = self._get_transmitter(peer)
             transmitter.remove_link(link)
             self.active_transmitters[transmitter] = None
+
+
+def _compute_tag(keys: SessionKeys, sender: int, payload: bytes) -> bytes:
+    """No section's nonce starts with the broadcast address, so this is never a member tag."""
+    signed = ADDRESSES.pack(BROADCAST_ADDRESS, sender) + payload
+    return compute_member_tag(keys, signed, LONG_MEMBER_TAG_BYTES)
 
 
 def _has_space(link: Link, size: int, priority: int, reliable: bool) -> bool:
