@@ -1,0 +1,274 @@
+"""Tells a source's class from a spectrum and a background. If in doubt, the class is unknown.
+
+The posterior covers the background alone, each source of the library, a line of any unlisted
+nuclide, and pairs of these. Medical and NORM need more evidence than the other classes, because a
+wrong "harmless" is the one dangerous answer. journal/isotope-class.md has the reasons.
+"""
+
+from collections import defaultdict
+from functools import lru_cache
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from scipy.special import bdtrc, chdtrc, softmax
+
+from gammamesh.model.errors import InputError
+from gammamesh.spectra.fitting import Observation, fit_hypotheses
+from gammamesh.spectra.nuclides import Source, SourceClass
+from gammamesh.spectra.screening import Screening
+from gammamesh.spectra.spectrum import BIN_COUNT, FloatArray, Spectrum, compute_bin_edges
+from gammamesh.spectra.templates import COMPONENT_COUNT, Templates, build_templates
+
+FINE_BIN_COUNT, MIN_FINE_CHANNEL_COUNT = 2 * BIN_COUNT, 250
+MIN_BIN_SHARE = 0.3
+"""Of the bins from 40 to 3,000 keV, which the channels must cover."""
+SCALE_SIGMA, UNKNOWN_SCALE_SIGMA = 0.04, 1.0
+"""How well the background's level is known: with both live times, and without."""
+NEGLIGIBLE_SHARE, STRAY_SHARE = 0.01, 0.0003
+"""Of all counts: a change of the background's level, and lines that the library leaves out."""
+PILE_UP_TIME_S, MAX_PILE_UP_SHARE, ASSUMED_LIVE_TIME_S = 4e-6, 0.05, 600.0
+NO_SOURCE_PRIOR, PAIR_PRIOR, HARMLESS_PAIR_PRIOR = 0.3, 0.15, 0.05
+MIN_SIDE_PROBABILITY, MIN_CLASS_PROBABILITY = 0.9, 0.5
+"""An answer needs the first for being harmless or not, and the second for its class."""
+MASKING_WEIGHT, EARLY_MASKING_WEIGHT, EARLY_SIGMAS = 5.0, 25.0, 30.0
+"""A harmless answer must also hold if masked threats are this many times as common as assumed.
+
+The second term is for an excess of EARLY_SIGMAS standard deviations. It falls with time, like the
+boundary of a group sequential test, so that early looks spend little of the error rate.
+"""
+RADON_MASKING_RATIO = 2.0
+"""Rain brings radon's progeny unasked, and in any amount."""
+MIN_HARMLESS_FIT, MIN_FIT = 1e-3, 1e-12
+"""P-values of the fit test."""
+MIN_HARMLESS_ENERGY_KEV, MIN_HIGH_ENERGY_SHARE = 100.0, 0.1
+MIN_HARMLESS_RANGE_KEV = 1300.0
+NEUTRON_P_VALUE = 1e-3
+MAX_NUCLIDE_COUNT, MIN_NUCLIDE_PROBABILITY = 3, 0.05
+CONCERN_RANKS = {source_class: rank for rank, source_class in enumerate(SourceClass)}
+
+REASONS = {
+    "identified": "The spectrum fits this class, and no other.",
+    "no_excess": "The spectrum does not differ from the background by enough.",
+    "ambiguous": "More than one class fits. A longer or closer measurement may decide.",
+    "masking": "It looks harmless, but too few counts exclude a weaker threat beside it.",
+    "poor_fit": "No source of the library fits, nor any two. Check the energy calibration.",
+    "low_energy": "The excess lies under 100 keV, where shields make nuclides look alike.",
+    "no_background": "It looks harmless, but a background is needed to exclude a weaker threat.",
+    "short_range": "It looks harmless, but the spectrum ends below 1,300 keV.",
+    "neutrons": "The gamma rays look harmless, but the neutron count is raised.",
+}
+
+
+class Candidate(msgspec.Struct, frozen=True, rename={"source_class": "class"}):
+    """`probability` is that the spectrum holds this nuclide, alone or beside another."""
+
+    name: str
+    source_class: SourceClass
+    probability: float
+
+
+class Identification(msgspec.Struct, frozen=True, rename={"source_class": "class"}):
+    """`reason` is a key of `REASONS`. The last three lists have an element for each bin."""
+
+    source_class: SourceClass
+    reason: str
+    message: str
+    nuclides: list[Candidate]
+    probabilities: dict[SourceClass, float]
+    fit_p_value: float
+    excess_count: float
+    edges_kev: list[float]
+    counts: list[float]
+    background_counts: list[float]
+    fitted_counts: list[float]
+
+
+class Posterior(NamedTuple):
+    """One element for each hypothesis. That of the background alone has no source."""
+
+    sources: list[list[Source]]
+    probabilities: FloatArray
+    misfits: FloatArray
+    signals: FloatArray
+
+
+def identify_spectrum(
+    spectrum: Spectrum, background: Spectrum | None, templates: Templates | None = None
+) -> Identification:
+    """Takes a second or two for the first spectrum with given bins, and then about 50 ms."""
+    templates = templates or _get_templates(tuple(_select_edges(spectrum, background)))
+    observation = build_observation(spectrum, background, templates.edges_kev)
+    posterior = compute_posterior(observation, templates)
+    classes = np.array([_classify_mixture(sources) for sources in posterior.sources])
+    shares = {item: float(posterior.probabilities[classes == item].sum()) for item in SourceClass}
+    source_class = max(shares, key=shares.__getitem__)
+    best = int(np.argmax(posterior.probabilities * (classes == source_class)))
+    signal = posterior.signals[best]
+    fit_p_value = float(chdtrc(len(signal) - 1, posterior.misfits[best]))
+    harmless_share = sum(share for item, share in shares.items() if item.is_harmless)
+    threat_share = 1 - harmless_share - posterior.probabilities[0]
+    significance = observation.estimate_excess() / np.sqrt(observation.counts.sum() + 1)
+    weight = MASKING_WEIGHT + EARLY_MASKING_WEIGHT * (EARLY_SIGMAS / significance) ** 2
+    weights = [_get_masking_weight(sources, weight) for sources in posterior.sources]
+    suspicious_total = posterior.probabilities @ weights
+    is_harmless = source_class.is_harmless
+    is_high = observation.centers_kev > MIN_HARMLESS_ENERGY_KEV
+    doubts = {
+        "no_excess": not posterior.sources[best],
+        "poor_fit": fit_p_value < (MIN_HARMLESS_FIT if is_harmless else MIN_FIT),
+        "ambiguous": source_class is SourceClass.UNKNOWN
+        or shares[source_class] < MIN_CLASS_PROBABILITY
+        or (harmless_share if is_harmless else threat_share) < MIN_SIDE_PROBABILITY,
+        "low_energy": is_harmless and signal @ is_high < MIN_HIGH_ENERGY_SHARE * signal.sum(),
+        "no_background": is_harmless and background is None,
+        "short_range": is_harmless and templates.edges_kev[-1] < MIN_HARMLESS_RANGE_KEV,
+        "neutrons": is_harmless and _has_neutron_excess(spectrum, background),
+        "masking": is_harmless and harmless_share < MIN_SIDE_PROBABILITY * suspicious_total,
+    }
+    reason = next((reason for reason, applies in doubts.items() if applies), "identified")
+    return Identification(
+        source_class if reason == "identified" else SourceClass.UNKNOWN,
+        reason,
+        REASONS[reason],
+        [] if reason in ("no_excess", "poor_fit") else _list_candidates(posterior),
+        {item: round(share, 4) for item, share in shares.items()},
+        float(f"{fit_p_value:.2g}"),
+        round(float(signal.sum()), 1),
+        *(
+            np.round(values, 2).tolist()
+            for values in (
+                templates.edges_kev,
+                observation.counts,
+                observation.background,
+                observation.background + signal,
+            )
+        ),
+    )
+
+
+def compute_posterior(observation: Observation, templates: Templates) -> Posterior:
+    screening, bin_count = Screening(templates, observation), len(observation.counts)
+    no_components = np.zeros((1, 0, COMPONENT_COUNT, bin_count))
+    fits = [fit_hypotheses(observation, no_components, no_components[:, :, :0], np.zeros((1, 0)))]
+    log_priors = [np.zeros(1)]
+    sources: list[list[Source]] = [[]]
+    for hypotheses in screening.select_singles(), screening.select_pairs():
+        parts = [
+            templates.compute_components(hypotheses.instruments, variants)
+            for variants in hypotheses.variants.T
+        ]
+        components, slopes = (np.stack(part, axis=1) for part in zip(*parts, strict=True))
+        fits.append(fit_hypotheses(observation, components, slopes, hypotheses.counts))
+        log_priors.append(hypotheses.log_priors)
+        indexes = templates.source_indexes[hypotheses.variants]
+        sources += [[templates.sources[index] for index in row] for row in indexes]
+    log_evidence = np.concatenate([fit.log_evidence for fit in fits])
+    return Posterior(
+        sources,
+        softmax(log_evidence + np.concatenate(log_priors) + np.log([*map(_get_prior, sources)])),
+        np.concatenate([fit.misfit for fit in fits]),
+        np.concatenate([fit.signal for fit in fits]),
+    )
+
+
+def build_observation(
+    spectrum: Spectrum, background: Spectrum | None, edges_kev: FloatArray
+) -> Observation:
+    counts = spectrum.rebin_counts(edges_kev)
+    pile_up = _estimate_pile_up(counts, edges_kev, spectrum.live_time_s)
+    artifacts = np.stack([pile_up, np.full_like(counts, STRAY_SHARE * counts.mean())])
+    centers_kev = np.sqrt(edges_kev[1:] * edges_kev[:-1])
+    if background is None:
+        flat = np.full_like(counts, 0.05 + 1e-4 * counts.mean())
+        return Observation(counts, flat, flat**2, UNKNOWN_SCALE_SIGMA, artifacts, centers_kev)
+    # Half a count is Jeffreys' prior for a bin's rate.
+    reference = background.rebin_counts(edges_kev) + 0.5
+    if spectrum.live_time_s and background.live_time_s:
+        scale = spectrum.live_time_s / background.live_time_s
+        negligible = NEGLIGIBLE_SHARE * counts.sum() / (scale * reference.sum())
+        sigma = float(np.clip(negligible, SCALE_SIGMA, UNKNOWN_SCALE_SIGMA))
+    else:
+        sums = [np.add.reduceat(item, range(0, len(item), 4)) for item in (counts, reference)]
+        scale = float(np.min((sums[0] + np.sqrt(sums[0]) + 1) / sums[1]))
+        sigma = UNKNOWN_SCALE_SIGMA
+    return Observation(
+        counts, scale * reference, scale**2 * reference, sigma, artifacts, centers_kev
+    )
+
+
+def _estimate_pile_up(
+    counts: FloatArray, edges_kev: FloatArray, live_time_s: float | None
+) -> FloatArray:
+    """Return the counts of two pulses that come too close together, and so are summed."""
+    total = counts.sum() + 1
+    share = min(PILE_UP_TIME_S * total / (live_time_s or ASSUMED_LIVE_TIME_S), MAX_PILE_UP_SHARE)
+    sums_kev = edges_kev[:-1, None] + edges_kev[1:]
+    summed, _ = np.histogram(sums_kev, edges_kev, weights=np.outer(counts, counts))
+    return np.asarray(share / total * summed, np.float64)
+
+
+def _select_edges(spectrum: Spectrum, background: Spectrum | None) -> FloatArray:
+    """Return the bins that both spectra cover, and that are no finer than their channels.
+
+    They start above the discriminator's threshold. Of many channels, the last may be an overflow.
+    """
+    spectra = [spectrum, background] if background else [spectrum]
+    is_fine = min(len(item.counts) for item in spectra) >= MIN_FINE_CHANNEL_COUNT
+    edges_kev = all_edges_kev = compute_bin_edges(FINE_BIN_COUNT if is_fine else BIN_COUNT)
+    for item in spectra:
+        top_kev = item.edges_kev[-1 if len(item.counts) <= FINE_BIN_COUNT else -2]
+        edges_kev = edges_kev[
+            (edges_kev > 0.99 * item.edges_kev[0]) & (edges_kev < 1.001 * top_kev)
+        ]
+    if len(edges_kev) < MIN_BIN_SHARE * len(all_edges_kev):
+        raise InputError("the spectrum and its background share too little of 40 to 3,000 keV")
+    return edges_kev
+
+
+@lru_cache(maxsize=3)
+def _get_templates(edges_kev: tuple[float, ...]) -> Templates:
+    return build_templates(np.array(edges_kev))
+
+
+def _classify_mixture(sources: list[Source]) -> SourceClass:
+    classes = [source.source_class for source in sources]
+    return max(classes, key=CONCERN_RANKS.__getitem__, default=SourceClass.UNKNOWN)
+
+
+def _get_prior(sources: list[Source]) -> float:
+    """Return the prior of having this many sources."""
+    if len(sources) < 2:
+        return 1 - PAIR_PRIOR if sources else NO_SOURCE_PRIOR
+    return HARMLESS_PAIR_PRIOR if _classify_mixture(sources).is_harmless else PAIR_PRIOR
+
+
+def _get_masking_weight(sources: list[Source], weight: float) -> float:
+    if len(sources) < 2 or _classify_mixture(sources).is_harmless:
+        return 1.0
+    has_radon = any("radon progeny" in source.activities for source in sources)
+    return RADON_MASKING_RATIO * weight if has_radon else weight
+
+
+def _list_candidates(posterior: Posterior) -> list[Candidate]:
+    shares: dict[tuple[str, SourceClass], float] = defaultdict(float)
+    for sources, probability in zip(posterior.sources, posterior.probabilities, strict=True):
+        for key in {(source.name, source.source_class) for source in sources}:
+            shares[key] += float(probability)
+    ranking = sorted(shares.items(), key=lambda item: (-item[1], item[0]))[:MAX_NUCLIDE_COUNT]
+    return [
+        Candidate(*key, round(share, 3))
+        for key, share in ranking
+        if share >= MIN_NUCLIDE_PROBABILITY
+    ]
+
+
+def _has_neutron_excess(spectrum: Spectrum, background: Spectrum | None) -> bool:
+    """Given their sum, the two counts are binomial in the ratio of their times."""
+    if not (count := round(spectrum.neutron_count or 0)):
+        return False
+    if background is None or background.neutron_count is None:
+        return True
+    time_s, background_time_s = spectrum.live_time_s or 1, background.live_time_s or 1
+    total = count + round(background.neutron_count)
+    return bool(bdtrc(count - 1, total, time_s / (time_s + background_time_s)) < NEUTRON_P_VALUE)
