@@ -13,7 +13,7 @@ from hypothesis import strategies as st
 from gammamesh.model.reading import MAX_COUNT, NO_READING
 from gammamesh.runtime.instrument import port as port_module
 from gammamesh.runtime.instrument.lines import parse_counts
-from gammamesh.runtime.instrument.port import open_serial_port, read_serial_port
+from gammamesh.runtime.instrument.port import open_serial_port, read_chunks, read_serial_port
 from gammamesh.runtime.instrument.timing import BurstAssembler
 
 
@@ -49,7 +49,7 @@ def test_serial_port_is_reopened_and_partial_lines_are_dropped(tmp_path, monkeyp
 
     controller = plug_in()
     port = open_serial_port(str(path), 9600)
-    batches = parse_counts(read_serial_port(port))
+    batches = parse_counts(read_serial_port(port, read_chunks))
     os.write(controller, b"1\r\n32\r\n3")
     assert next(batches) == [NO_READING, 32]
     os.close(controller)

@@ -9,10 +9,12 @@ from gammamesh.model.plan import ProcessPlan
 from gammamesh.model.reading import NO_READING
 from gammamesh.protocol.mesh.detector import DetectorStation
 from gammamesh.runtime.instrument.conversion import StreamConverter
+from gammamesh.runtime.instrument.drivers import BinnedCount
 from gammamesh.runtime.instrument.timing import BurstAssembler, DatedCount
 from gammamesh.runtime.logs import log_event
 from gammamesh.runtime.threads import run_in_daemon_thread
 from gammamesh.runtime.udp import RunnerFactory, UdpRunner, run_process
+from gammamesh.spectra.history import SpectrumHistory
 
 REPORT_INTERVAL_S = 1.0
 DISCARD_REPORT_INTERVAL_S = 60.0
@@ -21,13 +23,20 @@ SILENCE_TIMEOUT_S = 10.0
 
 
 class RealDetector:
-    """Records counts as they arrive. With `is_paced` it takes one at the end of each second."""
+    """Records counts as they arrive. With `is_paced` it takes one at the end of each second.
 
-    def __init__(self, plan: ProcessPlan, runner: UdpRunner, is_paced: bool) -> None:
+    Without `is_format_known`, the values must first show that they are counts per second.
+    """
+
+    def __init__(
+        self, plan: ProcessPlan, runner: UdpRunner, is_paced: bool, is_format_known: bool
+    ) -> None:
         (detector,) = plan.detectors
         self._runner = runner
         self._is_paced = is_paced
+        self._is_format_known = is_format_known
         self._converter = StreamConverter()
+        self.spectra = SpectrumHistory()
         self._counted_at = runner.clock.get_now()
         self.abandoned_count = 0
         self.station = DetectorStation(
@@ -77,12 +86,17 @@ class RealDetector:
         for line in lines:
             if line[0] != NO_READING:
                 self._counted_at = self._runner.clock.get_now()
-            self._stamp_counts(self._converter.convert_line(*line))
+            is_exact = self._is_format_known
+            self._stamp_counts([line] if is_exact else self._converter.convert_line(*line))
 
     def _stamp_counts(self, counts: list[DatedCount]) -> None:
-        now = self._runner.clock.get_now()
+        now, recorder = self._runner.clock.get_now(), self.station.recorder
         for count, ended_at in counts:
-            self.station.record_count(count, now, now - ended_at)
+            previous_s = recorder.last_s
+            self.station.record_count(int(count), now, now - ended_at)
+            if isinstance(count, BinnedCount) and recorder.last_s > previous_s:
+                time_s = recorder.last_s - recorder.clock.time_correction_s
+                self.spectra.record_second(time_s, count.bins)
         self._runner.wake(self.station)
 
     async def report_changes(self) -> None:
@@ -131,11 +145,15 @@ async def _take_batch(batches: Iterator[list[int]]) -> list[int] | None:
 
 
 def run_real_detector(
-    plan: ProcessPlan, batches: Iterator[list[int]], create_runner: RunnerFactory, is_paced: bool
+    plan: ProcessPlan,
+    batches: Iterator[list[int]],
+    create_runner: RunnerFactory,
+    is_paced: bool,
+    is_format_known: bool,
 ) -> int:
     """Run until `batches` ends or a signal arrives. Return the count that a drain left behind."""
     runner = create_runner(plan)
-    detector = RealDetector(plan, runner, is_paced)
+    detector = RealDetector(plan, runner, is_paced, is_format_known)
     run_process(
         plan.name,
         runner.run(),

@@ -52,8 +52,10 @@ class LabelHistory:
         """Return `count`, a DoubtfulCount, or None if its label is that of status lines."""
         if count is STATUS_LINE:
             return None
-        if not isinstance(count, LabelledCount) or count == NO_READING:
-            return int(count)
+        if count == NO_READING:
+            return NO_READING
+        if not isinstance(count, LabelledCount):
+            return count
         label = count.label
         is_repeated, self._previous_label = label == self._previous_label, label
         if label and (surplus_count := self._surplus_counts.get(label, 0)) > 0:

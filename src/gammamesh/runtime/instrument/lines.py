@@ -147,7 +147,7 @@ def parse_counts(chunks: Iterable[bytes]) -> Iterator[list[int]]:
     print one beside each count.
     """
     parser, invalid_count, has_seen_count = LineParser(), 0, False
-    for lines in _split_lines(chunks):
+    for lines in split_lines(chunks, MAX_LINE_BYTES):
         counts = []
         for line in lines:
             if LOST_BYTES in line and len(line) <= MAX_LINE_BYTES:
@@ -174,15 +174,15 @@ def parse_counts(chunks: Iterable[bytes]) -> Iterator[list[int]]:
             yield counts
 
 
-def _split_lines(chunks: Iterable[bytes]) -> Iterator[list[bytes]]:
+def split_lines(chunks: Iterable[bytes], max_line_bytes: int) -> Iterator[list[bytes]]:
     """Yield each chunk's complete, non-blank lines. An overlong line comes once, without delay."""
     remainder, is_skipping = b"", False
     for chunk in chunks:
         *lines, remainder = LINE_END.split(remainder + chunk)
         if is_skipping and lines:
             lines, is_skipping = lines[1:], False
-        if len(remainder) > MAX_LINE_BYTES:
+        if len(remainder) > max_line_bytes:
             lines += [] if is_skipping else [remainder]
             remainder, is_skipping = b"", True
-        stripped = (line if len(line) > MAX_LINE_BYTES else line.strip() for line in lines)
+        stripped = (line if len(line) > max_line_bytes else line.strip() for line in lines)
         yield list(filter(None, stripped))

@@ -4,7 +4,8 @@ import contextlib
 import os
 import termios
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from typing import TypeVar
 
 import serial
 
@@ -16,6 +17,8 @@ READ_BYTES = 4096
 REOPEN_INTERVAL_S = 2.0
 PORT_ERRORS = (OSError, ValueError, termios.error)
 """pyserial wraps only some failures of an unplugged adapter in SerialException, an OSError."""
+
+Item = TypeVar("Item")
 
 
 def read_descriptor(descriptor: int) -> Iterator[bytes]:
@@ -32,16 +35,20 @@ def open_serial_port(path: str, baud_rate: int) -> serial.Serial:
         raise UnavailableError(f"--serial {path}: {error}") from None
 
 
-def read_serial_port(port: serial.Serial) -> Iterator[bytes]:
-    """Yield what arrives on `port`, and reopen it whenever it fails.
-
-    The first line after opening is dropped: it may be the tail of a longer number.
-    """
+def read_chunks(port: serial.Serial) -> Iterator[bytes]:
+    """Yield what arrives. The first line is made invalid: it may be the tail of a longer one."""
+    yield LOST_BYTES
     while True:
-        yield LOST_BYTES
+        yield port.read(1) + port.read(port.in_waiting)
+
+
+def read_serial_port(
+    port: serial.Serial, read_session: Callable[[serial.Serial], Iterator[Item]]
+) -> Iterator[Item]:
+    """Yield from `read_session(port)`. Whenever the port fails, reopen it for a new session."""
+    while True:
         try:
-            while True:
-                yield port.read(1) + port.read(port.in_waiting)
+            yield from read_session(port)
         except PORT_ERRORS as error:
             log_event("serial_port_lost", port=port.name, error=str(error))
         while True:
