@@ -114,6 +114,29 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations: {summary: "Desk {{ $labels.instance }} cannot deliver its notifications."}
+      - alert: VersionRefused
+        expr: gammamesh_refused_peers > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Desk {{ $labels.instance }} refuses nodes of another protocol version."}
+      - alert: ReleasesDiffer
+        expr: count(count by (version) (gammamesh_build_info)) > 1
+        for: 2d
+        labels: {severity: ticket}
+        annotations: {summary: "An upgrade is unfinished: {{ $value }} releases are in use."}
+      - alert: CertificateExpiring
+        expr: gammamesh_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "Renew {{ $labels.option }} of {{ $labels.instance }}, and restart it."}
+      - alert: CertificateAboutToExpire
+        expr: gammamesh_certificate_expiry_timestamp_seconds - time() < 2 * 86400
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.option }} of {{ $labels.instance }} has under two days left."}
+      - alert: BackupOld
+        expr: time() - gammamesh_last_backup_timestamp_seconds > 2 * 86400
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has no backup of the last two days."}
       - alert: DeskPeerUnreachable
         expr: gammamesh_unreachable_peers > 0
         for: 5m

@@ -245,4 +245,6 @@ def test_metrics_follow_the_desk_and_cover_the_alert_rules(desk):
     assert values["gammamesh_region_evidence_age_seconds", "1"] == 42
     assert values["gammamesh_unacknowledged_incidents",] == 1
     rules = (REPOSITORY / "deploy" / "prometheus-rules.yml").read_text()
-    assert set(re.findall(r"gammamesh_\w+", rules)) <= {key[0] for key in values}
+    # A desk without TLS has no certificate, and so no sample of this one.
+    names = {"gammamesh_certificate_expiry_timestamp_seconds", *(key[0] for key in values)}
+    assert set(re.findall(r"gammamesh_\w+", rules)) <= names

@@ -25,6 +25,7 @@ def run_rule_tests(path):
 
 def test_rules_pass_their_scripted_cases():
     run_rule_tests(DEPLOY_DIRECTORY / "prometheus-rules.test.yml")
+    run_rule_tests(DEPLOY_DIRECTORY / "prometheus-upkeep.test.yml")
 
 
 @pytest.mark.parametrize("is_heard", [True, False])

@@ -168,6 +168,32 @@ def test_killed_launcher_leaves_no_process_and_its_directory_resumes(tmp_path, u
     assert resumed["sequence"] >= alarm["sequence"]
 
 
+def test_restored_node_and_desk_catch_up_before_they_answer(tmp_path, up_arguments):
+    with LaunchedCluster(tmp_path, up_arguments) as cluster:
+        wait_for_status(cluster, lambda status: status["verdict"] == "clear")
+        names = "node-0", "desk-0"
+        options = {name: [tmp_path / "backups" / name, "--data", tmp_path / name] for name in names}
+        for name in names:
+            run_gammamesh("backup", *options[name]).check_returncode()
+            assert "stop it before" in run_gammamesh("restore", *options[name]).stderr
+        alarm = wait_for_status(cluster, lambda status: status["verdict"] == "alarm")
+        for name in names:
+            cluster.kill_process(name)
+            run_gammamesh("restore", *options[name]).check_returncode()
+            cluster.restart_process(name)
+        wait_until(lambda: run_gammamesh("status", 0, "--data", tmp_path).returncode != 2)
+        run_gammamesh("status", 0, "--data", tmp_path, "--wait-s", TIMEOUT_S).check_returncode()
+        # From here on, every commit needs the restored node.
+        cluster.kill_process("node-1")
+        cluster.sleep_until(cluster.clock.read_site_time() + 15)
+        status = wait_for_status(
+            cluster, lambda s: s["verdict"] == "alarm" and s["evidence_age_s"] < 10
+        )
+        assert status["open_incidents"] == alarm["open_incidents"]
+    sequences = [decision["sequence"] for decision in cluster.decisions]
+    assert sequences == list(range(1, len(sequences) + 1))
+
+
 def test_single_node_process_alarms_and_an_emptied_desk_catches_up(tmp_path, up_arguments):
     with LaunchedCluster(tmp_path, [*up_arguments, "--nodes", 1]) as cluster:
         assert [record.role for record in cluster.processes.values()].count("node") == 1

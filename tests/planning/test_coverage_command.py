@@ -41,6 +41,13 @@ def test_first_suggestion_fills_the_hole(tmp_path):
     assert (tmp_path / "coverage.png").read_bytes().startswith(b"\x89PNG")
 
 
+def test_target_is_stated_in_dose_rate_and_activity():
+    target = run_coverage("--cps-per-usv-h 350")["target"]
+    assert target["dose_rate_usv_h"] == pytest.approx(0.01)
+    # 1 MBq of Cs-137 gives 0.093 µSv/h at 1 m. The air takes 12% over 25 m.
+    assert target["cs137_activity_bq"] == pytest.approx(0.01 / 0.093 * 25**2 / 0.88 * 1e6, rel=0.05)
+
+
 def test_nothing_is_suggested_on_water(tmp_path):
     ring = [[110, 110], [220, 110], [220, 220], [110, 220], [110, 110]]
     geometry = {"type": "Polygon", "coordinates": [ring]}

@@ -21,6 +21,7 @@ from gammamesh.model.errors import InputError
 from gammamesh.model.reading import LogPosition
 from gammamesh.region.archive import read_archived_readings
 from gammamesh.region.store import Checkpoint, Keyframe, RegionWrite, decode_segment
+from gammamesh.storage.backup import COPY_STATEMENT
 from gammamesh.storage.database import FILE_NAME, NodeDatabase
 from gammamesh.storage.errors import CorruptStorageError, DiskFullError, StorageError
 from gammamesh.storage.node_directories import NodeDirectories
@@ -255,9 +256,7 @@ def test_no_statement_needs_a_newer_sqlite_than_3_30():
     assert [match for source in sql_sources for match in newer_syntax.findall(source)] == []
 
 
-def test_the_documented_backup_is_whole_under_writes_and_restores_as_incomplete(tmp_path):
-    manual = (Path(__file__).parents[2] / "docs" / "storage.md").read_text()
-    statement = re.search(r'sqlite3 node.sqlite "(.*?)"', manual)[1]
+def test_a_backup_is_whole_under_writes_and_restores_as_incomplete(tmp_path):
     restored_directory = tmp_path / "restored"
     restored_directory.mkdir()
     with closing(open_database(tmp_path)) as database:
@@ -265,7 +264,7 @@ def test_the_documented_backup_is_whole_under_writes_and_restores_as_incomplete(
         history.append_seconds(40)
         with closing(sqlite3.connect(tmp_path / FILE_NAME, isolation_level=None)) as connection:
             connection.set_progress_handler(lambda: history.append_seconds(1) and 0, 10)
-            connection.execute(statement.replace("FILE", str(restored_directory / FILE_NAME)))
+            connection.execute(COPY_STATEMENT, (str(restored_directory / FILE_NAME),))
         assert history.log_index > 45
     for _ in range(2):
         with closing(open_database(restored_directory)) as database:

@@ -28,6 +28,7 @@ from gammamesh.planning.topology.geometry import get_points
 from gammamesh.planning.topology.land import Area, LandMask
 from gammamesh.planning.topology.network import list_active_specs
 from gammamesh.planning.topology.regions import list_unreachable_ids, plan_regions
+from gammamesh.spectra.dose import compute_cesium_activity_bq
 
 PICTURE_SUFFIXES = (".png", ".svg", ".pdf")
 MAX_BACKGROUND_S = 600
@@ -57,6 +58,14 @@ def run_command(
         Path | None,
         typer.Option("--outlines", help="GeoJSON to draw. Its water is not counted."),
     ] = None,
+    cps_per_usv_h: Annotated[
+        float | None,
+        typer.Option(
+            min=0.01,
+            max=1e6,
+            help="A nominal counter's sensitivity to Cs-137. States the target in µSv/h and Bq.",
+        ),
+    ] = None,
     crs: inputs.CrsOption = None,
     columns: inputs.ColumnsOption = None,
     interval_s: inputs.IntervalOption = None,
@@ -68,8 +77,8 @@ def run_command(
     """Draw the weakest source found in 90 s at each position, and suggest more detectors."""
     if output_path.suffix.lower() not in PICTURE_SUFFIXES:
         raise InputError(f"--output {output_path}: expected {', '.join(PICTURE_SUFFIXES)}")
-    if math.isnan(background_cps + rain_fraction):
-        raise InputError("--background-cps and --rain-fraction must be numbers")
+    if math.isnan(background_cps + rain_fraction + (cps_per_usv_h or 0)):
+        raise InputError("--background-cps, --rain-fraction and --cps-per-usv-h must be numbers")
     site, config = inputs.load_site(site_path, crs, columns), read_config(config_path)
     layouts = plan_regions(site, config.planner)
     backgrounds_cps = means_cps = np.full(len(site.ids), background_cps)
@@ -116,6 +125,7 @@ def run_command(
     ]
     report = {
         "fractions": fractions,
+        "target": _describe_target(config.detection, cps_per_usv_h),
         "covered_without_yard_margin": round(open_m2 / land_m2, FRACTION_DIGITS),
         "covered_with_yard_margin": round(yard_m2 / land_m2, FRACTION_DIGITS),
         "possible_sources": [
@@ -131,6 +141,21 @@ def run_command(
     }
     typer.echo(json.dumps(report) if is_json else _format_report(report, peaks))
     typer.echo(f"Wrote {output_path}", err=True)
+
+
+def _describe_target(config: DetectionConfig, cps_per_usv_h: float | None) -> dict[str, Any]:
+    """The activity is of bare Cs-137, with the attenuation that the engine assumes."""
+    dose_rate_usv_h = activity_bq = None
+    if cps_per_usv_h is not None:
+        dose_rate_usv_h = config.target_strength_cps / cps_per_usv_h
+        activity_bq = compute_cesium_activity_bq(dose_rate_usv_h, config.reference_distance_m)
+        activity_bq *= math.exp(config.reference_distance_m / config.attenuation_length_m)
+    return {
+        "strength_cps": config.target_strength_cps,
+        "distance_m": config.reference_distance_m,
+        "dose_rate_usv_h": dose_rate_usv_h,
+        "cs137_activity_bq": activity_bq,
+    }
 
 
 def _measure_backgrounds(
@@ -202,6 +227,12 @@ def _format_report(report: dict[str, Any], peaks: Sequence[CalibrationPeak]) -> 
         f"Covered with the yard margin nowhere: {report['covered_without_yard_margin']:.2%}; "
         f"everywhere: {report['covered_with_yard_margin']:.2%}"
     )
+    if (target := report["target"])["dose_rate_usv_h"]:
+        lines.append(
+            f"Target: {target['strength_cps']:g} cps at {target['distance_m']:g} m is "
+            f"{target['dose_rate_usv_h']:.3g} µSv/h there, from "
+            f"{target['cs137_activity_bq'] / 1e6:.3g} MBq of bare Cs-137"
+        )
     lines += describe_calibration_peaks(peaks)
     if report["excluded_m2"]:
         lines.append(

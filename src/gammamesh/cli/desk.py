@@ -15,6 +15,7 @@ from gammamesh.cli.node import (
     read_role_plan,
     select_runner,
 )
+from gammamesh.desk.certificates import read_certificate_expiries
 from gammamesh.desk.client import check_url
 from gammamesh.desk.credentials import load_credentials
 from gammamesh.desk.geography import Geography
@@ -100,6 +101,9 @@ def run_command(
         has_simulated_detectors=control_directory is not None
         or is_exercise_plan(plan_directory, plan),
         outlines=[] if outlines is None else read_outlines(outlines, geography),
+        certificate_expiries=read_certificate_expiries(
+            {"--tls-certificate": tls_certificate, "--webhook-certificate": webhook_certificate}
+        ),
     )
     try:
         run_desk(

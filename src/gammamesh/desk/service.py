@@ -93,6 +93,7 @@ class DeskOptions:
     is_drill: bool = False
     has_simulated_detectors: bool = False
     outlines: list[Outline] = field(default_factory=list)
+    certificate_expiries: dict[str, float] = field(default_factory=dict)
 
     @property
     def is_exercise(self) -> bool:

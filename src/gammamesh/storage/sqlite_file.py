@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 from tempfile import TemporaryDirectory
-from typing import NamedTuple
+from typing import NamedTuple, TextIO
 
 import msgspec
 
@@ -265,13 +265,7 @@ class SqliteFile:
         return connection
 
     def _lock(self, path: Path) -> None:
-        lock_file = self._resources.enter_context(path.with_suffix(".lock").open("a"))
-        try:
-            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise UnavailableError(
-                f"{path.parent}: another process uses this data directory"
-            ) from None
+        self._resources.enter_context(lock_database(path))
         self._is_locked = True
 
     def _create_schema(self, file_format: FileFormat, identity: str) -> None:
@@ -311,13 +305,31 @@ class SqliteFile:
 
     def _set_aside(self, path: Path) -> None:
         # Renaming precedes closing, which would checkpoint the WAL into the file and delete it.
-        targets = (Path(f"{path}.corrupt-{number}") for number in itertools.count(1))
-        target = next(target for target in targets if not target.exists())
-        for suffix in ("", "-wal", "-shm"):
-            if Path(f"{path}{suffix}").exists():
-                Path(f"{path}{suffix}").rename(f"{target}{suffix}")
-        sync_directory(path.parent)
+        target = set_aside(path, "corrupt")
         logging.getLogger(__name__).error("%s; set aside as %s", self.failure, target)
+
+
+@contextmanager
+def lock_database(path: Path) -> Iterator[TextIO]:
+    with path.with_suffix(".lock").open("a") as lock_file:
+        try:
+            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise UnavailableError(
+                f"{path.parent}: another process uses this data directory"
+            ) from None
+        yield lock_file
+
+
+def set_aside(path: Path, label: str) -> Path:
+    """Rename a database and its WAL to `<name>.<label>-<n>`, and return that path."""
+    targets = (Path(f"{path}.{label}-{number}") for number in itertools.count(1))
+    target = next(target for target in targets if not target.exists())
+    for suffix in ("", "-wal", "-shm"):
+        if Path(f"{path}{suffix}").exists():
+            Path(f"{path}{suffix}").rename(f"{target}{suffix}")
+    sync_directory(path.parent)
+    return target
 
 
 def _read_write_version(path: Path) -> int:

@@ -104,6 +104,7 @@ async def get_region_health(desk: ViewerDesk, region: int) -> Response:
 @router.get("/metrics", **describe_route(str, media_type="text/plain"))
 async def get_metrics(desk: ViewerDesk) -> Response:
     """Prometheus text."""
+    await desk.store.refresh_backup_time()
     snapshot = Snapshot(desk, (await desk.statuses.read_snapshot()).statuses)
     text = await asyncio.to_thread(snapshot.format_text)
     return Response(text, media_type=CONTENT_TYPE_PLAIN_0_0_4)

@@ -3,16 +3,20 @@
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from importlib.metadata import version
 from typing import TypeVar
 
 from prometheus_client import CollectorRegistry, ProcessCollector, generate_latest
-from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, InfoMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from gammamesh.desk.api.health import build_desk_health, list_impaired_nodes
 from gammamesh.desk.service import Desk
 from gammamesh.desk.types.schema import RegionHealthRecord, RegionStatusRecord
 from gammamesh.model.decision import Reason, Verdict
+from gammamesh.model.version import PROTOCOL_VERSION
+
+RELEASE = version("gammamesh")
 
 Item = TypeVar("Item", RegionStatusRecord, RegionHealthRecord)
 
@@ -68,7 +72,11 @@ class Snapshot(Collector):
     def __init__(self, desk: Desk, statuses: Sequence[RegionStatusRecord]) -> None:
         self._statuses = statuses
         self._health = [item for item in build_desk_health(desk).regions if item.is_current]
-        self._desk_metrics = [*_collect_desk_metrics(desk, statuses), _count_rejections(desk)]
+        self._desk_metrics = [
+            *_collect_desk_metrics(desk, statuses),
+            *_collect_upkeep_metrics(desk),
+            _count_rejections(desk),
+        ]
 
     def collect(self) -> Iterator[Metric]:
         yield from self._desk_metrics
@@ -113,6 +121,32 @@ def _count_rejections(desk: Desk) -> Metric:
         for rank, name in enumerate(names):
             counter.add_metric([str(region), name], desk.rejections.totals[region, rank])
     return counter
+
+
+def _collect_upkeep_metrics(desk: Desk) -> Iterator[Metric]:
+    yield InfoMetricFamily(
+        "gammamesh_build",
+        "The running release.",
+        {"version": RELEASE, "protocol_version": str(PROTOCOL_VERSION)},
+    )
+    yield GaugeMetricFamily(
+        "gammamesh_refused_peers",
+        "Replicas that this desk refuses for their protocol version.",
+        len(desk.link.describe_refusals(desk.clock.get_now())),
+    )
+    yield GaugeMetricFamily(
+        "gammamesh_last_backup_timestamp_seconds",
+        "When the newest backup began, or 0.",
+        desk.store.backup_time or 0,
+    )
+    expiries = GaugeMetricFamily(
+        "gammamesh_certificate_expiry_timestamp_seconds",
+        "When the first certificate of a file that this desk has loaded expires.",
+        labels=["option"],
+    )
+    for option, expires_at in desk.options.certificate_expiries.items():
+        expiries.add_metric([option], expires_at)
+    yield expiries
 
 
 def _collect_desk_metrics(desk: Desk, statuses: Sequence[RegionStatusRecord]) -> Iterator[Metric]:

@@ -23,6 +23,7 @@ from gammamesh.model.decision import Acceptance
 from gammamesh.model.errors import InputError
 from gammamesh.protocol.codec.desk_messages import WitnessedCommits
 from gammamesh.runtime.logs import log_event
+from gammamesh.storage.backup import read_backup_time
 from gammamesh.storage.errors import CorruptStorageError, StorageError
 from gammamesh.storage.salvage import salvage_blobs
 from gammamesh.storage.sqlite_file import FileFormat, SqliteFile, check_identity
@@ -156,12 +157,20 @@ class DeskStore:
         self._unwritten: Rows = {}
         self._running_commit_count = 0
         self.write_error: str | None = None
+        self.backup_time: float | None = None
         with file.close_on_error():
             if file.path is not None:
                 records = _salvage_records(file.path, file.identity)
                 self._commit(_build_record_rows(PUT_RECORD, records))
             self.initial = self._load_state(region_count)
             self._restore_reserved_records()
+
+    async def refresh_backup_time(self) -> None:
+        """Read when the newest backup began. On a hung disk, `backup_time` stays as it is."""
+        if self._file.path is not None:
+            read = self._read_executor.submit(read_backup_time, self._file.path.parent)
+            with contextlib.suppress(TimeoutError):
+                self.backup_time = await asyncio.wait_for(asyncio.wrap_future(read), 1.0)
 
     def _restore_reserved_records(self) -> None:
         try:
@@ -447,13 +456,14 @@ def _build_record_rows(statement: str, records: Iterable[Record]) -> Rows:
 
 
 def _salvage_records(path: Path, identity: str) -> list[Record]:
-    """Return the intact operator records of corrupt predecessors; no region has a copy of them."""
+    """Return the intact operator records of set-aside files; no region has a copy of them."""
     records = []
-    for corrupt_path in sorted(path.parent.glob(f"{path.name}.corrupt-*[0-9]")):
-        if _read_identity(corrupt_path) not in (None, identity):
+    patterns = (f"{path.name}.{label}-*[0-9]" for label in ("corrupt", "replaced"))
+    for old_path in sorted(found for pattern in patterns for found in path.parent.glob(pattern)):
+        if _read_identity(old_path) not in (None, identity):
             continue
         try:
-            rows = salvage_blobs(corrupt_path, RECORD_MARKER)
+            rows = salvage_blobs(old_path, RECORD_MARKER)
         except OSError as error:
             log_event("salvage_incomplete", error=str(error))
             continue
